@@ -1,0 +1,20 @@
+# Adds the library bulkhead_NAME from the sources of the current directory (except main.cc), and
+# the test program NAME_test from tests/unit/NAME.
+function(bulkhead_add_component name)
+  cmake_parse_arguments(PARSE_ARGV 1 component "" "" "DEPENDS;TEST_DEPENDS")
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(bulkhead_${name} STATIC ${sources})
+  target_include_directories(bulkhead_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(bulkhead_${name} PUBLIC ${component_DEPENDS})
+
+  file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cc)
+  if(BUILD_TESTING AND test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
+    target_link_libraries(${name}_test PRIVATE bulkhead_${name} ${component_TEST_DEPENDS}
+                          bulkhead_bugs_enabled GTest::gmock_main rapidcheck)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+    set_tests_properties(${name}_test PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
+  endif()
+endfunction()

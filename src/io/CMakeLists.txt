@@ -1,0 +1,1 @@
+bulkhead_add_component(io DEPENDS bulkhead_common protobuf::libprotobuf)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/status.h"
+
+namespace bulkhead {
+
+// A block device with a volatile write cache. Offsets, sizes and buffer addresses are multiples
+// of kBlockSize. Operations in flight complete in any order, from the event loop. On power loss,
+// each 512-byte sector that was not made durable independently holds its old or its new content.
+// Destroying the disk stops the callbacks.
+class Disk {
+ public:
+  using Completion = absl::AnyInvocable<void(Status)>;
+  enum class Durability { kCached, kDurable };
+
+  virtual ~Disk() = default;
+
+  [[nodiscard]] virtual std::uint64_t get_size() const = 0;
+  // Fills `buffer`, which shares its bytes with the caller's copy.
+  virtual void read(std::uint64_t offset, Buffer buffer, Completion completion) = 0;
+  // Writes `buffers` contiguously. kDurable (O_DSYNC) covers this write only.
+  virtual void write(std::uint64_t offset, std::vector<Buffer> buffers, Durability durability,
+                     Completion completion) = 0;
+  // Makes durable every write that completed before this call.
+  virtual void flush(Completion completion) = 0;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "common/buffer.h"
+#include "common/status.h"
+#include "common/types.h"
+
+namespace bulkhead {
+
+enum class Role { kServer, kController, kPlacement, kApi, kAgent, kEtcd };
+
+// What a peer's certificate proves. `zone` is empty for the regional roles, kApi and kAgent.
+struct Identity {
+  Role role = Role::kServer;
+  std::string zone;
+  std::string name;
+};
+
+inline constexpr std::size_t kMaxMessageSize = 16 * kMiB;
+inline constexpr std::size_t kMaxPayloadSize = kMaxIoSize;
+
+// One protobuf message and its bulk data. `message` is valid only during the callback.
+struct Frame {
+  std::span<const std::uint8_t> message;
+  Buffer payload;
+
+  [[nodiscard]] bool parse_into(google::protobuf::MessageLite& result) const {
+    return result.ParseFromArray(message.data(), static_cast<int>(message.size()));
+  }
+};
+
+// Callbacks run from the event loop, never from inside a call to Connection or Network.
+struct ConnectionHandlers {
+  absl::AnyInvocable<void(Frame)> on_frame;
+  // The last callback: the connection failed, timed out while connecting, or the peer closed it.
+  absl::AnyInvocable<void(const Status&)> on_closed;
+};
+
+// A mutually authenticated stream of frames: the peer receives a prefix of what was sent, in
+// order. There is no keepalive. Destroying it, which its own callbacks may do, stops the callbacks
+// and discards unsent frames.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // Call once, before returning to the event loop.
+  virtual void set_handlers(ConnectionHandlers handlers) = 0;
+  // Queues a frame, also while connecting. Frames of one loop iteration share a system call.
+  virtual void send(const google::protobuf::MessageLite& message, Buffer payload) = 0;
+  void send(const google::protobuf::MessageLite& message) { send(message, Buffer()); }
+  // Bytes that send() accepted and the kernel has not.
+  [[nodiscard]] virtual std::size_t get_unsent_bytes() const = 0;
+  // Valid on an accepted connection, and on any connection once a frame has arrived.
+  [[nodiscard]] virtual const Identity& get_peer() const = 0;
+};
+
+// Destroying it stops accepting.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+struct ConnectOptions {
+  std::string address;  // "host:port"
+  // The connection fails unless the peer's certificate has this role and zone.
+  Role role = Role::kServer;
+  std::string zone;
+  // For reaching the peer. A short one replaces TCP's SYN backoff with the caller's retry policy.
+  // The handshake with a peer that was reached has its own, longer timeout.
+  Duration timeout = std::chrono::seconds(1);
+};
+
+class Network {
+ public:
+  using AcceptCallback = absl::AnyInvocable<void(std::unique_ptr<Connection>)>;
+
+  virtual ~Network() = default;
+
+  // `on_accept` sees only authenticated peers, either of this process's zone or regional. The
+  // caller authorizes them by role.
+  virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                                   AcceptCallback on_accept) = 0;
+  // Failures are reported through on_closed.
+  virtual std::unique_ptr<Connection> connect(const ConnectOptions& options) = 0;
+};
+
+}  // namespace bulkhead

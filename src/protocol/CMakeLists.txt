@@ -1,0 +1,17 @@
+file(GLOB proto_files CONFIGURE_DEPENDS *.proto)
+set(generated_directory ${PROJECT_BINARY_DIR}/generated)
+file(MAKE_DIRECTORY ${generated_directory})
+foreach(proto_file IN LISTS proto_files)
+  cmake_path(GET proto_file STEM stem)
+  set(output ${generated_directory}/protocol/${stem}.pb)
+  add_custom_command(
+    OUTPUT ${output}.cc ${output}.h
+    COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src --cpp_out=${generated_directory}
+            ${proto_file}
+    DEPENDS ${proto_files})
+  list(APPEND generated_sources ${output}.cc)
+endforeach()
+
+bulkhead_add_component(protocol DEPENDS bulkhead_io)
+target_sources(bulkhead_protocol PRIVATE ${generated_sources})
+target_include_directories(bulkhead_protocol SYSTEM PUBLIC ${generated_directory})

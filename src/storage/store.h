@@ -1,0 +1,130 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/status.h"
+#include "common/types.h"
+#include "io/disk.h"
+#include "io/runtime.h"
+
+namespace bulkhead {
+
+// The unit of change tracking and of copying: a replica is a sequence of chunks.
+inline constexpr std::uint64_t kChunkSize = 256 * kKiB;
+// The version of a chunk whose content corresponds to no known sequence number.
+inline constexpr Sequence kUnknownVersion = ~Sequence{0};
+
+struct UncommittedWrite {
+  Sequence sequence = 0;
+  ByteRange range;
+};
+
+// What the store keeps about a replica besides its blocks. All of it survives a restart.
+struct StoredReplica {
+  std::uint64_t size = 0;
+  std::string metadata;  // Opaque to the store.
+  Sequence last_sequence = 0;
+  Sequence committed_sequence = 0;
+  // One entry for each sequence number in (committed_sequence, last_sequence], in order.
+  std::deque<UncommittedWrite> uncommitted_writes;
+};
+
+// A chunk that holds data. Its version is the sequence number of the last write that touched it.
+struct ChunkVersion {
+  std::uint64_t index = 0;
+  Sequence version = 0;
+};
+
+struct ReadResult {
+  Buffer data;
+  // The offsets in the replica of the blocks that failed their checksum, could not be read, or
+  // hold an error marker, in order. They are zero in `data`.
+  std::vector<std::uint64_t> bad_blocks;
+};
+
+struct StoreOptions {
+  // The provisioned bytes that the store accepts. Used only when it formats an empty disk.
+  std::uint64_t capacity = 0;
+  // Called once, when a disk write or flush fails. No flush completes afterwards.
+  absl::AnyInvocable<void(const Status&)> on_failure;
+};
+
+// The replicas of one shard on one disk.
+//
+// A mutation takes effect at once for all getters and later reads, and becomes durable in the
+// background. A crash keeps a prefix of the mutations, in call order across all replicas, that
+// includes everything before the last completed flush(). A single mutation is atomic.
+// Ranges are multiples of kBlockSize inside an existing replica; callers validate them.
+// Completions run from the event loop, never inside the call, and not after destruction.
+class Store {
+ public:
+  // The disk size that holds `capacity` provisioned bytes, the log and the metadata.
+  static std::uint64_t compute_disk_size(std::uint64_t capacity);
+  // Recovers the store on `disk`, or formats the disk if it is blank. Fails on corruption, on an
+  // unknown format version and on foreign data. Everything recovered is durable.
+  static void open(Runtime& runtime, Disk& disk, StoreOptions options,
+                   absl::AnyInvocable<void(Result<std::unique_ptr<Store>>)> completion);
+
+  virtual ~Store() = default;
+
+  [[nodiscard]] virtual NodeId get_node_id() const = 0;
+  [[nodiscard]] virtual std::uint64_t get_capacity() const = 0;
+  // The sum of the replicas' sizes, as rounded for allocation.
+  [[nodiscard]] virtual std::uint64_t get_provisioned_bytes() const = 0;
+  // Grows with every durable mutation and never falls, across restarts too, unless the disk was
+  // rolled back.
+  [[nodiscard]] virtual std::uint64_t get_durable_position() const = 0;
+  [[nodiscard]] virtual const std::string& get_node_metadata() const = 0;
+  virtual void set_node_metadata(std::string metadata) = 0;
+
+  [[nodiscard]] virtual std::vector<VolumeId> list_replicas() const = 0;
+  // Null if there is none. The pointer is valid until the replica is deleted.
+  [[nodiscard]] virtual const StoredReplica* find_replica(VolumeId id) const = 0;
+  // Both fail with kResourceExhausted if the provisioned bytes would exceed the capacity.
+  virtual Status create_replica(VolumeId id, std::uint64_t size, std::string metadata) = 0;
+  virtual Status grow_replica(VolumeId id, std::uint64_t size) = 0;
+  // The id may be created again at once. Reads in flight complete with unspecified content.
+  virtual void delete_replica(VolumeId id) = 0;
+  virtual void set_replica_metadata(VolumeId id, std::string metadata) = 0;
+
+  // Both append the write with the sequence number last_sequence + 1. `data` is at most
+  // kMaxIoSize; write_zeros takes any length and frees the chunks that it covers.
+  virtual void write(VolumeId id, std::uint64_t offset, Buffer data,
+                     std::vector<std::uint64_t> bad_blocks) = 0;
+  virtual void write_zeros(VolumeId id, ByteRange range) = 0;
+  // Raises committed_sequence to `sequence`, which is at most last_sequence. Costs no disk write
+  // of its own while writes follow; otherwise it is durable within about 100 ms.
+  virtual void commit(VolumeId id, Sequence sequence) = 0;
+
+  // For copies. Replaces blocks within one chunk, or frees the whole chunk if `content.data` is
+  // empty, and sets the chunk's version. Bad blocks are stored as error markers.
+  virtual void install_blocks(VolumeId id, std::uint64_t offset, ReadResult content,
+                              Sequence version) = 0;
+  // For copies. Sets last_sequence and committed_sequence, and clears uncommitted_writes.
+  virtual void reset_sequence(VolumeId id, Sequence sequence) = 0;
+
+  // Completes once all earlier mutations are durable. Completions run in call order.
+  virtual void flush(Callback completion) = 0;
+  // The bytes of mutations that are not durable yet, for backpressure.
+  [[nodiscard]] virtual std::uint64_t get_pending_bytes() const = 0;
+
+  // Returns, for each block, content that it had at some moment between call and completion.
+  // `range` is at most kMaxIoSize long.
+  virtual void read(VolumeId id, ByteRange range,
+                    absl::AnyInvocable<void(ReadResult)> completion) = 0;
+  // Up to `limit` chunks that hold data, from `first_index` on, in order. The rest read as zeros.
+  [[nodiscard]] virtual std::vector<ChunkVersion> list_chunks(VolumeId id,
+                                                              std::uint64_t first_index,
+                                                              std::size_t limit) const = 0;
+  // 0 if the chunk holds no data.
+  [[nodiscard]] virtual Sequence get_chunk_version(VolumeId id, std::uint64_t index) const = 0;
+  // kChunkSize times the number of chunks that hold data. Constant time.
+  [[nodiscard]] virtual std::uint64_t get_stored_bytes(VolumeId id) const = 0;
+};
+
+}  // namespace bulkhead
