@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/network.h"
+#include "io/runtime.h"
+#include "protocol/backoff.h"
+
+namespace bulkhead {
+
+struct LeaderOptions {
+  std::vector<std::string> addresses;  // The leader and its standbys, in any order.
+  Role role = Role::kController;
+  std::string zone;
+  // The link moves to the next address if a frame is expected and none arrives for this long.
+  Duration silence_timeout = std::chrono::seconds(2);
+  Duration maximum_backoff = std::chrono::milliseconds(500);
+};
+
+// A connection to whichever of several processes leads. It tries the addresses in turn, with
+// jittered backoff, until one keeps the connection. Handlers must not destroy the link.
+class LeaderLink {
+ public:
+  struct Handlers {
+    Callback on_connecting;  // A new connection takes frames, though it may yet fail.
+    absl::AnyInvocable<void(Frame)> on_frame;
+    absl::AnyInvocable<void(const Status&)> on_disconnected;
+  };
+
+  LeaderLink(Runtime& runtime, Network& network, LeaderOptions options, Handlers handlers);
+
+  // Starts connecting, unless the link is connected or backing off.
+  void start();
+  // Closes the connection without a callback, and stays closed until start().
+  void stop();
+  // Drops the connection and tries the next address.
+  void reconnect(const Status& reason);
+  // Call when the peer has shown that it leads, so that the next failure is retried promptly.
+  void reset_backoff() { backoff_.reset(); }
+
+  [[nodiscard]] bool is_connected() const { return connection_ != nullptr; }
+  // Drops the message if the link is not connected.
+  void send(const google::protobuf::MessageLite& message);
+  // Starts the silence timeout, unless it is running. The next frame stops it.
+  void expect_frame();
+
+ private:
+  void connect();
+
+  Runtime& runtime_;
+  Network& network_;
+  LeaderOptions options_;
+  Handlers handlers_;
+  Backoff backoff_;
+  std::size_t address_index_ = 0;
+  std::unique_ptr<Connection> connection_;
+  Timer retry_timer_;
+  Timer silence_timer_;
+};
+
+}  // namespace bulkhead
