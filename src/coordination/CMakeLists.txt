@@ -1,0 +1,1 @@
+bulkhead_add_component(coordination DEPENDS bulkhead_io)

@@ -1,0 +1,170 @@
+#include "coordination/leader_election.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kRequestTimeout = std::chrono::seconds(1);
+constexpr Duration kActivityTimeout = std::chrono::seconds(2);
+
+std::string draw_term_id(Runtime& runtime, const std::string& name) {
+  return fmt::format("{}/{:016x}", name, runtime.get_random());
+}
+
+}  // namespace
+
+LeaderElection::LeaderElection(Runtime& runtime, Etcd& etcd, std::string key_prefix,
+                               std::string name, Handlers handlers)
+    : runtime_(runtime),
+      etcd_(etcd),
+      key_prefix_(std::move(key_prefix)),
+      leader_key_(key_prefix_ + "leader"),
+      name_(std::move(name)),
+      handlers_(std::move(handlers)),
+      term_id_(draw_term_id(runtime, name_)),
+      timer_(runtime) {
+  timer_.start(Duration::zero(), [this] { poll_leader(); });
+}
+
+bool LeaderElection::is_active_leader() const {
+  return is_leader() && runtime_.get_time() - confirmed_at_ < kActivityTimeout;
+}
+
+const Etcd::Condition& LeaderElection::get_fence() const {
+  BULKHEAD_CHECK(is_leader());
+  return *fence_;
+}
+
+std::string LeaderElection::get_fence_key(const std::string& term_id) const {
+  return key_prefix_ + "terms/" + term_id;
+}
+
+void LeaderElection::schedule_poll() {
+  timer_.start(kPollInterval, [this] { poll_leader(); });
+}
+
+void LeaderElection::poll_leader() {
+  etcd_.read_range({.start_key = leader_key_}, kRequestTimeout,
+                   scope_.wrap([this](const Result<Etcd::RangeReply>& reply) {
+                     if (reply.ok()) return handle_poll(*reply);
+                     // The leader could not renew either.
+                     unchanged_duration_ = Duration::zero();
+                     schedule_poll();
+                   }));
+}
+
+void LeaderElection::handle_poll(const Etcd::RangeReply& reply) {
+  const Etcd::Entry leader = reply.entries.empty() ? Etcd::Entry() : reply.entries.front();
+  // A campaign that timed out has committed.
+  if (leader.value == term_id_) return start_term(leader.mod_revision);
+
+  // This process's previous incarnation has exited.
+  if (!std::exchange(has_polled_, true) && leader.value.starts_with(name_ + "/")) {
+    ended_term_id_ = leader.value;
+  }
+  // A long gap between polls is the fault of etcd or of this process, not of the leader.
+  const Time now = runtime_.get_time();
+  unchanged_duration_ += std::min(now - std::exchange(polled_at_, now), 2 * kPollInterval);
+  if (std::exchange(observed_revision_, leader.mod_revision) != leader.mod_revision) {
+    unchanged_duration_ = Duration::zero();
+  }
+  if (leader.mod_revision == 0 || leader.value == ended_term_id_ ||
+      unchanged_duration_ >= kTakeoverDelay) {
+    return campaign(leader);
+  }
+  schedule_poll();
+}
+
+void LeaderElection::campaign(const Etcd::Entry& leader) {
+  Etcd::Transaction transaction{
+      .conditions = {{leader_key_, leader.mod_revision}},
+      .operations = {{leader_key_, term_id_}, {get_fence_key(term_id_), ""}}};
+  if (leader.mod_revision != 0) {
+    transaction.operations.push_back({.key = get_fence_key(leader.value), .is_delete = true});
+  }
+  etcd_.commit(std::move(transaction), kRequestTimeout,
+               scope_.wrap([this](const Result<Etcd::TransactionReply>& reply) {
+                 if (reply.ok() && reply->succeeded) return start_term(reply->revision);
+                 schedule_poll();
+               }));
+}
+
+void LeaderElection::start_term(std::int64_t revision) {
+  spdlog::info("{} is the leader from etcd revision {}", name_, revision);
+  fence_ = Etcd::Condition{get_fence_key(term_id_), revision};
+  confirmed_at_ = runtime_.get_time();
+  timer_.start(kRenewalInterval, [this] { renew_term(); });
+  handlers_.on_elected();
+}
+
+// Renewals do not wait for each other. One is then always ahead of a standby's campaign in a slow
+// etcd's log, and makes that campaign's condition fail.
+void LeaderElection::renew_term() {
+  timer_.start(kRenewalInterval, [this] { renew_term(); });
+  etcd_.commit({.conditions = {*fence_}, .operations = {{leader_key_, term_id_}}}, kRequestTimeout,
+               scope_.wrap([this](const Result<Etcd::TransactionReply>& reply) {
+                 if (!reply.ok()) return;
+                 if (!reply->succeeded) return step_down();
+                 confirmed_at_ = runtime_.get_time();
+               }));
+}
+
+void LeaderElection::confirm_leadership(Confirmation callback) {
+  BULKHEAD_CHECK(is_leader());
+  waiting_confirmations_.push_back(std::move(callback));
+  if (!is_confirming_) start_confirmation();
+}
+
+void LeaderElection::start_confirmation() {
+  is_confirming_ = true;
+  auto complete = [this, callbacks = std::exchange(waiting_confirmations_, {})](
+                      const Result<Etcd::RangeReply>& reply) mutable {
+    if (reply.ok()) {
+      if (reply->entries.empty()) return step_down();
+      confirmed_at_ = runtime_.get_time();
+    }
+    for (Confirmation& callback : callbacks) {
+      callback(reply.ok());
+      if (!is_leader()) return;
+    }
+    is_confirming_ = false;
+    if (!waiting_confirmations_.empty()) start_confirmation();
+  };
+  etcd_.read_range({.start_key = fence_->key}, kRequestTimeout, scope_.wrap(std::move(complete)));
+}
+
+void LeaderElection::end_term() {
+  scope_.cancel();
+  timer_.stop();
+  ended_term_id_ = std::exchange(term_id_, draw_term_id(runtime_, name_));
+  unchanged_duration_ = Duration::zero();
+  waiting_confirmations_.clear();
+  is_confirming_ = false;
+  if (!std::exchange(fence_, std::nullopt)) return;
+  spdlog::info("{} is no longer the leader", name_);
+  handlers_.on_deposed();
+}
+
+void LeaderElection::step_down() {
+  if (!is_leader()) return;
+  end_term();
+  schedule_poll();
+}
+
+void LeaderElection::stop(Callback on_done) {
+  const std::optional<Etcd::Condition> fence = fence_;
+  end_term();
+  if (!fence) return timer_.start(Duration::zero(), std::move(on_done));
+  etcd_.commit({.conditions = {*fence},
+                .operations = {{.key = leader_key_, .is_delete = true},
+                               {.key = fence->key, .is_delete = true}}},
+               kRequestTimeout,
+               scope_.wrap([on_done = std::move(on_done)](const auto&) mutable { on_done(); }));
+}
+
+}  // namespace bulkhead

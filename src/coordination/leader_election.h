@@ -1,0 +1,89 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordination/callback_scope.h"
+#include "io/etcd.h"
+#include "io/runtime.h"
+
+namespace bulkhead {
+
+// Elects one leader among the processes that use the same key prefix.
+//
+// The leader rewrites "<prefix>leader". A standby that sees the key unchanged for kTakeoverDelay
+// replaces it by compare-and-swap, and in the same transaction replaces the old leader's fence key
+// with its own. Clocks decide only when that happens: a deposed leader may still believe that it
+// leads, so safety comes from get_fence() and confirm_leadership().
+class LeaderElection {
+ public:
+  static constexpr Duration kRenewalInterval = std::chrono::milliseconds(400);
+  static constexpr Duration kPollInterval = std::chrono::milliseconds(150);
+  static constexpr Duration kTakeoverDelay = std::chrono::milliseconds(1600);
+
+  // They alternate, run from the event loop, and must not destroy the election.
+  struct Handlers {
+    Callback on_elected;
+    Callback on_deposed;
+  };
+  using Confirmation = absl::AnyInvocable<void(bool is_confirmed)>;
+
+  // Starts as a standby. `name` identifies the process across restarts.
+  LeaderElection(Runtime& runtime, Etcd& etcd, std::string key_prefix, std::string name,
+                 Handlers handlers);
+
+  [[nodiscard]] bool is_leader() const { return fence_.has_value(); }
+  // Whether this process leads and etcd said so recently. If not, callers should try the standby.
+  [[nodiscard]] bool is_active_leader() const;
+  // Holds exactly as long as this term lasts. Add it to every transaction. Leader only.
+  [[nodiscard]] const Etcd::Condition& get_fence() const;
+
+  // Reports true if a linearizable read that began after this call found the term still current,
+  // and false if etcd did not answer. Concurrent calls share reads and complete in order. The
+  // callback is dropped if the term ends first. Leader only.
+  void confirm_leadership(Confirmation callback);
+
+  // Ends the term, if there is one, and campaigns again.
+  void step_down();
+  // Ends the term and stops campaigning. `on_done` runs once the standby is free to take over, or
+  // etcd has failed to answer.
+  void stop(Callback on_done);
+
+ private:
+  void poll_leader();
+  void handle_poll(const Etcd::RangeReply& reply);
+  void campaign(const Etcd::Entry& leader);
+  void start_term(std::int64_t revision);
+  void end_term();
+  void renew_term();
+  void start_confirmation();
+  void schedule_poll();
+  [[nodiscard]] std::string get_fence_key(const std::string& term_id) const;
+
+  Runtime& runtime_;
+  Etcd& etcd_;
+  const std::string key_prefix_;
+  const std::string leader_key_;
+  const std::string name_;
+  Handlers handlers_;
+
+  // Names the current or next term of this process. Never reused, even after an etcd restore.
+  std::string term_id_;
+  // A term that is known to be over, so that its successor need not wait.
+  std::string ended_term_id_;
+  bool has_polled_ = false;
+  std::int64_t observed_revision_ = 0;
+  Duration unchanged_duration_{};
+  Time polled_at_;
+
+  std::optional<Etcd::Condition> fence_;
+  Time confirmed_at_;
+  std::vector<Confirmation> waiting_confirmations_;
+  bool is_confirming_ = false;
+
+  Timer timer_;
+  CallbackScope scope_;
+};
+
+}  // namespace bulkhead
