@@ -1,0 +1,396 @@
+openapi: 3.1.0
+info:
+  title: Bulkhead regional API
+  version: "1"
+  description: >
+    Manages volumes and zones over HTTPS and JSON. docs/api.md explains authentication, retries and
+    limits. Every call may carry `Bulkhead-Timeout-Ms` (default 5000, at most 30000), the time that
+    the caller will wait. A request body with an unknown field is refused.
+security:
+  - token: []
+paths:
+  /healthz:
+    get:
+      summary: Whether this instance is serving
+      security: []
+      responses:
+        "200": &empty
+          description: Done
+          content: {application/json: {schema: {type: object, additionalProperties: false}}}
+  /v1/zones:
+    get:
+      summary: List the zones. Calls no zone.
+      responses:
+        "200":
+          description: The zones
+          content: {application/json: {schema: {$ref: "#/components/schemas/ZoneList"}}}
+        default: &error {$ref: "#/components/responses/Error"}
+  /v1/volumes:
+    get:
+      summary: List volumes, by zone
+      description: >
+        A tenant sees its own volumes and an operator sees all. A zone that does not answer is
+        skipped and named. Continue until `next_page_token` is null; a page may be short or empty.
+      parameters:
+        - {name: zone, in: query, schema: {type: string}}
+        - {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: page_token, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: One page
+          content: {application/json: {schema: {$ref: "#/components/schemas/VolumePage"}}}
+        default: *error
+  /v1/zones/{zone}/volumes:
+    parameters: [&zone {$ref: "#/components/parameters/Zone"}]
+    post:
+      summary: Create a volume
+      parameters: [&idempotency_key {$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, size_bytes]
+              properties:
+                name: {$ref: "#/components/schemas/Name"}
+                size_bytes: {$ref: "#/components/schemas/Size"}
+                limits: {$ref: "#/components/schemas/Limits"}
+      responses:
+        "201": &volume
+          description: The volume
+          content: {application/json: {schema: {$ref: "#/components/schemas/Volume"}}}
+        default: *error
+  /v1/volumes/{volume_id}:
+    parameters: [&volume_id {$ref: "#/components/parameters/VolumeId"}]
+    get: &get_volume
+      summary: Show a volume
+      responses: {"200": *volume, default: *error}
+    patch: &update_volume
+      summary: Grow a volume or replace its I/O limits
+      parameters: [*idempotency_key]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              minProperties: 1
+              properties:
+                size_bytes: {$ref: "#/components/schemas/Size"}
+                limits: {$ref: "#/components/schemas/Limits"}
+      responses: {"200": *volume, default: *error}
+    delete: &delete_volume
+      summary: Delete a detached volume
+      parameters: [*idempotency_key]
+      responses: {"200": *empty, default: *error}
+  /v1/volumes/{volume_id}/attach:
+    parameters: [*volume_id]
+    post: &attach_volume
+      summary: Attach a volume to a host
+      description: Returns the existing attachment if `host` already holds it.
+      parameters: [*idempotency_key]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [host]
+              properties:
+                host: {type: string, minLength: 1, maxLength: 255}
+      responses:
+        "200":
+          description: The attachment, which the agent's control socket accepts as it is
+          content: {application/json: {schema: {$ref: "#/components/schemas/Attachment"}}}
+        default: *error
+  /v1/volumes/{volume_id}/detach:
+    parameters: [*volume_id]
+    post: &detach_volume
+      summary: End an attachment
+      description: Without `force`, `host` is required and must hold the attachment.
+      parameters: [*idempotency_key]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                host: {type: string, maxLength: 255}
+                force: {type: boolean, default: false}
+      responses: {"200": *volume, default: *error}
+  /v1/zones/{zone}/volumes/{name}:
+    parameters: [*zone, &name {$ref: "#/components/parameters/Name"}]
+    get: *get_volume
+    patch: *update_volume
+    delete: *delete_volume
+  /v1/zones/{zone}/volumes/{name}/attach:
+    parameters: [*zone, *name]
+    post: *attach_volume
+  /v1/zones/{zone}/volumes/{name}/detach:
+    parameters: [*zone, *name]
+    post: *detach_volume
+  /v1/zones/{zone}/recovery:
+    parameters: [*zone]
+    get:
+      summary: Show the recovery queue (operators)
+      parameters:
+        - {name: entry_limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 20}}
+      responses:
+        "200": &recovery_status
+          description: The zone's recovery status
+          content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryStatus"}}}
+        default: *error
+  /v1/zones/{zone}/recovery/budget:
+    parameters: [*zone]
+    put:
+      summary: Set the recovery budget (operators)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [budget]
+              properties:
+                budget: {type: string, examples: ["20%", 50MiB/s, "0"]}
+      responses: {"200": *recovery_status, default: *error}
+  /v1/zones/{zone}/servers:
+    parameters: [*zone]
+    get:
+      summary: List a zone's servers (operators)
+      responses:
+        "200":
+          description: The servers, by name
+          content: {application/json: {schema: {$ref: "#/components/schemas/ServerList"}}}
+        default: *error
+  /v1/status:
+    get:
+      summary: Summarize every zone (operators)
+      responses:
+        "200":
+          description: A zone's `summary` or `recovery` is null if its service did not answer
+          content: {application/json: {schema: {$ref: "#/components/schemas/RegionStatus"}}}
+        default: *error
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    Zone: {name: zone, in: path, required: true, schema: {type: string}}
+    Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    VolumeId: {name: volume_id, in: path, required: true, schema: {$ref: "#/components/schemas/VolumeId"}}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: Makes the call safe to repeat after a timeout or a 5xx response.
+      schema: {type: string, minLength: 1, maxLength: 128}
+  responses:
+    Error:
+      description: >
+        400, 401, 403, 404, 405, 409, 413 and 431 are final. Repeat after 429, 503 and 504, with
+        the same idempotency key. 507 means that the zone is full.
+      headers:
+        Retry-After:
+          description: Seconds to wait, with jitter. Present with 429, 503 and 504.
+          schema: {type: integer}
+      content: {application/json: {schema: {$ref: "#/components/schemas/ErrorBody"}}}
+  schemas:
+    Count: {type: integer, minimum: 0}
+    Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
+    VolumeId:
+      description: "`vol-ZONE-CELL-NUMBER`, with the number in 16 hexadecimal digits"
+      type: string
+      pattern: "^vol-.+-[0-9]+-[0-9a-f]{16}$"
+    Size: {type: integer, minimum: 4096, maximum: 17592186044416, multipleOf: 4096}
+    Limits:
+      description: 0 or absent means no limit.
+      type: object
+      additionalProperties: false
+      properties:
+        iops: &count {$ref: "#/components/schemas/Count"}
+        bytes_per_second: *count
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, cause, remedy]
+      properties:
+        code:
+          enum: [invalid_argument, unauthenticated, permission_denied, not_found, method_not_allowed,
+                 already_exists, conflict, request_too_large, quota_exceeded, zone_full, overloaded,
+                 unavailable, timeout, internal]
+        cause: {type: string}
+        remedy: {type: string}
+    ErrorBody:
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/Error"}
+    ZoneList:
+      type: object
+      additionalProperties: false
+      required: [zones]
+      properties:
+        zones: {type: array, items: {type: string}}
+    Volume:
+      type: object
+      additionalProperties: false
+      required: [id, name, zone, tenant, size_bytes, epoch, primary, mirror, health, health_reason,
+                 attached_host, limits, created_at]
+      properties:
+        id: {$ref: "#/components/schemas/VolumeId"}
+        name: {type: string}
+        zone: {type: string}
+        tenant: {type: string}
+        size_bytes: *count
+        epoch: *count
+        primary: {type: string, description: The server's name}
+        mirror: {type: string}
+        health: {enum: [healthy, degraded, unavailable]}
+        health_reason: {type: string, description: Why the volume is not writable; empty if it is}
+        attached_host: {type: [string, "null"]}
+        limits: {$ref: "#/components/schemas/Limits"}
+        created_at: {type: string, format: date-time}
+    VolumePage:
+      type: object
+      additionalProperties: false
+      required: [volumes, next_page_token, unreachable_zones]
+      properties:
+        volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
+        next_page_token: {type: [string, "null"]}
+        unreachable_zones: {type: array, items: {type: string}}
+    Attachment:
+      description: Holds a secret that opens the volume until it is detached.
+      type: object
+      additionalProperties: false
+      required: [id, name, zone, host, size_bytes, controllers, config]
+      properties:
+        id: {$ref: "#/components/schemas/VolumeId"}
+        name: {type: string}
+        zone: {type: string}
+        host: {type: string}
+        size_bytes: *count
+        controllers: {type: array, items: {type: string, description: "host:port"}}
+        config:
+          description: >
+            VolumeConfig of src/protocol/volume.proto in the standard JSON mapping of protobuf, with
+            the original field names: 64-bit integers are decimal strings and bytes are base64.
+          type: object
+          required: [volume_id, version, epoch, primary, mirror, size_bytes, attachment_number,
+                     attachment_secret]
+          properties:
+            volume_id: &decimal {type: string, pattern: "^[0-9]+$"}
+            version: *decimal
+            epoch: *decimal
+            size_bytes: *decimal
+            attachment_number: *decimal
+            attachment_secret: {type: string, contentEncoding: base64}
+            primary: &member
+              type: object
+              required: [node_id, server_name, address]
+              properties:
+                node_id: *decimal
+                server_name: {type: string}
+                address: {type: string}
+            mirror: *member
+    RecoveryEntry:
+      type: object
+      additionalProperties: false
+      required: [volume_id, tenant, is_active, reason, has_waiting_writer, remaining_bytes,
+                 bytes_per_second, degraded_seconds, estimated_seconds, source_server, target_server]
+      properties:
+        volume_id: {$ref: "#/components/schemas/VolumeId"}
+        tenant: {type: string}
+        is_active: {type: boolean}
+        reason: {type: string, description: Why the volume waits}
+        has_waiting_writer: {type: boolean}
+        remaining_bytes: *count
+        bytes_per_second: *count
+        degraded_seconds: {type: number}
+        estimated_seconds: {type: [number, "null"]}
+        source_server: {type: string}
+        target_server: {type: string}
+    RecoveryStatus:
+      type: object
+      additionalProperties: false
+      required: [zone, budget, budget_bytes_per_second, rejoin_bytes_per_second,
+                 granted_bytes_per_second, queued_count, active_count, copied_bytes_total,
+                 rejoin_bytes_total, queued_count_by_reason, estimated_seconds, capacity_bytes,
+                 provisioned_bytes, entries]
+      properties:
+        zone: {type: string}
+        budget: {type: string, description: As the operator set it}
+        budget_bytes_per_second:
+          description: The effective budget, never below rejoin_bytes_per_second
+          type: integer
+        rejoin_bytes_per_second: *count
+        granted_bytes_per_second: *count
+        queued_count: *count
+        active_count: *count
+        copied_bytes_total: *count
+        rejoin_bytes_total: *count
+        queued_count_by_reason: {type: object, additionalProperties: *count}
+        estimated_seconds: {type: [number, "null"]}
+        capacity_bytes: *count
+        provisioned_bytes: *count
+        entries: {type: array, items: {$ref: "#/components/schemas/RecoveryEntry"}}
+    Server:
+      description: The figures are sums over the server's shards.
+      type: object
+      additionalProperties: false
+      required: [name, rack, address, is_up, shard_count, capacity_bytes, provisioned_bytes,
+                 bandwidth_bytes_per_second, primary_count, mirror_count]
+      properties:
+        name: {type: string}
+        rack: {type: string}
+        address: {type: string}
+        is_up: {type: boolean}
+        shard_count: *count
+        capacity_bytes: *count
+        provisioned_bytes: *count
+        bandwidth_bytes_per_second: *count
+        primary_count: *count
+        mirror_count: *count
+    ZoneSummary:
+      type: object
+      additionalProperties: false
+      required: [server_count, up_server_count, capacity_bytes, provisioned_bytes, healthy_count,
+                 degraded_count, unavailable_count]
+      properties:
+        server_count: *count
+        up_server_count: *count
+        capacity_bytes: *count
+        provisioned_bytes: *count
+        healthy_count: *count
+        degraded_count: *count
+        unavailable_count: *count
+    ServerList:
+      type: object
+      additionalProperties: false
+      required: [zone, summary, servers]
+      properties:
+        zone: {type: string}
+        summary: {$ref: "#/components/schemas/ZoneSummary"}
+        servers: {type: array, items: {$ref: "#/components/schemas/Server"}}
+    RegionStatus:
+      type: object
+      additionalProperties: false
+      required: [zones]
+      properties:
+        zones:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [zone, summary, recovery, errors]
+            properties:
+              zone: {type: string}
+              summary: {oneOf: [{$ref: "#/components/schemas/ZoneSummary"}, {type: "null"}]}
+              recovery: {oneOf: [{$ref: "#/components/schemas/RecoveryStatus"}, {type: "null"}]}
+              errors: {type: array, items: {$ref: "#/components/schemas/Error"}}
