@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/status.h"
+#include "common/types.h"
+#include "io/network.h"
+#include "io/runtime.h"
+#include "protocol/volume.pb.h"
+
+namespace bulkhead {
+
+// The result of an attach call: all that a client needs to reach the volume.
+struct VolumeAttachment {
+  std::string zone;
+  // Asked only when no member of `config` knows where the volume is.
+  std::vector<std::string> controllers;
+  // Includes the attachment number and secret.
+  pb::VolumeConfig config;
+};
+
+struct BlockStatus {
+  // Of the first `described_length` bytes (at least one), all but `data_ranges` read as zeros.
+  std::uint64_t described_length = 0;
+  // Sorted and disjoint. Offsets are from the start of the volume.
+  std::vector<ByteRange> data_ranges;
+};
+
+// I/O at any byte offset and length. A completed write is durable on two replicas, so there is no
+// flush. Each 4 KiB block of a request is atomic; the request as a whole is not. Overlapping writes
+// apply in the order of the calls.
+//
+// Requests wait through any failure, without a timeout. The only errors are:
+//   OUT_OF_RANGE       the request ends past get_size()
+//   DATA_LOSS          a block is unreadable on both replicas
+//   PERMISSION_DENIED  the attachment has ended or the volume was deleted; final
+//
+// Callbacks run from the event loop, never from inside a call. They may start requests, but must
+// not destroy the volume. Destroying it drops the pending callbacks; their writes may still apply.
+class AttachedVolume {
+ public:
+  using ReadCallback = absl::AnyInvocable<void(Result<Buffer>)>;
+  using WriteCallback = absl::AnyInvocable<void(const Status&)>;
+  using BlockStatusCallback = absl::AnyInvocable<void(Result<BlockStatus>)>;
+
+  virtual ~AttachedVolume() = default;
+
+  virtual void read(ByteRange range, ReadCallback on_done) = 0;
+  virtual void write(std::uint64_t offset, Buffer data, WriteCallback on_done) = 0;
+  // Also serves as trim: whole blocks are deallocated.
+  virtual void write_zeros(ByteRange range, WriteCallback on_done) = 0;
+  // `range` must not be empty.
+  virtual void get_block_status(ByteRange range, BlockStatusCallback on_done) = 0;
+
+  // The latest size seen. An idle volume learns of a resize with its next request.
+  [[nodiscard]] virtual std::uint64_t get_size() const = 0;
+};
+
+// Both are optional.
+struct VolumeHandlers {
+  // A later config of this attachment. A caller that stores it restarts without the controller.
+  absl::AnyInvocable<void(const pb::VolumeConfig&)> on_config_changed;
+  // The attachment has ended. Runs once, after the pending requests have failed.
+  absl::AnyInvocable<void(const Status&)> on_ended;
+};
+
+struct ClientContext;
+
+// The volumes of one thread, which share one connection per node. It must outlive them.
+class BlockClient {
+ public:
+  BlockClient(Runtime& runtime, Network& network);
+  ~BlockClient();
+
+  // Sends nothing before the first request. An attachment must be open in only one place at a
+  // time, because a partial block is written by read-modify-write.
+  std::unique_ptr<AttachedVolume> open_volume(VolumeAttachment attachment,
+                                              VolumeHandlers handlers = {});
+
+ private:
+  std::unique_ptr<ClientContext> context_;
+};
+
+}  // namespace bulkhead
