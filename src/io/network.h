@@ -10,22 +10,15 @@
 #include "common/buffer.h"
 #include "common/status.h"
 #include "common/types.h"
+#include "security/identity.h"
 
 namespace bulkhead {
-
-enum class Role { kServer, kController, kPlacement, kApi, kAgent, kEtcd };
-
-// What a peer's certificate proves. `zone` is empty for the regional roles, kApi and kAgent.
-struct Identity {
-  Role role = Role::kServer;
-  std::string zone;
-  std::string name;
-};
 
 inline constexpr std::size_t kMaxMessageSize = 16 * kMiB;
 inline constexpr std::size_t kMaxPayloadSize = kMaxIoSize;
 
-// One protobuf message and its bulk data. `message` is valid only during the callback.
+// One protobuf message and its bulk data. `message` is valid only during the callback. `payload`
+// may be a slice of a receive buffer, so its address is not always aligned for O_DIRECT.
 struct Frame {
   std::span<const std::uint8_t> message;
   Buffer payload;

@@ -1,0 +1,1 @@
+bulkhead_add_component(daemon DEPENDS bulkhead_io)

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/config_reader.h"
+#include "common/file_descriptor.h"
+#include "common/status.h"
+#include "io/event_loop.h"
+#include "io/network.h"
+#include "io/tcp_network.h"
+#include "security/tls_context.h"
+
+namespace bulkhead {
+
+// An event loop and its network, for one thread.
+struct IoContext {
+  std::unique_ptr<EventLoop> loop;
+  std::unique_ptr<Network> network;
+};
+
+// The process setup that all daemons share:
+//
+//   BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
+//   const std::string zone = config.get_string("zone");  // And the role's other keys.
+//   BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kController, zone));
+//   Controller controller(daemon->get_loop(), daemon->get_network(), ...);
+//   daemon->run();
+class Daemon {
+ public:
+  // Reads the common keys (name, tls.*, log_level, metrics_address, busy_poll) and calls
+  // config.finish(). Checks that the certificate has `role` and `zone`, sets up logging, raises the
+  // descriptor limit and blocks the signals that run() handles, so call it before starting threads.
+  static Result<std::unique_ptr<Daemon>> create(ConfigReader& config, Role role,
+                                                std::string_view zone = {});
+
+  // Runs the main loop until it is stopped. SIGTERM or SIGINT calls `on_stop`, which must lead to
+  // get_loop().stop(); without `on_stop`, or on a second signal, the loop stops at once. SIGHUP
+  // reloads the TLS files.
+  void run(Callback on_stop = {});
+
+  // For an additional thread, which calls loop->run().
+  [[nodiscard]] Result<IoContext> create_io_context() const;
+
+  [[nodiscard]] EventLoop& get_loop() { return *main_.loop; }
+  [[nodiscard]] Network& get_network() { return *main_.network; }
+  [[nodiscard]] const std::shared_ptr<TlsContext>& get_tls() const { return tls_; }
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  // Empty if none is configured.
+  [[nodiscard]] const std::string& get_metrics_address() const { return metrics_address_; }
+
+ private:
+  void watch_signals();
+  void handle_signal(int signal_number);
+
+  std::string name_;
+  std::string metrics_address_;
+  Encryption encryption_ = Encryption::kBetweenMachines;
+  EventLoopOptions loop_options_;
+  std::shared_ptr<TlsContext> tls_;
+  FileDescriptor signals_;
+  Callback on_stop_;
+  IoContext main_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+
+#include "common/status.h"
+#include "common/types.h"
+#include "io/runtime.h"
+
+namespace bulkhead {
+
+class Ring;
+
+struct EventLoopOptions {
+  // How long to poll before blocking, while events are frequent and processors are idle.
+  Duration busy_poll_limit = std::chrono::microseconds(50);
+};
+
+// The production Runtime, on io_uring and CLOCK_BOOTTIME. It must outlive everything that uses it.
+// A timer fires only after the socket data that had arrived by its deadline was delivered, so a
+// pause of this process does not look like the silence of a peer.
+class EventLoop final : public Runtime {
+ public:
+  static Result<std::unique_ptr<EventLoop>> create(const EventLoopOptions& options = {});
+  ~EventLoop() override;
+
+  // Handles events until stop(). May be called again afterwards.
+  void run();
+  // Makes the current or else the next run() return. Thread-safe.
+  void stop();
+  // Runs `callback` on the loop's thread, in posting order. Thread-safe.
+  void post(Callback callback);
+
+  Time get_time() override;
+  WallTime get_wall_time() override;
+  std::uint64_t get_random() override;
+  TimerId schedule(Duration delay, Callback callback) override;
+  void cancel(TimerId id) override;
+
+  // For the implementations of streams and disks.
+  Ring& get_ring();
+  // Runs `callback` after the zero-delay timers of this iteration, just before submission.
+  void schedule_flush(Callback callback);
+  // Returns a function that is like post(), but may outlive the loop and then does nothing.
+  absl::AnyInvocable<void(Callback)> create_poster();
+
+ private:
+  struct State;
+  explicit EventLoop(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace bulkhead

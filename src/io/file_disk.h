@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "common/file_descriptor.h"
+#include "common/status.h"
+#include "common/types.h"
+#include "io/disk.h"
+#include "io/event_loop.h"
+
+namespace bulkhead {
+
+struct DiskFileOptions {
+  std::filesystem::path path;
+  // A missing file is created at this size, rounded down to whole blocks; 0 requires it to exist.
+  // An existing file or device keeps its size.
+  std::uint64_t creation_size = 0;
+  bool preallocate = true;
+};
+
+// A file or block device, opened with O_DIRECT and locked against other processes.
+struct DiskFile {
+  std::filesystem::path path;
+  FileDescriptor descriptor;
+  std::uint64_t size = 0;  // A multiple of kBlockSize.
+};
+
+// Blocks. The result may be shared between threads.
+Result<std::shared_ptr<const DiskFile>> open_disk_file(const DiskFileOptions& options);
+
+// A Disk over the block-aligned `range` of `file`, so that each shard has its own.
+std::unique_ptr<Disk> create_file_disk(EventLoop& loop, std::shared_ptr<const DiskFile> file,
+                                       ByteRange range);
+
+// A Disk over a whole file.
+Result<std::unique_ptr<Disk>> open_file_disk(EventLoop& loop, const DiskFileOptions& options);
+
+}  // namespace bulkhead

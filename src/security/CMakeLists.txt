@@ -1,0 +1,1 @@
+bulkhead_add_component(security DEPENDS bulkhead_common OpenSSL::SSL OpenSSL::Crypto)

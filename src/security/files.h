@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+
+namespace bulkhead {
+
+enum class FileAccess { kOwnerOnly, kWorldReadable };
+
+// Replaces `path` atomically and durably: after a crash it has the old or the new content.
+Status write_file_atomically(const std::filesystem::path& path, std::string_view content,
+                             FileAccess access = FileAccess::kOwnerOnly);
+// Makes the creation, renaming or removal of `path` durable.
+Status sync_parent_directory(const std::filesystem::path& path);
+
+// Fails with kNotFound if `path` does not exist.
+Result<std::string> read_file(const std::filesystem::path& path);
+// Also refuses a file that every user can read or write.
+Result<std::string> read_secret_file(const std::filesystem::path& path);
+
+}  // namespace bulkhead

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace bulkhead {
+
+enum class Role { kServer, kController, kPlacement, kApi, kAgent, kEtcd };
+
+// What a peer's certificate proves. `zone` is empty for the regional roles, kApi and kAgent.
+struct Identity {
+  Role role = Role::kServer;
+  std::string zone;
+  std::string name;
+
+  bool operator==(const Identity&) const = default;
+};
+
+constexpr bool is_regional(Role role) { return role == Role::kApi || role == Role::kAgent; }
+
+// "server", "controller", "placement", "api", "agent" or "etcd".
+std::string_view get_role_name(Role role);
+std::optional<Role> find_role(std::string_view name);
+// For messages: "server a-1 of zone a".
+std::string format_identity(const Identity& identity);
+
+}  // namespace bulkhead
