@@ -1,0 +1,87 @@
+#include "sim/scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+
+namespace bulkhead::sim {
+namespace {
+
+// An event id is the order of scheduling, followed by the index of the event's slot.
+constexpr int kSlotIndexBits = 24;
+constexpr std::uint64_t kSlotIndexMask = (std::uint64_t{1} << kSlotIndexBits) - 1;
+
+}  // namespace
+
+Scheduler::EventId Scheduler::schedule(Duration delay, Callback callback, Group* group) {
+  if (free_slot_indexes_.empty()) {
+    BULKHEAD_CHECK(slots_.size() <= kSlotIndexMask, "too many pending events");
+    free_slot_indexes_.push_back(slots_.size());
+    slots_.emplace_back();
+  }
+  const EventId id = (++scheduled_count_ << kSlotIndexBits) | free_slot_indexes_.back();
+  free_slot_indexes_.pop_back();
+  get_slot(id) = {id, group, std::move(callback)};
+  queue_.push({now_ + std::max(delay, Duration::zero()), id});
+  return id;
+}
+
+void Scheduler::cancel(EventId id) {
+  if (id != 0 && get_slot(id).id == id) release_slot(id);
+}
+
+void Scheduler::cancel_group(const Group* group) {
+  // Destroying a callback may schedule events, which invalidates iterators.
+  for (std::size_t index = 0; index < slots_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    if (slots_[index].group == group) cancel(slots_[index].id);
+  }
+}
+
+void Scheduler::resume_group(Group& group) {
+  group.is_suspended = false;
+  for (const EventId id : std::exchange(group.deferred_ids, {})) queue_.push({now_, id});
+}
+
+void Scheduler::run_for(Duration duration) {
+  const Duration deadline = now_ + duration;
+  while (run_next_event(deadline)) {
+  }
+}
+
+bool Scheduler::run_until(absl::FunctionRef<bool()> predicate, Duration timeout) {
+  const Duration deadline = now_ + timeout;
+  while (!predicate()) {
+    if (!run_next_event(deadline)) return predicate();
+  }
+  return true;
+}
+
+Scheduler::Slot& Scheduler::get_slot(EventId id) { return slots_[id & kSlotIndexMask]; }
+
+Callback Scheduler::release_slot(EventId id) {
+  free_slot_indexes_.push_back(id & kSlotIndexMask);
+  return std::exchange(get_slot(id), {}).callback;
+}
+
+bool Scheduler::run_next_event(Duration deadline) {
+  while (!queue_.empty() && queue_.top().time <= deadline) {
+    const auto [time, id] = queue_.top();
+    queue_.pop();
+    const Slot& slot = get_slot(id);
+    if (slot.id != id) continue;
+    if (slot.group != nullptr && slot.group->is_suspended) {
+      slot.group->deferred_ids.push_back(id);
+      continue;
+    }
+    now_ = time;
+    ++event_count_;
+    add_to_digest(time.count() ^ id);
+    release_slot(id)();
+    return true;
+  }
+  now_ = deadline;
+  return false;
+}
+
+}  // namespace bulkhead::sim

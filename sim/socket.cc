@@ -1,0 +1,262 @@
+#include "sim/socket.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "sim/process.h"
+
+namespace bulkhead::sim {
+namespace {
+
+constexpr std::size_t kFrameHeaderSize = 8;
+
+class SimConnection final : public Connection {
+ public:
+  explicit SimConnection(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
+  ~SimConnection() override { socket_->close(); }
+
+  void set_handlers(ConnectionHandlers handlers) override {
+    socket_->set_handlers(std::move(handlers));
+  }
+  void send(const google::protobuf::MessageLite& message, Buffer payload) override {
+    socket_->send(message, std::move(payload));
+  }
+  [[nodiscard]] std::size_t get_unsent_bytes() const override {
+    return socket_->get_unsent_bytes();
+  }
+  [[nodiscard]] const Identity& get_peer() const override { return socket_->get_peer(); }
+
+ private:
+  std::shared_ptr<Socket> socket_;
+};
+
+bool is_handshake_valid(const Identity& client, const Identity& server,
+                        const ConnectOptions& options) {
+  return server.role == options.role && server.zone == options.zone &&
+         (client.zone.empty() || client.zone == server.zone);
+}
+
+}  // namespace
+
+std::size_t Socket::Packet::get_size() const {
+  return kFrameHeaderSize + message.size() + payload.size();
+}
+
+Frame Socket::Packet::get_frame() const {
+  return {{reinterpret_cast<const std::uint8_t*>(message.data()), message.size()}, payload};
+}
+
+Socket::Socket(Fabric& fabric, Process& process, std::string listen_address)
+    : fabric_(fabric),
+      process_(&process),
+      id_(++fabric.socket_count_),
+      host_(process.get_host()),
+      listen_address_(std::move(listen_address)) {}
+
+std::shared_ptr<Socket> Socket::open(Fabric& fabric, Process& process, const std::string& address) {
+  auto socket = std::make_shared<Socket>(fabric, process, address);
+  fabric.sockets_.emplace(socket->id_, socket);
+  if (process.is_crashed()) socket->close();
+  return socket;
+}
+
+std::unique_ptr<Connection> Socket::connect(Fabric& fabric, Process& process,
+                                            const ConnectOptions& options) {
+  auto socket = open(fabric, process, options.address);
+  const auto timeout_id =
+      socket->schedule_failure(options.timeout, absl::DeadlineExceededError("connect timed out"));
+  fabric.scheduler_.schedule(
+      2 * fabric.options_.latency.draw(fabric.random_),
+      [socket, options, timeout_id] { socket->reach_listener(options, timeout_id); });
+  return std::make_unique<SimConnection>(std::move(socket));
+}
+
+// The kernel's part of accepting, which also works while the listening process is paused.
+void Socket::reach_listener(const ConnectOptions& options, Scheduler::EventId timeout_id) {
+  if (process_ == nullptr) return;
+  const auto entry = fabric_.ports_.find(options.address);
+  if (entry != fabric_.ports_.end()) {
+    port_ = &entry->second;
+    peer_host_ = port_->host;
+    if (!fabric_.is_reachable(host_, peer_host_) || !fabric_.is_reachable(peer_host_, host_)) {
+      return;
+    }
+  }
+  fabric_.scheduler_.cancel(timeout_id);
+  if (port_ == nullptr || port_->process == nullptr || !*port_->on_accept) {
+    schedule_failure({}, absl::UnavailableError("connection refused"));
+    return;
+  }
+  timeout_id = schedule_failure(fabric_.options_.handshake_timeout,
+                                absl::DeadlineExceededError("handshake timed out"));
+  port_->process->post(
+      2 * fabric_.options_.latency.draw(fabric_.random_),
+      [self = shared_from_this(), options, timeout_id] { self->accept(options, timeout_id); });
+}
+
+void Socket::accept(const ConnectOptions& options, Scheduler::EventId timeout_id) {
+  if (process_ == nullptr || is_reset_) return;
+  fabric_.scheduler_.cancel(timeout_id);
+  const auto on_accept = port_->on_accept;
+  if (!*on_accept) return reset();
+  if (!is_handshake_valid(process_->get_identity(), port_->process->get_identity(), options)) {
+    schedule_failure({}, absl::PermissionDeniedError("the peer has the wrong role or zone"));
+    return;
+  }
+  peer_identity_ = port_->process->get_identity();
+  peer_ = open(fabric_, *port_->process, listen_address_);
+  sender_ = peer_;
+  peer_->is_accepted_ = true;
+  peer_->port_ = port_;
+  peer_->peer_host_ = host_;
+  peer_->peer_identity_ = process_->get_identity();
+  peer_->peer_ = shared_from_this();
+  peer_->sender_ = peer_->peer_;
+  schedule_flush();
+  (*on_accept)(std::make_unique<SimConnection>(peer_));
+}
+
+void Socket::send(const google::protobuf::MessageLite& message, Buffer payload) {
+  if (process_ == nullptr) return;
+  Packet packet{message.SerializeAsString(), std::move(payload)};
+  BULKHEAD_CHECK(
+      packet.message.size() <= kMaxMessageSize && packet.payload.size() <= kMaxPayloadSize,
+      "message size={} payload size={}", packet.message.size(), packet.payload.size());
+  unsent_bytes_ += packet.get_size();
+  unsent_packets_.push_back(std::move(packet));
+  schedule_flush();
+}
+
+void Socket::close() {
+  if (std::exchange(process_, nullptr) == nullptr) return;
+  const auto self = shared_from_this();
+  fabric_.sockets_.erase(id_);
+  unsent_packets_.clear();
+  unsent_bytes_ = 0;
+  const auto peer = std::exchange(peer_, nullptr);
+  if (peer != nullptr && fabric_.hosts_[host_].is_powered) {
+    peer->enqueue_incoming({.is_end_of_stream = true});
+  } else if (peer != nullptr) {
+    // Nothing is retransmitted after a power loss. The peer learns of it only by sending.
+    auto& packets = peer->incoming_packets_;
+    packets.resize(fabric_.random_.draw_between(peer->arrived_count_, packets.size()));
+    peer->incoming_bytes_ = 0;
+    for (const Packet& packet : packets) peer->incoming_bytes_ += packet.get_size();
+  }
+  // A handler may be running, so a later event destroys them.
+  fabric_.scheduler_.schedule({}, [self] { self->handlers_ = {}; });
+}
+
+void Socket::reset() {
+  for (Socket* socket : {this, peer_.get()}) {
+    if (socket == nullptr) continue;
+    socket->is_reset_ = true;
+    socket->schedule_failure(fabric_.options_.latency.draw(fabric_.random_),
+                             absl::UnavailableError("connection reset"));
+  }
+}
+
+Scheduler::EventId Socket::schedule_failure(Duration delay, Status status) {
+  if (process_ == nullptr) return 0;
+  return process_->schedule(
+      delay, [self = shared_from_this(), status = std::move(status)] { self->fail(status); });
+}
+
+void Socket::fail(const Status& status) {
+  if (process_ == nullptr) return;
+  close();
+  if (handlers_.on_closed) handlers_.on_closed(status);
+}
+
+void Socket::schedule_flush() {
+  if (peer_ == nullptr || unsent_packets_.empty() || is_flush_scheduled_) return;
+  is_flush_scheduled_ = true;
+  process_->post({}, [self = shared_from_this()] { self->flush(); });
+}
+
+void Socket::flush() {
+  is_flush_scheduled_ = false;
+  while (peer_ != nullptr && !unsent_packets_.empty() &&
+         peer_->incoming_bytes_ < fabric_.options_.socket_buffer_size) {
+    Packet packet = std::move(unsent_packets_.front());
+    unsent_packets_.pop_front();
+    unsent_bytes_ -= packet.get_size();
+    port_->byte_count += packet.get_size();
+    ++fabric_.frame_count_;
+    fabric_.scheduler_.add_to_digest(packet.get_size());
+    if (fabric_.observer_) {
+      fabric_.observer_({process_->get_identity(), peer_identity_, listen_address_, is_accepted_,
+                         packet.get_frame()});
+    }
+    peer_->enqueue_incoming(std::move(packet));
+  }
+}
+
+void Socket::enqueue_incoming(Packet packet) {
+  const Duration now = fabric_.scheduler_.get_time();
+  link_idle_time_ =
+      std::max(link_idle_time_, now) +
+      from_seconds(static_cast<double>(packet.get_size()) / fabric_.options_.bytes_per_second);
+  packet.arrival_time = link_idle_time_ + fabric_.options_.latency.draw(fabric_.random_);
+  incoming_bytes_ += packet.get_size();
+  if (!is_delivery_pending_) schedule_delivery(packet.arrival_time - now);
+  incoming_packets_.push_back(std::move(packet));
+}
+
+void Socket::schedule_delivery(Duration delay) {
+  is_delivery_pending_ = true;
+  fabric_.scheduler_.schedule(delay, [self = shared_from_this()] { self->deliver(); });
+}
+
+void Socket::retry_delivery() {
+  if (!fabric_.is_reachable(peer_host_, host_)) {
+    return fabric_.stalled_sockets_.push_back(shared_from_this());
+  }
+  schedule_delivery(fabric_.random_.draw_duration({}, fabric_.options_.max_retransmission_delay));
+}
+
+// The kernel's part of receiving.
+void Socket::deliver() {
+  if (!fabric_.is_reachable(peer_host_, host_)) return retry_delivery();
+  is_delivery_pending_ = false;
+  if (process_ == nullptr) {
+    incoming_packets_.clear();
+    arrived_count_ = incoming_bytes_ = 0;
+    const auto sender = sender_.lock();
+    if (sender && sender->process_ != nullptr) sender->enqueue_incoming({.is_end_of_stream = true});
+    return;
+  }
+  const Duration now = fabric_.scheduler_.get_time();
+  const bool was_idle = arrived_count_ == 0;
+  while (arrived_count_ < incoming_packets_.size()) {
+    const Duration delay = incoming_packets_[arrived_count_].arrival_time - now;
+    if (delay > Duration::zero()) {
+      schedule_delivery(delay);
+      break;
+    }
+    ++arrived_count_;
+  }
+  if (!process_->is_paused()) return dispatch();
+  if (was_idle) process_->post({}, [self = shared_from_this()] { self->dispatch(); });
+}
+
+void Socket::dispatch() {
+  while (process_ != nullptr && !is_reset_ && arrived_count_ > 0) {
+    if (process_->is_paused()) {
+      process_->post({}, [self = shared_from_this()] { self->dispatch(); });
+      break;
+    }
+    Packet packet = std::move(incoming_packets_.front());
+    incoming_packets_.pop_front();
+    --arrived_count_;
+    incoming_bytes_ -= packet.get_size();
+    if (packet.is_end_of_stream) return fail(absl::UnavailableError("connection closed by peer"));
+    // The receiver gets its own, aligned copy, as from a real socket.
+    packet.payload = Buffer::copy_from(packet.payload.as_span());
+    if (handlers_.on_frame) handlers_.on_frame(packet.get_frame());
+  }
+  if (peer_ != nullptr) peer_->schedule_flush();
+}
+
+}  // namespace bulkhead::sim
