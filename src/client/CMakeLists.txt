@@ -1,0 +1,1 @@
+bulkhead_add_component(client DEPENDS bulkhead_protocol absl::inlined_vector)

@@ -1,0 +1,212 @@
+#include "client/block_client.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "client/client_context.h"
+#include "client/volume_session.h"
+
+namespace bulkhead {
+namespace {
+
+// Bounds the work that one request without a payload gives a server.
+constexpr std::uint64_t kMaxMetadataRangeLength = kGiB;
+
+ByteRange expand_to_blocks(ByteRange range) {
+  const std::uint64_t offset = round_down(range.offset, kBlockSize);
+  return {offset, round_up(range.get_end(), kBlockSize) - offset};
+}
+
+ByteRange intersect_ranges(ByteRange left, ByteRange right) {
+  const std::uint64_t offset = std::max(left.offset, right.offset);
+  const std::uint64_t end = std::min(left.get_end(), right.get_end());
+  return {offset, end > offset ? end - offset : 0};
+}
+
+// The prefix of `range` that one operation writes: a part of one block, or whole blocks.
+ByteRange get_first_piece(ByteRange range, std::uint64_t max_length) {
+  const std::uint64_t offset_in_block = range.offset % kBlockSize;
+  if (offset_in_block != 0 || range.length < kBlockSize) {
+    return {range.offset, std::min(range.length, kBlockSize - offset_in_block)};
+  }
+  return {range.offset, std::min(round_down(range.length, kBlockSize), max_length)};
+}
+
+ByteRange remove_prefix(ByteRange range, std::uint64_t length) {
+  return {range.offset + length, range.length - length};
+}
+
+BlockStatus clip_block_status(const pb::IoReply& reply, ByteRange requested, ByteRange aligned) {
+  const ByteRange described = intersect_ranges(
+      requested, {aligned.offset, std::min(aligned.length, reply.described_length())});
+  BlockStatus status{.described_length = described.length};
+  for (const pb::DataRange& data_range : reply.data_ranges()) {
+    const ByteRange range = intersect_ranges(described, {data_range.offset(), data_range.length()});
+    if (range.length > 0) status.data_ranges.push_back(range);
+  }
+  return status;
+}
+
+// Completes a request when all its pieces have, with the first error.
+class PieceJoiner {
+ public:
+  explicit PieceJoiner(AttachedVolume::WriteCallback on_done) : on_done_(std::move(on_done)) {}
+
+  void add_piece() { ++pending_count_; }
+  void complete_piece(const Status& status) {
+    status_.Update(status);
+    if (--pending_count_ == 0) on_done_(status_);
+  }
+
+ private:
+  AttachedVolume::WriteCallback on_done_;
+  std::size_t pending_count_ = 0;
+  Status status_;
+};
+
+// Turns byte ranges into the operations of an IoQueue.
+class SplittingVolume final : public AttachedVolume {
+ public:
+  SplittingVolume(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers)
+      : session_(context, std::move(attachment), std::move(handlers)),
+        deferral_timer_(context.runtime) {}
+
+  void read(ByteRange range, ReadCallback on_done) override {
+    if (Status status = check_range(range); !status.ok() || range.length == 0) {
+      return defer(status.ok() ? Result<Buffer>(Buffer()) : status, std::move(on_done));
+    }
+    const ByteRange aligned = expand_to_blocks(range);
+    if (aligned.length > kMaxIoSize) {
+      push_large_read(range, std::move(on_done));
+    } else {
+      session_.get_queue().push_read(
+          aligned, [range, on_done = std::move(on_done)](const Status& status, const pb::IoReply&,
+                                                         const Buffer& data) mutable {
+            if (!status.ok()) return on_done(status);
+            on_done(data.slice(range.offset % kBlockSize, range.length));
+          });
+    }
+    session_.advance();
+  }
+
+  void write(std::uint64_t offset, Buffer data, WriteCallback on_done) override {
+    push_pieces({offset, data.size()}, kMaxIoSize, std::move(on_done),
+                [&](ByteRange piece, IoQueue::Completion completion) {
+                  session_.get_queue().push_write(piece.offset,
+                                                  data.slice(piece.offset - offset, piece.length),
+                                                  std::move(completion));
+                });
+  }
+
+  void write_zeros(ByteRange range, WriteCallback on_done) override {
+    push_pieces(range, kMaxMetadataRangeLength, std::move(on_done),
+                [&](ByteRange piece, IoQueue::Completion completion) {
+                  IoQueue& queue = session_.get_queue();
+                  if (piece.length >= kBlockSize) {
+                    return queue.push_write_zeros(piece, std::move(completion));
+                  }
+                  queue.push_write(piece.offset, Buffer::allocate_zeroed(piece.length),
+                                   std::move(completion));
+                });
+  }
+
+  void get_block_status(ByteRange range, BlockStatusCallback on_done) override {
+    const Status status = range.length == 0
+                              ? absl::OutOfRangeError("the block status range is empty")
+                              : check_range(range);
+    if (!status.ok()) return defer(Result<BlockStatus>(status), std::move(on_done));
+    ByteRange aligned = expand_to_blocks(range);
+    aligned.length = std::min(aligned.length, kMaxMetadataRangeLength);
+    session_.get_queue().push_block_status(
+        aligned, [range, aligned, on_done = std::move(on_done)](
+                     const Status& reply_status, const pb::IoReply& reply, const Buffer&) mutable {
+          if (!reply_status.ok()) return on_done(reply_status);
+          on_done(clip_block_status(reply, range, aligned));
+        });
+    session_.advance();
+  }
+
+  [[nodiscard]] std::uint64_t get_size() const override { return session_.get_size(); }
+
+ private:
+  [[nodiscard]] Status check_range(ByteRange range) const {
+    if (range.offset <= get_size() && range.length <= get_size() - range.offset) return {};
+    return make_error(StatusCode::kOutOfRange,
+                      "offset {} with length {} ends past the volume's size of {} bytes",
+                      range.offset, range.length, get_size());
+  }
+
+  template <typename PushPiece>
+  void push_pieces(ByteRange range, std::uint64_t max_piece_length, WriteCallback on_done,
+                   const PushPiece& push_piece) {
+    if (Status status = check_range(range); !status.ok() || range.length == 0) {
+      return defer(std::move(status), std::move(on_done));
+    }
+    if (get_first_piece(range, max_piece_length) == range) {
+      push_piece(range, [on_done = std::move(on_done)](const Status& status, const pb::IoReply&,
+                                                       const Buffer&) mutable { on_done(status); });
+      return session_.advance();
+    }
+    const auto joiner = std::make_shared<PieceJoiner>(std::move(on_done));
+    while (range.length > 0) {
+      const ByteRange piece = get_first_piece(range, max_piece_length);
+      joiner->add_piece();
+      push_piece(piece, [joiner](const Status& status, const pb::IoReply&, const Buffer&) {
+        joiner->complete_piece(status);
+      });
+      range = remove_prefix(range, piece.length);
+    }
+    session_.advance();
+  }
+
+  void push_large_read(ByteRange range, ReadCallback on_done) {
+    const Buffer result = Buffer::allocate(range.length);
+    const auto joiner = std::make_shared<PieceJoiner>(
+        [result, on_done = std::move(on_done)](const Status& status) mutable {
+          on_done(status.ok() ? Result<Buffer>(result) : status);
+        });
+    for (ByteRange rest = expand_to_blocks(range); rest.length > 0;) {
+      const ByteRange piece = get_first_piece(rest, kMaxIoSize);
+      joiner->add_piece();
+      session_.get_queue().push_read(
+          piece, [=](const Status& status, const pb::IoReply&, const Buffer& data) {
+            if (status.ok()) {
+              const ByteRange used = intersect_ranges(range, piece);
+              std::memcpy(result.data() + (used.offset - range.offset),
+                          data.data() + (used.offset - piece.offset), used.length);
+            }
+            joiner->complete_piece(status);
+          });
+      rest = remove_prefix(rest, piece.length);
+    }
+  }
+
+  // Completes a request that needs no server, from the event loop.
+  template <typename Value, typename Function>
+  void defer(Value result, Function on_done) {
+    deferred_.emplace_back([result = std::move(result), on_done = std::move(on_done)]() mutable {
+      on_done(std::move(result));
+    });
+    deferral_timer_.start(Duration::zero(), [this] {
+      for (Callback& callback : std::exchange(deferred_, {})) callback();
+    });
+  }
+
+  VolumeSession session_;
+  std::vector<Callback> deferred_;
+  Timer deferral_timer_;
+};
+
+}  // namespace
+
+BlockClient::BlockClient(Runtime& runtime, Network& network)
+    : context_(std::make_unique<ClientContext>(runtime, network)) {}
+
+BlockClient::~BlockClient() = default;
+
+std::unique_ptr<AttachedVolume> BlockClient::open_volume(VolumeAttachment attachment,
+                                                         VolumeHandlers handlers) {
+  return std::make_unique<SplittingVolume>(*context_, std::move(attachment), std::move(handlers));
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "client/node_link.h"
+#include "client/volume_locator.h"
+
+namespace bulkhead {
+
+class VolumeSession;
+
+// What the volumes of one BlockClient share.
+struct ClientContext {
+  ClientContext(Runtime& runtime, Network& network) : runtime(runtime), network(network) {}
+
+  std::shared_ptr<NodeLink> get_link(const std::string& zone, const std::string& address);
+  VolumeLocator& get_locator(const std::string& zone, const std::vector<std::string>& controllers);
+
+  Runtime& runtime;
+  Network& network;
+  // Ids are never reused, so a late message matches nothing.
+  std::uint64_t last_request_id = 0;
+  pb::ClientMessage io_message;  // Reused, to save an allocation for each request.
+  std::map<std::pair<std::string, VolumeId>, VolumeSession*> sessions;
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<NodeLink>> links;
+  std::map<std::pair<std::string, std::vector<std::string>>, VolumeLocator> locators;
+};
+
+}  // namespace bulkhead

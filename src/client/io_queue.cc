@@ -1,0 +1,212 @@
+#include "client/io_queue.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "protocol/error.h"
+
+namespace bulkhead {
+
+std::uint64_t IoQueue::Operation::get_payload_size() const {
+  return kind == pb::IoRequest::READ || kind == pb::IoRequest::WRITE ? range.length : 0;
+}
+
+// Leaves `data` empty if the block must be read first.
+void IoQueue::Operation::apply_patches() {
+  if (patches.empty()) return;
+  if (data.empty()) {
+    std::vector<ByteRange> ranges;
+    ranges.reserve(patches.size());
+    for (const Patch& patch : patches) ranges.push_back({patch.offset, patch.data.size()});
+    std::ranges::sort(ranges, {}, &ByteRange::offset);
+    std::uint64_t covered_length = 0;
+    for (const ByteRange& patched : ranges) {
+      if (patched.offset > covered_length) return;
+      covered_length = std::max(covered_length, patched.get_end());
+    }
+    if (covered_length < kBlockSize) return;
+  }
+  data = data.empty() ? Buffer::allocate(kBlockSize) : Buffer::copy_from(data.as_span());
+  for (const Patch& patch : patches) {
+    std::memcpy(data.data() + patch.offset, patch.data.data(), patch.data.size());
+  }
+  patches.clear();
+}
+
+void IoQueue::push_read(ByteRange range, Completion completion) {
+  push_query(pb::IoRequest::READ, range, std::move(completion));
+}
+
+void IoQueue::push_block_status(ByteRange range, Completion completion) {
+  push_query(pb::IoRequest::BLOCK_STATUS, range, std::move(completion));
+}
+
+void IoQueue::push_write_zeros(ByteRange range, Completion completion) {
+  add_write(pb::IoRequest::WRITE_ZEROS, range)->completions.push_back(std::move(completion));
+}
+
+void IoQueue::push_write(std::uint64_t offset, Buffer data, Completion completion) {
+  const bool is_partial = data.size() < kBlockSize;
+  const ByteRange range{round_down(offset, kBlockSize), is_partial ? kBlockSize : data.size()};
+  // Writes that queue up for the same blocks become one request.
+  const std::optional<Handle> unsent = find_unsent_write(range);
+  // A whole block does not depend on a base read in flight, which may yet fail.
+  const bool can_merge = unsent && (is_partial || (*unsent)->request_id == 0);
+  const auto write = can_merge ? *unsent : add_write(pb::IoRequest::WRITE, range);
+  if (is_partial) {
+    write->patches.push_back({offset - range.offset, std::move(data)});
+  } else {
+    write->patches.clear();
+    write->data = std::move(data);
+  }
+  write->completions.push_back(std::move(completion));
+}
+
+IoQueue::Handle IoQueue::add_operation(pb::IoRequest::Kind kind, ByteRange range,
+                                       WindowIndex window_index) {
+  OperationList& ready = windows_[window_index].ready;
+  const auto operation = ready.emplace(ready.end());
+  operation->kind = kind;
+  operation->range = range;
+  operation->window_index = window_index;
+  ++operation_count_;
+  return operation;
+}
+
+void IoQueue::push_query(pb::IoRequest::Kind kind, ByteRange range, Completion completion) {
+  const auto segment = find_first_segment_after(range.offset);
+  const bool overlaps_write = segment != latest_writes_.end() && segment->first < range.get_end();
+  add_operation(kind, range, overlaps_write ? kOverlappingReads : kReads)
+      ->completions.push_back(std::move(completion));
+}
+
+// The new write waits for the latest writes of its blocks, and takes their place.
+IoQueue::Handle IoQueue::add_write(pb::IoRequest::Kind kind, ByteRange range) {
+  const auto write = add_operation(kind, range, kWrites);
+  if (allows_overlapping_writes_) return write;
+  for (auto found = find_first_segment_after(range.offset);
+       found != latest_writes_.end() && found->first < range.get_end();
+       found = find_first_segment_after(range.offset)) {
+    const auto [offset, segment] = *found;
+    latest_writes_.erase(found);
+    if (offset < range.offset) latest_writes_[offset] = {range.offset, segment.write};
+    if (segment.end > range.get_end()) latest_writes_[range.get_end()] = segment;
+    segment.write->dependents.push_back(write);
+    ++write->blocker_count;
+  }
+  latest_writes_[range.offset] = {range.get_end(), write};
+  if (write->blocker_count > 0) blocked_.splice(blocked_.end(), windows_[kWrites].ready, write);
+  return write;
+}
+
+// Finds a write of exactly `range` whose content can still change and which no later write follows.
+std::optional<IoQueue::Handle> IoQueue::find_unsent_write(ByteRange range) {
+  const auto found = latest_writes_.find(range.offset);
+  if (found == latest_writes_.end() || found->second.end != range.get_end()) return std::nullopt;
+  const auto write = found->second.write;
+  if (write->kind != pb::IoRequest::WRITE || write->range != range || write->is_content_sent) {
+    return std::nullopt;
+  }
+  return write;
+}
+
+// Finds the first segment that ends after `offset`.
+IoQueue::SegmentMap::iterator IoQueue::find_first_segment_after(std::uint64_t offset) {
+  const auto next = latest_writes_.upper_bound(offset);
+  if (next == latest_writes_.begin()) return next;
+  const auto previous = std::prev(next);
+  return previous->second.end > offset ? previous : next;
+}
+
+std::optional<IoQueue::Request> IoQueue::start_next(std::uint64_t request_id) {
+  for (Window& window : windows_) {
+    if (window.ready.empty() || window.request_count == window.max_request_count) continue;
+    const auto operation = window.ready.begin();
+    if (window.payload_size + operation->get_payload_size() > window.max_payload_size) continue;
+    ++window.request_count;
+    window.payload_size += operation->get_payload_size();
+    operation->request_id = request_id;
+    in_flight_.splice(in_flight_.end(), window.ready, operation);
+    in_flight_by_id_.emplace(request_id, operation);
+
+    operation->apply_patches();
+    if (operation->needs_base_read()) return Request{pb::IoRequest::READ, operation->range};
+    operation->is_content_sent = true;
+    return Request{operation->kind, operation->range, operation->data};
+  }
+  return std::nullopt;
+}
+
+bool IoQueue::handle_reply(std::uint64_t request_id, const pb::IoReply& reply,
+                           const Buffer& payload) {
+  const auto found = in_flight_by_id_.find(request_id);
+  if (found == in_flight_by_id_.end()) return true;
+  const auto operation = found->second;
+  const Status status = reply.has_error() ? to_status(reply.error()) : Status();
+  if (status.ok()) {
+    const bool is_read = operation->kind == pb::IoRequest::READ || operation->needs_base_read();
+    if (is_read && payload.size() != operation->range.length) return false;
+    const bool is_block_status = operation->kind == pb::IoRequest::BLOCK_STATUS;
+    if (is_block_status && reply.described_length() < kBlockSize) return false;
+  }
+  in_flight_by_id_.erase(found);
+  release_window(*operation);
+
+  if (status.ok() && operation->needs_base_read()) {
+    operation->data = payload;
+    operation->request_id = 0;
+    OperationList& ready = windows_[kWrites].ready;
+    ready.splice(ready.begin(), in_flight_, operation);
+    return true;
+  }
+  if (operation->window_index == kWrites) release_blocks(operation);
+  auto completions = std::move(operation->completions);
+  in_flight_.erase(operation);
+  --operation_count_;
+  for (Completion& completion : completions) completion(status, reply, payload);
+  return true;
+}
+
+void IoQueue::release_window(const Operation& operation) {
+  Window& window = windows_[operation.window_index];
+  --window.request_count;
+  window.payload_size -= operation.get_payload_size();
+}
+
+void IoQueue::release_blocks(Handle write) {
+  auto segment = latest_writes_.lower_bound(write->range.offset);
+  while (segment != latest_writes_.end() && segment->first < write->range.get_end()) {
+    segment = segment->second.write == write ? latest_writes_.erase(segment) : std::next(segment);
+  }
+  OperationList& ready = windows_[kWrites].ready;
+  for (const Handle dependent : write->dependents) {
+    if (--dependent->blocker_count == 0) ready.splice(ready.end(), blocked_, dependent);
+  }
+}
+
+void IoQueue::requeue_in_flight() {
+  while (!in_flight_.empty()) {
+    const auto operation = std::prev(in_flight_.end());
+    release_window(*operation);
+    operation->request_id = 0;
+    OperationList& ready = windows_[operation->window_index].ready;
+    ready.splice(ready.begin(), in_flight_, operation);
+  }
+  in_flight_by_id_.clear();
+}
+
+void IoQueue::fail_all(const Status& status) {
+  requeue_in_flight();
+  OperationList failed;
+  for (Window& window : windows_) failed.splice(failed.end(), window.ready);
+  failed.splice(failed.end(), blocked_);
+  latest_writes_.clear();
+  operation_count_ = 0;
+  for (Operation& operation : failed) {
+    for (Completion& completion : operation.completions) {
+      completion(status, pb::IoReply::default_instance(), Buffer());
+    }
+  }
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/injected_bug.h"
+#include "common/status.h"
+#include "common/types.h"
+#include "protocol/data.pb.h"
+
+namespace bulkhead {
+
+// Orders one volume's operations and keeps them until they are answered. At most one write to a
+// block is in flight, so a resend is idempotent and a read-modify-write is atomic. It does no I/O.
+class IoQueue {
+ public:
+  // `reply` and `data` are meaningful only if `status` is OK. It may push further operations.
+  using Completion =
+      absl::AnyInvocable<void(const Status& status, const pb::IoReply& reply, const Buffer& data)>;
+
+  struct Request {
+    pb::IoRequest::Kind kind = pb::IoRequest::READ;
+    ByteRange range;
+    Buffer payload;
+  };
+
+  // Ranges are whole blocks, and at most kMaxIoSize for reads and writes.
+  void push_read(ByteRange range, Completion completion);
+  void push_block_status(ByteRange range, Completion completion);
+  void push_write_zeros(ByteRange range, Completion completion);
+  // `data` is either whole blocks or a part of one block.
+  void push_write(std::uint64_t offset, Buffer data, Completion completion);
+
+  // Returns the next request that fits its window, which is then in flight as `request_id`.
+  std::optional<Request> start_next(std::uint64_t request_id);
+  // Ignores a `request_id` that is not in flight. Returns false, and leaves the request in flight,
+  // if the reply does not match it.
+  [[nodiscard]] bool handle_reply(std::uint64_t request_id, const pb::IoReply& reply,
+                                  const Buffer& payload);
+  // The requests in flight will get no reply: queues them again, ahead of the others.
+  void requeue_in_flight();
+  void fail_all(const Status& status);
+
+  [[nodiscard]] bool is_empty() const { return operation_count_ == 0; }
+  [[nodiscard]] bool has_write() const { return !latest_writes_.empty(); }
+  // 0 if no request is in flight.
+  [[nodiscard]] std::uint64_t get_oldest_request_id() const {
+    return in_flight_.empty() ? 0 : in_flight_.front().request_id;
+  }
+
+ private:
+  // A lone primary holds writes, and reads that overlap them. Separate windows leave room for the
+  // reads that it can answer.
+  enum WindowIndex { kWrites, kReads, kOverlappingReads, kWindowCount };
+
+  struct Operation;
+  using OperationList = std::list<Operation>;
+  using Handle = OperationList::iterator;
+
+  struct Patch {
+    std::size_t offset = 0;  // Within the block.
+    Buffer data;
+  };
+
+  struct Operation {
+    pb::IoRequest::Kind kind = pb::IoRequest::READ;
+    ByteRange range;
+    WindowIndex window_index = kReads;
+    // A write's content is `data` overlaid with `patches`. Empty `data` has yet to be read.
+    Buffer data;
+    std::vector<Patch> patches;
+    // Once the content has been sent it must not change, because it may have been applied.
+    bool is_content_sent = false;
+    std::uint64_t request_id = 0;  // 0 unless in flight.
+    std::size_t blocker_count = 0;
+    std::vector<Handle> dependents;
+    absl::InlinedVector<Completion, 1> completions;
+
+    [[nodiscard]] bool needs_base_read() const {
+      return kind == pb::IoRequest::WRITE && data.empty();
+    }
+    [[nodiscard]] std::uint64_t get_payload_size() const;
+    void apply_patches();
+  };
+
+  struct Window {
+    std::size_t max_request_count = 0;
+    std::uint64_t max_payload_size = 0;
+    std::size_t request_count = 0;
+    std::uint64_t payload_size = 0;
+    OperationList ready;
+  };
+
+  struct Segment {
+    std::uint64_t end = 0;
+    Handle write;
+  };
+  using SegmentMap = absl::btree_map<std::uint64_t, Segment>;
+
+  Handle add_operation(pb::IoRequest::Kind kind, ByteRange range, WindowIndex window_index);
+  void push_query(pb::IoRequest::Kind kind, ByteRange range, Completion completion);
+  Handle add_write(pb::IoRequest::Kind kind, ByteRange range);
+  std::optional<Handle> find_unsent_write(ByteRange range);
+  SegmentMap::iterator find_first_segment_after(std::uint64_t offset);
+  void release_window(const Operation& operation);
+  void release_blocks(Handle write);
+
+  // The sums are the limits of a session in data.proto.
+  std::array<Window, kWindowCount> windows_{{{512, 8 * kMiB}, {384, 16 * kMiB}, {128, 8 * kMiB}}};
+  OperationList blocked_;
+  OperationList in_flight_;  // In the order of sending.
+  absl::flat_hash_map<std::uint64_t, Handle> in_flight_by_id_;
+  // For each block with unfinished writes, the last of them: disjoint segments, keyed by offset.
+  SegmentMap latest_writes_;
+  std::size_t operation_count_ = 0;
+  bool allows_overlapping_writes_ = is_bug_injected("overlapping_writes");
+};
+
+}  // namespace bulkhead

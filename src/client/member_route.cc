@@ -1,0 +1,94 @@
+#include "client/member_route.h"
+
+namespace bulkhead {
+
+MemberRoute::MemberRoute(ClientContext& context, const std::string& zone, const pb::Member& member,
+                         VolumeId volume_id, NodeLink::Subscriber& subscriber)
+    : context_(context),
+      link_(context.get_link(zone, member.address())),
+      node_id_(member.node_id()),
+      address_(member.address()),
+      volume_id_(volume_id),
+      backoff_(std::chrono::milliseconds(10), std::chrono::seconds(1)),
+      retry_timer_(context.runtime) {
+  link_->subscribe(volume_id, subscriber);
+}
+
+MemberRoute::~MemberRoute() {
+  release();
+  set_waiting(false);
+  link_->unsubscribe(volume_id_);
+}
+
+void MemberRoute::set_waiting(bool is_waiting) {
+  if (std::exchange(is_waiting_, is_waiting) == is_waiting) return;
+  if (is_waiting) {
+    link_->add_waiter();
+  } else {
+    link_->remove_waiter();
+  }
+}
+
+pb::ClientMessage MemberRoute::start_exchange(State state) {
+  state_ = state;
+  exchange_id_ = ++context_.last_request_id;
+  pb::ClientMessage message;
+  message.set_volume_id(volume_id_);
+  message.set_request_id(exchange_id_);
+  return message;
+}
+
+void MemberRoute::send_open(pb::Open open) {
+  pb::ClientMessage message = start_exchange(State::kOpening);
+  *message.mutable_open() = std::move(open);
+  link_->send(message);
+}
+
+void MemberRoute::send_watch(pb::Open open, bool has_waiting_writer) {
+  pb::ClientMessage message = start_exchange(State::kWatching);
+  *message.mutable_watch()->mutable_open() = std::move(open);
+  message.mutable_watch()->set_has_waiting_writer(has_waiting_writer);
+  has_reported_writer_ = has_waiting_writer;
+  link_->send(message);
+}
+
+void MemberRoute::send_io(std::uint64_t request_id, pb::IoRequest::Kind kind, ByteRange range,
+                          Buffer payload) {
+  pb::ClientMessage& message = context_.io_message;
+  message.set_volume_id(volume_id_);
+  message.set_request_id(request_id);
+  message.set_session_id(exchange_id_);
+  pb::IoRequest& request = *message.mutable_io();
+  request.set_kind(kind);
+  request.set_offset(range.offset);
+  request.set_length(range.length);
+  link_->send(message, std::move(payload));
+}
+
+void MemberRoute::release() {
+  if (std::exchange(state_, State::kIdle) == State::kIdle || !link_->is_ready()) return;
+  pb::ClientMessage message;
+  message.set_volume_id(volume_id_);
+  message.set_session_id(exchange_id_);
+  message.mutable_release();
+  link_->send(message);
+}
+
+void MemberRoute::mark_refused(Callback on_retry) {
+  state_ = State::kIdle;
+  if (++refusal_count_ == 1) return;
+  retry_timer_.start(backoff_.draw_delay(context_.runtime), std::move(on_retry));
+}
+
+void MemberRoute::reset_backoff() {
+  refusal_count_ = 0;
+  backoff_.reset();
+  retry_timer_.stop();
+}
+
+bool MemberRoute::is_about_exchange(const pb::ServerMessage& message) const {
+  return state_ != State::kIdle &&
+         (message.request_id() == exchange_id_ || message.session_id() == exchange_id_);
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+
+#include "client/client_context.h"
+
+namespace bulkhead {
+
+// One volume's exchange with one member of its config. An Open and a Watch replace each other, so
+// there is at most one. Destroying the route releases it.
+class MemberRoute {
+ public:
+  enum class State { kIdle, kWatching, kOpening, kOpen };
+
+  MemberRoute(ClientContext& context, const std::string& zone, const pb::Member& member,
+              VolumeId volume_id, NodeLink::Subscriber& subscriber);
+  MemberRoute(const MemberRoute&) = delete;
+  MemberRoute& operator=(const MemberRoute&) = delete;
+  ~MemberRoute();
+
+  // While true, the link stays connected and checks that the node is alive.
+  void set_waiting(bool is_waiting);
+
+  [[nodiscard]] bool can_send() const { return link_->is_ready() && !retry_timer_.is_pending(); }
+  void send_open(pb::Open open);
+  void send_watch(pb::Open open, bool has_waiting_writer);
+  void send_io(std::uint64_t request_id, pb::IoRequest::Kind kind, ByteRange range, Buffer payload);
+  // Ends the session or the watch, and tells the node.
+  void release();
+
+  void mark_open() { state_ = State::kOpen; }
+  void mark_idle() { state_ = State::kIdle; }
+  // Ends the exchange. After repeated refusals can_send() is false until `on_retry` runs.
+  void mark_refused(Callback on_retry);
+  void reset_backoff();
+
+  [[nodiscard]] bool leads_to(const pb::Member& member) const {
+    return member.node_id() == node_id_ && member.address() == address_;
+  }
+  [[nodiscard]] const NodeLink& get_link() const { return *link_; }
+  [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] bool is_about_exchange(const pb::ServerMessage& message) const;
+  // Whether a watch is in place that already reports `has_waiting_writer`.
+  [[nodiscard]] bool has_watch(bool has_waiting_writer) const {
+    return state_ == State::kWatching && (has_reported_writer_ || !has_waiting_writer);
+  }
+  // Whether the member is unreachable or keeps refusing, so that no news will come from it.
+  [[nodiscard]] bool is_failing() const {
+    return link_->is_suspect() || (refusal_count_ > 1 && state_ == State::kIdle);
+  }
+
+ private:
+  pb::ClientMessage start_exchange(State state);
+
+  ClientContext& context_;
+  std::shared_ptr<NodeLink> link_;
+  NodeId node_id_;
+  std::string address_;
+  VolumeId volume_id_;
+  State state_ = State::kIdle;
+  std::uint64_t exchange_id_ = 0;
+  bool is_waiting_ = false;
+  bool has_reported_writer_ = false;
+  std::uint64_t refusal_count_ = 0;
+  Backoff backoff_;
+  Timer retry_timer_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,149 @@
+#include "client/node_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace bulkhead {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// One silent interval causes a ping, and a second one makes the node suspect.
+constexpr Duration kSilenceInterval = milliseconds(75);
+// A suspect connection is then replaced, because TCP's own backoff would hide a healed link.
+constexpr Duration kSilenceTimeout = milliseconds(850);
+constexpr Duration kMaxSilenceTimeout = seconds(16);
+// On a slow link, a request of this size can take longer than kSilenceTimeout.
+constexpr std::uint64_t kLargeRequestSize = 64 * kKiB;
+// Leaves time for a node that is busy with the TLS handshakes of many clients.
+constexpr Duration kFirstReplyTimeout = seconds(4);
+
+constexpr Duration kConnectTimeout = milliseconds(250);
+// Every kLongAttemptInterval-th attempt waits longer, so that a slow link connects too.
+constexpr Duration kLongConnectTimeout = milliseconds(800);
+constexpr std::uint64_t kLongAttemptInterval = 16;
+
+}  // namespace
+
+NodeLink::NodeLink(Runtime& runtime, Network& network, std::string zone, std::string address)
+    : runtime_(runtime),
+      network_(network),
+      zone_(std::move(zone)),
+      address_(std::move(address)),
+      silence_timer_(runtime),
+      silence_timeout_(kSilenceTimeout),
+      backoff_(milliseconds(10), milliseconds(200)),
+      reconnect_timer_(runtime) {}
+
+void NodeLink::subscribe(VolumeId volume_id, Subscriber& subscriber) {
+  const bool is_inserted = subscribers_.emplace(volume_id, &subscriber).second;
+  BULKHEAD_CHECK(is_inserted, "volume {:x} is already subscribed to {}", volume_id, address_);
+}
+
+void NodeLink::add_waiter() {
+  if (++waiter_count_ > 1) return;
+  if (connection_ == nullptr) {
+    if (!reconnect_timer_.is_pending()) connect();
+  } else if (!silence_timer_.is_pending()) {
+    start_silence_timer(kSilenceInterval);
+  }
+}
+
+void NodeLink::send(const pb::ClientMessage& message, Buffer payload) {
+  has_sent_large_request_ |= message.io().length() >= kLargeRequestSize;
+  connection_->send(message, std::move(payload));
+}
+
+void NodeLink::connect() {
+  const bool is_long_attempt = (failure_count_ + 1) % kLongAttemptInterval == 0;
+  connection_ =
+      network_.connect({.address = address_,
+                        .role = Role::kServer,
+                        .zone = zone_,
+                        .timeout = is_long_attempt ? kLongConnectTimeout : kConnectTimeout});
+  connection_->set_handlers(
+      {.on_frame = [this](const Frame& frame) { handle_frame(frame); },
+       .on_closed = [this](const Status& status) { handle_failure(status); }});
+  has_heard_ = false;
+  send_ping();
+  start_silence_timer(2 * kSilenceInterval);
+}
+
+void NodeLink::send_ping() {
+  pb::ClientMessage message;
+  message.mutable_ping();
+  connection_->send(message);
+  silence_ = Silence::kPinged;
+}
+
+void NodeLink::handle_frame(const Frame& frame) {
+  const auto self = shared_from_this();
+  if (!frame.parse_into(message_)) return handle_failure(absl::InternalError("malformed message"));
+  has_heard_ = true;
+  silence_ = Silence::kNone;
+  if (!is_ready_ || is_suspect_) {
+    if (failure_count_ > 0) spdlog::debug("reconnected to node {}", address_);
+    failure_count_ = 0;
+    backoff_.reset();
+    start_silence_timer(kSilenceInterval);
+    set_state(true, false);
+  }
+  if (message_.has_pong()) return;
+  if (message_.has_io()) {
+    has_sent_large_request_ = false;
+    silence_timeout_ = kSilenceTimeout;
+  }
+  const auto found = subscribers_.find(message_.volume_id());
+  if (found != subscribers_.end()) found->second->handle_message(*this, message_, frame.payload);
+}
+
+void NodeLink::handle_failure(const Status& status) {
+  if (++failure_count_ == 1 && waiter_count_ > 0) {
+    spdlog::warn("cannot reach node {}: {}", address_, get_message(status));
+  }
+  connection_.reset();
+  silence_timer_.stop();
+  reconnect_timer_.start(backoff_.draw_delay(runtime_), [this] {
+    if (waiter_count_ > 0) return connect();
+    // Nobody is waiting, and the failure says nothing about the time of the next request.
+    is_suspect_ = false;
+  });
+  set_state(false, true);
+}
+
+void NodeLink::start_silence_timer(Duration delay) {
+  silence_timer_.start(delay, [this] { check_silence(); });
+}
+
+// Counts intervals instead of reading the clock, which keeps the clock off the I/O path and makes
+// a pause of this process count as only one interval.
+void NodeLink::check_silence() {
+  const bool has_heard = std::exchange(has_heard_, false);
+  if (silence_ == Silence::kNone) {
+    if (waiter_count_ == 0) return;
+    if (!has_heard) send_ping();
+    return start_silence_timer(kSilenceInterval);
+  }
+  if (silence_ == Silence::kPinged) {
+    silence_ = Silence::kOverdue;
+    start_silence_timer(is_ready_ ? silence_timeout_ : kFirstReplyTimeout);
+    return set_state(is_ready_, true);
+  }
+  if (std::exchange(has_sent_large_request_, false)) {
+    silence_timeout_ = std::min(2 * silence_timeout_, kMaxSilenceTimeout);
+  }
+  handle_failure(absl::DeadlineExceededError("no reply to a ping"));
+}
+
+void NodeLink::set_state(bool is_ready, bool is_suspect) {
+  if (is_ready == is_ready_ && is_suspect == is_suspect_) return;
+  is_ready_ = is_ready;
+  is_suspect_ = is_suspect;
+  for (const auto& [volume_id, subscriber] : subscribers_) subscriber->handle_link_change(*this);
+}
+
+}  // namespace bulkhead

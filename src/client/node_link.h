@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "io/network.h"
+#include "io/runtime.h"
+#include "protocol/backoff.h"
+#include "protocol/data.pb.h"
+
+namespace bulkhead {
+
+// A client's connection to one node, shared by all its volumes there. It connects, pings and
+// reconnects only while a subscriber is waiting, so an idle link costs no timer and no message.
+// Own it with a shared_ptr: a subscriber may drop the last reference while handling a message.
+class NodeLink : public std::enable_shared_from_this<NodeLink> {
+ public:
+  class Subscriber {
+   public:
+    virtual void handle_message(NodeLink& link, const pb::ServerMessage& message,
+                                const Buffer& payload) = 0;
+    // is_ready() or is_suspect() has changed. It must not subscribe to or unsubscribe from `link`.
+    virtual void handle_link_change(NodeLink& link) = 0;
+
+   protected:
+    ~Subscriber() = default;
+  };
+
+  NodeLink(Runtime& runtime, Network& network, std::string zone, std::string address);
+
+  void subscribe(VolumeId volume_id, Subscriber& subscriber);
+  void unsubscribe(VolumeId volume_id) { subscribers_.erase(volume_id); }
+  // A waiter expects a message from the node, or has one to send.
+  void add_waiter();
+  void remove_waiter() { --waiter_count_; }
+
+  // Requires is_ready().
+  void send(const pb::ClientMessage& message, Buffer payload = {});
+
+  // Whether the node has answered on the current connection. Sessions and watches end when this
+  // becomes false. Until then only a ping is sent, so a retry costs the same for any volume count.
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
+  // Whether the connection has failed, or a ping is overdue.
+  [[nodiscard]] bool is_suspect() const { return is_suspect_; }
+
+ private:
+  enum class Silence { kNone, kPinged, kOverdue };
+
+  void connect();
+  void send_ping();
+  void handle_frame(const Frame& frame);
+  void handle_failure(const Status& status);
+  void start_silence_timer(Duration delay);
+  void check_silence();
+  void set_state(bool is_ready, bool is_suspect);
+
+  Runtime& runtime_;
+  Network& network_;
+  std::string zone_;
+  std::string address_;
+  std::map<VolumeId, Subscriber*> subscribers_;
+  std::size_t waiter_count_ = 0;
+
+  std::unique_ptr<Connection> connection_;
+  pb::ServerMessage message_;
+  bool is_ready_ = false;
+  bool is_suspect_ = false;
+  bool has_heard_ = false;  // Since the last silence check.
+  Silence silence_ = Silence::kNone;
+  Timer silence_timer_;
+  Duration silence_timeout_;
+  bool has_sent_large_request_ = false;  // Since the last I/O reply.
+
+  Backoff backoff_;
+  std::uint64_t failure_count_ = 0;
+  Timer reconnect_timer_;
+};
+
+}  // namespace bulkhead

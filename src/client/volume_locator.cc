@@ -1,0 +1,65 @@
+#include "client/volume_locator.h"
+
+#include "common/injected_bug.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr double kFruitlessCallsPerSecond = 20;
+constexpr double kCallBurst = 64;
+constexpr Duration kCallTimeout = std::chrono::seconds(2);
+
+}  // namespace
+
+VolumeLocator::VolumeLocator(Runtime& runtime, Network& network, std::string zone,
+                             std::vector<std::string> controllers)
+    : runtime_(runtime),
+      controller_(runtime, network,
+                  {.addresses = std::move(controllers),
+                   .role = Role::kController,
+                   .zone = std::move(zone)}),
+      timer_(runtime) {
+  budget_.set_rate(kFruitlessCallsPerSecond, kCallBurst, runtime.get_time());
+  budget_.consume(-kCallBurst, runtime.get_time());
+}
+
+void VolumeLocator::locate(const std::shared_ptr<Query>& query, bool is_urgent) {
+  queues_[is_urgent ? 0 : 1].push_back(query);
+  if (!timer_.is_pending()) send_queries();
+}
+
+void VolumeLocator::send_queries() {
+  const Time now = runtime_.get_time();
+  for (auto& queue : queues_) {
+    for (; !queue.empty(); queue.pop_front()) {
+      const auto query = queue.front().lock();
+      if (query == nullptr) continue;
+      const Duration delay = budget_.get_delay(now);
+      if (delay > Duration::zero() && !is_bug_injected("naive_recovery")) {
+        return timer_.start(delay, [this] { send_queries(); });
+      }
+      budget_.consume(1, now);
+      send_query(query);
+    }
+  }
+}
+
+void VolumeLocator::send_query(const std::shared_ptr<Query>& query) {
+  pb::ControllerRequest request;
+  request.mutable_volume()->set_volume_id(query->volume_id);
+  *request.mutable_locate_volume() = query->credentials;
+  controller_.call(std::move(request), kCallTimeout,
+                   [this, weak_query = std::weak_ptr(query), known_version = query->known_version](
+                       const Result<pb::ControllerReply>& reply) {
+                     if (reply.ok() && reply->volume().config().version() > known_version) {
+                       budget_.consume(-1, runtime_.get_time());
+                       timer_.start(Duration::zero(), [this] { send_queries(); });
+                     }
+                     const auto answered = weak_query.lock();
+                     if (answered == nullptr) return;
+                     if (!reply.ok()) return answered->on_done(reply.status());
+                     answered->on_done(reply->volume().config());
+                   });
+}
+
+}  // namespace bulkhead

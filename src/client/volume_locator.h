@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+
+#include "common/token_bucket.h"
+#include "protocol/admin.pb.h"
+#include "protocol/rpc_client.h"
+
+namespace bulkhead {
+
+// Asks a zone's controller for current configs, under a retry budget: fruitless calls are limited
+// to a fixed rate, however many volumes wait.
+class VolumeLocator {
+ public:
+  struct Query {
+    VolumeId volume_id = 0;
+    pb::LocateVolume credentials;
+    std::uint64_t known_version = 0;
+    absl::AnyInvocable<void(const Result<pb::VolumeConfig>&)> on_done;
+  };
+
+  VolumeLocator(Runtime& runtime, Network& network, std::string zone,
+                std::vector<std::string> controllers);
+
+  // Urgent queries go first. The caller cancels a query by dropping it.
+  void locate(const std::shared_ptr<Query>& query, bool is_urgent);
+
+ private:
+  void send_queries();
+  void send_query(const std::shared_ptr<Query>& query);
+
+  Runtime& runtime_;
+  RpcClient<pb::ControllerRequest, pb::ControllerReply> controller_;
+  std::array<std::deque<std::weak_ptr<Query>>, 2> queues_;  // The urgent one is first.
+  TokenBucket budget_;
+  Timer timer_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,291 @@
+#include "client/volume_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/injected_bug.h"
+
+namespace bulkhead {
+namespace {
+
+using State = MemberRoute::State;
+
+// Progress is checked at this interval plus jitter of as much again, which also spreads the
+// queries of volumes that stall together.
+constexpr Duration kProgressInterval = std::chrono::milliseconds(200);
+// Numbers of intervals between queries to the controller. They double with each query.
+constexpr std::uint64_t kUrgentLocateIntervals = 1;
+constexpr std::uint64_t kBackgroundLocateIntervals = 8;
+constexpr std::uint64_t kMaxLocateDoublings = 3;
+
+}  // namespace
+
+VolumeSession::VolumeSession(ClientContext& context, VolumeAttachment attachment,
+                             VolumeHandlers handlers)
+    : context_(context),
+      attachment_(std::move(attachment)),
+      handlers_(std::move(handlers)),
+      progress_timer_(context.runtime),
+      end_timer_(context.runtime) {
+  const auto key = std::pair(attachment_.zone, attachment_.config.volume_id());
+  if (const auto found = context_.sessions.find(key); found != context_.sessions.end()) {
+    found->second->end_attachment(
+        absl::PermissionDeniedError("the volume was opened again in the same client"));
+  }
+  context_.sessions.emplace(key, this);
+}
+
+VolumeSession::~VolumeSession() {
+  if (end_status_.ok()) context_.sessions.erase({attachment_.zone, attachment_.config.volume_id()});
+}
+
+void VolumeSession::advance() {
+  if (!end_status_.ok()) {
+    if (!end_timer_.is_pending()) end_timer_.start(Duration::zero(), [this] { report_end(); });
+    return;
+  }
+  advance_primary();
+  advance_mirror();
+  if (!queue_.is_empty() && !progress_timer_.is_pending()) {
+    const Duration delay = kProgressInterval + draw_jitter(context_.runtime, kProgressInterval);
+    progress_timer_.start(delay,
+                          [this, id = queue_.get_oldest_request_id()] { check_progress(id); });
+  }
+}
+
+void VolumeSession::advance_primary() {
+  if (queue_.is_empty()) {
+    if (primary_ != nullptr) primary_->set_waiting(false);
+    return;
+  }
+  if (primary_ == nullptr) primary_ = create_route(attachment_.config.primary());
+  primary_->set_waiting(true);
+  if (primary_->get_state() == State::kOpen) {
+    while (auto request = queue_.start_next(context_.last_request_id + 1)) {
+      primary_->send_io(++context_.last_request_id, request->kind, request->range,
+                        std::move(request->payload));
+    }
+  } else if (is_primary_refusing_) {
+    send_watch(*primary_);
+  } else if (primary_->get_state() != State::kOpening && primary_->can_send()) {
+    primary_->send_open(make_open());
+  }
+}
+
+bool VolumeSession::needs_mirror_watch() const {
+  return !queue_.is_empty() &&
+         (is_primary_refusing_ || stalled_interval_count_ > 0 || primary_->get_link().is_suspect());
+}
+
+// A reformatted node can have its predecessor's address, and a link has one route per volume.
+bool VolumeSession::is_mirror_routable() const {
+  return attachment_.config.mirror().address() != attachment_.config.primary().address();
+}
+
+void VolumeSession::advance_mirror() {
+  if (!needs_mirror_watch() || !is_mirror_routable()) return;
+  if (mirror_ == nullptr) mirror_ = create_route(attachment_.config.mirror());
+  mirror_->set_waiting(true);
+  send_watch(*mirror_);
+}
+
+void VolumeSession::send_watch(MemberRoute& route) {
+  if (route.can_send() && !route.has_watch(queue_.has_write())) {
+    route.send_watch(make_open(), queue_.has_write());
+  }
+}
+
+void VolumeSession::check_progress(std::uint64_t previous_oldest_request_id) {
+  if (!queue_.is_empty() && queue_.get_oldest_request_id() == previous_oldest_request_id) {
+    ++stalled_interval_count_;
+    locate_if_due();
+  } else {
+    stalled_interval_count_ = locate_count_ = last_locate_interval_ = 0;
+    query_.reset();
+    // Releasing here, not as soon as the primary answers, limits the messages on a flapping link.
+    if (mirror_ != nullptr && !needs_mirror_watch()) {
+      mirror_->release();
+      mirror_->set_waiting(false);
+    }
+  }
+  advance();
+}
+
+void VolumeSession::locate_if_due() {
+  const bool is_urgent = primary_->is_failing() && (mirror_ == nullptr || mirror_->is_failing());
+  if (attachment_.controllers.empty() || (query_ != nullptr && is_query_urgent_ >= is_urgent)) {
+    return;
+  }
+  const std::uint64_t interval_count =
+      (is_urgent ? kUrgentLocateIntervals : kBackgroundLocateIntervals)
+      << std::min(locate_count_, kMaxLocateDoublings);
+  const bool is_due = stalled_interval_count_ >= last_locate_interval_ + interval_count;
+  if (!is_due && !is_bug_injected("naive_recovery")) return;
+
+  query_ = std::make_shared<VolumeLocator::Query>();
+  query_->volume_id = attachment_.config.volume_id();
+  query_->credentials.set_attachment_number(attachment_.config.attachment_number());
+  query_->credentials.set_attachment_secret(attachment_.config.attachment_secret());
+  query_->known_version = attachment_.config.version();
+  query_->on_done = [this](const Result<pb::VolumeConfig>& config) { handle_located(config); };
+  is_query_urgent_ = is_urgent;
+  context_.get_locator(attachment_.zone, attachment_.controllers).locate(query_, is_urgent);
+}
+
+void VolumeSession::handle_located(const Result<pb::VolumeConfig>& config) {
+  query_.reset();
+  ++locate_count_;
+  last_locate_interval_ = stalled_interval_count_;
+  if (config.ok()) {
+    apply_config(*config);
+  } else if (absl::IsPermissionDenied(config.status()) || absl::IsNotFound(config.status())) {
+    end_attachment(absl::PermissionDeniedError(config.status().message()));
+  }
+  advance();
+}
+
+void VolumeSession::handle_link_change(NodeLink& link) {
+  if (!link.is_ready()) {
+    MemberRoute& route = get_route(link);
+    route.mark_idle();
+    if (&route == primary_.get()) {
+      queue_.requeue_in_flight();
+      is_primary_refusing_ = false;
+    }
+  }
+  advance();
+}
+
+void VolumeSession::handle_message(NodeLink& link, const pb::ServerMessage& message,
+                                   const Buffer& payload) {
+  if (message.has_io()) {
+    if (primary_ != nullptr && &primary_->get_link() == &link) handle_io_reply(message, payload);
+  } else {
+    handle_control_message(get_route(link), message);
+  }
+  advance();
+}
+
+void VolumeSession::handle_io_reply(const pb::ServerMessage& message, const Buffer& payload) {
+  if (primary_->get_state() != State::kOpen) return;
+  acknowledged_sequence_ = std::max(acknowledged_sequence_, message.io().sequence());
+  if (!queue_.handle_reply(message.request_id(), message.io(), payload)) {
+    spdlog::error("volume {:x}: node {} sent a reply that does not match its request",
+                  attachment_.config.volume_id(), attachment_.config.primary().address());
+    primary_->release();
+    handle_refusal(*primary_);
+  } else if (primary_ != nullptr) {
+    primary_->reset_backoff();
+  }
+}
+
+// A message about an earlier exchange contributes only its config.
+void VolumeSession::handle_control_message(MemberRoute& route, const pb::ServerMessage& message) {
+  const bool is_current = route.is_about_exchange(message);
+  if (message.has_opened()) {
+    if (is_current && route.get_state() == State::kOpening) route.mark_open();
+    apply_config(message.opened().config());
+  } else if (message.has_config_changed()) {
+    const pb::VolumeConfig& config = message.config_changed().config();
+    if (is_current && route.get_state() == State::kWatching) {
+      if (&route == primary_.get()) {
+        route.mark_idle();
+        is_primary_refusing_ = false;
+      } else {
+        handle_refusal(route);  // A later epoch resets the backoff.
+      }
+    }
+    apply_config(config);
+  } else if (message.has_closed()) {
+    const pb::Closed& closed = message.closed();
+    if (is_current && closed.reason() == pb::Closed::FENCED) {
+      return end_attachment(make_error(StatusCode::kPermissionDenied,
+                                       "the attachment has ended: {}", closed.message()));
+    }
+    if (is_current && closed.reason() == pb::Closed::INVALID) {
+      spdlog::error("volume {:x}: a node refused a request as invalid: {}",
+                    attachment_.config.volume_id(), closed.message());
+    }
+    if (is_current) handle_refusal(route);
+    apply_config(closed.config());
+  }
+}
+
+void VolumeSession::handle_refusal(MemberRoute& route) {
+  if (&route == primary_.get()) {
+    queue_.requeue_in_flight();
+    is_primary_refusing_ = true;
+  }
+  route.mark_refused([this] { advance(); });
+}
+
+void VolumeSession::apply_config(const pb::VolumeConfig& config) {
+  pb::VolumeConfig& current = attachment_.config;
+  if (config.volume_id() != current.volume_id() || config.version() <= current.version()) return;
+  if (config.is_deleted()) {
+    return end_attachment(absl::PermissionDeniedError("the volume was deleted"));
+  }
+  if (config.attachment_number() != current.attachment_number()) {
+    return end_attachment(absl::PermissionDeniedError("the volume was detached"));
+  }
+  const bool is_new_epoch = config.epoch() != current.epoch();
+  std::string secret = std::move(*current.mutable_attachment_secret());
+  current = config;
+  current.set_attachment_secret(std::move(secret));
+
+  if (primary_ != nullptr && !primary_->leads_to(current.primary())) {
+    queue_.requeue_in_flight();
+    is_primary_refusing_ = false;
+    std::swap(primary_, mirror_);
+    if (primary_ != nullptr && !primary_->leads_to(current.primary())) primary_.reset();
+    mirror_->release();
+    mirror_->set_waiting(false);
+  }
+  if (!is_mirror_routable() || (mirror_ != nullptr && !mirror_->leads_to(current.mirror()))) {
+    mirror_.reset();
+  }
+  if (is_new_epoch) {
+    is_primary_refusing_ = false;
+    if (primary_ != nullptr) primary_->reset_backoff();
+    if (mirror_ != nullptr) mirror_->reset_backoff();
+    stalled_interval_count_ = locate_count_ = last_locate_interval_ = 0;
+  }
+  if (handlers_.on_config_changed) handlers_.on_config_changed(current);
+}
+
+void VolumeSession::end_attachment(Status status) {
+  end_status_ = std::move(status);
+  context_.sessions.erase({attachment_.zone, attachment_.config.volume_id()});
+  primary_.reset();
+  mirror_.reset();
+  query_.reset();
+  progress_timer_.stop();
+  advance();
+}
+
+void VolumeSession::report_end() {
+  queue_.fail_all(end_status_);
+  if (auto on_ended = std::exchange(handlers_.on_ended, nullptr)) on_ended(end_status_);
+}
+
+std::unique_ptr<MemberRoute> VolumeSession::create_route(const pb::Member& member) {
+  NodeLink::Subscriber& subscriber = *this;
+  return std::make_unique<MemberRoute>(context_, attachment_.zone, member,
+                                       attachment_.config.volume_id(), subscriber);
+}
+
+MemberRoute& VolumeSession::get_route(const NodeLink& link) {
+  return primary_ != nullptr && &primary_->get_link() == &link ? *primary_ : *mirror_;
+}
+
+pb::Open VolumeSession::make_open() const {
+  pb::Open open;
+  open.set_attachment_number(attachment_.config.attachment_number());
+  open.set_attachment_secret(attachment_.config.attachment_secret());
+  open.set_epoch(attachment_.config.epoch());
+  open.set_acknowledged_sequence(acknowledged_sequence_);
+  return open;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+
+#include "client/block_client.h"
+#include "client/client_context.h"
+#include "client/io_queue.h"
+#include "client/member_route.h"
+
+namespace bulkhead {
+
+// Delivers a volume's queue to whichever node is its primary. While requests wait it learns of a
+// new config, in order of preference, from the primary, from a watch on the mirror, and from the
+// controller. See docs/client-library.md.
+class VolumeSession final : private NodeLink::Subscriber {
+ public:
+  VolumeSession(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers);
+  VolumeSession(const VolumeSession&) = delete;
+  VolumeSession& operator=(const VolumeSession&) = delete;
+  ~VolumeSession();
+
+  IoQueue& get_queue() { return queue_; }
+  // Sends whatever the current state calls for. Every event ends with it, as must a push.
+  void advance();
+
+  [[nodiscard]] std::uint64_t get_size() const { return attachment_.config.size_bytes(); }
+
+ private:
+  void handle_message(NodeLink& link, const pb::ServerMessage& message,
+                      const Buffer& payload) override;
+  void handle_link_change(NodeLink& link) override;
+  void handle_io_reply(const pb::ServerMessage& message, const Buffer& payload);
+  void handle_control_message(MemberRoute& route, const pb::ServerMessage& message);
+  void handle_refusal(MemberRoute& route);
+  void apply_config(const pb::VolumeConfig& config);
+  void end_attachment(Status status);
+  void report_end();
+
+  void advance_primary();
+  void advance_mirror();
+  void send_watch(MemberRoute& route);
+  void check_progress(std::uint64_t previous_oldest_request_id);
+  void locate_if_due();
+  void handle_located(const Result<pb::VolumeConfig>& config);
+
+  std::unique_ptr<MemberRoute> create_route(const pb::Member& member);
+  MemberRoute& get_route(const NodeLink& link);
+  [[nodiscard]] bool needs_mirror_watch() const;
+  [[nodiscard]] bool is_mirror_routable() const;
+  [[nodiscard]] pb::Open make_open() const;
+
+  ClientContext& context_;
+  VolumeAttachment attachment_;
+  VolumeHandlers handlers_;
+  IoQueue queue_;
+  Sequence acknowledged_sequence_ = 0;
+
+  // Created on first use.
+  std::unique_ptr<MemberRoute> primary_;
+  std::unique_ptr<MemberRoute> mirror_;
+  // The primary refused the last Open, so it is watched until it can serve.
+  bool is_primary_refusing_ = false;
+
+  // A deposed primary that is cut off from the zone still answers pings, so a request that stays
+  // unanswered is also a reason to look for a later config.
+  Timer progress_timer_;
+  std::uint64_t stalled_interval_count_ = 0;
+  std::uint64_t locate_count_ = 0;  // During this stall.
+  std::uint64_t last_locate_interval_ = 0;
+  std::shared_ptr<VolumeLocator::Query> query_;
+  bool is_query_urgent_ = false;
+
+  Status end_status_;
+  Timer end_timer_;
+};
+
+}  // namespace bulkhead
