@@ -1,0 +1,113 @@
+#include "etcd/gateway_codec.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include <nlohmann/json.hpp>
+
+namespace bulkhead {
+namespace {
+
+using Json = nlohmann::json;
+
+// Returns an empty string for an omitted field, and null for one of another type.
+const std::string* find_string(const Json& object, const char* name) {
+  static const std::string kEmpty;
+  const auto field = object.find(name);
+  return field == object.end() ? &kEmpty : field->get_ptr<const std::string*>();
+}
+
+bool decode_bytes(const Json& object, const char* name, std::string& bytes) {
+  const std::string* text = find_string(object, name);
+  return text != nullptr && absl::Base64Unescape(*text, &bytes);
+}
+
+bool decode_revision(const Json& object, const char* name, std::int64_t& revision) {
+  const std::string* text = find_string(object, name);
+  return text != nullptr && absl::SimpleAtoi(*text, &revision);
+}
+
+bool decode_header(const Json& reply, std::int64_t& revision) {
+  const auto header = reply.find("header");
+  return header != reply.end() && decode_revision(*header, "revision", revision);
+}
+
+bool decode_flag(const Json& object, const char* name) {
+  const auto field = object.find(name);
+  return field != object.end() && *field == true;
+}
+
+Json parse_json(std::string_view body) {
+  return Json::parse(body, nullptr, /*allow_exceptions=*/false);
+}
+
+Status make_malformed_error(std::string_view body) {
+  return make_error(StatusCode::kInternal, "malformed reply from etcd: \"{}\"",
+                    absl::CHexEscape(std::string(body.substr(0, 200))));
+}
+
+}  // namespace
+
+std::string encode_range_request(const Etcd::RangeRequest& request) {
+  return Json{{"key", absl::Base64Escape(request.start_key)},
+              {"range_end", absl::Base64Escape(request.end_key)},
+              {"limit", std::to_string(request.limit)},
+              {"revision", std::to_string(request.revision)}}
+      .dump();
+}
+
+std::string encode_transaction(const Etcd::Transaction& transaction) {
+  Json comparisons = Json::array();
+  for (const Etcd::Condition& condition : transaction.conditions) {
+    comparisons.push_back({{"key", absl::Base64Escape(condition.key)},
+                           {"target", "MOD"},
+                           {"result", "EQUAL"},
+                           {"mod_revision", std::to_string(condition.mod_revision)}});
+  }
+  Json requests = Json::array();
+  for (const Etcd::Operation& operation : transaction.operations) {
+    Json& request =
+        requests.emplace_back()[operation.is_delete ? "request_delete_range" : "request_put"];
+    request["key"] = absl::Base64Escape(operation.key);
+    if (!operation.is_delete) request["value"] = absl::Base64Escape(operation.value);
+  }
+  return Json{{"compare", std::move(comparisons)}, {"success", std::move(requests)}}.dump();
+}
+
+Result<Etcd::RangeReply> decode_range_reply(std::string_view body) {
+  const Json json = parse_json(body);
+  Etcd::RangeReply reply{.has_more = decode_flag(json, "more")};
+  if (!decode_header(json, reply.revision)) return make_malformed_error(body);
+  const auto items = json.find("kvs");
+  if (items == json.end()) return reply;
+  reply.entries.reserve(items->size());
+  for (const Json& item : *items) {
+    Etcd::Entry& entry = reply.entries.emplace_back();
+    if (!decode_bytes(item, "key", entry.key) || !decode_bytes(item, "value", entry.value) ||
+        !decode_revision(item, "mod_revision", entry.mod_revision)) {
+      return make_malformed_error(body);
+    }
+  }
+  return reply;
+}
+
+Result<Etcd::TransactionReply> decode_transaction_reply(std::string_view body) {
+  const Json json = parse_json(body);
+  Etcd::TransactionReply reply{.succeeded = decode_flag(json, "succeeded")};
+  if (!decode_header(json, reply.revision)) return make_malformed_error(body);
+  return reply;
+}
+
+Status decode_gateway_error(const HttpResponse& response) {
+  const Json json = parse_json(response.body);
+  const auto code = json.find("code");
+  const std::string* message = find_string(json, "error");
+  if (code == json.end() || !code->is_number_integer() || *code <= 0 ||
+      *code > static_cast<int>(StatusCode::kUnauthenticated) || message == nullptr) {
+    return make_error(StatusCode::kUnavailable, "HTTP status {}: {}", response.status,
+                      get_message(make_malformed_error(response.body)));
+  }
+  return {code->get<StatusCode>(), *message};
+}
+
+}  // namespace bulkhead
