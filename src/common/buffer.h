@@ -21,6 +21,12 @@ class Buffer {
   static Buffer copy_from(std::string_view text);
 
   [[nodiscard]] Buffer slice(std::size_t offset, std::size_t size) const;
+  // Drops the first `size` bytes, and the allocation with the last byte.
+  void remove_prefix(std::size_t size);
+
+  // Each thread keeps freed allocations for reuse. This frees those that were not needed since the
+  // previous call, and returns the count of bytes still kept.
+  static std::size_t trim_pool();
 
   [[nodiscard]] std::uint8_t* data() const { return data_.get(); }
   [[nodiscard]] std::size_t size() const { return data_ ? size_ : 0; }

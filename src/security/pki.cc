@@ -1,0 +1,121 @@
+#include "security/pki.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <map>
+
+#include "common/file_descriptor.h"
+#include "security/certificate.h"
+#include "security/files.h"
+
+namespace bulkhead {
+
+struct Pki::State {
+  std::filesystem::path directory;
+  std::map<std::string, CertifiedKey> authorities;  // By scope.
+};
+
+namespace {
+
+constexpr std::size_t kMaxZoneLength = 48;
+
+Status check_zone_name(const std::string& zone) {
+  const bool is_plain = std::ranges::all_of(zone, [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_';
+  });
+  if (is_plain && !zone.empty() && zone.size() <= kMaxZoneLength) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "zone {:?} must be 1 to {} letters, digits, '-' or '_'", zone, kMaxZoneLength);
+}
+
+Status ensure_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (!error) return {};
+  return make_system_error(error.value(), "cannot create the directory {}", directory.string());
+}
+
+// The certificate is written last, so a CA whose certificate exists is complete.
+Status ensure_authority(const std::filesystem::path& directory, const std::string& scope) {
+  const std::filesystem::path certificate_path = directory / (scope + ".crt");
+  if (::access(certificate_path.c_str(), F_OK) == 0) return {};
+  const CertifiedKey authority = create_authority(scope);
+  BULKHEAD_RETURN_IF_ERROR(
+      write_file_atomically(directory / (scope + ".key"), encode_pem(*authority.key)));
+  return write_file_atomically(certificate_path, encode_pem(*authority.certificate),
+                               FileAccess::kWorldReadable);
+}
+
+bool is_trusted_by(const Identity& identity, const std::string& scope) {
+  if (is_regional(identity.role)) return true;
+  if (scope == get_issuer_scope(Role::kEtcd, identity.zone)) return true;
+  return identity.role != Role::kEtcd && (scope == get_issuer_scope(Role::kServer, identity.zone) ||
+                                          scope == get_issuer_scope(Role::kApi, ""));
+}
+
+}  // namespace
+
+Result<Pki> Pki::open(const std::filesystem::path& directory,
+                      const std::vector<std::string>& zones) {
+  for (const std::string& zone : zones) BULKHEAD_RETURN_IF_ERROR(check_zone_name(zone));
+  BULKHEAD_RETURN_IF_ERROR(ensure_directory(directory));
+  BULKHEAD_RETURN_IF_ERROR(ensure_authority(directory, get_issuer_scope(Role::kApi, "")));
+  for (const std::string& zone : zones) {
+    for (const Role role : {Role::kController, Role::kServer}) {
+      BULKHEAD_RETURN_IF_ERROR(ensure_authority(directory, get_issuer_scope(role, zone)));
+    }
+  }
+
+  auto state = std::make_shared<State>();
+  state->directory = directory;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    std::filesystem::path path = entry.path();
+    if (path.extension() != ".crt") continue;
+    BULKHEAD_ASSIGN_OR_RETURN(certificate, load_certificate(path));
+    BULKHEAD_ASSIGN_OR_RETURN(key, load_private_key(path.replace_extension(".key")));
+    if (X509_check_private_key(certificate.get(), key.get()) != 1) {
+      return make_error(StatusCode::kInvalidArgument, "{} is not the key of {}: {}", path.string(),
+                        entry.path().string(), take_openssl_error());
+    }
+    state->authorities[path.stem()] = {std::move(certificate), std::move(key)};
+  }
+  if (error) return make_system_error(error.value(), "cannot list {}", directory.string());
+  return Pki(std::move(state));
+}
+
+Result<TlsFiles> Pki::issue_credentials(const Identity& identity,
+                                        const std::vector<std::string>& hosts,
+                                        const std::filesystem::path& output_directory,
+                                        Duration validity) const {
+  if (is_regional(identity.role) != identity.zone.empty()) {
+    return make_error(StatusCode::kInvalidArgument, "role {} {}", get_role_name(identity.role),
+                      identity.zone.empty() ? "needs a zone" : "is regional and takes no zone");
+  }
+  const auto issuer = state_->authorities.find(get_issuer_scope(identity.role, identity.zone));
+  if (issuer == state_->authorities.end()) {
+    return make_error(StatusCode::kNotFound, "{} has no CA for zone {:?}",
+                      state_->directory.string(), identity.zone);
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(issued, issue_certificate(issuer->second, identity, hosts, validity));
+  std::string bundle;
+  for (const auto& [scope, authority] : state_->authorities) {
+    if (is_trusted_by(identity, scope)) bundle += encode_pem(*authority.certificate);
+  }
+
+  TlsFiles files{output_directory / "ca.pem", output_directory / "certificate.pem",
+                 output_directory / "key.pem"};
+  BULKHEAD_RETURN_IF_ERROR(ensure_directory(output_directory));
+  BULKHEAD_RETURN_IF_ERROR(write_file_atomically(files.ca, bundle, FileAccess::kWorldReadable));
+  BULKHEAD_RETURN_IF_ERROR(write_file_atomically(files.key, encode_pem(*issued.key)));
+  BULKHEAD_RETURN_IF_ERROR(write_file_atomically(files.certificate, encode_pem(*issued.certificate),
+                                                 FileAccess::kWorldReadable));
+  return files;
+}
+
+std::filesystem::path Pki::get_region_ca_path() const {
+  return state_->directory / (get_issuer_scope(Role::kApi, "") + ".crt");
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <list>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <unordered_map>
+
+#include "security/identity.h"
+#include "security/openssl.h"
+
+namespace bulkhead {
+
+// Resumable TLS sessions, each usable once. When full, it drops the oldest. Thread-safe.
+class SessionCache {
+ public:
+  static constexpr std::size_t kCapacity = 8192;
+
+  void insert_session(const std::string& key, OpenSslPtr<SSL_SESSION> session);
+  // Null if there is none.
+  OpenSslPtr<SSL_SESSION> take_session(const std::string& key);
+
+ private:
+  using Entries = std::list<std::pair<std::string, OpenSslPtr<SSL_SESSION>>>;
+
+  std::mutex mutex_;
+  Entries entries_;  // Oldest first.
+  std::unordered_map<std::string, Entries::iterator> index_;
+};
+
+// One reading of a process's TLS files. Sessions belong to it, so none outlives a reload that
+// withdraws the trust in its peer.
+struct TlsCredentials {
+  OpenSslPtr<SSL_CTX> context;
+  std::optional<Identity> identity;
+  SessionCache client_sessions;  // By peer address.
+  SessionCache server_sessions;  // By session id.
+};
+
+}  // namespace bulkhead
