@@ -1,0 +1,2 @@
+bulkhead_add_component(agent DEPENDS
+  bulkhead_client bulkhead_daemon bulkhead_http bulkhead_nbd nlohmann_json::nlohmann_json)

@@ -1,0 +1,87 @@
+#include "agent/attachment_store.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include <algorithm>
+
+#include "client/attachment_document.h"
+#include "security/files.h"
+
+namespace bulkhead {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kExtension = ".json";
+
+Result<pb::AttachmentDocument> load_attachment(const fs::path& path) {
+  BULKHEAD_ASSIGN_OR_RETURN(json, read_secret_file(path));
+  BULKHEAD_ASSIGN_OR_RETURN(attachment, parse_attachment_document(json));
+  if (path.stem() != attachment.id()) {
+    return make_error(StatusCode::kInvalidArgument, "it holds volume {}", attachment.id());
+  }
+  return attachment;
+}
+
+}  // namespace
+
+Result<FileDescriptor> lock_directory(const fs::path& directory, const std::string& lock_name) {
+  std::error_code error;
+  if (fs::create_directories(directory, error)) {
+    fs::permissions(directory, fs::perms::owner_all, error);
+    BULKHEAD_RETURN_IF_ERROR(sync_parent_directory(directory));
+  }
+  if (error) return make_system_error(error.value(), "cannot create {}", directory.string());
+  const fs::path path = directory / lock_name;
+  FileDescriptor lock(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!lock.is_open()) return make_system_error(errno, "cannot open {}", path.string());
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno != EWOULDBLOCK) return make_system_error(errno, "cannot lock {}", path.string());
+  return make_error(StatusCode::kFailedPrecondition,
+                    "another agent is using {}; stop it, or configure another directory",
+                    directory.string());
+}
+
+Result<AttachmentStore> AttachmentStore::open(const fs::path& directory) {
+  BULKHEAD_ASSIGN_OR_RETURN(lock, lock_directory(directory, "state.lock"));
+  return AttachmentStore(directory, std::move(lock));
+}
+
+Result<std::vector<pb::AttachmentDocument>> AttachmentStore::load_all() const {
+  std::vector<pb::AttachmentDocument> attachments;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory_, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    if (entry->path().extension() != kExtension) continue;
+    Result<pb::AttachmentDocument> attachment = load_attachment(entry->path());
+    if (attachment.ok()) {
+      attachments.push_back(*std::move(attachment));
+    } else {
+      spdlog::error("skipping {} (attach its volume again to replace it): {}",
+                    entry->path().string(), get_message(attachment.status()));
+    }
+  }
+  if (error) return make_system_error(error.value(), "cannot list {}", directory_.string());
+  std::ranges::sort(attachments, {}, &pb::AttachmentDocument::id);
+  return attachments;
+}
+
+Status AttachmentStore::save(const pb::AttachmentDocument& attachment) const {
+  return write_file_atomically(get_path(attachment.id()), format_attachment_document(attachment));
+}
+
+Status AttachmentStore::remove(const std::string& id) const {
+  const fs::path path = get_path(id);
+  std::error_code error;
+  fs::remove(path, error);
+  if (error) return make_system_error(error.value(), "cannot remove {}", path.string());
+  return sync_parent_directory(path);
+}
+
+fs::path AttachmentStore::get_path(const std::string& id) const {
+  return directory_ / (id + std::string(kExtension));
+}
+
+}  // namespace bulkhead

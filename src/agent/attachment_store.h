@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/file_descriptor.h"
+#include "protocol/attachment.pb.h"
+
+namespace bulkhead {
+
+// The agent's durable state: one owner-only JSON file per attachment. Calls block on the disk.
+class AttachmentStore {
+ public:
+  // Creates `directory` if need be, and locks it against a second agent.
+  static Result<AttachmentStore> open(const std::filesystem::path& directory);
+
+  // Logs and skips a file that it cannot use, so that the other volumes are still served.
+  [[nodiscard]] Result<std::vector<pb::AttachmentDocument>> load_all() const;
+  [[nodiscard]] Status save(const pb::AttachmentDocument& attachment) const;
+  [[nodiscard]] Status remove(const std::string& id) const;
+
+ private:
+  AttachmentStore(std::filesystem::path directory, FileDescriptor lock)
+      : directory_(std::move(directory)), lock_(std::move(lock)) {}
+
+  [[nodiscard]] std::filesystem::path get_path(const std::string& id) const;
+
+  std::filesystem::path directory_;
+  FileDescriptor lock_;
+};
+
+// Creates `directory` as owner-only unless it exists, and takes an exclusive lock on its file
+// `lock_name` that lasts as long as the returned descriptor.
+Result<FileDescriptor> lock_directory(const std::filesystem::path& directory,
+                                      const std::string& lock_name);
+
+}  // namespace bulkhead

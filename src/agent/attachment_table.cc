@@ -1,0 +1,168 @@
+#include "agent/attachment_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "agent/socket_path.h"
+
+namespace bulkhead {
+namespace {
+
+// A degraded volume holds its writes indefinitely. They were never acknowledged, so may be dropped.
+constexpr Duration kDrainTimeout = std::chrono::seconds(5);
+// A stored config only saves a call to the controller after a restart, so it is not urgent.
+constexpr Duration kSaveInterval = std::chrono::milliseconds(5);
+
+}  // namespace
+
+AttachmentTable::AttachmentTable(EventLoop& loop, AttachmentStore store,
+                                 std::filesystem::path socket_directory,
+                                 std::vector<IoContext> thread_contexts)
+    : loop_(loop),
+      store_(std::move(store)),
+      socket_directory_(std::move(socket_directory)),
+      save_timer_(loop),
+      export_counts_(thread_contexts.size()) {
+  for (IoContext& context : thread_contexts) {
+    threads_.push_back(std::make_unique<ExportThread>(std::move(context)));
+  }
+}
+
+Status AttachmentTable::restore() {
+  BULKHEAD_ASSIGN_OR_RETURN(attachments, store_.load_all());
+  for (const pb::AttachmentDocument& attachment : attachments) {
+    if (const Status status = start_export(attachment); !status.ok()) {
+      spdlog::error("cannot export volume {}: {}", attachment.id(), get_message(status));
+    }
+  }
+  return {};
+}
+
+Result<ExportedVolume> AttachmentTable::add(const pb::AttachmentDocument& attachment) {
+  const std::string& id = attachment.id();
+  const std::uint64_t number = attachment.config().attachment_number();
+  const auto existing = entries_.find(id);
+  if (existing != entries_.end()) {
+    const std::uint64_t existing_number = existing->second.attachment.config().attachment_number();
+    if (number == existing_number) return describe(attachment);
+    if (number < existing_number) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "attachment {} of volume {} has ended; the current one is {}", number, id,
+                        existing_number);
+    }
+  } else if (draining_.contains(id)) {
+    return make_error(StatusCode::kUnavailable, "volume {} is being detached; try again", id);
+  }
+  BULKHEAD_RETURN_IF_ERROR(store_.save(attachment));
+  if (existing != entries_.end()) stop_export(existing, Duration::zero(), [] {});
+  if (Status status = start_export(attachment); !status.ok()) {
+    status.Update(store_.remove(id));
+    return status;
+  }
+  spdlog::info("attached volume {}", id);
+  return describe(attachment);
+}
+
+void AttachmentTable::remove(const std::string& volume_id,
+                             absl::AnyInvocable<void(Result<bool>)> on_done) {
+  const auto entry = entries_.find(volume_id);
+  if (entry == entries_.end()) {
+    const auto draining = draining_.find(volume_id);
+    if (draining == draining_.end()) return on_done(false);
+    draining->second.emplace_back([on_done = std::move(on_done)]() mutable { on_done(true); });
+    return;
+  }
+  if (Status status = store_.remove(volume_id); !status.ok()) return on_done(std::move(status));
+  spdlog::info("detaching volume {}", volume_id);
+  draining_[volume_id].emplace_back([on_done = std::move(on_done)]() mutable { on_done(true); });
+  stop_export(entry, kDrainTimeout, [this, volume_id] {
+    loop_.post([this, volume_id] {
+      auto waiters = draining_.extract(volume_id);
+      for (Callback& waiter : waiters.mapped()) waiter();
+    });
+  });
+}
+
+std::vector<ExportedVolume> AttachmentTable::list() const {
+  std::vector<ExportedVolume> volumes;
+  volumes.reserve(entries_.size());
+  for (const auto& [id, entry] : entries_) volumes.push_back(describe(entry.attachment));
+  return volumes;
+}
+
+Status AttachmentTable::start_export(const pb::AttachmentDocument& attachment) {
+  const auto thread_index =
+      static_cast<std::size_t>(std::ranges::min_element(export_counts_) - export_counts_.begin());
+  const ExportThread::ExportId export_id = ++last_export_id_;
+  BULKHEAD_RETURN_IF_ERROR(threads_[thread_index]->add_export(
+      export_id, attachment, get_nbd_socket_path(socket_directory_, attachment.id()),
+      make_handlers(attachment.id(), export_id)));
+  ++export_counts_[thread_index];
+  entries_[attachment.id()] = {attachment, export_id, thread_index};
+  return {};
+}
+
+// `on_stopped` runs on the export's thread.
+void AttachmentTable::stop_export(EntryMap::iterator entry, Duration drain_timeout,
+                                  Callback on_stopped) {
+  const std::size_t thread_index = entry->second.thread_index;
+  threads_[thread_index]->remove_export(entry->second.export_id, drain_timeout,
+                                        std::move(on_stopped));
+  --export_counts_[thread_index];
+  unsaved_ids_.erase(entry->first);
+  entries_.erase(entry);
+}
+
+// The handlers run on the export's thread, and pass each event to the main loop.
+VolumeHandlers AttachmentTable::make_handlers(const std::string& volume_id,
+                                              ExportThread::ExportId export_id) {
+  const auto handle_config = [this, volume_id, export_id](const pb::VolumeConfig& config) {
+    loop_.post([this, volume_id, export_id, config] {
+      Entry* entry = find_entry(volume_id, export_id);
+      if (entry == nullptr) return;
+      *entry->attachment.mutable_config() = config;
+      unsaved_ids_.insert(volume_id);
+      if (!save_timer_.is_pending()) save_next_config();
+    });
+  };
+  const auto handle_end = [this, volume_id, export_id](const Status& reason) {
+    loop_.post([this, volume_id, export_id, reason] {
+      if (find_entry(volume_id, export_id) == nullptr) return;
+      spdlog::warn("dropping volume {}: {}", volume_id, get_message(reason));
+      remove(volume_id, [](const Result<bool>& result) {
+        if (!result.ok()) spdlog::error("{}", get_message(result.status()));
+      });
+    });
+  };
+  return {.on_config_changed = handle_config, .on_ended = handle_end};
+}
+
+AttachmentTable::Entry* AttachmentTable::find_entry(const std::string& volume_id,
+                                                    ExportThread::ExportId export_id) {
+  const auto found = entries_.find(volume_id);
+  return found != entries_.end() && found->second.export_id == export_id ? &found->second : nullptr;
+}
+
+// Saves one at a time, so that control calls are answered while many volumes fail over.
+void AttachmentTable::save_next_config() {
+  if (unsaved_ids_.empty()) return;
+  const std::string id = unsaved_ids_.extract(unsaved_ids_.begin()).value();
+  if (const Status status = store_.save(entries_.at(id).attachment); !status.ok()) {
+    spdlog::warn("cannot store the config of volume {}: {}", id, get_message(status));
+  }
+  save_timer_.start(kSaveInterval, [this] { save_next_config(); });
+}
+
+void AttachmentTable::save_changed_configs() {
+  while (!unsaved_ids_.empty()) save_next_config();
+}
+
+ExportedVolume AttachmentTable::describe(const pb::AttachmentDocument& attachment) const {
+  return {.id = attachment.id(),
+          .name = attachment.name(),
+          .zone = attachment.zone(),
+          .nbd_uri = format_nbd_uri(get_nbd_socket_path(socket_directory_, attachment.id()))};
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "agent/attachment_store.h"
+#include "agent/control_client.h"
+#include "agent/export_thread.h"
+
+namespace bulkhead {
+
+// The agent's attachments: it stores them and spreads them over the export threads. It runs on the
+// main loop, which carries no tenant I/O and so may block on the disk.
+class AttachmentTable {
+ public:
+  AttachmentTable(EventLoop& loop, AttachmentStore store, std::filesystem::path socket_directory,
+                  std::vector<IoContext> thread_contexts);
+  AttachmentTable(const AttachmentTable&) = delete;
+  AttachmentTable& operator=(const AttachmentTable&) = delete;
+
+  // Exports the attachments of the previous run.
+  Status restore();
+  // Idempotent. A later attachment of a volume replaces the earlier one.
+  Result<ExportedVolume> add(const pb::AttachmentDocument& attachment);
+  // `on_done` receives whether the volume was attached, after its requests have drained.
+  void remove(const std::string& volume_id, absl::AnyInvocable<void(Result<bool>)> on_done);
+  [[nodiscard]] std::vector<ExportedVolume> list() const;
+  // Stores the configs that changed recently, at once instead of in the background.
+  void save_changed_configs();
+
+ private:
+  struct Entry {
+    pb::AttachmentDocument attachment;
+    ExportThread::ExportId export_id = 0;
+    std::size_t thread_index = 0;
+  };
+  using EntryMap = std::map<std::string, Entry>;
+
+  Status start_export(const pb::AttachmentDocument& attachment);
+  void stop_export(EntryMap::iterator entry, Duration drain_timeout, Callback on_stopped);
+  VolumeHandlers make_handlers(const std::string& volume_id, ExportThread::ExportId export_id);
+  Entry* find_entry(const std::string& volume_id, ExportThread::ExportId export_id);
+  void save_next_config();
+  [[nodiscard]] ExportedVolume describe(const pb::AttachmentDocument& attachment) const;
+
+  EventLoop& loop_;
+  AttachmentStore store_;
+  std::filesystem::path socket_directory_;
+  EntryMap entries_;
+  // Callbacks that wait for the drain of a volume, by volume id.
+  std::map<std::string, std::vector<Callback>> draining_;
+  std::set<std::string> unsaved_ids_;
+  Timer save_timer_;
+  ExportThread::ExportId last_export_id_ = 0;
+  std::vector<std::size_t> export_counts_;  // By thread.
+  std::vector<std::unique_ptr<ExportThread>> threads_;
+};
+
+}  // namespace bulkhead

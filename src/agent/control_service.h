@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+#include "agent/attachment_table.h"
+#include "http/server.h"
+
+namespace bulkhead {
+
+// Answers the calls of the control socket, which docs/attaching.md lists.
+HttpHandler make_control_handler(AttachmentTable& table, std::string host_name);
+
+HttpResponse make_control_error(int status, const std::string& cause);
+
+}  // namespace bulkhead

@@ -1,0 +1,59 @@
+#include "agent/daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "agent/attachment_table.h"
+#include "agent/control_service.h"
+#include "agent/socket_path.h"
+#include "daemon/daemon.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::int64_t kMaxThreadCount = 256;
+
+// The host's processors belong to its guests. Each thread also has its own server connections.
+std::int64_t get_default_thread_count() {
+  return std::clamp<std::int64_t>(std::thread::hardware_concurrency() / 4, 1, 8);
+}
+
+}  // namespace
+
+Status run_agent(const std::filesystem::path& config_path) {
+  BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
+  const std::filesystem::path configured_socket_directory = config.get_path("socket_directory");
+  const std::filesystem::path state_directory = config.get_path("state_directory");
+  const std::int64_t thread_count =
+      config.get_integer("thread_count", 1, kMaxThreadCount, get_default_thread_count());
+  BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kAgent));
+
+  const auto socket_directory =
+      std::filesystem::absolute(configured_socket_directory).lexically_normal();
+  BULKHEAD_RETURN_IF_ERROR(check_socket_directory(socket_directory));
+  BULKHEAD_ASSIGN_OR_RETURN(store, AttachmentStore::open(state_directory));
+  const Result<FileDescriptor> socket_lock = lock_directory(socket_directory, "sockets.lock");
+  BULKHEAD_RETURN_IF_ERROR(socket_lock.status());
+
+  std::vector<IoContext> contexts;
+  for (std::int64_t index = 0; index < thread_count; ++index) {
+    BULKHEAD_ASSIGN_OR_RETURN(context, daemon->create_io_context());
+    contexts.push_back(std::move(context));
+  }
+  AttachmentTable table(daemon->get_loop(), std::move(store), socket_directory,
+                        std::move(contexts));
+  BULKHEAD_RETURN_IF_ERROR(table.restore());
+  BULKHEAD_ASSIGN_OR_RETURN(
+      server, HttpServer::listen(daemon->get_loop(),
+                                 {.address = make_unix_address(socket_directory / "control.sock"),
+                                  .make_error_response = make_control_error},
+                                 make_control_handler(table, daemon->get_name())));
+  spdlog::info("listening on {} with {} attachments", server->get_address(), table.list().size());
+  daemon->run();
+  table.save_changed_configs();
+  return {};
+}
+
+}  // namespace bulkhead

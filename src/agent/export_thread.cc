@@ -1,0 +1,46 @@
+#include "agent/export_thread.h"
+
+#include <future>
+
+namespace bulkhead {
+
+ExportThread::ExportThread(IoContext context)
+    : context_(std::move(context)), client_(*context_.loop, *context_.network), thread_([this] {
+        context_.loop->run();
+        exports_.clear();
+      }) {}
+
+ExportThread::~ExportThread() {
+  context_.loop->stop();
+  thread_.join();
+}
+
+template <typename Function>
+auto ExportThread::run_and_wait(Function function) {
+  std::packaged_task task(std::move(function));
+  auto result = task.get_future();
+  context_.loop->post([task = std::move(task)]() mutable { task(); });
+  return result.get();
+}
+
+Status ExportThread::add_export(ExportId id, const pb::AttachmentDocument& attachment,
+                                const std::filesystem::path& socket_path, VolumeHandlers handlers) {
+  return run_and_wait([&] {
+    const auto entry =
+        exports_.try_emplace(id, *context_.loop, client_, attachment, std::move(handlers)).first;
+    Status status = entry->second.listen(socket_path);
+    if (!status.ok()) exports_.erase(entry);
+    return status;
+  });
+}
+
+void ExportThread::remove_export(ExportId id, Duration drain_timeout, Callback on_removed) {
+  run_and_wait([&] {
+    exports_.at(id).drain(drain_timeout, [this, id, on_removed = std::move(on_removed)]() mutable {
+      exports_.erase(id);
+      on_removed();
+    });
+  });
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <thread>
+
+#include "agent/volume_export.h"
+#include "daemon/daemon.h"
+
+namespace bulkhead {
+
+// A thread that serves a share of the attachments, from the NBD socket to the storage servers, so
+// that no request passes between threads. Call it from another thread; callbacks run on this one.
+class ExportThread {
+ public:
+  using ExportId = std::uint64_t;
+
+  explicit ExportThread(IoContext context);
+  ExportThread(const ExportThread&) = delete;
+  ExportThread& operator=(const ExportThread&) = delete;
+  ~ExportThread();
+
+  // Returns when the socket accepts connections.
+  Status add_export(ExportId id, const pb::AttachmentDocument& attachment,
+                    const std::filesystem::path& socket_path, VolumeHandlers handlers);
+  // Returns when the socket is gone. `on_removed` runs after the export has drained.
+  void remove_export(ExportId id, Duration drain_timeout, Callback on_removed);
+
+ private:
+  template <typename Function>
+  auto run_and_wait(Function function);
+
+  IoContext context_;
+  BlockClient client_;
+  std::map<ExportId, VolumeExport> exports_;
+  std::thread thread_;
+};
+
+}  // namespace bulkhead

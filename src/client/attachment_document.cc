@@ -1,0 +1,83 @@
+#include "client/attachment_document.h"
+
+#include <absl/strings/ascii.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::size_t kMaxIdLength = 128;
+
+// Returns the name of the first field that is missing or invalid, or an empty string.
+std::string_view find_invalid_field(const pb::AttachmentDocument& document) {
+  const auto is_id_character = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_';
+  };
+  const std::string& id = document.id();
+  if (id.empty() || id.size() > kMaxIdLength || !std::ranges::all_of(id, is_id_character)) {
+    return "id";
+  }
+  if (document.zone().empty()) return "zone";
+  const pb::VolumeConfig& config = document.config();
+  if (config.volume_id() == 0) return "config.volume_id";
+  if (config.size_bytes() == 0 || config.size_bytes() > kMaxVolumeSize ||
+      config.size_bytes() % kBlockSize != 0) {
+    return "config.size_bytes";
+  }
+  if (config.primary().address().empty()) return "config.primary.address";
+  if (config.mirror().address().empty()) return "config.mirror.address";
+  if (config.attachment_secret().empty()) return "config.attachment_secret";
+  return {};
+}
+
+}  // namespace
+
+Result<pb::AttachmentDocument> parse_attachment_document(std::string_view json) {
+  pb::AttachmentDocument document;
+  google::protobuf::util::JsonParseOptions options;
+  options.ignore_unknown_fields = true;
+  // The parser's message quotes the input, which may hold the secret.
+  if (!google::protobuf::util::JsonStringToMessage({json.data(), json.size()}, &document, options)
+           .ok()) {
+    return absl::InvalidArgumentError(
+        "the attachment is not JSON of the Attachment schema; pass the API's attach reply "
+        "unchanged");
+  }
+  if (document.format_version() > kFormatVersion) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "the attachment has format_version {}, but this program reads only {}; "
+                      "upgrade it",
+                      document.format_version(), kFormatVersion);
+  }
+  if (const std::string_view field = find_invalid_field(document); !field.empty()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "the attachment's field {} is missing or invalid; pass the API's attach "
+                      "reply unchanged",
+                      field);
+  }
+  return document;
+}
+
+std::string format_attachment_document(pb::AttachmentDocument document) {
+  document.set_format_version(kFormatVersion);
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  std::string json;
+  const bool is_printed =
+      google::protobuf::util::MessageToJsonString(document, &json, options).ok();
+  BULKHEAD_CHECK(is_printed);
+  return json;
+}
+
+VolumeAttachment to_volume_attachment(const pb::AttachmentDocument& document) {
+  return {.zone = document.zone(),
+          .controllers = {document.controllers().begin(), document.controllers().end()},
+          .config = document.config()};
+}
+
+}  // namespace bulkhead

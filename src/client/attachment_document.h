@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "client/block_client.h"
+#include "protocol/attachment.pb.h"
+
+namespace bulkhead {
+
+// Parses and validates the JSON reply of the API's attach call. The `id` is safe as a file name.
+Result<pb::AttachmentDocument> parse_attachment_document(std::string_view json);
+// The result holds the attachment secret.
+std::string format_attachment_document(pb::AttachmentDocument document);
+
+VolumeAttachment to_volume_attachment(const pb::AttachmentDocument& document);
+
+}  // namespace bulkhead

@@ -1,0 +1,1 @@
+bulkhead_add_component(nbd DEPENDS bulkhead_client bulkhead_io Boost::headers)
