@@ -1,1 +1,1 @@
-bulkhead_add_component(coordination DEPENDS bulkhead_io)
+bulkhead_add_component(coordination DEPENDS bulkhead_io TEST_DEPENDS bulkhead_sim)

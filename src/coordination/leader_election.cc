@@ -122,20 +122,20 @@ void LeaderElection::confirm_leadership(Confirmation callback) {
 
 void LeaderElection::start_confirmation() {
   is_confirming_ = true;
-  auto complete = [this, callbacks = std::exchange(waiting_confirmations_, {})](
-                      const Result<Etcd::RangeReply>& reply) mutable {
+  running_confirmations_ = std::exchange(waiting_confirmations_, {});
+  auto complete = [this](const Result<Etcd::RangeReply>& reply) {
     if (reply.ok()) {
       if (reply->entries.empty()) return step_down();
       confirmed_at_ = runtime_.get_time();
     }
-    for (Confirmation& callback : callbacks) {
+    for (Confirmation& callback : std::exchange(running_confirmations_, {})) {
       callback(reply.ok());
       if (!is_leader()) return;
     }
     is_confirming_ = false;
     if (!waiting_confirmations_.empty()) start_confirmation();
   };
-  etcd_.read_range({.start_key = fence_->key}, kRequestTimeout, scope_.wrap(std::move(complete)));
+  etcd_.read_range({.start_key = fence_->key}, kRequestTimeout, scope_.wrap(complete));
 }
 
 void LeaderElection::end_term() {
@@ -144,6 +144,7 @@ void LeaderElection::end_term() {
   ended_term_id_ = std::exchange(term_id_, draw_term_id(runtime_, name_));
   unchanged_duration_ = Duration::zero();
   waiting_confirmations_.clear();
+  running_confirmations_.clear();
   is_confirming_ = false;
   if (!std::exchange(fence_, std::nullopt)) return;
   spdlog::info("{} is no longer the leader", name_);

@@ -80,6 +80,7 @@ class LeaderElection {
   std::optional<Etcd::Condition> fence_;
   Time confirmed_at_;
   std::vector<Confirmation> waiting_confirmations_;
+  std::vector<Confirmation> running_confirmations_;
   bool is_confirming_ = false;
 
   Timer timer_;

@@ -1,0 +1,110 @@
+#include "controller/admin_server.h"
+
+#include "protocol/error.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::uint64_t kMaxTimeoutMs = 60'000;
+constexpr Duration kIdleTimeout = std::chrono::minutes(5);
+constexpr std::size_t kMaxUnsentBytes = 2 * kMaxMessageSize;
+constexpr std::size_t kMaxRequestSize = 4 * kKiB;
+
+Status check_request(const pb::ControllerRequest& request, std::size_t size, Role role) {
+  if (role != Role::kApi && !request.has_locate_volume()) {
+    return absl::PermissionDeniedError("an agent may only locate its attached volumes");
+  }
+  if ((request.has_list_nodes() || request.has_remove_server()) && !request.is_operator()) {
+    return absl::PermissionDeniedError("this request needs the operator role");
+  }
+  if (size > kMaxRequestSize && !request.has_sync_revocations()) {
+    return make_error(StatusCode::kInvalidArgument, "the request has {} bytes; the limit is {}",
+                      size, kMaxRequestSize);
+  }
+  return {};
+}
+
+}  // namespace
+
+AdminCall::AdminCall(AdminServer& server, std::uint64_t client_id, pb::ControllerRequest request,
+                     Time deadline)
+    : server_(server), client_id_(client_id), request_(std::move(request)), deadline_(deadline) {
+  ++server_.get_call_count(request_);
+}
+
+AdminCall::~AdminCall() { --server_.get_call_count(request_); }
+
+Duration AdminCall::get_remaining_time() const { return deadline_ - server_.runtime_.get_time(); }
+
+bool AdminCall::is_abandoned() const {
+  return get_remaining_time() <= Duration::zero() || !server_.clients_.contains(client_id_);
+}
+
+void AdminCall::send_reply(Result<pb::ControllerReply> reply) const {
+  const auto client = server_.clients_.find(client_id_);
+  if (client == server_.clients_.end()) return;
+  pb::ControllerReply message;
+  if (reply.ok()) {
+    message = *std::move(reply);
+  } else {
+    *message.mutable_error() = to_wire_error(reply.status());
+  }
+  message.set_request_id(request_.request_id());
+  client->second.connection->send(message);
+}
+
+void AdminServer::accept(std::unique_ptr<Connection> connection) {
+  const std::uint64_t id = ++last_client_id_;
+  connection->set_handlers({.on_frame = [this, id](const Frame& frame) { handle_frame(id, frame); },
+                            .on_closed = [this, id](const Status&) { clients_.erase(id); }});
+  clients_.try_emplace(id, runtime_).first->second.connection = std::move(connection);
+  watch_idleness(id);
+}
+
+// There is no keepalive, so this is what frees the connection of a host that has vanished.
+void AdminServer::watch_idleness(std::uint64_t client_id) {
+  clients_.at(client_id).idle_timer.start(kIdleTimeout, [this, client_id] {
+    if (std::exchange(clients_.at(client_id).is_recently_used, false)) {
+      watch_idleness(client_id);
+    } else {
+      clients_.erase(client_id);
+    }
+  });
+}
+
+void AdminServer::handle_frame(std::uint64_t client_id, const Frame& frame) {
+  Client& client = clients_.at(client_id);
+  client.is_recently_used = true;
+  pb::ControllerRequest request;
+  if (!frame.parse_into(request) || client.connection->get_unsent_bytes() > kMaxUnsentBytes) {
+    clients_.erase(client_id);
+    return;
+  }
+  if (!handlers_.is_leader()) {
+    pb::ControllerReply reply;
+    reply.set_request_id(request.request_id());
+    reply.set_is_not_leader(true);
+    return client.connection->send(reply);
+  }
+
+  Status status = check_request(request, frame.message.size(), client.connection->get_peer().role);
+  const std::size_t limit = request.has_create_volume() ? kMaxCreateCount : kMaxOtherCallCount;
+  if (status.ok() && get_call_count(request) >= limit) {
+    ++shed_count_;
+    status = make_error(StatusCode::kUnavailable,
+                        "the zone's controller has {} such calls under way: retry later", limit);
+  }
+  const std::chrono::milliseconds timeout(std::min(request.timeout_ms(), kMaxTimeoutMs));
+  if (status.ok() && timeout.count() == 0) {
+    status = absl::DeadlineExceededError("the request expired before it arrived");
+  }
+  auto call = std::make_shared<const AdminCall>(*this, client_id, std::move(request),
+                                                runtime_.get_time() + timeout);
+  status.ok() ? handlers_.on_call(std::move(call)) : call->send_reply(status);
+}
+
+std::size_t& AdminServer::get_call_count(const pb::ControllerRequest& request) {
+  return request.has_create_volume() ? create_count_ : other_call_count_;
+}
+
+}  // namespace bulkhead

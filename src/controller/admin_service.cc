@@ -1,0 +1,347 @@
+#include "controller/admin_service.h"
+
+#include "common/units.h"
+#include "controller/completion_counter.h"
+#include "controller/volume_rules.h"
+#include "controller/zone_views.h"
+
+namespace bulkhead {
+namespace {
+
+using Priority = RecordWriter::Priority;
+using Request = pb::ControllerRequest;
+
+// Leaves time for the error to reach the caller before its own timeout.
+constexpr double kPlacementTimeShare = 0.9;
+
+}  // namespace
+
+AdminService::AdminService(Runtime& runtime, Network& network, LeaderOptions placement,
+                           LeaderElection& election, ZoneState& zone, NodeService& nodes,
+                           ConfigManager& configs)
+    : runtime_(runtime),
+      election_(election),
+      zone_(zone),
+      nodes_(nodes),
+      configs_(configs),
+      placement_(runtime, network, std::move(placement)) {}
+
+void AdminService::handle_call(const AdminCallPointer& call) {
+  const Request& request = call->get_request();
+  pb::ControllerReply reply;
+  switch (request.body_case()) {
+    case Request::kCreateVolume:
+      return create_volume(call);
+    case Request::kAttachVolume:
+    case Request::kDetachVolume:
+    case Request::kUpdateVolume:
+    case Request::kDeleteVolume:
+      return change_volume(call);
+    case Request::kLocateVolume:
+      return locate_volume(call);
+    case Request::kRemoveServer:
+      return remove_server(call);
+    case Request::kSyncRevocations:
+      return synchronize_revocations(call);
+    case Request::kGetVolume: {
+      const auto record = find_volume(request);
+      if (!record.ok()) return reply_after_confirmation(call, record.status());
+      reply = make_volume_reply(request, **record);
+      break;
+    }
+    case Request::kListVolumes:
+      *reply.mutable_page() = list_volumes(zone_, request);
+      break;
+    case Request::kListNodes:
+      *reply.mutable_zone_status() = describe_zone(zone_);
+      break;
+    default:
+      return call->send_reply(absl::UnimplementedError("the controller does not know the request"));
+  }
+  reply_after_confirmation(call, std::move(reply));
+}
+
+void AdminService::create_volume(const AdminCallPointer& call) {
+  if (call->is_abandoned()) return;
+  const Request& request = call->get_request();
+  Result<pb::VolumeRecord> record = plan_create(request);
+  if (!record.ok()) return call->send_reply(record.status());
+
+  const VolumeName name{record->tenant(), record->name()};
+  if (const auto pending = creates_.find(name); pending != creates_.end()) {
+    return pending->second.push_back(call);
+  }
+  const pb::VolumeRecord* existing =
+      zone_.volumes.find_by_fingerprint(record->create_fingerprint());
+  if (existing == nullptr || existing->tenant() != record->tenant()) {
+    existing = zone_.volumes.find_by_name(record->tenant(), record->name());
+  }
+  if (existing != nullptr) {
+    const Status status = check_repeated_create(*existing, request);
+    if (!status.ok()) return reply_after_confirmation(call, status);
+    return reply_after_confirmation(call, make_volume_reply(request, *existing));
+  }
+  const Reservation reservation{1, record->size_bytes()};
+  if (Status status = check_quota(request.quota(), request.tenant(), reservation); !status.ok()) {
+    return reply_after_confirmation(call, status);
+  }
+  add_reservation(request.tenant(), reservation);
+  creates_.try_emplace(name);
+  record->set_volume_id(draw_volume_id());
+  record->set_created_unix_seconds(std::chrono::system_clock::to_time_t(runtime_.get_wall_time()));
+  place_volume(call, *std::move(record));
+}
+
+void AdminService::place_volume(const AdminCallPointer& call, pb::VolumeRecord record) {
+  pb::PlacementRequest request;
+  request.mutable_place_volume()->set_volume_id(record.volume_id());
+  request.mutable_place_volume()->set_size_bytes(record.size_bytes());
+  auto on_placed = [this, call,
+                    record = std::move(record)](Result<pb::PlacementReply> reply) mutable {
+    if (reply.ok()) {
+      record.set_primary_node_id(reply->placed().primary_node_id());
+      record.set_mirror_node_id(reply->placed().mirror_node_id());
+      if (record.primary_node_id() == record.mirror_node_id() ||
+          !zone_.nodes.is_in_service(record.primary_node_id()) ||
+          !zone_.nodes.is_in_service(record.mirror_node_id())) {
+        reply = absl::UnavailableError("placement chose a server that is out of service: retry");
+      }
+    }
+    if (!reply.ok()) {
+      call->send_reply(reply.status());
+      return finish_create(*call);
+    }
+    const VolumeId id = record.volume_id();
+    configs_.commit_record(std::move(record), Priority::kBulk, [this, call, id] {
+      call->send_reply(make_volume_reply(call->get_request(), *zone_.volumes.find(id)));
+      finish_create(*call);
+    });
+  };
+  call_placement(*call, std::move(request), std::move(on_placed));
+}
+
+void AdminService::finish_create(const AdminCall& call) {
+  const Request& request = call.get_request();
+  remove_reservation(request.tenant(), {1, request.create_volume().size_bytes()});
+  const auto pending = creates_.extract({request.tenant(), request.create_volume().name()});
+  for (const AdminCallPointer& waiter : pending.mapped()) create_volume(waiter);
+}
+
+// `reserved` is the record for whose members placement has reserved the call's growth.
+void AdminService::change_volume(const AdminCallPointer& call, const pb::VolumeRecord* reserved) {
+  if (call->is_abandoned()) return;
+  const Request& request = call->get_request();
+  const auto found = find_volume(request);
+  if (!found.ok()) return reply_after_confirmation(call, found.status());
+  const pb::VolumeRecord& current = **found;
+  const VolumeId id = current.volume_id();
+  if (configs_.is_changing(id)) {
+    return configs_.run_when_idle(id, [this, call] { change_volume(call); });
+  }
+
+  auto planned = plan_change(current, request, request.has_attach_volume() ? draw_secret() : "");
+  if (!planned.ok()) return reply_after_confirmation(call, planned.status());
+  if (!planned->has_value()) return complete_change(call, id, false);
+  const Reservation growth{0, (*planned)->size_bytes() - current.size_bytes()};
+  if (growth.size_bytes > 0) {
+    // An operator's quota is not the owner's.
+    const pb::Quota quota = request.tenant() == current.tenant() ? request.quota() : pb::Quota();
+    if (Status status = check_quota(quota, current.tenant(), growth); !status.ok()) {
+      return reply_after_confirmation(call, status);
+    }
+    if (reserved == nullptr || reserved->volume_id() != id ||
+        !is_member(current, reserved->primary_node_id()) ||
+        !is_member(current, reserved->mirror_node_id())) {
+      return reserve_growth(call, current);
+    }
+  }
+  add_reservation(current.tenant(), growth);
+  configs_.commit_record(**std::move(planned), Priority::kRequest, [this, call, id, growth] {
+    remove_reservation(zone_.volumes.find(id)->tenant(), growth);
+    complete_change(call, id, true);
+  });
+}
+
+// The volume is not held meanwhile, so a slow placement service cannot delay its failover.
+void AdminService::reserve_growth(const AdminCallPointer& call, const pb::VolumeRecord& current) {
+  pb::PlacementRequest request;
+  pb::ReserveGrowth& growth = *request.mutable_reserve_growth();
+  growth.set_volume_id(current.volume_id());
+  growth.set_added_bytes(call->get_request().update_volume().size_bytes() - current.size_bytes());
+  growth.set_primary_node_id(current.primary_node_id());
+  growth.set_mirror_node_id(current.mirror_node_id());
+  call_placement(*call, std::move(request),
+                 [this, call, current](const Result<pb::PlacementReply>& reply) {
+                   reply.ok() ? change_volume(call, &current) : call->send_reply(reply.status());
+                 });
+}
+
+void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bool has_committed) {
+  const pb::VolumeRecord& record = *zone_.volumes.find(id);
+  auto send = [this, call, has_committed,
+               reply = make_volume_reply(call->get_request(), record)]() mutable {
+    has_committed ? call->send_reply(std::move(reply))
+                  : reply_after_confirmation(call, std::move(reply));
+  };
+  // A repeated detach waits too: the first may not have finished.
+  if (call->get_request().has_detach_volume())
+    return configs_.fence_attachment(id, std::move(send));
+  send();
+}
+
+void AdminService::locate_volume(const AdminCallPointer& call) {
+  const Request& request = call->get_request();
+  const pb::VolumeRecord* record = zone_.volumes.find(request.volume().volume_id());
+  if (record != nullptr && is_current_attachment(*record, request.locate_volume())) {
+    return call->send_reply(make_volume_reply(request, *record));
+  }
+  reply_after_confirmation(call, absl::PermissionDeniedError("the attachment has ended"));
+}
+
+void AdminService::remove_server(const AdminCallPointer& call) {
+  const pb::RemoveServer& removal = call->get_request().remove_server();
+  const std::vector<NodeId> ids = zone_.nodes.list_server_nodes(removal.server_name());
+  if (ids.empty()) {
+    return reply_after_confirmation(
+        call, make_error(StatusCode::kNotFound, "the zone has no server {} in service",
+                         removal.server_name()));
+  }
+  std::size_t replica_count = 0;
+  for (const NodeId id : ids) {
+    replica_count += zone_.volumes.get_node_usage(id).volume_ids.size();
+    if (!zone_.nodes.get_node(id).is_presumed_down()) {
+      return reply_after_confirmation(
+          call, make_error(StatusCode::kFailedPrecondition,
+                           "server {} is running: drain and stop it first", removal.server_name()));
+    }
+  }
+  if (replica_count > 0 && !removal.is_forced()) {
+    return reply_after_confirmation(
+        call, make_error(StatusCode::kFailedPrecondition,
+                         "server {} holds {} replicas: wait until they are re-mirrored, or force "
+                         "the removal",
+                         removal.server_name(), replica_count));
+  }
+  CompletionCounter counter([call] { call->send_reply(pb::ControllerReply()); });
+  for (const NodeId id : ids) nodes_.retire_node(id, counter.add_callback());
+  counter.finish();
+}
+
+void AdminService::synchronize_revocations(const AdminCallPointer& call) {
+  zone_.revocations.synchronize(call->get_request().sync_revocations(),
+                                [this, call](Result<pb::RevocationList> list) {
+                                  if (!list.ok()) return call->send_reply(list.status());
+                                  pb::ControllerReply reply;
+                                  *reply.mutable_revocation_list() = *std::move(list);
+                                  reply_after_confirmation(call, std::move(reply));
+                                });
+}
+
+// Finds a tombstone only for a delete by id, or a detach or delete that was already applied to it.
+Result<const pb::VolumeRecord*> AdminService::find_volume(const Request& request) const {
+  const pb::VolumeReference& reference = request.volume();
+  const std::uint64_t fingerprint = compute_request_fingerprint(request);
+  const pb::VolumeRecord* record = nullptr;
+  if (reference.volume_id() != 0) {
+    record = zone_.volumes.find(reference.volume_id());
+  } else {
+    record = zone_.volumes.find_by_fingerprint(fingerprint);
+    if (record == nullptr || record->tenant() != request.tenant() ||
+        record->name() != reference.name()) {
+      record = zone_.volumes.find_by_name(request.tenant(), reference.name());
+    }
+  }
+  if (record != nullptr && (record->tenant() == request.tenant() || request.is_operator())) {
+    const bool is_repeated_detach =
+        request.has_detach_volume() && has_applied_request(*record, fingerprint);
+    if (!record->is_deleted() || request.has_delete_volume() || is_repeated_detach) return record;
+  }
+  return make_error(StatusCode::kNotFound, "there is no volume {} in this zone",
+                    reference.volume_id() != 0 ? "with this id" : reference.name());
+}
+
+Status AdminService::check_quota(const pb::Quota& quota, const std::string& tenant,
+                                 Reservation addition) const {
+  const VolumeTable::TenantUsage& usage = zone_.volumes.get_tenant_usage(tenant);
+  Reservation used{usage.ids_by_name.size(), usage.size_bytes};
+  if (const auto reservation = reservations_.find(tenant); reservation != reservations_.end()) {
+    used.volume_count += reservation->second.volume_count;
+    used.size_bytes += reservation->second.size_bytes;
+  }
+  if (quota.volume_count() != 0 && addition.volume_count != 0 &&
+      used.volume_count + addition.volume_count > quota.volume_count()) {
+    return make_error(StatusCode::kOutOfRange,
+                      "the quota of {} volumes in this zone is used up: delete a volume, or ask "
+                      "for a higher quota",
+                      quota.volume_count());
+  }
+  if (quota.size_bytes() != 0 && used.size_bytes + addition.size_bytes > quota.size_bytes()) {
+    return make_error(StatusCode::kOutOfRange,
+                      "{} more would exceed the quota of {} in this zone, of which {} is used: "
+                      "delete a volume, or ask for a higher quota",
+                      format_size(addition.size_bytes), format_size(quota.size_bytes()),
+                      format_size(used.size_bytes));
+  }
+  return {};
+}
+
+void AdminService::add_reservation(const std::string& tenant, Reservation reservation) {
+  if (reservation.size_bytes == 0) return;
+  Reservation& total = reservations_[tenant];
+  total.volume_count += reservation.volume_count;
+  total.size_bytes += reservation.size_bytes;
+}
+
+void AdminService::remove_reservation(const std::string& tenant, Reservation reservation) {
+  if (reservation.size_bytes == 0) return;
+  Reservation& total = reservations_.at(tenant);
+  total.volume_count -= reservation.volume_count;
+  total.size_bytes -= reservation.size_bytes;
+  if (total.size_bytes == 0) reservations_.erase(tenant);
+}
+
+void AdminService::call_placement(const AdminCall& call, pb::PlacementRequest request,
+                                  absl::AnyInvocable<void(Result<pb::PlacementReply>)> completion) {
+  const Duration timeout =
+      from_seconds(std::max(0.0, to_seconds(call.get_remaining_time()) * kPlacementTimeShare));
+  placement_.call(std::move(request), timeout,
+                  [completion = std::move(completion)](Result<pb::PlacementReply> reply) mutable {
+                    if (absl::IsDeadlineExceeded(reply.status())) {
+                      reply = make_error(StatusCode::kUnavailable,
+                                         "the zone's placement service is unavailable: {}",
+                                         get_message(reply.status()));
+                    }
+                    completion(std::move(reply));
+                  });
+}
+
+pb::ControllerReply AdminService::make_volume_reply(const Request& request,
+                                                    const pb::VolumeRecord& record) const {
+  pb::ControllerReply reply;
+  *reply.mutable_volume() =
+      describe_volume(zone_, record, request.has_attach_volume() || request.has_locate_volume());
+  return reply;
+}
+
+void AdminService::reply_after_confirmation(const AdminCallPointer& call,
+                                            Result<pb::ControllerReply> reply) {
+  election_.confirm_leadership([call, reply = std::move(reply)](bool is_confirmed) mutable {
+    if (!is_confirmed) reply = absl::UnavailableError("the zone's etcd does not answer: retry");
+    call->send_reply(std::move(reply));
+  });
+}
+
+// Random, because a counter would go back with an etcd restore.
+VolumeId AdminService::draw_volume_id() {
+  while (true) {
+    const VolumeId id = runtime_.get_random();
+    if (id != 0 && zone_.volumes.find(id) == nullptr && !configs_.is_changing(id)) return id;
+  }
+}
+
+std::string AdminService::draw_secret() {
+  const std::array<std::uint64_t, 2> words{runtime_.get_random(), runtime_.get_random()};
+  return {reinterpret_cast<const char*>(words.data()), sizeof(words)};
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "controller/admin_server.h"
+#include "controller/config_manager.h"
+#include "protocol/placement.pb.h"
+#include "protocol/rpc_client.h"
+
+namespace bulkhead {
+
+// Executes the calls of admin.proto. Replies are linearizable: each follows either a fenced commit
+// or a leadership check. Only a successful Locate, which is a hint, needs neither.
+class AdminService {
+ public:
+  AdminService(Runtime& runtime, Network& network, LeaderOptions placement,
+               LeaderElection& election, ZoneState& zone, NodeService& nodes,
+               ConfigManager& configs);
+
+  void handle_call(const AdminCallPointer& call);
+
+ private:
+  // What a tenant's unfinished creates and resizes will add.
+  struct Reservation {
+    std::uint64_t volume_count = 0;
+    std::uint64_t size_bytes = 0;
+  };
+  using VolumeName = std::pair<std::string, std::string>;  // Tenant and name.
+
+  void create_volume(const AdminCallPointer& call);
+  void place_volume(const AdminCallPointer& call, pb::VolumeRecord record);
+  void finish_create(const AdminCall& call);
+  void change_volume(const AdminCallPointer& call, const pb::VolumeRecord* reserved = nullptr);
+  void reserve_growth(const AdminCallPointer& call, const pb::VolumeRecord& current);
+  void complete_change(const AdminCallPointer& call, VolumeId id, bool has_committed);
+  void locate_volume(const AdminCallPointer& call);
+  void remove_server(const AdminCallPointer& call);
+  void synchronize_revocations(const AdminCallPointer& call);
+
+  [[nodiscard]] Result<const pb::VolumeRecord*> find_volume(
+      const pb::ControllerRequest& request) const;
+  [[nodiscard]] Status check_quota(const pb::Quota& quota, const std::string& tenant,
+                                   Reservation addition) const;
+  void add_reservation(const std::string& tenant, Reservation reservation);
+  void remove_reservation(const std::string& tenant, Reservation reservation);
+  void call_placement(const AdminCall& call, pb::PlacementRequest request,
+                      absl::AnyInvocable<void(Result<pb::PlacementReply>)> completion);
+  [[nodiscard]] pb::ControllerReply make_volume_reply(const pb::ControllerRequest& request,
+                                                      const pb::VolumeRecord& record) const;
+  void reply_after_confirmation(const AdminCallPointer& call, Result<pb::ControllerReply> reply);
+  VolumeId draw_volume_id();
+  std::string draw_secret();
+
+  Runtime& runtime_;
+  LeaderElection& election_;
+  ZoneState& zone_;
+  NodeService& nodes_;
+  ConfigManager& configs_;
+  RpcClient<pb::PlacementRequest, pb::PlacementReply> placement_;
+  // For each create under way, the later creates of the same name.
+  std::map<VolumeName, std::vector<AdminCallPointer>> creates_;
+  std::map<std::string, Reservation> reservations_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,201 @@
+#include "controller/config_manager.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/injected_bug.h"
+#include "controller/completion_counter.h"
+#include "controller/etcd_keys.h"
+#include "controller/volume_policy.h"
+
+namespace bulkhead {
+namespace {
+
+using Priority = RecordWriter::Priority;
+
+constexpr Duration kTombstoneScanInterval = std::chrono::seconds(10);
+constexpr std::size_t kMaxDroppedTombstonesPerScan = 20'000;
+// Senders repeat their proposals, so the rest can be dropped.
+constexpr std::size_t kMaxWaitingProposalCount = 4;
+
+}  // namespace
+
+ConfigManager::ConfigManager(Runtime& runtime, ZoneState& zone, NodeService& nodes)
+    : runtime_(runtime), zone_(zone), nodes_(nodes), tombstone_timer_(runtime) {
+  const Time now = runtime_.get_time();
+  for (const VolumeId id : zone_.volumes.get_tombstone_ids()) tombstones_.emplace_back(now, id);
+  tombstone_timer_.start(kTombstoneScanInterval, [this] { drop_tombstones(); });
+}
+
+void ConfigManager::run_when_idle(VolumeId id, Callback callback) {
+  const auto iterator = changes_.find(id);
+  if (iterator == changes_.end()) return callback();
+  iterator->second.waiters.push_back(std::move(callback));
+}
+
+void ConfigManager::commit_record(pb::VolumeRecord record, Priority priority,
+                                  Callback on_published) {
+  const bool was_idle = changes_.try_emplace(record.volume_id()).second;
+  BULKHEAD_CHECK(was_idle, "volume {:016x} is already changing", record.volume_id());
+  record.set_version(record.version() + 1);
+  Etcd::Operation operation{get_volume_key(record.volume_id()), record.SerializeAsString()};
+  zone_.writer.write(
+      priority, std::move(operation),
+      [this, record = std::move(record), on_published = std::move(on_published)]() mutable {
+        handle_committed(std::move(record), std::move(on_published));
+      });
+}
+
+void ConfigManager::handle_committed(pb::VolumeRecord record, Callback on_published) {
+  const VolumeId id = record.volume_id();
+  const pb::VolumeRecord* previous = zone_.volumes.find(id);
+  if (previous == nullptr || previous->primary_node_id() == record.primary_node_id() ||
+      is_bug_injected("skip_lease_wait")) {
+    return publish_record(std::move(record), std::move(on_published));
+  }
+  // The old primary may still be answering reads under its lease.
+  zone_.volumes.withhold(record);
+  nodes_.get_channel(previous->primary_node_id())
+      .fence(id, [this, record = std::move(record), on_published = std::move(on_published)](
+                     bool) mutable { publish_record(std::move(record), std::move(on_published)); });
+}
+
+void ConfigManager::publish_record(pb::VolumeRecord record, Callback on_published) {
+  const VolumeId id = record.volume_id();
+  if (const pb::VolumeRecord* previous = zone_.volumes.find(id)) {
+    for (const NodeId node_id : {previous->primary_node_id(), previous->mirror_node_id()}) {
+      push_config(node_id, id);
+      if (!is_member(record, node_id)) zone_.nodes.get_node(node_id).conditions.erase(id);
+    }
+    push_config(previous->retained_node_id(), id);
+  }
+  push_config(record.primary_node_id(), id);
+  push_config(record.mirror_node_id(), id);
+  if (record.is_deleted()) tombstones_.emplace_back(runtime_.get_time(), id);
+  zone_.volumes.publish(std::move(record));
+  if (on_published) on_published();
+  finish_change(id);
+}
+
+// Any of these may start the next change; the rest then wait again.
+void ConfigManager::finish_change(VolumeId id) {
+  Change change = std::move(changes_.extract(id).mapped());
+  for (const auto& [sender_id, proposal] : change.proposals) handle_proposal(sender_id, proposal);
+  check_failover(id);
+  for (Callback& waiter : change.waiters) run_when_idle(id, std::move(waiter));
+}
+
+void ConfigManager::push_config(NodeId node_id, VolumeId id) {
+  if (zone_.nodes.find(node_id) != nullptr) nodes_.get_channel(node_id).push_config(id);
+}
+
+void ConfigManager::fence_attachment(VolumeId id, Callback on_fenced) {
+  if (is_bug_injected("skip_detach_fencing")) return on_fenced();
+  // The primary's acknowledgement is enough. Otherwise both members' fences are needed.
+  auto complete = [callback = std::make_shared<Callback>(std::move(on_fenced))] {
+    if (*callback) std::exchange(*callback, nullptr)();
+  };
+  CompletionCounter both(complete);
+  const pb::VolumeRecord& record = *zone_.volumes.find(id);
+  nodes_.get_channel(record.primary_node_id())
+      .fence(id, [complete, count_down = both.add_callback()](bool is_acknowledged) mutable {
+        is_acknowledged ? complete() : count_down();
+      });
+  nodes_.get_channel(record.mirror_node_id())
+      .fence(id, [count_down = both.add_callback()](bool) mutable { count_down(); });
+  both.finish();
+}
+
+void ConfigManager::check_failover(VolumeId id) {
+  const pb::VolumeRecord* record = zone_.volumes.find(id);
+  if (record == nullptr || record->is_deleted() || is_changing(id)) return;
+  if (should_fail_over(id, zone_.nodes.get_node(record->primary_node_id()),
+                       zone_.nodes.get_node(record->mirror_node_id()))) {
+    commit_swap(*record);
+  }
+}
+
+void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& proposal) {
+  const VolumeId id = proposal.volume_id();
+  const pb::VolumeRecord* record = zone_.volumes.find(id);
+  if (record == nullptr) return;
+  if (const auto iterator = changes_.find(id); iterator != changes_.end()) {
+    auto& proposals = iterator->second.proposals;
+    if (proposals.size() < kMaxWaitingProposalCount) proposals.emplace_back(sender_id, proposal);
+    return;
+  }
+  const bool is_current = proposal.epoch() == record->epoch() && is_member(*record, sender_id);
+  if (record->is_deleted() || !(is_current || is_bug_injected("rebase_proposal"))) {
+    ++counters_.rejected_proposal_count;
+    push_config(sender_id, id);
+    push_config(proposal.candidate_node_id(), id);
+    return;
+  }
+  switch (proposal.kind()) {
+    case pb::Proposal::CUTOVER:
+      return commit_cutover(*record, sender_id, proposal);
+    case pb::Proposal::UNSEAL:
+      return commit_next_epoch(*record);
+    case pb::Proposal::HANDOVER:
+      if (sender_id == record->primary_node_id() &&
+          can_become_primary(id, zone_.nodes.get_node(record->mirror_node_id()))) {
+        commit_swap(*record);
+      }
+      return;
+    default:
+      ++counters_.rejected_proposal_count;
+  }
+}
+
+void ConfigManager::commit_next_epoch(pb::VolumeRecord record, Callback on_published) {
+  record.set_epoch(record.epoch() + 1);
+  commit_record(std::move(record), Priority::kReconfiguration, std::move(on_published));
+}
+
+void ConfigManager::commit_swap(const pb::VolumeRecord& current) {
+  pb::VolumeRecord record = current;
+  record.set_primary_node_id(current.mirror_node_id());
+  record.set_mirror_node_id(current.primary_node_id());
+  commit_next_epoch(std::move(record), [this] { ++counters_.failover_count; });
+}
+
+void ConfigManager::commit_cutover(const pb::VolumeRecord& current, NodeId source_id,
+                                   const pb::Proposal& proposal) {
+  const NodeId candidate_id = proposal.candidate_node_id();
+  if (candidate_id == source_id || !zone_.nodes.is_in_service(candidate_id)) {
+    // Only a later epoch lifts the source's seal.
+    ++counters_.rejected_proposal_count;
+    return commit_next_epoch(
+        current, [this, candidate_id, id = current.volume_id()] { push_config(candidate_id, id); });
+  }
+  pb::VolumeRecord record = current;
+  record.set_primary_node_id(source_id);
+  record.set_mirror_node_id(candidate_id);
+  // An earlier retained replica has the blocks behind the earlier markers, so it stays.
+  if (!proposal.retains_removed_member() || is_member(record, record.retained_node_id())) {
+    record.clear_retained_node_id();
+  }
+  const NodeId removed_id = get_peer_id(current, source_id);
+  if (proposal.retains_removed_member() && record.retained_node_id() == 0 &&
+      removed_id != candidate_id) {
+    record.set_retained_node_id(removed_id);
+  }
+  commit_next_epoch(std::move(record), [this] { ++counters_.cutover_count; });
+}
+
+// A node that is away may hold a replica, even as a former member, and only the tombstone would
+// make it free the space. So a tombstone stays until every node has caught up long after it.
+void ConfigManager::drop_tombstones() {
+  tombstone_timer_.start(kTombstoneScanInterval, [this] { drop_tombstones(); });
+  if (tombstones_.empty()) return;
+  const Time synchronized_at = nodes_.get_synchronized_at();
+  for (std::size_t count = 0; count < kMaxDroppedTombstonesPerScan && !tombstones_.empty() &&
+                              tombstones_.front().first + kTombstoneRetention < synchronized_at;
+       ++count, tombstones_.pop_front()) {
+    const VolumeId id = tombstones_.front().second;
+    zone_.writer.write(Priority::kBulk, {.key = get_volume_key(id), .is_delete = true},
+                       [this, id] { zone_.volumes.erase(id); });
+  }
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <vector>
+
+#include "controller/node_service.h"
+
+namespace bulkhead {
+
+// Makes every change to a volume's record: commit, withhold, publish. A volume has one change under
+// way at a time, so a check of its published record and the commit are one compare-and-swap.
+class ConfigManager {
+ public:
+  // The least time for which a retried delete is recognized.
+  static constexpr Duration kTombstoneRetention = std::chrono::hours(1);
+
+  struct Counters {
+    std::uint64_t failover_count = 0;
+    std::uint64_t cutover_count = 0;
+    std::uint64_t rejected_proposal_count = 0;
+  };
+
+  ConfigManager(Runtime& runtime, ZoneState& zone, NodeService& nodes);
+
+  [[nodiscard]] bool is_changing(VolumeId id) const { return changes_.contains(id); }
+  // Runs `callback` at a moment when the volume is not changing: now, or after waiting failovers.
+  void run_when_idle(VolumeId id, Callback callback);
+  // Replaces the record of a volume that is not changing, and assigns its version.
+  void commit_record(pb::VolumeRecord record, RecordWriter::Priority priority,
+                     Callback on_published);
+  // Calls back once no member can serve an attachment that ended before this call.
+  void fence_attachment(VolumeId id, Callback on_fenced);
+
+  void check_failover(VolumeId id);
+  void handle_proposal(NodeId sender_id, const pb::Proposal& proposal);
+
+  [[nodiscard]] const Counters& get_counters() const { return counters_; }
+
+ private:
+  struct Change {
+    std::vector<std::pair<NodeId, pb::Proposal>> proposals;
+    std::vector<Callback> waiters;
+  };
+
+  void handle_committed(pb::VolumeRecord record, Callback on_published);
+  void publish_record(pb::VolumeRecord record, Callback on_published);
+  void finish_change(VolumeId id);
+  void commit_next_epoch(pb::VolumeRecord record, Callback on_published = {});
+  void commit_swap(const pb::VolumeRecord& current);
+  void commit_cutover(const pb::VolumeRecord& current, NodeId source_id,
+                      const pb::Proposal& proposal);
+  void push_config(NodeId node_id, VolumeId id);
+  void drop_tombstones();
+
+  Runtime& runtime_;
+  ZoneState& zone_;
+  NodeService& nodes_;
+  absl::flat_hash_map<VolumeId, Change> changes_;
+  // Tombstones, with the time of their deletion or of the start of this term.
+  std::deque<std::pair<Time, VolumeId>> tombstones_;
+  Counters counters_;
+  Timer tombstone_timer_;
+};
+
+}  // namespace bulkhead

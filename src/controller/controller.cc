@@ -1,0 +1,58 @@
+#include "controller/controller.h"
+
+#include "controller/etcd_keys.h"
+
+namespace bulkhead {
+
+Controller::Controller(Runtime& runtime, Network& network, Etcd& etcd, ControllerOptions options)
+    : runtime_(runtime),
+      network_(network),
+      etcd_(etcd),
+      options_(std::move(options)),
+      admin_server_(
+          runtime,
+          {.is_leader = [this] { return is_serving(); },
+           .on_call = [this](const AdminCallPointer& call) { term_->handle_call(call); }}) {}
+
+Status Controller::start() {
+  BULKHEAD_ASSIGN_OR_RETURN(
+      listener, network_.listen(options_.address, std::bind_front(&Controller::accept, this)));
+  listener_ = std::move(listener);
+  election_ = std::make_unique<LeaderElection>(
+      runtime_, etcd_, kControllerElectionPrefix, options_.name,
+      LeaderElection::Handlers{.on_elected = [this] { start_term(); },
+                               .on_deposed = [this] { end_term(); }});
+  return {};
+}
+
+void Controller::stop(Callback on_stopped) {
+  listener_.reset();
+  election_->stop(std::move(on_stopped));
+}
+
+bool Controller::is_serving() const {
+  return term_ && term_->is_ready() && election_->is_active_leader();
+}
+
+void Controller::accept(std::unique_ptr<Connection> connection) {
+  const Identity& peer = connection->get_peer();
+  if (peer.role == Role::kApi || peer.role == Role::kAgent) {
+    admin_server_.accept(std::move(connection));
+  } else if (peer.role == Role::kServer && peer.zone == options_.zone && term_) {
+    term_->accept_node(std::move(connection));
+  }
+}
+
+void Controller::start_term() {
+  term_ = std::make_unique<LeaderTerm>(runtime_, network_, etcd_, *election_,
+                                       LeaderOptions{.addresses = options_.placement_addresses,
+                                                     .role = Role::kPlacement,
+                                                     .zone = options_.zone});
+}
+
+void Controller::end_term() {
+  admin_server_.disconnect_clients();
+  term_.reset();
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "controller/leader_term.h"
+
+namespace bulkhead {
+
+struct ControllerOptions {
+  std::string name;
+  std::string zone;
+  std::string address;
+  std::vector<std::string> placement_addresses;
+};
+
+// A zone's controller, leader or standby. It owns membership, volume configs, attachments and read
+// leases; see docs/controller.md.
+class Controller {
+ public:
+  Controller(Runtime& runtime, Network& network, Etcd& etcd, ControllerOptions options);
+
+  // Starts listening and campaigning.
+  Status start();
+  // Hands the leadership to the standby.
+  void stop(Callback on_stopped);
+
+  // Whether it answers calls.
+  [[nodiscard]] bool is_serving() const;
+  // Null on a standby.
+  [[nodiscard]] const LeaderTerm* get_term() const { return term_.get(); }
+  [[nodiscard]] std::uint64_t get_shed_count() const { return admin_server_.get_shed_count(); }
+
+ private:
+  void accept(std::unique_ptr<Connection> connection);
+  void start_term();
+  void end_term();
+
+  Runtime& runtime_;
+  Network& network_;
+  Etcd& etcd_;
+  const ControllerOptions options_;
+  AdminServer admin_server_;
+  std::unique_ptr<LeaderElection> election_;
+  std::unique_ptr<LeaderTerm> term_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace bulkhead

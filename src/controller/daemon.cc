@@ -1,0 +1,29 @@
+#include "controller/daemon.h"
+
+#include "controller/controller.h"
+#include "daemon/daemon.h"
+#include "etcd/etcd_client.h"
+
+namespace bulkhead {
+
+Status run_controller(const std::filesystem::path& config_path) {
+  BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
+  ControllerOptions options{.zone = config.get_string("zone"),
+                            .address = config.get_string("address"),
+                            .placement_addresses = config.get_strings("placements")};
+  EtcdClientOptions etcd_options{.endpoints = config.get_strings("etcd"), .zone = options.zone};
+  if (options.placement_addresses.empty()) config.reject_value("placements", "list an address");
+  if (etcd_options.endpoints.empty()) config.reject_value("etcd", "list an address");
+  BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kController, options.zone));
+  options.name = daemon->get_name();
+  etcd_options.tls = daemon->get_tls();
+
+  EventLoop& loop = daemon->get_loop();
+  EtcdClient etcd(loop, etcd_options);
+  Controller controller(loop, daemon->get_network(), etcd, std::move(options));
+  BULKHEAD_RETURN_IF_ERROR(controller.start());
+  daemon->run([&] { controller.stop([&] { loop.stop(); }); });
+  return {};
+}
+
+}  // namespace bulkhead

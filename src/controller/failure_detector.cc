@@ -1,0 +1,39 @@
+#include "controller/failure_detector.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSuspicionTimeout = 2 * kHeartbeatInterval + 100ms;
+// After a pause this long, nodes may have given up on their connections.
+constexpr Duration kLongPause = 1s;
+constexpr Duration kReconnectionGrace = 2s;
+
+}  // namespace
+
+FailureDetector::FailureDetector(Time now)
+    : ticked_at_(now), grace_ends_at_(now + kReconnectionGrace) {}
+
+void FailureDetector::advance(Time now, bool is_etcd_responsive) {
+  const Duration elapsed = now - std::exchange(ticked_at_, now);
+  running_time_ += std::min(elapsed, 2 * kTickInterval);
+  if (elapsed >= kLongPause || !is_etcd_responsive) grace_ends_at_ = now + kReconnectionGrace;
+}
+
+Liveness FailureDetector::classify_node(Liveness current, Duration heard_at,
+                                        bool is_connected) const {
+  if (ticked_at_ < grace_ends_at_) return current;
+  const Duration silence = running_time_ - heard_at;
+  if (silence >= kLeaseTerm) return Liveness::kDown;
+  if (current == Liveness::kUp && (silence >= kSuspicionTimeout || !is_connected)) {
+    return Liveness::kSuspected;
+  }
+  return current;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "common/types.h"
+
+namespace bulkhead {
+
+enum class Liveness {
+  kUnknown,  // This leader has not had a heartbeat yet.
+  kUp,
+  kSuspected,  // Peers are told, so that a copy can start while the lease runs out.
+  kDown,       // The lease has run out: the node's primaries fail over.
+};
+
+// Classifies nodes by their silence, without blaming them for the controller's own trouble.
+// Nothing that is safety-critical depends on it.
+class FailureDetector {
+ public:
+  static constexpr Duration kTickInterval = std::chrono::milliseconds(25);
+
+  // Starts in a grace period, in which the nodes find the new leader.
+  explicit FailureDetector(Time now);
+
+  // Call every kTickInterval. Without etcd the nodes get no replies and reconnect.
+  void advance(Time now, bool is_etcd_responsive);
+
+  // A clock that stands still while the controller is not running. Silence is measured on it.
+  [[nodiscard]] Duration get_running_time() const { return running_time_; }
+  // Never improves on `current`: only a heartbeat does.
+  [[nodiscard]] Liveness classify_node(Liveness current, Duration heard_at,
+                                       bool is_connected) const;
+
+ private:
+  Time ticked_at_;
+  Time grace_ends_at_;
+  Duration running_time_{};
+};
+
+}  // namespace bulkhead

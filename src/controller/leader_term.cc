@@ -1,0 +1,75 @@
+#include "controller/leader_term.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/injected_bug.h"
+#include "controller/etcd_keys.h"
+#include "protocol/timing.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kLoadRetryDelay = std::chrono::milliseconds(500);
+
+}  // namespace
+
+LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
+                       LeaderOptions placement)
+    : runtime_(runtime),
+      network_(network),
+      election_(election),
+      placement_(std::move(placement)),
+      started_at_(runtime.get_time()),
+      zone_(runtime, etcd, election.get_fence(), [this] { end_term(); }),
+      listener_(runtime),
+      loader_(etcd, zone_, [this](const Status& status) { handle_loaded(status); }),
+      timer_(runtime) {}
+
+void LeaderTerm::handle_call(const AdminCallPointer& call) {
+  admin_ ? admin_->handle_call(call) : rebuilder_->handle_call(call);
+}
+
+void LeaderTerm::handle_loaded(const Status& status) {
+  if (!status.ok()) {
+    spdlog::error("cannot load the zone from etcd: {}", get_message(status));
+    return end_term(kLoadRetryDelay);
+  }
+  const Duration elapsed = runtime_.get_time() - started_at_;
+  spdlog::info("loaded {} nodes and {} volumes in {} ms", zone_.nodes.get_nodes().size(),
+               zone_.volumes.get_volume_count(), to_milliseconds(elapsed));
+  // Every earlier lease answers a heartbeat that was sent before this term began. A zone that has
+  // never had a node has none.
+  const bool needs_wait = !zone_.nodes.get_nodes().empty() && !is_bug_injected("skip_lease_wait");
+  const Duration delay = needs_wait ? add_clock_drift(kLeaseTerm) - elapsed : Duration::zero();
+  timer_.start(std::max(delay, Duration::zero()), [this] { start_services(); });
+}
+
+void LeaderTerm::start_services() {
+  if (zone_.needs_rebuild) {
+    rebuilder_.emplace(runtime_, zone_, listener_, [this] { end_term(); });
+    return;
+  }
+  nodes_.emplace(runtime_, election_, zone_, listener_,
+                 NodeService::Handlers{
+                     .on_member_changed = [this](VolumeId id) { configs_->check_failover(id); },
+                     .on_proposal =
+                         [this](NodeId id, const pb::Proposal& proposal) {
+                           configs_->handle_proposal(id, proposal);
+                         },
+                     .on_lost_records = [this] { request_rebuild(); }});
+  configs_.emplace(runtime_, zone_, *nodes_);
+  admin_.emplace(runtime_, network_, placement_, election_, zone_, *nodes_, *configs_);
+  nodes_->start();
+}
+
+void LeaderTerm::request_rebuild() {
+  if (std::exchange(zone_.needs_rebuild, true)) return;
+  zone_.writer.write(RecordWriter::Priority::kReconfiguration, {kRebuildKey, ""},
+                     [this] { end_term(); });
+}
+
+void LeaderTerm::end_term(Duration delay) {
+  timer_.start(delay, [this] { election_.step_down(); });
+}
+
+}  // namespace bulkhead

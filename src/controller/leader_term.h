@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+
+#include "controller/admin_service.h"
+#include "controller/zone_loader.h"
+#include "controller/zone_rebuilder.h"
+
+namespace bulkhead {
+
+// Everything that a controller holds only while it leads. It loads the zone, waits out the previous
+// leader's leases, and then serves, or rebuilds the records if etcd has lost some.
+class LeaderTerm {
+ public:
+  LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
+             LeaderOptions placement);
+
+  void accept_node(std::unique_ptr<Connection> connection) {
+    listener_.accept(std::move(connection));
+  }
+  [[nodiscard]] bool is_ready() const { return admin_ || rebuilder_; }
+  // Only when it is ready.
+  void handle_call(const AdminCallPointer& call);
+
+  [[nodiscard]] const ZoneState& get_zone() const { return zone_; }
+  [[nodiscard]] ConfigManager::Counters get_counters() const {
+    return configs_ ? configs_->get_counters() : ConfigManager::Counters();
+  }
+
+ private:
+  void handle_loaded(const Status& status);
+  void start_services();
+  void request_rebuild();
+  // The next term, here or on the standby, starts from what etcd holds.
+  void end_term(Duration delay = Duration::zero());
+
+  Runtime& runtime_;
+  Network& network_;
+  LeaderElection& election_;
+  const LeaderOptions placement_;
+  const Time started_at_;
+  ZoneState zone_;
+  NodeListener listener_;
+  ZoneLoader loader_;
+  std::optional<ZoneRebuilder> rebuilder_;
+  std::optional<NodeService> nodes_;
+  std::optional<ConfigManager> configs_;
+  std::optional<AdminService> admin_;
+  Timer timer_;
+};
+
+}  // namespace bulkhead

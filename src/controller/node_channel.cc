@@ -1,0 +1,152 @@
+#include "controller/node_channel.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::size_t kMaxConfigsPerUpdate = 4096;
+
+}  // namespace
+
+NodeChannel::NodeChannel(Runtime& runtime, ZoneState& zone, NodeId node_id)
+    : runtime_(runtime),
+      zone_(zone),
+      node_id_(node_id),
+      flush_timer_(runtime),
+      fence_timer_(runtime) {}
+
+void NodeChannel::open(Connection& connection, const pb::Register& registration,
+                       pb::Registered registered) {
+  close();
+  connection_ = &connection;
+  add_missing_configs(registration, registered);
+  registered.mutable_down_node_ids()->Add(down_peer_ids_.begin(), down_peer_ids_.end());
+  pb::ControllerToNode message;
+  *message.mutable_registered() = std::move(registered);
+  connection.send(message);
+}
+
+void NodeChannel::add_missing_configs(const pb::Register& registration,
+                                      pb::Registered& registered) {
+  absl::btree_map<VolumeId, std::uint64_t> known_versions;
+  for (const VolumeId id : zone_.volumes.get_node_usage(node_id_).volume_ids) {
+    known_versions.emplace_hint(known_versions.end(), id, 0);
+  }
+  for (int index = 0; index < registration.volume_ids_size(); ++index) {
+    known_versions[registration.volume_ids(index)] =
+        index < registration.versions_size() ? registration.versions(index) : 0;
+  }
+  const bool has_moved = zone_.nodes.get_node(node_id_).record.has_moved();
+  for (const auto& [id, known_version] : known_versions) {
+    const pb::VolumeRecord* record = zone_.volumes.find_for_node(id, node_id_);
+    if (record == nullptr) continue;
+    if (is_member(*record, node_id_)) {
+      const NodeState& peer = zone_.nodes.get_node(get_peer_id(*record, node_id_));
+      if (peer.is_presumed_down()) down_peer_ids_.insert(peer.get_id());
+      if (known_version == record->version() && !has_moved && !peer.record.has_moved()) continue;
+    }
+    zone_.nodes.fill_config(*record, *registered.add_configs());
+  }
+}
+
+void NodeChannel::close() {
+  connection_ = nullptr;
+  flush_timer_.stop();
+  unsent_volume_ids_.clear();
+  unsent_peer_ids_.clear();
+  down_peer_ids_.clear();
+  sent_update_number_ = 0;
+  acknowledged_update_number_ = 0;
+  for (Fence& fence : fences_) fence.update_number.reset();
+}
+
+void NodeChannel::push_config(VolumeId id) {
+  if (connection_ == nullptr) return;
+  if (unsent_volume_ids_.size() >= kMaxConfigsPerUpdate) flush();
+  unsent_volume_ids_.insert(id);
+  schedule_flush();
+}
+
+void NodeChannel::push_liveness(const NodeState& peer) {
+  if (connection_ == nullptr) return;
+  const bool is_news = peer.is_presumed_down() ? down_peer_ids_.insert(peer.get_id()).second
+                                               : down_peer_ids_.erase(peer.get_id()) > 0;
+  if (!is_news) return;
+  unsent_peer_ids_.insert(peer.get_id());
+  schedule_flush();
+}
+
+void NodeChannel::schedule_flush() {
+  if (!flush_timer_.is_pending()) flush_timer_.start(Duration::zero(), [this] { flush(); });
+}
+
+void NodeChannel::flush() {
+  if (unsent_volume_ids_.empty() && unsent_peer_ids_.empty()) return;
+  pb::ControllerToNode message;
+  pb::ConfigUpdate& update = *message.mutable_update();
+  update.set_number(++sent_update_number_);
+  for (const VolumeId id : std::exchange(unsent_volume_ids_, {})) {
+    const pb::VolumeRecord* record = zone_.volumes.find_for_node(id, node_id_);
+    if (record == nullptr) continue;
+    zone_.nodes.fill_config(*record, *update.add_configs());
+    if (is_member(*record, node_id_))
+      push_liveness(zone_.nodes.get_node(get_peer_id(*record, node_id_)));
+  }
+  for (const NodeId id : std::exchange(unsent_peer_ids_, {})) {
+    down_peer_ids_.contains(id) ? update.add_down_node_ids(id) : update.add_up_node_ids(id);
+  }
+  connection_->send(message);
+}
+
+void NodeChannel::send_lease(std::uint64_t heartbeat_number, Time received_at) {
+  flush();
+  // The node times the lease from sending the heartbeat, which was earlier.
+  lease_expires_at_ = std::max(lease_expires_at_, received_at + add_clock_drift(kLeaseTerm));
+  pb::ControllerToNode message;
+  message.mutable_lease()->set_heartbeat_number(heartbeat_number);
+  connection_->send(message);
+}
+
+void NodeChannel::handle_acknowledgement(std::uint64_t update_number) {
+  acknowledged_update_number_ = std::min(update_number, sent_update_number_);
+  if (acknowledged_update_number_ == sent_update_number_) synchronized_at_ = runtime_.get_time();
+  if (!fences_.empty()) complete_fences();
+}
+
+void NodeChannel::release_lease() {
+  lease_expires_at_ = Time::min();
+  for (Fence& fence : fences_) fence.expires_at = Time::min();
+  complete_fences();
+}
+
+void NodeChannel::fence(VolumeId id, FenceCallback callback) {
+  push_config(id);
+  const Time now = runtime_.get_time();
+  if (lease_expires_at_ <= now) return callback(false);
+  Fence& fence = fences_.emplace_back(Fence{{}, lease_expires_at_, std::move(callback)});
+  if (connection_ != nullptr) fence.update_number = sent_update_number_ + 1;
+  if (!fence_timer_.is_pending()) {
+    fence_timer_.start(lease_expires_at_ - now, [this] { complete_fences(); });
+  }
+}
+
+void NodeChannel::complete_fences() {
+  const Time now = runtime_.get_time();
+  while (!fences_.empty()) {
+    Fence& fence = fences_.front();
+    const bool is_acknowledged =
+        fence.update_number && *fence.update_number <= acknowledged_update_number_;
+    if (!is_acknowledged && fence.expires_at > now) {
+      return fence_timer_.start(fence.expires_at - now, [this] { complete_fences(); });
+    }
+    FenceCallback callback = std::move(fence.callback);
+    fences_.pop_front();
+    callback(is_acknowledged);
+  }
+  fence_timer_.stop();
+}
+
+}  // namespace bulkhead

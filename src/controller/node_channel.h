@@ -1,0 +1,76 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "controller/zone_state.h"
+#include "io/network.h"
+
+namespace bulkhead {
+
+// The ordered stream of configs and leases to one node, across its connections. It guarantees that
+// a lease follows every config pushed before it, and so can tell when the node is no longer able to
+// serve under an older config.
+class NodeChannel {
+ public:
+  // `is_acknowledged` is false if the node's lease expired or was given up instead.
+  using FenceCallback = absl::AnyInvocable<void(bool is_acknowledged)>;
+
+  NodeChannel(Runtime& runtime, ZoneState& zone, NodeId node_id);
+
+  // Sends `registered`, with every config that the node lacks, and opens the stream. Pushes while
+  // the stream is closed are dropped, since the next call covers them.
+  void open(Connection& connection, const pb::Register& registration, pb::Registered registered);
+  void close();
+
+  // Sends the volume's record as this node may see it, batched with other pushes.
+  void push_config(VolumeId id);
+  // Tells the node that `peer` is presumed down or is up again, unless it has been told.
+  void push_liveness(const NodeState& peer);
+  [[nodiscard]] const absl::btree_set<NodeId>& get_down_peer_ids() const { return down_peer_ids_; }
+
+  // The caller has confirmed its leadership since `received_at`. The stream must be open.
+  void send_lease(std::uint64_t heartbeat_number, Time received_at);
+  void handle_acknowledgement(std::uint64_t update_number);
+  void release_lease();
+
+  // Pushes the volume's config, and calls back, possibly at once, when the node has stored it or
+  // all leases sent before it have expired.
+  void fence(VolumeId id, FenceCallback callback);
+  // The last time at which the node had stored every config sent to it.
+  [[nodiscard]] Time get_synchronized_at() const { return synchronized_at_; }
+
+ private:
+  struct Fence {
+    std::optional<std::uint64_t> update_number;  // Empty if it was not sent on this stream.
+    Time expires_at;
+    FenceCallback callback;
+  };
+
+  void add_missing_configs(const pb::Register& registration, pb::Registered& registered);
+  void schedule_flush();
+  void flush();
+  void complete_fences();
+
+  Runtime& runtime_;
+  ZoneState& zone_;
+  const NodeId node_id_;
+
+  Connection* connection_ = nullptr;
+  absl::btree_set<VolumeId> unsent_volume_ids_;
+  absl::btree_set<NodeId> unsent_peer_ids_;
+  absl::btree_set<NodeId> down_peer_ids_;
+  std::uint64_t sent_update_number_ = 0;
+  std::uint64_t acknowledged_update_number_ = 0;
+  Time synchronized_at_ = Time::min();
+
+  Time lease_expires_at_ = Time::min();
+  std::deque<Fence> fences_;  // In order of expiry and of update number.
+  Timer flush_timer_;
+  Timer fence_timer_;
+};
+
+}  // namespace bulkhead

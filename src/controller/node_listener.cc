@@ -1,0 +1,92 @@
+#include "controller/node_listener.h"
+
+#include <spdlog/spdlog.h>
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kRegistrationTimeout = std::chrono::seconds(10);
+constexpr std::size_t kMaxUnsentBytes = 4 * kMaxMessageSize;
+constexpr std::size_t kMaxDescriptionSize = 2 * kKiB;
+
+bool is_valid_description(const pb::NodeDescription& description) {
+  const pb::Member& member = description.member();
+  return member.node_id() != 0 && !member.server_name().empty() && !member.address().empty() &&
+         description.ByteSizeLong() <= kMaxDescriptionSize;
+}
+
+}  // namespace
+
+void NodeListener::accept(std::unique_ptr<Connection> connection) {
+  const std::uint64_t id = ++last_client_id_;
+  Client& client = clients_.try_emplace(id, runtime_).first->second;
+  client.connection = std::move(connection);
+  client.connection->set_handlers(
+      {.on_frame = [this, id](const Frame& frame) { handle_frame(id, frame); },
+       .on_closed = [this, id](const Status&) { close_client(id); }});
+  client.registration_timer.start(kRegistrationTimeout, [this, id] { close_client(id); });
+}
+
+void NodeListener::start(Handlers handlers) {
+  handlers_ = std::move(handlers);
+  for (const auto& [node_id, client_id] : std::map(client_ids_)) {
+    const auto iterator = clients_.find(client_id);
+    if (iterator == clients_.end()) continue;  // An earlier registration replaced the node.
+    Client& client = iterator->second;
+    handlers_->on_register(*client.connection, *std::exchange(client.held_registration, {}));
+  }
+}
+
+void NodeListener::disconnect_node(NodeId node_id) {
+  if (const auto iterator = client_ids_.find(node_id); iterator != client_ids_.end()) {
+    close_client(iterator->second);
+  }
+}
+
+void NodeListener::handle_frame(std::uint64_t client_id, const Frame& frame) {
+  const Client& client = clients_.at(client_id);
+  pb::NodeToController message;
+  if (!frame.parse_into(message)) return reject_client(client_id, "malformed message");
+  if (client.connection->get_unsent_bytes() > kMaxUnsentBytes) {
+    return reject_client(client_id, "it does not read its messages");
+  }
+  if (message.has_registration()) {
+    return handle_register(client_id, std::move(*message.mutable_registration()));
+  }
+  if (client.node_id == 0) return reject_client(client_id, "the first message is not Register");
+  if (handlers_) handlers_->on_message(client.node_id, message);
+}
+
+void NodeListener::handle_register(std::uint64_t client_id, pb::Register registration) {
+  Client& client = clients_.at(client_id);
+  const NodeId node_id = registration.description().member().node_id();
+  if (!is_valid_description(registration.description()) ||
+      (client.node_id != 0 && client.node_id != node_id)) {
+    return reject_client(client_id, "invalid node description");
+  }
+  if (client.node_id == 0) {
+    disconnect_node(node_id);
+    client.node_id = node_id;
+    client_ids_[node_id] = client_id;
+    client.registration_timer.stop();
+  }
+  if (handlers_) {
+    handlers_->on_register(*client.connection, std::move(registration));
+  } else {
+    client.held_registration = std::move(registration);
+  }
+}
+
+void NodeListener::reject_client(std::uint64_t client_id, std::string_view reason) {
+  spdlog::warn("closing the connection of server {}: {}",
+               clients_.at(client_id).connection->get_peer().name, reason);
+  close_client(client_id);
+}
+
+void NodeListener::close_client(std::uint64_t client_id) {
+  const auto entry = clients_.extract(client_id);
+  const NodeId node_id = entry.mapped().node_id;
+  if (client_ids_.erase(node_id) > 0 && handlers_) handlers_->on_closed(node_id);
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,257 @@
+#include "controller/node_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/injected_bug.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMarkWriteInterval = 10s;
+constexpr Duration kEtcdStallThreshold = 750ms;
+
+}  // namespace
+
+NodeService::NodeService(Runtime& runtime, LeaderElection& election, ZoneState& zone,
+                         NodeListener& listener, Handlers handlers)
+    : runtime_(runtime),
+      election_(election),
+      zone_(zone),
+      listener_(listener),
+      handlers_(std::move(handlers)),
+      detector_(runtime.get_time()),
+      tick_timer_(runtime) {}
+
+void NodeService::start() {
+  for (const auto& [id, node] : zone_.nodes.get_nodes()) get_session(id);
+  tick_timer_.start(FailureDetector::kTickInterval, [this] { run_tick(); });
+  listener_.start({.on_register = std::bind_front(&NodeService::handle_register, this),
+                   .on_message = std::bind_front(&NodeService::handle_message, this),
+                   .on_closed = std::bind_front(&NodeService::handle_closed, this)});
+}
+
+NodeService::Session& NodeService::get_session(NodeId id) {
+  return sessions_.try_emplace(id, runtime_, zone_, id).first->second;
+}
+
+void NodeService::retire_node(NodeId id, Callback on_stored) {
+  listener_.disconnect_node(id);
+  Session& session = get_session(id);
+  session.node.record.set_is_replaced(true);
+  zone_.nodes.store_record(id, std::move(on_stored));
+  set_liveness(session, Liveness::kDown);
+}
+
+Time NodeService::get_synchronized_at() const {
+  Time earliest = runtime_.get_time();
+  for (const auto& [id, session] : sessions_) {
+    if (zone_.nodes.is_in_service(id)) {
+      earliest = std::min(earliest, session.channel.get_synchronized_at());
+    }
+  }
+  return earliest;
+}
+
+void NodeService::handle_register(Connection& connection, pb::Register registration) {
+  const pb::Member& member = registration.description().member();
+  const NodeId id = member.node_id();
+  Session& session = get_session(id);
+  NodeState& node = session.node;
+  session.channel.close();
+  session.phase = Phase::kDisconnected;
+  if (is_ahead_of_etcd(node, registration)) {
+    spdlog::error("server {} has seen changes that etcd lacks", member.server_name());
+    return handlers_.on_lost_records();
+  }
+
+  pb::Registered registered;
+  registered.set_is_rolled_back(is_lower_mark(registration.mark(), node.record.mark()) &&
+                                !is_bug_injected("skip_rollback_check"));
+  if (registered.is_rolled_back()) {
+    spdlog::warn("the disk of server {} is older than it was; its replicas are suspect",
+                 member.server_name());
+  }
+  const bool has_moved = !has_same_addresses(node.get_member(), member);
+  for (const NodeId replaced_id : zone_.nodes.update_description(registration.description())) {
+    spdlog::warn("server {} has a new disk; node {:016x} is replaced", member.server_name(),
+                 replaced_id);
+    retire_node(replaced_id);
+  }
+  if (has_moved) push_to_peers(id);
+
+  node.raise_mark(registration.mark());
+  node.record.set_issued_incarnation(node.record.issued_incarnation() + 1);
+  session.incarnation = node.record.issued_incarnation();
+  session.phase = Phase::kRegistering;
+  registered.set_incarnation(session.incarnation);
+  // The write also proves that the marks were compared by the current leader.
+  zone_.nodes.store_record(id, [this, &session, &connection, registered = std::move(registered),
+                                registration = std::move(registration)]() mutable {
+    if (session.phase != Phase::kRegistering || session.incarnation != registered.incarnation()) {
+      return;
+    }
+    session.phase = Phase::kRegistered;
+    session.heard_at = detector_.get_running_time();
+    session.channel.open(connection, registration, std::move(registered));
+  });
+}
+
+bool NodeService::is_ahead_of_etcd(const NodeState& node, const pb::Register& registration) const {
+  if (registration.mark().incarnation() > node.record.issued_incarnation()) return true;
+  const int count = std::min(registration.volume_ids_size(), registration.versions_size());
+  for (int index = 0; index < count; ++index) {
+    const auto version = zone_.volumes.find_committed_version(registration.volume_ids(index));
+    if (version && registration.versions(index) > *version) return true;
+  }
+  return false;
+}
+
+void NodeService::handle_message(NodeId id, const pb::NodeToController& message) {
+  Session& session = get_session(id);
+  if (session.phase != Phase::kRegistered && session.phase != Phase::kActive) return;
+  if (message.has_heartbeat()) return handle_heartbeat(session, message.heartbeat());
+  if (message.has_proposal()) return handlers_.on_proposal(id, message.proposal());
+  for (const VolumeId volume_id : message.query().volume_ids()) {
+    session.channel.push_config(volume_id);
+  }
+}
+
+void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartbeat) {
+  NodeState& node = session.node;
+  if (heartbeat.mark().incarnation() != session.incarnation) {
+    spdlog::warn("server {} sent a heartbeat with incarnation {}, expected {}",
+                 node.get_member().server_name(), heartbeat.mark().incarnation(),
+                 session.incarnation);
+    return listener_.disconnect_node(node.get_id());
+  }
+  const Time now = runtime_.get_time();
+  const bool is_first = std::exchange(session.phase, Phase::kActive) == Phase::kRegistered;
+  session.heard_at = detector_.get_running_time();
+  node.raise_mark(heartbeat.mark());
+  if (is_first || heartbeat.is_stopped() || now - session.mark_written_at >= kMarkWriteInterval) {
+    store_mark(session);
+  }
+  if (heartbeat.is_stopped()) {
+    session.phase = Phase::kStopped;
+    set_liveness(session, Liveness::kDown);
+    session.channel.handle_acknowledgement(heartbeat.applied_update_number());
+    return session.channel.release_lease();
+  }
+
+  session.lease_request = {node.get_id(), session.incarnation, heartbeat.number(), now};
+  if (is_first) node.conditions.clear();
+  const bool was_resigning = std::exchange(node.is_resigning, heartbeat.is_resigning());
+  update_conditions(node, heartbeat);
+  if (!node.is_up()) {
+    set_liveness(session, Liveness::kUp);
+  } else if (is_first || was_resigning != node.is_resigning) {
+    report_node_changed(node.get_id());
+  } else {
+    for (const pb::ReplicaCondition& condition : heartbeat.conditions()) {
+      handlers_.on_member_changed(condition.volume_id());
+    }
+  }
+  session.channel.handle_acknowledgement(heartbeat.applied_update_number());
+}
+
+void NodeService::update_conditions(NodeState& node, const pb::Heartbeat& heartbeat) {
+  for (const pb::ReplicaCondition& condition : heartbeat.conditions()) {
+    const pb::VolumeRecord* record = zone_.volumes.find(condition.volume_id());
+    if (record == nullptr || condition.state() == pb::ReplicaCondition::PAIRED) {
+      node.conditions.erase(condition.volume_id());
+    } else if (is_member(*record, node.get_id()) || condition.epoch() > record->epoch()) {
+      // A new member may hear of its epoch from the old primary before it is published.
+      node.conditions[condition.volume_id()] = condition.state();
+    }
+  }
+}
+
+void NodeService::handle_closed(NodeId id) {
+  Session& session = get_session(id);
+  session.channel.close();
+  if (std::exchange(session.phase, Phase::kDisconnected) == Phase::kActive) store_mark(session);
+}
+
+void NodeService::store_mark(Session& session) {
+  session.mark_written_at = runtime_.get_time();
+  if (is_lower_mark(session.node.stored_mark, session.node.record.mark())) {
+    zone_.nodes.store_record(session.node.get_id());
+  }
+}
+
+void NodeService::set_liveness(Session& session, Liveness liveness) {
+  NodeState& node = session.node;
+  const bool was_presumed_down = node.is_presumed_down();
+  const Liveness previous = std::exchange(node.liveness, liveness);
+  if (previous == liveness) return;
+  if (previous == Liveness::kDown || liveness == Liveness::kDown) {
+    spdlog::info("server {} is {}", node.get_member().server_name(), node.is_up() ? "up" : "down");
+  }
+  if (!was_presumed_down && node.is_presumed_down()) {
+    for (const VolumeId id : zone_.volumes.get_node_usage(node.get_id()).volume_ids) {
+      get_channel(get_peer_id(*zone_.volumes.find(id), node.get_id())).push_liveness(node);
+    }
+  } else if (was_presumed_down && node.is_up()) {
+    // Former peers may have been told too.
+    for (auto& [id, other] : sessions_) other.channel.push_liveness(node);
+  }
+  if (liveness != Liveness::kSuspected) report_node_changed(node.get_id());
+}
+
+void NodeService::report_node_changed(NodeId id) {
+  // The handler only starts commits, so the set does not change.
+  for (const VolumeId volume_id : zone_.volumes.get_node_usage(id).volume_ids) {
+    handlers_.on_member_changed(volume_id);
+  }
+}
+
+void NodeService::push_to_peers(NodeId id) {
+  for (const VolumeId volume_id : zone_.volumes.get_node_usage(id).volume_ids) {
+    get_channel(get_peer_id(*zone_.volumes.find(volume_id), id)).push_config(volume_id);
+  }
+}
+
+void NodeService::run_tick() {
+  tick_timer_.start(FailureDetector::kTickInterval, [this] { run_tick(); });
+  const Time now = runtime_.get_time();
+  const bool is_stalled = unconfirmed_since_ && now - *unconfirmed_since_ > kEtcdStallThreshold;
+  detector_.advance(now, !is_stalled && election_.is_active_leader());
+
+  std::vector<LeaseRequest> requests;
+  for (auto& [id, session] : sessions_) {
+    // A node that waits for the controller is not silent.
+    if (session.phase == Phase::kRegistering) session.heard_at = detector_.get_running_time();
+    const Liveness liveness = detector_.classify_node(session.node.liveness, session.heard_at,
+                                                      session.phase != Phase::kDisconnected);
+    if (liveness != session.node.liveness) set_liveness(session, liveness);
+    // Once etcd has the incarnation, no older copy of the disk can pass for the current one.
+    if (session.lease_request && session.node.stored_mark.incarnation() >= session.incarnation) {
+      requests.push_back(*std::exchange(session.lease_request, std::nullopt));
+    }
+  }
+  if (zone_.needs_rebuild) return;
+  if (!requests.empty() || unconfirmed_since_) request_leases(std::move(requests));
+}
+
+void NodeService::request_leases(std::vector<LeaseRequest> requests) {
+  if (is_bug_injected("skip_leadership_check")) return grant_leases(requests);
+  if (!unconfirmed_since_) unconfirmed_since_ = runtime_.get_time();
+  election_.confirm_leadership([this, requests = std::move(requests)](bool is_confirmed) {
+    if (!is_confirmed) return;
+    unconfirmed_since_.reset();
+    grant_leases(requests);
+  });
+}
+
+void NodeService::grant_leases(const std::vector<LeaseRequest>& requests) {
+  for (const LeaseRequest& request : requests) {
+    Session& session = get_session(request.node_id);
+    if (session.phase == Phase::kActive && session.incarnation == request.incarnation) {
+      session.channel.send_lease(request.heartbeat_number, request.received_at);
+    }
+  }
+}
+
+}  // namespace bulkhead

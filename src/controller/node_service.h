@@ -1,0 +1,90 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "controller/node_channel.h"
+#include "controller/node_listener.h"
+#include "coordination/leader_election.h"
+
+namespace bulkhead {
+
+// The leader's side of the membership protocol: registration, heartbeats, leases and liveness.
+class NodeService {
+ public:
+  struct Handlers {
+    // What is known about a member of the volume has changed.
+    absl::AnyInvocable<void(VolumeId)> on_member_changed;
+    absl::AnyInvocable<void(NodeId, const pb::Proposal&)> on_proposal;
+    // A node has proved that etcd lost committed changes.
+    Callback on_lost_records;
+  };
+
+  NodeService(Runtime& runtime, LeaderElection& election, ZoneState& zone, NodeListener& listener,
+              Handlers handlers);
+
+  // The handlers may be called from here on.
+  void start();
+
+  NodeChannel& get_channel(NodeId id) { return get_session(id).channel; }
+  // Takes the node out of service until it registers again.
+  void retire_node(NodeId id, Callback on_stored = {});
+  // The last time by which every node in service had stored all configs sent to it.
+  [[nodiscard]] Time get_synchronized_at() const;
+
+ private:
+  enum class Phase {
+    kDisconnected,
+    kRegistering,  // The new incarnation is being written to etcd.
+    kRegistered,
+    kActive,  // A heartbeat has arrived.
+    kStopped,
+  };
+  struct LeaseRequest {
+    NodeId node_id = 0;
+    std::uint64_t incarnation = 0;
+    std::uint64_t heartbeat_number = 0;
+    Time received_at;
+  };
+  struct Session {
+    Session(Runtime& runtime, ZoneState& zone, NodeId id)
+        : node(zone.nodes.get_node(id)), channel(runtime, zone, id) {}
+    NodeState& node;
+    NodeChannel channel;
+    Phase phase = Phase::kDisconnected;
+    std::uint64_t incarnation = 0;  // Differs for each registration.
+    Duration heard_at{};            // On the failure detector's clock.
+    Time mark_written_at;
+    std::optional<LeaseRequest> lease_request;
+  };
+
+  Session& get_session(NodeId id);
+  void handle_register(Connection& connection, pb::Register registration);
+  [[nodiscard]] bool is_ahead_of_etcd(const NodeState& node,
+                                      const pb::Register& registration) const;
+  void handle_message(NodeId id, const pb::NodeToController& message);
+  void handle_heartbeat(Session& session, const pb::Heartbeat& heartbeat);
+  void update_conditions(NodeState& node, const pb::Heartbeat& heartbeat);
+  void handle_closed(NodeId id);
+  void store_mark(Session& session);
+  void set_liveness(Session& session, Liveness liveness);
+  void report_node_changed(NodeId id);
+  void push_to_peers(NodeId id);
+  void run_tick();
+  void request_leases(std::vector<LeaseRequest> requests);
+  void grant_leases(const std::vector<LeaseRequest>& requests);
+
+  Runtime& runtime_;
+  LeaderElection& election_;
+  ZoneState& zone_;
+  NodeListener& listener_;
+  Handlers handlers_;
+  FailureDetector detector_;
+  std::map<NodeId, Session> sessions_;
+  // Since when leadership checks have been under way without a success.
+  std::optional<Time> unconfirmed_since_;
+  Timer tick_timer_;
+};
+
+}  // namespace bulkhead

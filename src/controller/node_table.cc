@@ -1,0 +1,131 @@
+#include "controller/node_table.h"
+
+#include "controller/etcd_keys.h"
+
+namespace bulkhead {
+
+bool is_lower_mark(const pb::DiskMark& left, const pb::DiskMark& right) {
+  return std::pair(left.incarnation(), left.position()) <
+         std::pair(right.incarnation(), right.position());
+}
+
+bool has_same_addresses(const pb::Member& left, const pb::Member& right) {
+  return left.address() == right.address() && left.recovery_address() == right.recovery_address();
+}
+
+pb::ReplicaCondition::State NodeState::get_condition(VolumeId id) const {
+  const auto iterator = conditions.find(id);
+  return iterator == conditions.end() ? pb::ReplicaCondition::PAIRED : iterator->second;
+}
+
+void NodeTable::load_record(pb::NodeRecord record) {
+  NodeState& node = get_node(record.description().member().node_id());
+  node.stored_mark = record.mark();
+  node.liveness = record.is_replaced() ? Liveness::kDown : Liveness::kUnknown;
+  node.record = std::move(record);
+}
+
+NodeState& NodeTable::get_node(NodeId id) {
+  NodeState*& node = index_[id];
+  if (node == nullptr) {
+    node = &nodes_[id];
+    node->record.mutable_description()->mutable_member()->set_node_id(id);
+  }
+  return *node;
+}
+
+const NodeState* NodeTable::find(NodeId id) const {
+  const auto iterator = index_.find(id);
+  return iterator == index_.end() ? nullptr : iterator->second;
+}
+
+bool NodeTable::is_in_service(NodeId id) const {
+  const NodeState* node = find(id);
+  return node != nullptr && node->record.issued_incarnation() != 0 && !node->record.is_replaced();
+}
+
+std::vector<NodeId> NodeTable::list_server_nodes(const std::string& server_name) const {
+  std::vector<NodeId> ids;
+  for (const auto& [id, node] : nodes_) {
+    if (node.get_member().server_name() == server_name && !node.record.is_replaced()) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+std::vector<NodeId> NodeTable::update_description(const pb::NodeDescription& description) {
+  const pb::Member& member = description.member();
+  NodeState& node = get_node(member.node_id());
+  const bool is_known =
+      is_in_service(member.node_id()) && node.get_member().server_name() == member.server_name();
+  if (!node.get_member().address().empty() && !has_same_addresses(node.get_member(), member)) {
+    node.record.set_has_moved(true);
+  }
+  *node.record.mutable_description() = description;
+  node.record.set_is_replaced(false);
+  if (is_known) return {};
+  std::vector<NodeId> replaced_ids = list_server_nodes(member.server_name());
+  std::erase_if(replaced_ids, [&](NodeId id) {
+    // A node that is known only from a rebuilt config has no shard index or capacity.
+    const pb::NodeDescription& other = find(id)->record.description();
+    const bool is_same_shard = other.capacity_bytes() == 0
+                                   ? has_same_addresses(other.member(), member)
+                                   : other.shard_index() == description.shard_index();
+    return id == member.node_id() || !is_same_shard;
+  });
+  return replaced_ids;
+}
+
+void NodeTable::store_record(NodeId id, Callback on_stored) {
+  const auto [iterator, is_idle] = next_writes_.try_emplace(id);
+  iterator->second.push_back(std::move(on_stored));
+  if (is_idle) write_record(id, std::exchange(iterator->second, {}));
+}
+
+void NodeTable::write_record(NodeId id, std::vector<Callback> callbacks) {
+  NodeState& node = get_node(id);
+  auto on_committed = [this, id, &node, mark = node.record.mark(),
+                       callbacks = std::move(callbacks)]() mutable {
+    node.stored_mark = std::move(mark);
+    if (std::vector<Callback> next = std::exchange(next_writes_.at(id), {}); next.empty()) {
+      next_writes_.erase(id);
+    } else {
+      write_record(id, std::move(next));
+    }
+    for (Callback& callback : callbacks) {
+      if (callback) callback();
+    }
+  };
+  writer_.write(RecordWriter::Priority::kReconfiguration,
+                {get_node_key(id), node.record.SerializeAsString()}, std::move(on_committed));
+}
+
+void NodeTable::fill_config(const pb::VolumeRecord& record, pb::VolumeConfig& config) const {
+  const auto fill_member = [this](NodeId id, pb::Member& member) {
+    if (const NodeState* node = find(id)) member = node->get_member();
+    member.set_node_id(id);
+  };
+  fill_member(record.primary_node_id(), *config.mutable_primary());
+  fill_member(record.mirror_node_id(), *config.mutable_mirror());
+  config.set_volume_id(record.volume_id());
+  config.set_version(record.version());
+  config.set_epoch(record.epoch());
+  config.set_size_bytes(record.size_bytes());
+  config.set_tenant(record.tenant());
+  config.set_name(record.name());
+  config.set_created_unix_seconds(record.created_unix_seconds());
+  config.set_is_deleted(record.is_deleted());
+  config.set_retained_node_id(record.retained_node_id());
+  config.set_attachment_number(record.attachment_number());
+  if (!record.attachment_secret().empty()) {
+    config.set_attached_host(record.attached_host());
+    config.set_attachment_secret(record.attachment_secret());
+  }
+  if (record.iops_limit() != 0 || record.bytes_per_second_limit() != 0) {
+    config.mutable_limits()->set_iops(record.iops_limit());
+    config.mutable_limits()->set_bytes_per_second(record.bytes_per_second_limit());
+  }
+}
+
+}  // namespace bulkhead

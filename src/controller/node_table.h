@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <vector>
+
+#include "controller/failure_detector.h"
+#include "controller/record_writer.h"
+#include "protocol/controller_record.pb.h"
+#include "protocol/node_record.pb.h"
+
+namespace bulkhead {
+
+bool is_lower_mark(const pb::DiskMark& left, const pb::DiskMark& right);
+bool has_same_addresses(const pb::Member& left, const pb::Member& right);
+
+// What the leader knows of a node. Only `record` outlives the term.
+struct NodeState {
+  pb::NodeRecord record;  // May be ahead of etcd.
+  pb::DiskMark stored_mark;
+  Liveness liveness = Liveness::kUnknown;
+  bool is_resigning = false;
+  // The node's replicas that are not paired.
+  absl::btree_map<VolumeId, pb::ReplicaCondition::State> conditions;
+
+  [[nodiscard]] const pb::Member& get_member() const { return record.description().member(); }
+  [[nodiscard]] NodeId get_id() const { return get_member().node_id(); }
+  [[nodiscard]] bool is_up() const { return liveness == Liveness::kUp; }
+  [[nodiscard]] bool is_presumed_down() const {
+    return liveness == Liveness::kSuspected || liveness == Liveness::kDown;
+  }
+  [[nodiscard]] pb::ReplicaCondition::State get_condition(VolumeId id) const;
+  void raise_mark(const pb::DiskMark& mark) {
+    if (is_lower_mark(record.mark(), mark)) *record.mutable_mark() = mark;
+  }
+};
+
+// The zone's nodes. An entry is never erased, so references last as long as the table.
+class NodeTable {
+ public:
+  explicit NodeTable(RecordWriter& writer) : writer_(writer) {}
+
+  void load_record(pb::NodeRecord record);
+  // Adds an entry, in memory only, if there is none.
+  NodeState& get_node(NodeId id);
+  [[nodiscard]] const NodeState* find(NodeId id) const;
+  // Whether the node has registered, and has been neither replaced nor removed.
+  [[nodiscard]] bool is_in_service(NodeId id) const;
+  [[nodiscard]] const std::map<NodeId, NodeState>& get_nodes() const { return nodes_; }
+
+  [[nodiscard]] std::vector<NodeId> list_server_nodes(const std::string& server_name) const;
+
+  // Puts the node in service. Returns the nodes that it replaces: earlier disks of its shard.
+  std::vector<NodeId> update_description(const pb::NodeDescription& description);
+  // Writes the node's record as it is now or later. Concurrent calls share writes.
+  void store_record(NodeId id, Callback on_stored = {});
+
+  // The record with its members' current addresses.
+  void fill_config(const pb::VolumeRecord& record, pb::VolumeConfig& config) const;
+
+ private:
+  void write_record(NodeId id, std::vector<Callback> callbacks);
+
+  RecordWriter& writer_;
+  std::map<NodeId, NodeState> nodes_;
+  absl::flat_hash_map<NodeId, NodeState*> index_;
+  // For each node with a write in flight, the callbacks of the next one.
+  std::map<NodeId, std::vector<Callback>> next_writes_;
+};
+
+}  // namespace bulkhead

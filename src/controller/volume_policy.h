@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+#include "controller/node_table.h"
+#include "protocol/admin.pb.h"
+
+namespace bulkhead {
+
+// Whether the member could serve as the volume's primary, and wants to.
+bool can_become_primary(VolumeId id, const NodeState& member);
+bool should_fail_over(VolumeId id, const NodeState& primary, const NodeState& mirror);
+
+pb::Volume::Health get_health(VolumeId id, const NodeState& primary, const NodeState& mirror);
+// Why the volume takes no writes; empty if it is healthy.
+std::string explain_health(VolumeId id, const NodeState& primary, const NodeState& mirror);
+
+}  // namespace bulkhead

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/status.h"
+#include "protocol/admin.pb.h"
+#include "protocol/controller_record.pb.h"
+
+namespace bulkhead {
+
+// What each request does to a volume's record.
+
+inline constexpr std::size_t kMaxNameSize = 63;
+// How many idempotency keys a record remembers besides its create's.
+inline constexpr int kRememberedRequestCount = 16;
+
+// Identifies the request by its tenant, kind and idempotency key. 0 if it has no key.
+std::uint64_t compute_request_fingerprint(const pb::ControllerRequest& request);
+
+// The record for a create, without an id or members.
+Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request);
+// Succeeds if `request` repeats the create of `existing`.
+Status check_repeated_create(const pb::VolumeRecord& existing,
+                             const pb::ControllerRequest& request);
+
+// The record after an attach, detach, update or delete, or nothing if it stays as it is.
+// `new_secret` is used if an attachment starts.
+Result<std::optional<pb::VolumeRecord>> plan_change(const pb::VolumeRecord& current,
+                                                    const pb::ControllerRequest& request,
+                                                    const std::string& new_secret);
+
+bool has_applied_request(const pb::VolumeRecord& record, std::uint64_t fingerprint);
+bool is_current_attachment(const pb::VolumeRecord& record, const pb::LocateVolume& attachment);
+
+}  // namespace bulkhead

@@ -1,0 +1,115 @@
+#include "controller/volume_table.h"
+
+namespace bulkhead {
+namespace {
+
+template <typename Map, typename Key>
+const typename Map::mapped_type* find_value(const Map& map, const Key& key) {
+  const auto iterator = map.find(key);
+  return iterator == map.end() ? nullptr : &iterator->second;
+}
+
+template <typename Map, typename Key>
+const typename Map::mapped_type& get_value_or_empty(const Map& map, const Key& key) {
+  static const typename Map::mapped_type kEmpty;
+  const auto* value = find_value(map, key);
+  return value != nullptr ? *value : kEmpty;
+}
+
+}  // namespace
+
+const pb::VolumeRecord& VolumeTable::publish(pb::VolumeRecord record) {
+  withheld_records_.erase(record.volume_id());
+  const auto [iterator, is_new] = records_.try_emplace(record.volume_id());
+  if (!is_new) remove_from_indexes(iterator->second);
+  iterator->second = std::move(record);
+  add_to_indexes(iterator->second);
+  return iterator->second;
+}
+
+void VolumeTable::withhold(pb::VolumeRecord record) {
+  const VolumeId id = record.volume_id();
+  withheld_records_[id] = std::move(record);
+}
+
+void VolumeTable::erase(VolumeId id) {
+  if (const auto node = records_.extract(id)) remove_from_indexes(node.mapped());
+}
+
+const pb::VolumeRecord* VolumeTable::find(VolumeId id) const { return find_value(records_, id); }
+
+const pb::VolumeRecord* VolumeTable::find_for_node(VolumeId id, NodeId node_id) const {
+  const pb::VolumeRecord* published = find(id);
+  if (published == nullptr || published->primary_node_id() != node_id) return published;
+  const pb::VolumeRecord* withheld = find_value(withheld_records_, id);
+  return withheld != nullptr ? withheld : published;
+}
+
+const pb::VolumeRecord* VolumeTable::find_by_name(const std::string& tenant,
+                                                  const std::string& name) const {
+  const VolumeId* id = find_value(get_tenant_usage(tenant).ids_by_name, name);
+  return id != nullptr ? find(*id) : nullptr;
+}
+
+const pb::VolumeRecord* VolumeTable::find_by_fingerprint(std::uint64_t fingerprint) const {
+  const VolumeId* id = find_value(ids_by_fingerprint_, fingerprint);
+  return id != nullptr ? find(*id) : nullptr;
+}
+
+std::optional<std::uint64_t> VolumeTable::find_committed_version(VolumeId id) const {
+  const pb::VolumeRecord* record = find_value(withheld_records_, id);
+  if (record == nullptr) record = find(id);
+  return record != nullptr ? std::optional(record->version()) : std::nullopt;
+}
+
+const VolumeTable::NodeUsage& VolumeTable::get_node_usage(NodeId id) const {
+  return get_value_or_empty(nodes_, id);
+}
+
+const VolumeTable::TenantUsage& VolumeTable::get_tenant_usage(const std::string& tenant) const {
+  return get_value_or_empty(tenants_, tenant);
+}
+
+void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
+  const VolumeId id = record.volume_id();
+  if (record.create_fingerprint() != 0) ids_by_fingerprint_[record.create_fingerprint()] = id;
+  if (record.is_deleted()) {
+    tombstone_ids_.insert(id);
+    for (const std::uint64_t fingerprint : record.request_fingerprints()) {
+      ids_by_fingerprint_[fingerprint] = id;
+    }
+    return;
+  }
+  for (const NodeId node_id : {record.primary_node_id(), record.mirror_node_id()}) {
+    NodeUsage& node = nodes_[node_id];
+    node.volume_ids.insert(id);
+    node.primary_count += node_id == record.primary_node_id() ? 1 : 0;
+    node.size_bytes += record.size_bytes();
+  }
+  TenantUsage& tenant = tenants_[record.tenant()];
+  tenant.ids_by_name[record.name()] = id;
+  tenant.size_bytes += record.size_bytes();
+}
+
+void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
+  ids_by_fingerprint_.erase(record.create_fingerprint());
+  if (record.is_deleted()) {
+    tombstone_ids_.erase(record.volume_id());
+    for (const std::uint64_t fingerprint : record.request_fingerprints()) {
+      ids_by_fingerprint_.erase(fingerprint);
+    }
+    return;
+  }
+  for (const NodeId node_id : {record.primary_node_id(), record.mirror_node_id()}) {
+    NodeUsage& node = nodes_[node_id];
+    node.volume_ids.erase(record.volume_id());
+    node.primary_count -= node_id == record.primary_node_id() ? 1 : 0;
+    node.size_bytes -= record.size_bytes();
+  }
+  TenantUsage& tenant = tenants_[record.tenant()];
+  tenant.ids_by_name.erase(record.name());
+  tenant.size_bytes -= record.size_bytes();
+  if (tenant.ids_by_name.empty()) tenants_.erase(record.tenant());
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "common/types.h"
+#include "protocol/controller_record.pb.h"
+
+namespace bulkhead {
+
+inline bool is_member(const pb::VolumeRecord& record, NodeId node_id) {
+  return !record.is_deleted() &&
+         (node_id == record.primary_node_id() || node_id == record.mirror_node_id());
+}
+
+inline NodeId get_peer_id(const pb::VolumeRecord& record, NodeId member_id) {
+  return member_id == record.primary_node_id() ? record.mirror_node_id() : record.primary_node_id();
+}
+
+// The published record of every volume, and its indexes. A committed record that is still withheld
+// is visible only through find_for_node(), so no other outlet can leak it.
+class VolumeTable {
+ public:
+  // Neither counts tombstones.
+  struct NodeUsage {
+    absl::btree_set<VolumeId> volume_ids;
+    std::uint64_t primary_count = 0;
+    std::uint64_t size_bytes = 0;
+  };
+  struct TenantUsage {
+    absl::btree_map<std::string, VolumeId> ids_by_name;
+    std::uint64_t size_bytes = 0;
+  };
+
+  // Replaces the volume's published and withheld records. The reference lasts until erase().
+  const pb::VolumeRecord& publish(pb::VolumeRecord record);
+  // Shows `record` to the published record's primary only.
+  void withhold(pb::VolumeRecord record);
+  void erase(VolumeId id);
+
+  // These return null if there is no such record. Only find_by_name() skips tombstones.
+  [[nodiscard]] const pb::VolumeRecord* find(VolumeId id) const;
+  [[nodiscard]] const pb::VolumeRecord* find_for_node(VolumeId id, NodeId node_id) const;
+  [[nodiscard]] const pb::VolumeRecord* find_by_name(const std::string& tenant,
+                                                     const std::string& name) const;
+  // Finds the volume that a request created, or the tombstone of one that it changed: the cases in
+  // which the request's name may lead elsewhere.
+  [[nodiscard]] const pb::VolumeRecord* find_by_fingerprint(std::uint64_t fingerprint) const;
+  // Counts a withheld record.
+  [[nodiscard]] std::optional<std::uint64_t> find_committed_version(VolumeId id) const;
+
+  [[nodiscard]] const NodeUsage& get_node_usage(NodeId id) const;
+  [[nodiscard]] const TenantUsage& get_tenant_usage(const std::string& tenant) const;
+  [[nodiscard]] const std::map<std::string, TenantUsage>& get_tenants() const { return tenants_; }
+  [[nodiscard]] const absl::btree_set<VolumeId>& get_tombstone_ids() const {
+    return tombstone_ids_;
+  }
+  [[nodiscard]] std::size_t get_volume_count() const {
+    return records_.size() - tombstone_ids_.size();
+  }
+  [[nodiscard]] std::size_t get_withheld_count() const { return withheld_records_.size(); }
+
+ private:
+  void add_to_indexes(const pb::VolumeRecord& record);
+  void remove_from_indexes(const pb::VolumeRecord& record);
+
+  absl::node_hash_map<VolumeId, pb::VolumeRecord> records_;
+  absl::node_hash_map<VolumeId, pb::VolumeRecord> withheld_records_;
+  absl::flat_hash_map<std::uint64_t, VolumeId> ids_by_fingerprint_;
+  absl::node_hash_map<NodeId, NodeUsage> nodes_;
+  std::map<std::string, TenantUsage> tenants_;
+  absl::btree_set<VolumeId> tombstone_ids_;
+};
+
+}  // namespace bulkhead

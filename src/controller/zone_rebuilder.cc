@@ -1,0 +1,197 @@
+#include "controller/zone_rebuilder.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "controller/completion_counter.h"
+#include "controller/etcd_keys.h"
+#include "controller/volume_rules.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr auto kPriority = RecordWriter::Priority::kReconfiguration;
+constexpr std::size_t kMaxNamedServerCount = 10;
+
+// Keeps the record's idempotency keys, which configs lack.
+void copy_config(const pb::VolumeConfig& config, pb::VolumeRecord& record) {
+  record.set_volume_id(config.volume_id());
+  record.set_version(config.version());
+  record.set_epoch(config.epoch());
+  record.set_primary_node_id(config.primary().node_id());
+  record.set_mirror_node_id(config.mirror().node_id());
+  record.set_retained_node_id(config.retained_node_id());
+  record.set_size_bytes(config.size_bytes());
+  record.set_tenant(config.tenant());
+  record.set_name(config.name());
+  record.set_attachment_number(config.attachment_number());
+  record.set_attachment_secret(config.attachment_secret());
+  record.set_attached_host(config.attached_host());
+  record.set_is_deleted(config.is_deleted());
+  record.set_iops_limit(config.limits().iops());
+  record.set_bytes_per_second_limit(config.limits().bytes_per_second());
+  record.set_created_unix_seconds(config.created_unix_seconds());
+}
+
+}  // namespace
+
+ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& listener,
+                             Callback on_done)
+    : runtime_(runtime), zone_(zone), on_done_(std::move(on_done)), timer_(runtime) {
+  spdlog::warn("rebuilding the zone's records from the servers' reports");
+  for (const VolumeId id : zone_.volumes.get_tombstone_ids()) {
+    volumes_[id].record = *zone_.volumes.find(id);
+  }
+  for (const auto& [node_id, node] : zone_.nodes.get_nodes()) {
+    for (const VolumeId id : zone_.volumes.get_node_usage(node_id).volume_ids) {
+      volumes_[id].record = *zone_.volumes.find(id);
+    }
+  }
+  timer_.start(kQuietPeriod, [this] { check_progress(); });
+  listener.start({.on_register = std::bind_front(&ZoneRebuilder::handle_register, this),
+                  .on_message = [](NodeId, const pb::NodeToController&) {},
+                  .on_closed = [this](NodeId id) { asked_node_ids_.erase(id); }});
+}
+
+void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& registration) {
+  const NodeId id = registration.description().member().node_id();
+  if (is_storing_ || reported_node_ids_.contains(id)) return;
+  if (asked_node_ids_.insert(id).second) {
+    pb::ControllerToNode message;
+    message.mutable_registered()->set_wants_configs(true);
+    return connection.send(message);
+  }
+  reported_node_ids_.insert(id);
+  for (const NodeId replaced_id : zone_.nodes.update_description(registration.description())) {
+    zone_.nodes.get_node(replaced_id).record.set_is_replaced(true);
+  }
+  NodeState& node = zone_.nodes.get_node(id);
+  node.raise_mark(registration.mark());
+  node.record.set_issued_incarnation(
+      std::max(node.record.issued_incarnation(), registration.mark().incarnation()) + kCounterGap);
+  for (const pb::VolumeConfig& config : registration.configs()) merge_config(id, config);
+  timer_.start(kQuietPeriod, [this] { check_progress(); });
+}
+
+void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config) {
+  if (config.volume_id() == 0 || config.primary().node_id() == 0 ||
+      config.mirror().node_id() == 0) {
+    return;
+  }
+  Volume& volume = volumes_[config.volume_id()];
+  volume.holder_ids.insert(node_id);
+  if (config.version() <= volume.record.version()) return;
+  copy_config(config, volume.record);
+  for (const pb::Member* member : {&config.primary(), &config.mirror()}) {
+    NodeState& node = zone_.nodes.get_node(member->node_id());
+    if (!node.get_member().server_name().empty()) continue;
+    *node.record.mutable_description()->mutable_member() = *member;
+    // Its server has already reported with another disk.
+    for (const NodeId other_id : zone_.nodes.list_server_nodes(member->server_name())) {
+      if (reported_node_ids_.contains(other_id) &&
+          has_same_addresses(zone_.nodes.get_node(other_id).get_member(), *member)) {
+        node.record.set_is_replaced(true);
+      }
+    }
+  }
+}
+
+std::set<std::string> ZoneRebuilder::list_missing_servers() const {
+  std::set<std::string> names;
+  for (const auto& [id, node] : zone_.nodes.get_nodes()) {
+    if (!node.record.is_replaced() && !reported_node_ids_.contains(id)) {
+      names.insert(node.get_member().server_name());
+    }
+  }
+  return names;
+}
+
+std::string ZoneRebuilder::explain_wait() const {
+  const std::set<std::string> names = list_missing_servers();
+  if (names.empty()) return "the zone's records are being rebuilt from its servers";
+  const auto named_count =
+      static_cast<std::ptrdiff_t>(std::min(names.size(), kMaxNamedServerCount));
+  return fmt::format(
+      "the zone's records are being rebuilt and {} servers have not reported ({}): start them, or "
+      "force the removal of those that are lost",
+      names.size(), fmt::join(names.begin(), std::next(names.begin(), named_count), ", "));
+}
+
+void ZoneRebuilder::handle_call(const AdminCallPointer& call) {
+  const pb::RemoveServer& removal = call->get_request().remove_server();
+  if (is_storing_ || !removal.is_forced() ||
+      !list_missing_servers().contains(removal.server_name())) {
+    return call->send_reply(absl::UnavailableError(explain_wait()));
+  }
+  CompletionCounter counter([call] { call->send_reply(pb::ControllerReply()); });
+  for (const NodeId id : zone_.nodes.list_server_nodes(removal.server_name())) {
+    if (reported_node_ids_.contains(id)) continue;
+    zone_.nodes.get_node(id).record.set_is_replaced(true);
+    zone_.nodes.store_record(id, counter.add_callback());
+  }
+  counter.finish();
+}
+
+void ZoneRebuilder::check_progress() {
+  if (list_missing_servers().empty()) return store_nodes();
+  spdlog::warn("{}", explain_wait());
+  timer_.start(kQuietPeriod, [this] { check_progress(); });
+}
+
+// A holder of a later config would have reported it, so two members without a replica mean that
+// the volume was deleted. Its record is then dropped; a tombstone could destroy data.
+bool ZoneRebuilder::was_deleted(const Volume& volume) const {
+  const auto lacks_replica = [&](NodeId id) {
+    return reported_node_ids_.contains(id) && !volume.holder_ids.contains(id);
+  };
+  return !volume.record.is_deleted() && lacks_replica(volume.record.primary_node_id()) &&
+         lacks_replica(volume.record.mirror_node_id());
+}
+
+// A server that missed a delete brings the volume back, perhaps under a name that was reused.
+void ZoneRebuilder::rename_duplicates() {
+  std::map<std::pair<std::string, std::string>, pb::VolumeRecord*> records_by_name;
+  for (auto& [id, volume] : volumes_) {
+    if (volume.record.is_deleted() || was_deleted(volume)) continue;
+    pb::VolumeRecord* record = &volume.record;
+    const auto [entry, is_unique] =
+        records_by_name.try_emplace({record->tenant(), record->name()}, record);
+    if (is_unique) continue;
+    if (record->created_unix_seconds() > entry->second->created_unix_seconds()) {
+      std::swap(record, entry->second);
+    }
+    const std::string suffix = fmt::format("-{:016x}", record->volume_id());
+    record->set_name(record->name().substr(0, kMaxNameSize - suffix.size()) + suffix);
+  }
+}
+
+// Nodes come first, so that an interrupted rebuild knows the members of every stored volume.
+void ZoneRebuilder::store_nodes() {
+  is_storing_ = true;
+  CompletionCounter counter([this] { store_volumes(); });
+  for (const auto& [id, node] : zone_.nodes.get_nodes()) {
+    zone_.nodes.store_record(id, counter.add_callback());
+  }
+  counter.finish();
+}
+
+void ZoneRebuilder::store_volumes() {
+  rename_duplicates();
+  CompletionCounter counter([this] {
+    spdlog::info("rebuilt the zone's records from {} nodes", reported_node_ids_.size());
+    zone_.writer.write(kPriority, {.key = kRebuildKey, .is_delete = true}, std::move(on_done_));
+  });
+  for (auto& [id, volume] : volumes_) {
+    Etcd::Operation operation{.key = get_volume_key(id), .is_delete = was_deleted(volume)};
+    if (!operation.is_delete) {
+      pb::VolumeRecord& record = volume.record;
+      record.set_version(record.version() + kCounterGap);
+      record.set_epoch(record.epoch() + kCounterGap);
+      operation.value = record.SerializeAsString();
+    }
+    zone_.writer.write(kPriority, std::move(operation), counter.add_callback());
+  }
+  counter.finish();
+}
+
+}  // namespace bulkhead

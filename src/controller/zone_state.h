@@ -1,0 +1,24 @@
+#pragma once
+
+#include "controller/node_table.h"
+#include "controller/record_writer.h"
+#include "controller/revocation_set.h"
+#include "controller/volume_table.h"
+
+namespace bulkhead {
+
+// One leader's copy of the zone's records. No one else writes them during its term.
+struct ZoneState {
+  ZoneState(Runtime& runtime, Etcd& etcd, Etcd::Condition fence, Callback on_fenced)
+      : writer(runtime, etcd, std::move(fence), std::move(on_fenced)),
+        nodes(writer),
+        revocations(runtime, writer) {}
+
+  RecordWriter writer;
+  NodeTable nodes;
+  VolumeTable volumes;
+  RevocationSet revocations;
+  bool needs_rebuild = false;
+};
+
+}  // namespace bulkhead

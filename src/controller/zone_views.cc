@@ -1,0 +1,94 @@
+#include "controller/zone_views.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "controller/volume_policy.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr int kDefaultPageSize = 100;
+constexpr std::uint32_t kMaxPageSize = 1000;
+
+std::pair<const NodeState&, const NodeState&> get_members(const ZoneState& zone,
+                                                          const pb::VolumeRecord& record) {
+  static const NodeState kUnknownNode;
+  const NodeState* primary = zone.nodes.find(record.primary_node_id());
+  const NodeState* mirror = zone.nodes.find(record.mirror_node_id());
+  return {primary != nullptr ? *primary : kUnknownNode, mirror != nullptr ? *mirror : kUnknownNode};
+}
+
+}  // namespace
+
+pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record,
+                           bool includes_secret) {
+  pb::Volume volume;
+  zone.nodes.fill_config(record, *volume.mutable_config());
+  if (!includes_secret) volume.mutable_config()->clear_attachment_secret();
+  volume.set_name(record.name());
+  const auto [primary, mirror] = get_members(zone, record);
+  volume.set_health(get_health(record.volume_id(), primary, mirror));
+  volume.set_health_reason(explain_health(record.volume_id(), primary, mirror));
+  volume.set_is_attached(!record.attachment_secret().empty());
+  volume.set_attached_host(record.attached_host());
+  volume.set_created_unix_seconds(record.created_unix_seconds());
+  return volume;
+}
+
+pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& request) {
+  const pb::ListVolumes& list = request.list_volumes();
+  const int page_size = list.page_size() == 0
+                            ? kDefaultPageSize
+                            : static_cast<int>(std::min(list.page_size(), kMaxPageSize));
+  // The token is "<name>:<tenant>" of the next volume; a name has no colon.
+  const std::size_t colon = list.page_token().find(':');
+  const std::string first_name = list.page_token().substr(0, colon);
+  std::string first_tenant = colon == std::string::npos ? "" : list.page_token().substr(colon + 1);
+  if (!request.is_operator()) first_tenant = request.tenant();
+
+  pb::VolumePage page;
+  const auto& tenants = zone.volumes.get_tenants();
+  for (auto tenant = tenants.lower_bound(first_tenant); tenant != tenants.end(); ++tenant) {
+    const bool is_first = tenant->first == first_tenant;
+    if (!is_first && !request.is_operator()) break;
+    const auto& ids = tenant->second.ids_by_name;
+    for (auto entry = ids.lower_bound(is_first ? first_name : ""); entry != ids.end(); ++entry) {
+      if (page.volumes_size() == page_size) {
+        page.set_next_page_token(entry->first + ":" + tenant->first);
+        return page;
+      }
+      *page.add_volumes() = describe_volume(zone, *zone.volumes.find(entry->second), false);
+    }
+  }
+  return page;
+}
+
+pb::ZoneStatus describe_zone(const ZoneState& zone) {
+  pb::ZoneStatus status;
+  absl::flat_hash_set<VolumeId> affected_ids;
+  for (const auto& [id, node] : zone.nodes.get_nodes()) {
+    const VolumeTable::NodeUsage& usage = zone.volumes.get_node_usage(id);
+    if (!zone.nodes.is_in_service(id) && usage.volume_ids.empty()) continue;
+    pb::NodeStatus& entry = *status.add_nodes();
+    *entry.mutable_description() = node.record.description();
+    entry.set_is_up(node.is_up());
+    entry.set_primary_count(usage.primary_count);
+    entry.set_mirror_count(usage.volume_ids.size() - usage.primary_count);
+    entry.set_provisioned_bytes(usage.size_bytes);
+    if (!node.is_up()) affected_ids.insert(usage.volume_ids.begin(), usage.volume_ids.end());
+    for (const auto& [volume_id, state] : node.conditions) {
+      if (usage.volume_ids.contains(volume_id)) affected_ids.insert(volume_id);
+    }
+  }
+  std::uint64_t unavailable_count = 0;
+  for (const VolumeId id : affected_ids) {
+    const auto [primary, mirror] = get_members(zone, *zone.volumes.find(id));
+    unavailable_count += get_health(id, primary, mirror) == pb::Volume::UNAVAILABLE ? 1 : 0;
+  }
+  status.set_healthy_count(zone.volumes.get_volume_count() - affected_ids.size());
+  status.set_degraded_count(affected_ids.size() - unavailable_count);
+  status.set_unavailable_count(unavailable_count);
+  return status;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "controller/zone_state.h"
+#include "protocol/admin.pb.h"
+
+namespace bulkhead {
+
+// What callers see of the published state.
+
+pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record,
+                           bool includes_secret);
+// In order of tenant and name. An operator sees all tenants.
+pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& request);
+// Visits only the volumes that have a member in trouble.
+pb::ZoneStatus describe_zone(const ZoneState& zone);
+
+}  // namespace bulkhead
