@@ -52,6 +52,10 @@ struct StoreOptions {
   std::uint64_t capacity = 0;
   // Called once, when a disk write or flush fails. No flush completes afterwards.
   absl::AnyInvocable<void(const Status&)> on_failure;
+  // Never writes to the disk, and refuses a blank one. The caller makes no mutation.
+  bool is_read_only = false;
+  // The limit of the checksum cache, which covers 1,024 times as much data.
+  std::uint64_t checksum_cache_size = 32 * kMiB;
 };
 
 // The replicas of one shard on one disk.

@@ -1,0 +1,146 @@
+#include "storage/block_reader.h"
+
+#include <cstring>
+#include <utility>
+
+#include "common/injected_bug.h"
+
+namespace bulkhead::storage {
+
+BlockReader::BlockReader(Runtime& runtime, FailStopDisk& disk, StoreState& state,
+                         ChecksumCache& checksums, const DirectWrites& direct_writes,
+                         Callback on_drained)
+    : disk_(disk),
+      state_(state),
+      checksums_(checksums),
+      direct_writes_(direct_writes),
+      on_drained_(std::move(on_drained)),
+      ready_timer_(runtime) {}
+
+void BlockReader::read(const Replica& replica, ByteRange range, Completion completion) {
+  auto operation = std::make_shared<Operation>();
+  operation->offset = range.offset;
+  operation->data = Buffer::allocate(range.length);
+  operation->blocks.resize(range.length / kBlockSize);
+  operation->completion = std::move(completion);
+  operation->generation = &state_.table.get_open_generation();
+  ++operation->generation->active_read_count;
+
+  for (const ChunkSpan& span : split_into_chunks(range)) {
+    const auto entry = replica.rows.find(span.chunk_index);
+    if (entry != replica.rows.end()) resolve_span(operation, entry->second, span);
+  }
+  const auto& blocks = operation->blocks;
+  for (std::size_t first = 0, count = 1; first < blocks.size(); first += count) {
+    count = 1;
+    if (blocks[first].disk_offset == 0) continue;
+    while (first + count < blocks.size() &&
+           blocks[first + count].disk_offset == blocks[first].disk_offset + count * kBlockSize) {
+      ++count;
+    }
+    read_run(operation, first, count);
+  }
+  if (operation->pending_count > 0) return;
+  ready_operations_.push_back(std::move(operation));
+  if (ready_timer_.is_pending()) return;
+  ready_timer_.start(Duration::zero(), [this] { complete_ready_operations(); });
+}
+
+void BlockReader::resolve_span(const OperationPointer& operation, RowIndex row,
+                               const ChunkSpan& span) {
+  const std::uint64_t written_mask = state_.table.get_row(row).written_mask;
+  std::uint64_t checkpointed_mask = 0;
+  for (std::uint32_t i = 0; i < span.block_count; ++i) {
+    const std::uint32_t index = span.first_block + i;
+    if ((written_mask >> index & 1U) == 0) continue;
+    Block& block = operation->blocks[span.range_block + i];
+    const auto [dirty_block, extent] = state_.table.locate_block(row, index);
+    const std::uint8_t* content = nullptr;
+    if (dirty_block == nullptr) {
+      checkpointed_mask |= 1ULL << i;
+    } else {
+      block.checksum = dirty_block->checksum;
+      if (block.checksum == kErrorMarker) continue;
+      if (!dirty_block->data.empty()) {
+        content = dirty_block->data.data();
+      } else if (const auto write = direct_writes_.find(extent); write != direct_writes_.end()) {
+        content = write->second.data() + index * kBlockSize;
+      }
+    }
+    if (content != nullptr) {
+      std::memcpy(operation->data.data() + (span.range_block + i) * kBlockSize, content,
+                  kBlockSize);
+    } else {
+      block.disk_offset = state_.get_geometry().get_extent_offset(extent) + index * kBlockSize;
+    }
+  }
+  if (checkpointed_mask == 0) return;
+
+  const auto copy_checksums = [row, span, checkpointed_mask](Operation& target,
+                                                             const Buffer& page) {
+    for (std::uint32_t i = 0; i < span.block_count; ++i) {
+      if ((checkpointed_mask >> i & 1U) == 0) continue;
+      target.blocks[span.range_block + i].checksum =
+          get_page_checksum(page, row, span.first_block + i);
+    }
+  };
+  const std::uint32_t page = row / kRowsPerChecksumPage;
+  if (const Buffer* content = checksums_.find_page(page)) {
+    return copy_checksums(*operation, *content);
+  }
+  ++operation->pending_count;
+  checksums_.load_page(page, [this, operation, copy_checksums](const Buffer& content) {
+    copy_checksums(*operation, content);
+    finish_step(*operation);
+  });
+}
+
+void BlockReader::read_run(const OperationPointer& operation, std::size_t first,
+                           std::size_t count) {
+  ++operation->pending_count;
+  disk_.read(operation->blocks[first].disk_offset,
+             operation->data.slice(first * kBlockSize, count * kBlockSize),
+             [this, operation, first, count](const Status& status) {
+               if (!status.ok() && count == 1) {
+                 operation->blocks[first].is_unreadable = true;
+               } else if (!status.ok()) {
+                 // One bad sector fails the whole run, so find out which blocks are readable.
+                 for (std::size_t i = first; i < first + count; ++i) read_run(operation, i, 1);
+               }
+               finish_step(*operation);
+             });
+}
+
+void BlockReader::finish_step(Operation& operation) {
+  if (--operation.pending_count == 0) complete_operation(operation);
+}
+
+void BlockReader::complete_operation(Operation& operation) {
+  ReadResult result{.data = std::move(operation.data)};
+  for (std::size_t i = 0; i < operation.blocks.size(); ++i) {
+    const Block& block = operation.blocks[i];
+    const std::string_view content =
+        result.data.as_string_view().substr(i * kBlockSize, kBlockSize);
+    const bool is_bad = block.checksum == kErrorMarker || block.is_unreadable ||
+                        (block.disk_offset != 0 && compute_checksum(content) != block.checksum &&
+                         !is_bug_injected("ignore_checksum"));
+    if (is_bad) result.bad_blocks.push_back(operation.offset + i * kBlockSize);
+    if (is_bad || block.checksum == kZeroBlock) {
+      std::memset(result.data.data() + i * kBlockSize, 0, kBlockSize);
+    }
+  }
+  if (--operation.generation->active_read_count == 0 &&
+      operation.generation != &state_.table.get_open_generation()) {
+    on_drained_();
+  }
+  operation.completion(std::move(result));
+}
+
+void BlockReader::complete_ready_operations() {
+  const auto lifetime = disk_.get_lifetime();
+  for (const OperationPointer& operation : std::exchange(ready_operations_, {})) {
+    if (!lifetime.expired()) complete_operation(*operation);
+  }
+}
+
+}  // namespace bulkhead::storage

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "io/runtime.h"
+#include "storage/checksum_cache.h"
+#include "storage/fail_stop_disk.h"
+#include "storage/store_state.h"
+
+namespace bulkhead::storage {
+
+// The content of the extents whose direct writes are in flight.
+using DirectWrites = absl::flat_hash_map<ExtentIndex, Buffer>;
+
+// Assembles reads from memory and the disk, and verifies every block that comes from the disk.
+// A read resolves its blocks when it starts, and its generation's checkpoint waits for it.
+class BlockReader {
+ public:
+  using Completion = absl::AnyInvocable<void(ReadResult)>;
+
+  // `on_drained` runs when the last read that delays a checkpoint has finished.
+  BlockReader(Runtime& runtime, FailStopDisk& disk, StoreState& state, ChecksumCache& checksums,
+              const DirectWrites& direct_writes, Callback on_drained);
+
+  void read(const Replica& replica, ByteRange range, Completion completion);
+
+ private:
+  struct Block {
+    std::uint64_t disk_offset = 0;  // 0 if the block needs no disk read.
+    Checksum checksum = kZeroBlock;
+    bool is_unreadable = false;
+  };
+  struct Operation {
+    std::uint64_t offset = 0;
+    Buffer data;
+    absl::InlinedVector<Block, 4> blocks;
+    Completion completion;
+    Generation* generation = nullptr;
+    std::uint32_t pending_count = 0;
+  };
+  using OperationPointer = std::shared_ptr<Operation>;
+
+  void resolve_span(const OperationPointer& operation, RowIndex row, const ChunkSpan& span);
+  void read_run(const OperationPointer& operation, std::size_t first, std::size_t count);
+  void finish_step(Operation& operation);
+  void complete_operation(Operation& operation);
+  void complete_ready_operations();
+
+  FailStopDisk& disk_;
+  StoreState& state_;
+  ChecksumCache& checksums_;
+  const DirectWrites& direct_writes_;
+  Callback on_drained_;
+  std::vector<OperationPointer> ready_operations_;  // Those that needed no disk read.
+  Timer ready_timer_;
+};
+
+}  // namespace bulkhead::storage

@@ -1,0 +1,156 @@
+#include "storage/checkpointer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/injected_bug.h"
+
+namespace bulkhead::storage {
+namespace {
+
+constexpr std::size_t kMaxBlocksPerWrite = 64;
+constexpr std::size_t kMaxCollectedPages = 64;
+constexpr std::size_t kMinQueueDepth = 2;
+constexpr std::size_t kMaxQueueDepth = 32;
+
+}  // namespace
+
+Checkpointer::Checkpointer(FailStopDisk& disk, StoreState& state, ChecksumCache& checksums,
+                           Callback on_complete)
+    : disk_(disk), state_(state), checksums_(checksums), on_complete_(std::move(on_complete)) {}
+
+void Checkpointer::try_start(std::uint64_t durable_batch) {
+  ChunkTable& table = state_.table;
+  if (generation_ != nullptr || table.get_sealed_generation_count() == 0) return;
+  Generation& oldest = table.get_oldest_generation();
+  if (oldest.last_batch > durable_batch || oldest.active_read_count > 0) return;
+
+  generation_ = &oldest;
+  table.release_extents();
+  table.assign_extents();
+  dirty_rows_.reserve(oldest.chunks.size());
+  for (const auto& [row, chunk] : oldest.chunks) dirty_rows_.push_back(row);
+  std::ranges::sort(dirty_rows_);
+  remaining_rows_ = dirty_rows_;
+  advance();
+}
+
+void Checkpointer::advance() {
+  while (in_flight_count_ < compute_queue_depth()) {
+    const bool has_all_pages = remaining_rows_.empty() && generation_->table_pages.empty();
+    if (!queue_.empty()) {
+      submit_queued_run();
+    } else if (page_writes_.size() >= (has_all_pages ? 1 : kMaxCollectedPages)) {
+      std::ranges::sort(page_writes_, {}, &BlockWrite::offset);
+      std::ranges::move(std::exchange(page_writes_, {}), std::back_inserter(queue_));
+    } else if (!remaining_rows_.empty()) {
+      start_next_checksum_page();
+    } else if (!generation_->table_pages.empty()) {
+      // queue_rows reads the table pages, so they wait for the loads in flight.
+      if (in_flight_count_ > 0) return;
+      while (!generation_->table_pages.empty() && page_writes_.size() < kMaxCollectedPages) {
+        queue_next_table_page();
+      }
+    } else {
+      if (in_flight_count_ == 0) write_snapshot();
+      return;
+    }
+  }
+}
+
+// Tenant I/O queues behind checkpoint writes, so the depth rises only as the log fills.
+std::size_t Checkpointer::compute_queue_depth() const {
+  if (state_.table.get_sealed_generation_count() > 1) return kMaxQueueDepth;
+  return kMinQueueDepth;
+}
+
+void Checkpointer::start_next_checksum_page() {
+  const std::uint32_t page = remaining_rows_.front() / kRowsPerChecksumPage;
+  const auto end = std::ranges::lower_bound(remaining_rows_, (page + 1) * kRowsPerChecksumPage);
+  const std::span rows(remaining_rows_.begin(), end);
+  remaining_rows_ = remaining_rows_.subspan(rows.size());
+  if (const Buffer* content = checksums_.find_page(page)) return queue_rows(rows, *content);
+  ++in_flight_count_;
+  checksums_.load_page(page, [this, rows](const Buffer& content) {
+    --in_flight_count_;
+    queue_rows(rows, content);
+    advance();
+  });
+}
+
+void Checkpointer::queue_rows(std::span<const RowIndex> rows, const Buffer& previous_page) {
+  const Buffer page = Buffer::copy_from(previous_page.as_span());
+  for (const RowIndex index : rows) {
+    const Row& row =
+        (*generation_->table_pages.at(index / kRowsPerTablePage))[index % kRowsPerTablePage];
+    const std::uint64_t extent_offset = state_.get_geometry().get_extent_offset(row.extent);
+    for (const DirtyBlock& block : generation_->chunks.at(index).blocks) {
+      if ((row.written_mask >> block.index & 1U) == 0) continue;
+      set_page_checksum(page, index, block.index, block.checksum);
+      if (block.data.empty()) continue;
+      queue_.push_back({extent_offset + block.index * kBlockSize, block.data});
+    }
+  }
+  page_writes_.push_back({checksums_.replace_page(rows[0] / kRowsPerChecksumPage, page), page});
+}
+
+void Checkpointer::queue_next_table_page() {
+  const auto entry = generation_->table_pages.begin();
+  const Buffer page = Buffer::copy_from(view_bytes(*entry->second));
+  page_writes_.push_back(
+      {state_.table_directory.replace_page(entry->first, page.as_string_view()), page});
+  generation_->table_pages.erase(entry);
+}
+
+void Checkpointer::submit_queued_run() {
+  const std::uint64_t offset = queue_.front().offset;
+  std::vector<Buffer> blocks;
+  while (!queue_.empty() && blocks.size() < kMaxBlocksPerWrite &&
+         queue_.front().offset == offset + blocks.size() * kBlockSize) {
+    blocks.push_back(std::move(queue_.front().data));
+    queue_.pop_front();
+  }
+  ++in_flight_count_;
+  disk_.write(offset, std::move(blocks), Disk::Durability::kCached, [this] {
+    --in_flight_count_;
+    advance();
+  });
+}
+
+void Checkpointer::write_snapshot() {
+  std::string snapshot = std::move(generation_->catalog);
+  state_.table_directory.encode(snapshot);
+  state_.checksum_directory.encode(snapshot);
+  const Geometry& geometry = state_.get_geometry();
+  if (snapshot.size() > geometry.snapshot_area_size) {
+    // The failure handler must run from the event loop, which a flush returns to.
+    return disk_.flush([this, size = snapshot.size()] {
+      disk_.fail(make_error(StatusCode::kResourceExhausted,
+                            "the replicas' metadata needs {} bytes, and its area has {}", size,
+                            state_.get_geometry().snapshot_area_size));
+    });
+  }
+  Superblock superblock = state_.superblock;
+  superblock.generation = generation_->number;
+  superblock.last_batch = generation_->last_batch;
+  superblock.snapshot_size = static_cast<std::uint32_t>(snapshot.size());
+  superblock.snapshot_checksum = compute_checksum(snapshot);
+  disk_.write(geometry.get_snapshot_offset(superblock.generation), {pad_to_blocks(snapshot)},
+              Disk::Durability::kCached, [this, superblock] {
+                if (is_bug_injected("skip_checkpoint_flush")) return write_superblock(superblock);
+                disk_.flush([this, superblock] { write_superblock(superblock); });
+              });
+}
+
+void Checkpointer::write_superblock(const Superblock& superblock) {
+  disk_.write(0, {encode_superblock(superblock)}, Disk::Durability::kDurable, [this, superblock] {
+    state_.superblock = superblock;
+    state_.table.drop_oldest_generation();
+    checksums_.unpin_pages();
+    generation_ = nullptr;
+    dirty_rows_ = std::vector<RowIndex>();
+    on_complete_();
+  });
+}
+
+}  // namespace bulkhead::storage

@@ -1,0 +1,109 @@
+#include "storage/checksum_cache.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace bulkhead::storage {
+namespace {
+
+constexpr Duration kIdleTimeout = std::chrono::seconds(10);
+
+std::uint8_t* locate_checksum(const Buffer& page, RowIndex row, std::uint32_t block) {
+  return page.data() + (row % kRowsPerChecksumPage * kBlocksPerChunk + block) * sizeof(Checksum);
+}
+
+}  // namespace
+
+Checksum get_page_checksum(const Buffer& page, RowIndex row, std::uint32_t block) {
+  Checksum checksum = 0;
+  std::memcpy(&checksum, locate_checksum(page, row, block), sizeof(checksum));
+  return checksum;
+}
+
+void set_page_checksum(const Buffer& page, RowIndex row, std::uint32_t block, Checksum checksum) {
+  std::memcpy(locate_checksum(page, row, block), &checksum, sizeof(checksum));
+}
+
+ChecksumCache::ChecksumCache(Runtime& runtime, FailStopDisk& disk, PageDirectory& directory,
+                             std::uint64_t size_limit)
+    : disk_(disk),
+      directory_(directory),
+      page_limit_(std::max<std::size_t>(size_limit / kBlockSize, 1)),
+      idle_timer_(runtime) {}
+
+const Buffer* ChecksumCache::find_page(std::uint32_t page) {
+  was_used_ = true;
+  if (!directory_.contains(page)) insert_page(page, Buffer::allocate_zeroed(kBlockSize), false);
+  const auto found = entries_.find(page);
+  if (found == entries_.end()) return nullptr;
+  const auto entry = found->second;
+  if (!entry->is_pinned) evictable_.splice(evictable_.end(), evictable_, entry);
+  return &entry->content;
+}
+
+void ChecksumCache::load_page(std::uint32_t page, Completion completion) {
+  std::vector<Completion>& completions = loads_[page];
+  completions.push_back(std::move(completion));
+  if (completions.size() > 1) return;
+  const Buffer content = Buffer::allocate(kBlockSize);
+  disk_.read(directory_.get_slot_offset(page, directory_.get_slot(page)), content,
+             [this, page, content](const Status& status) { finish_load(page, content, status); });
+}
+
+void ChecksumCache::finish_load(std::uint32_t page, const Buffer& content, const Status& status) {
+  if (status.ok() && directory_.verify_page(page, content.as_string_view())) {
+    insert_page(page, content, false);
+  } else {
+    spdlog::warn("checksum page {} is {}; its blocks need repair", page,
+                 status.ok() ? "corrupt" : "unreadable");
+    static_assert(kErrorMarker == 0);
+    std::ranges::fill(content.as_span(), 0);
+  }
+  const auto lifetime = disk_.get_lifetime();
+  auto load = loads_.extract(page);
+  for (Completion& completion : load.mapped()) {
+    if (!lifetime.expired()) completion(content);
+  }
+}
+
+std::uint64_t ChecksumCache::replace_page(std::uint32_t page, Buffer content) {
+  const std::uint64_t offset = directory_.replace_page(page, content.as_string_view());
+  insert_page(page, std::move(content), true);
+  return offset;
+}
+
+void ChecksumCache::unpin_pages() {
+  for (Entry& entry : pinned_) entry.is_pinned = false;
+  evictable_.splice(evictable_.end(), pinned_);
+  evict_pages(page_limit_);
+}
+
+void ChecksumCache::insert_page(std::uint32_t page, Buffer content, bool is_pinned) {
+  if (const auto found = entries_.find(page); found != entries_.end()) {
+    (found->second->is_pinned ? pinned_ : evictable_).erase(found->second);
+  }
+  EntryList& list = is_pinned ? pinned_ : evictable_;
+  entries_[page] = list.insert(list.end(), {page, is_pinned, std::move(content)});
+  evict_pages(page_limit_);
+  if (!idle_timer_.is_pending()) start_idle_timer();
+}
+
+void ChecksumCache::evict_pages(std::size_t page_limit) {
+  for (; evictable_.size() > page_limit; evictable_.pop_front()) {
+    entries_.erase(evictable_.front().page);
+  }
+}
+
+void ChecksumCache::start_idle_timer() {
+  was_used_ = false;
+  idle_timer_.start(kIdleTimeout, [this] {
+    if (was_used_ || (!pinned_.empty() && !disk_.has_failed())) return start_idle_timer();
+    evict_pages(0);
+    entries_.rehash(0);
+  });
+}
+
+}  // namespace bulkhead::storage

@@ -1,0 +1,171 @@
+#include "storage/chunk_table.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace bulkhead::storage {
+
+ChunkTable::ChunkTable(const Geometry& geometry, std::uint64_t first_generation)
+    : spare_extent_count_(geometry.spare_extent_count),
+      rows_(geometry.get_row_count()),
+      extents_(geometry.get_extent_count()) {
+  generations_.emplace_back().number = first_generation;
+}
+
+BlockLocation ChunkTable::locate_block(RowIndex index, std::uint32_t block) const {
+  BlockLocation location{.extent = get_row(index).extent};
+  for (auto generation = generations_.rbegin(); generation != generations_.rend(); ++generation) {
+    const auto entry = generation->chunks.find(index);
+    if (entry == generation->chunks.end()) continue;
+    const DirtyChunk& chunk = entry->second;
+    if (location.dirty_block == nullptr) {
+      const auto* found = std::ranges::lower_bound(chunk.blocks, block, {}, &DirtyBlock::index);
+      if (found != chunk.blocks.end() && found->index == block) location.dirty_block = found;
+    }
+    if (chunk.is_relocated) {
+      location.extent = chunk.extent;
+      break;
+    }
+  }
+  return location;
+}
+
+bool ChunkTable::load_page(const TablePage& page) {
+  auto index = static_cast<RowIndex>(pages_.size() * kRowsPerTablePage);
+  pages_.push_back(std::make_unique<TablePage>(page));
+  for (const Row& row : page) {
+    const bool is_valid =
+        row.is_free()
+            ? row.extent == kNoExtent
+            : rows_.claim(index) &&
+                  (row.extent == kNoExtent ? row.written_mask == 0 : extents_.claim(row.extent));
+    if (!is_valid) return false;
+    ++index;
+  }
+  return true;
+}
+
+RowIndex ChunkTable::create_row(VolumeId volume_id, std::uint32_t chunk_index) {
+  const RowIndex index = rows_.allocate();
+  if (index / kRowsPerTablePage == pages_.size()) pages_.push_back(std::make_unique<TablePage>());
+  Row& row = modify_row(index);
+  row = {.volume_id = volume_id, .chunk_index = chunk_index, .extent = row.extent};
+  relocate_chunk(index, kNoExtent);
+  return index;
+}
+
+void ChunkTable::free_row(RowIndex index) {
+  Row& row = modify_row(index);
+  row = {.extent = row.extent};
+  rows_.release(index);
+}
+
+void ChunkTable::set_version(RowIndex index, Sequence version) {
+  modify_row(index).version = version;
+}
+
+void ChunkTable::clear_blocks(RowIndex index, std::uint32_t first_block,
+                              std::uint32_t block_count) {
+  const std::uint64_t mask = ~0ULL >> (kBlocksPerChunk - block_count) << first_block;
+  modify_row(index).written_mask &= ~mask;
+}
+
+void ChunkTable::set_block(RowIndex index, DirtyBlock block) {
+  modify_row(index).written_mask |= 1ULL << block.index;
+  auto& blocks = get_open_generation().chunks[index].blocks;
+  auto* position = std::ranges::lower_bound(blocks, block.index, {}, &DirtyBlock::index);
+  if (position != blocks.end() && position->index == block.index) {
+    *position = std::move(block);
+  } else {
+    blocks.insert(position, std::move(block));
+  }
+}
+
+void ChunkTable::set_extent(RowIndex index, ExtentIndex extent,
+                            std::span<const Checksum> checksums) {
+  Row& row = modify_row(index);
+  row.written_mask = 0;
+  DirtyChunk& chunk = relocate_chunk(index, extent);
+  chunk.blocks.reserve(checksums.size());
+  for (std::uint32_t block = 0; block < checksums.size(); ++block) {
+    if (checksums[block] == kZeroBlock) continue;
+    row.written_mask |= 1ULL << block;
+    chunk.blocks.push_back({.index = block, .checksum = checksums[block]});
+  }
+}
+
+bool ChunkTable::has_free_spare_extent() const {
+  std::uint64_t held_count = 0;
+  for (const Generation& generation : generations_) held_count += generation.direct_extent_count;
+  return held_count < spare_extent_count_ && !extents_.is_full();
+}
+
+ExtentIndex ChunkTable::allocate_direct_extent() {
+  if (!has_free_spare_extent()) return kNoExtent;
+  ++get_open_generation().direct_extent_count;
+  return extents_.allocate();
+}
+
+bool ChunkTable::claim_direct_extent(ExtentIndex extent) {
+  if (!has_free_spare_extent()) return false;
+  ++get_open_generation().direct_extent_count;
+  return extents_.claim(extent);
+}
+
+void ChunkTable::seal_generation(std::string catalog, std::uint64_t last_batch) {
+  Generation& sealed = get_open_generation();
+  sealed.catalog = std::move(catalog);
+  sealed.last_batch = last_batch;
+  for (auto& [page, content] : sealed.table_pages) {
+    content = std::make_unique<TablePage>(*pages_[page]);
+  }
+  generations_.emplace_back().number = sealed.number + 1;
+}
+
+void ChunkTable::release_extents() {
+  Generation& generation = get_oldest_generation();
+  for (const ExtentIndex extent : std::exchange(generation.superseded_extents, {})) {
+    extents_.release(extent);
+  }
+  // The iteration order has no effect: each step changes only its own row.
+  for (auto& [index, chunk] : generation.chunks) {
+    if (std::exchange(chunk.is_relocated, false)) replace_extent(access_row(index), chunk.extent);
+  }
+  for (const auto& [page, content] : generation.table_pages) {
+    for (std::uint32_t i = 0; i < kRowsPerTablePage; ++i) {
+      if ((*content)[i].written_mask == 0) replace_extent((*pages_[page])[i], kNoExtent);
+    }
+  }
+  generation.direct_extent_count = 0;
+}
+
+void ChunkTable::assign_extents() {
+  for (auto& [page, content] : get_oldest_generation().table_pages) {
+    for (std::uint32_t i = 0; i < kRowsPerTablePage; ++i) {
+      Row& sealed_row = (*content)[i];
+      ExtentIndex& extent = (*pages_[page])[i].extent;
+      if (sealed_row.written_mask != 0 && extent == kNoExtent) extent = extents_.allocate();
+      sealed_row.extent = extent;
+    }
+  }
+}
+
+Row& ChunkTable::modify_row(RowIndex index) {
+  get_open_generation().table_pages.try_emplace(index / kRowsPerTablePage);
+  return access_row(index);
+}
+
+DirtyChunk& ChunkTable::relocate_chunk(RowIndex index, ExtentIndex extent) {
+  Generation& generation = get_open_generation();
+  DirtyChunk& chunk = generation.chunks[index];
+  if (chunk.extent != kNoExtent) generation.superseded_extents.push_back(chunk.extent);
+  chunk = {.is_relocated = true, .extent = extent};
+  return chunk;
+}
+
+void ChunkTable::replace_extent(Row& row, ExtentIndex extent) {
+  if (row.extent != kNoExtent) extents_.release(row.extent);
+  row.extent = extent;
+}
+
+}  // namespace bulkhead::storage

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/format.h"
+#include "storage/index_allocator.h"
+
+namespace bulkhead::storage {
+
+using TablePage = std::array<Row, kRowsPerTablePage>;
+
+struct DirtyBlock {
+  std::uint32_t index = 0;  // In the chunk.
+  Checksum checksum = 0;
+  Buffer data;  // Empty for an error marker and for a block that was written directly.
+};
+
+struct DirtyChunk {
+  // Whether the chunk has left its previous extent for `extent`. If that is kNoExtent, the
+  // checkpoint allocates one.
+  bool is_relocated = false;
+  ExtentIndex extent = kNoExtent;
+  absl::InlinedVector<DirtyBlock, 1> blocks;  // Sorted by index.
+};
+
+// The mutations of one log segment, which one checkpoint writes to their final locations.
+struct Generation {
+  std::uint64_t number = 0;
+  absl::flat_hash_map<RowIndex, DirtyChunk> chunks;
+  // The changed pages. Sealing fills in their content.
+  absl::btree_map<std::uint32_t, std::unique_ptr<TablePage>> table_pages;
+  std::vector<ExtentIndex> superseded_extents;
+  std::uint64_t direct_extent_count = 0;
+  // The reads that began in this generation. They may use the blocks that it overwrites or frees.
+  std::uint64_t active_read_count = 0;
+
+  // Set by sealing.
+  std::string catalog;
+  std::uint64_t last_batch = 0;
+};
+
+struct BlockLocation {
+  const DirtyBlock* dirty_block = nullptr;  // Null if the last checkpoint has the block.
+  ExtentIndex extent = kNoExtent;
+};
+
+// The rows of all chunks that hold data, the extents, and the generations that await a checkpoint.
+//
+// A row's `extent` is the one as of the current checkpoint, and its other fields are up to date.
+// Only checkpoints release extents and allocate them for logged blocks, so a mutation never waits
+// for space. A checkpoint always finds enough: it needs at most one extent for each row, and later
+// generations hold at most the spare extents.
+class ChunkTable {
+ public:
+  ChunkTable(const Geometry& geometry, std::uint64_t first_generation);
+
+  [[nodiscard]] const Row& get_row(RowIndex index) const {
+    return (*pages_[index / kRowsPerTablePage])[index % kRowsPerTablePage];
+  }
+  // Requires that the block's bit is set in the row's written_mask.
+  [[nodiscard]] BlockLocation locate_block(RowIndex index, std::uint32_t block) const;
+
+  // Restores the next page of a checkpoint. Returns false if it uses an invalid extent or row.
+  [[nodiscard]] bool load_page(const TablePage& page);
+
+  RowIndex create_row(VolumeId volume_id, std::uint32_t chunk_index);
+  void free_row(RowIndex index);
+  void set_version(RowIndex index, Sequence version);
+  void clear_blocks(RowIndex index, std::uint32_t first_block, std::uint32_t block_count);
+  void set_block(RowIndex index, DirtyBlock block);
+  // Replaces the whole chunk with the content of a directly written extent.
+  void set_extent(RowIndex index, ExtentIndex extent, std::span<const Checksum> checksums);
+
+  // Returns kNoExtent if no extent is available for a direct write.
+  ExtentIndex allocate_direct_extent();
+  // For replay. Returns false if `extent` is not available.
+  [[nodiscard]] bool claim_direct_extent(ExtentIndex extent);
+  [[nodiscard]] bool has_free_spare_extent() const;
+
+  [[nodiscard]] Generation& get_open_generation() { return generations_.back(); }
+  [[nodiscard]] Generation& get_oldest_generation() { return generations_.front(); }
+  [[nodiscard]] std::size_t get_sealed_generation_count() const { return generations_.size() - 1; }
+  void seal_generation(std::string catalog, std::uint64_t last_batch);
+
+  // The steps of a checkpoint of the oldest generation, which must be sealed and durable in the
+  // log. The first is idempotent.
+  void release_extents();
+  void assign_extents();
+  void drop_oldest_generation() { generations_.pop_front(); }
+
+ private:
+  Row& access_row(RowIndex index) {
+    return (*pages_[index / kRowsPerTablePage])[index % kRowsPerTablePage];
+  }
+  Row& modify_row(RowIndex index);
+  DirtyChunk& relocate_chunk(RowIndex index, ExtentIndex extent);
+  void replace_extent(Row& row, ExtentIndex extent);
+
+  std::uint64_t spare_extent_count_;
+  std::vector<std::unique_ptr<TablePage>> pages_;
+  IndexAllocator rows_;
+  IndexAllocator extents_;
+  std::deque<Generation> generations_;  // Never empty. All but the last are sealed.
+};
+
+}  // namespace bulkhead::storage

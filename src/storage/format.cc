@@ -1,0 +1,158 @@
+#include "storage/format.h"
+
+#include <isa-l/crc.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "storage/encoding.h"
+
+namespace bulkhead::storage {
+namespace {
+
+// A segment holds at least the largest mutation and the record that ends a generation.
+constexpr std::uint64_t kMinSegmentSize = kMaxIoSize + 4 * kBlockSize;
+constexpr std::uint64_t kMaxSegmentSize = 16 * kMiB;
+
+constexpr std::uint64_t divide_rounding_up(std::uint64_t value, std::uint64_t divisor) {
+  return round_up(value, divisor) / divisor;
+}
+
+template <typename Header>
+Checksum compute_header_checksum(Header header) {
+  header.checksum = 0;
+  return compute_checksum(view_bytes(header));
+}
+
+}  // namespace
+
+Checksum compute_checksum(std::string_view bytes) {
+  // ISA-L does not write to its input, and leaves the final inversion to the caller.
+  auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
+  const Checksum crc = ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~0U);
+  return has_data(crc) ? crc : crc + 2;
+}
+
+bool is_all_zeros(std::string_view bytes) {
+  return bytes.empty() ||
+         (bytes[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
+}
+
+Geometry Geometry::compute(std::uint64_t capacity) {
+  const std::uint64_t catalog_size = std::clamp(capacity / 256, kMiB, 64 * kMiB);
+  const std::uint64_t page_directories_size = capacity / (512 * kKiB);
+  return {
+      .capacity = capacity,
+      .segment_size =
+          std::clamp(round_up(capacity / 128, kBlockSize), kMinSegmentSize, kMaxSegmentSize),
+      .snapshot_area_size = round_up(catalog_size + page_directories_size, kBlockSize),
+      .spare_extent_count = std::clamp(capacity / 16, 2 * kMiB, 512 * kMiB) / kChunkSize,
+  };
+}
+
+bool Geometry::is_valid() const {
+  return capacity > 0 && capacity <= kMaxCapacity && segment_size >= kMinSegmentSize &&
+         segment_size <= kGiB && segment_size % kBlockSize == 0 && snapshot_area_size < 2 * kGiB &&
+         snapshot_area_size % kBlockSize == 0 && spare_extent_count <= kTiB / kChunkSize;
+}
+
+std::uint64_t Geometry::get_row_count() const { return divide_rounding_up(capacity, kChunkSize); }
+
+std::uint64_t Geometry::get_extent_count() const { return get_row_count() + spare_extent_count; }
+
+std::uint64_t Geometry::get_table_page_count() const {
+  return divide_rounding_up(get_row_count(), kRowsPerTablePage);
+}
+
+std::uint64_t Geometry::get_checksum_page_count() const {
+  return divide_rounding_up(get_row_count(), kRowsPerChecksumPage);
+}
+
+std::uint64_t Geometry::get_segment_offset(std::uint64_t generation) const {
+  return kSuperblockAreaSize + generation % kSegmentCount * segment_size;
+}
+
+std::uint64_t Geometry::get_snapshot_offset(std::uint64_t generation) const {
+  return kSuperblockAreaSize + kSegmentCount * segment_size + generation % 2 * snapshot_area_size;
+}
+
+std::uint64_t Geometry::get_table_offset() const {
+  return get_snapshot_offset(0) + 2 * snapshot_area_size;
+}
+
+std::uint64_t Geometry::get_checksum_offset() const {
+  return get_table_offset() + 2 * get_table_page_count() * kBlockSize;
+}
+
+std::uint64_t Geometry::get_extent_offset(std::uint64_t extent) const {
+  const std::uint64_t metadata_end =
+      get_checksum_offset() + 2 * get_checksum_page_count() * kBlockSize;
+  return round_up(metadata_end, kChunkSize) + extent * kChunkSize;
+}
+
+std::uint64_t Geometry::get_disk_size() const { return get_extent_offset(get_extent_count()); }
+
+Buffer encode_superblock(Superblock superblock) {
+  superblock.checksum = compute_header_checksum(superblock);
+  Buffer area = Buffer::allocate_zeroed(kSuperblockAreaSize);
+  for (std::uint64_t offset = 0; offset < kSuperblockAreaSize; offset += kBlockSize) {
+    std::memcpy(area.data() + offset, &superblock, sizeof(superblock));
+  }
+  return area;
+}
+
+Result<Superblock> decode_superblock(std::string_view area) {
+  Result<Superblock> newest = make_error(
+      StatusCode::kFailedPrecondition,
+      "the disk is not blank and has no Bulkhead superblock; check data_path, or erase the disk");
+  for (std::uint64_t offset = 0; offset < std::min(area.size(), kSuperblockAreaSize);
+       offset += kBlockSize) {
+    Superblock copy;
+    if (!Decoder(area.substr(offset)).read_value(copy) || copy.magic != Superblock::kMagic) {
+      continue;
+    }
+    if (copy.format_version == kFormatVersion && copy.checksum == compute_header_checksum(copy) &&
+        copy.geometry.is_valid() && copy.snapshot_size <= copy.geometry.snapshot_area_size) {
+      if (!newest.ok() || copy.generation > newest->generation) newest = copy;
+    } else if (!newest.ok() && copy.format_version != kFormatVersion) {
+      newest = make_error(StatusCode::kFailedPrecondition,
+                          "the disk has format version {} and this program reads version {}; run "
+                          "the release that wrote it",
+                          copy.format_version, kFormatVersion);
+    } else if (!newest.ok()) {
+      newest = make_error(StatusCode::kDataLoss, "the superblock is corrupt");
+    }
+  }
+  return newest;
+}
+
+Buffer encode_batch(std::uint64_t log_salt, std::uint64_t number, std::string_view records,
+                    std::size_t block_count) {
+  BatchHeader header{.log_salt = log_salt,
+                     .number = number,
+                     .records_size = static_cast<std::uint32_t>(records.size()),
+                     .records_checksum = compute_checksum(records),
+                     .block_count = static_cast<std::uint32_t>(block_count)};
+  header.checksum = compute_header_checksum(header);
+  Buffer buffer = Buffer::allocate_zeroed(compute_batch_size(records.size(), 0));
+  std::memcpy(buffer.data(), &header, sizeof(header));
+  std::ranges::copy(records, reinterpret_cast<char*>(buffer.data()) + sizeof(header));
+  return buffer;
+}
+
+std::optional<BatchHeader> decode_batch_header(std::string_view bytes, std::uint64_t log_salt) {
+  BatchHeader header;
+  if (!Decoder(bytes).read_value(header) || header.log_salt != log_salt ||
+      header.checksum != compute_header_checksum(header)) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+Buffer pad_to_blocks(std::string_view bytes) {
+  Buffer buffer = Buffer::allocate_zeroed(round_up(bytes.size(), kBlockSize));
+  std::ranges::copy(bytes, reinterpret_cast<char*>(buffer.data()));
+  return buffer;
+}
+
+}  // namespace bulkhead::storage

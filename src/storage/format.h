@@ -1,0 +1,119 @@
+#pragma once
+
+// The fixed-size structures of docs/disk-format.md.
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "common/buffer.h"
+#include "common/status.h"
+#include "common/types.h"
+#include "storage/store.h"
+
+namespace bulkhead::storage {
+
+inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::uint64_t kBlocksPerChunk = kChunkSize / kBlockSize;
+inline constexpr std::uint64_t kSuperblockAreaSize = 2 * kBlockSize;
+inline constexpr std::uint64_t kSegmentCount = 3;
+inline constexpr std::uint64_t kMaxMetadataSize = 256 * kKiB;
+inline constexpr std::uint64_t kMaxCapacity = 512 * kTiB;
+
+// CRC32C, except that two values are reserved for blocks that have no data on disk.
+using Checksum = std::uint32_t;
+inline constexpr Checksum kErrorMarker = 0;
+inline constexpr Checksum kZeroBlock = 1;
+constexpr bool has_data(Checksum checksum) { return checksum > kZeroBlock; }
+// Never returns a reserved value.
+Checksum compute_checksum(std::string_view bytes);
+bool is_all_zeros(std::string_view bytes);
+
+// An extent is kChunkSize bytes of the data area.
+using ExtentIndex = std::uint32_t;
+inline constexpr ExtentIndex kNoExtent = ~ExtentIndex{0};
+
+// One row of the chunk table.
+using RowIndex = std::uint32_t;
+struct Row {
+  static constexpr std::uint32_t kFree = ~std::uint32_t{0};
+
+  VolumeId volume_id = 0;
+  Sequence version = 0;
+  std::uint64_t written_mask = 0;  // A block whose bit is clear reads as zeros.
+  std::uint32_t chunk_index = kFree;
+  ExtentIndex extent = kNoExtent;
+
+  [[nodiscard]] bool is_free() const { return chunk_index == kFree; }
+};
+inline constexpr std::uint32_t kRowsPerTablePage = kBlockSize / sizeof(Row);
+inline constexpr std::uint32_t kRowsPerChecksumPage =
+    kBlockSize / (kBlocksPerChunk * sizeof(Checksum));
+
+// The sizes of the disk's areas, fixed when it is formatted.
+struct Geometry {
+  std::uint64_t capacity = 0;
+  std::uint64_t segment_size = 0;
+  std::uint64_t snapshot_area_size = 0;
+  std::uint64_t spare_extent_count = 0;
+
+  static Geometry compute(std::uint64_t capacity);
+
+  [[nodiscard]] bool is_valid() const;
+  [[nodiscard]] std::uint64_t get_row_count() const;
+  [[nodiscard]] std::uint64_t get_extent_count() const;
+  [[nodiscard]] std::uint64_t get_table_page_count() const;
+  [[nodiscard]] std::uint64_t get_checksum_page_count() const;
+
+  [[nodiscard]] std::uint64_t get_segment_offset(std::uint64_t generation) const;
+  [[nodiscard]] std::uint64_t get_snapshot_offset(std::uint64_t generation) const;
+  [[nodiscard]] std::uint64_t get_table_offset() const;
+  [[nodiscard]] std::uint64_t get_checksum_offset() const;
+  [[nodiscard]] std::uint64_t get_extent_offset(std::uint64_t extent) const;
+  [[nodiscard]] std::uint64_t get_disk_size() const;
+};
+
+// The root of the last checkpoint. It fits one sector, so a write replaces it atomically.
+struct Superblock {
+  static constexpr std::uint64_t kMagic = 0x4441'4548'4b4c'5542;  // "BULKHEAD"
+
+  std::uint64_t magic = kMagic;
+  std::uint32_t format_version = kFormatVersion;
+  Checksum checksum = 0;
+  NodeId node_id = 0;
+  // A secret in every batch header, so that tenant data in the log cannot pass for one.
+  std::uint64_t log_salt = 0;
+  Geometry geometry;
+  std::uint64_t generation = 0;
+  std::uint64_t last_batch = 0;
+  std::uint32_t snapshot_size = 0;
+  Checksum snapshot_checksum = 0;
+};
+
+// Returns the superblock area: two identical copies.
+Buffer encode_superblock(Superblock superblock);
+// Returns the newest valid copy in `area`.
+Result<Superblock> decode_superblock(std::string_view area);
+
+// Starts a log batch. The records follow it, then padding to a block, then the data blocks.
+struct BatchHeader {
+  std::uint64_t log_salt = 0;
+  std::uint64_t number = 0;
+  std::uint32_t records_size = 0;
+  Checksum records_checksum = 0;
+  std::uint32_t block_count = 0;
+  Checksum checksum = 0;
+};
+
+constexpr std::uint64_t compute_batch_size(std::uint64_t records_size, std::uint64_t block_count) {
+  return round_up(sizeof(BatchHeader) + records_size, kBlockSize) + block_count * kBlockSize;
+}
+// Returns the part of a batch that precedes its data blocks.
+Buffer encode_batch(std::uint64_t log_salt, std::uint64_t number, std::string_view records,
+                    std::size_t block_count);
+std::optional<BatchHeader> decode_batch_header(std::string_view bytes, std::uint64_t log_salt);
+
+// Copies `bytes` and pads them with zeros to a multiple of kBlockSize.
+Buffer pad_to_blocks(std::string_view bytes);
+
+}  // namespace bulkhead::storage

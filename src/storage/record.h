@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage/encoding.h"
+#include "storage/format.h"
+
+namespace bulkhead::storage {
+
+enum class RecordType : std::uint8_t {
+  kWrite = 1,
+  kWriteZeros = 2,
+  kCommit = 3,
+  kInstallBlocks = 4,
+  kFreeChunk = 5,
+  kResetSequence = 6,
+  kCreateReplica = 7,
+  kGrowReplica = 8,
+  kDeleteReplica = 9,
+  kSetReplicaMetadata = 10,
+  kSetNodeMetadata = 11,
+  kEndGeneration = 12,
+};
+
+// One mutation, as it is logged and applied.
+struct Record {
+  RecordType type = RecordType::kEndGeneration;
+  VolumeId volume_id = 0;
+  ByteRange range;        // For kCreateReplica and kGrowReplica, the length is the new size.
+  Sequence sequence = 0;  // For kInstallBlocks, the chunk's version.
+  std::string metadata;
+
+  // The rest is for kWrite and kInstallBlocks. One checksum for each block of `range`.
+  absl::InlinedVector<Checksum, 4> checksums;
+  // For each chunk that `range` touches, the fresh extent that was written directly, or kNoExtent.
+  absl::InlinedVector<ExtentIndex, 2> extents;
+  // The blocks that have data and were not written directly. They follow the batch's records.
+  absl::InlinedVector<Buffer, 1> logged_blocks;
+
+  [[nodiscard]] bool has_blocks() const {
+    return type == RecordType::kWrite || type == RecordType::kInstallBlocks;
+  }
+};
+
+// The part of a byte range that lies in one chunk.
+struct ChunkSpan {
+  std::uint32_t chunk_index = 0;
+  std::uint32_t first_block = 0;  // In the chunk.
+  std::uint32_t block_count = 0;
+  std::uint32_t range_block = 0;  // The index of the span's first block in the range.
+};
+absl::InlinedVector<ChunkSpan, 2> split_into_chunks(ByteRange range);
+
+// Appends all of `record` except its logged blocks.
+void encode_record(const Record& record, std::string& output);
+// Returns nothing if the input is truncated or the record contradicts itself.
+std::optional<Record> decode_record(Decoder& decoder);
+// The expected checksums of the record's logged blocks.
+std::vector<Checksum> list_logged_checksums(const Record& record);
+
+}  // namespace bulkhead::storage

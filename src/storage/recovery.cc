@@ -1,0 +1,200 @@
+#include "storage/recovery.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <limits>
+#include <optional>
+#include <utility>
+
+#include "storage/log_replayer.h"
+
+namespace bulkhead::storage {
+namespace {
+
+// Covers the signatures of partition tables, volume managers and file systems.
+constexpr std::uint64_t kBlankProbeSize = 256 * kKiB;
+constexpr std::uint32_t kTablePagesPerRead = 256;
+
+// Each step starts one disk operation, whose completion owns this object and runs the next step.
+class Recovery : public std::enable_shared_from_this<Recovery> {
+ public:
+  Recovery(Runtime& runtime, Disk& disk, const StoreOptions& options, RecoveryCompletion completion)
+      : runtime_(runtime),
+        disk_(disk),
+        capacity_(options.capacity),
+        is_read_only_(options.is_read_only),
+        completion_(std::move(completion)) {}
+
+  // A killed process may have left writes in the disk's cache, and recovery is about to use them.
+  void start() {
+    if (is_read_only_) return continue_with(&Recovery::read_superblock)(Status());
+    disk_.flush(continue_with(&Recovery::read_superblock));
+  }
+
+ private:
+  using Step = Status (Recovery::*)();
+
+  Disk::Completion continue_with(Step step) {
+    return [self = shared_from_this(), step](Status status) {
+      if (status.ok()) status = (*self.*step)();
+      if (status.code() == StatusCode::kDataLoss) {
+        status = make_error(StatusCode::kDataLoss,
+                            "{}; replace or erase the disk, and its replicas are copied again",
+                            get_message(status));
+      }
+      if (!status.ok()) self->completion_(status);
+    };
+  }
+
+  Status read_then(std::uint64_t offset, std::uint64_t size, Step step) {
+    if (buffer_.size() != size) buffer_ = Buffer::allocate(size);
+    disk_.read(offset, buffer_, continue_with(step));
+    return {};
+  }
+
+  Status write_then(std::uint64_t offset, Buffer data, Step step) {
+    disk_.write(offset, {std::move(data)}, Disk::Durability::kDurable, continue_with(step));
+    return {};
+  }
+
+  Status check_disk_size(std::uint64_t required_size) const {
+    if (disk_.get_size() >= required_size) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the disk has {} bytes, and the store needs at least {}", disk_.get_size(),
+                      required_size);
+  }
+
+  Status read_superblock() {
+    BULKHEAD_RETURN_IF_ERROR(check_disk_size(kBlankProbeSize));
+    return read_then(0, kBlankProbeSize, &Recovery::load_superblock);
+  }
+
+  Status load_superblock() {
+    if (is_all_zeros(buffer_.as_string_view())) return format_disk();
+    BULKHEAD_ASSIGN_OR_RETURN(superblock, decode_superblock(buffer_.as_string_view()));
+    BULKHEAD_RETURN_IF_ERROR(check_disk_size(superblock.geometry.get_disk_size()));
+    state_ = std::make_unique<StoreState>(superblock);
+    replayer_.emplace(*state_);
+    if (superblock.snapshot_size == 0) return read_next_segment();
+    return read_then(superblock.geometry.get_snapshot_offset(superblock.generation),
+                     round_up(superblock.snapshot_size, kBlockSize), &Recovery::load_snapshot);
+  }
+
+  Status format_disk() {
+    if (is_read_only_) return make_error(StatusCode::kNotFound, "the disk is blank");
+    if (capacity_ == 0 || capacity_ > kMaxCapacity) {
+      return make_error(StatusCode::kInvalidArgument, "capacity {} is not between 1 and {} bytes",
+                        capacity_, kMaxCapacity);
+    }
+    const Superblock superblock{.node_id = std::max<NodeId>(runtime_.get_random(), 1),
+                                .log_salt = runtime_.get_random(),
+                                .geometry = Geometry::compute(capacity_)};
+    BULKHEAD_RETURN_IF_ERROR(check_disk_size(superblock.geometry.get_disk_size()));
+    state_ = std::make_unique<StoreState>(superblock);
+    return write_then(0, encode_superblock(superblock), &Recovery::finish);
+  }
+
+  Status load_snapshot() {
+    const auto snapshot = buffer_.as_string_view().substr(0, state_->superblock.snapshot_size);
+    Decoder decoder(snapshot);
+    if (compute_checksum(snapshot) != state_->superblock.snapshot_checksum ||
+        !state_->catalog.decode(decoder) || !state_->table_directory.decode(decoder) ||
+        !state_->checksum_directory.decode(decoder)) {
+      return make_error(StatusCode::kDataLoss, "the snapshot of checkpoint {} is corrupt",
+                        state_->superblock.generation);
+    }
+    return read_first_table_slots();
+  }
+
+  // The pages in use are scattered over both slots, and two large reads beat many small ones.
+  Status read_first_table_slots() {
+    const PageDirectory& directory = state_->table_directory;
+    const std::uint32_t count =
+        std::min(kTablePagesPerRead, directory.get_page_count() - next_table_page_);
+    if (count == 0) return read_next_segment();
+    return read_then(directory.get_slot_offset(next_table_page_, 0), count * kBlockSize,
+                     &Recovery::read_second_table_slots);
+  }
+
+  Status read_second_table_slots() {
+    first_slots_ = std::exchange(buffer_, {});
+    return read_then(state_->table_directory.get_slot_offset(next_table_page_, 1),
+                     first_slots_.size(), &Recovery::load_table_pages);
+  }
+
+  Status load_table_pages() {
+    for (std::size_t offset = 0; offset < buffer_.size(); offset += kBlockSize) {
+      const std::uint32_t page = next_table_page_++;
+      const Buffer& slots = state_->table_directory.get_slot(page) == 0 ? first_slots_ : buffer_;
+      if (!load_table_page(page, slots.as_string_view().substr(offset, kBlockSize))) {
+        return make_error(StatusCode::kDataLoss, "page {} of the chunk table is corrupt", page);
+      }
+    }
+    return read_first_table_slots();
+  }
+
+  bool load_table_page(std::uint32_t page, std::string_view content) {
+    TablePage rows;
+    if (!state_->table_directory.verify_page(page, content) || !Decoder(content).read_value(rows) ||
+        !state_->table.load_page(rows)) {
+      return false;
+    }
+    RowIndex index = page * kRowsPerTablePage;
+    for (const Row& row : rows) {
+      if (!row.is_free() && !state_->catalog.load_row(index, row)) return false;
+      ++index;
+    }
+    return true;
+  }
+
+  [[nodiscard]] std::uint64_t get_replayed_generation() const {
+    return state_->superblock.generation + segment_count_;
+  }
+
+  Status read_next_segment() {
+    if (segment_count_++ == kSegmentCount) return erase_torn_batch();
+    const Geometry& geometry = state_->get_geometry();
+    return read_then(geometry.get_segment_offset(get_replayed_generation()), geometry.segment_size,
+                     &Recovery::replay_segment);
+  }
+
+  Status replay_segment() {
+    BULKHEAD_RETURN_IF_ERROR(
+        replayer_->replay_segment(get_replayed_generation(), buffer_.as_string_view()));
+    return read_next_segment();
+  }
+
+  // Otherwise a second torn write of the same data could complete the discarded batch.
+  Status erase_torn_batch() {
+    const std::optional<std::uint64_t> offset = replayer_->get_torn_batch_offset();
+    if (!offset || is_read_only_) return finish();
+    return write_then(*offset, Buffer::allocate_zeroed(kBlockSize), &Recovery::finish);
+  }
+
+  Status finish() {
+    completion_(std::move(state_));
+    return {};
+  }
+
+  Runtime& runtime_;
+  Disk& disk_;
+  std::uint64_t capacity_;
+  bool is_read_only_;
+  RecoveryCompletion completion_;
+  std::unique_ptr<StoreState> state_;
+  std::optional<LogReplayer> replayer_;
+  Buffer buffer_;  // What the last read returned.
+  Buffer first_slots_;
+  std::uint32_t next_table_page_ = 0;
+  std::uint64_t segment_count_ = 0;
+};
+
+}  // namespace
+
+void recover_state(Runtime& runtime, Disk& disk, const StoreOptions& options,
+                   RecoveryCompletion completion) {
+  std::make_shared<Recovery>(runtime, disk, options, std::move(completion))->start();
+}
+
+}  // namespace bulkhead::storage

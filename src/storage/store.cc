@@ -1,0 +1,312 @@
+#include "storage/store.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "common/check.h"
+#include "storage/block_reader.h"
+#include "storage/checkpointer.h"
+#include "storage/checksum_cache.h"
+#include "storage/fail_stop_disk.h"
+#include "storage/log_writer.h"
+#include "storage/recovery.h"
+
+namespace bulkhead {
+namespace storage {
+namespace {
+
+// Bounds the memory, and the touched part of the log, of a lightly loaded store.
+constexpr Duration kMaxGenerationAge = std::chrono::seconds(3);
+// A whole chunk with fewer nonzero blocks goes through the log, which keeps it sparse.
+constexpr std::int64_t kMinDirectBlockCount = kBlocksPerChunk / 2;
+// The share of the snapshot area that admission assumes for one replica.
+constexpr std::uint64_t kSnapshotBytesPerReplica = kKiB;
+
+class DiskStore final : public Store {
+ public:
+  DiskStore(Runtime& runtime, Disk& disk, StoreOptions options, std::unique_ptr<StoreState> state)
+      : is_read_only_(options.is_read_only),
+        state_(std::move(state)),
+        catalog_(state_->catalog),
+        table_(state_->table),
+        disk_(disk, std::move(options.on_failure)),
+        checksums_(runtime, disk_, state_->checksum_directory, options.checksum_cache_size),
+        log_(runtime, disk_, *state_, [this] { try_checkpoint(); }),
+        checkpointer_(disk_, *state_, checksums_,
+                      [this] {
+                        log_.schedule_write();
+                        try_checkpoint();
+                      }),
+        reader_(runtime, disk_, *state_, checksums_, direct_writes_, [this] { try_checkpoint(); }),
+        generation_timer_(runtime) {
+    if (is_read_only_) return;
+    if (state_->log_end.segment_offset > 0) start_generation_timer();
+    try_checkpoint();
+  }
+
+  [[nodiscard]] NodeId get_node_id() const override { return state_->superblock.node_id; }
+  [[nodiscard]] std::uint64_t get_capacity() const override {
+    return state_->get_geometry().capacity;
+  }
+  [[nodiscard]] std::uint64_t get_provisioned_bytes() const override {
+    return catalog_.get_provisioned_bytes();
+  }
+  [[nodiscard]] std::uint64_t get_durable_position() const override {
+    return log_.get_durable_batch();
+  }
+  [[nodiscard]] const std::string& get_node_metadata() const override {
+    return catalog_.get_node_metadata();
+  }
+  void set_node_metadata(std::string metadata) override {
+    submit_record({.type = RecordType::kSetNodeMetadata, .metadata = std::move(metadata)});
+  }
+
+  [[nodiscard]] std::vector<VolumeId> list_replicas() const override {
+    std::vector<VolumeId> ids;
+    for (const auto& [id, replica] : catalog_.get_replicas()) ids.push_back(id);
+    return ids;
+  }
+
+  [[nodiscard]] const StoredReplica* find_replica(VolumeId id) const override {
+    const Replica* replica = catalog_.find_replica(id);
+    return replica == nullptr ? nullptr : &replica->stored;
+  }
+
+  Status create_replica(VolumeId id, std::uint64_t size, std::string metadata) override {
+    const std::uint64_t limit =
+        state_->get_geometry().snapshot_area_size / kSnapshotBytesPerReplica;
+    if (catalog_.get_replicas().size() >= limit) {
+      return make_error(StatusCode::kResourceExhausted, "the store holds its limit of {} replicas",
+                        limit);
+    }
+    return try_submit_record({.type = RecordType::kCreateReplica,
+                              .volume_id = id,
+                              .range = {0, size},
+                              .metadata = std::move(metadata)});
+  }
+
+  Status grow_replica(VolumeId id, std::uint64_t size) override {
+    return try_submit_record(
+        {.type = RecordType::kGrowReplica, .volume_id = id, .range = {0, size}});
+  }
+
+  void delete_replica(VolumeId id) override {
+    submit_record({.type = RecordType::kDeleteReplica, .volume_id = id});
+  }
+
+  void set_replica_metadata(VolumeId id, std::string metadata) override {
+    submit_record({.type = RecordType::kSetReplicaMetadata,
+                   .volume_id = id,
+                   .metadata = std::move(metadata)});
+  }
+
+  void write(VolumeId id, std::uint64_t offset, Buffer data,
+             std::vector<std::uint64_t> bad_blocks) override {
+    submit_blocks({.type = RecordType::kWrite,
+                   .volume_id = id,
+                   .range = {offset, data.size()},
+                   .sequence = get_next_sequence(id)},
+                  std::move(data), bad_blocks);
+  }
+
+  void write_zeros(VolumeId id, ByteRange range) override {
+    submit_record({.type = RecordType::kWriteZeros,
+                   .volume_id = id,
+                   .range = range,
+                   .sequence = get_next_sequence(id)});
+  }
+
+  void commit(VolumeId id, Sequence sequence) override {
+    if (sequence <= catalog_.get_replica(id).stored.committed_sequence) return;
+    submit_record({.type = RecordType::kCommit, .volume_id = id, .sequence = sequence});
+  }
+
+  void install_blocks(VolumeId id, std::uint64_t offset, ReadResult content,
+                      Sequence version) override {
+    const ByteRange range{offset, content.data.size()};
+    if (range.length == 0) {
+      return submit_record({.type = RecordType::kFreeChunk, .volume_id = id, .range = range});
+    }
+    submit_blocks(
+        {.type = RecordType::kInstallBlocks, .volume_id = id, .range = range, .sequence = version},
+        std::move(content.data), content.bad_blocks);
+  }
+
+  void reset_sequence(VolumeId id, Sequence sequence) override {
+    submit_record({.type = RecordType::kResetSequence, .volume_id = id, .sequence = sequence});
+  }
+
+  void flush(Callback completion) override { log_.flush(std::move(completion)); }
+  [[nodiscard]] std::uint64_t get_pending_bytes() const override {
+    return log_.get_pending_bytes();
+  }
+
+  void read(VolumeId id, ByteRange range,
+            absl::AnyInvocable<void(ReadResult)> completion) override {
+    reader_.read(catalog_.get_replica(id), range, std::move(completion));
+  }
+
+  [[nodiscard]] std::vector<ChunkVersion> list_chunks(VolumeId id, std::uint64_t first_index,
+                                                      std::size_t limit) const override {
+    std::vector<ChunkVersion> chunks;
+    if (first_index >= kMaxVolumeSize / kChunkSize) return chunks;
+    const auto& rows = catalog_.get_replica(id).rows;
+    for (auto entry = rows.lower_bound(static_cast<std::uint32_t>(first_index));
+         entry != rows.end() && chunks.size() < limit; ++entry) {
+      chunks.push_back({entry->first, table_.get_row(entry->second).version});
+    }
+    return chunks;
+  }
+
+  [[nodiscard]] Sequence get_chunk_version(VolumeId id, std::uint64_t index) const override {
+    if (index >= kMaxVolumeSize / kChunkSize) return 0;
+    const auto& rows = catalog_.get_replica(id).rows;
+    const auto entry = rows.find(static_cast<std::uint32_t>(index));
+    return entry == rows.end() ? 0 : table_.get_row(entry->second).version;
+  }
+
+  [[nodiscard]] std::uint64_t get_stored_bytes(VolumeId id) const override {
+    return catalog_.get_replica(id).rows.size() * kChunkSize;
+  }
+
+ private:
+  [[nodiscard]] Sequence get_next_sequence(VolumeId id) const {
+    return catalog_.get_replica(id).stored.last_sequence + 1;
+  }
+
+  Status try_submit_record(Record record) {
+    BULKHEAD_RETURN_IF_ERROR(catalog_.validate_record(record));
+    submit_record(std::move(record));
+    return {};
+  }
+
+  void submit_record(Record record) {
+    if (!log_.has_room_for(record.metadata.size(), 0)) end_generation();
+    append_record(std::move(record));
+  }
+
+  // Returns the number of the record's batch.
+  std::uint64_t append_record(Record record) {
+    BULKHEAD_CHECK(!is_read_only_);
+    const Status status = catalog_.validate_record(record);
+    BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
+    const std::uint64_t batch_number = log_.append_record(record);
+    catalog_.apply_record(std::move(record));
+    if (!generation_timer_.is_pending()) start_generation_timer();
+    return batch_number;
+  }
+
+  // Completes `record` with `data`. Whole chunks go straight to fresh extents, the rest to the log.
+  void submit_blocks(Record record, Buffer data, std::span<const std::uint64_t> bad_blocks) {
+    BULKHEAD_CHECK(data.size() <= kMaxIoSize, "size={}", data.size());
+    if (reinterpret_cast<std::uintptr_t>(data.data()) % kBlockSize != 0) {
+      data = Buffer::copy_from(data.as_span());
+    }
+    for (std::size_t offset = 0; offset < data.size(); offset += kBlockSize) {
+      const std::string_view block = data.as_string_view().substr(offset, kBlockSize);
+      record.checksums.push_back(is_all_zeros(block) ? kZeroBlock : compute_checksum(block));
+    }
+    for (const std::uint64_t offset : bad_blocks) {
+      record.checksums.at((offset - record.range.offset) / kBlockSize) = kErrorMarker;
+    }
+
+    // This comes first because an extent belongs to the generation that allocates it.
+    if (!log_.has_room_for(0, record.checksums.size())) end_generation();
+    std::vector<DirectChunk> direct_chunks;
+    for (const ChunkSpan& span : split_into_chunks(record.range)) {
+      const auto checksums =
+          std::span(record.checksums).subspan(span.range_block, span.block_count);
+      const bool is_dense = span.block_count == kBlocksPerChunk &&
+                            std::ranges::count_if(checksums, has_data) >= kMinDirectBlockCount;
+      const ExtentIndex extent = is_dense ? table_.allocate_direct_extent() : kNoExtent;
+      record.extents.push_back(extent);
+      if (extent != kNoExtent) {
+        direct_chunks.push_back({extent, data.slice(span.range_block * kBlockSize, kChunkSize)});
+        continue;
+      }
+      for (std::size_t i = 0; i < checksums.size(); ++i) {
+        if (!has_data(checksums[i])) continue;
+        record.logged_blocks.push_back(data.slice((span.range_block + i) * kBlockSize, kBlockSize));
+      }
+    }
+    const std::uint64_t batch_number = append_record(std::move(record));
+    if (direct_chunks.empty()) return;
+    write_directly(batch_number, direct_chunks);
+    // Checkpoints return the spare extents, so one must start well before they run out.
+    const std::uint64_t spare_count = state_->get_geometry().spare_extent_count;
+    if (table_.get_open_generation().direct_extent_count >= spare_count / 4) end_generation();
+  }
+
+  struct DirectChunk {
+    ExtentIndex extent = kNoExtent;
+    Buffer data;
+  };
+
+  void write_directly(std::uint64_t batch_number, std::span<const DirectChunk> chunks) {
+    while (!chunks.empty()) {
+      const ExtentIndex first = chunks.front().extent;
+      ExtentIndex end = first;
+      std::vector<Buffer> buffers;
+      for (; !chunks.empty() && chunks.front().extent == end; chunks = chunks.subspan(1)) {
+        direct_writes_[end++] = chunks.front().data;
+        buffers.push_back(chunks.front().data);
+      }
+      log_.begin_direct_write(batch_number, buffers.size() * kChunkSize);
+      disk_.write(state_->get_geometry().get_extent_offset(first), std::move(buffers),
+                  Disk::Durability::kDurable, [this, batch_number, first, end] {
+                    for (ExtentIndex extent = first; extent < end; ++extent) {
+                      direct_writes_.erase(extent);
+                    }
+                    log_.end_direct_write(batch_number);
+                  });
+    }
+  }
+
+  void start_generation_timer() {
+    generation_timer_.start(kMaxGenerationAge, [this] { end_generation(); });
+  }
+
+  void end_generation() {
+    generation_timer_.stop();
+    const std::uint64_t batch_number = log_.append_record({.type = RecordType::kEndGeneration});
+    table_.seal_generation(catalog_.encode(), batch_number);
+  }
+
+  void try_checkpoint() { checkpointer_.try_start(log_.get_durable_batch()); }
+
+  bool is_read_only_;
+  std::unique_ptr<StoreState> state_;
+  Catalog& catalog_;
+  ChunkTable& table_;
+  FailStopDisk disk_;
+  ChecksumCache checksums_;
+  DirectWrites direct_writes_;
+  LogWriter log_;
+  Checkpointer checkpointer_;
+  BlockReader reader_;
+  Timer generation_timer_;
+};
+
+}  // namespace
+}  // namespace storage
+
+std::uint64_t Store::compute_disk_size(std::uint64_t capacity) {
+  return storage::Geometry::compute(capacity).get_disk_size();
+}
+
+void Store::open(Runtime& runtime, Disk& disk, StoreOptions options,
+                 absl::AnyInvocable<void(Result<std::unique_ptr<Store>>)> completion) {
+  const StoreOptions recovery_options{.capacity = options.capacity,
+                                      .is_read_only = options.is_read_only};
+  storage::recover_state(
+      runtime, disk, recovery_options,
+      [&runtime, &disk, options = std::move(options), completion = std::move(completion)](
+          Result<std::unique_ptr<storage::StoreState>> state) mutable {
+        if (!state.ok()) return completion(state.status());
+        completion(std::make_unique<storage::DiskStore>(runtime, disk, std::move(options),
+                                                        *std::move(state)));
+      });
+}
+
+}  // namespace bulkhead

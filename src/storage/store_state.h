@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+
+#include "storage/catalog.h"
+#include "storage/chunk_table.h"
+#include "storage/format.h"
+#include "storage/page_directory.h"
+
+namespace bulkhead::storage {
+
+// Where the next log batch goes.
+struct LogPosition {
+  std::uint64_t batch_number = 0;
+  std::uint64_t generation = 0;
+  std::uint64_t segment_offset = 0;
+};
+
+// What recovery rebuilds from the disk, and the running store then maintains.
+struct StoreState {
+  explicit StoreState(const Superblock& checkpoint)
+      : superblock(checkpoint),
+        table_directory(get_geometry().get_table_offset(), get_geometry().get_table_page_count()),
+        checksum_directory(get_geometry().get_checksum_offset(),
+                           get_geometry().get_checksum_page_count()),
+        table(get_geometry(), checkpoint.generation + 1),
+        catalog(get_geometry().capacity, table),
+        log_end{checkpoint.last_batch + 1, checkpoint.generation + 1, 0} {}
+
+  [[nodiscard]] const Geometry& get_geometry() const { return superblock.geometry; }
+
+  Superblock superblock;  // Of the last durable checkpoint.
+  PageDirectory table_directory;
+  PageDirectory checksum_directory;
+  ChunkTable table;
+  Catalog catalog;
+  LogPosition log_end;
+};
+
+}  // namespace bulkhead::storage
