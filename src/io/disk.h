@@ -5,6 +5,7 @@
 
 #include "common/buffer.h"
 #include "common/status.h"
+#include "common/types.h"
 
 namespace bulkhead {
 

@@ -18,7 +18,7 @@ inline constexpr Duration kReportInterval = std::chrono::milliseconds(500);
 inline constexpr Duration kGrantTerm = std::chrono::milliseconds(1500);
 
 // The fraction of its bandwidth that a server may use for rejoin and repair without a grant.
-inline constexpr double kRejoinShare = 0.01;
+inline constexpr double kRejoinShare = 0.005;
 
 // How long the issuer waits to be sure that a term has ended on the holder's clock.
 constexpr Duration add_clock_drift(Duration term) {

@@ -1,0 +1,173 @@
+#include "recovery/catch_up.h"
+
+#include "common/injected_bug.h"
+#include "recovery/blocks.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kCongestionDelay = std::chrono::milliseconds(5);
+
+}  // namespace
+
+CatchUp::CatchUp(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
+                 Pacer& pacer)
+    : runtime_(runtime),
+      store_(store),
+      replicas_(replicas),
+      links_(links),
+      pacer_(pacer),
+      send_timer_(runtime) {}
+
+void CatchUp::start_sending(Replica& replica, Sequence peer_sequence) {
+  const auto running = jobs_.find(replica.id);
+  if (running != jobs_.end() && find_next_write(replica.id, running->second) != nullptr) return;
+  const pb::Member& peer = replica.get_peer();
+  jobs_[replica.id] = {.serial = ++last_serial_,
+                       .epoch = replica.get_epoch(),
+                       .next_sequence = peer_sequence + 1,
+                       .link = links_.acquire_link(peer.node_id(), peer.recovery_address())};
+  // The peer has just answered on its other port, so a backoff from the outage is obsolete.
+  links_.retry_peer(peer.node_id());
+  schedule_sending(Duration::zero());
+}
+
+void CatchUp::handle_link_change(const PeerLink& link) {
+  // Pieces may be lost. The next sync finds out where to continue.
+  if (!link.is_connected()) {
+    std::erase_if(jobs_, [&](const auto& entry) { return entry.second.link.get() == &link; });
+  }
+  if (!jobs_.empty()) schedule_sending(Duration::zero());
+}
+
+void CatchUp::update_replica(VolumeId id) {
+  const Replica* replica = replicas_.find_replica(id);
+  if (replica != nullptr && !replica->is_paired()) return;
+  jobs_.erase(id);
+  partial_writes_.erase(id);
+}
+
+const UncommittedWrite* CatchUp::find_next_write(VolumeId id, const Job& job) {
+  const Replica* replica = replicas_.find_replica(id);
+  if (replica == nullptr || replica->get_epoch() != job.epoch || replica->is_paired() ||
+      !replica->can_pair() || job.next_sequence <= replica->stored->committed_sequence ||
+      job.next_sequence > replica->stored->last_sequence) {
+    return nullptr;
+  }
+  const StoredReplica& stored = *replica->stored;
+  return &stored.uncommitted_writes[job.next_sequence - stored.committed_sequence - 1];
+}
+
+void CatchUp::schedule_sending(Duration delay) {
+  send_timer_.start(delay, [this] { send_pieces(); });
+}
+
+// Sends from the job with the smallest write first, which shortens the mean stall.
+void CatchUp::send_pieces() {
+  while (true) {
+    std::erase_if(jobs_, [this](const auto& entry) {
+      return find_next_write(entry.first, entry.second) == nullptr;
+    });
+    std::pair<const VolumeId, Job>* next = nullptr;
+    for (auto& entry : jobs_) {
+      Job& job = entry.second;
+      if (job.link->get_state() != PeerLink::State::kUp || job.is_reading) continue;
+      if (!job.content) read_content(entry.first, job, find_next_write(entry.first, job)->range);
+      if (!job.content) continue;
+      if (next == nullptr || job.content->data.size() < next->second.content->data.size()) {
+        next = &entry;
+      }
+    }
+    if (next == nullptr) return;
+    if (const Duration delay = pacer_.get_delay(runtime_.get_time()); delay > Duration::zero()) {
+      return schedule_sending(delay);
+    }
+    if (next->second.link->get_unsent_bytes() > 2 * pacer_.get_piece_size()) {
+      next->second.link->expect_reply();
+      return schedule_sending(kCongestionDelay);
+    }
+    send_piece(next->first, next->second, *find_next_write(next->first, next->second));
+  }
+}
+
+void CatchUp::read_content(VolumeId id, Job& job, ByteRange range) {
+  // Only a write of zeros can be this long.
+  if (range.length > kMaxIoSize) {
+    job.content.emplace();
+    return;
+  }
+  job.is_reading = true;
+  store_.read(id, range, [this, id, serial = job.serial](ReadResult content) {
+    const auto found = jobs_.find(id);
+    if (found == jobs_.end() || found->second.serial != serial) return;
+    if (content.bad_blocks.empty() && is_all_zeros(content.data.as_span())) content.data = {};
+    found->second.is_reading = false;
+    found->second.content = std::move(content);
+    schedule_sending(Duration::zero());
+  });
+}
+
+void CatchUp::send_piece(VolumeId id, Job& job, const UncommittedWrite& write) {
+  const ReadResult& content = *job.content;
+  const std::uint64_t size =
+      std::min(pacer_.get_piece_size(), content.data.size() - job.piece_offset);
+  pb::PeerMessage message = make_peer_message(id, 0);
+  pb::CatchUpWrite& piece = *message.mutable_catch_up();
+  piece.set_epoch(job.epoch);
+  piece.set_sequence(write.sequence);
+  piece.set_offset(write.range.offset);
+  piece.set_length(write.range.length);
+  piece.set_piece_offset(job.piece_offset);
+  piece.mutable_bad_blocks()->Add(content.bad_blocks.begin(), content.bad_blocks.end());
+  piece.set_is_last_write(write.sequence == store_.find_replica(id)->last_sequence);
+  job.link->send(message, content.data.slice(job.piece_offset, size));
+  job.link->expect_reply();
+  pacer_.charge_message(size, runtime_.get_time());
+  sent_bytes_ += size;
+  job.piece_offset += size;
+  if (job.piece_offset < content.data.size()) return;
+  ++job.next_sequence;
+  job.piece_offset = 0;
+  job.content.reset();
+}
+
+void CatchUp::handle_write(NodeId sender, const pb::PeerMessage& message, const Buffer& payload) {
+  const pb::CatchUpWrite& write = message.catch_up();
+  const ByteRange range{write.offset(), write.length()};
+  Replica* replica = replicas_.find_replica(message.volume_id());
+  if (replica == nullptr || !replica->has_peer(sender) || !replica->can_pair() ||
+      replica->is_paired() || replica->get_epoch() != write.epoch() ||
+      write.sequence() != replica->stored->last_sequence + 1 || !replica->contains(range) ||
+      !are_blocks_in_range(write.bad_blocks(), range)) {
+    return;
+  }
+  std::optional<Buffer> data = assemble_write(replica->id, write, payload);
+  if (!data) return;
+  if (is_bug_injected("catch_up_without_data")) data = Buffer();
+  replicas_.append_write(*replica, range, *data,
+                         {write.bad_blocks().begin(), write.bad_blocks().end()});
+  // A sync that is under way has stated an older last sequence.
+  const bool was_syncing = replica->pairing.state == PairState::kSyncing;
+  if (was_syncing || write.is_last_write()) replicas_.unpair_replica(*replica);
+}
+
+std::optional<Buffer> CatchUp::assemble_write(VolumeId id, const pb::CatchUpWrite& write,
+                                              const Buffer& payload) {
+  if (payload.empty() || payload.size() == write.length()) return payload;
+  if (write.length() > kMaxIoSize) return std::nullopt;
+  PartialWrite& partial = partial_writes_[id];
+  if (write.piece_offset() == 0) {
+    partial = {.sequence = write.sequence(), .data = Buffer::allocate(write.length())};
+  }
+  if (partial.sequence != write.sequence() || partial.received_size != write.piece_offset() ||
+      partial.data.size() != write.length() ||
+      payload.size() > partial.data.size() - partial.received_size) {
+    return std::nullopt;
+  }
+  std::copy_n(payload.data(), payload.size(), partial.data.data() + partial.received_size);
+  partial.received_size += payload.size();
+  if (partial.received_size < partial.data.size()) return std::nullopt;
+  return partial_writes_.extract(id).mapped().data;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "recovery/pacer.h"
+#include "replication/replica_table.h"
+
+namespace bulkhead {
+
+// Sends a peer the writes that it lacks, within the node's rejoin share, and applies those that a
+// peer sends. A write is sent as the present content of its range: what later writes put there is
+// durable on the sender, and they follow.
+class CatchUp {
+ public:
+  CatchUp(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer);
+
+  // The replica is unpaired and durable, and `peer_sequence` is at least its committed sequence.
+  void start_sending(Replica& replica, Sequence peer_sequence);
+  void handle_link_change(const PeerLink& link);
+  void handle_write(NodeId sender, const pb::PeerMessage& message, const Buffer& payload);
+  void update_replica(VolumeId id);
+
+  [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
+
+ private:
+  struct Job {
+    std::uint64_t serial = 0;
+    Epoch epoch = 0;
+    Sequence next_sequence = 0;
+    std::shared_ptr<PeerLink> link;
+    bool is_reading = false;
+    std::optional<ReadResult> content;  // Of next_sequence.
+    std::uint64_t piece_offset = 0;
+  };
+  struct PartialWrite {
+    Sequence sequence = 0;
+    Buffer data;
+    std::uint64_t received_size = 0;
+  };
+
+  // The write that the job sends next, or null if the job is finished or obsolete.
+  const UncommittedWrite* find_next_write(VolumeId id, const Job& job);
+  void send_pieces();
+  void read_content(VolumeId id, Job& job, ByteRange range);
+  void send_piece(VolumeId id, Job& job, const UncommittedWrite& write);
+  void schedule_sending(Duration delay);
+  // Adds a piece, and returns the data if the write is now whole.
+  std::optional<Buffer> assemble_write(VolumeId id, const pb::CatchUpWrite& write,
+                                       const Buffer& payload);
+
+  Runtime& runtime_;
+  Store& store_;
+  ReplicaTable& replicas_;
+  PeerLinks& links_;
+  Pacer& pacer_;
+  std::map<VolumeId, Job> jobs_;
+  std::map<VolumeId, PartialWrite> partial_writes_;
+  std::uint64_t last_serial_ = 0;
+  std::uint64_t sent_bytes_ = 0;
+  Timer send_timer_;
+};
+
+}  // namespace bulkhead

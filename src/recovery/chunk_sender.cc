@@ -1,0 +1,145 @@
+#include "recovery/chunk_sender.h"
+
+#include <absl/container/btree_map.h>
+
+#include "common/injected_bug.h"
+#include "recovery/blocks.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::size_t kListPageSize = 4096;
+constexpr std::size_t kMaxReadCount = 32;
+
+}  // namespace
+
+ChunkSender::ChunkSender(Store& store, VolumeId volume_id, Callback on_readable)
+    : store_(store), volume_id_(volume_id), on_readable_(std::move(on_readable)) {}
+
+void ChunkSender::visit_chunks(std::uint64_t first_index, std::uint64_t end_index,
+                               absl::AnyInvocable<void(const ChunkVersion&)> visit) const {
+  while (first_index < end_index) {
+    const auto chunks = store_.list_chunks(volume_id_, first_index, kListPageSize);
+    for (const ChunkVersion& chunk : chunks) {
+      if (chunk.index < end_index) visit(chunk);
+    }
+    first_index = chunks.size() < kListPageSize ? end_index : chunks.back().index + 1;
+  }
+}
+
+void ChunkSender::observe_write(ByteRange range) {
+  if (is_bug_injected("copy_ignores_writes")) return;
+  const std::uint64_t first_index = range.offset / kChunkSize;
+  const std::uint64_t end_index = round_up(range.get_end(), kChunkSize) / kChunkSize;
+  const auto add_chunk = [&](std::uint64_t index) {
+    dirty_.add_blocks(index, DirtyBlocks::compute_mask(index, range));
+  };
+  if (range.length <= kMaxIoSize) {
+    for (std::uint64_t index = first_index; index < end_index; ++index) add_chunk(index);
+  } else {
+    // It writes zeros, which changes only the chunks that hold data.
+    visit_chunks(first_index, end_index,
+                 [&](const ChunkVersion& chunk) { add_chunk(chunk.index); });
+  }
+  on_readable_();
+}
+
+void ChunkSender::compare_chunks(std::uint64_t first_index, const pb::ChunkList& candidate) {
+  absl::btree_map<std::uint64_t, Sequence> versions;
+  for (int i = 0; i < std::min(candidate.indexes_size(), candidate.versions_size()); ++i) {
+    versions[candidate.indexes(i)] = candidate.versions(i);
+  }
+  const StoredReplica& stored = *store_.find_replica(volume_id_);
+  visit_chunks(first_index, candidate.end_index(), [&](const ChunkVersion& chunk) {
+    const auto other = versions.find(chunk.index);
+    // Only a committed sequence number names the same content on every node.
+    if (other == versions.end() || other->second != chunk.version ||
+        chunk.version > stored.committed_sequence) {
+      dirty_.add_blocks(chunk.index, DirtyBlocks::kWholeChunk);
+    }
+    if (other != versions.end()) versions.erase(other);
+  });
+  for (const auto& [index, version] : versions) {
+    if (index < round_up(stored.size, kChunkSize) / kChunkSize) {
+      dirty_.add_blocks(index, DirtyBlocks::kWholeChunk);
+    }
+  }
+}
+
+void ChunkSender::read_ahead(std::uint64_t byte_limit) {
+  while (!dirty_.is_empty() && read_ahead_bytes_ < byte_limit && reads_.size() < kMaxReadCount) {
+    const auto [index, dirty_mask] = dirty_.take_next_chunk();
+    const auto read = reads_.emplace_back(std::make_shared<ChunkRead>());
+    read->index = index;
+    read->version = store_.get_chunk_version(volume_id_, index);
+    read->clears_chunk = dirty_mask == DirtyBlocks::kWholeChunk || read->version == 0;
+    read->range.offset = index * kChunkSize;
+    if (read->version == 0) {
+      read->content.emplace();
+      continue;
+    }
+    read->mask =
+        dirty_mask & DirtyBlocks::compute_mask(index, {0, store_.find_replica(volume_id_)->size});
+    const std::uint64_t first_block = std::countr_zero(read->mask);
+    read->range = {index * kChunkSize + first_block * kBlockSize,
+                   (std::bit_width(read->mask) - first_block) * kBlockSize};
+    read_ahead_bytes_ += read->range.length;
+    // `reads_` is the only owner, so the pointer expires with this object.
+    store_.read(volume_id_, read->range,
+                [this, weak_read = std::weak_ptr(read)](ReadResult content) {
+                  const auto completed = weak_read.lock();
+                  if (!completed) return;
+                  completed->content = std::move(content);
+                  if (completed->clears_chunk) skip_zero_blocks(*completed);
+                  on_readable_();
+                });
+  }
+}
+
+void ChunkSender::skip_zero_blocks(ChunkRead& read) {
+  const ReadResult& content = *read.content;
+  for (std::uint64_t start = 0; start < read.range.length; start += kBlockSize) {
+    const std::uint64_t offset = read.range.offset + start;
+    if (is_all_zeros(content.data.as_span().subspan(start, kBlockSize)) &&
+        !std::binary_search(content.bad_blocks.begin(), content.bad_blocks.end(), offset)) {
+      read.mask &= ~DirtyBlocks::compute_mask(read.index, {offset, kBlockSize});
+    }
+  }
+}
+
+std::optional<ChunkSender::Piece> ChunkSender::take_piece(std::uint64_t size_limit) {
+  if (reads_.empty() || !reads_.front()->content) return std::nullopt;
+  ChunkRead& read = *reads_.front();
+  Piece piece;
+  piece.header.set_offset(read.index * kChunkSize);
+  piece.header.set_clears_chunk(std::exchange(read.clears_chunk, false));
+  if (read.mask != 0) {
+    const int first_block = std::countr_zero(read.mask);
+    const std::uint64_t run_size = std::countr_one(read.mask >> first_block) * kBlockSize;
+    const ByteRange range{read.index * kChunkSize + first_block * kBlockSize,
+                          std::min(run_size, size_limit)};
+    read.mask &= ~DirtyBlocks::compute_mask(read.index, range);
+    piece.header.set_offset(range.offset);
+    piece.payload = read.content->data.slice(range.offset - read.range.offset, range.length);
+    for (const std::uint64_t offset : read.content->bad_blocks) {
+      if (!range.overlaps({offset, kBlockSize})) continue;
+      piece.header.add_bad_blocks(offset);
+      has_sent_bad_blocks_ = true;
+    }
+  }
+  if (read.mask == 0) {
+    if (is_version_reliable(read)) piece.header.set_version(read.version);
+    read_ahead_bytes_ -= read.range.length;
+    reads_.pop_front();
+  }
+  return piece;
+}
+
+// A chunk with error markers gets no version, so that a resumed copy finds the markers again.
+bool ChunkSender::is_version_reliable(const ChunkRead& read) const {
+  return !has_sent_bad_blocks_ &&
+         read.version == store_.get_chunk_version(volume_id_, read.index) &&
+         read.version <= store_.find_replica(volume_id_)->committed_sequence;
+}
+
+}  // namespace bulkhead

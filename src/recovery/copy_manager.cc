@@ -1,0 +1,127 @@
+#include "recovery/copy_manager.h"
+
+#include <absl/container/btree_set.h>
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kProposalInterval = std::chrono::milliseconds(500);
+// After this long, a seal whose cutover has not committed is given up, so that the pair may rejoin.
+constexpr Duration kCutoverTimeout = std::chrono::seconds(10);
+
+}  // namespace
+
+CopyManager::CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
+                         const Lease& lease, std::uint64_t mtu, Handlers handlers)
+    : context_{.runtime = runtime,
+               .store = store,
+               .replicas = replicas,
+               .links = links,
+               .lease = lease,
+               .mtu = mtu,
+               .on_state_change =
+                   [this](VolumeId id) {
+                     context_.replicas.notify_change(id);
+                     handlers_.on_report_change();
+                   }},
+      handlers_(std::move(handlers)),
+      proposal_timer_(runtime) {}
+
+void CopyManager::apply_grants(const pb::Grants& grants, Time expires_at) {
+  absl::btree_set<VolumeId> granted_ids;
+  for (const pb::CopyGrant& grant : grants.copies()) {
+    const Replica* replica = context_.replicas.find_replica(grant.volume_id());
+    const NodeId target = grant.target().node_id();
+    if (replica == nullptr || !replica->has_peer(grant.replaced_node_id()) ||
+        replica->has_peer(target) || target == context_.replicas.get_node_id()) {
+      continue;
+    }
+    auto copy = copies_.find(replica->id);
+    if (copy != copies_.end() && copy->second.get_target_node_id() != target) {
+      if (copy->second.is_cutting_over()) continue;
+      copies_.erase(copy);
+    }
+    copy = copies_.try_emplace(replica->id, context_, *replica, grant).first;
+    copy->second.renew_grant(grant, expires_at);
+    if (!copy->second.is_obsolete()) granted_ids.insert(replica->id);
+  }
+  for (auto copy = copies_.begin(); copy != copies_.end();) {
+    if (!granted_ids.contains(copy->first)) {
+      if (!copy->second.is_cutting_over()) {
+        copy = copies_.erase(copy);
+        continue;
+      }
+      copy->second.revoke_grant();
+    }
+    ++copy;
+  }
+}
+
+void CopyManager::update_replica(VolumeId id) {
+  if (const auto copy = copies_.find(id); copy != copies_.end()) {
+    if (copy->second.is_obsolete()) {
+      copies_.erase(copy);
+      handlers_.on_report_change();
+    } else {
+      copy->second.schedule_step();
+    }
+  }
+  update_seal(id);
+}
+
+void CopyManager::update_seal(VolumeId id) {
+  const Replica* replica = context_.replicas.find_replica(id);
+  if (replica == nullptr || !replica->is_member() || !replica->is_sealed()) {
+    seals_.erase(id);
+    return;
+  }
+  const Time now = context_.runtime.get_time();
+  Seal& seal = seals_[id];
+  if (seal.epoch != replica->get_epoch()) seal = {.epoch = replica->get_epoch(), .sealed_at = now};
+  if (!proposal_timer_.is_pending()) {
+    proposal_timer_.start(kProposalInterval, [this] { repeat_proposals(); });
+  }
+
+  std::optional<pb::Proposal> proposal;
+  const auto copy = copies_.find(id);
+  if (copy != copies_.end() && copy->second.is_cutting_over() &&
+      now - seal.sealed_at < kCutoverTimeout) {
+    proposal = copy->second.get_proposal();
+  } else {
+    proposal.emplace();
+    proposal->set_kind(pb::Proposal::UNSEAL);
+    proposal->set_volume_id(id);
+    proposal->set_epoch(seal.epoch);
+  }
+  if (proposal && seal.proposed_kind != proposal->kind()) {
+    seal.proposed_kind = proposal->kind();
+    handlers_.send_proposal(*proposal);
+  }
+}
+
+void CopyManager::repeat_proposals() {
+  for (auto& [id, seal] : seals_) {
+    seal.proposed_kind.reset();
+    context_.replicas.notify_change(id);
+  }
+}
+
+void CopyManager::handle_message(NodeId sender, const pb::PeerMessage& message) {
+  const auto copy = copies_.find(message.volume_id());
+  if (copy != copies_.end() && copy->second.get_target_node_id() == sender) {
+    copy->second.handle_message(message);
+  }
+}
+
+void CopyManager::handle_link_change(const PeerLink& link) {
+  for (auto& [id, copy] : copies_) copy.handle_link_change(link);
+}
+
+void CopyManager::fill_report(pb::NodeReport& report) const {
+  for (const auto& [id, copy] : copies_) {
+    if (!copy.is_obsolete()) *report.add_copies() = copy.get_report();
+  }
+  report.set_copied_bytes_total(context_.copied_bytes);
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "recovery/copy_source.h"
+
+namespace bulkhead {
+
+// Keeps one CopySource for each grant, and makes sure that every seal has a proposal to lift it.
+class CopyManager {
+ public:
+  struct Handlers {
+    absl::AnyInvocable<void(const pb::Proposal&)> send_proposal;
+    Callback on_report_change;
+  };
+
+  CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
+              const Lease& lease, std::uint64_t mtu, Handlers handlers);
+
+  void apply_grants(const pb::Grants& grants, Time expires_at);
+  void update_replica(VolumeId id);
+  void handle_message(NodeId sender, const pb::PeerMessage& message);
+  void handle_link_change(const PeerLink& link);
+  // Call on a new connection to the controller, too.
+  void repeat_proposals();
+
+  void fill_report(pb::NodeReport& report) const;
+
+ private:
+  struct Seal {
+    Epoch epoch = 0;
+    Time sealed_at;
+    std::optional<pb::Proposal::Kind> proposed_kind;
+  };
+
+  void update_seal(VolumeId id);
+
+  CopyContext context_;
+  Handlers handlers_;
+  std::map<VolumeId, CopySource> copies_;
+  std::map<VolumeId, Seal> seals_;
+  Timer proposal_timer_;
+};
+
+}  // namespace bulkhead

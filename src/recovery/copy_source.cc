@@ -1,0 +1,286 @@
+#include "recovery/copy_source.h"
+
+#include "common/injected_bug.h"
+
+namespace bulkhead {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Bounds the burst of a healed link, and what tenant writes find ahead of them on the target's
+// disk.
+constexpr Duration kWindowDuration = milliseconds(50);
+constexpr std::uint64_t kMinWindowSize = 16 * kKiB;
+constexpr std::uint64_t kMaxWindowSize = 4 * kMiB;
+// A volume that is being written is sealed when the rest takes no longer than this.
+constexpr Duration kFinalPassDuration = milliseconds(10);
+// A writer that outruns the grant is sealed anyway, after this many times the volume's size.
+constexpr std::uint64_t kMaxPassCount = 4;
+constexpr Duration kRetryDelay = milliseconds(200);
+constexpr Duration kPollInterval = milliseconds(100);
+
+}  // namespace
+
+CopySource::CopySource(CopyContext& context, const Replica& replica, const pb::CopyGrant& grant)
+    : context_(context),
+      volume_id_(replica.id),
+      instance_(replica.instance),
+      grant_(grant),
+      link_(
+          context.links.acquire_link(grant.target().node_id(), grant.target().recovery_address())),
+      pacer_(context.mtu),
+      step_timer_(context.runtime) {}
+
+CopySource::~CopySource() {
+  if (state_ != State::kIdle) {
+    pb::PeerMessage message = make_peer_message(volume_id_, copy_id_);
+    message.set_end_copy(true);
+    link_->send(message);
+  }
+  if (Replica* replica = find_replica()) std::erase(replica->write_observers, sender_.get());
+}
+
+void CopySource::renew_grant(const pb::CopyGrant& grant, Time expires_at) {
+  grant_ = grant;
+  grant_expires_at_ = expires_at;
+  pacer_.set_rate(grant.bytes_per_second(), context_.runtime.get_time());
+  schedule_step();
+}
+
+void CopySource::revoke_grant() {
+  grant_expires_at_ = Time::min();
+  schedule_step();
+}
+
+Replica* CopySource::find_replica() const {
+  Replica* replica = context_.replicas.find_replica(volume_id_);
+  return replica != nullptr && replica->instance == instance_ ? replica : nullptr;
+}
+
+bool CopySource::has_grant() const {
+  return grant_.bytes_per_second() > 0 && context_.runtime.get_time() < grant_expires_at_;
+}
+
+bool CopySource::has_sent_everything() const { return !next_piece_ && sender_->is_finished(); }
+
+bool CopySource::is_obsolete() const {
+  const Replica* replica = find_replica();
+  if (replica == nullptr || !replica->has_peer(grant_.replaced_node_id()) ||
+      !context_.replicas.is_trusted(*replica)) {
+    return true;
+  }
+  return grant_.purpose() == pb::CopyGrant::REMIRROR && replica->is_paired() &&
+         !replica->degraded_at;
+}
+
+bool CopySource::is_cutting_over() const {
+  return state_ >= State::kSealing && !is_obsolete() &&
+         find_replica()->get_epoch() == sealed_epoch_;
+}
+
+std::optional<pb::Proposal> CopySource::get_proposal() const {
+  if (state_ != State::kComplete || !is_cutting_over()) return std::nullopt;
+  pb::Proposal proposal;
+  proposal.set_kind(pb::Proposal::CUTOVER);
+  proposal.set_volume_id(volume_id_);
+  proposal.set_epoch(sealed_epoch_);
+  proposal.set_candidate_node_id(get_target_node_id());
+  proposal.set_retains_removed_member(sender_->has_sent_bad_blocks());
+  return proposal;
+}
+
+pb::CopyReport CopySource::get_report() const {
+  pb::CopyReport report;
+  report.set_volume_id(volume_id_);
+  report.set_target_node_id(get_target_node_id());
+  report.set_bytes_per_second(has_grant() ? grant_.bytes_per_second() : 0);
+  const bool is_listed = state_ >= State::kCopying;
+  report.set_remaining_bytes(is_listed ? sender_->get_remaining_bytes()
+                                       : context_.store.get_stored_bytes(volume_id_));
+  if (state_ >= State::kSealing && has_sent_everything()) {
+    report.set_state(pb::CopyReport::CUTTING_OVER);
+  } else if (link_->is_failing()) {
+    report.set_state(pb::CopyReport::TARGET_UNREACHABLE);
+  } else if (failure_ == pb::COPY_NO_SPACE) {
+    report.set_state(pb::CopyReport::TARGET_FULL);
+  } else if (failure_ == pb::COPY_REFUSED) {
+    report.set_state(pb::CopyReport::TARGET_REFUSED);
+  } else if (is_listed && has_sent_everything() && grant_.purpose() == pb::CopyGrant::STANDBY) {
+    report.set_state(pb::CopyReport::CAUGHT_UP);
+  }
+  return report;
+}
+
+void CopySource::schedule_step(Duration delay) {
+  step_timer_.start(delay, [this] { run_step(); });
+}
+
+void CopySource::run_step() {
+  if (is_obsolete()) return;
+  Replica& replica = *find_replica();
+  if (state_ != State::kIdle) {
+    const bool has_lost_race = state_ >= State::kSealing && replica.get_epoch() != sealed_epoch_;
+    const bool is_seal_stranded =
+        state_ == State::kSealed && !has_grant() && !has_sent_everything();
+    const bool is_standby = grant_.purpose() == pb::CopyGrant::STANDBY;
+    if (has_lost_race || is_seal_stranded || replica.stored->size != begun_size_ ||
+        (is_standby && !is_begun_as_standby_ && state_ < State::kSealing)) {
+      restart_copy(Duration::zero());
+    }
+  }
+  // A target with a slow disk answers pings, which must not stop the failure detector for good.
+  if (state_ == State::kListing || state_ == State::kFinishing || unacknowledged_bytes_ > 0) {
+    link_->expect_reply();
+    schedule_step(kPollInterval);
+  }
+  if (state_ == State::kIdle) begin_copy(replica);
+  if (state_ >= State::kListing && state_ <= State::kSealed) send_data();
+  if (state_ == State::kCopying && should_seal(replica)) seal_epoch(replica);
+  if (state_ == State::kSealed &&
+      (has_sent_everything() || is_bug_injected("promote_incomplete_copy"))) {
+    pb::PeerMessage message = make_peer_message(volume_id_, copy_id_);
+    *message.mutable_finish_copy()->mutable_config() = replica.get_config();
+    message.mutable_finish_copy()->set_last_sequence(replica.stored->last_sequence);
+    send_message(message);
+    set_state(State::kFinishing);
+  }
+}
+
+void CopySource::begin_copy(Replica& replica) {
+  if (!has_grant() || !link_->is_connected()) return;
+  const Time now = context_.runtime.get_time();
+  if (now < retry_at_) return schedule_step(retry_at_ - now);
+  copy_id_ = context_.runtime.get_random();
+  begun_size_ = replica.stored->size;
+  is_begun_as_standby_ = grant_.purpose() == pb::CopyGrant::STANDBY;
+  sender_ = std::make_shared<ChunkSender>(context_.store, volume_id_, [this] { schedule_step(); });
+  replica.write_observers.push_back(sender_.get());
+  pb::PeerMessage message = make_peer_message(volume_id_, copy_id_);
+  *message.mutable_begin_copy()->mutable_config() = replica.get_config();
+  message.mutable_begin_copy()->set_is_standby(is_begun_as_standby_);
+  send_message(message);
+  state_ = State::kListing;
+}
+
+// A message is paid for before it is sent, so that a finished copy leaves no debt.
+void CopySource::send_data() {
+  const std::uint64_t window_size =
+      std::clamp(pacer_.get_bytes_per(kWindowDuration), kMinWindowSize, kMaxWindowSize);
+  while (has_grant() && unacknowledged_bytes_ < window_size) {
+    const Time now = context_.runtime.get_time();
+    // Data waits for the whole list, which must describe the candidate as the copy found it.
+    if (state_ != State::kListing) sender_->read_ahead(window_size);
+    if (!next_piece_) {
+      next_piece_ = sender_->take_piece(pacer_.get_piece_size());
+      if (next_piece_) pacer_.charge_message(next_piece_->get_size(), now);
+    }
+    if (!next_piece_ && !wants_chunk_list_) return;
+    if (const Duration delay = pacer_.get_delay(now);
+        delay > Duration::zero() && !is_bug_injected("ignore_grant_rate")) {
+      return schedule_step(std::min(delay, kPollInterval));
+    }
+    pb::PeerMessage message = make_peer_message(volume_id_, copy_id_);
+    if (std::exchange(wants_chunk_list_, false)) {
+      message.set_list_chunks_from(listed_end_index_);
+      return send_message(message);
+    }
+    ChunkSender::Piece piece = *std::exchange(next_piece_, std::nullopt);
+    unacknowledged_bytes_ += unacknowledged_sizes_.emplace_back(piece.get_size());
+    sent_bytes_ += piece.payload.size();
+    context_.copied_bytes += piece.payload.size();
+    *message.mutable_copy_data() = std::move(piece.header);
+    send_message(message, std::move(piece.payload));
+  }
+}
+
+bool CopySource::should_seal(const Replica& replica) const {
+  // Only the controller lifts a seal, so without it a seal would block a rejoin.
+  if (grant_.purpose() == pb::CopyGrant::STANDBY || !has_grant() || replica.is_sealed() ||
+      !context_.lease.is_valid(context_.runtime.get_time()) ||
+      link_->get_state() != PeerLink::State::kUp) {
+    return false;
+  }
+  // A frozen volume gains nothing from an early seal, and its peer may still rejoin.
+  if (grant_.purpose() == pb::CopyGrant::REMIRROR) {
+    return replica.degraded_at && has_sent_everything();
+  }
+  return sender_->get_remaining_bytes() <= pacer_.get_bytes_per(kFinalPassDuration) ||
+         sent_bytes_ > kMaxPassCount * replica.stored->size;
+}
+
+void CopySource::seal_epoch(Replica& replica) {
+  sealed_epoch_ = replica.get_epoch();
+  context_.replicas.seal_replica(replica);
+  set_state(State::kSealing);
+  // The sender expires when this attempt ends.
+  context_.store.flush([this, attempt = std::weak_ptr(sender_)] {
+    if (attempt.expired()) return;
+    state_ = State::kSealed;
+    schedule_step();
+  });
+}
+
+void CopySource::handle_message(const pb::PeerMessage& message) {
+  if (state_ == State::kIdle || message.exchange_id() != copy_id_ || is_obsolete()) return;
+  if (message.has_copy_failure()) {
+    failure_ = message.copy_failure();
+    return restart_copy(kRetryDelay);
+  }
+  if (message.has_chunk_list() && state_ == State::kListing) {
+    handle_chunk_list(message.chunk_list());
+  } else if (message.has_copy_completed() && state_ == State::kFinishing) {
+    set_state(State::kComplete);
+  }
+  for (; acknowledged_count_ < message.copied_count() && !unacknowledged_sizes_.empty();
+       ++acknowledged_count_) {
+    unacknowledged_bytes_ -= unacknowledged_sizes_.front();
+    unacknowledged_sizes_.pop_front();
+  }
+  schedule_step();
+}
+
+void CopySource::handle_chunk_list(const pb::ChunkList& list) {
+  failure_.reset();
+  pacer_.charge_message(list.ByteSizeLong(), context_.runtime.get_time());
+  sender_->compare_chunks(std::exchange(listed_end_index_, list.end_index()), list);
+  wants_chunk_list_ = listed_end_index_ < round_up(begun_size_, kChunkSize) / kChunkSize;
+  if (!wants_chunk_list_) state_ = State::kCopying;
+}
+
+void CopySource::handle_link_change(const PeerLink& link) {
+  if (&link != link_.get()) return;
+  if (!link.is_connected() && state_ != State::kIdle && state_ != State::kComplete) {
+    restart_copy(Duration::zero());
+  }
+  if (link.is_failing()) context_.on_state_change(volume_id_);
+  schedule_step();
+}
+
+void CopySource::restart_copy(Duration delay) {
+  if (Replica* replica = find_replica()) std::erase(replica->write_observers, sender_.get());
+  sender_.reset();
+  next_piece_.reset();
+  listed_end_index_ = 0;
+  wants_chunk_list_ = false;
+  unacknowledged_sizes_.clear();
+  unacknowledged_bytes_ = 0;
+  acknowledged_count_ = 0;
+  retry_at_ = context_.runtime.get_time() + delay;
+  set_state(State::kIdle);
+  schedule_step(delay);
+}
+
+void CopySource::set_state(State state) {
+  state_ = state;
+  context_.on_state_change(volume_id_);
+}
+
+void CopySource::send_message(const pb::PeerMessage& message, Buffer payload) {
+  if (!message.has_copy_data()) {
+    pacer_.charge_message(message.ByteSizeLong(), context_.runtime.get_time());
+  }
+  link_->send(message, std::move(payload));
+  link_->expect_reply();
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "protocol/membership.pb.h"
+#include "protocol/recovery.pb.h"
+#include "recovery/chunk_sender.h"
+#include "recovery/pacer.h"
+#include "replication/lease.h"
+#include "replication/replica_table.h"
+
+namespace bulkhead {
+
+// What the copies of one node share.
+struct CopyContext {
+  Runtime& runtime;
+  Store& store;
+  ReplicaTable& replicas;
+  PeerLinks& links;
+  const Lease& lease;
+  std::uint64_t mtu = 0;
+  // A copy has reached a state that placement or the controller should hear of.
+  absl::AnyInvocable<void(VolumeId)> on_state_change;
+  std::uint64_t copied_bytes = 0;
+};
+
+// Copies one replica to one candidate at the granted rate, seals the epoch, and has the candidate
+// completed ("Copy and cutover" in docs/replication.md).
+class CopySource {
+ public:
+  CopySource(CopyContext& context, const Replica& replica, const pb::CopyGrant& grant);
+  CopySource(const CopySource&) = delete;
+  CopySource& operator=(const CopySource&) = delete;
+  ~CopySource();
+
+  // `grant` has the target that the copy was created with.
+  void renew_grant(const pb::CopyGrant& grant, Time expires_at);
+  void revoke_grant();
+  void handle_message(const pb::PeerMessage& message);
+  void handle_link_change(const PeerLink& link);
+  void schedule_step(Duration delay = Duration::zero());
+
+  // Whether the copy has lost its purpose: the replica or its peer changed, or the pair rejoined.
+  [[nodiscard]] bool is_obsolete() const;
+  // Whether it has sealed the present epoch and may still win it.
+  [[nodiscard]] bool is_cutting_over() const;
+  // Set once the candidate is complete.
+  [[nodiscard]] std::optional<pb::Proposal> get_proposal() const;
+  [[nodiscard]] pb::CopyReport get_report() const;
+  [[nodiscard]] NodeId get_target_node_id() const { return grant_.target().node_id(); }
+
+ private:
+  enum class State { kIdle, kListing, kCopying, kSealing, kSealed, kFinishing, kComplete };
+
+  [[nodiscard]] Replica* find_replica() const;
+  [[nodiscard]] bool has_grant() const;
+  [[nodiscard]] bool has_sent_everything() const;
+  void run_step();
+  void begin_copy(Replica& replica);
+  void send_data();
+  [[nodiscard]] bool should_seal(const Replica& replica) const;
+  void seal_epoch(Replica& replica);
+  void handle_chunk_list(const pb::ChunkList& list);
+  // Forgets the progress, which the next attempt recovers from the candidate's chunk versions.
+  void restart_copy(Duration delay);
+  void set_state(State state);
+  void send_message(const pb::PeerMessage& message, Buffer payload = {});
+
+  CopyContext& context_;
+  VolumeId volume_id_;
+  std::uint64_t instance_;
+  pb::CopyGrant grant_;
+  Time grant_expires_at_ = Time::min();
+  std::shared_ptr<PeerLink> link_;
+  Pacer pacer_;
+
+  State state_ = State::kIdle;
+  std::optional<pb::CopyFailure> failure_;
+  Time retry_at_ = Time::min();
+  std::uint64_t copy_id_ = 0;
+  std::uint64_t begun_size_ = 0;
+  bool is_begun_as_standby_ = false;
+  Epoch sealed_epoch_ = 0;
+  std::shared_ptr<ChunkSender> sender_;
+  std::optional<ChunkSender::Piece> next_piece_;
+  std::uint64_t listed_end_index_ = 0;
+  bool wants_chunk_list_ = false;
+  std::deque<std::uint64_t> unacknowledged_sizes_;
+  std::uint64_t unacknowledged_bytes_ = 0;
+  std::uint64_t acknowledged_count_ = 0;
+  std::uint64_t sent_bytes_ = 0;
+  Timer step_timer_;
+};
+
+}  // namespace bulkhead

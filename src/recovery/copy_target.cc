@@ -1,0 +1,204 @@
+#include "recovery/copy_target.h"
+
+#include "recovery/blocks.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::size_t kChunkListSize = 1024;
+constexpr Duration kReclaimInterval = std::chrono::seconds(2);
+// Long enough for a copy to resume after a failover or a change of the placement leader.
+constexpr Duration kCandidateLifetime = std::chrono::seconds(15);
+
+}  // namespace
+
+CopyTarget::CopyTarget(Runtime& runtime, Store& store, ReplicaTable& replicas,
+                       InboundPeers& inbound,
+                       absl::AnyInvocable<void(const std::vector<VolumeId>&)> query_configs)
+    : runtime_(runtime),
+      store_(store),
+      replicas_(replicas),
+      inbound_(inbound),
+      query_configs_(std::move(query_configs)),
+      reclaim_timer_(runtime) {}
+
+void CopyTarget::handle_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
+  if (message.has_begin_copy()) return begin_copy(sender, message);
+  Replica* replica = find_copy_replica(message.volume_id(), sender, message.exchange_id());
+  if (message.has_end_copy()) {
+    if (replica != nullptr) abandon_candidate(candidates_.at(replica->id));
+    return;
+  }
+  bool is_accepted = replica != nullptr;
+  if (is_accepted && message.has_list_chunks_from()) {
+    send_chunk_list(*replica, message.list_chunks_from());
+  } else if (is_accepted && message.has_copy_data()) {
+    is_accepted = install_data(*replica, message.copy_data(), std::move(payload));
+  } else if (is_accepted) {
+    is_accepted = finish_copy(*replica, message.finish_copy());
+  }
+  if (is_accepted) return;
+  // Whatever the source has sent after the rejected message must not be applied either.
+  if (find_copy_replica(message.volume_id(), sender, message.exchange_id()) != nullptr) {
+    abandon_candidate(candidates_.at(message.volume_id()));
+  }
+  send_failure(sender, message, pb::COPY_INTERRUPTED);
+}
+
+void CopyTarget::begin_copy(NodeId sender, const pb::PeerMessage& message) {
+  const pb::VolumeConfig& config = message.begin_copy().config();
+  if (config.volume_id() != message.volume_id() || config.is_deleted() || config.epoch() == 0 ||
+      config.size_bytes() == 0 || config.size_bytes() > kMaxVolumeSize ||
+      config.size_bytes() % kBlockSize != 0) {
+    return send_failure(sender, message, pb::COPY_REFUSED);
+  }
+  const Result<Replica*> replica =
+      replicas_.prepare_candidate(config, message.begin_copy().is_standby());
+  if (!replica.ok()) {
+    const bool is_full = absl::IsResourceExhausted(replica.status());
+    return send_failure(sender, message, is_full ? pb::COPY_NO_SPACE : pb::COPY_REFUSED);
+  }
+  candidates_[config.volume_id()] = {
+      .instance = (*replica)->instance, .source = sender, .copy_id = message.exchange_id()};
+  send_chunk_list(**replica, 0);
+}
+
+Replica* CopyTarget::find_copy_replica(VolumeId id, NodeId source, std::uint64_t copy_id) {
+  const auto candidate = candidates_.find(id);
+  Replica* replica = replicas_.find_replica(id);
+  const bool is_owner = candidate != candidates_.end() && candidate->second.source == source &&
+                        candidate->second.copy_id == copy_id && replica != nullptr &&
+                        replica->instance == candidate->second.instance &&
+                        replica->role == ReplicaRole::kCandidate;
+  return is_owner ? replica : nullptr;
+}
+
+void CopyTarget::send_chunk_list(const Replica& replica, std::uint64_t first_index) {
+  const Candidate& candidate = candidates_.at(replica.id);
+  pb::PeerMessage message = make_peer_message(replica.id, candidate.copy_id);
+  pb::ChunkList& list = *message.mutable_chunk_list();
+  const auto chunks = store_.list_chunks(replica.id, first_index, kChunkListSize);
+  for (const ChunkVersion& chunk : chunks) {
+    list.add_indexes(chunk.index);
+    list.add_versions(chunk.version);
+  }
+  list.set_end_index(chunks.size() == kChunkListSize ? chunks.back().index + 1
+                                                     : kMaxVolumeSize / kChunkSize);
+  inbound_.send(candidate.source, message);
+}
+
+bool CopyTarget::install_data(const Replica& replica, const pb::CopyData& data, Buffer payload) {
+  const ByteRange range{data.offset(), std::max<std::uint64_t>(payload.size(), kBlockSize)};
+  if (!replica.contains(range) || payload.size() % kBlockSize != 0 ||
+      range.offset / kChunkSize != (range.get_end() - 1) / kChunkSize ||
+      !are_blocks_in_range(data.bad_blocks(), range)) {
+    return false;
+  }
+  const std::uint64_t index = range.offset / kChunkSize;
+  if (data.clears_chunk() && store_.get_chunk_version(replica.id, index) != 0) {
+    store_.install_blocks(replica.id, index * kChunkSize, {}, 0);
+  }
+  if (!payload.empty()) {
+    store_.install_blocks(
+        replica.id, range.offset,
+        {std::move(payload), {data.bad_blocks().begin(), data.bad_blocks().end()}},
+        data.has_version() ? data.version() : kUnknownVersion);
+  }
+  ++candidates_.at(replica.id).received_count;
+  acknowledge_data(replica.id);
+  return true;
+}
+
+// Acknowledging only what is durable makes the source's window bound this disk's queue.
+void CopyTarget::acknowledge_data(VolumeId id) {
+  Candidate& candidate = candidates_.at(id);
+  if (std::exchange(candidate.is_flush_pending, true)) return;
+  store_.flush([this, id, flushed = candidate] {
+    if (find_copy_replica(id, flushed.source, flushed.copy_id) == nullptr) return;
+    pb::PeerMessage message = make_peer_message(id, flushed.copy_id);
+    message.set_copied_count(flushed.received_count);
+    inbound_.send(flushed.source, message);
+    Candidate& current = candidates_.at(id);
+    current.is_flush_pending = false;
+    if (current.received_count > flushed.received_count) acknowledge_data(id);
+  });
+}
+
+bool CopyTarget::finish_copy(Replica& replica, const pb::FinishCopy& finish) {
+  const VolumeId id = replica.id;
+  const Candidate owner = candidates_.at(id);
+  if (finish.config().volume_id() != id || finish.config().is_deleted()) return false;
+  replicas_.apply_config(finish.config(), ReplicaTable::ConfigSource::kPeer);
+  if (replica.role != ReplicaRole::kCandidate || replica.get_epoch() != finish.config().epoch()) {
+    return false;
+  }
+  replicas_.complete_candidate(replica, finish.last_sequence());
+  abandon_candidate(candidates_.at(id));
+  store_.flush([this, id, owner] {
+    pb::PeerMessage message = make_peer_message(id, owner.copy_id);
+    message.set_copy_completed(true);
+    inbound_.send(owner.source, message);
+  });
+  return true;
+}
+
+void CopyTarget::send_failure(NodeId source, const pb::PeerMessage& request,
+                              pb::CopyFailure failure) {
+  pb::PeerMessage message = make_peer_message(request.volume_id(), request.exchange_id());
+  message.set_copy_failure(failure);
+  inbound_.send(source, message);
+}
+
+void CopyTarget::abandon_candidate(Candidate& candidate) {
+  candidate.source = 0;
+  candidate.abandoned_at = runtime_.get_time();
+}
+
+void CopyTarget::handle_inbound_closed(NodeId node_id) {
+  for (auto& [id, candidate] : candidates_) {
+    if (candidate.source == node_id) abandon_candidate(candidate);
+  }
+}
+
+void CopyTarget::update_replica(VolumeId id) {
+  const Replica* replica = replicas_.find_replica(id);
+  if (replica == nullptr || replica->role != ReplicaRole::kCandidate) {
+    candidates_.erase(id);
+    return;
+  }
+  candidates_.try_emplace(
+      id, Candidate{.instance = replica->instance, .abandoned_at = runtime_.get_time()});
+  if (!reclaim_timer_.is_pending()) {
+    reclaim_timer_.start(kReclaimInterval, [this] { reclaim_candidates(); });
+  }
+}
+
+// A complete candidate is never evicted: only a later config, which the query brings, releases it.
+void CopyTarget::reclaim_candidates() {
+  const Time now = runtime_.get_time();
+  std::vector<VolumeId> abandoned_ids;
+  for (const auto& [id, candidate] : candidates_) {
+    if (candidate.source != 0) continue;
+    abandoned_ids.push_back(id);
+    if (now - candidate.abandoned_at >= kCandidateLifetime) replicas_.evict_candidate(id);
+  }
+  if (!abandoned_ids.empty()) query_configs_(abandoned_ids);
+  if (!candidates_.empty()) {
+    reclaim_timer_.start(kReclaimInterval, [this] { reclaim_candidates(); });
+  }
+}
+
+void CopyTarget::fill_report(pb::NodeReport& report) const {
+  for (const auto& [id, candidate] : candidates_) {
+    const Replica* replica = replicas_.find_replica(id);
+    if (replica == nullptr || replica->role != ReplicaRole::kCandidate) continue;
+    pb::CandidateReport& entry = *report.add_candidates();
+    entry.set_volume_id(id);
+    entry.set_size_bytes(replica->stored->size);
+    entry.set_stored_bytes(store_.get_stored_bytes(id));
+    entry.set_is_complete(replica->record.completed_epoch() != 0);
+    entry.set_is_standby(replica->record.is_standby());
+  }
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/recovery.pb.h"
+#include "replication/inbound_peers.h"
+#include "replication/replica_table.h"
+
+namespace bulkhead {
+
+// Receives copies into candidates, and reclaims the candidates that nobody completes.
+class CopyTarget {
+ public:
+  // `query_configs` asks the controller for the present configs of volumes.
+  CopyTarget(Runtime& runtime, Store& store, ReplicaTable& replicas, InboundPeers& inbound,
+             absl::AnyInvocable<void(const std::vector<VolumeId>&)> query_configs);
+
+  void handle_message(NodeId sender, const pb::PeerMessage& message, Buffer payload);
+  void handle_inbound_closed(NodeId node_id);
+  void update_replica(VolumeId id);
+
+  void fill_report(pb::NodeReport& report) const;
+
+ private:
+  // The latest BeginCopy owns a candidate, so the writes of two sources never mix.
+  struct Candidate {
+    std::uint64_t instance = 0;
+    NodeId source = 0;  // 0 while no copy is running.
+    std::uint64_t copy_id = 0;
+    std::uint64_t received_count = 0;
+    bool is_flush_pending = false;
+    Time abandoned_at;
+  };
+
+  void begin_copy(NodeId sender, const pb::PeerMessage& message);
+  // Null unless the copy owns a candidate that is incomplete.
+  Replica* find_copy_replica(VolumeId id, NodeId source, std::uint64_t copy_id);
+  void send_chunk_list(const Replica& replica, std::uint64_t first_index);
+  bool install_data(const Replica& replica, const pb::CopyData& data, Buffer payload);
+  void acknowledge_data(VolumeId id);
+  bool finish_copy(Replica& replica, const pb::FinishCopy& finish);
+  void send_failure(NodeId source, const pb::PeerMessage& request, pb::CopyFailure failure);
+  void abandon_candidate(Candidate& candidate);
+  void reclaim_candidates();
+
+  Runtime& runtime_;
+  Store& store_;
+  ReplicaTable& replicas_;
+  InboundPeers& inbound_;
+  absl::AnyInvocable<void(const std::vector<VolumeId>&)> query_configs_;
+  std::map<VolumeId, Candidate> candidates_;
+  Timer reclaim_timer_;
+};
+
+}  // namespace bulkhead

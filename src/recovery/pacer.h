@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+
+#include "common/token_bucket.h"
+#include "common/types.h"
+
+namespace bulkhead {
+
+// Paces recovery messages by what they cost on the wire, in both directions.
+class Pacer {
+ public:
+  explicit Pacer(std::uint64_t mtu) : segment_size_(mtu - kIpAndTcpHeaderSize) {}
+
+  void set_rate(std::uint64_t bytes_per_second, Time now) {
+    const auto rate = static_cast<double>(bytes_per_second);
+    bucket_.set_rate(rate, rate * to_seconds(kBurst), now);
+  }
+
+  [[nodiscard]] std::uint64_t get_bytes_per(Duration interval) const {
+    return static_cast<std::uint64_t>(bucket_.get_rate() * to_seconds(interval));
+  }
+  // The largest payload that does not make the traffic bursty at the present rate.
+  [[nodiscard]] std::uint64_t get_piece_size() const {
+    return std::clamp(round_down(get_bytes_per(kPieceDuration), kBlockSize), kBlockSize,
+                      kMaxIoSize);
+  }
+  // Zero if a message may be sent now; Duration::max() if the rate is zero.
+  [[nodiscard]] Duration get_delay(Time now) const { return bucket_.get_delay(now); }
+
+  void charge_message(std::uint64_t size, Time now) {
+    const std::uint64_t stream_bytes = size + kFramingSize + size / kTlsOverheadDivisor;
+    const std::uint64_t segment_count = (stream_bytes + segment_size_ - 1) / segment_size_;
+    // TCP acknowledges every second segment, and the reply and its acknowledgement are two more.
+    const std::uint64_t packet_count = segment_count + (segment_count + 1) / 2 + 2;
+    bucket_.consume(static_cast<double>(stream_bytes + packet_count * kPacketHeaderSize), now);
+  }
+
+ private:
+  static constexpr Duration kBurst = std::chrono::milliseconds(10);
+  static constexpr Duration kPieceDuration = std::chrono::milliseconds(20);
+  static constexpr std::uint64_t kIpAndTcpHeaderSize = 52;
+  static constexpr std::uint64_t kPacketHeaderSize = kIpAndTcpHeaderSize + 14;
+  static constexpr std::uint64_t kFramingSize = 128;         // Headers of a message and its reply.
+  static constexpr std::uint64_t kTlsOverheadDivisor = 700;  // 22 bytes per 16 KiB record.
+
+  std::uint64_t segment_size_;
+  TokenBucket bucket_;
+};
+
+}  // namespace bulkhead

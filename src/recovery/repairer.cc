@@ -1,0 +1,137 @@
+#include "recovery/repairer.h"
+
+#include <spdlog/spdlog.h>
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
+
+}  // namespace
+
+Repairer::Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
+                   InboundPeers& inbound, Pacer& pacer)
+    : runtime_(runtime),
+      store_(store),
+      replicas_(replicas),
+      links_(links),
+      inbound_(inbound),
+      pacer_(pacer),
+      request_timer_(runtime) {}
+
+Repairer::~Repairer() {
+  for (auto& [address, repair] : repairs_) {
+    if (Replica* replica = find_replica(address, repair)) {
+      std::erase(replica->write_observers, &repair);
+    }
+  }
+}
+
+void Repairer::repair_block(Replica& replica, std::uint64_t offset, Completion completion) {
+  const auto [entry, is_new] = repairs_.try_emplace({replica.id, offset});
+  Repair& repair = entry->second;
+  if (is_new) {
+    repair.range = {offset, kBlockSize};
+    repair.instance = replica.instance;
+    replica.write_observers.push_back(&repair);
+    request_timer_.start(Duration::zero(), [this] { send_requests(); });
+  }
+  if (completion) repair.completions.push_back(std::move(completion));
+}
+
+Replica* Repairer::find_replica(const BlockAddress& address, const Repair& repair) {
+  Replica* replica = replicas_.find_replica(address.first);
+  return replica != nullptr && replica->instance == repair.instance ? replica : nullptr;
+}
+
+void Repairer::send_requests() {
+  const Time now = runtime_.get_time();
+  std::vector<BlockAddress> obsolete_addresses;
+  Duration delay = kRetryInterval;
+  for (auto& [address, repair] : repairs_) {
+    const Replica* replica = find_replica(address, repair);
+    if (replica == nullptr || !replica->is_intact() || repair.is_overwritten) {
+      obsolete_addresses.push_back(address);
+      continue;
+    }
+    if (now < repair.requested_at + kRetryInterval) continue;
+    const pb::Member& peer = replica->get_peer();
+    repair.link = links_.acquire_link(peer.node_id(), peer.recovery_address());
+    if (repair.link->is_failing()) continue;
+    if (!repair.link->is_connected() || pacer_.get_delay(now) > Duration::zero() ||
+        replica->find_uncommitted_write(repair.range) != 0) {
+      delay = kPollInterval;
+      continue;
+    }
+    repair.request_id = runtime_.get_random();
+    repair.requested_at = now;
+    pb::PeerMessage message = make_peer_message(replica->id, repair.request_id);
+    message.mutable_fetch_block()->set_epoch(replica->get_epoch());
+    message.mutable_fetch_block()->set_offset(repair.range.offset);
+    message.mutable_fetch_block()->set_committed_sequence(replica->stored->committed_sequence);
+    repair.link->send(message);
+    repair.link->expect_reply();
+    pacer_.charge_message(kBlockSize, now);
+  }
+  if (!repairs_.empty()) request_timer_.start(delay, [this] { send_requests(); });
+  for (const BlockAddress& address : obsolete_addresses) finish_repair(address, true);
+}
+
+void Repairer::handle_request(NodeId sender, const pb::PeerMessage& message) {
+  const VolumeId id = message.volume_id();
+  const pb::FetchBlock& request = message.fetch_block();
+  const ByteRange range{request.offset(), kBlockSize};
+  const auto can_vouch = [this, id, sender, request, range] {
+    const Replica* replica = replicas_.find_replica(id);
+    return replica != nullptr && replica->has_peer(sender) && replicas_.is_trusted(*replica) &&
+           replica->get_epoch() == request.epoch() && replica->contains(range) &&
+           replica->stored->last_sequence >= request.committed_sequence() &&
+           replica->find_uncommitted_write(range) == 0;
+  };
+  pb::PeerMessage reply = make_peer_message(id, message.exchange_id());
+  reply.mutable_fetched_block()->set_offset(range.offset);
+  if (!can_vouch()) return inbound_.send(sender, reply);
+  store_.read(id, range, [this, sender, can_vouch, reply](ReadResult content) mutable {
+    if (can_vouch()) {
+      reply.mutable_fetched_block()->set_outcome(
+          content.bad_blocks.empty() ? pb::FetchedBlock::FOUND : pb::FetchedBlock::BAD);
+    }
+    const bool is_found = reply.fetched_block().outcome() == pb::FetchedBlock::FOUND;
+    inbound_.send(sender, reply, is_found ? std::move(content.data) : Buffer());
+  });
+}
+
+void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
+  const BlockAddress address{message.volume_id(), message.fetched_block().offset()};
+  const auto found = repairs_.find(address);
+  if (found == repairs_.end() || found->second.request_id != message.exchange_id()) return;
+  const Replica* replica = find_replica(address, found->second);
+  if (replica == nullptr || !replica->has_peer(sender) || found->second.is_overwritten) {
+    return finish_repair(address, true);
+  }
+  const auto [id, offset] = address;
+  if (message.fetched_block().outcome() == pb::FetchedBlock::BAD) {
+    ++lost_count_;
+    spdlog::error("volume {}: the block at offset {} is bad on both replicas", id, offset);
+    finish_repair(address, false);
+  } else if (payload.size() == kBlockSize) {
+    ++repaired_count_;
+    spdlog::warn("volume {}: repaired the block at offset {} from the peer", id, offset);
+    const Sequence version = store_.get_chunk_version(id, offset / kChunkSize);
+    store_.install_blocks(id, offset, {.data = std::move(payload)},
+                          version != 0 ? version : kUnknownVersion);
+    finish_repair(address, true);
+  }
+}
+
+void Repairer::finish_repair(const BlockAddress& address, bool is_readable) {
+  auto node = repairs_.extract(address);
+  Repair& repair = node.mapped();
+  if (Replica* replica = find_replica(address, repair)) {
+    std::erase(replica->write_observers, &repair);
+  }
+  for (Completion& completion : repair.completions) completion(is_readable);
+}
+
+}  // namespace bulkhead

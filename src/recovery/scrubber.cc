@@ -1,0 +1,50 @@
+#include "recovery/scrubber.h"
+
+namespace bulkhead {
+namespace {
+
+// Bounds memory when a disk is badly damaged and its peers are away. The next pass finds the rest.
+constexpr std::size_t kMaxPendingRepairCount = 4096;
+
+}  // namespace
+
+Scrubber::Scrubber(Runtime& runtime, Store& store, ReplicaTable& replicas, Repairer& repairer,
+                   Options options)
+    : store_(store), replicas_(replicas), repairer_(repairer), options_(options), timer_(runtime) {
+  // Servers that start together must not scrub together.
+  schedule_read(draw_jitter(runtime, options_.interval));
+}
+
+void Scrubber::schedule_read(Duration delay) {
+  timer_.start(delay, [this] { read_next_chunk(); });
+}
+
+void Scrubber::read_next_chunk() {
+  auto& replicas = replicas_.get_replicas();
+  for (auto entry = replicas.lower_bound(next_volume_id_); entry != replicas.end(); ++entry) {
+    const Replica& replica = entry->second;
+    if (std::exchange(next_volume_id_, replica.id) != replica.id) next_index_ = 0;
+    const auto chunks = store_.list_chunks(replica.id, next_index_, 1);
+    if (chunks.empty() || !replica.is_intact()) continue;
+    next_index_ = chunks.front().index + 1;
+    const std::uint64_t offset = chunks.front().index * kChunkSize;
+    store_.read(replica.id, {offset, std::min(kChunkSize, replica.stored->size - offset)},
+                [this, id = replica.id, instance = replica.instance](const ReadResult& content) {
+                  Replica* scrubbed = replicas_.find_replica(id);
+                  if (scrubbed != nullptr && scrubbed->instance == instance &&
+                      repairer_.get_pending_count() < kMaxPendingRepairCount) {
+                    for (const std::uint64_t bad_offset : content.bad_blocks) {
+                      repairer_.repair_block(*scrubbed, bad_offset, nullptr);
+                    }
+                  }
+                  schedule_read(from_seconds(static_cast<double>(kChunkSize) /
+                                             static_cast<double>(options_.bytes_per_second)));
+                });
+    return;
+  }
+  next_volume_id_ = 0;
+  next_index_ = 0;
+  schedule_read(options_.interval);
+}
+
+}  // namespace bulkhead

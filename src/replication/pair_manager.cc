@@ -1,0 +1,222 @@
+#include "replication/pair_manager.h"
+
+#include "common/injected_bug.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kRefreshInterval = std::chrono::milliseconds(250);
+constexpr Duration kSyncRetryInterval = std::chrono::milliseconds(500);
+// Every config change unpairs a replica for a moment, which must not start a copy.
+constexpr Duration kRejoinGracePeriod = std::chrono::milliseconds(1000);
+
+pb::SyncState describe_replica(const Replica& replica) {
+  pb::SyncState state;
+  *state.mutable_config() = replica.get_config();
+  state.set_last_sequence(replica.stored->last_sequence);
+  state.set_committed_sequence(replica.stored->committed_sequence);
+  state.set_cutover_epoch(replica.record.cutover_epoch());
+  state.set_can_pair(replica.can_pair());
+  state.set_is_suspect(replica.record.is_suspect());
+  state.set_is_unusable(!replica.is_intact());
+  state.set_is_paired(replica.is_paired());
+  return state;
+}
+
+const pb::SyncState& get_sync_state(const pb::PeerMessage& message) {
+  if (message.has_sync_request()) return message.sync_request();
+  return message.has_sync_reply() ? message.sync_reply() : message.unpaired();
+}
+
+bool has_lost_writes(const pb::SyncState& member, const pb::SyncState& witness) {
+  return member.cutover_epoch() < witness.cutover_epoch() ||
+         member.last_sequence() < witness.committed_sequence();
+}
+
+}  // namespace
+
+PairManager::PairManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
+                         InboundPeers& inbound, CatchUpRequest request_catch_up)
+    : runtime_(runtime),
+      store_(store),
+      replicas_(replicas),
+      links_(links),
+      inbound_(inbound),
+      request_catch_up_(std::move(request_catch_up)),
+      retry_timer_(runtime) {}
+
+void PairManager::update_replica(VolumeId id) {
+  Replica* replica = replicas_.find_replica(id);
+  if (replica == nullptr || !replica->is_member()) {
+    if (replica != nullptr) replica->link.reset();
+    unpaired_ids_.erase(id);
+    return;
+  }
+  const pb::Member& peer = replica->get_peer();
+  if (!replica->link || replica->link->get_node_id() != peer.node_id()) {
+    replica->unpaired_at = runtime_.get_time();
+  }
+  replica->link = links_.acquire_link(peer.node_id(), peer.address());
+  update_degradation(*replica);
+
+  if (replica->is_paired() && !replica->degraded_at) {
+    unpaired_ids_.erase(id);
+  } else if (unpaired_ids_.insert(id); !retry_timer_.is_pending()) {
+    retry_timer_.start(kRefreshInterval, [this] { refresh_unpaired_replicas(); });
+  }
+  if (replica->pairing.state == PairState::kUnpaired &&
+      (replica->wants_sync ||
+       runtime_.get_time() - replica->sync_attempted_at >= kSyncRetryInterval)) {
+    start_sync(*replica);
+  }
+}
+
+void PairManager::refresh_unpaired_replicas() {
+  for (const VolumeId id : unpaired_ids_) replicas_.notify_change(id);
+}
+
+void PairManager::update_degradation(Replica& replica) {
+  const Time now = runtime_.get_time();
+  const bool is_rejoin_failing =
+      !replica.is_paired() &&
+      (replica.is_peer_unusable || now - replica.unpaired_at >= kRejoinGracePeriod);
+  if (replica.link->is_failing() || is_rejoin_failing) {
+    if (!replica.degraded_at) replica.degraded_at = now;
+  } else {
+    replica.degraded_at.reset();
+  }
+}
+
+void PairManager::start_sync(Replica& replica) {
+  if (replica.is_primary() && !replica.link->is_connected()) return;
+  replica.wants_sync = false;
+  replica.sync_attempted_at = runtime_.get_time();
+  if (!replica.is_primary() || !replica.can_pair()) {
+    pb::PeerMessage message = make_peer_message(replica.id, 0);
+    *message.mutable_unpaired() = describe_replica(replica);
+    return send_to_peer(replica, message);
+  }
+  replica.pairing = {.state = PairState::kSyncing, .id = runtime_.get_random()};
+  store_.flush([this, id = replica.id, pairing_id = replica.pairing.id] {
+    Replica* flushed = replicas_.find_pairing(id, pairing_id);
+    if (flushed == nullptr) return;
+    pb::PeerMessage message = make_peer_message(id, pairing_id);
+    *message.mutable_sync_request() = describe_replica(*flushed);
+    flushed->pairing.announced_version = flushed->get_config().version();
+    flushed->link->send(message);
+    flushed->link->expect_reply();
+  });
+}
+
+void PairManager::handle_message(NodeId sender, const pb::PeerMessage& message) {
+  const pb::SyncState& peer = get_sync_state(message);
+  const pb::VolumeConfig& config = message.has_config() ? message.config() : peer.config();
+  if (config.volume_id() == message.volume_id()) {
+    replicas_.apply_config(config, ReplicaTable::ConfigSource::kPeer);
+  }
+  Replica* replica = replicas_.find_replica(message.volume_id());
+  if (replica == nullptr || !replica->has_peer(sender) ||
+      (message.has_sync_request() && config.epoch() != replica->get_epoch())) {
+    if (!message.has_sync_request()) return;
+    // A refusal still tells the sender of a later config.
+    pb::PeerMessage reply = make_peer_message(message.volume_id(), message.exchange_id());
+    *reply.mutable_sync_reply() = replica ? describe_replica(*replica) : pb::SyncState();
+    reply.mutable_sync_reply()->set_can_pair(false);
+    reply.mutable_sync_reply()->set_is_paired(false);
+    return inbound_.send(sender, reply);
+  }
+  if (message.has_sync_request()) handle_sync_request(*replica, message);
+  if (message.has_sync_reply()) handle_sync_reply(*replica, message);
+  if (message.has_unpaired()) handle_unpaired(*replica, peer);
+}
+
+void PairManager::handle_sync_request(Replica& replica, const pb::PeerMessage& message) {
+  if (replica.is_primary()) return;
+  replicas_.unpair_replica(replica);
+  replica.wants_sync = false;
+  replica.sync_attempted_at = runtime_.get_time();
+  replica.pairing = {.state = PairState::kSyncing, .id = message.exchange_id()};
+  store_.flush([this, message] {
+    Replica* flushed = replicas_.find_pairing(message.volume_id(), message.exchange_id());
+    if (flushed == nullptr) return;
+    if (reconcile_with_peer(*flushed, message.sync_request())) {
+      replicas_.pair_replica(*flushed, message.sync_request().config().attachment_number());
+    } else {
+      abandon_sync(*flushed);
+    }
+    pb::PeerMessage reply = make_peer_message(message.volume_id(), message.exchange_id());
+    *reply.mutable_sync_reply() = describe_replica(*flushed);
+    send_to_peer(*flushed, reply);
+  });
+}
+
+void PairManager::handle_sync_reply(Replica& replica, const pb::PeerMessage& message) {
+  if (!replica.is_primary() || replica.pairing.state != PairState::kSyncing ||
+      replica.pairing.id != message.exchange_id()) {
+    return;
+  }
+  if (reconcile_with_peer(replica, message.sync_reply()) && message.sync_reply().is_paired()) {
+    replicas_.pair_replica(replica, message.sync_reply().config().attachment_number());
+  } else {
+    abandon_sync(replica);
+  }
+}
+
+void PairManager::handle_unpaired(Replica& replica, const pb::SyncState& peer) {
+  if (peer.config().epoch() == replica.get_epoch()) replica.is_peer_unusable = peer.is_unusable();
+  // A primary starts over even while it is syncing: the mirror may have dropped that request.
+  replicas_.unpair_replica(replica);
+  replica.wants_sync = replica.is_primary();
+}
+
+bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& peer) {
+  if (peer.config().epoch() != replica.get_epoch()) return false;
+  const pb::SyncState local = describe_replica(replica);
+  // The peer's state may be old, so it can prove only that this replica is stale, not itself.
+  if (has_lost_writes(local, peer)) replicas_.mark_stale(replica);
+  replica.is_peer_unusable = peer.is_unusable() || has_lost_writes(peer, local);
+  if (is_bug_injected("naive_recovery") && replica.degraded_at) replica.is_peer_unusable = true;
+  if (!replica.can_pair() || !peer.can_pair() || replica.is_peer_unusable ||
+      (local.is_suspect() && peer.is_suspect())) {
+    return false;
+  }
+  if (local.last_sequence() > peer.last_sequence()) {
+    request_catch_up_(replica, peer.last_sequence());
+  }
+  return local.last_sequence() == peer.last_sequence();
+}
+
+// Leaves `wants_sync` alone: the next attempt waits for news or for the retry interval.
+void PairManager::abandon_sync(Replica& replica) {
+  replica.pairing = {};
+  replicas_.notify_change(replica.id);
+}
+
+void PairManager::handle_link_change(const PeerLink& link) {
+  for (auto& [id, replica] : replicas_.get_replicas()) {
+    if (replica.link.get() != &link) continue;
+    if (replica.is_primary() && !link.is_connected()) replicas_.unpair_replica(replica);
+    // The grace period is for a peer that can be reached.
+    if (!replica.is_paired() && replica.degraded_at && !link.is_failing()) {
+      replica.unpaired_at = runtime_.get_time();
+      replica.is_peer_unusable |= is_bug_injected("naive_recovery");
+    }
+    replicas_.notify_change(id);
+  }
+}
+
+void PairManager::handle_inbound_closed(NodeId node_id) {
+  for (auto& [id, replica] : replicas_.get_replicas()) {
+    if (!replica.is_primary() && replica.has_peer(node_id)) replicas_.unpair_replica(replica);
+  }
+}
+
+void PairManager::send_to_peer(const Replica& replica, const pb::PeerMessage& message) {
+  if (replica.is_primary()) {
+    replica.link->send(message);
+  } else {
+    inbound_.send(replica.get_peer().node_id(), message);
+  }
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "replication/inbound_peers.h"
+#include "replication/peer_link.h"
+#include "replication/replica_table.h"
+
+namespace bulkhead {
+
+// Forms pairs ("Rejoin" in docs/replication.md) and decides when a replica counts as degraded.
+// All messages of a pair use the primary's connection, so they stay in order.
+class PairManager {
+ public:
+  // Sends the peer the replica's writes after the given sequence number.
+  using CatchUpRequest = absl::AnyInvocable<void(Replica&, Sequence)>;
+
+  PairManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
+              InboundPeers& inbound, CatchUpRequest request_catch_up);
+
+  void update_replica(VolumeId id);
+  // Handles sync_request, sync_reply, unpaired and config.
+  void handle_message(NodeId sender, const pb::PeerMessage& message);
+  void handle_link_change(const PeerLink& link);
+  void handle_inbound_closed(NodeId node_id);
+  // Call when the lease is regained: what an unpaired replica may do depends on it.
+  void refresh_unpaired_replicas();
+
+ private:
+  void update_degradation(Replica& replica);
+  void start_sync(Replica& replica);
+  void handle_sync_request(Replica& replica, const pb::PeerMessage& message);
+  void handle_sync_reply(Replica& replica, const pb::PeerMessage& message);
+  void handle_unpaired(Replica& replica, const pb::SyncState& peer);
+  // Acts on the peer's state, and returns whether the two hold the same writes and may pair.
+  bool reconcile_with_peer(Replica& replica, const pb::SyncState& peer);
+  void abandon_sync(Replica& replica);
+  void send_to_peer(const Replica& replica, const pb::PeerMessage& message);
+
+  Runtime& runtime_;
+  Store& store_;
+  ReplicaTable& replicas_;
+  PeerLinks& links_;
+  InboundPeers& inbound_;
+  CatchUpRequest request_catch_up_;
+  absl::btree_set<VolumeId> unpaired_ids_;  // Degraded ones included.
+  Timer retry_timer_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,186 @@
+#include "replication/peer_link.h"
+
+namespace bulkhead {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kOverdueTimeout = milliseconds(100);
+constexpr Duration kSuspectTimeout = milliseconds(500);
+// Past this, TCP's retransmission backoff would delay recovery more than a new connection does.
+constexpr Duration kCloseTimeout = milliseconds(1500);
+constexpr Duration kConnectTimeout = milliseconds(250);
+constexpr Duration kHelloTimeout = milliseconds(4000);
+constexpr Duration kSweepInterval = std::chrono::seconds(10);
+
+}  // namespace
+
+PeerLink::PeerLink(PeerLinks& owner, NodeId node_id, std::string address)
+    : owner_(owner),
+      node_id_(node_id),
+      address_(std::move(address)),
+      backoff_(milliseconds(20), milliseconds(500)),
+      retry_timer_(owner.runtime_),
+      silence_timer_(owner.runtime_) {
+  connect();
+}
+
+std::size_t PeerLink::get_unsent_bytes() const {
+  return connection_ ? connection_->get_unsent_bytes() : 0;
+}
+
+void PeerLink::send(const pb::PeerMessage& message, Buffer payload) {
+  if (is_connected()) connection_->send(message, std::move(payload));
+}
+
+void PeerLink::expect_reply() {
+  if (silent_since_ || !connection_) return;
+  silent_since_ = owner_.runtime_.get_time();
+  // A pending timer is reused, which spares the write path a timer operation.
+  if (!silence_timer_.is_pending()) {
+    silence_timer_.start(kOverdueTimeout, [this] { check_silence(); });
+  }
+}
+
+void PeerLink::connect() {
+  retry_timer_.stop();
+  connection_ = owner_.network_.connect({.address = address_,
+                                         .role = Role::kServer,
+                                         .zone = owner_.zone_,
+                                         .timeout = kConnectTimeout});
+  connection_->set_handlers({.on_frame = [this](Frame frame) { handle_frame(std::move(frame)); },
+                             .on_closed = [this](const Status&) { disconnect(); }});
+  pb::PeerMessage message;
+  message.mutable_hello()->set_from_node_id(owner_.node_id_);
+  message.mutable_hello()->set_to_node_id(node_id_);
+  connection_->send(message);
+  silent_since_ = owner_.runtime_.get_time();
+  silence_timer_.start(kSuspectTimeout, [this] { check_silence(); });
+}
+
+void PeerLink::disconnect() {
+  connection_.reset();
+  silent_since_.reset();
+  silence_timer_.stop();
+  retry_timer_.start(backoff_.draw_delay(owner_.runtime_), [this] { connect(); });
+  set_state(State::kDown);
+}
+
+void PeerLink::handle_frame(Frame frame) {
+  pb::PeerMessage message;
+  if (!frame.parse_into(message)) return disconnect();
+  silent_since_.reset();
+  if (state_ != State::kUp) {
+    silence_timer_.stop();
+    backoff_.reset();
+    set_state(State::kUp);
+  }
+  if (!message.has_pong()) owner_.handlers_.on_message(node_id_, message, std::move(frame.payload));
+}
+
+void PeerLink::check_silence() {
+  if (!silent_since_) return;
+  const Duration silence = owner_.runtime_.get_time() - *silent_since_;
+  const auto check_again = [this](Duration delay) {
+    silence_timer_.start(delay, [this] { check_silence(); });
+  };
+  // Each step waits its full time after the previous one, so that a pause of this process cannot
+  // condemn a peer that was never pinged.
+  switch (state_) {
+    case State::kUp:
+      if (silence < kOverdueTimeout) return check_again(kOverdueTimeout - silence);
+      send_ping();
+      check_again(kSuspectTimeout - kOverdueTimeout);
+      return set_state(State::kOverdue);
+    case State::kOverdue:
+      check_again(kCloseTimeout - kSuspectTimeout);
+      return set_state(State::kSuspected);
+    case State::kSuspected:
+      return disconnect();
+    case State::kConnecting:
+    case State::kDown:
+      if (silence >= kHelloTimeout) return disconnect();
+      check_again(kHelloTimeout - silence);
+      return set_state(State::kDown);
+  }
+}
+
+void PeerLink::send_ping() {
+  pb::PeerMessage message;
+  message.mutable_ping();
+  send(message);
+}
+
+void PeerLink::set_state(State state) {
+  if (std::exchange(state_, state) != state) owner_.handlers_.on_state_change(*this);
+}
+
+PeerLinks::PeerLinks(Runtime& runtime, Network& network, NodeId node_id, std::string zone,
+                     Handlers handlers)
+    : runtime_(runtime),
+      network_(network),
+      node_id_(node_id),
+      zone_(std::move(zone)),
+      handlers_(std::move(handlers)),
+      sweep_timer_(runtime) {}
+
+std::shared_ptr<PeerLink> PeerLinks::acquire_link(NodeId node_id, const std::string& address) {
+  std::shared_ptr<PeerLink>& link = links_[node_id];
+  if (!link) link = std::make_shared<PeerLink>(*this, node_id, address);
+  // A connected link has proved its address; the caller's may be from an old config.
+  if (!link->is_connected()) link->address_ = address;
+  if (!sweep_timer_.is_pending()) {
+    sweep_timer_.start(kSweepInterval / 2 + draw_jitter(runtime_, kSweepInterval),
+                       [this] { sweep_links(); });
+  }
+  return link;
+}
+
+void PeerLinks::suspect_peer(NodeId node_id) {
+  const auto found = links_.find(node_id);
+  if (found == links_.end()) return;
+  PeerLink& link = *found->second;
+  if (!link.is_connected() || link.is_failing()) return;
+  // Unless a reply is late already, a peer that has lost only the controller gets time to answer.
+  const bool is_overdue = link.state_ == PeerLink::State::kOverdue;
+  link.send_ping();
+  link.expect_reply();
+  link.silence_timer_.start(is_overdue ? Duration::zero() : kOverdueTimeout,
+                            [&link] { link.check_silence(); });
+  link.set_state(PeerLink::State::kOverdue);
+}
+
+void PeerLinks::retry_peer(NodeId node_id) {
+  const auto found = links_.find(node_id);
+  if (found != links_.end() && !found->second->connection_) found->second->connect();
+}
+
+std::vector<NodeId> PeerLinks::list_failing_peers() const {
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, link] : links_) {
+    if (link->is_failing()) node_ids.push_back(node_id);
+  }
+  return node_ids;
+}
+
+std::vector<NodeId> PeerLinks::list_slow_peers() const {
+  const Time now = runtime_.get_time();
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, link] : links_) {
+    if (link->slowness_.is_slow(now)) node_ids.push_back(node_id);
+  }
+  return node_ids;
+}
+
+// Drops unused links and probes the others, which finds a cut link that carries no writes.
+void PeerLinks::sweep_links() {
+  std::erase_if(links_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  for (const auto& [node_id, link] : links_) {
+    if (link->state_ != PeerLink::State::kUp) continue;
+    link->send_ping();
+    link->expect_reply();
+  }
+  if (!links_.empty()) sweep_timer_.start(kSweepInterval, [this] { sweep_links(); });
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/network.h"
+#include "io/runtime.h"
+#include "protocol/backoff.h"
+#include "protocol/peer.pb.h"
+#include "replication/slowness_detector.h"
+
+namespace bulkhead {
+
+inline pb::PeerMessage make_peer_message(VolumeId volume_id, std::uint64_t exchange_id) {
+  pb::PeerMessage message;
+  message.set_volume_id(volume_id);
+  message.set_exchange_id(exchange_id);
+  return message;
+}
+
+using PeerMessageHandler = absl::AnyInvocable<void(NodeId, const pb::PeerMessage&, Buffer)>;
+
+class PeerLinks;
+
+// An outgoing connection to one node, which reconnects by itself, and its failure detector. Safety
+// never depends on the detector.
+class PeerLink {
+ public:
+  enum class State {
+    kConnecting,  // The first attempt, which has not failed yet.
+    kUp,
+    kOverdue,    // A reply is late.
+    kSuspected,  // A reply is so late, or the controller so sure, that recovery should start.
+    kDown,       // Whatever was sent before may be lost.
+  };
+
+  PeerLink(PeerLinks& owner, NodeId node_id, std::string address);
+
+  [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] bool is_connected() const {
+    return state_ != State::kConnecting && state_ != State::kDown;
+  }
+  [[nodiscard]] bool is_failing() const {
+    return state_ == State::kSuspected || state_ == State::kDown;
+  }
+  [[nodiscard]] NodeId get_node_id() const { return node_id_; }
+  [[nodiscard]] std::size_t get_unsent_bytes() const;
+  SlownessDetector& get_slowness() { return slowness_; }
+
+  // Drops the message unless the link is connected.
+  void send(const pb::PeerMessage& message, Buffer payload = {});
+  // Starts the failure detector, which pings the peer if nothing arrives soon.
+  void expect_reply();
+
+ private:
+  friend class PeerLinks;
+
+  void connect();
+  void disconnect();
+  void handle_frame(Frame frame);
+  void check_silence();
+  void send_ping();
+  void set_state(State state);
+
+  PeerLinks& owner_;
+  NodeId node_id_;
+  std::string address_;
+  State state_ = State::kConnecting;
+  std::unique_ptr<Connection> connection_;
+  std::optional<Time> silent_since_;
+  SlownessDetector slowness_;
+  Backoff backoff_;
+  Timer retry_timer_;
+  Timer silence_timer_;
+};
+
+// A node's links to one kind of port of its peers. A link closes some seconds after its last user
+// has dropped it.
+class PeerLinks {
+ public:
+  struct Handlers {
+    PeerMessageHandler on_message;
+    absl::AnyInvocable<void(PeerLink&)> on_state_change;
+  };
+
+  PeerLinks(Runtime& runtime, Network& network, NodeId node_id, std::string zone,
+            Handlers handlers);
+
+  std::shared_ptr<PeerLink> acquire_link(NodeId node_id, const std::string& address);
+  // Hints from the controller or from an incoming connection.
+  void suspect_peer(NodeId node_id);
+  void retry_peer(NodeId node_id);
+
+  [[nodiscard]] std::vector<NodeId> list_failing_peers() const;
+  [[nodiscard]] std::vector<NodeId> list_slow_peers() const;
+
+ private:
+  friend class PeerLink;
+
+  void sweep_links();
+
+  Runtime& runtime_;
+  Network& network_;
+  NodeId node_id_;
+  std::string zone_;
+  Handlers handlers_;
+  std::map<NodeId, std::shared_ptr<PeerLink>> links_;
+  Timer sweep_timer_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "protocol/node_state.pb.h"
+#include "replication/peer_link.h"
+#include "storage/store.h"
+
+namespace bulkhead {
+
+enum class ReplicaRole { kPrimary, kMirror, kCandidate, kRetained };
+enum class PairState { kUnpaired, kSyncing, kPaired };
+
+// Told of each write to a replica, just before the store applies it.
+class WriteObserver {
+ public:
+  virtual void observe_write(ByteRange range) = 0;
+
+ protected:
+  ~WriteObserver() = default;
+};
+
+// What lasts from one sync until the pair breaks.
+struct Pairing {
+  PairState state = PairState::kUnpaired;
+  std::uint64_t id = 0;  // Messages and callbacks of any other pairing are ignored.
+
+  // On the primary only:
+  Sequence local_durable_sequence = 0;
+  Sequence mirror_durable_sequence = 0;
+  Sequence announced_sequence = 0;  // The committed sequence that the mirror has been sent.
+  std::uint64_t announced_version = 0;
+  bool is_confirmation_pending = false;
+  // One write that the mirror has not acknowledged, sampled to measure its speed.
+  Sequence sampled_sequence = 0;
+  Time sampled_at;
+};
+
+// One volume on one node. ReplicaTable owns it and makes every change to `record`.
+struct Replica {
+  VolumeId id = 0;
+  // Distinguishes this replica from an earlier or later one of the same volume.
+  std::uint64_t instance = 0;
+  pb::ReplicaRecord record;
+  const StoredReplica* stored = nullptr;
+  ReplicaRole role = ReplicaRole::kCandidate;
+  // Of the last config that is known to be on disk.
+  Epoch durable_epoch = 0;
+  std::uint64_t durable_version = 0;
+
+  std::shared_ptr<PeerLink> link;  // To the other member. Null unless this is a member.
+  Pairing pairing;
+  bool wants_sync = true;
+  bool has_paired = false;       // Since the process started.
+  bool has_every_write = false;  // It has been the primary ever since it last paired.
+  bool is_peer_unusable = false;
+  Time unpaired_at;
+  Time sync_attempted_at;
+  std::optional<Time> degraded_at;
+
+  // Confirmations of the primary's role by the mirror are numbered in the order of their requests.
+  std::uint64_t requested_confirmation = 0;
+  std::uint64_t received_confirmation = 0;
+
+  bool is_in_flush_batch = false;
+  bool is_replicating = false;
+  std::uint64_t write_count = 0;
+  std::vector<WriteObserver*> write_observers;
+
+  [[nodiscard]] const pb::VolumeConfig& get_config() const { return record.config(); }
+  [[nodiscard]] Epoch get_epoch() const { return get_config().epoch(); }
+  [[nodiscard]] bool is_primary() const { return role == ReplicaRole::kPrimary; }
+  [[nodiscard]] bool is_member() const { return is_primary() || role == ReplicaRole::kMirror; }
+  [[nodiscard]] const pb::Member& get_peer() const {
+    return is_primary() ? get_config().mirror() : get_config().primary();
+  }
+  [[nodiscard]] bool has_peer(NodeId node_id) const {
+    return is_member() && get_peer().node_id() == node_id;
+  }
+  [[nodiscard]] bool is_sealed() const { return record.sealed_epoch() == get_epoch(); }
+  [[nodiscard]] bool is_paired() const { return pairing.state == PairState::kPaired; }
+  // Whether it is a member that has room for the volume and is not known to have lost writes.
+  [[nodiscard]] bool is_intact() const {
+    return is_member() && !record.is_stale() && stored->size >= get_config().size_bytes();
+  }
+  [[nodiscard]] bool can_pair() const { return is_intact() && !is_sealed(); }
+
+  // Whether a write of a force-detached client may yet arrive with a rejoin and change what the
+  // present client has read.
+  [[nodiscard]] bool may_lack_fenced_writes() const {
+    return record.settled_attachment_number() < get_config().forced_detach_number();
+  }
+
+  [[nodiscard]] bool contains(ByteRange range) const {
+    return range.offset % kBlockSize == 0 && range.length % kBlockSize == 0 && range.length > 0 &&
+           range.offset <= stored->size && range.length <= stored->size - range.offset;
+  }
+
+  // The last write to `range` that may be on this replica only, or 0.
+  [[nodiscard]] Sequence find_uncommitted_write(ByteRange range) const {
+    const auto& writes = stored->uncommitted_writes;
+    for (auto write = writes.rbegin(); write != writes.rend(); ++write) {
+      if (write->range.overlaps(range)) return write->sequence;
+    }
+    return 0;
+  }
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,348 @@
+#include "replication/replica_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/check.h"
+#include "common/injected_bug.h"
+
+namespace bulkhead {
+namespace {
+
+bool is_incomplete_candidate(const Replica& replica) {
+  return replica.record.is_candidate() && replica.record.completed_epoch() == 0;
+}
+
+bool have_same_members(const pb::VolumeConfig& left, const pb::VolumeConfig& right) {
+  const auto get_members = [](const pb::VolumeConfig& config) {
+    return std::minmax({config.primary().node_id(), config.mirror().node_id()});
+  };
+  return get_members(left) == get_members(right);
+}
+
+}  // namespace
+
+ReplicaTable::ReplicaTable(Runtime& runtime, Store& store,
+                           absl::AnyInvocable<void(VolumeId)> on_change)
+    : runtime_(runtime),
+      store_(store),
+      node_id_(store.get_node_id()),
+      on_change_(std::move(on_change)),
+      change_timer_(runtime),
+      allocation_timer_(runtime) {}
+
+Status ReplicaTable::load_replicas() {
+  for (const VolumeId id : store_.list_replicas()) {
+    pb::ReplicaRecord record;
+    if (!record.ParseFromString(store_.find_replica(id)->metadata)) {
+      return make_error(StatusCode::kDataLoss, "the record of volume {} is malformed", id);
+    }
+    Replica& replica = index_replica(id, std::move(record));
+    replica.durable_epoch = replica.get_epoch();
+    replica.durable_version = replica.get_config().version();
+    grow_replica(replica, Eviction::kNone);
+  }
+  return {};
+}
+
+Replica* ReplicaTable::find_replica(VolumeId id) {
+  const auto found = replica_index_.find(id);
+  return found == replica_index_.end() ? nullptr : found->second;
+}
+
+Replica* ReplicaTable::find_pairing(VolumeId id, std::uint64_t pairing_id) {
+  Replica* replica = find_replica(id);
+  const bool is_current = replica != nullptr && replica->pairing.state != PairState::kUnpaired &&
+                          replica->pairing.id == pairing_id;
+  return is_current ? replica : nullptr;
+}
+
+const pb::VolumeConfig* ReplicaTable::find_missing_replica(VolumeId id) const {
+  const auto found = missing_replicas_.find(id);
+  return found == missing_replicas_.end() ? nullptr : &found->second;
+}
+
+bool ReplicaTable::is_trusted(const Replica& replica) const {
+  return replica.is_intact() && !replica.record.is_suspect() &&
+         (is_disk_verified_ || replica.has_paired);
+}
+
+void ReplicaTable::set_disk_verified(bool is_rolled_back) {
+  if (is_disk_verified_ && !is_rolled_back) return;
+  is_disk_verified_ = true;
+  was_rolled_back_ |= is_rolled_back;
+  for (auto& [id, replica] : replicas_) {
+    notify_change(id);
+    if (!is_rolled_back) continue;
+    replica.record.set_is_suspect(true);
+    save_record(replica);
+    unpair_replica(replica);
+  }
+}
+
+void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource source) {
+  const VolumeId id = config.volume_id();
+  Replica* replica = find_replica(id);
+  if (replica == nullptr) {
+    if (source != ConfigSource::kController) return;
+    if (missing_replicas_.erase(id) != 0) notify_change(id);
+    if (is_named_by(config)) create_member(config);
+    return;
+  }
+  const pb::VolumeConfig& current = replica->get_config();
+  if (config.version() < current.version() || config.epoch() < current.epoch()) return;
+  // The controller repeats a version when a member's address has changed.
+  if (config.version() == current.version() &&
+      (source != ConfigSource::kController ||
+       config.SerializeAsString() == current.SerializeAsString())) {
+    return;
+  }
+  const bool is_removed = !is_named_by(config) && !replica->record.is_candidate() &&
+                          config.retained_node_id() != node_id_;
+  if (config.is_deleted() || is_removed) return delete_replica(id);
+  update_config(*replica, config);
+}
+
+void ReplicaTable::create_member(const pb::VolumeConfig& config) {
+  pb::ReplicaRecord record;
+  *record.mutable_config() = config;
+  // An empty replica is right only if this node never had one, which its peer can tell.
+  record.set_is_suspect(was_rolled_back_ || config.epoch() > 1);
+  if (const auto replica = create_replica(std::move(record), Eviction::kAllCandidates);
+      !replica.ok()) {
+    missing_replicas_[config.volume_id()] = config;
+    notify_change(config.volume_id());
+  }
+}
+
+void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& config) {
+  pb::ReplicaRecord& record = replica.record;
+  const bool is_new_epoch = config.epoch() > replica.get_epoch();
+  // Both members of a new pair took part in its cutover. One that has no record of that has lost
+  // it.
+  if (is_named_by(config) && record.is_candidate()) {
+    record.set_is_stale(record.completed_epoch() == 0 &&
+                        !is_bug_injected("promote_incomplete_copy"));
+    record.set_cutover_epoch(record.completed_epoch());
+    record.set_is_candidate(false);
+    record.set_is_standby(false);
+  } else if (is_named_by(config) && !have_same_members(config, record.config())) {
+    if (!replica.is_sealed() && !is_bug_injected("skip_seal")) record.set_is_stale(true);
+    record.set_cutover_epoch(replica.get_epoch());
+  }
+  // A candidate that lost its race keeps its chunks for the next attempt.
+  if (is_new_epoch) record.set_completed_epoch(0);
+  const bool is_forced_detach =
+      config.forced_detach_number() > record.config().forced_detach_number();
+  replica.has_every_write &=
+      config.primary().node_id() == node_id_ && config.epoch() <= replica.get_epoch() + 1;
+  if (replica.has_every_write) record.set_settled_attachment_number(config.attachment_number());
+  *record.mutable_config() = config;
+  replica.role = derive_role(record);
+  save_record(replica);
+  grow_replica(replica, replica.is_member() ? Eviction::kAllCandidates : Eviction::kNone);
+  if (is_new_epoch) replica.is_peer_unusable = false;
+  if (is_new_epoch || is_forced_detach || !replica.is_intact()) unpair_replica(replica);
+}
+
+void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
+                                std::vector<std::uint64_t> bad_blocks) {
+  for (WriteObserver* observer : replica.write_observers) observer->observe_write(range);
+  ++replica.write_count;
+  if (data.empty()) {
+    store_.write_zeros(replica.id, range);
+  } else {
+    store_.write(replica.id, range.offset, std::move(data), std::move(bad_blocks));
+  }
+}
+
+void ReplicaTable::commit_writes(Replica& replica, Sequence sequence) {
+  sequence = std::min(sequence, replica.stored->last_sequence);
+  if (sequence > replica.stored->committed_sequence) store_.commit(replica.id, sequence);
+}
+
+void ReplicaTable::pair_replica(Replica& replica, std::uint64_t peer_attachment_number) {
+  const Sequence sequence = replica.stored->last_sequence;
+  commit_writes(replica, sequence);
+  replica.pairing.state = PairState::kPaired;
+  replica.pairing.local_durable_sequence = sequence;
+  replica.pairing.mirror_durable_sequence = sequence;
+  replica.pairing.announced_sequence = sequence;
+  replica.wants_sync = false;
+  replica.has_paired = true;
+  replica.has_every_write = replica.is_primary();
+  if (replica.record.is_suspect() || replica.may_lack_fenced_writes()) {
+    replica.record.set_is_suspect(false);
+    replica.record.set_settled_attachment_number(
+        replica.is_primary() ? replica.get_config().attachment_number() : peer_attachment_number);
+    save_record(replica);
+  }
+  notify_change(replica.id);
+}
+
+void ReplicaTable::unpair_replica(Replica& replica) {
+  if (replica.is_paired()) replica.unpaired_at = runtime_.get_time();
+  replica.pairing = {};
+  replica.wants_sync = true;
+  notify_change(replica.id);
+}
+
+void ReplicaTable::seal_replica(Replica& replica) {
+  if (is_bug_injected("skip_seal")) return;
+  replica.record.set_sealed_epoch(replica.get_epoch());
+  if (!is_bug_injected("forget_seal")) save_record(replica);
+  unpair_replica(replica);
+}
+
+void ReplicaTable::mark_stale(Replica& replica) {
+  if (replica.record.is_stale()) return;
+  spdlog::warn("volume {}: this replica has lost acknowledged writes and will be replaced",
+               replica.id);
+  replica.record.set_is_stale(true);
+  save_record(replica);
+  unpair_replica(replica);
+}
+
+Result<Replica*> ReplicaTable::prepare_candidate(const pb::VolumeConfig& config, bool is_standby) {
+  apply_config(config, ConfigSource::kPeer);
+  const Eviction eviction = is_standby ? Eviction::kNone : Eviction::kStandbys;
+  Replica* replica = find_replica(config.volume_id());
+  if (is_named_by(config) || missing_replicas_.contains(config.volume_id()) ||
+      (replica != nullptr && !is_incomplete_candidate(*replica))) {
+    return make_error(StatusCode::kFailedPrecondition, "this node holds volume {}",
+                      config.volume_id());
+  }
+  if (replica == nullptr) {
+    pb::ReplicaRecord record;
+    *record.mutable_config() = config;
+    record.set_is_candidate(true);
+    record.set_is_standby(is_standby);
+    return create_replica(std::move(record), eviction);
+  }
+  if (replica->record.is_standby() != is_standby) {
+    replica->record.set_is_standby(is_standby);
+    save_record(*replica);
+  }
+  grow_replica(*replica, eviction);
+  if (replica->stored->size < config.size_bytes()) {
+    return make_error(StatusCode::kResourceExhausted, "no space to grow volume {}", replica->id);
+  }
+  return replica;
+}
+
+void ReplicaTable::complete_candidate(Replica& replica, Sequence last_sequence) {
+  store_.reset_sequence(replica.id, last_sequence);
+  replica.record.set_completed_epoch(replica.get_epoch());
+  replica.record.set_is_suspect(false);
+  save_record(replica);
+}
+
+void ReplicaTable::evict_candidate(VolumeId id) {
+  const Replica* replica = find_replica(id);
+  if (replica != nullptr && is_incomplete_candidate(*replica)) delete_replica(id);
+}
+
+void ReplicaTable::notify_change(VolumeId id) {
+  changed_ids_.insert(id);
+  if (change_timer_.is_pending()) return;
+  change_timer_.start(Duration::zero(), [this] {
+    for (const VolumeId changed_id : std::exchange(changed_ids_, {})) on_change_(changed_id);
+  });
+}
+
+Replica& ReplicaTable::index_replica(VolumeId id, pb::ReplicaRecord record) {
+  Replica& replica = replicas_[id];
+  replica.id = id;
+  replica.instance = ++last_instance_;
+  replica.role = derive_role(record);
+  replica.record = std::move(record);
+  replica.stored = store_.find_replica(id);
+  replica.unpaired_at = runtime_.get_time();
+  replica_index_[id] = &replica;
+  notify_change(id);
+  return replica;
+}
+
+Result<Replica*> ReplicaTable::create_replica(pb::ReplicaRecord record, Eviction eviction) {
+  const VolumeId id = record.config().volume_id();
+  Status status;
+  do {
+    status = store_.create_replica(id, record.config().size_bytes(), record.SerializeAsString());
+  } while (absl::IsResourceExhausted(status) && evict_one_candidate(eviction));
+  BULKHEAD_RETURN_IF_ERROR(status);
+  Replica& replica = index_replica(id, std::move(record));
+  save_record(replica);
+  return &replica;
+}
+
+void ReplicaTable::grow_replica(Replica& replica, Eviction eviction) {
+  const std::uint64_t size = replica.get_config().size_bytes();
+  if (replica.role == ReplicaRole::kRetained || replica.stored->size >= size) return;
+  while (!store_.grow_replica(replica.id, size).ok()) {
+    if (evict_one_candidate(eviction)) continue;
+    if (replica.is_member()) undersized_ids_.insert(replica.id);
+    return;
+  }
+  notify_change(replica.id);
+}
+
+bool ReplicaTable::evict_one_candidate(Eviction eviction) {
+  if (eviction == Eviction::kNone) return false;
+  const Replica* victim = nullptr;
+  for (const auto& [id, replica] : replicas_) {
+    if (!is_incomplete_candidate(replica)) continue;
+    if (replica.record.is_standby() ||
+        (victim == nullptr && eviction == Eviction::kAllCandidates)) {
+      victim = &replica;
+    }
+  }
+  if (victim != nullptr) delete_replica(victim->id);
+  return victim != nullptr;
+}
+
+void ReplicaTable::delete_replica(VolumeId id) {
+  replica_index_.erase(id);
+  replicas_.erase(id);
+  store_.delete_replica(id);
+  notify_change(id);
+  if (!missing_replicas_.empty() || !undersized_ids_.empty()) {
+    allocation_timer_.start(Duration::zero(), [this] { retry_allocations(); });
+  }
+}
+
+void ReplicaTable::retry_allocations() {
+  for (const VolumeId id : std::exchange(undersized_ids_, {})) {
+    Replica* replica = find_replica(id);
+    if (replica != nullptr && replica->is_member()) {
+      grow_replica(*replica, Eviction::kAllCandidates);
+    }
+  }
+  for (const auto& [id, config] : std::exchange(missing_replicas_, {})) create_member(config);
+}
+
+void ReplicaTable::save_record(Replica& replica) {
+  store_.set_replica_metadata(replica.id, replica.record.SerializeAsString());
+  notify_change(replica.id);
+  if (replica.durable_version == replica.get_config().version()) return;
+  store_.flush([this, id = replica.id, instance = replica.instance, epoch = replica.get_epoch(),
+                version = replica.get_config().version()] {
+    Replica* saved = find_replica(id);
+    if (saved == nullptr || saved->instance != instance) return;
+    saved->durable_epoch = epoch;
+    saved->durable_version = version;
+    notify_change(id);
+  });
+}
+
+bool ReplicaTable::is_named_by(const pb::VolumeConfig& config) const {
+  return !config.is_deleted() &&
+         (config.primary().node_id() == node_id_ || config.mirror().node_id() == node_id_);
+}
+
+ReplicaRole ReplicaTable::derive_role(const pb::ReplicaRecord& record) const {
+  if (record.is_candidate()) return ReplicaRole::kCandidate;
+  if (record.config().primary().node_id() == node_id_) return ReplicaRole::kPrimary;
+  if (record.config().mirror().node_id() == node_id_) return ReplicaRole::kMirror;
+  return ReplicaRole::kRetained;
+}
+
+}  // namespace bulkhead

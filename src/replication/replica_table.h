@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <vector>
+
+#include "io/runtime.h"
+#include "replication/replica.h"
+#include "storage/store.h"
+
+namespace bulkhead {
+
+// A node's replicas and the transitions of their durable records.
+//
+// A transition takes effect at once, and everything that bears on safety is checked against the
+// replica at the time of use. The node's services follow afterwards: each derives its work from
+// the replica's present state when `on_change` names the volume.
+class ReplicaTable {
+ public:
+  // Only the controller's configs create replicas: a peer's may be from before a deletion.
+  enum class ConfigSource { kController, kPeer };
+
+  ReplicaTable(Runtime& runtime, Store& store, absl::AnyInvocable<void(VolumeId)> on_change);
+
+  Status load_replicas();
+
+  [[nodiscard]] NodeId get_node_id() const { return node_id_; }
+  Replica* find_replica(VolumeId id);
+  // Null unless the replica is still in the pairing `pairing_id`.
+  Replica* find_pairing(VolumeId id, std::uint64_t pairing_id);
+  std::map<VolumeId, Replica>& get_replicas() { return replicas_; }
+  // The config of a volume that names this node, but for which there was no space; or null.
+  [[nodiscard]] const pb::VolumeConfig* find_missing_replica(VolumeId id) const;
+
+  // Whether the replica holds every acknowledged write, so that it may serve or be copied alone.
+  [[nodiscard]] bool is_trusted(const Replica& replica) const;
+  // Records the controller's check of this disk.
+  void set_disk_verified(bool is_rolled_back);
+
+  void apply_config(const pb::VolumeConfig& config, ConfigSource source);
+  // Appends the next write. Empty `data` zeroes the range.
+  void append_write(Replica& replica, ByteRange range, Buffer data,
+                    std::vector<std::uint64_t> bad_blocks = {});
+  void commit_writes(Replica& replica, Sequence sequence);
+  void pair_replica(Replica& replica, std::uint64_t peer_attachment_number);
+  void unpair_replica(Replica& replica);
+  void seal_replica(Replica& replica);
+  void mark_stale(Replica& replica);
+
+  // Returns the existing candidate or a new one. Fails with kResourceExhausted, or with
+  // kFailedPrecondition if the node holds any other replica of the volume.
+  Result<Replica*> prepare_candidate(const pb::VolumeConfig& config, bool is_standby);
+  void complete_candidate(Replica& replica, Sequence last_sequence);
+  // Does nothing unless the volume's replica is an incomplete candidate.
+  void evict_candidate(VolumeId id);
+
+  void notify_change(VolumeId id);
+
+ private:
+  enum class Eviction { kNone, kStandbys, kAllCandidates };
+
+  Replica& index_replica(VolumeId id, pb::ReplicaRecord record);
+  Result<Replica*> create_replica(pb::ReplicaRecord record, Eviction eviction);
+  void create_member(const pb::VolumeConfig& config);
+  void update_config(Replica& replica, const pb::VolumeConfig& config);
+  void grow_replica(Replica& replica, Eviction eviction);
+  bool evict_one_candidate(Eviction eviction);
+  void delete_replica(VolumeId id);
+  void retry_allocations();
+  void save_record(Replica& replica);
+  [[nodiscard]] bool is_named_by(const pb::VolumeConfig& config) const;
+  [[nodiscard]] ReplicaRole derive_role(const pb::ReplicaRecord& record) const;
+
+  Runtime& runtime_;
+  Store& store_;
+  NodeId node_id_;
+  absl::AnyInvocable<void(VolumeId)> on_change_;
+  std::map<VolumeId, Replica> replicas_;
+  absl::flat_hash_map<VolumeId, Replica*> replica_index_;
+  std::map<VolumeId, pb::VolumeConfig> missing_replicas_;
+  absl::btree_set<VolumeId> undersized_ids_;
+  absl::btree_set<VolumeId> changed_ids_;
+  std::uint64_t last_instance_ = 0;
+  bool is_disk_verified_ = false;
+  bool was_rolled_back_ = false;
+  Timer change_timer_;
+  Timer allocation_timer_;
+};
+
+}  // namespace bulkhead

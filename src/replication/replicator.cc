@@ -1,0 +1,204 @@
+#include "replication/replicator.h"
+
+#include "common/injected_bug.h"
+
+namespace bulkhead {
+namespace {
+
+// Bounds what a rejoin sends and what a read must scan.
+constexpr std::size_t kMaxUncommittedWriteCount = 1024;
+// How far the mirror's committed sequence trails when no write follows to carry it.
+constexpr Duration kActivityInterval = std::chrono::milliseconds(50);
+
+bool is_attachment_current(const Replica& replica, std::uint64_t attachment_number) {
+  return attachment_number >= replica.get_config().attachment_number();
+}
+
+}  // namespace
+
+Replicator::Replicator(Runtime& runtime, Store& store, ReplicaTable& replicas,
+                       InboundPeers& inbound, absl::AnyInvocable<void(Replica&)> on_progress)
+    : runtime_(runtime),
+      store_(store),
+      replicas_(replicas),
+      inbound_(inbound),
+      on_progress_(std::move(on_progress)),
+      flush_timer_(runtime),
+      activity_timer_(runtime) {}
+
+bool Replicator::can_submit_write(const Replica& replica) {
+  return replica.is_paired() && replica.link->get_state() == PeerLink::State::kUp &&
+         replica.stored->uncommitted_writes.size() < kMaxUncommittedWriteCount;
+}
+
+Sequence Replicator::submit_write(Replica& replica, ByteRange range, Buffer data) {
+  const Sequence sequence = replica.stored->last_sequence + 1;
+  pb::PeerMessage message = make_peer_message(replica.id, replica.pairing.id);
+  pb::ReplicatedWrite& write = *message.mutable_write();
+  write.set_sequence(sequence);
+  write.set_offset(range.offset);
+  write.set_length(range.length);
+  write.set_committed_sequence(replica.stored->committed_sequence);
+  write.set_attachment_number(replica.get_config().attachment_number());
+  replica.pairing.announced_sequence = write.committed_sequence();
+  send_to_mirror(replica, message, data);
+  replicas_.append_write(replica, range, std::move(data));
+  add_to_flush_batch(replica);
+  return sequence;
+}
+
+void Replicator::request_confirmation(Replica& replica) {
+  if (!replica.is_paired() || replica.pairing.is_confirmation_pending) return;
+  replica.pairing.is_confirmation_pending = true;
+  pb::PeerMessage message = make_peer_message(replica.id, replica.pairing.id);
+  message.mutable_confirm()->set_number(++replica.requested_confirmation);
+  message.mutable_confirm()->set_attachment_number(replica.get_config().attachment_number());
+  send_to_mirror(replica, message, {});
+}
+
+void Replicator::send_to_mirror(Replica& replica, const pb::PeerMessage& message, Buffer payload) {
+  // The mirror needs the volume's size and attachment before the writes that depend on them.
+  if (replica.pairing.announced_version != replica.get_config().version()) {
+    replica.pairing.announced_version = replica.get_config().version();
+    pb::PeerMessage notice = make_peer_message(replica.id, replica.pairing.id);
+    *notice.mutable_config() = replica.get_config();
+    replica.link->send(notice);
+  }
+  replica.link->send(message, std::move(payload));
+  replica.link->expect_reply();
+  if (!std::exchange(replica.is_replicating, true)) active_ids_.push_back(replica.id);
+  if (!activity_timer_.is_pending()) {
+    activity_timer_.start(kActivityInterval, [this] { check_active_replicas(); });
+  }
+}
+
+void Replicator::handle_primary_message(NodeId sender, const pb::PeerMessage& message,
+                                        Buffer payload) {
+  // Leaving a pairing tells the primary, so a message of an earlier one needs no answer.
+  Replica* replica = replicas_.find_pairing(message.volume_id(), message.exchange_id());
+  if (replica == nullptr || !replica->is_paired() || replica->is_primary()) return;
+  if (message.has_write()) {
+    const pb::ReplicatedWrite& write = message.write();
+    if (!is_next_write(*replica, write, payload)) return replicas_.unpair_replica(*replica);
+    replicas_.commit_writes(*replica, write.committed_sequence());
+    replicas_.append_write(*replica, {write.offset(), write.length()}, std::move(payload));
+    if (is_bug_injected("acknowledge_before_mirror_flush")) {
+      return handle_durable(*replica, write.sequence());
+    }
+    add_to_flush_batch(*replica);
+  } else if (message.has_confirm()) {
+    if (!is_attachment_current(*replica, message.confirm().attachment_number())) {
+      return replicas_.unpair_replica(*replica);
+    }
+    pb::PeerMessage reply = make_peer_message(replica->id, replica->pairing.id);
+    reply.set_confirmed_number(message.confirm().number());
+    inbound_.send(sender, reply);
+  } else {
+    replicas_.commit_writes(*replica, message.committed_sequence());
+  }
+}
+
+bool Replicator::is_next_write(const Replica& replica, const pb::ReplicatedWrite& write,
+                               const Buffer& payload) {
+  return write.sequence() == replica.stored->last_sequence + 1 &&
+         replica.contains({write.offset(), write.length()}) &&
+         (payload.empty() || payload.size() == write.length()) &&
+         is_attachment_current(replica, write.attachment_number());
+}
+
+void Replicator::handle_mirror_message(const pb::PeerMessage& message) {
+  Replica* replica = replicas_.find_pairing(message.volume_id(), message.exchange_id());
+  if (replica == nullptr || !replica->is_paired() || !replica->is_primary()) return;
+  if (message.has_confirmed_number()) {
+    replica->pairing.is_confirmation_pending = false;
+    replica->received_confirmation = message.confirmed_number();
+    on_progress_(*replica);
+  } else {
+    replica->pairing.mirror_durable_sequence = message.durable_sequence();
+    advance_commit(*replica);
+  }
+}
+
+void Replicator::add_to_flush_batch(Replica& replica) {
+  if (std::exchange(replica.is_in_flush_batch, true)) return;
+  unflushed_ids_.push_back(replica.id);
+  if (!flush_timer_.is_pending()) flush_timer_.start(Duration::zero(), [this] { flush_batch(); });
+}
+
+// One flush, and one acknowledgement for each volume, covers all writes of a loop iteration.
+void Replicator::flush_batch() {
+  struct Entry {
+    VolumeId id;
+    std::uint64_t pairing_id;
+    Sequence sequence;
+  };
+  std::vector<Entry> entries;
+  entries.reserve(unflushed_ids_.size());
+  for (const VolumeId id : unflushed_ids_) {
+    Replica* replica = replicas_.find_replica(id);
+    if (replica == nullptr) continue;
+    replica->is_in_flush_batch = false;
+    entries.push_back({id, replica->pairing.id, replica->stored->last_sequence});
+  }
+  unflushed_ids_.clear();
+  store_.flush([this, entries = std::move(entries)] {
+    for (const Entry& entry : entries) {
+      Replica* replica = replicas_.find_pairing(entry.id, entry.pairing_id);
+      if (replica != nullptr && replica->is_paired()) handle_durable(*replica, entry.sequence);
+    }
+  });
+}
+
+void Replicator::handle_durable(Replica& replica, Sequence sequence) {
+  if (replica.is_primary()) {
+    replica.pairing.local_durable_sequence = sequence;
+    return advance_commit(replica);
+  }
+  pb::PeerMessage message = make_peer_message(replica.id, replica.pairing.id);
+  message.set_durable_sequence(sequence);
+  inbound_.send(replica.get_peer().node_id(), message);
+}
+
+void Replicator::advance_commit(Replica& replica) {
+  const Pairing& pairing = replica.pairing;
+  Sequence sequence = std::min(pairing.local_durable_sequence, pairing.mirror_durable_sequence);
+  if (is_bug_injected("acknowledge_without_mirror")) sequence = pairing.local_durable_sequence;
+  if (sequence <= replica.stored->committed_sequence) return;
+  replicas_.commit_writes(replica, sequence);
+  on_progress_(replica);
+}
+
+// Runs only while writes flow. Sends trailing watermarks and feeds the failure detectors.
+void Replicator::check_active_replicas() {
+  const Time now = runtime_.get_time();
+  std::erase_if(active_ids_, [&](VolumeId id) {
+    Replica* replica = replicas_.find_replica(id);
+    if (replica == nullptr) return true;
+    replica->is_replicating = false;
+    if (!replica->is_paired() || !replica->is_primary()) return true;
+    Pairing& pairing = replica->pairing;
+    const StoredReplica& stored = *replica->stored;
+    if (pairing.announced_sequence < stored.committed_sequence) {
+      pairing.announced_sequence = stored.committed_sequence;
+      pb::PeerMessage message = make_peer_message(id, pairing.id);
+      message.set_committed_sequence(stored.committed_sequence);
+      replica->link->send(message);
+    }
+    if (pairing.mirror_durable_sequence < pairing.sampled_sequence) {
+      replica->link->get_slowness().record_wait(pairing.sampled_at, now);
+    } else {
+      pairing.sampled_sequence = stored.last_sequence;
+      pairing.sampled_at = now;
+    }
+    if (pairing.mirror_durable_sequence < stored.last_sequence || pairing.is_confirmation_pending) {
+      replica->link->expect_reply();
+    }
+    replica->is_replicating = !stored.uncommitted_writes.empty() || pairing.is_confirmation_pending;
+    return !replica->is_replicating;
+  });
+  if (!active_ids_.empty()) {
+    activity_timer_.start(kActivityInterval, [this] { check_active_replicas(); });
+  }
+}
+
+}  // namespace bulkhead

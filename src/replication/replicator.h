@@ -1,0 +1,50 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/inbound_peers.h"
+#include "replication/replica_table.h"
+
+namespace bulkhead {
+
+// The write path of paired replicas, on the primary and on the mirror, and the mirror's
+// confirmations of the primary's role.
+class Replicator {
+ public:
+  // `on_progress` runs when a primary's committed sequence or received confirmation has advanced.
+  Replicator(Runtime& runtime, Store& store, ReplicaTable& replicas, InboundPeers& inbound,
+             absl::AnyInvocable<void(Replica&)> on_progress);
+
+  // False also while the mirror is late: what is not logged meanwhile needs no catch-up.
+  [[nodiscard]] static bool can_submit_write(const Replica& replica);
+  // The write may be acknowledged once the committed sequence reaches the returned number. Empty
+  // `data` zeroes the range.
+  Sequence submit_write(Replica& replica, ByteRange range, Buffer data);
+  // Does nothing if a confirmation is pending or the replica is not paired.
+  void request_confirmation(Replica& replica);
+
+  void handle_primary_message(NodeId sender, const pb::PeerMessage& message, Buffer payload);
+  void handle_mirror_message(const pb::PeerMessage& message);
+
+ private:
+  void send_to_mirror(Replica& replica, const pb::PeerMessage& message, Buffer payload);
+  static bool is_next_write(const Replica& replica, const pb::ReplicatedWrite& write,
+                            const Buffer& payload);
+  void add_to_flush_batch(Replica& replica);
+  void flush_batch();
+  void handle_durable(Replica& replica, Sequence sequence);
+  void advance_commit(Replica& replica);
+  void check_active_replicas();
+
+  Runtime& runtime_;
+  Store& store_;
+  ReplicaTable& replicas_;
+  InboundPeers& inbound_;
+  absl::AnyInvocable<void(Replica&)> on_progress_;
+  std::vector<VolumeId> unflushed_ids_;
+  std::vector<VolumeId> active_ids_;
+  Timer flush_timer_;
+  Timer activity_timer_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,263 @@
+#include "server/client_service.h"
+
+#include "common/injected_bug.h"
+#include "security/crypto.h"
+
+namespace bulkhead {
+namespace {
+
+// Replies that a client does not read must not fill the server's memory.
+constexpr std::size_t kMaxUnsentBytes = 512 * kMiB;
+constexpr std::size_t kMaxWatchCountPerVolume = 8;
+constexpr int kMaxRequestSize = 1024;
+
+pb::ServerMessage make_reply(const pb::ClientMessage& request) {
+  pb::ServerMessage reply;
+  reply.set_volume_id(request.volume_id());
+  reply.set_request_id(request.request_id());
+  return reply;
+}
+
+}  // namespace
+
+void ClientService::add_connection(std::unique_ptr<Connection> connection) {
+  const ClientId id = ++last_client_id_;
+  connection->set_handlers(
+      {.on_frame = [this, id](Frame frame) { handle_frame(id, std::move(frame)); },
+       .on_closed = [this, id](const Status&) { close_connection(id); }});
+  connections_[id] = std::move(connection);
+}
+
+void ClientService::handle_frame(ClientId client_id, Frame frame) {
+  Connection& connection = *connections_.at(client_id);
+  pb::ClientMessage request;
+  if (frame.message.size() > kMaxRequestSize || !frame.parse_into(request) ||
+      connection.get_unsent_bytes() > kMaxUnsentBytes) {
+    return close_connection(client_id);
+  }
+  switch (request.body_case()) {
+    case pb::ClientMessage::kIo:
+      return handle_io(client_id, request, std::move(frame.payload));
+    case pb::ClientMessage::kOpen:
+      return handle_open(client_id, request);
+    case pb::ClientMessage::kWatch:
+      return handle_watch(client_id, request);
+    case pb::ClientMessage::kRelease:
+      remove_watch(client_id, request.volume_id());
+      if (find_session(client_id, request) != nullptr) sessions_.erase(request.volume_id());
+      return;
+    case pb::ClientMessage::kPing: {
+      pb::ServerMessage reply = make_reply(request);
+      reply.mutable_pong();
+      return connection.send(reply);
+    }
+    case pb::ClientMessage::BODY_NOT_SET:
+      return close_connection(client_id);
+  }
+}
+
+Replica* ClientService::find_member(VolumeId id) {
+  Replica* replica = context_.replicas.find_replica(id);
+  return replica != nullptr && replica->is_member() ? replica : nullptr;
+}
+
+ClientService::Access ClientService::check_access(const Replica& replica, const pb::Open& open) {
+  const pb::VolumeConfig& config = replica.get_config();
+  if (open.attachment_number() > config.attachment_number()) return Access::kNotYetKnown;
+  const bool is_current =
+      open.attachment_number() == config.attachment_number() &&
+      !config.attachment_secret().empty() &&
+      is_equal_in_constant_time(open.attachment_secret(), config.attachment_secret());
+  return is_current ? Access::kGranted : Access::kFenced;
+}
+
+// A degraded primary without a lease can prove nothing, so its clients should look elsewhere.
+bool ClientService::can_serve(const Replica& replica) const {
+  return replica.is_primary() && context_.replicas.is_trusted(replica) &&
+         (!replica.degraded_at || context_.lease.is_valid(context_.runtime.get_time()) ||
+          is_bug_injected("skip_primary_proof"));
+}
+
+bool ClientService::can_open(const Replica& replica, const pb::Open& open) const {
+  return can_serve(replica) && replica.durable_epoch == replica.get_epoch() &&
+         replica.get_epoch() >= open.epoch() &&
+         replica.stored->last_sequence >= open.acknowledged_sequence();
+}
+
+void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& request) {
+  const VolumeId id = request.volume_id();
+  remove_watch(client_id, id);
+  Replica* replica = find_member(id);
+  const Access access = replica ? check_access(*replica, request.open()) : Access::kNotYetKnown;
+  if (access != Access::kGranted || !can_open(*replica, request.open())) {
+    return refuse_request(client_id, request, replica, access);
+  }
+  end_session(id, pb::Closed::REPLACED, "a later session has opened the volume");
+  context_.replicas.commit_writes(*replica, request.open().acknowledged_sequence());
+  Connection& connection = *connections_.at(client_id);
+  sessions_[id] = {client_id,
+                   std::make_unique<Session>(context_, *replica, connection, request.request_id())};
+  pb::ServerMessage reply = make_reply(request);
+  reply.set_session_id(request.request_id());
+  *reply.mutable_opened()->mutable_config() = replica->get_config();
+  connection.send(reply);
+}
+
+void ClientService::refuse_request(ClientId client_id, const pb::ClientMessage& request,
+                                   const Replica* replica, Access access) {
+  pb::ServerMessage reply = make_reply(request);
+  pb::Closed& closed = *reply.mutable_closed();
+  if (access == Access::kFenced) {
+    closed.set_reason(pb::Closed::FENCED);
+    closed.set_message("the attachment has ended, or its secret is wrong");
+  } else {
+    closed.set_message("this node does not serve the volume now");
+  }
+  if (access == Access::kGranted) *closed.mutable_config() = replica->get_config();
+  connections_.at(client_id)->send(reply);
+}
+
+void ClientService::handle_watch(ClientId client_id, const pb::ClientMessage& request) {
+  const VolumeId id = request.volume_id();
+  remove_watch(client_id, id);
+  Watch watch{.client_id = client_id, .request = request};
+  if (try_answer_watch(watch)) return;
+  Replica& replica = *find_member(id);
+  const Access access = check_access(replica, request.watch().open());
+  if (access != Access::kGranted && watches_.count(id) >= kMaxWatchCountPerVolume) {
+    return refuse_request(client_id, request, &replica, access);
+  }
+  if (access == Access::kGranted) {
+    if (request.watch().has_waiting_writer()) watch.writer_arrived_at = context_.runtime.get_time();
+    if (replica.link) replica.link->expect_reply();
+    context_.replicas.notify_change(id);
+  }
+  watches_.emplace(id, std::move(watch));
+}
+
+bool ClientService::try_answer_watch(const Watch& watch) {
+  const pb::Open& open = watch.request.watch().open();
+  const Replica* replica = find_member(watch.request.volume_id());
+  const Access access = replica ? check_access(*replica, open) : Access::kNotYetKnown;
+  if (replica == nullptr || access == Access::kFenced) {
+    refuse_request(watch.client_id, watch.request, replica, access);
+    return true;
+  }
+  if (access != Access::kGranted) return false;
+  // A new primary answers once it can serve, which spares the client a refused Open.
+  const bool is_becoming_ready =
+      can_serve(*replica) && replica->durable_epoch != replica->get_epoch();
+  if (!can_open(*replica, open) && (replica->get_epoch() <= open.epoch() || is_becoming_ready)) {
+    return false;
+  }
+  pb::ServerMessage reply = make_reply(watch.request);
+  *reply.mutable_config_changed()->mutable_config() = replica->get_config();
+  connections_.at(watch.client_id)->send(reply);
+  return true;
+}
+
+void ClientService::remove_watch(ClientId client_id, VolumeId id) {
+  for (auto [watch, end] = watches_.equal_range(id); watch != end; ++watch) {
+    if (watch->second.client_id != client_id) continue;
+    watches_.erase(watch);
+    return;
+  }
+}
+
+Session* ClientService::find_session(ClientId client_id, const pb::ClientMessage& request) {
+  const auto found = sessions_.find(request.volume_id());
+  if (found == sessions_.end()) return nullptr;
+  Session* session = found->second.session.get();
+  const bool is_owner =
+      found->second.client_id == client_id && session->get_id() == request.session_id();
+  return is_owner || is_bug_injected("accept_delayed_write") ? session : nullptr;
+}
+
+// The client of an ended session has been told so, or will be by update_replica().
+void ClientService::handle_io(ClientId client_id, const pb::ClientMessage& request,
+                              Buffer payload) {
+  Session* session = find_session(client_id, request);
+  Replica* replica = session != nullptr ? session->find_replica() : nullptr;
+  if (replica == nullptr) return;
+  const Status status =
+      session->submit_request(*replica, request.request_id(), request.io(), std::move(payload));
+  if (!status.ok()) end_session(replica->id, pb::Closed::INVALID, get_message(status));
+}
+
+void ClientService::update_replica(VolumeId id) {
+  if (const auto found = sessions_.find(id); found != sessions_.end()) {
+    Session& session = *found->second.session;
+    Replica* replica = session.find_replica();
+    if (replica != nullptr && can_serve(*replica)) {
+      session.update_config(*replica);
+      session.advance(*replica);
+    } else {
+      end_session(id, pb::Closed::NOT_SERVING, "this node no longer serves the volume");
+    }
+  }
+  for (auto [watch, end] = watches_.equal_range(id); watch != end;) {
+    watch = try_answer_watch(watch->second) ? watches_.erase(watch) : std::next(watch);
+  }
+}
+
+void ClientService::advance_session(Replica& replica) {
+  const auto found = sessions_.find(replica.id);
+  if (found != sessions_.end() && found->second.session->find_replica() != nullptr) {
+    found->second.session->advance(replica);
+  }
+}
+
+void ClientService::advance_all_sessions() {
+  for (auto& [id, active] : sessions_) {
+    if (Replica* replica = active.session->find_replica()) active.session->advance(*replica);
+  }
+}
+
+void ClientService::end_session(VolumeId id, pb::Closed::Reason reason,
+                                const std::string& message) {
+  const auto node = sessions_.extract(id);
+  if (!node) return;
+  const Session& session = *node.mapped().session;
+  pb::ServerMessage notice;
+  notice.set_volume_id(id);
+  notice.set_session_id(session.get_id());
+  pb::Closed& closed = *notice.mutable_closed();
+  closed.set_reason(reason);
+  closed.set_message(message);
+  if (const Replica* replica = find_member(id)) {
+    if (replica->get_config().attachment_number() == session.get_attachment_number()) {
+      *closed.mutable_config() = replica->get_config();
+    } else {
+      closed.set_reason(pb::Closed::FENCED);
+      closed.set_message("the attachment has ended");
+    }
+  }
+  session.get_connection().send(notice);
+}
+
+void ClientService::close_connection(ClientId client_id) {
+  const auto is_owned = [client_id](const auto& entry) {
+    return entry.second.client_id == client_id;
+  };
+  std::erase_if(sessions_, is_owned);
+  std::erase_if(watches_, is_owned);
+  connections_.erase(client_id);
+}
+
+void ClientService::close_connections() {
+  sessions_.clear();
+  watches_.clear();
+  connections_.clear();
+}
+
+std::optional<Time> ClientService::get_writer_arrival(const Replica& replica) const {
+  if (const auto found = sessions_.find(replica.id); found != sessions_.end()) {
+    if (const auto arrival = found->second.session->get_writer_arrival(replica)) return arrival;
+  }
+  for (auto [watch, end] = watches_.equal_range(replica.id); watch != end; ++watch) {
+    if (watch->second.writer_arrived_at) return watch->second.writer_arrived_at;
+  }
+  return std::nullopt;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+
+#include "server/session.h"
+
+namespace bulkhead {
+
+// Serves data.proto: authorizes clients, and opens and ends their sessions and watches.
+class ClientService {
+ public:
+  explicit ClientService(SessionContext context) : context_(context) {}
+
+  void add_connection(std::unique_ptr<Connection> connection);
+  void update_replica(VolumeId id);
+  // Call when a replica's committed sequence or confirmation has advanced.
+  void advance_session(Replica& replica);
+  // Call when the lease is regained.
+  void advance_all_sessions();
+  void close_connections();
+
+  // When the oldest request arrived that waits for the volume to have two replicas, if any.
+  [[nodiscard]] std::optional<Time> get_writer_arrival(const Replica& replica) const;
+
+ private:
+  using ClientId = std::uint64_t;
+
+  struct ActiveSession {
+    ClientId client_id = 0;
+    std::unique_ptr<Session> session;
+  };
+  struct Watch {
+    ClientId client_id = 0;
+    pb::ClientMessage request;
+    std::optional<Time> writer_arrived_at;
+  };
+  enum class Access { kGranted, kNotYetKnown, kFenced };
+
+  static Access check_access(const Replica& replica, const pb::Open& open);
+  [[nodiscard]] bool can_serve(const Replica& replica) const;
+  [[nodiscard]] bool can_open(const Replica& replica, const pb::Open& open) const;
+  Replica* find_member(VolumeId id);
+
+  void handle_frame(ClientId client_id, Frame frame);
+  void handle_open(ClientId client_id, const pb::ClientMessage& request);
+  void handle_watch(ClientId client_id, const pb::ClientMessage& request);
+  void handle_io(ClientId client_id, const pb::ClientMessage& request, Buffer payload);
+  Session* find_session(ClientId client_id, const pb::ClientMessage& request);
+  // Returns whether the watch was answered.
+  bool try_answer_watch(const Watch& watch);
+  void remove_watch(ClientId client_id, VolumeId id);
+  void end_session(VolumeId id, pb::Closed::Reason reason, const std::string& message);
+  void refuse_request(ClientId client_id, const pb::ClientMessage& request, const Replica* replica,
+                      Access access);
+  void close_connection(ClientId client_id);
+
+  SessionContext context_;
+  ClientId last_client_id_ = 0;
+  absl::flat_hash_map<ClientId, std::unique_ptr<Connection>> connections_;
+  std::map<VolumeId, ActiveSession> sessions_;
+  std::multimap<VolumeId, Watch> watches_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,200 @@
+#include "server/controller_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/timing.h"
+
+namespace bulkhead {
+
+ControllerSession::ControllerSession(Runtime& runtime, Network& network, LeaderOptions leader,
+                                     Store& store, ReplicaTable& replicas, PeerLinks& peers,
+                                     Lease& lease, pb::NodeDescription description,
+                                     Handlers handlers)
+    : runtime_(runtime),
+      store_(store),
+      replicas_(replicas),
+      peers_(peers),
+      lease_(lease),
+      description_(std::move(description)),
+      handlers_(std::move(handlers)),
+      heartbeats_(runtime, kHeartbeatInterval,
+                  [this](std::uint64_t number) { send_heartbeat(number); }),
+      link_(runtime, network, std::move(leader),
+            {.on_connecting = [this] { send_registration(false); },
+             .on_frame = [this](const Frame& frame) { handle_frame(frame); },
+             .on_disconnected = [this](const Status& status) { handle_disconnect(status); }}) {}
+
+Status ControllerSession::start() {
+  if (!durable_state_.ParseFromString(store_.get_node_metadata())) {
+    return make_error(StatusCode::kDataLoss, "the node's state record is malformed");
+  }
+  if (!durable_state_.has_end_position()) {
+    durable_state_.set_end_position(store_.get_durable_position());
+    store_.set_node_metadata(durable_state_.SerializeAsString());
+  }
+  link_.start();
+  return {};
+}
+
+pb::DiskMark ControllerSession::get_mark() const {
+  pb::DiskMark mark;
+  mark.set_incarnation(durable_state_.incarnation());
+  mark.set_position(durable_state_.has_end_position() ? durable_state_.end_position()
+                                                      : store_.get_durable_position());
+  return mark;
+}
+
+void ControllerSession::send_registration(bool includes_configs) {
+  pb::NodeToController message;
+  pb::Register& registration = *message.mutable_registration();
+  *registration.mutable_description() = description_;
+  *registration.mutable_mark() = get_mark();
+  for (const auto& [id, replica] : replicas_.get_replicas()) {
+    registration.add_volume_ids(id);
+    registration.add_versions(replica.durable_version);
+    if (includes_configs) *registration.add_configs() = replica.get_config();
+  }
+  link_.send(message);
+  link_.expect_frame();
+}
+
+void ControllerSession::handle_frame(const Frame& frame) {
+  pb::ControllerToNode message;
+  if (!frame.parse_into(message)) return link_.reconnect(absl::InternalError("malformed message"));
+  if (message.has_registered()) handle_registered(message.registered());
+  if (message.has_update()) handle_update(message.update());
+  if (message.has_lease()) handle_lease(message.lease());
+}
+
+void ControllerSession::handle_registered(const pb::Registered& registered) {
+  if (registered.wants_configs()) return send_registration(true);
+  link_.reset_backoff();
+  // A lease vouches only for the configs of its own connection.
+  lease_ = {};
+  if (registered.is_rolled_back()) {
+    spdlog::warn("this disk is older than the controller has seen it; its replicas are suspect");
+  }
+  replicas_.set_disk_verified(registered.is_rolled_back());
+  for (const pb::VolumeConfig& config : registered.configs()) {
+    replicas_.apply_config(config, ReplicaTable::ConfigSource::kController);
+  }
+  for (const NodeId node_id : registered.down_node_ids()) peers_.suspect_peer(node_id);
+
+  // The log orders this after the suspect marks, so a crash cannot keep one without the other.
+  pb::NodeState state;
+  state.set_incarnation(registered.incarnation());
+  store_.set_node_metadata(state.SerializeAsString());
+  store_.flush([this, state] { durable_state_ = state; });
+  run_after_flush([this] {
+    spdlog::info("registered with the controller as node {:016x}, incarnation {}",
+                 store_.get_node_id(), durable_state_.incarnation());
+    is_registered_ = true;
+    for (const auto& [id, replica] : replicas_.get_replicas()) update_replica(id);
+    unreported_ids_.clear();
+    for (const auto& [id, condition] : conditions_) unreported_ids_.insert(id);
+    heartbeats_.start();
+    handlers_.on_registered();
+  });
+}
+
+void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
+  for (const pb::VolumeConfig& config : update.configs()) {
+    replicas_.apply_config(config, ReplicaTable::ConfigSource::kController);
+  }
+  for (const NodeId node_id : update.down_node_ids()) peers_.suspect_peer(node_id);
+  for (const NodeId node_id : update.up_node_ids()) peers_.retry_peer(node_id);
+  const bool is_awaited =
+      !update.configs().empty() || (update.down_node_ids().empty() && update.up_node_ids().empty());
+  run_after_flush([this, number = update.number(), is_awaited] {
+    applied_update_number_ = number;
+    if (is_awaited) heartbeats_.send_soon();
+  });
+}
+
+void ControllerSession::handle_lease(const pb::Lease& lease) {
+  const std::optional<Time> sent_at = heartbeats_.find_sending_time(lease.heartbeat_number());
+  if (!sent_at || is_stopped_) return;
+  const bool was_valid = lease_.is_valid(runtime_.get_time());
+  lease_.expires_at = std::max(lease_.expires_at, *sent_at + kLeaseTerm);
+  if (!was_valid) handlers_.on_lease_regained();
+}
+
+void ControllerSession::handle_disconnect(const Status& status) {
+  if (is_registered_) spdlog::warn("lost the controller: {}", get_message(status));
+  ++connection_number_;
+  is_registered_ = false;
+  applied_update_number_ = 0;
+  heartbeats_.stop();
+}
+
+void ControllerSession::run_after_flush(Callback callback) {
+  store_.flush([this, number = connection_number_, callback = std::move(callback)]() mutable {
+    if (number == connection_number_) callback();
+  });
+}
+
+pb::ReplicaCondition ControllerSession::derive_condition(VolumeId id) const {
+  pb::ReplicaCondition condition;
+  condition.set_volume_id(id);
+  const Replica* replica = replicas_.find_replica(id);
+  if (const pb::VolumeConfig* missing = replicas_.find_missing_replica(id)) {
+    condition.set_epoch(missing->epoch());
+    condition.set_state(pb::ReplicaCondition::UNUSABLE);
+  } else if (replica != nullptr) {
+    condition.set_epoch(replica->get_epoch());
+    if (replica->is_member() && !replicas_.is_trusted(*replica)) {
+      condition.set_state(pb::ReplicaCondition::UNUSABLE);
+    } else if (replica->is_member() && replica->degraded_at) {
+      condition.set_state(pb::ReplicaCondition::LONE);
+    }
+  }
+  return condition;
+}
+
+void ControllerSession::update_replica(VolumeId id) {
+  const pb::ReplicaCondition condition = derive_condition(id);
+  if (condition.state() == pb::ReplicaCondition::PAIRED) {
+    if (conditions_.erase(id) == 0) return;
+  } else {
+    const pb::ReplicaCondition old = std::exchange(conditions_[id], condition);
+    if (old.state() == condition.state() && old.epoch() == condition.epoch()) return;
+  }
+  unreported_ids_.insert(id);
+  heartbeats_.send_soon();
+}
+
+void ControllerSession::send_heartbeat(std::uint64_t number) {
+  pb::NodeToController message;
+  pb::Heartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.set_number(number);
+  *heartbeat.mutable_mark() = get_mark();
+  heartbeat.set_applied_update_number(applied_update_number_);
+  for (const VolumeId id : std::exchange(unreported_ids_, {})) {
+    const auto found = conditions_.find(id);
+    *heartbeat.add_conditions() = found != conditions_.end() ? found->second : derive_condition(id);
+  }
+  heartbeat.set_is_resigning(handlers_.is_resigning());
+  heartbeat.set_is_stopped(is_stopped_);
+  link_.send(message);
+  link_.expect_frame();
+}
+
+void ControllerSession::announce_stop() {
+  is_stopped_ = true;
+  lease_ = {};
+  if (is_registered_) heartbeats_.start();
+}
+
+void ControllerSession::send_proposal(const pb::Proposal& proposal) {
+  pb::NodeToController message;
+  *message.mutable_proposal() = proposal;
+  if (is_registered_) link_.send(message);
+}
+
+void ControllerSession::query_configs(const std::vector<VolumeId>& ids) {
+  pb::NodeToController message;
+  message.mutable_query()->mutable_volume_ids()->Add(ids.begin(), ids.end());
+  if (is_registered_) link_.send(message);
+}
+
+}  // namespace bulkhead

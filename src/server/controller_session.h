@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/leader_link.h"
+#include "protocol/membership.pb.h"
+#include "replication/lease.h"
+#include "replication/replica_table.h"
+#include "server/periodic_sender.h"
+
+namespace bulkhead {
+
+// The node's side of membership.proto: registration, heartbeats, the lease and config updates.
+class ControllerSession {
+ public:
+  struct Handlers {
+    Callback on_lease_regained;
+    Callback on_registered;
+    absl::AnyInvocable<bool()> is_resigning;
+  };
+
+  ControllerSession(Runtime& runtime, Network& network, LeaderOptions leader, Store& store,
+                    ReplicaTable& replicas, PeerLinks& peers, Lease& lease,
+                    pb::NodeDescription description, Handlers handlers);
+
+  Status start();
+  void update_replica(VolumeId id);
+  void send_heartbeat_soon() { heartbeats_.send_soon(); }
+  // Gives up the lease for good. The node has stopped serving, and its store is durable.
+  void announce_stop();
+
+  // Both drop the message unless the node is registered.
+  void send_proposal(const pb::Proposal& proposal);
+  void query_configs(const std::vector<VolumeId>& ids);
+
+ private:
+  void send_registration(bool includes_configs);
+  void handle_frame(const Frame& frame);
+  void handle_registered(const pb::Registered& registered);
+  void handle_update(const pb::ConfigUpdate& update);
+  void handle_lease(const pb::Lease& lease);
+  void handle_disconnect(const Status& status);
+  void send_heartbeat(std::uint64_t number);
+  [[nodiscard]] pb::DiskMark get_mark() const;
+  [[nodiscard]] pb::ReplicaCondition derive_condition(VolumeId id) const;
+  // Runs `callback` once the store is durable, unless the connection has changed by then.
+  void run_after_flush(Callback callback);
+
+  Runtime& runtime_;
+  Store& store_;
+  ReplicaTable& replicas_;
+  PeerLinks& peers_;
+  Lease& lease_;
+  pb::NodeDescription description_;
+  Handlers handlers_;
+
+  pb::NodeState durable_state_;
+  std::uint64_t connection_number_ = 0;
+  bool is_registered_ = false;
+  bool is_stopped_ = false;
+  std::uint64_t applied_update_number_ = 0;
+  std::map<VolumeId, pb::ReplicaCondition> conditions_;  // All that are not PAIRED.
+  absl::btree_set<VolumeId> unreported_ids_;
+  PeriodicSender heartbeats_;
+  LeaderLink link_;
+};
+
+}  // namespace bulkhead

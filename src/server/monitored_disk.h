@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+
+#include "io/disk.h"
+#include "io/runtime.h"
+#include "replication/slowness_detector.h"
+
+namespace bulkhead {
+
+// Times a disk's operations, so that a node with a slow or hung disk can give up its volumes.
+class MonitoredDisk final : public Disk {
+ public:
+  MonitoredDisk(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk) {}
+
+  // Call a few times a second: a hung operation is noticed only here.
+  bool check_slowness();
+
+  [[nodiscard]] std::uint64_t get_size() const override { return disk_.get_size(); }
+  void read(std::uint64_t offset, Buffer buffer, Completion completion) override;
+  void write(std::uint64_t offset, std::vector<Buffer> buffers, Durability durability,
+             Completion completion) override;
+  void flush(Completion completion) override;
+
+ private:
+  struct Operation {
+    Time started_at;
+    Completion completion;  // Null once it has completed.
+  };
+
+  Completion start_operation(Completion completion);
+
+  Runtime& runtime_;
+  Disk& disk_;
+  std::deque<Operation> operations_;  // From the oldest one that is outstanding.
+  SlownessDetector slowness_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,223 @@
+#include "server/node.h"
+
+#include "protocol/timing.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kHandoverTimeout = std::chrono::milliseconds(500);
+// Also the time that the last messages to clients and to the controller get to leave.
+constexpr Duration kStopStepInterval = std::chrono::milliseconds(10);
+
+}  // namespace
+
+Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options,
+           absl::AnyInvocable<bool()> is_disk_slow)
+    : runtime_(runtime),
+      network_(network),
+      store_(store),
+      options_(std::move(options)),
+      is_disk_slow_(std::move(is_disk_slow)),
+      rejoin_pacer_(options_.mtu),
+      peer_links_(runtime, network, store.get_node_id(), options_.zone,
+                  {.on_message = [this](NodeId sender, const pb::PeerMessage& message,
+                                        const Buffer&) { handle_mirror_message(sender, message); },
+                   .on_state_change = [this](PeerLink& link) { pairs_.handle_link_change(link); }}),
+      recovery_links_(runtime, network, store.get_node_id(), options_.zone,
+                      {.on_message = std::bind_front(&Node::handle_recovery_reply, this),
+                       .on_state_change =
+                           [this](PeerLink& link) {
+                             catch_up_.handle_link_change(link);
+                             copies_.handle_link_change(link);
+                           }}),
+      inbound_peers_(store.get_node_id(),
+                     {.on_message = std::bind_front(&Node::handle_primary_message, this),
+                      .on_connected = [this](NodeId id) { peer_links_.retry_peer(id); },
+                      .on_disconnected = [this](NodeId id) { pairs_.handle_inbound_closed(id); }}),
+      inbound_recovery_(
+          store.get_node_id(),
+          {.on_message = std::bind_front(&Node::handle_recovery_request, this),
+           .on_connected = [this](NodeId id) { recovery_links_.retry_peer(id); },
+           .on_disconnected = [this](NodeId id) { copy_target_.handle_inbound_closed(id); }}),
+      replicas_(runtime, store, [this](VolumeId id) { update_replica(id); }),
+      catch_up_(runtime, store, replicas_, recovery_links_, rejoin_pacer_),
+      pairs_(runtime, store, replicas_, peer_links_, inbound_peers_,
+             std::bind_front(&CatchUp::start_sending, &catch_up_)),
+      replicator_(runtime, store, replicas_, inbound_peers_,
+                  [this](Replica& replica) { clients_.advance_session(replica); }),
+      repairer_(runtime, store, replicas_, recovery_links_, inbound_recovery_, rejoin_pacer_),
+      scrubber_(runtime, store, replicas_, repairer_, options_.scrub),
+      copies_(
+          runtime, store, replicas_, recovery_links_, lease_, options_.mtu,
+          {.send_proposal = [this](const auto& proposal) { controller_.send_proposal(proposal); },
+           .on_report_change = [this] { placement_.send_report_soon(); }}),
+      copy_target_(runtime, store, replicas_, inbound_recovery_,
+                   [this](const std::vector<VolumeId>& ids) { controller_.query_configs(ids); }),
+      clients_({runtime, store, replicas_, replicator_, repairer_, lease_}),
+      controller_(
+          runtime, network,
+          {.addresses = options_.controllers, .role = Role::kController, .zone = options_.zone},
+          store, replicas_, peer_links_, lease_, describe_node(),
+          {.on_lease_regained =
+               [this] {
+                 pairs_.refresh_unpaired_replicas();
+                 clients_.advance_all_sessions();
+               },
+           .on_registered = [this] { copies_.repeat_proposals(); },
+           .is_resigning = [this] { return check_resigning(); }}),
+      placement_(
+          runtime, network,
+          {.addresses = options_.placements, .role = Role::kPlacement, .zone = options_.zone},
+          store, replicas_, clients_, describe_node(),
+          {.fill_report = std::bind_front(&Node::fill_report, this),
+           .on_grants = std::bind_front(&Node::apply_grants, this)}),
+      stop_timer_(runtime) {}
+
+Status Node::start() {
+  const double share = static_cast<double>(options_.bandwidth_bytes_per_second) * kRejoinShare;
+  rejoin_pacer_.set_rate(std::max<std::uint64_t>(1, static_cast<std::uint64_t>(share)),
+                         runtime_.get_time());
+  BULKHEAD_ASSIGN_OR_RETURN(
+      listener, network_.listen(options_.address, std::bind_front(&Node::accept_connection, this)));
+  BULKHEAD_ASSIGN_OR_RETURN(
+      recovery_listener,
+      network_.listen(options_.recovery_address, [this](std::unique_ptr<Connection> connection) {
+        if (connection->get_peer().role == Role::kServer) {
+          inbound_recovery_.add_connection(std::move(connection));
+        }
+      }));
+  listener_ = std::move(listener);
+  recovery_listener_ = std::move(recovery_listener);
+  // The end of the last incarnation must be logged before anything else.
+  BULKHEAD_RETURN_IF_ERROR(controller_.start());
+  BULKHEAD_RETURN_IF_ERROR(replicas_.load_replicas());
+  placement_.start();
+  return {};
+}
+
+pb::NodeDescription Node::describe_node() const {
+  pb::NodeDescription description;
+  pb::Member& member = *description.mutable_member();
+  member.set_node_id(store_.get_node_id());
+  member.set_server_name(options_.server_name);
+  member.set_address(options_.address);
+  member.set_recovery_address(options_.recovery_address);
+  description.set_shard_index(options_.shard_index);
+  description.set_rack(options_.rack);
+  description.set_capacity_bytes(store_.get_capacity());
+  description.set_bandwidth_bytes_per_second(options_.bandwidth_bytes_per_second);
+  return description;
+}
+
+bool Node::check_resigning() { return is_disk_slow_() || is_stopping_; }
+
+// The pair manager goes first: it sets the link and the degradation that the others read.
+void Node::update_replica(VolumeId id) {
+  pairs_.update_replica(id);
+  catch_up_.update_replica(id);
+  copies_.update_replica(id);
+  copy_target_.update_replica(id);
+  clients_.update_replica(id);
+  controller_.update_replica(id);
+  placement_.update_replica(id);
+}
+
+void Node::accept_connection(std::unique_ptr<Connection> connection) {
+  const Role role = connection->get_peer().role;
+  if (role == Role::kServer) {
+    inbound_peers_.add_connection(std::move(connection));
+  } else if (role == Role::kAgent) {
+    clients_.add_connection(std::move(connection));
+  }
+}
+
+void Node::handle_primary_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
+  if (message.has_write() || message.has_committed_sequence() || message.has_confirm()) {
+    replicator_.handle_primary_message(sender, message, std::move(payload));
+  } else if (message.has_sync_request() || message.has_unpaired() || message.has_config()) {
+    pairs_.handle_message(sender, message);
+  }
+}
+
+void Node::handle_mirror_message(NodeId sender, const pb::PeerMessage& message) {
+  if (message.has_durable_sequence() || message.has_confirmed_number()) {
+    replicator_.handle_mirror_message(message);
+  } else if (message.has_sync_reply() || message.has_unpaired()) {
+    pairs_.handle_message(sender, message);
+  }
+}
+
+void Node::handle_recovery_request(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
+  if (message.has_catch_up()) return catch_up_.handle_write(sender, message, payload);
+  if (message.has_fetch_block()) return repairer_.handle_request(sender, message);
+  copy_target_.handle_message(sender, message, std::move(payload));
+}
+
+void Node::handle_recovery_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
+  if (message.has_fetched_block()) {
+    return repairer_.handle_reply(sender, message, std::move(payload));
+  }
+  copies_.handle_message(sender, message);
+}
+
+void Node::fill_report(pb::NodeReport& report) {
+  copies_.fill_report(report);
+  copy_target_.fill_report(report);
+  absl::btree_set<NodeId> unreachable_ids;
+  for (const PeerLinks* links : {&peer_links_, &recovery_links_}) {
+    for (const NodeId id : links->list_failing_peers()) unreachable_ids.insert(id);
+  }
+  report.mutable_unreachable_node_ids()->Add(unreachable_ids.begin(), unreachable_ids.end());
+  for (const NodeId id : peer_links_.list_slow_peers()) report.add_slow_node_ids(id);
+  report.set_is_resigning(check_resigning());
+  report.set_rejoin_bytes_total(catch_up_.get_sent_bytes() +
+                                repairer_.get_repaired_count() * kBlockSize);
+}
+
+void Node::apply_grants(const pb::Grants& grants, Time expires_at) {
+  copies_.apply_grants(grants, expires_at);
+  for (const VolumeId id : grants.evicted_volume_ids()) replicas_.evict_candidate(id);
+  if (!grants.evicted_volume_ids().empty()) placement_.send_report_soon();
+  for (const VolumeId id : grants.handover_volume_ids()) {
+    const Replica* replica = replicas_.find_replica(id);
+    if (replica == nullptr || !replica->is_primary() || !replica->is_paired()) continue;
+    pb::Proposal proposal;
+    proposal.set_kind(pb::Proposal::HANDOVER);
+    proposal.set_volume_id(id);
+    proposal.set_epoch(replica->get_epoch());
+    controller_.send_proposal(proposal);
+  }
+}
+
+void Node::stop(Callback on_stopped) {
+  on_stopped_ = std::move(on_stopped);
+  is_stopping_ = true;
+  controller_.send_heartbeat_soon();
+  placement_.send_report_soon();
+  wait_for_handovers(runtime_.get_time() + kHandoverTimeout);
+}
+
+void Node::wait_for_handovers(Time deadline) {
+  const Time now = runtime_.get_time();
+  const bool has_primary = std::ranges::any_of(replicas_.get_replicas(), [](const auto& entry) {
+    return entry.second.is_primary() && entry.second.is_paired();
+  });
+  if (has_primary && now < deadline && lease_.is_valid(now)) {
+    return stop_timer_.start(kStopStepInterval, [this, deadline] { wait_for_handovers(deadline); });
+  }
+  listener_.reset();
+  recovery_listener_.reset();
+  clients_.close_connections();
+  const auto finish_after = [this](Duration delay) {
+    stop_timer_.start(delay, [this] {
+      if (on_stopped_) std::exchange(on_stopped_, nullptr)();
+    });
+  };
+  finish_after(kHandoverTimeout);  // In case the disk hangs.
+  store_.flush([this, finish_after] {
+    controller_.announce_stop();
+    finish_after(kStopStepInterval);
+  });
+}
+
+}  // namespace bulkhead

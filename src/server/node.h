@@ -1,0 +1,93 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "recovery/catch_up.h"
+#include "recovery/copy_manager.h"
+#include "recovery/copy_target.h"
+#include "recovery/repairer.h"
+#include "recovery/scrubber.h"
+#include "replication/pair_manager.h"
+#include "replication/replicator.h"
+#include "server/client_service.h"
+#include "server/controller_session.h"
+#include "server/placement_session.h"
+
+namespace bulkhead {
+
+struct NodeOptions {
+  std::string zone;
+  std::string server_name;
+  std::uint32_t shard_index = 0;
+  std::string rack;
+  std::string address;
+  std::string recovery_address;
+  std::uint64_t bandwidth_bytes_per_second = 0;
+  std::uint64_t mtu = 1500;
+  std::vector<std::string> controllers;
+  std::vector<std::string> placements;
+  Scrubber::Options scrub;
+};
+
+// One shard of a server: connects its services to each other and to its two ports. To destroy it,
+// first make sure that the store runs no more completions.
+class Node {
+ public:
+  // `is_disk_slow` is called a few times a second; see MonitoredDisk.
+  Node(Runtime& runtime, Network& network, Store& store, NodeOptions options,
+       absl::AnyInvocable<bool()> is_disk_slow);
+
+  Status start();
+  // Hands over the node's primaries if it can, stops serving, and tells the controller.
+  void stop(Callback on_stopped);
+
+  [[nodiscard]] ReplicaTable& get_replicas() { return replicas_; }
+
+ private:
+  [[nodiscard]] pb::NodeDescription describe_node() const;
+  bool check_resigning();
+  void update_replica(VolumeId id);
+  void accept_connection(std::unique_ptr<Connection> connection);
+  void handle_primary_message(NodeId sender, const pb::PeerMessage& message, Buffer payload);
+  void handle_mirror_message(NodeId sender, const pb::PeerMessage& message);
+  void handle_recovery_request(NodeId sender, const pb::PeerMessage& message, Buffer payload);
+  void handle_recovery_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload);
+  void fill_report(pb::NodeReport& report);
+  void apply_grants(const pb::Grants& grants, Time expires_at);
+  void wait_for_handovers(Time deadline);
+
+  Runtime& runtime_;
+  Network& network_;
+  Store& store_;
+  NodeOptions options_;
+  absl::AnyInvocable<bool()> is_disk_slow_;
+  Lease lease_;
+  Pacer rejoin_pacer_;
+
+  PeerLinks peer_links_;
+  PeerLinks recovery_links_;
+  InboundPeers inbound_peers_;
+  InboundPeers inbound_recovery_;
+  ReplicaTable replicas_;
+
+  CatchUp catch_up_;
+  PairManager pairs_;
+  Replicator replicator_;
+  Repairer repairer_;
+  Scrubber scrubber_;
+  CopyManager copies_;
+  CopyTarget copy_target_;
+  ClientService clients_;
+  ControllerSession controller_;
+  PlacementSession placement_;
+
+  std::unique_ptr<Listener> listener_;
+  std::unique_ptr<Listener> recovery_listener_;
+  Callback on_stopped_;
+  bool is_stopping_ = false;
+  Timer stop_timer_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,46 @@
+#include "server/periodic_sender.h"
+
+#include <algorithm>
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kHistoryDuration = std::chrono::seconds(2);
+// The gap grows with the number of recent messages, so that a burst of news goes out at once and a
+// storm settles at about 30 messages a second.
+constexpr Duration kGapPerRecentMessage = std::chrono::microseconds(500);
+
+}  // namespace
+
+void PeriodicSender::start() { schedule_message(runtime_.get_time()); }
+
+void PeriodicSender::stop() {
+  timer_.stop();
+  sending_times_.clear();
+}
+
+void PeriodicSender::send_soon() {
+  if (!timer_.is_pending() || sending_times_.empty()) return;
+  const Time due_at = sending_times_.back() + kGapPerRecentMessage * std::ssize(sending_times_);
+  if (due_at < due_at_) schedule_message(due_at);
+}
+
+void PeriodicSender::schedule_message(Time due_at) {
+  due_at_ = due_at;
+  timer_.start(std::max(Duration::zero(), due_at - runtime_.get_time()), [this] {
+    const Time now = runtime_.get_time();
+    while (!sending_times_.empty() && now - sending_times_.front() > kHistoryDuration) {
+      sending_times_.pop_front();
+    }
+    sending_times_.push_back(now);
+    schedule_message(now + interval_);
+    send_message_(++last_number_);
+  });
+}
+
+std::optional<Time> PeriodicSender::find_sending_time(std::uint64_t number) const {
+  if (number > last_number_ || last_number_ - number >= sending_times_.size()) return std::nullopt;
+  return sending_times_[sending_times_.size() - 1 - (last_number_ - number)];
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "io/runtime.h"
+
+namespace bulkhead {
+
+// Schedules a numbered message at a fixed interval, and earlier (at a bounded rate) when there is
+// news. It remembers the sending times, from which leases and grants are measured.
+class PeriodicSender {
+ public:
+  PeriodicSender(Runtime& runtime, Duration interval,
+                 absl::AnyInvocable<void(std::uint64_t)> send_message)
+      : runtime_(runtime),
+        interval_(interval),
+        send_message_(std::move(send_message)),
+        timer_(runtime) {}
+
+  void start();
+  // Also forgets the messages sent so far.
+  void stop();
+  // Does nothing while stopped.
+  void send_soon();
+
+  // Empty if the message is too old to matter.
+  [[nodiscard]] std::optional<Time> find_sending_time(std::uint64_t number) const;
+
+ private:
+  void schedule_message(Time due_at);
+
+  Runtime& runtime_;
+  Duration interval_;
+  absl::AnyInvocable<void(std::uint64_t)> send_message_;
+  std::uint64_t last_number_ = 0;
+  std::deque<Time> sending_times_;  // The last is that of last_number_.
+  Time due_at_;
+  Timer timer_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,130 @@
+#include "server/placement_session.h"
+
+#include "protocol/timing.h"
+
+namespace bulkhead {
+namespace {
+
+// How often an inventory is sent if replicas have changed, and if they have only been written.
+constexpr Duration kChangedInventoryInterval = std::chrono::seconds(1);
+constexpr Duration kWrittenInventoryInterval = std::chrono::seconds(5);
+
+}  // namespace
+
+PlacementSession::PlacementSession(Runtime& runtime, Network& network, LeaderOptions leader,
+                                   Store& store, ReplicaTable& replicas,
+                                   const ClientService& clients, pb::NodeDescription description,
+                                   Handlers handlers)
+    : runtime_(runtime),
+      store_(store),
+      replicas_(replicas),
+      clients_(clients),
+      description_(std::move(description)),
+      handlers_(std::move(handlers)),
+      started_at_(runtime.get_time()),
+      reports_(runtime, kReportInterval, [this](std::uint64_t number) { send_report(number); }),
+      link_(runtime, network, std::move(leader),
+            {.on_connecting =
+                 [this] {
+                   is_first_report_ = true;
+                   applied_grants_number_ = 0;
+                   reports_.start();
+                 },
+             .on_frame = [this](const Frame& frame) { handle_frame(frame); },
+             .on_disconnected = [this](const Status&) { reports_.stop(); }}) {}
+
+void PlacementSession::update_replica(VolumeId id) {
+  has_replica_changed_ = true;
+  const Replica* replica = replicas_.find_replica(id);
+  if (replica == nullptr || !replicas_.is_trusted(*replica) || !replica->degraded_at) {
+    if (degraded_replicas_.erase(id) != 0) reports_.send_soon();
+    return;
+  }
+  const Urgency urgency{.epoch = replica->get_epoch(),
+                        .has_waiting_writer = clients_.get_writer_arrival(*replica).has_value(),
+                        .is_peer_unusable = replica->is_peer_unusable};
+  if (std::exchange(degraded_replicas_[id], urgency) != urgency) reports_.send_soon();
+}
+
+void PlacementSession::send_report(std::uint64_t number) {
+  const Time now = runtime_.get_time();
+  pb::NodeToPlacement message;
+  pb::NodeReport& report = *message.mutable_report();
+  report.set_number(number);
+  report.set_provisioned_bytes(store_.get_provisioned_bytes());
+  report.set_applied_grants_number(applied_grants_number_);
+  report.set_uptime_ms(to_milliseconds(now - started_at_));
+  for (const auto& [id, urgency] : degraded_replicas_) {
+    const Replica* replica = replicas_.find_replica(id);
+    if (replica != nullptr && replicas_.is_trusted(*replica)) {
+      *report.add_degraded_replicas() = describe_replica(*replica, now);
+    }
+  }
+  const Duration inventory_age = now - inventory_sent_at_;
+  if (is_first_report_ || (has_replica_changed_ && inventory_age >= kChangedInventoryInterval) ||
+      (store_.get_durable_position() != inventory_position_ &&
+       inventory_age >= kWrittenInventoryInterval)) {
+    add_inventory(report, now);
+  }
+  if (std::exchange(is_first_report_, false)) *report.mutable_description() = description_;
+  handlers_.fill_report(report);
+  link_.send(message);
+  link_.expect_frame();
+}
+
+void PlacementSession::add_inventory(pb::NodeReport& report, Time now) {
+  pb::Inventory& inventory = *report.mutable_inventory();
+  for (auto& [id, replica] : replicas_.get_replicas()) {
+    if (!replicas_.is_trusted(replica)) continue;
+    *inventory.add_replicas() = describe_replica(replica, now);
+    replica.write_count = 0;
+  }
+  has_replica_changed_ = false;
+  inventory_position_ = store_.get_durable_position();
+  inventory_sent_at_ = now;
+}
+
+pb::ReplicaReport PlacementSession::describe_replica(const Replica& replica, Time now) const {
+  pb::ReplicaReport report;
+  report.set_volume_id(replica.id);
+  report.set_epoch(replica.get_epoch());
+  report.set_tenant(replica.get_config().tenant());
+  report.set_size_bytes(replica.stored->size);
+  report.set_stored_bytes(store_.get_stored_bytes(replica.id));
+  report.set_is_primary(replica.is_primary());
+  report.set_peer_node_id(replica.get_peer().node_id());
+  report.set_write_count(replica.write_count);
+  if (!replica.degraded_at) return report;
+  report.set_degraded_ms(to_milliseconds(now - *replica.degraded_at));
+  report.set_is_peer_unusable(replica.is_peer_unusable);
+  if (const std::optional<Time> arrival = clients_.get_writer_arrival(replica)) {
+    report.set_has_waiting_writer(true);
+    report.set_writer_wait_ms(to_milliseconds(now - *arrival));
+  }
+  return report;
+}
+
+void PlacementSession::handle_frame(const Frame& frame) {
+  pb::PlacementToNode message;
+  if (!frame.parse_into(message)) return link_.reconnect(absl::InternalError("malformed message"));
+  if (!message.has_grants()) return;
+  link_.reset_backoff();
+  const pb::Grants& grants = message.grants();
+  const std::optional<Time> sent_at = reports_.find_sending_time(grants.report_number());
+  handlers_.on_grants(grants, sent_at ? *sent_at + kGrantTerm : Time::min());
+  applied_grants_number_ = grants.number();
+
+  // Placement reuses a rate that it has taken back only once the node confirms.
+  std::map<VolumeId, std::uint64_t> rates;
+  for (const pb::CopyGrant& grant : grants.copies()) {
+    rates[grant.volume_id()] = grant.bytes_per_second();
+  }
+  const bool is_any_rate_lowered = std::ranges::any_of(granted_rates_, [&](const auto& old) {
+    const auto found = rates.find(old.first);
+    return found == rates.end() || found->second < old.second;
+  });
+  granted_rates_ = std::move(rates);
+  if (is_any_rate_lowered) reports_.send_soon();
+}
+
+}  // namespace bulkhead

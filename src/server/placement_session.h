@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/leader_link.h"
+#include "protocol/recovery.pb.h"
+#include "replication/replica_table.h"
+#include "server/client_service.h"
+#include "server/periodic_sender.h"
+
+namespace bulkhead {
+
+// The node's side of recovery.proto: reports its recovery state, and receives grants.
+class PlacementSession {
+ public:
+  struct Handlers {
+    // Adds what the node's other services know: copies, candidates, peers and counters.
+    absl::AnyInvocable<void(pb::NodeReport&)> fill_report;
+    absl::AnyInvocable<void(const pb::Grants&, Time expires_at)> on_grants;
+  };
+
+  PlacementSession(Runtime& runtime, Network& network, LeaderOptions leader, Store& store,
+                   ReplicaTable& replicas, const ClientService& clients,
+                   pb::NodeDescription description, Handlers handlers);
+
+  void start() { link_.start(); }
+  void update_replica(VolumeId id);
+  void send_report_soon() { reports_.send_soon(); }
+
+ private:
+  // What placement reacts to in a degraded replica's report.
+  struct Urgency {
+    Epoch epoch = 0;
+    bool has_waiting_writer = false;
+    bool is_peer_unusable = false;
+    bool operator==(const Urgency&) const = default;
+  };
+
+  void send_report(std::uint64_t number);
+  void add_inventory(pb::NodeReport& report, Time now);
+  [[nodiscard]] pb::ReplicaReport describe_replica(const Replica& replica, Time now) const;
+  void handle_frame(const Frame& frame);
+
+  Runtime& runtime_;
+  Store& store_;
+  ReplicaTable& replicas_;
+  const ClientService& clients_;
+  pb::NodeDescription description_;
+  Handlers handlers_;
+  Time started_at_;
+
+  std::map<VolumeId, Urgency> degraded_replicas_;
+  bool is_first_report_ = true;
+  bool has_replica_changed_ = false;
+  std::uint64_t inventory_position_ = 0;
+  Time inventory_sent_at_;
+  std::uint64_t applied_grants_number_ = 0;
+  std::map<VolumeId, std::uint64_t> granted_rates_;
+  PeriodicSender reports_;
+  LeaderLink link_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,266 @@
+#include "server/session.h"
+
+#include "common/injected_bug.h"
+#include "protocol/error.h"
+
+namespace bulkhead {
+namespace {
+
+// The limits that data.proto states.
+constexpr std::size_t kMaxOutstandingCount = 1024;
+constexpr std::uint64_t kMaxOutstandingBytes = 32 * kMiB;
+constexpr std::size_t kMaxDescribedChunkCount = 16384;
+// An idle volume saves up this much of its I/O limits.
+constexpr double kBurstSeconds = 1;
+
+void set_limit(TokenBucket& bucket, std::uint64_t limit, Time now) {
+  bucket.set_rate(static_cast<double>(limit), static_cast<double>(limit) * kBurstSeconds, now);
+}
+
+Duration get_limit_delay(const TokenBucket& bucket, Time now) {
+  return bucket.get_rate() > 0 ? bucket.get_delay(now) : Duration::zero();
+}
+
+void charge_limit(TokenBucket& bucket, std::uint64_t amount, Time now) {
+  if (bucket.get_rate() > 0) bucket.consume(static_cast<double>(amount), now);
+}
+
+}  // namespace
+
+Session::Session(SessionContext& context, const Replica& replica, Connection& connection,
+                 std::uint64_t session_id)
+    : context_(context),
+      connection_(connection),
+      id_(session_id),
+      volume_id_(replica.id),
+      instance_(replica.instance),
+      attachment_number_(replica.get_config().attachment_number()),
+      config_version_(replica.get_config().version()),
+      throttle_timer_(context.runtime) {
+  update_config(replica);
+}
+
+Replica* Session::find_replica() const {
+  Replica* replica = context_.replicas.find_replica(volume_id_);
+  const bool is_current = replica != nullptr && replica->instance == instance_ &&
+                          replica->is_primary() && context_.replicas.is_trusted(*replica) &&
+                          (replica->get_config().attachment_number() == attachment_number_ ||
+                           is_bug_injected("keep_fenced_session"));
+  return is_current ? replica : nullptr;
+}
+
+void Session::update_config(const Replica& replica) {
+  const pb::VolumeConfig& config = replica.get_config();
+  const Time now = context_.runtime.get_time();
+  set_limit(operation_bucket_, config.limits().iops(), now);
+  set_limit(byte_bucket_, config.limits().bytes_per_second(), now);
+  if (std::exchange(config_version_, config.version()) == config.version()) return;
+  pb::ServerMessage message = make_message(0);
+  *message.mutable_config_changed()->mutable_config() = config;
+  connection_.send(message);
+}
+
+Status Session::submit_request(Replica& replica, std::uint64_t request_id, const pb::IoRequest& io,
+                               Buffer payload) {
+  Request request{.id = request_id,
+                  .kind = io.kind(),
+                  .range = {io.offset(), io.length()},
+                  .data = std::move(payload),
+                  .arrived_at = context_.runtime.get_time()};
+  if (!pb::IoRequest::Kind_IsValid(io.kind()) || !replica.contains(request.range) ||
+      request.get_transfer_size() > kMaxIoSize ||
+      request.data.size() != (io.kind() == pb::IoRequest::WRITE ? io.length() : 0)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "invalid request: kind={} offset={} length={} payload={} volume size={}",
+                      static_cast<int>(io.kind()), io.offset(), io.length(), request.data.size(),
+                      replica.stored->size);
+  }
+  outstanding_bytes_ += request.get_transfer_size();
+  if (++outstanding_count_ > kMaxOutstandingCount || outstanding_bytes_ > kMaxOutstandingBytes) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "more than {} requests or {} bytes are outstanding", kMaxOutstandingCount,
+                      kMaxOutstandingBytes);
+  }
+  // Placement serves the volumes with a waiting writer first.
+  if (replica.degraded_at && request.is_write() && !get_writer_arrival(replica)) {
+    context_.replicas.notify_change(volume_id_);
+  }
+  throttled_requests_.push_back(std::move(request));
+  advance(replica);
+  return {};
+}
+
+void Session::admit_requests(Replica& replica) {
+  while (!throttled_requests_.empty()) {
+    Request& next = throttled_requests_.front();
+    if (operation_bucket_.get_rate() > 0 || byte_bucket_.get_rate() > 0) {
+      const Time now = context_.runtime.get_time();
+      const Duration delay =
+          std::max(get_limit_delay(operation_bucket_, now), get_limit_delay(byte_bucket_, now));
+      if (delay > Duration::zero()) {
+        return throttle_timer_.start(delay, [this] {
+          if (Replica* current = find_replica()) advance(*current);
+        });
+      }
+      charge_limit(operation_bucket_, 1, now);
+      charge_limit(byte_bucket_, next.get_transfer_size(), now);
+    }
+    if (next.is_write()) {
+      next.confirmation_number = replica.requested_confirmation + 1;
+      unsequenced_writes_.push_back(std::move(next));
+    } else {
+      start_read(replica, std::move(next));
+    }
+    throttled_requests_.pop_front();
+  }
+}
+
+void Session::advance(Replica& replica) {
+  admit_requests(replica);
+  if (!replica.may_lack_fenced_writes()) {
+    for (Request& request : std::exchange(deferred_reads_, {})) {
+      start_read(replica, std::move(request));
+    }
+  }
+  while (!sequenced_writes_.empty() &&
+         sequenced_writes_.front().sequence <= replica.stored->committed_sequence) {
+    Request& write = sequenced_writes_.front();
+    write.reply.emplace().set_sequence(write.sequence);
+    send_reply(write);
+    sequenced_writes_.pop_front();
+  }
+  if (unsequenced_writes_.empty() && unproven_reads_.empty()) return;
+  const Time now = context_.runtime.get_time();
+  // A write needs proof too: once it is logged, a rejoin applies it even if its client is fenced.
+  while (!unsequenced_writes_.empty() && Replicator::can_submit_write(replica) &&
+         check_proof(replica, unsequenced_writes_.front(), now)) {
+    Request& write = sequenced_writes_.emplace_back(std::move(unsequenced_writes_.front()));
+    unsequenced_writes_.pop_front();
+    write.sequence =
+        context_.replicator.submit_write(replica, write.range, std::exchange(write.data, {}));
+  }
+  unproven_reads_.remove_if([&](Request& read) { return try_reply_to_read(replica, read, now); });
+}
+
+void Session::start_read(Replica& replica, Request request) {
+  if (replica.may_lack_fenced_writes()) {
+    deferred_reads_.push_back(std::move(request));
+    return context_.replicas.notify_change(volume_id_);
+  }
+  if (request.kind == pb::IoRequest::BLOCK_STATUS) {
+    describe_blocks(replica, request);
+    return finish_read(replica, std::move(request));
+  }
+  const ByteRange range = request.range;
+  context_.store.read(volume_id_, range,
+                      [this, lifetime = std::weak_ptr(lifetime_),
+                       request = std::move(request)](ReadResult content) mutable {
+                        Replica* current = lifetime.expired() ? nullptr : find_replica();
+                        if (current == nullptr) return;
+                        if (!content.bad_blocks.empty()) {
+                          return repair_and_reread(*current, std::move(request),
+                                                   content.bad_blocks);
+                        }
+                        request.data = std::move(content.data);
+                        request.reply.emplace();
+                        finish_read(*current, std::move(request));
+                      });
+}
+
+void Session::repair_and_reread(Replica& replica, Request request,
+                                const std::vector<std::uint64_t>& bad_blocks) {
+  for (const std::uint64_t offset : bad_blocks) {
+    context_.repairer.repair_block(replica, offset, nullptr);
+  }
+  const std::uint64_t offset = bad_blocks.back();
+  context_.repairer.repair_block(
+      replica, offset,
+      [this, offset, lifetime = std::weak_ptr(lifetime_),
+       request = std::move(request)](bool is_readable) mutable {
+        Replica* current = lifetime.expired() ? nullptr : find_replica();
+        if (current == nullptr) return;
+        if (is_readable) return start_read(*current, std::move(request));
+        *request.reply.emplace().mutable_error() = to_wire_error(make_error(
+            StatusCode::kDataLoss, "the block at offset {} is bad on both replicas", offset));
+        finish_read(*current, std::move(request));
+      });
+}
+
+void Session::describe_blocks(const Replica& replica, Request& request) {
+  pb::IoReply& reply = request.reply.emplace();
+  const ByteRange range = request.range;
+  const auto chunks =
+      context_.store.list_chunks(replica.id, range.offset / kChunkSize,
+                                 std::min(kMaxDescribedChunkCount, range.length / kChunkSize + 2));
+  const std::uint64_t end = chunks.size() < kMaxDescribedChunkCount
+                                ? range.get_end()
+                                : std::min(range.get_end(), chunks.back().index * kChunkSize);
+  reply.set_described_length(end - range.offset);
+  pb::DataRange* last = nullptr;
+  for (const ChunkVersion& chunk : chunks) {
+    const std::uint64_t start = std::max(range.offset, chunk.index * kChunkSize);
+    if (start >= end) break;
+    if (last == nullptr || last->offset() + last->length() != start) {
+      last = reply.add_data_ranges();
+      last->set_offset(start);
+    }
+    last->set_length(std::min(end, (chunk.index + 1) * kChunkSize) - last->offset());
+  }
+}
+
+void Session::finish_read(Replica& replica, Request request) {
+  if (!is_bug_injected("read_uncommitted")) {
+    request.sequence = replica.find_uncommitted_write(request.range);
+  }
+  request.confirmation_number = replica.requested_confirmation + 1;
+  if (try_reply_to_read(replica, request, context_.runtime.get_time())) return;
+  unproven_reads_.push_back(std::move(request));
+  if (replica.degraded_at) context_.replicas.notify_change(volume_id_);
+}
+
+bool Session::check_proof(Replica& replica, const Request& request, Time now) {
+  if (context_.lease.is_valid(now) ||
+      replica.received_confirmation >= request.confirmation_number ||
+      is_bug_injected("skip_primary_proof")) {
+    return true;
+  }
+  context_.replicator.request_confirmation(replica);
+  return false;
+}
+
+bool Session::try_reply_to_read(Replica& replica, Request& request, Time now) {
+  if (request.sequence > replica.stored->committed_sequence ||
+      !check_proof(replica, request, now)) {
+    return false;
+  }
+  send_reply(request);
+  return true;
+}
+
+void Session::send_reply(Request& request) {
+  --outstanding_count_;
+  outstanding_bytes_ -= request.get_transfer_size();
+  pb::ServerMessage message = make_message(request.id);
+  *message.mutable_io() = std::move(*request.reply);
+  connection_.send(message, std::move(request.data));
+}
+
+pb::ServerMessage Session::make_message(std::uint64_t request_id) const {
+  pb::ServerMessage message;
+  message.set_volume_id(volume_id_);
+  message.set_session_id(id_);
+  message.set_request_id(request_id);
+  return message;
+}
+
+std::optional<Time> Session::get_writer_arrival(const Replica& replica) const {
+  if (!sequenced_writes_.empty()) return sequenced_writes_.front().arrived_at;
+  if (!unsequenced_writes_.empty()) return unsequenced_writes_.front().arrived_at;
+  if (!deferred_reads_.empty()) return deferred_reads_.front().arrived_at;
+  for (const Request& read : unproven_reads_) {
+    if (read.sequence > replica.stored->committed_sequence) return read.arrived_at;
+  }
+  return std::nullopt;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "common/token_bucket.h"
+#include "protocol/data.pb.h"
+#include "recovery/repairer.h"
+#include "replication/lease.h"
+#include "replication/replica_table.h"
+#include "replication/replicator.h"
+
+namespace bulkhead {
+
+// What the sessions of one node share.
+struct SessionContext {
+  Runtime& runtime;
+  Store& store;
+  ReplicaTable& replicas;
+  Replicator& replicator;
+  Repairer& repairer;
+  const Lease& lease;
+};
+
+// One client's I/O on one primary replica ("Writes" and "Reads" in docs/replication.md). Destroying
+// it drops every request that has no reply yet.
+class Session {
+ public:
+  Session(SessionContext& context, const Replica& replica, Connection& connection,
+          std::uint64_t session_id);
+
+  // The replica, if it is still the primary and the attachment that opened the session is current.
+  [[nodiscard]] Replica* find_replica() const;
+  // Fails if the request breaks the protocol.
+  Status submit_request(Replica& replica, std::uint64_t request_id, const pb::IoRequest& request,
+                        Buffer payload);
+  // Does all that the replica's present state allows.
+  void advance(Replica& replica);
+  // Tells the client of a new config, and applies its limits.
+  void update_config(const Replica& replica);
+
+  // When the oldest request arrived that needs both replicas, if there is one.
+  [[nodiscard]] std::optional<Time> get_writer_arrival(const Replica& replica) const;
+  [[nodiscard]] Connection& get_connection() const { return connection_; }
+  [[nodiscard]] std::uint64_t get_id() const { return id_; }
+  [[nodiscard]] std::uint64_t get_attachment_number() const { return attachment_number_; }
+
+ private:
+  struct Request {
+    std::uint64_t id = 0;
+    pb::IoRequest::Kind kind = pb::IoRequest::READ;
+    ByteRange range;
+    Buffer data;
+    Time arrived_at;
+    // The write's own sequence number, or the last uncommitted write that a read may have seen.
+    Sequence sequence = 0;
+    // Proves the primary's role for this request, if the lease does not.
+    std::uint64_t confirmation_number = 0;
+    std::optional<pb::IoReply> reply;
+
+    [[nodiscard]] bool is_write() const {
+      return kind == pb::IoRequest::WRITE || kind == pb::IoRequest::WRITE_ZEROS;
+    }
+    [[nodiscard]] std::uint64_t get_transfer_size() const {
+      return kind == pb::IoRequest::READ || kind == pb::IoRequest::WRITE ? range.length : 0;
+    }
+  };
+
+  void admit_requests(Replica& replica);
+  void start_read(Replica& replica, Request request);
+  void repair_and_reread(Replica& replica, Request request,
+                         const std::vector<std::uint64_t>& bad_blocks);
+  void describe_blocks(const Replica& replica, Request& request);
+  void finish_read(Replica& replica, Request request);
+  bool check_proof(Replica& replica, const Request& request, Time now);
+  bool try_reply_to_read(Replica& replica, Request& request, Time now);
+  void send_reply(Request& request);
+  [[nodiscard]] pb::ServerMessage make_message(std::uint64_t request_id) const;
+
+  SessionContext& context_;
+  Connection& connection_;
+  std::uint64_t id_;
+  VolumeId volume_id_;
+  std::uint64_t instance_;
+  std::uint64_t attachment_number_;
+  std::uint64_t config_version_;
+
+  std::deque<Request> throttled_requests_;
+  std::deque<Request> unsequenced_writes_;
+  std::deque<Request> sequenced_writes_;
+  std::list<Request> unproven_reads_;
+  std::list<Request> deferred_reads_;
+  std::size_t outstanding_count_ = 0;
+  std::uint64_t outstanding_bytes_ = 0;
+
+  TokenBucket operation_bucket_;
+  TokenBucket byte_bucket_;
+  Timer throttle_timer_;
+  // Expires with the session, for completions that may outlive it.
+  std::shared_ptr<const bool> lifetime_ = std::make_shared<const bool>();
+};
+
+}  // namespace bulkhead
