@@ -31,6 +31,15 @@ class SimConnection final : public Connection {
   std::shared_ptr<Socket> socket_;
 };
 
+// As from a real socket, the receiver gets its own copy, which may be unaligned.
+Buffer copy_payload(const Buffer& payload, Random& random) {
+  if (payload.empty()) return {};
+  const std::size_t offset = random.draw_chance(0.5) ? 1 : 0;
+  Buffer copy = Buffer::allocate(offset + payload.size()).slice(offset, payload.size());
+  std::ranges::copy(payload.as_span(), copy.data());
+  return copy;
+}
+
 bool is_handshake_valid(const Identity& client, const Identity& server,
                         const ConnectOptions& options) {
   return server.role == options.role && server.zone == options.zone &&
@@ -252,8 +261,7 @@ void Socket::dispatch() {
     --arrived_count_;
     incoming_bytes_ -= packet.get_size();
     if (packet.is_end_of_stream) return fail(absl::UnavailableError("connection closed by peer"));
-    // The receiver gets its own, aligned copy, as from a real socket.
-    packet.payload = Buffer::copy_from(packet.payload.as_span());
+    packet.payload = copy_payload(packet.payload, fabric_.random_);
     if (handlers_.on_frame) handlers_.on_frame(packet.get_frame());
   }
   if (peer_ != nullptr) peer_->schedule_flush();

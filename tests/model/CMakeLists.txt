@@ -1,0 +1,21 @@
+# See spec/README.md.
+function(add_model_test name expected_result)
+  add_test(NAME model_${name} COMMAND ${PROJECT_SOURCE_DIR}/spec/check.sh ${expected_result} ${ARGN})
+  set_tests_properties(model_${name} PROPERTIES LABELS model)
+endfunction()
+
+add_model_test(reads_one_recovery holds NODE_COUNT=3 MAX_EPOCH=2 MAX_WRITE_COUNT=2)
+add_model_test(reads_two_recoveries holds NODE_COUNT=3 MAX_EPOCH=3 MAX_WRITE_COUNT=1)
+add_model_test(writes_two_recoveries holds NODE_COUNT=3 MAX_EPOCH=3 HAS_READS=0)
+add_model_test(racing_cutovers holds NODE_COUNT=4 MAX_EPOCH=3 MAX_WRITE_COUNT=1 HAS_READS=0)
+add_model_test(fencing_failover holds NODE_COUNT=2 MAX_EPOCH=3 MAX_SEQUENCE=3 CLIENT_COUNT=2)
+add_model_test(fencing_cutover holds NODE_COUNT=3 MAX_EPOCH=2 MAX_WRITE_COUNT=1 CLIENT_COUNT=2)
+
+add_model_test(witness fails HAS_READS=0 WITNESS=1)
+foreach(bug NO_SEAL VOLATILE_SEAL NO_LEASE_WAIT NO_MIRROR_WAIT NO_PRIMARY_FLUSH NO_IN_DOUBT_WAIT)
+  add_model_test(${bug} fails MAX_EPOCH=2 BUG=${bug})
+endforeach()
+add_model_test(NO_COMPARE_AND_SWAP fails HAS_READS=0 BUG=NO_COMPARE_AND_SWAP)
+foreach(bug NO_WRITE_PROOF NO_SETTLED_ATTACHMENT)
+  add_model_test(${bug} fails NODE_COUNT=2 CLIENT_COUNT=2 BUG=${bug})
+endforeach()
