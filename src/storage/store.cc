@@ -103,9 +103,10 @@ class DiskStore final : public Store {
 
   void write(VolumeId id, std::uint64_t offset, Buffer data,
              std::vector<std::uint64_t> bad_blocks) override {
+    const ByteRange range{offset, data.size()};
     submit_blocks({.type = RecordType::kWrite,
                    .volume_id = id,
-                   .range = {offset, data.size()},
+                   .range = range,
                    .sequence = get_next_sequence(id)},
                   std::move(data), bad_blocks);
   }
