@@ -13,8 +13,7 @@ namespace bulkhead {
 struct HttpServerOptions {
   std::string address;              // "host:port" or "unix:PATH".
   std::shared_ptr<TlsContext> tls;  // Null for plaintext. Clients need no certificate.
-  // At this count a new connection evicts one that has no request in progress: the oldest that
-  // was never served successfully, or else the one that has been idle longest.
+  // At this count a new connection evicts the one that has kept the server waiting longest.
   std::size_t max_connection_count = 1024;
   std::uint32_t max_header_size = 8 * kKiB;
   std::size_t max_body_size = 64 * kKiB;

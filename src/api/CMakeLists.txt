@@ -1,0 +1,2 @@
+bulkhead_add_component(api DEPENDS
+  bulkhead_daemon bulkhead_http bulkhead_protocol bulkhead_security nlohmann_json::nlohmann_json)

@@ -1,0 +1,1 @@
+bulkhead_add_component(http DEPENDS bulkhead_io Boost::headers)
