@@ -1,0 +1,378 @@
+// Seeded workloads with crashes and disk faults, checked against a reference model.
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+#include <map>
+#include <string>
+
+#include "common/injected_bug.h"
+#include "storage/format.h"
+#include "tests/unit/storage/simulated_store.h"
+
+namespace bulkhead::storage {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::seconds;
+
+struct ModelReplica {
+  std::string metadata;
+  Sequence committed_sequence = 0;
+  std::vector<ByteRange> uncommitted_ranges;
+  Tags blocks;
+  std::map<std::uint64_t, Sequence> chunk_versions;
+
+  [[nodiscard]] Sequence get_last_sequence() const {
+    return committed_sequence + uncommitted_ranges.size();
+  }
+  [[nodiscard]] std::uint64_t get_size() const { return blocks.size() * kBlockSize; }
+  bool operator==(const ModelReplica&) const = default;
+
+  void set_blocks(std::uint64_t offset, const Tags& tags, Sequence version) {
+    for (std::size_t i = 0; i < tags.size(); ++i) {
+      blocks[offset / kBlockSize + i] = tags[i];
+      chunk_versions[(offset / kBlockSize + i) / kBlocksPerChunk] = version;
+    }
+  }
+
+  void set_zeros(ByteRange range, Sequence version) {
+    std::fill_n(&blocks[range.offset / kBlockSize], range.length / kBlockSize, 0);
+    for (auto& [index, chunk_version] : chunk_versions) {
+      if (range.overlaps({index * kChunkSize, kChunkSize})) chunk_version = version;
+    }
+    std::erase_if(chunk_versions, [&](const auto& chunk) {
+      const std::uint64_t start = chunk.first * kChunkSize;
+      return range.offset <= start && range.get_end() >= std::min(start + kChunkSize, get_size());
+    });
+  }
+};
+
+struct Model {
+  std::string node_metadata;
+  std::map<VolumeId, ModelReplica> replicas;
+
+  [[nodiscard]] std::uint64_t get_provisioned_bytes() const {
+    std::uint64_t sum = 0;
+    for (const auto& [id, replica] : replicas) sum += round_up(replica.get_size(), kChunkSize);
+    return sum;
+  }
+  bool operator==(const Model&) const = default;
+};
+
+// Whether `actual` is `expected`, except for blocks that it reports as bad.
+bool matches_except_bad_blocks(const Tags& actual, const Tags& expected) {
+  return std::ranges::equal(actual, expected,
+                            [](Tag left, Tag right) { return left == right || left == kBadBlock; });
+}
+
+class Workload {
+ public:
+  explicit Workload(std::uint64_t seed)
+      : random_(seed),
+        capacity_(random_.draw_between(2, random_.draw_chance(0.1) ? 200 : 40) * kChunkSize),
+        large_write_probability_(random_.draw_fraction() * 0.5),
+        pause_probability_(random_.draw_fraction()),
+        store_(capacity_, seed) {
+    store_.medium.get_options().latency.spike_probability = 0.02;
+    store_.medium.get_options().latency.max_spike = microseconds(20'000);
+  }
+
+  // Returns the first violation, or an empty string.
+  std::string run_with_crashes() {
+    for (int round = 0; round < 6 && violation_.empty(); ++round) {
+      if (!recover()) break;
+      if (random_.draw_chance(0.2)) {
+        store_.medium.get_options().write_error_probability = 0.01;
+        store_.medium.get_options().flush_error_probability = 0.1;
+      }
+      run_steps();
+      store_.medium.get_options().write_error_probability = 0;
+      store_.medium.get_options().flush_error_probability = 0;
+      crash();
+      if (random_.draw_chance(0.2)) {
+        store_.start_opening();
+        store_.world.run_for(random_.draw_duration({}, microseconds(3000)));
+        crash();
+      }
+    }
+    return violation_;
+  }
+
+  // A damaged store may refuse to open or report bad blocks, but must not return other data.
+  std::string run_with_damage() {
+    if (!recover()) return violation_;
+    run_steps();
+    store_.run_until_idle();
+    const sim::Medium::Snapshot old_blocks = store_.medium.get_snapshot();
+    run_steps();
+    const Model expected = history_.back();
+    // Damage to the last batch looks like a torn write, so that batch holds nothing of interest.
+    store_.flush();
+    store_->set_node_metadata(expected.node_metadata);
+    store_.flush();
+    store_.lose_power();
+    damage_block(old_blocks);
+    if (!store_.open().ok()) return violation_;
+
+    store_.run_until_idle();
+    Model actual = extract_model();
+    for (auto& [id, replica] : actual.replicas) {
+      const auto other = expected.replicas.find(id);
+      if (other != expected.replicas.end() &&
+          matches_except_bad_blocks(replica.blocks, other->second.blocks)) {
+        replica.blocks = other->second.blocks;
+      }
+    }
+    require(actual == expected, "damage changed the content");
+    return violation_;
+  }
+
+ private:
+  bool require(bool condition, const std::string& violation) {
+    if (!condition && violation_.empty()) violation_ = violation;
+    return condition;
+  }
+
+  void crash() { random_.draw_chance(0.7) ? store_.lose_power() : store_.kill(); }
+
+  // Bit rot, a lost write or a misdirected write.
+  void damage_block(const sim::Medium::Snapshot& old_blocks) {
+    sim::Medium::Snapshot blocks = store_.medium.get_snapshot();
+    // Half of the seeds aim at the metadata, which is a small share of the blocks.
+    const Geometry geometry = Geometry::compute(capacity_);
+    std::vector<std::uint64_t> offsets = store_.medium.list_written_offsets();
+    if (random_.draw_chance(0.5)) {
+      std::erase_if(offsets, [&](std::uint64_t offset) {
+        return offset >= kSuperblockAreaSize && (offset < geometry.get_snapshot_offset(0) ||
+                                                 offset >= geometry.get_extent_offset(0));
+      });
+    }
+    const std::uint64_t offset = random_.draw_element(offsets);
+    if (random_.draw_chance(0.3)) return store_.medium.corrupt_block(offset);
+    const auto old_block = old_blocks.find(offset);
+    blocks[offset] = random_.draw_chance(0.5)        ? random_.draw_element(blocks).second
+                     : old_block == old_blocks.end() ? nullptr
+                                                     : old_block->second;
+    store_.medium.restore(std::move(blocks));
+  }
+
+  bool recover() {
+    const Status status = store_.open({.checksum_cache_size = random_.draw_below(4) * kBlockSize});
+    if (!require(status.ok(), get_message(status))) return false;
+    require(store_->get_durable_position() >= durable_position_, "the durable position fell");
+    durable_position_ = store_->get_durable_position();
+    Model recovered = extract_model();
+    const auto candidates = std::span(history_).subspan(flushed_index_);
+    const bool is_prefix = std::ranges::find(candidates, recovered) != candidates.end();
+    history_ = {std::move(recovered)};
+    flushed_index_ = 0;
+    return require(is_prefix, "the recovered state is no prefix that includes the last flush");
+  }
+
+  Model extract_model() {
+    Model model{.node_metadata = store_->get_node_metadata()};
+    for (const VolumeId id : store_->list_replicas()) {
+      const StoredReplica& stored = *store_->find_replica(id);
+      ModelReplica& replica = model.replicas[id];
+      replica.metadata = stored.metadata;
+      replica.committed_sequence = stored.committed_sequence;
+      for (const UncommittedWrite& write : stored.uncommitted_writes) {
+        replica.uncommitted_ranges.push_back(write.range);
+        require(write.sequence == replica.get_last_sequence(), "wrong uncommitted sequence");
+      }
+      require(stored.last_sequence == replica.get_last_sequence(), "wrong last_sequence");
+      for (const ChunkVersion& chunk : store_->list_chunks(id, 0, 1000)) {
+        replica.chunk_versions[chunk.index] = chunk.version;
+      }
+      for (std::uint64_t offset = 0; offset < stored.size; offset += kMaxIoSize) {
+        const std::uint64_t length = std::min(kMaxIoSize, stored.size - offset);
+        std::ranges::copy(store_.read(id, offset, length / kBlockSize),
+                          std::back_inserter(replica.blocks));
+      }
+    }
+    require(store_->get_provisioned_bytes() == model.get_provisioned_bytes(), "wrong space");
+    return model;
+  }
+
+  void run_steps() {
+    for (auto count = random_.draw_between(1, 150); count > 0 && store_.failure.ok(); --count) {
+      Model model = history_.back();
+      mutate(model);
+      history_.push_back(std::move(model));
+      if (random_.draw_chance(0.3)) start_flush();
+      if (random_.draw_chance(0.3)) start_read();
+      if (random_.draw_chance(pause_probability_)) {
+        store_.world.run_for(random_.draw_duration({}, microseconds(1000)));
+      }
+      if (random_.draw_chance(0.01)) store_.world.run_for(random_.draw_duration({}, seconds(5)));
+    }
+  }
+
+  void start_flush() {
+    store_->flush([this, index = history_.size() - 1] {
+      require(store_.failure.ok(), "a flush completed after a disk failure");
+      require(index >= flushed_index_, "flushes completed out of order");
+      flushed_index_ = index;
+      durable_position_ = store_->get_durable_position();
+    });
+  }
+
+  // The store resolves a read when it starts, which is stricter than its interface.
+  void start_read() {
+    if (history_.back().replicas.empty()) return;
+    const auto& [id, replica] = random_.draw_element(history_.back().replicas);
+    const ByteRange range = draw_range(replica.get_size(), kMaxIoSize);
+    const Tag* first = &replica.blocks[range.offset / kBlockSize];
+    store_->read(id, range,
+                 [this, range, expected = Tags(first, first + range.length / kBlockSize)](
+                     const ReadResult& result) {
+                   // A failed flush drops cached writes, so their blocks may be reported as bad.
+                   const Tags actual = extract_tags(range.offset, result);
+                   require(store_.medium.get_options().flush_error_probability > 0
+                               ? matches_except_bad_blocks(actual, expected)
+                               : actual == expected,
+                           "a read returned wrong data");
+                 });
+  }
+
+  ByteRange draw_range(std::uint64_t size, std::uint64_t max_length) {
+    const bool is_large = random_.draw_chance(large_write_probability_);
+    const std::uint64_t unit = is_large && random_.draw_chance(0.6) ? kChunkSize : kBlockSize;
+    const std::uint64_t offset = round_down(random_.draw_below(size), unit);
+    const std::uint64_t length = random_.draw_between(1, is_large ? max_length : 4 * kBlockSize);
+    return {offset, std::min(round_up(length, unit), size - offset)};
+  }
+
+  Tags draw_tags(ByteRange range) {
+    Tags tags(range.length / kBlockSize);
+    const double zero_probability = random_.draw_chance(0.1) ? 0.8 : 0.02;
+    for (Tag& tag : tags) {
+      tag = random_.draw_chance(zero_probability) ? 0
+            : random_.draw_chance(0.01)           ? kBadBlock
+                                                  : ++last_tag_;
+    }
+    return tags;
+  }
+
+  std::string draw_metadata() { return std::to_string(++last_tag_); }
+
+  void mutate(Model& model) {
+    if (model.replicas.empty() || random_.draw_chance(0.1)) return provision(model);
+    auto& [id, replica] = random_.draw_element(model.replicas);
+    const std::uint64_t choice = random_.draw_below(100);
+    if (choice < 60) {
+      const ByteRange range = draw_range(replica.get_size(), kMaxIoSize);
+      const Tags tags = draw_tags(range);
+      replica.uncommitted_ranges.push_back(range);
+      replica.set_blocks(range.offset, tags, replica.get_last_sequence());
+      store_.write(id, range.offset, tags);
+    } else if (choice < 68) {
+      const ByteRange range = draw_range(replica.get_size(), replica.get_size());
+      replica.uncommitted_ranges.push_back(range);
+      replica.set_zeros(range, replica.get_last_sequence());
+      store_->write_zeros(id, range);
+    } else if (choice < 80) {
+      auto& ranges = replica.uncommitted_ranges;
+      const std::uint64_t count = random_.draw_between(0, ranges.size());
+      ranges.erase(ranges.begin(), ranges.begin() + static_cast<std::ptrdiff_t>(count));
+      store_->commit(id, replica.committed_sequence += count);
+    } else if (choice < 92) {
+      install_blocks(id, replica);
+    } else if (choice < 94) {
+      replica.uncommitted_ranges.clear();
+      store_->reset_sequence(id, replica.committed_sequence = random_.draw_below(1000));
+    } else if (choice < 96) {
+      store_->set_replica_metadata(id, replica.metadata = draw_metadata());
+    } else if (choice < 98) {
+      store_->set_node_metadata(model.node_metadata = draw_metadata());
+    } else {
+      store_->delete_replica(id);
+      model.replicas.erase(VolumeId{id});
+    }
+  }
+
+  void install_blocks(VolumeId id, ModelReplica& replica) {
+    ByteRange range = draw_range(replica.get_size(), kChunkSize);
+    const std::uint64_t start = round_down(range.offset, kChunkSize);
+    const std::uint64_t end = std::min(start + kChunkSize, replica.get_size());
+    if (random_.draw_chance(0.2)) {
+      replica.set_zeros({start, end - start}, 0);
+      return store_->install_blocks(id, start, {}, 0);
+    }
+    range.length = std::min(range.length, end - range.offset);
+    const Tags tags = draw_tags(range);
+    const Sequence version = random_.draw_chance(0.3) ? kUnknownVersion : ++last_tag_;
+    replica.set_blocks(range.offset, tags, version);
+    store_->install_blocks(id, range.offset, make_content(range.offset, tags), version);
+  }
+
+  // Creates or grows a replica, often to exactly the capacity.
+  void provision(Model& model) {
+    const VolumeId id = random_.draw_between(1, 4);
+    const bool exists = model.replicas.contains(id);
+    const std::uint64_t growth =
+        random_.draw_chance(0.3) ? std::max(capacity_ - model.get_provisioned_bytes(), kBlockSize)
+                                 : round_up(random_.draw_between(1, capacity_ / 2), kBlockSize);
+    Model changed = model;
+    ModelReplica& replica = changed.replicas[id];
+    replica.blocks.resize(replica.blocks.size() + growth / kBlockSize);
+    const Status status =
+        exists ? store_->grow_replica(id, replica.get_size())
+               : store_->create_replica(id, growth, replica.metadata = draw_metadata());
+    require(status.ok() == (changed.get_provisioned_bytes() <= capacity_), "wrong admission");
+    if (status.ok()) model = std::move(changed);
+  }
+
+  sim::Random random_;
+  std::uint64_t capacity_;
+  double large_write_probability_;
+  double pause_probability_;
+  std::vector<Model> history_{1};  // The state after each mutation since the last recovery.
+  std::size_t flushed_index_ = 0;
+  std::uint64_t durable_position_ = 0;
+  Tag last_tag_ = 0;
+  std::string violation_;
+  SimulatedStore store_;
+};
+
+using Scenario = std::string (Workload::*)();
+
+// Returns the first violation among the seeds, or an empty string.
+std::string find_violation(Scenario scenario) {
+  spdlog::set_level(spdlog::level::err);
+  const char* value = std::getenv("BULKHEAD_STORAGE_SEED_COUNT");
+  const std::uint64_t seed_count = value != nullptr ? std::stoull(value) : 300;
+  for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
+    const std::string violation = (Workload(seed).*scenario)();
+    if (!violation.empty()) return fmt::format("seed {}: {}", seed, violation);
+  }
+  return "";
+}
+
+TEST(CrashTest, RecoversAPrefixThatIncludesTheLastFlush) {
+  EXPECT_EQ(find_violation(&Workload::run_with_crashes), "");
+}
+
+TEST(CrashTest, NeverReturnsWrongDataFromADamagedDisk) {
+  EXPECT_EQ(find_violation(&Workload::run_with_damage), "");
+}
+
+TEST(CrashTest, CatchesEveryInjectedBug) {
+  const std::map<std::string, Scenario> scenarios = {
+      {"skip_log_flush", &Workload::run_with_crashes},
+      {"skip_checkpoint_flush", &Workload::run_with_crashes},
+      {"reuse_segment_early", &Workload::run_with_crashes},
+      {"ignore_checksum", &Workload::run_with_damage},
+      {"treat_corruption_as_torn_tail", &Workload::run_with_damage},
+  };
+  for (const auto& [bug, scenario] : scenarios) {
+    set_injected_bugs(bug);
+    EXPECT_NE(find_violation(scenario), "") << bug;
+  }
+  set_injected_bugs("");
+}
+
+}  // namespace
+}  // namespace bulkhead::storage

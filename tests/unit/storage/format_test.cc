@@ -1,0 +1,68 @@
+#include "storage/format.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include <set>
+
+#include "storage/index_allocator.h"
+#include "storage/record.h"
+
+namespace bulkhead::storage {
+namespace {
+
+TEST(FormatTest, ChecksumIsCrc32c) { EXPECT_EQ(compute_checksum("123456789"), 0xe3069283); }
+
+TEST(FormatTest, EveryCapacityHasAValidGeometry) {
+  EXPECT_TRUE(rc::check([] {
+    const std::uint64_t limit = kMaxCapacity >> *rc::gen::inRange(0, 40);
+    const Geometry geometry = Geometry::compute(*rc::gen::inRange<std::uint64_t>(1, limit + 1));
+    RC_ASSERT(geometry.is_valid());
+    RC_ASSERT(geometry.get_disk_size() <= geometry.capacity / 10 * 11 + 9 * kMiB);
+    const auto decoded =
+        decode_superblock(encode_superblock({.geometry = geometry}).as_string_view());
+    RC_ASSERT(decoded.ok());
+    RC_ASSERT(decoded->geometry.get_disk_size() == geometry.get_disk_size());
+  }));
+}
+
+TEST(RecordTest, DecodesWhatItEncodesAndNoTruncation) {
+  EXPECT_TRUE(rc::check([](VolumeId volume_id, Sequence sequence, std::uint32_t first_block) {
+    const auto block_count = *rc::gen::inRange<std::size_t>(0, kMaxIoSize / kBlockSize + 1);
+    Record record{.type = RecordType::kWrite,
+                  .volume_id = volume_id,
+                  .range = {first_block * kBlockSize, block_count * kBlockSize},
+                  .sequence = sequence};
+    record.checksums.resize(block_count, *rc::gen::arbitrary<Checksum>());
+    record.extents.resize(split_into_chunks(record.range).size(), kNoExtent);
+    std::string encoded;
+    encode_record(record, encoded);
+
+    Decoder decoder(encoded);
+    const std::optional<Record> decoded = decode_record(decoder);
+    RC_ASSERT(decoded.has_value() && decoder.is_at_end());
+    std::string encoded_again;
+    encode_record(*decoded, encoded_again);
+    RC_ASSERT(encoded_again == encoded);
+
+    encoded.resize(*rc::gen::inRange<std::size_t>(0, encoded.size()));
+    Decoder truncated(encoded);
+    RC_ASSERT(!decode_record(truncated).has_value());
+  }));
+}
+
+TEST(IndexAllocatorTest, AllocatesTheLowestFreeIndex) {
+  EXPECT_TRUE(rc::check([](const std::vector<std::uint8_t>& released_indexes) {
+    constexpr std::uint32_t kLimit = 256;
+    IndexAllocator allocator(kLimit);
+    for (std::uint32_t i = 0; i < kLimit; ++i) RC_ASSERT(allocator.allocate() == i);
+    const std::set<std::uint32_t> free_indexes(released_indexes.begin(), released_indexes.end());
+    for (const std::uint32_t index : free_indexes) allocator.release(index);
+    for (const std::uint32_t index : free_indexes) RC_ASSERT(allocator.allocate() == index);
+    RC_ASSERT(allocator.is_full());
+    RC_ASSERT(!allocator.claim(0) && !allocator.claim(kLimit));
+  }));
+}
+
+}  // namespace
+}  // namespace bulkhead::storage

@@ -1,0 +1,248 @@
+#include "storage/store.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "storage/format.h"
+#include "tests/unit/storage/simulated_store.h"
+
+namespace bulkhead::storage {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr VolumeId kVolume = 7;
+constexpr std::uint64_t kCapacity = 64 * kMiB;
+constexpr std::uint64_t kBlocksPerIo = kMaxIoSize / kBlockSize;
+
+Tags make_tags(Tag first, std::size_t count) {
+  Tags tags(count);
+  std::iota(tags.begin(), tags.end(), first);
+  return tags;
+}
+
+class StoreTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(store_.open().ok());
+    ASSERT_TRUE(store_->create_replica(kVolume, kCapacity, "metadata").ok());
+    ASSERT_TRUE(store_.flush());
+  }
+
+  sim::Medium::Counters take_counters() { return std::exchange(store_.medium.get_counters(), {}); }
+
+  void fill_replica(Tag first_tag) {
+    for (std::uint64_t offset = 0; offset < kCapacity; offset += kMaxIoSize) {
+      store_.write(kVolume, offset, make_tags(first_tag + offset / kBlockSize, kBlocksPerIo));
+      ASSERT_TRUE(store_.flush());
+    }
+  }
+
+  SimulatedStore store_{kCapacity};
+};
+
+TEST_F(StoreTest, WriteAndCommitCostOneDiskWrite) {
+  take_counters();
+  for (Sequence sequence = 1; sequence <= 100; ++sequence) {
+    store_.write(kVolume, sequence * 2 * kChunkSize % kCapacity, {sequence});
+    ASSERT_TRUE(store_.flush());
+    store_->commit(kVolume, sequence);
+    store_.world.run_for(std::chrono::milliseconds(5));
+  }
+  const auto counters = take_counters();
+  EXPECT_EQ(counters.write_count, 100);
+  EXPECT_EQ(counters.flush_count + counters.read_count, 0);
+}
+
+TEST_F(StoreTest, ConcurrentWritesShareOneDiskWrite) {
+  take_counters();
+  for (Tag tag = 1; tag <= 32; ++tag) store_.write(kVolume, tag * kChunkSize, {tag});
+  EXPECT_GE(store_->get_pending_bytes(), 32 * kBlockSize);
+  ASSERT_TRUE(store_.flush());
+  EXPECT_EQ(take_counters().write_count, 1);
+  EXPECT_EQ(store_->get_pending_bytes(), 0);
+}
+
+TEST_F(StoreTest, CommitBecomesDurableWithoutFlush) {
+  store_.write(kVolume, 0, {1});
+  ASSERT_TRUE(store_.flush());
+  store_->commit(kVolume, 1);
+  store_.world.run_for(std::chrono::milliseconds(110));
+  ASSERT_TRUE(store_.restart().ok());
+  EXPECT_EQ(store_->find_replica(kVolume)->committed_sequence, 1);
+}
+
+TEST_F(StoreTest, BlockReadCostsOneDiskReadOnceItsChecksumPageIsCached) {
+  store_.write(kVolume, 0, {1, 2});
+  store_.run_until_idle();
+  EXPECT_EQ(store_.read(kVolume, 0, 1), Tags{1});
+  take_counters();
+  EXPECT_EQ(store_.read(kVolume, kBlockSize, 1), Tags{2});
+  EXPECT_EQ(take_counters().read_count, 1);
+}
+
+TEST_F(StoreTest, LargeWritesAreWrittenOnceOnAFullDisk) {
+  fill_replica(1);
+  store_.run_until_idle();
+  take_counters();
+  fill_replica(1'000'000);
+  store_.run_until_idle();
+  EXPECT_LT(take_counters().written_bytes, kCapacity * 11 / 10);
+}
+
+TEST_F(StoreTest, SparseChunksTouchFewBlocks) {
+  store_.write(kVolume, 5 * kBlockSize, {1});
+  Tags sparse_chunk(kBlocksPerChunk);
+  sparse_chunk[9] = 2;
+  store_->install_blocks(kVolume, kChunkSize, make_content(kChunkSize, sparse_chunk), 4);
+  store_.run_until_idle();
+  EXPECT_LT(take_counters().written_bytes, 16 * kBlockSize);
+  EXPECT_EQ(store_.read(kVolume, kChunkSize, kBlocksPerChunk), sparse_chunk);
+  EXPECT_EQ(store_->get_stored_bytes(kVolume), 2 * kChunkSize);
+  EXPECT_EQ(store_->get_chunk_version(kVolume, 1), 4);
+}
+
+TEST_F(StoreTest, IdleStoreHasNoTimer) {
+  store_.write(kVolume, 0, {1});
+  store_->commit(kVolume, 1);
+  store_.run_until_idle();
+  const std::uint64_t event_count = store_.world.get_event_count();
+  store_.world.run_for(std::chrono::hours(1));
+  EXPECT_EQ(store_.world.get_event_count(), event_count);
+}
+
+TEST_F(StoreTest, NewReplicaOnAFullDiskShowsNoDeletedData) {
+  fill_replica(1);
+  store_->delete_replica(kVolume);
+  ASSERT_TRUE(store_->create_replica(kVolume, kCapacity, "").ok());
+  for (std::uint64_t offset = 0; offset < kCapacity; offset += kChunkSize) {
+    store_.write(kVolume, offset, {9});
+  }
+  store_.run_until_idle();
+  ASSERT_TRUE(store_.restart().ok());
+  Tags expected(kBlocksPerChunk);
+  expected[0] = 9;
+  for (std::uint64_t offset = 0; offset < kCapacity; offset += kChunkSize) {
+    ASSERT_EQ(store_.read(kVolume, offset, kBlocksPerChunk), expected);
+  }
+}
+
+TEST_F(StoreTest, RestartReadsNoData) {
+  fill_replica(1);
+  store_.run_until_idle();
+  take_counters();
+  ASSERT_TRUE(store_.restart().ok());
+  EXPECT_LT(take_counters().read_bytes,
+            kSegmentCount * Geometry::compute(kCapacity).segment_size + kMiB);
+}
+
+TEST_F(StoreTest, ReportsOnlyTheBadBlocksUntilTheyAreRepaired) {
+  store_.write(kVolume, 0, {1, 2, 3, 4});
+  store_.run_until_idle();
+  store_.medium.corrupt_block(store_.find_blocks(2).back());
+  store_.medium.make_unreadable(store_.find_blocks(3).back());
+  EXPECT_EQ(store_.read(kVolume, 0, 4), (Tags{1, kBadBlock, kBadBlock, 4}));
+  store_->install_blocks(kVolume, kBlockSize, make_content(kBlockSize, {2, 3}), 1);
+  store_.run_until_idle();
+  EXPECT_EQ(store_.read(kVolume, 0, 4), (Tags{1, 2, 3, 4}));
+}
+
+TEST_F(StoreTest, RefusesAnInvalidBatchBeforeAValidOne) {
+  for (const Tag tag : {1, 2}) {
+    store_.write(kVolume, 0, {tag});
+    ASSERT_TRUE(store_.flush());
+  }
+  store_.medium.corrupt_block(store_.find_blocks(1).front());
+  const Status status = store_.restart();
+  EXPECT_EQ(status.code(), StatusCode::kDataLoss);
+  EXPECT_THAT(get_message(status), HasSubstr("log batch 2 is corrupt"));
+}
+
+TEST_F(StoreTest, DiscardedBatchIsNeverCompletedByALaterTornWrite) {
+  store_.write(kVolume, 0, {1});
+  ASSERT_TRUE(store_.flush());
+  const std::uint64_t offset = store_.find_blocks(1).front();
+  store_.medium.corrupt_block(offset);
+  ASSERT_TRUE(store_.restart().ok());
+  store_.medium.write(offset, make_content(0, {1}).data.as_span());
+  ASSERT_TRUE(store_.restart().ok());
+  EXPECT_EQ(store_->find_replica(kVolume)->last_sequence, 0);
+}
+
+TEST_F(StoreTest, NoFlushCompletesAfterAFailedWrite) {
+  store_.medium.get_options().write_error_probability = 1;
+  store_.write(kVolume, 0, {1});
+  EXPECT_FALSE(store_.flush());
+  EXPECT_FALSE(store_.failure.ok());
+  store_.medium.get_options().write_error_probability = 0;
+  take_counters();
+  store_.write(kVolume, 0, {2});
+  EXPECT_FALSE(store_.flush());
+  EXPECT_EQ(take_counters().write_count, 0);
+}
+
+TEST_F(StoreTest, CompletionMayDestroyTheStore) {
+  store_.write(kVolume, 0, {1});
+  store_->flush([&] { store_.close(); });
+  store_->flush([] { ADD_FAILURE() << "a completion ran after destruction"; });
+  store_.run_until_idle();
+}
+
+TEST_F(StoreTest, RefusesInvalidReplicas) {
+  EXPECT_EQ(store_->create_replica(8, kBlockSize, "").code(), StatusCode::kResourceExhausted);
+  EXPECT_EQ(store_->create_replica(kVolume, kBlockSize, "").code(), StatusCode::kAlreadyExists);
+  EXPECT_EQ(store_->grow_replica(kVolume, kCapacity + kBlockSize).code(),
+            StatusCode::kResourceExhausted);
+  EXPECT_EQ(store_->grow_replica(kVolume, kMiB).code(), StatusCode::kInvalidArgument);
+}
+
+TEST_F(StoreTest, ReadOnlyStoreReplaysTheLogAndWritesNothing) {
+  store_.write(kVolume, 0, {1});
+  ASSERT_TRUE(store_.flush());
+  store_.lose_power();
+  take_counters();
+  ASSERT_TRUE(store_.open({.is_read_only = true}).ok());
+  store_.run_until_idle();
+  EXPECT_EQ(store_.read(kVolume, 0, 1), Tags{1});
+  const auto counters = take_counters();
+  EXPECT_EQ(counters.write_count + counters.flush_count, 0);
+}
+
+TEST_F(StoreTest, SurvivesTheLossOfOneSuperblockCopy) {
+  const NodeId node_id = store_->get_node_id();
+  store_.medium.write(0, make_content(0, {5}).data.as_span());
+  ASSERT_TRUE(store_.restart().ok());
+  EXPECT_EQ(store_->get_node_id(), node_id);
+}
+
+TEST(StoreOpenTest, RefusesAnUnknownFormatVersion) {
+  SimulatedStore store(kCapacity);
+  store.medium.write(0, encode_superblock({.format_version = 2}).as_span());
+  EXPECT_THAT(get_message(store.open()), HasSubstr("format version 2"));
+}
+
+TEST(StoreOpenTest, RefusesForeignData) {
+  SimulatedStore store(kCapacity);
+  store.medium.write(64 * kKiB, make_content(0, {5}).data.as_span());
+  EXPECT_THAT(get_message(store.open()), HasSubstr("not blank"));
+  EXPECT_EQ(store.medium.get_counters().write_count, 0);
+}
+
+TEST(StoreOpenTest, TebibyteReplicaCostsOnlyWhatItStores) {
+  SimulatedStore store(kTiB);
+  ASSERT_TRUE(store.open().ok());
+  ASSERT_TRUE(store->create_replica(kVolume, kTiB, "").ok());
+  store.write(kVolume, kTiB - kBlockSize, {1});
+  store.run_until_idle();
+  EXPECT_EQ(store.read(kVolume, kTiB - kBlockSize, 1), Tags{1});
+  store->write_zeros(kVolume, {0, kTiB});
+  EXPECT_EQ(store->get_stored_bytes(kVolume), 0);
+  store->delete_replica(kVolume);
+  store.run_until_idle();
+  EXPECT_LT(store.medium.get_counters().written_bytes, 32 * kBlockSize);
+}
+
+}  // namespace
+}  // namespace bulkhead::storage
