@@ -1,0 +1,240 @@
+#include "tests/unit/controller/test_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+class FailoverTest : public ZoneTest {
+ protected:
+  // Whether the old primary still held a lease when the mirror learned that it is the primary.
+  bool has_overlapping_primaries() {
+    wait_until([&] { return mirror_.is_primary(id_); });
+    return primary_.is_primary(id_) && primary_.has_lease();
+  }
+
+  bool has_overlap_after_cutover() {
+    primary_.process.pause();
+    mirror_.propose(pb::Proposal::CUTOVER, id_, 1, 3);
+    return has_overlapping_primaries();
+  }
+
+  // Cuts the leader off from everything but the primary.
+  bool keeps_lease_from_deposed_leader() {
+    const std::string name = get_leader().process.get_identity().name;
+    for (const char* host : {"etcd", "server-2", "server-3", "server-4"}) {
+      world_.get_fabric().block_link(name, host);
+      world_.get_fabric().block_link(host, name);
+    }
+    world_.get_fabric().block_link("server-1",
+                                   name == "controller-1" ? "controller-2" : "controller-1");
+    return has_overlapping_primaries();
+  }
+
+  bool is_rollback_detected() {
+    const pb::DiskMark old_mark = primary_.mark;
+    primary_.mark.set_position(old_mark.position() + 10);
+    world_.run_for(1s);
+    primary_.mark = old_mark;
+    primary_.reconnect();
+    wait_until([&] { return primary_.mark.incarnation() > old_mark.incarnation(); });
+    return primary_.last_registered.is_rolled_back();
+  }
+
+  pb::VolumeConfig race_cutovers() {
+    primary_.propose(pb::Proposal::CUTOVER, id_, 1, 3);
+    world_.run_for(500us);
+    mirror_.propose(pb::Proposal::CUTOVER, id_, 1, 4);
+    world_.run_for(2s);
+    return get_volume("v").config();
+  }
+
+  VolumeId id_ = create_volume("v");
+  FakeNode& primary_ = get_node(1);
+  FakeNode& mirror_ = get_node(2);
+};
+
+TEST_F(FailoverTest, SilentPrimaryIsReportedEarlyAndReplacedWhenItsLeaseEnds) {
+  primary_.send_heartbeat();
+  world_.run_for(50ms);
+  primary_.process.pause();
+  const Duration hint_delay = wait_until([&] { return mirror_.down_node_ids.contains(1); });
+  EXPECT_LT(hint_delay, 650ms);
+  EXPECT_LT(hint_delay + wait_until([&] { return mirror_.is_primary(id_); }), 1s);
+  EXPECT_FALSE(primary_.has_lease());
+  EXPECT_EQ(get_volume("v").health_reason(), "mirror server-1 is down");
+
+  primary_.process.resume();
+  wait_until([&] { return mirror_.down_node_ids.empty(); });
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::HEALTHY);
+  EXPECT_EQ(primary_.configs.at(id_).epoch(), 2);
+}
+
+TEST_F(FailoverTest, ClosedConnectionIsReportedAtOnce) {
+  primary_.process.crash();
+  EXPECT_LT(wait_until([&] { return mirror_.down_node_ids.contains(1); }), 30ms);
+}
+
+TEST_F(FailoverTest, MirrorThatReturnsLaterTakesOver) {
+  mirror_.process.pause();
+  primary_.process.pause();
+  world_.run_for(5s);
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::UNAVAILABLE);
+  EXPECT_EQ(call("is_operator: true list_nodes {}")->zone_status().unavailable_count(), 1);
+  EXPECT_EQ(get_volume("v").config().epoch(), 1);
+  mirror_.process.resume();
+  EXPECT_LT(wait_until([&] { return mirror_.is_primary(id_); }), 1s);
+}
+
+TEST_F(FailoverTest, UnusableMirrorIsNotPromoted) {
+  mirror_.set_condition(id_, pb::ReplicaCondition::UNUSABLE);
+  primary_.process.crash();
+  world_.run_for(5s);
+  EXPECT_FALSE(mirror_.is_primary(id_));
+  mirror_.set_condition(id_, pb::ReplicaCondition::LONE);
+  EXPECT_LT(wait_until([&] { return mirror_.is_primary(id_); }), 20ms);
+}
+
+TEST_F(FailoverTest, UnusablePrimaryIsDemoted) {
+  primary_.set_condition(id_, pb::ReplicaCondition::UNUSABLE);
+  EXPECT_FALSE(has_overlapping_primaries());
+}
+
+TEST_F(FailoverTest, ResigningPrimaryHandsOverOnlyToAPairedMirror) {
+  mirror_.set_condition(id_, pb::ReplicaCondition::LONE);
+  primary_.is_resigning = true;
+  world_.run_for(2s);
+  EXPECT_FALSE(mirror_.is_primary(id_));
+  mirror_.set_condition(id_, pb::ReplicaCondition::PAIRED);
+  EXPECT_LT(wait_until([&] { return mirror_.is_primary(id_); }), 20ms);
+}
+
+TEST_F(FailoverTest, StoppedPrimaryIsReplacedWithoutALeaseWait) {
+  primary_.is_stopped = true;
+  primary_.send_heartbeat();
+  primary_.process.pause();
+  EXPECT_LT(wait_until([&] { return mirror_.is_primary(id_); }), 20ms);
+}
+
+TEST_F(FailoverTest, NewDiskReplacesTheOldNodeAtOnce) {
+  primary_.process.crash();
+  const FakeNode replacement(world_, 9, "server-1");
+  world_.run_for(1100ms);
+  EXPECT_TRUE(mirror_.is_primary(id_));
+  EXPECT_EQ(get_volume("v").health_reason(), "mirror server-1 has lost its disk or was removed");
+}
+
+TEST_F(FailoverTest, CutoverIsWithheldUntilTheOldPrimarysLeaseEnds) {
+  EXPECT_FALSE(has_overlap_after_cutover());
+}
+
+TEST_F(FailoverTest, ControlWithoutTheLeaseWaitHasTwoPrimaries) {
+  set_injected_bugs("skip_lease_wait");
+  EXPECT_TRUE(has_overlap_after_cutover());
+}
+
+TEST_F(FailoverTest, WithheldConfigLeaksThroughNoOutlet) {
+  primary_.process.pause();
+  mirror_.propose(pb::Proposal::CUTOVER, id_, 1, 3);
+  wait_until(
+      [&] { return get_leader().controller.get_term()->get_zone().volumes.get_withheld_count(); });
+  pb::NodeToController query;
+  query.mutable_query()->add_volume_ids(id_);
+  get_node(3).send(query);
+  mirror_.reconnect();
+  const PendingReply attach = start_call("volume {name: 'v'} attach_volume {host: 'h'}");
+  EXPECT_EQ(get_volume("v").config().epoch(), 1);
+  world_.run_for(300ms);
+  EXPECT_EQ(get_node(3).configs.at(id_).epoch(), 1);
+  EXPECT_EQ(mirror_.configs.at(id_).epoch(), 1);
+  EXPECT_EQ(wait_for_reply(attach)->volume().config().epoch(), 2);
+  EXPECT_FALSE(primary_.has_lease());
+}
+
+TEST_F(FailoverTest, NewLeaderWaitsOutTheLeasesOfTheOldOne) {
+  primary_.process.pause();
+  mirror_.propose(pb::Proposal::CUTOVER, id_, 1, 3);
+  world_.run_for(20ms);
+  get_leader().controller.stop([] {});
+  EXPECT_FALSE(has_overlapping_primaries());
+}
+
+TEST_F(FailoverTest, DeposedLeaderIssuesNoLease) {
+  EXPECT_FALSE(keeps_lease_from_deposed_leader());
+}
+
+TEST_F(FailoverTest, ControlWithoutTheLeadershipCheckHasTwoPrimaries) {
+  set_injected_bugs("skip_leadership_check");
+  EXPECT_TRUE(keeps_lease_from_deposed_leader());
+}
+
+TEST_F(FailoverTest, OneOfTwoRacingCutoversWinsAndEveryoneHearsOfIt) {
+  const pb::VolumeConfig config = race_cutovers();
+  EXPECT_EQ(config.epoch(), 2);
+  EXPECT_EQ(config.mirror().node_id(), 3);
+  for (const FakeNode& node : nodes_) EXPECT_EQ(node.configs.at(id_).version(), config.version());
+}
+
+TEST_F(FailoverTest, ControlThatRebasesCommitsBothCutovers) {
+  set_injected_bugs("rebase_proposal");
+  EXPECT_EQ(race_cutovers().epoch(), 3);
+}
+
+TEST_F(FailoverTest, CutoverToAnUnknownNodeOnlyLiftsTheSeal) {
+  primary_.propose(pb::Proposal::CUTOVER, id_, 1, 99);
+  wait_until([&] { return primary_.configs.at(id_).epoch() == 2; });
+  EXPECT_EQ(primary_.configs.at(id_).mirror().node_id(), 2);
+}
+
+TEST_F(FailoverTest, OnlyMembersProposeAndOnlyThePrimaryHandsOver) {
+  get_node(3).propose(pb::Proposal::CUTOVER, id_, 1, 4);
+  mirror_.propose(pb::Proposal::HANDOVER, id_, 1);
+  world_.run_for(2s);
+  EXPECT_EQ(get_volume("v").config().epoch(), 1);
+  primary_.propose(pb::Proposal::HANDOVER, id_, 1);
+  EXPECT_LT(wait_until([&] { return mirror_.is_primary(id_); }), 20ms);
+}
+
+TEST_F(FailoverTest, OlderDiskIsReportedAsRolledBack) { EXPECT_TRUE(is_rollback_detected()); }
+
+TEST_F(FailoverTest, ControlWithoutTheRollbackCheckTrustsAnOlderDisk) {
+  set_injected_bugs("skip_rollback_check");
+  EXPECT_FALSE(is_rollback_detected());
+}
+
+TEST_F(FailoverTest, PeerLearnsANewAddress) {
+  primary_.description.mutable_member()->set_address("server-1:2");
+  primary_.reconnect();
+  world_.run_for(500ms);
+  EXPECT_EQ(mirror_.configs.at(id_).primary().address(), "server-1:2");
+}
+
+TEST_F(FailoverTest, ControlPlaneTroubleFailsNoNode) {
+  const auto expect_no_suspicion = [&](Duration duration) {
+    EXPECT_FALSE(world_.run_until([&] { return !mirror_.down_node_ids.empty(); }, duration));
+  };
+  for (const Duration pause : {800ms, 1300ms, 5000ms}) {
+    sim::Process& process = get_leader().process;
+    process.pause();
+    expect_no_suspicion(pause);
+    process.resume();
+    expect_no_suspicion(10s);
+  }
+  etcd_.get_options().is_available = false;
+  expect_no_suspicion(30s);
+  etcd_.get_options().is_available = true;
+  expect_no_suspicion(10s);
+  EXPECT_EQ(get_volume("v").config().epoch(), 1);
+  EXPECT_TRUE(primary_.has_lease());
+}
+
+TEST_F(FailoverTest, TakeoverResendsNoUnchangedConfig) {
+  get_leader().process.crash();
+  wait_until([&] { return !primary_.has_lease(); });
+  EXPECT_LT(wait_until([&] { return primary_.has_lease(); }), 2500ms);
+  EXPECT_FALSE(primary_.last_registered.is_rolled_back());
+  EXPECT_EQ(primary_.last_registered.configs_size(), 0);
+}
+
+}  // namespace
+}  // namespace bulkhead

@@ -1,0 +1,191 @@
+#include "tests/unit/controller/test_zone.h"
+
+#include <google/protobuf/text_format.h>
+#include <spdlog/spdlog.h>
+
+#include "protocol/timing.h"
+
+namespace bulkhead {
+
+using namespace std::chrono_literals;
+
+LeaderOptions get_controller_options() {
+  return {.addresses = {"controller-1:1", "controller-2:1"}, .zone = "a"};
+}
+
+FakeNode::FakeNode(sim::World& world, NodeId id, const std::string& name)
+    : process(world, {Role::kServer, "a", name}),
+      link_(process, process, get_controller_options(),
+            {.on_connecting = [this] { send_registration(false); },
+             .on_frame = [this](const Frame& frame) { handle_frame(frame); },
+             .on_disconnected = [this](const Status&) { heartbeat_timer_.stop(); }}),
+      heartbeat_timer_(process) {
+  description.set_capacity_bytes(kGiB);
+  description.mutable_member()->set_node_id(id);
+  description.mutable_member()->set_server_name(name);
+  description.mutable_member()->set_address(name + ":1");
+  link_.start();
+}
+
+bool FakeNode::is_primary(VolumeId id) const {
+  return configs.contains(id) &&
+         configs.at(id).primary().node_id() == description.member().node_id();
+}
+
+void FakeNode::send_registration(bool includes_configs) {
+  pb::NodeToController message;
+  pb::Register& registration = *message.mutable_registration();
+  *registration.mutable_description() = description;
+  *registration.mutable_mark() = mark;
+  for (const auto& [id, config] : configs) {
+    registration.add_volume_ids(id);
+    registration.add_versions(config.version());
+    if (includes_configs) *registration.add_configs() = config;
+  }
+  link_.send(message);
+  link_.expect_frame();
+}
+
+void FakeNode::send_heartbeat() {
+  pb::NodeToController message;
+  pb::Heartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.set_number(heartbeat_times_.size());
+  heartbeat_times_.push_back(process.get_time());
+  *heartbeat.mutable_mark() = mark;
+  heartbeat.set_applied_update_number(applied_update_number_);
+  heartbeat.set_is_resigning(is_resigning);
+  heartbeat.set_is_stopped(is_stopped);
+  for (const auto& [id, state] : conditions_) {
+    pb::ReplicaCondition& condition = *heartbeat.add_conditions();
+    condition.set_volume_id(id);
+    condition.set_state(state);
+  }
+  link_.send(message);
+  link_.expect_frame();
+  heartbeat_timer_.start(kHeartbeatInterval, [this] { send_heartbeat(); });
+}
+
+void FakeNode::propose(pb::Proposal::Kind kind, VolumeId id, Epoch epoch, NodeId candidate_id) {
+  pb::NodeToController message;
+  pb::Proposal& proposal = *message.mutable_proposal();
+  proposal.set_kind(kind);
+  proposal.set_volume_id(id);
+  proposal.set_epoch(epoch);
+  proposal.set_candidate_node_id(candidate_id);
+  link_.send(message);
+}
+
+void FakeNode::set_condition(VolumeId id, pb::ReplicaCondition::State state) {
+  conditions_[id] = state;
+  send_heartbeat();
+}
+
+void FakeNode::handle_frame(const Frame& frame) {
+  pb::ControllerToNode message;
+  ASSERT_TRUE(frame.parse_into(message));
+  link_.reset_backoff();
+  if (message.has_lease()) {
+    lease_expires_at_ = heartbeat_times_.at(message.lease().heartbeat_number()) + kLeaseTerm;
+    return;
+  }
+  if (message.registered().wants_configs()) return send_registration(true);
+  if (message.has_registered()) {
+    last_registered = message.registered();
+    mark.set_incarnation(last_registered.incarnation());
+    down_node_ids = {last_registered.down_node_ids().begin(),
+                     last_registered.down_node_ids().end()};
+    apply_configs(last_registered.configs());
+  }
+  apply_configs(message.update().configs());
+  for (const NodeId id : message.update().down_node_ids()) down_node_ids.insert(id);
+  for (const NodeId id : message.update().up_node_ids()) down_node_ids.erase(id);
+  applied_update_number_ = message.update().number();
+  send_heartbeat();
+}
+
+void FakeNode::apply_configs(const google::protobuf::RepeatedPtrField<pb::VolumeConfig>& updates) {
+  for (const pb::VolumeConfig& config : updates) {
+    pb::VolumeConfig& stored = configs[config.volume_id()];
+    EXPECT_GE(config.version(), stored.version());
+    stored = config;
+    if (config.is_deleted()) configs.erase(config.volume_id());
+  }
+}
+
+ZoneTest::ControllerProcess::ControllerProcess(sim::World& world, sim::EtcdCluster& cluster,
+                                               const std::string& name)
+    : process(world, {Role::kController, "a", name}),
+      etcd(process, cluster),
+      controller(process, process, etcd, {name, "a", name + ":1", {"placement:1"}}) {
+  EXPECT_TRUE(controller.start().ok());
+}
+
+ZoneTest::ZoneTest() : client_(api_process_, api_process_, get_controller_options()) {
+  spdlog::set_level(spdlog::level::off);
+  placement_listener_ = *placement_process_.listen(
+      "placement:1", std::bind_front(&ZoneTest::accept_placement_client, this));
+  controllers_.emplace_back(world_, etcd_, "controller-1");
+  controllers_.emplace_back(world_, etcd_, "controller-2");
+  for (NodeId id = 1; id <= 4; ++id) nodes_.emplace_back(world_, id, fmt::format("server-{}", id));
+  world_.run_for(4s);
+}
+
+void ZoneTest::accept_placement_client(std::unique_ptr<Connection> connection) {
+  auto answer = [this, &client = *connection](const Frame& frame) {
+    pb::PlacementRequest& request = placement_requests_.emplace_back();
+    ASSERT_TRUE(frame.parse_into(request));
+    if (is_placement_silent_) return;
+    pb::PlacementReply reply;
+    reply.set_request_id(request.request_id());
+    *reply.mutable_error() = to_wire_error(placement_status_);
+    reply.mutable_placed()->set_primary_node_id(1);
+    reply.mutable_placed()->set_mirror_node_id(2);
+    client.send(reply);
+  };
+  connection->set_handlers({.on_frame = answer, .on_closed = [](const Status&) {}});
+  placement_connections_.push_back(std::move(connection));
+}
+
+ZoneTest::PendingReply ZoneTest::start_call(const std::string& text) {
+  pb::ControllerRequest request;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request)) << text;
+  if (request.tenant().empty()) request.set_tenant("alice");
+  auto pending = std::make_shared<PendingReply::element_type>();
+  client_.call(std::move(request), 10s,
+               [pending](Result<pb::ControllerReply> reply) { *pending = std::move(reply); });
+  return pending;
+}
+
+Result<pb::ControllerReply> ZoneTest::wait_for_reply(const PendingReply& reply) {
+  wait_until([&] { return reply->has_value(); });
+  return reply->value_or(absl::UnknownError("no reply"));
+}
+
+pb::Volume ZoneTest::call_for_volume(const std::string& text) {
+  const Result<pb::ControllerReply> reply = call(text);
+  EXPECT_TRUE(reply.ok()) << text << ": " << reply.status();
+  return reply.value_or(pb::ControllerReply()).volume();
+}
+
+VolumeId ZoneTest::create_volume(const std::string& name) {
+  const pb::Volume volume =
+      call_for_volume(fmt::format("create_volume {{name: '{}' size_bytes: 4096}}", name));
+  world_.run_for(10ms);
+  return volume.config().volume_id();
+}
+
+pb::Volume ZoneTest::get_volume(const std::string& name) {
+  return call_for_volume(fmt::format("volume {{name: '{}'}} get_volume {{}}", name));
+}
+
+ZoneTest::ControllerProcess& ZoneTest::get_leader() {
+  return controllers_[0].controller.is_serving() ? controllers_[0] : controllers_[1];
+}
+
+Duration ZoneTest::wait_until(absl::FunctionRef<bool()> predicate) {
+  const Duration start = world_.get_time();
+  EXPECT_TRUE(world_.run_until(predicate));
+  return world_.get_time() - start;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "controller/controller.h"
+#include "sim/sim_etcd.h"
+
+namespace bulkhead {
+
+// A scripted node: it speaks the membership protocol and stores configs, but no data.
+class FakeNode {
+ public:
+  FakeNode(sim::World& world, NodeId id, const std::string& name);
+
+  void send(const pb::NodeToController& message) { link_.send(message); }
+  void send_heartbeat();
+  void propose(pb::Proposal::Kind kind, VolumeId id, Epoch epoch, NodeId candidate_id = 0);
+  void set_condition(VolumeId id, pb::ReplicaCondition::State state);
+  void reconnect() { link_.reconnect(absl::CancelledError("test")); }
+  [[nodiscard]] bool has_lease() { return process.get_time() < lease_expires_at_; }
+  [[nodiscard]] bool is_primary(VolumeId id) const;
+
+  sim::Process process;
+  pb::NodeDescription description;
+  pb::DiskMark mark;
+  std::map<VolumeId, pb::VolumeConfig> configs;
+  std::set<NodeId> down_node_ids;
+  pb::Registered last_registered;
+  bool is_resigning = false;
+  bool is_stopped = false;
+
+ private:
+  void send_registration(bool includes_configs);
+  void handle_frame(const Frame& frame);
+  void apply_configs(const google::protobuf::RepeatedPtrField<pb::VolumeConfig>& updates);
+
+  LeaderLink link_;
+  Timer heartbeat_timer_;
+  std::map<VolumeId, pb::ReplicaCondition::State> conditions_;
+  std::vector<Time> heartbeat_times_;
+  std::uint64_t applied_update_number_ = 0;
+  Time lease_expires_at_ = Time::min();
+};
+
+// Two controllers, etcd, a scripted placement service, and nodes 1 to 4.
+class ZoneTest : public testing::Test {
+ protected:
+  struct ControllerProcess {
+    ControllerProcess(sim::World& world, sim::EtcdCluster& cluster, const std::string& name);
+    sim::Process process;
+    sim::SimEtcd etcd;
+    Controller controller;
+  };
+  using Client = RpcClient<pb::ControllerRequest, pb::ControllerReply>;
+  using PendingReply = std::shared_ptr<std::optional<Result<pb::ControllerReply>>>;
+
+  ZoneTest();
+  ~ZoneTest() override { set_injected_bugs(""); }
+
+  // `text` is a ControllerRequest in text format. The tenant is "alice" unless it names another.
+  PendingReply start_call(const std::string& text);
+  Result<pb::ControllerReply> wait_for_reply(const PendingReply& reply);
+  Result<pb::ControllerReply> call(const std::string& text) {
+    return wait_for_reply(start_call(text));
+  }
+  StatusCode get_code(const std::string& text) { return call(text).status().code(); }
+  // Expects success.
+  pb::Volume call_for_volume(const std::string& text);
+  VolumeId create_volume(const std::string& name);
+  pb::Volume get_volume(const std::string& name);
+
+  FakeNode& get_node(NodeId id) { return nodes_.at(id - 1); }
+  ControllerProcess& get_leader();
+  // Returns the time until `predicate` holds, and expects that it does.
+  Duration wait_until(absl::FunctionRef<bool()> predicate);
+
+  sim::World world_;
+  sim::EtcdCluster etcd_{world_};
+  std::deque<ControllerProcess> controllers_;
+  std::deque<FakeNode> nodes_;
+
+  // Placement answers with this error, or else with nodes 1 and 2.
+  Status placement_status_;
+  bool is_placement_silent_ = false;
+  std::vector<pb::PlacementRequest> placement_requests_;
+
+ private:
+  void accept_placement_client(std::unique_ptr<Connection> connection);
+
+  sim::Process placement_process_{world_, {Role::kPlacement, "a", "placement"}};
+  std::unique_ptr<Listener> placement_listener_;
+  std::vector<std::unique_ptr<Connection>> placement_connections_;
+  sim::Process api_process_{world_, {Role::kApi, "", "api"}};
+  Client client_;
+};
+
+LeaderOptions get_controller_options();
+
+}  // namespace bulkhead

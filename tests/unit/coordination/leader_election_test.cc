@@ -1,0 +1,119 @@
+#include "coordination/leader_election.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/sim_etcd.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Candidate {
+  Candidate(sim::World& world, sim::EtcdCluster& cluster, const std::string& name)
+      : process(world, {Role::kController, "a", name}),
+        etcd(process, cluster),
+        election(process, etcd, "election/", name, {[this] { ++term_count; }, [] {}}) {}
+
+  sim::Process process;
+  sim::SimEtcd etcd;
+  int term_count = 0;
+  LeaderElection election;
+};
+
+class LeaderElectionTest : public testing::Test {
+ protected:
+  LeaderElectionTest() {
+    world_.run_for(1s);
+    standby_.emplace(world_, cluster_, "second");
+    world_.run_for(1s);
+  }
+
+  Duration measure_takeover() {
+    const Duration start = world_.get_time();
+    EXPECT_TRUE(world_.run_until([&] { return standby_->election.is_leader(); }));
+    return world_.get_time() - start;
+  }
+
+  bool holds_fence(const Etcd::Condition& fence) {
+    return cluster_.commit({.conditions = {fence}})->succeeded;
+  }
+
+  sim::World world_;
+  sim::EtcdCluster cluster_{world_};
+  Candidate leader_{world_, cluster_, "first"};
+  std::optional<Candidate> standby_;
+};
+
+TEST_F(LeaderElectionTest, StandbyTakesOverWithinTwoSecondsOfACrash) {
+  const Etcd::Condition fence = leader_.election.get_fence();
+  EXPECT_TRUE(holds_fence(fence));
+  leader_.process.crash();
+  EXPECT_LT(measure_takeover(), 2s);
+  EXPECT_FALSE(holds_fence(fence));
+  EXPECT_TRUE(holds_fence(standby_->election.get_fence()));
+}
+
+TEST_F(LeaderElectionTest, CleanStopHandsOverAtTheNextPoll) {
+  leader_.election.stop([] {});
+  EXPECT_LT(measure_takeover(), 200ms);
+}
+
+TEST_F(LeaderElectionTest, RestartedLeaderDoesNotWaitForItsPreviousTerm) {
+  leader_.process.crash();
+  const Candidate restarted(world_, cluster_, "first");
+  world_.run_for(50ms);
+  EXPECT_TRUE(restarted.election.is_leader());
+}
+
+TEST_F(LeaderElectionTest, DeposedLeaderGetsNoConfirmation) {
+  leader_.process.pause();
+  measure_takeover();
+  bool was_confirmed = false;
+  leader_.election.confirm_leadership([&](bool is_confirmed) { was_confirmed = is_confirmed; });
+  leader_.process.resume();
+  world_.run_for(3s);
+  EXPECT_FALSE(was_confirmed);
+  EXPECT_FALSE(leader_.election.is_leader());
+}
+
+TEST_F(LeaderElectionTest, ConfirmationsShareReadsThatBeginAfterThem) {
+  const std::uint64_t request_count = cluster_.get_request_count();
+  int confirmed_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    leader_.election.confirm_leadership(
+        [&](bool is_confirmed) { confirmed_count += is_confirmed; });
+  }
+  ASSERT_TRUE(world_.run_until([&] { return confirmed_count > 0; }));
+  EXPECT_EQ(confirmed_count, 1);
+  ASSERT_TRUE(world_.run_until([&] { return confirmed_count == 1000; }));
+  EXPECT_LE(cluster_.get_request_count() - request_count, 4);
+}
+
+TEST_F(LeaderElectionTest, EtcdOutageOrSlownessChangesNoLeader) {
+  cluster_.get_options().is_available = false;
+  world_.run_for(30s);
+  EXPECT_FALSE(leader_.election.is_active_leader());
+  cluster_.get_options().is_available = true;
+  cluster_.get_options().latency = {100ms, 900ms};
+  world_.run_for(60s);
+  EXPECT_EQ(leader_.term_count, 1);
+  EXPECT_EQ(standby_->term_count, 0);
+}
+
+TEST_F(LeaderElectionTest, CampaignWhoseReplyIsLostStillWins) {
+  leader_.process.crash();
+  bool has_campaigned = false;
+  cluster_.set_observer([&](const Etcd::Transaction&) {
+    if (!std::exchange(has_campaigned, true)) world_.get_fabric().block_link("etcd", "second");
+  });
+  world_.run_for(5s);
+  ASSERT_TRUE(has_campaigned);
+  ASSERT_FALSE(standby_->election.is_leader());
+  world_.get_fabric().heal();
+  measure_takeover();
+  EXPECT_TRUE(holds_fence(standby_->election.get_fence()));
+}
+
+}  // namespace
+}  // namespace bulkhead
