@@ -118,6 +118,7 @@ void NodeTable::fill_config(const pb::VolumeRecord& record, pb::VolumeConfig& co
   config.set_is_deleted(record.is_deleted());
   config.set_retained_node_id(record.retained_node_id());
   config.set_attachment_number(record.attachment_number());
+  config.set_forced_detach_number(record.forced_detach_number());
   if (!record.attachment_secret().empty()) {
     config.set_attached_host(record.attached_host());
     config.set_attachment_secret(record.attachment_secret());

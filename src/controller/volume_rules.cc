@@ -74,6 +74,7 @@ Status apply_detach(pb::VolumeRecord& record, const pb::DetachVolume& detach) {
     return make_attached_error(record, "detach it there, or force the detach");
   }
   record.set_attachment_number(record.attachment_number() + 1);
+  if (detach.is_forced()) record.set_forced_detach_number(record.attachment_number());
   record.clear_attachment_secret();
   record.clear_attached_host();
   return {};

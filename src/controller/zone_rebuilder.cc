@@ -25,6 +25,7 @@ void copy_config(const pb::VolumeConfig& config, pb::VolumeRecord& record) {
   record.set_tenant(config.tenant());
   record.set_name(config.name());
   record.set_attachment_number(config.attachment_number());
+  record.set_forced_detach_number(config.forced_detach_number());
   record.set_attachment_secret(config.attachment_secret());
   record.set_attached_host(config.attached_host());
   record.set_is_deleted(config.is_deleted());

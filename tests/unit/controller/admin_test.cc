@@ -88,6 +88,7 @@ TEST_F(AdminTest, AttachmentIsExclusiveAndBlocksDelete) {
   }
   EXPECT_FALSE(call_for_volume("volume {name: 'v'} detach_volume {is_forced: true}").is_attached());
   EXPECT_EQ(get_node(1).configs.begin()->second.attachment_secret(), "");
+  EXPECT_EQ(get_node(1).configs.begin()->second.forced_detach_number(), 2);
 }
 
 TEST_F(AdminTest, DetachWaitsForASilentPrimarysLease) {
