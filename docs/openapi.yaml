@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >
     Manages volumes and zones over HTTPS and JSON. docs/api.md explains authentication, retries and
-    limits. Every call may carry `Bulkhead-Timeout-Ms` (default 5000, at most 30000), the time that
+    limits. Every call may carry `Bulkhead-Timeout-Ms` (default 5000, capped at 10000), the time that
     the caller will wait. A request body with an unknown field is refused.
 security:
   - token: []
@@ -124,6 +124,34 @@ paths:
                 host: {type: string, maxLength: 255}
                 force: {type: boolean, default: false}
       responses: {"200": *volume, default: *error}
+  /v1/volumes/{volume_id}/explanation:
+    parameters: [*volume_id]
+    get: &explain_volume
+      summary: Say why a volume is not writable, and what its recovery waits for
+      responses:
+        "200":
+          description: The volume and its entry in the recovery queue
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: *error
+  /v1/volumes/{volume_id}/priority:
+    parameters: [*volume_id]
+    put: &prioritize_volume
+      summary: Recover a volume before all others (operators)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [is_prioritized]
+              properties:
+                is_prioritized: {type: boolean}
+      responses:
+        "200": &recovery_status
+          description: The zone's recovery status
+          content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryStatus"}}}
+        default: *error
   /v1/zones/{zone}/volumes/{name}:
     parameters: [*zone, &name {$ref: "#/components/parameters/Name"}]
     get: *get_volume
@@ -135,6 +163,12 @@ paths:
   /v1/zones/{zone}/volumes/{name}/detach:
     parameters: [*zone, *name]
     post: *detach_volume
+  /v1/zones/{zone}/volumes/{name}/explanation:
+    parameters: [*zone, *name]
+    get: *explain_volume
+  /v1/zones/{zone}/volumes/{name}/priority:
+    parameters: [*zone, *name]
+    put: *prioritize_volume
   /v1/zones/{zone}/recovery:
     parameters: [*zone]
     get:
@@ -142,10 +176,14 @@ paths:
       parameters:
         - {name: entry_limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 20}}
       responses:
-        "200": &recovery_status
-          description: The zone's recovery status
-          content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryStatus"}}}
+        "200": *recovery_status
         default: *error
+    patch:
+      summary: Pause or resume recovery, or change its other settings (operators)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RecoverySettings"}}}
+      responses: {"200": *recovery_status, default: *error}
   /v1/zones/{zone}/recovery/budget:
     parameters: [*zone]
     put:
@@ -170,6 +208,30 @@ paths:
           description: The servers, by name
           content: {application/json: {schema: {$ref: "#/components/schemas/ServerList"}}}
         default: *error
+  /v1/zones/{zone}/servers/{server}:
+    parameters: [*zone, &server {name: server, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: Remove a stopped server (operators)
+      description: Without `force`, fails while the server has a replica.
+      parameters:
+        - {name: force, in: query, schema: {type: boolean, default: false}}
+      responses: {"200": *empty, default: *error}
+  /v1/zones/{zone}/servers/{server}/mode:
+    parameters: [*zone, *server]
+    put:
+      summary: Drain a server, prepare it for maintenance, or return it to service (operators)
+      description: The progress is in `servers` of the recovery status.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [mode]
+              properties:
+                mode: {$ref: "#/components/schemas/ServerMode"}
+      responses: {"200": *recovery_status, default: *error}
   /v1/status:
     get:
       summary: Summarize every zone (operators)
@@ -177,6 +239,45 @@ paths:
         "200":
           description: A zone's `summary` or `recovery` is null if its service did not answer
           content: {application/json: {schema: {$ref: "#/components/schemas/RegionStatus"}}}
+        default: *error
+  /v1/tokens:
+    post:
+      summary: Issue a token (operators)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [tenant]
+              properties:
+                tenant: {$ref: "#/components/schemas/Name"}
+                role: {enum: [tenant, operator], default: tenant}
+                lifetime_seconds: {type: integer, minimum: 1, maximum: 315360000, default: 2592000}
+                quota: {$ref: "#/components/schemas/Quota"}
+      responses:
+        "201":
+          description: The token, which is not stored and cannot be shown again
+          content: {application/json: {schema: {$ref: "#/components/schemas/IssuedToken"}}}
+        default: *error
+  /v1/tokens/self:
+    get:
+      summary: Show the claims of the caller's token
+      responses:
+        "200":
+          description: The claims
+          content: {application/json: {schema: {$ref: "#/components/schemas/Claims"}}}
+        default: *error
+  /v1/tokens/{token_id}:
+    parameters:
+      - {name: token_id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{24}$"}}
+    delete:
+      summary: Revoke a token (operators)
+      responses:
+        "200":
+          description: At least one zone has stored the revocation
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
         default: *error
 components:
   securitySchemes:
@@ -193,11 +294,11 @@ components:
   responses:
     Error:
       description: >
-        400, 401, 403, 404, 405, 409, 413 and 431 are final. Repeat after 429, 503 and 504, with
+        400, 401, 403, 404, 405, 409, 413 and 431 are final. Repeat after 429 and 503, with
         the same idempotency key. 507 means that the zone is full.
       headers:
         Retry-After:
-          description: Seconds to wait, with jitter. Present with 429, 503 and 504.
+          description: Seconds to wait, with jitter. Present with 429 and 503.
           schema: {type: integer}
       content: {application/json: {schema: {$ref: "#/components/schemas/ErrorBody"}}}
   schemas:
@@ -302,13 +403,16 @@ components:
     RecoveryEntry:
       type: object
       additionalProperties: false
-      required: [volume_id, tenant, is_active, reason, has_waiting_writer, remaining_bytes,
-                 bytes_per_second, degraded_seconds, estimated_seconds, source_server, target_server]
+      required: [volume_id, tenant, purpose, is_active, reason, explanation, has_waiting_writer,
+                 remaining_bytes, bytes_per_second, degraded_seconds, estimated_seconds,
+                 source_server, target_server]
       properties:
         volume_id: {$ref: "#/components/schemas/VolumeId"}
         tenant: {type: string}
         is_active: {type: boolean}
-        reason: {type: string, description: Why the volume waits}
+        purpose: {type: string, examples: [remirror, drain, rebalance]}
+        reason: {type: string, description: "Why the volume waits, as a stable identifier"}
+        explanation: {type: string, description: "The reason as a sentence, with the remedy"}
         has_waiting_writer: {type: boolean}
         remaining_bytes: *count
         bytes_per_second: *count
@@ -322,7 +426,9 @@ components:
       required: [zone, budget, budget_bytes_per_second, rejoin_bytes_per_second,
                  granted_bytes_per_second, queued_count, active_count, copied_bytes_total,
                  rejoin_bytes_total, queued_count_by_reason, estimated_seconds, capacity_bytes,
-                 provisioned_bytes, entries]
+                 provisioned_bytes, degraded_count, standby_count, waiting_writer_count,
+                 longest_writer_wait_seconds, is_failure_correlated, reporting_node_count,
+                 remaining_bytes, settings, prioritized_volume_ids, servers, entries]
       properties:
         zone: {type: string}
         budget: {type: string, description: As the operator set it}
@@ -339,7 +445,57 @@ components:
         estimated_seconds: {type: [number, "null"]}
         capacity_bytes: *count
         provisioned_bytes: *count
+        degraded_count: *count
+        standby_count: *count
+        waiting_writer_count: *count
+        longest_writer_wait_seconds: {type: number}
+        is_failure_correlated: {type: boolean}
+        reporting_node_count: *count
+        remaining_bytes: *count
+        settings: {$ref: "#/components/schemas/RecoverySettings"}
+        prioritized_volume_ids: {type: array, items: {$ref: "#/components/schemas/VolumeId"}}
+        servers: {type: array, items: {$ref: "#/components/schemas/ServerCondition"}}
         entries: {type: array, items: {$ref: "#/components/schemas/RecoveryEntry"}}
+    RecoverySettings:
+      type: object
+      additionalProperties: false
+      properties:
+        is_paused: {type: boolean, description: Stops all copying and keeps the budget}
+        is_rebalancing_enabled: {type: boolean}
+        is_standby_enabled: {type: boolean}
+        server_cap:
+          description: The fraction of a server's bandwidth that copies may use
+          type: number
+          exclusiveMinimum: 0
+          maximum: 1
+    ServerMode: {enum: [in_service, maintenance, draining]}
+    ServerCondition:
+      description: >
+        A server that is not plainly in service. A drain is complete at 0 replicas, and maintenance
+        can begin at 0 primaries.
+      type: object
+      additionalProperties: false
+      required: [name, mode, is_reporting, is_slow, is_flapping, replica_count, primary_count,
+                 stored_bytes]
+      properties:
+        name: {type: string}
+        mode: {$ref: "#/components/schemas/ServerMode"}
+        is_reporting: {type: boolean}
+        is_slow: {type: boolean}
+        is_flapping: {type: boolean}
+        replica_count: *count
+        primary_count: *count
+        stored_bytes: *count
+    Explanation:
+      type: object
+      additionalProperties: false
+      required: [volume, recovery, recovery_error]
+      properties:
+        volume: {$ref: "#/components/schemas/Volume"}
+        recovery:
+          description: Null if the volume is not in the queue, or with `recovery_error`
+          oneOf: [{$ref: "#/components/schemas/RecoveryEntry"}, {type: "null"}]
+        recovery_error: {oneOf: [{$ref: "#/components/schemas/Error"}, {type: "null"}]}
     Server:
       description: The figures are sums over the server's shards.
       type: object
@@ -394,3 +550,37 @@ components:
               summary: {oneOf: [{$ref: "#/components/schemas/ZoneSummary"}, {type: "null"}]}
               recovery: {oneOf: [{$ref: "#/components/schemas/RecoveryStatus"}, {type: "null"}]}
               errors: {type: array, items: {$ref: "#/components/schemas/Error"}}
+    Quota:
+      description: The tenant's limits in each zone. 0 or absent means no limit.
+      type: object
+      additionalProperties: false
+      properties:
+        volume_count: *count
+        size_bytes: *count
+    Claims:
+      type: object
+      additionalProperties: false
+      required: [id, tenant, role, expires_at, quota]
+      properties:
+        id: {type: string}
+        tenant: {type: string}
+        role: {enum: [tenant, operator]}
+        expires_at: {type: string, format: date-time}
+        quota: {$ref: "#/components/schemas/Quota"}
+    IssuedToken:
+      type: object
+      additionalProperties: false
+      required: [token, claims]
+      properties:
+        token: {type: string}
+        claims: {$ref: "#/components/schemas/Claims"}
+    Revocation:
+      type: object
+      additionalProperties: false
+      required: [id, pending_zones]
+      properties:
+        id: {type: string}
+        pending_zones:
+          description: Zones that have not stored it yet. Running API instances keep trying.
+          type: array
+          items: {type: string}

@@ -55,6 +55,14 @@ std::string generate_token_id() {
   return absl::BytesToHexString(generate_random_bytes(kTokenIdSize));
 }
 
+Status check_token_id(std::string_view id) {
+  if (id.size() == 2 * kTokenIdSize && id.find_first_not_of("0123456789abcdef") == id.npos)
+    return {};
+  // The text is not quoted, because it may be a whole token.
+  return make_error(StatusCode::kInvalidArgument, "a token id is {} lower-case hexadecimal digits",
+                    2 * kTokenIdSize);
+}
+
 std::string TokenKeys::generate_key() {
   return absl::BytesToHexString(generate_random_bytes(kKeySize));
 }

@@ -25,6 +25,7 @@ struct TokenClaims {
 };
 
 std::string generate_token_id();
+Status check_token_id(std::string_view id);
 
 // The keys that sign tokens, one per line of the key file. The first signs and all verify, so a
 // key can be replaced without downtime.

@@ -19,6 +19,7 @@ struct HttpRequest {
   std::string target;  // The path and the query, percent-encoded.
   HttpHeaders headers;
   std::string body;
+  std::string peer_address;  // Set by the server.
 };
 
 struct HttpResponse {

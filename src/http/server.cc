@@ -100,12 +100,12 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     state_ = State::kHandling;
     timer_.stop();
     move_to_end_of(server_.busy_connections);
-    server_.handler({std::move(message.method), std::move(message.target),
-                     std::move(message.headers), std::move(message.body)},
-                    [weak_self = weak_from_this()](HttpResponse response) {
-                      if (const auto self = weak_self.lock())
-                        self->send_response(std::move(response));
-                    });
+    server_.handler(
+        {std::move(message.method), std::move(message.target), std::move(message.headers),
+         std::move(message.body), stream_->get_peer_address()},
+        [weak_self = weak_from_this()](HttpResponse response) {
+          if (const auto self = weak_self.lock()) self->send_response(std::move(response));
+        });
   }
 
   void send_response(HttpResponse response) {

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "api/circuit_breaker.h"
+#include "api/concurrency_limit.h"
+#include "api/fair_queue.h"
+#include "common/types.h"
+
+namespace bulkhead {
+
+struct BulkheadOptions {
+  ConcurrencyLimitOptions concurrency;
+  CircuitBreakerOptions breaker;
+  std::size_t max_queue_length = 1024;
+  Duration max_queue_delay = std::chrono::seconds(1);
+  // A quicker timeout is no failure, or one caller with short deadlines could open the circuit.
+  Duration min_failure_latency = std::chrono::milliseconds(900);
+};
+
+struct CallTicket {
+  std::string tenant;
+  CallPriority priority = CallPriority::kNormal;
+  Time deadline;
+};
+
+enum class Admission { kStart, kProbe, kCircuitOpen, kQueueFull, kQueueTimeout };
+
+struct Decision {
+  CallId id = 0;
+  Admission admission = Admission::kStart;
+
+  [[nodiscard]] bool is_started() const {
+    return admission == Admission::kStart || admission == Admission::kProbe;
+  }
+  bool operator==(const Decision&) const = default;
+};
+
+// Bounds the calls that one service can hold. Every submitted call gets exactly one decision,
+// within max_queue_delay; the owner reports the end of each call that was started.
+class Bulkhead {
+ public:
+  using Decisions = std::vector<Decision>;
+
+  explicit Bulkhead(const BulkheadOptions& options)
+      : options_(options), limit_(options.concurrency), breaker_(options.breaker) {}
+
+  [[nodiscard]] Decisions submit_call(CallId id, const CallTicket& ticket, Time now);
+  // Any reply is an answer, even an error.
+  [[nodiscard]] Decisions finish_call(CallId id, bool is_answered, Time now);
+  // Call at get_next_expiry().
+  [[nodiscard]] Decisions handle_timer(Time now);
+
+  [[nodiscard]] std::optional<Time> get_next_expiry() const;
+  [[nodiscard]] std::size_t get_in_flight_count() const { return start_times_.size(); }
+  [[nodiscard]] std::size_t get_queue_length() const { return queue_.size(); }
+  [[nodiscard]] std::size_t get_limit() const { return limit_.get_limit(); }
+  [[nodiscard]] bool is_circuit_open() const { return breaker_.is_open(); }
+
+ private:
+  Decisions advance_queue(Time now);
+  // Records the decision for a call that has left `queue_`.
+  Decision decide_queued_call(CallId id, Admission admission, Time now);
+
+  BulkheadOptions options_;
+  ConcurrencyLimit limit_;
+  CircuitBreaker breaker_;
+  FairQueue queue_;
+  std::map<CallId, Time> expiry_by_call_;
+  std::set<std::pair<Time, CallId>> calls_by_expiry_;
+  std::map<CallId, Time> start_times_;
+  std::optional<CallId> probe_id_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,83 @@
+#include "api/call.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kShortTimeout = std::chrono::milliseconds(1500);
+
+}  // namespace
+
+Result<ZoneClient*> ApiContext::find_zone(std::string_view name) {
+  const auto zone = zones.find(name);
+  if (zone == zones.end()) {
+    return make_error(StatusCode::kNotFound, "zone '{}' does not exist; the zones are {}", name,
+                      fmt::join(std::views::keys(zones), ", "));
+  }
+  if (!revocations->has_read_zone(zone->first)) {
+    return make_shed_error(
+        StatusCode::kUnavailable,
+        fmt::format("the controller of zone {} has not answered since this API instance started",
+                    name));
+  }
+  return &zone->second;
+}
+
+Result<ZoneClient*> ApiCall::find_path_zone() const {
+  return context.find_zone(path_parameters.at("zone"));
+}
+
+Result<std::uint32_t> ApiCall::get_query_count(std::string_view key, std::uint32_t minimum,
+                                               std::uint32_t maximum,
+                                               std::uint32_t default_value) const {
+  const auto parameter = query.find(key);
+  if (parameter == query.end()) return default_value;
+  std::uint32_t value = 0;
+  if (absl::SimpleAtoi(parameter->second, &value) && value >= minimum && value <= maximum) {
+    return value;
+  }
+  return make_error(StatusCode::kInvalidArgument, "{} is '{}', not an integer from {} to {}", key,
+                    parameter->second, minimum, maximum);
+}
+
+pb::ControllerRequest ApiCall::make_controller_request() const {
+  pb::ControllerRequest result;
+  result.set_tenant(claims.tenant);
+  result.set_is_operator(claims.is_operator);
+  result.mutable_quota()->set_volume_count(claims.quota_volume_count);
+  result.mutable_quota()->set_size_bytes(claims.quota_size_bytes);
+  if (request.method != "GET") {
+    // The request is resent after a reconnection, so it needs a key in any case.
+    result.set_idempotency_key(idempotency_key.empty()
+                                   ? fmt::format("{:016x}", context.runtime.get_random())
+                                   : idempotency_key);
+  }
+  return result;
+}
+
+CallTicket ApiCall::make_ticket(CallPriority priority) const {
+  return {claims.tenant, priority, deadline};
+}
+
+CallTicket ApiCall::make_short_ticket() const {
+  CallTicket ticket = make_ticket();
+  ticket.deadline = std::min(deadline, context.runtime.get_time() + kShortTimeout);
+  return ticket;
+}
+
+void send_recovery_request(const CallPointer& call, ZoneClient& zone,
+                           pb::PlacementRequest request) {
+  const CallPriority priority =
+      request.has_get_recovery_status() ? CallPriority::kNormal : CallPriority::kHigh;
+  zone.call_placement(
+      std::move(request), call->make_ticket(priority),
+      forward_errors(call, [&zone](const CallPointer& call, const pb::PlacementReply& reply) {
+        call->respond(render_recovery_status(zone.get_name(), reply.recovery_status()));
+      }));
+}
+
+}  // namespace bulkhead

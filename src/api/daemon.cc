@@ -1,0 +1,104 @@
+#include "api/daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include "api/audit_log.h"
+#include "api/names.h"
+#include "api/service.h"
+#include "daemon/daemon.h"
+#include "io/address.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::size_t kMaxBodySize = 8 * kKiB;
+constexpr Duration kKeyReloadInterval = std::chrono::seconds(1);
+
+std::vector<std::string> read_addresses(ConfigReader& config, const std::string& key) {
+  std::vector<std::string> addresses = config.get_strings(key);
+  if (addresses.empty()) config.reject_value(key, "at least one address is required");
+  for (const std::string& address : addresses) {
+    const Status status = parse_host_port(address).status();
+    if (!status.ok()) config.reject_value(key, get_message(status));
+  }
+  return addresses;
+}
+
+std::vector<ZoneAddresses> read_zones(ConfigReader& config) {
+  std::vector<ZoneAddresses> zones;
+  for (const std::string& name : config.list_keys("zones")) {
+    const std::string table = "zones." + name;
+    const Status status = check_name("zone", name);
+    if (!status.ok()) config.reject_value(table, get_message(status));
+    zones.push_back({name, read_addresses(config, table + ".controllers"),
+                     read_addresses(config, table + ".placements")});
+  }
+  if (zones.empty())
+    config.reject_value("zones", "at least one table such as [zones.a] is required");
+  return zones;
+}
+
+// Applies changes of the key file, so that keys are rotated without a restart.
+class KeyReloader {
+ public:
+  KeyReloader(Runtime& runtime, std::filesystem::path path, ApiService& service)
+      : path_(std::move(path)), service_(service), timer_(runtime) {
+    reload_keys();
+  }
+
+ private:
+  void reload_keys() {
+    Result<TokenKeys> keys = TokenKeys::load(path_);
+    if (keys.ok() && *keys != service_.get_keys()) {
+      spdlog::info("loaded new token keys from {}", path_.string());
+      service_.set_keys(*keys);
+    } else if (!keys.ok() && keys.status() != last_status_) {
+      spdlog::error("keeping the previous token keys: {}", get_message(keys.status()));
+    }
+    last_status_ = keys.status();
+    timer_.start(kKeyReloadInterval, [this] { reload_keys(); });
+  }
+
+  std::filesystem::path path_;
+  ApiService& service_;
+  Status last_status_;
+  Timer timer_;
+};
+
+}  // namespace
+
+Status run_api(const std::filesystem::path& config_path) {
+  BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
+  const std::string address = config.get_string("address");
+  const std::filesystem::path key_path = config.get_path("token_key");
+  std::optional<std::filesystem::path> audit_path;
+  if (config.has_key("audit_log")) audit_path = config.get_path("audit_log");
+  ApiOptions options{.zones = read_zones(config)};
+  const std::size_t max_connection_count = config.get_integer(
+      "max_connections", 16, 1'000'000, static_cast<std::int64_t>(options.max_connection_count));
+  options.max_connection_count = max_connection_count;
+
+  BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kApi));
+  BULKHEAD_ASSIGN_OR_RETURN(keys, TokenKeys::load(key_path));
+  BULKHEAD_ASSIGN_OR_RETURN(audit_log, AuditLog::open(audit_path));
+  options.write_audit_record = [&](const std::string& record) { audit_log.write_record(record); };
+
+  ApiService service(daemon->get_loop(), daemon->get_network(), keys, std::move(options));
+  const KeyReloader key_reloader(daemon->get_loop(), key_path, service);
+  const HttpServerOptions server_options = {
+      .address = address,
+      .tls = daemon->get_tls(),
+      .max_connection_count = max_connection_count,
+      .max_body_size = kMaxBodySize,
+      .make_error_response = [](int status, const std::string& cause) {
+        return make_error_response(make_http_error(status, cause));
+      }};
+  BULKHEAD_ASSIGN_OR_RETURN(
+      server, HttpServer::listen(daemon->get_loop(), server_options,
+                                 std::bind_front(&ApiService::handle_request, &service)));
+  spdlog::info("serving the API on {}", server->get_address());
+  daemon->run();
+  return {};
+}
+
+}  // namespace bulkhead

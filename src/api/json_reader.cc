@@ -1,0 +1,75 @@
+#include "api/json_reader.h"
+
+namespace bulkhead {
+
+using nlohmann::json;
+
+JsonReader JsonReader::parse(std::string_view text) {
+  json value = text.empty() ? json::object() : json::parse(text, nullptr, false);
+  if (value.is_object()) return {std::move(value), ""};
+  JsonReader reader(json::object(), "");
+  reader.record_error(absl::InvalidArgumentError("the request body is not a JSON object"));
+  return reader;
+}
+
+bool JsonReader::has_field(const std::string& key) const {
+  const auto field = unread_fields_.find(key);
+  return field != unread_fields_.end() && !field->is_null();
+}
+
+template <typename Value>
+Value JsonReader::take_field(const std::string& key, std::optional<Value> default_value,
+                             bool (json::*has_type)() const, std::string_view type_name) {
+  if (!has_field(key)) {
+    if (default_value) return *std::move(default_value);
+    record_error(make_error(StatusCode::kInvalidArgument, "field '{}{}' ({}) is required",
+                            key_prefix_, key, type_name));
+    return {};
+  }
+  json value = std::move(unread_fields_[key]);
+  unread_fields_.erase(key);
+  if (!(value.*has_type)()) {
+    record_error(make_error(StatusCode::kInvalidArgument, "field '{}{}' must be {}", key_prefix_,
+                            key, type_name));
+    return {};
+  }
+  // A copy of an object would recurse as deep as the caller has nested it.
+  if constexpr (std::is_same_v<Value, json::object_t>) {
+    return std::move(value.get_ref<json::object_t&>());
+  } else {
+    return value.get<Value>();
+  }
+}
+
+std::string JsonReader::get_string(const std::string& key,
+                                   std::optional<std::string> default_value) {
+  return take_field(key, std::move(default_value), &json::is_string, "a string");
+}
+
+std::uint64_t JsonReader::get_count(const std::string& key,
+                                    std::optional<std::uint64_t> default_value) {
+  return take_field(key, default_value, &json::is_number_unsigned, "a non-negative integer");
+}
+
+bool JsonReader::get_bool(const std::string& key, std::optional<bool> default_value) {
+  return take_field(key, default_value, &json::is_boolean, "true or false");
+}
+
+double JsonReader::get_number(const std::string& key) {
+  return take_field<double>(key, std::nullopt, &json::is_number, "a number");
+}
+
+JsonReader JsonReader::get_object(const std::string& key) {
+  return {take_field<json::object_t>(key, std::nullopt, &json::is_object, "an object"),
+          key_prefix_ + key + "."};
+}
+
+Status JsonReader::finish() const {
+  for (const auto& [key, value] : unread_fields_.items()) {
+    if (value.is_null()) continue;
+    return make_error(StatusCode::kInvalidArgument, "field '{}{}' is unknown", key_prefix_, key);
+  }
+  return error_;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,229 @@
+#include "api/json_views.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/chrono.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <map>
+
+#include "api/names.h"
+#include "common/check.h"
+
+namespace bulkhead {
+namespace {
+
+// The sums over a server's nodes.
+struct ServerTotals {
+  const pb::NodeDescription* first_node = nullptr;
+  bool is_up = true;
+  std::uint64_t shard_count = 0;
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t provisioned_bytes = 0;
+  std::uint64_t bandwidth_bytes_per_second = 0;
+  std::uint64_t primary_count = 0;
+  std::uint64_t mirror_count = 0;
+};
+
+std::map<std::string_view, ServerTotals> group_nodes_by_server(const pb::ZoneStatus& status) {
+  std::map<std::string_view, ServerTotals> servers;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    const pb::NodeDescription& description = node.description();
+    ServerTotals& server = servers[description.member().server_name()];
+    if (!server.first_node || description.shard_index() == 0) server.first_node = &description;
+    server.is_up = server.is_up && node.is_up();
+    ++server.shard_count;
+    server.capacity_bytes += description.capacity_bytes();
+    server.provisioned_bytes += node.provisioned_bytes();
+    server.bandwidth_bytes_per_second += description.bandwidth_bytes_per_second();
+    server.primary_count += node.primary_count();
+    server.mirror_count += node.mirror_count();
+  }
+  return servers;
+}
+
+template <typename Message>
+JsonView render_estimate(const Message& message) {
+  return message.has_estimated_seconds() ? JsonView(message.estimated_seconds()) : JsonView();
+}
+
+JsonView render_server_condition(const pb::ServerCondition& server) {
+  return {{"name", server.server_name()},
+          {"mode", absl::AsciiStrToLower(pb::SetServerMode::Mode_Name(server.mode()))},
+          {"is_reporting", server.is_reporting()},
+          {"is_slow", server.is_slow()},
+          {"is_flapping", server.is_flapping()},
+          {"replica_count", server.replica_count()},
+          {"primary_count", server.primary_count()},
+          {"stored_bytes", server.stored_bytes()}};
+}
+
+template <typename Range, typename Render>
+JsonView render_array(const Range& range, Render render) {
+  JsonView array = JsonView::array();
+  for (const auto& element : range) array.push_back(render(element));
+  return array;
+}
+
+}  // namespace
+
+JsonView render_error(const ApiError& error) {
+  return {{"code", error.code}, {"cause", error.cause}, {"remedy", error.remedy}};
+}
+
+JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
+  const pb::VolumeConfig& config = volume.config();
+  return {{"id", format_volume_id(zone, config.volume_id())},
+          {"name", volume.name()},
+          {"zone", zone},
+          {"tenant", config.tenant()},
+          {"size_bytes", config.size_bytes()},
+          {"epoch", config.epoch()},
+          {"primary", config.primary().server_name()},
+          {"mirror", config.mirror().server_name()},
+          {"health", absl::AsciiStrToLower(pb::Volume::Health_Name(volume.health()))},
+          {"health_reason", volume.health_reason()},
+          {"attached_host", volume.is_attached() ? JsonView(volume.attached_host()) : JsonView()},
+          {"limits",
+           {{"iops", config.limits().iops()},
+            {"bytes_per_second", config.limits().bytes_per_second()}}},
+          {"created_at",
+           format_wall_time(WallTime(std::chrono::seconds(volume.created_unix_seconds())))}};
+}
+
+JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  std::string config;
+  BULKHEAD_CHECK(
+      google::protobuf::util::MessageToJsonString(volume.config(), &config, options).ok());
+  return {{"id", format_volume_id(zone.name, volume.config().volume_id())},
+          {"name", volume.name()},
+          {"zone", zone.name},
+          {"host", volume.attached_host()},
+          {"size_bytes", volume.config().size_bytes()},
+          {"controllers", zone.controllers},
+          {"config", JsonView::parse(config)}};
+}
+
+JsonView render_recovery_entry(const std::string& zone, const pb::RecoveryEntry& entry) {
+  return {{"volume_id", format_volume_id(zone, entry.volume_id())},
+          {"tenant", entry.tenant()},
+          {"purpose", entry.purpose()},
+          {"is_active", entry.is_active()},
+          {"reason", entry.reason()},
+          {"explanation", entry.explanation()},
+          {"has_waiting_writer", entry.has_waiting_writer()},
+          {"remaining_bytes", entry.remaining_bytes()},
+          {"bytes_per_second", entry.bytes_per_second()},
+          {"degraded_seconds", entry.degraded_seconds()},
+          {"estimated_seconds", render_estimate(entry)},
+          {"source_server", entry.source_server()},
+          {"target_server", entry.target_server()}};
+}
+
+JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatus& status) {
+  const auto& counts = status.queued_count_by_reason();
+  const pb::UpdateRecoverySettings& settings = status.settings();
+  return {{"zone", zone},
+          {"budget", status.budget()},
+          {"budget_bytes_per_second", status.budget_bytes_per_second()},
+          {"rejoin_bytes_per_second", status.rejoin_bytes_per_second()},
+          {"granted_bytes_per_second", status.granted_bytes_per_second()},
+          {"queued_count", status.queued_count()},
+          {"active_count", status.active_count()},
+          {"degraded_count", status.degraded_count()},
+          {"standby_count", status.standby_count()},
+          {"waiting_writer_count", status.waiting_writer_count()},
+          {"longest_writer_wait_seconds", status.longest_writer_wait_seconds()},
+          {"is_failure_correlated", status.is_failure_correlated()},
+          {"reporting_node_count", status.reporting_node_count()},
+          {"copied_bytes_total", status.copied_bytes_total()},
+          {"rejoin_bytes_total", status.rejoin_bytes_total()},
+          {"remaining_bytes", status.remaining_bytes()},
+          {"queued_count_by_reason",
+           std::map<std::string, std::uint64_t>(counts.begin(), counts.end())},
+          {"estimated_seconds", render_estimate(status)},
+          {"capacity_bytes", status.capacity_bytes()},
+          {"provisioned_bytes", status.provisioned_bytes()},
+          {"settings",
+           {{"is_paused", settings.is_paused()},
+            {"is_rebalancing_enabled", settings.is_rebalancing_enabled()},
+            {"is_standby_enabled", settings.is_standby_enabled()},
+            {"server_cap", settings.server_cap()}}},
+          {"prioritized_volume_ids",
+           render_array(status.prioritized_volume_ids(),
+                        [&](VolumeId number) { return format_volume_id(zone, number); })},
+          {"servers", render_array(status.servers(), render_server_condition)},
+          {"entries", render_array(status.entries(), [&](const pb::RecoveryEntry& entry) {
+             return render_recovery_entry(zone, entry);
+           })}};
+}
+
+JsonView render_zone_summary(const pb::ZoneStatus& status) {
+  const auto servers = group_nodes_by_server(status);
+  std::uint64_t up_server_count = 0;
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t provisioned_bytes = 0;
+  for (const auto& [name, server] : servers) {
+    up_server_count += server.is_up ? 1 : 0;
+    capacity_bytes += server.capacity_bytes;
+    provisioned_bytes += server.provisioned_bytes;
+  }
+  return {{"server_count", servers.size()},
+          {"up_server_count", up_server_count},
+          {"capacity_bytes", capacity_bytes},
+          {"provisioned_bytes", provisioned_bytes},
+          {"healthy_count", status.healthy_count()},
+          {"degraded_count", status.degraded_count()},
+          {"unavailable_count", status.unavailable_count()}};
+}
+
+JsonView render_server_list(const std::string& zone, const pb::ZoneStatus& status) {
+  const auto render_server = [](const auto& entry) -> JsonView {
+    const auto& [name, server] = entry;
+    return {{"name", name},
+            {"rack", server.first_node->rack()},
+            {"address", server.first_node->member().address()},
+            {"is_up", server.is_up},
+            {"shard_count", server.shard_count},
+            {"capacity_bytes", server.capacity_bytes},
+            {"provisioned_bytes", server.provisioned_bytes},
+            {"bandwidth_bytes_per_second", server.bandwidth_bytes_per_second},
+            {"primary_count", server.primary_count},
+            {"mirror_count", server.mirror_count}};
+  };
+  return {{"zone", zone},
+          {"summary", render_zone_summary(status)},
+          {"servers", render_array(group_nodes_by_server(status), render_server)}};
+}
+
+JsonView render_claims(const TokenClaims& claims) {
+  return {{"id", claims.id},
+          {"tenant", claims.tenant},
+          {"role", claims.is_operator ? "operator" : "tenant"},
+          {"expires_at", format_wall_time(claims.expires_at)},
+          {"quota",
+           {{"volume_count", claims.quota_volume_count}, {"size_bytes", claims.quota_size_bytes}}}};
+}
+
+std::string format_wall_time(WallTime time) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+}
+
+std::string format_json(const JsonView& value) {
+  return value.dump(-1, ' ', false, JsonView::error_handler_t::replace);
+}
+
+HttpResponse make_json_response(int http_status, const JsonView& body) {
+  return {http_status,
+          {{"Content-Type", "application/json"}, {"Cache-Control", "no-store"}},
+          format_json(body) + "\n"};
+}
+
+HttpResponse make_error_response(const ApiError& error) {
+  JsonView body;
+  body["error"] = render_error(error);
+  return make_json_response(error.http_status, body);
+}
+
+}  // namespace bulkhead

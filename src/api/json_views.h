@@ -1,0 +1,34 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "api/errors.h"
+#include "api/token.h"
+#include "api/zone_client.h"
+#include "http/message.h"
+
+// The schemas of docs/openapi.yaml.
+namespace bulkhead {
+
+// Keeps fields in the documented order.
+using JsonView = nlohmann::ordered_json;
+
+JsonView render_error(const ApiError& error);
+JsonView render_volume(const std::string& zone, const pb::Volume& volume);
+JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume);
+JsonView render_recovery_entry(const std::string& zone, const pb::RecoveryEntry& entry);
+JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatus& status);
+JsonView render_zone_summary(const pb::ZoneStatus& status);
+JsonView render_server_list(const std::string& zone, const pb::ZoneStatus& status);
+JsonView render_claims(const TokenClaims& claims);
+
+// RFC 3339, in UTC.
+std::string format_wall_time(WallTime time);
+// One line. Bytes that are not UTF-8, which errors may quote from a request, are replaced.
+std::string format_json(const JsonView& value);
+
+HttpResponse make_json_response(int http_status, const JsonView& body);
+HttpResponse make_error_response(const ApiError& error);
+
+}  // namespace bulkhead

@@ -1,0 +1,102 @@
+#include "api/revocation_list.h"
+
+#include <algorithm>
+
+namespace bulkhead {
+namespace {
+
+// A token's id does not tell when it expires, so a revocation is kept until the year 2200.
+constexpr std::int64_t kRetainedUntilUnixSeconds = 7'258'118'400;
+// Fits one etcd transaction.
+constexpr int kMaxAddedCount = 64;
+
+}  // namespace
+
+RevocationList::RevocationList(Runtime& runtime, ZoneClients& zones) : runtime_(runtime) {
+  for (auto& [name, client] : zones) {
+    sync_zone(zones_.try_emplace(name, runtime, client.get_unguarded_controller()).first->second);
+  }
+}
+
+void RevocationList::revoke_token(const std::string& token_id, Completion completion) {
+  add_token_id(token_id);
+  const auto waiter = waiters_.emplace(waiters_.end(), runtime_);
+  waiter->token_id = token_id;
+  waiter->completion = std::move(completion);
+  waiter->timer.start(kSyncTimeout, [this, waiter] { complete_waiter(waiter); });
+  for (auto& [name, zone] : zones_) {
+    if (zone.timer.is_pending()) sync_zone(zone);
+  }
+}
+
+bool RevocationList::has_read_zone(const std::string& zone) const {
+  return zones_.at(zone).digest != 0;
+}
+
+bool RevocationList::has_read_most_zones() const {
+  const std::size_t read_count =
+      std::ranges::count_if(zones_, [](const auto& entry) { return entry.second.digest != 0; });
+  return 2 * read_count > zones_.size();
+}
+
+void RevocationList::add_token_id(const std::string& token_id) {
+  if (!token_ids_.insert(token_id).second) return;
+  for (auto& [name, zone] : zones_) zone.missing_ids.insert(token_id);
+}
+
+void RevocationList::sync_zone(ZoneCopy& zone) {
+  zone.timer.stop();
+  pb::ControllerRequest request;
+  request.set_is_operator(true);
+  pb::SyncRevocations& sync = *request.mutable_sync_revocations();
+  // Only a full copy shows which ids are no longer missing.
+  sync.set_known_digest(zone.missing_ids.empty() ? zone.digest : 0);
+  for (const std::string& token_id : zone.missing_ids) {
+    if (sync.added_size() == kMaxAddedCount) break;
+    pb::Revocation& revocation = *sync.add_added();
+    revocation.set_token_id(token_id);
+    revocation.set_expires_unix_seconds(kRetainedUntilUnixSeconds);
+  }
+  const std::uint64_t known_digest = sync.known_digest();
+  zone.controller.call(std::move(request), kSyncTimeout,
+                       [this, &zone, known_digest](const Result<pb::ControllerReply>& reply) {
+                         if (reply.ok() && reply->revocation_list().digest() != known_digest) {
+                           merge_copy(zone, reply->revocation_list());
+                         }
+                         const bool is_behind = zone.digest == 0 || !zone.missing_ids.empty();
+                         zone.timer.start(is_behind ? kSyncInterval / 10 : kSyncInterval,
+                                          [this, &zone] { sync_zone(zone); });
+                       });
+}
+
+void RevocationList::merge_copy(ZoneCopy& zone, const pb::RevocationList& copy) {
+  for (const pb::Revocation& revocation : copy.revocations()) add_token_id(revocation.token_id());
+  // Recomputed, because a zone whose etcd was restored may have lost ids.
+  zone.missing_ids = token_ids_;
+  for (const pb::Revocation& revocation : copy.revocations()) {
+    zone.missing_ids.erase(revocation.token_id());
+  }
+  zone.digest = copy.digest();
+
+  for (auto next = waiters_.begin(); next != waiters_.end();) {
+    const auto waiter = next++;
+    if (list_zones_missing(waiter->token_id).empty()) complete_waiter(waiter);
+  }
+}
+
+void RevocationList::complete_waiter(std::list<Waiter>::iterator waiter) {
+  Completion completion = std::move(waiter->completion);
+  std::vector<std::string> pending_zones = list_zones_missing(waiter->token_id);
+  waiters_.erase(waiter);
+  completion(std::move(pending_zones));
+}
+
+std::vector<std::string> RevocationList::list_zones_missing(const std::string& token_id) const {
+  std::vector<std::string> names;
+  for (const auto& [name, zone] : zones_) {
+    if (zone.missing_ids.contains(token_id)) names.push_back(name);
+  }
+  return names;
+}
+
+}  // namespace bulkhead

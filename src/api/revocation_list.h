@@ -1,0 +1,64 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "api/zone_client.h"
+
+namespace bulkhead {
+
+// The ids of revoked tokens: a grow-only set of which every zone stores a copy. This class keeps
+// the union in memory and, in the background, adds to each zone what it lacks. Checking a token
+// therefore calls no zone, and a zone that missed a revocation catches up.
+class RevocationList {
+ public:
+  static constexpr Duration kSyncInterval = std::chrono::milliseconds(500);
+  static constexpr Duration kSyncTimeout = std::chrono::seconds(2);
+
+  // Receives the zones that have not stored the revocation yet.
+  using Completion = absl::AnyInvocable<void(std::vector<std::string>)>;
+
+  RevocationList(Runtime& runtime, ZoneClients& zones);
+
+  // Takes effect here at once. Completes when all zones have stored it, or after kSyncTimeout.
+  void revoke_token(const std::string& token_id, Completion completion);
+
+  [[nodiscard]] bool is_revoked(const std::string& token_id) const {
+    return token_ids_.contains(token_id);
+  }
+  // Whether the zone's copy was read since this instance started.
+  [[nodiscard]] bool has_read_zone(const std::string& zone) const;
+  [[nodiscard]] bool has_read_most_zones() const;
+
+ private:
+  struct ZoneCopy {
+    ZoneCopy(Runtime& runtime, ControllerClient& client) : controller(client), timer(runtime) {}
+    ControllerClient& controller;
+    std::uint64_t digest = 0;  // 0 until the copy is read.
+    std::set<std::string> missing_ids;
+    Timer timer;  // Pending unless a call is in flight.
+  };
+  struct Waiter {
+    explicit Waiter(Runtime& runtime) : timer(runtime) {}
+    std::string token_id;
+    Completion completion;
+    Timer timer;
+  };
+
+  void add_token_id(const std::string& token_id);
+  void sync_zone(ZoneCopy& zone);
+  void merge_copy(ZoneCopy& zone, const pb::RevocationList& copy);
+  void complete_waiter(std::list<Waiter>::iterator waiter);
+  [[nodiscard]] std::vector<std::string> list_zones_missing(const std::string& token_id) const;
+
+  Runtime& runtime_;
+  std::set<std::string> token_ids_;
+  std::map<std::string, ZoneCopy> zones_;
+  std::list<Waiter> waiters_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "api/call.h"
+
+namespace bulkhead {
+
+enum class Access { kPublic, kTenant, kOperator };
+
+struct Route {
+  std::string_view method;
+  std::string path;  // A segment in braces is a parameter.
+  Access access = Access::kOperator;
+  // Either returns an error or finishes the call, now or later.
+  Status (*handle)(const CallPointer& call) = nullptr;
+  std::vector<std::string_view> query_keys;
+};
+
+class Router {
+ public:
+  struct Match {
+    const Route* route = nullptr;  // Null if the path or the method is unknown.
+    ApiCall::Parameters path_parameters;
+    std::vector<std::string_view> other_methods;  // Of the path, if `route` is null.
+  };
+
+  void add_route(Route route);
+  [[nodiscard]] Match match_request(std::string_view method,
+                                    const std::vector<std::string>& segments) const;
+
+ private:
+  struct Entry {
+    Route route;
+    std::vector<std::string> segments;
+  };
+  std::vector<Entry> entries_;
+};
+
+void add_volume_routes(Router& router);
+void add_listing_routes(Router& router);
+void add_zone_routes(Router& router);
+void add_token_routes(Router& router);
+
+}  // namespace bulkhead

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "api/call.h"
+#include "api/rejection_pacer.h"
+#include "api/router.h"
+#include "http/server.h"
+
+namespace bulkhead {
+
+struct ApiOptions {
+  std::vector<ZoneAddresses> zones;  // At least one.
+  std::size_t max_connection_count = 16'000;
+  // Receives one JSON object for each authenticated call that could change something.
+  absl::AnyInvocable<void(std::string)> write_audit_record;
+};
+
+// Routes, authenticates and audits the requests of one API instance.
+class ApiService {
+ public:
+  static constexpr Duration kDefaultTimeout = std::chrono::seconds(5);
+  static constexpr Duration kMaxTimeout = std::chrono::seconds(10);
+
+  ApiService(Runtime& runtime, Network& network, TokenKeys keys, ApiOptions options);
+
+  void handle_request(HttpRequest request, HttpResponder responder);
+  void set_keys(TokenKeys keys) { context_.keys = std::move(keys); }
+
+  [[nodiscard]] const TokenKeys& get_keys() const { return context_.keys; }
+  [[nodiscard]] const ZoneClients& get_zones() const { return context_.zones; }
+
+ private:
+  Status start_call(const Route& route, const CallPointer& call);
+  [[nodiscard]] Result<TokenClaims> authenticate_request(const HttpRequest& request) const;
+  void finish_call(const ApiCall& call, Result<HttpResponse> result, HttpResponder responder);
+  void audit_call(const ApiCall& call, int http_status);
+
+  ApiContext context_;
+  Router router_;
+  RejectionPacer pacer_;
+  absl::AnyInvocable<void(std::string)> write_audit_record_;
+};
+
+}  // namespace bulkhead

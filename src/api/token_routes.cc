@@ -1,0 +1,86 @@
+// Issues and revokes tokens.
+
+#include "api/json_reader.h"
+#include "api/names.h"
+#include "api/router.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::uint64_t kSecondsPerDay = 86'400;
+constexpr std::uint64_t kDefaultLifetimeSeconds = 30 * kSecondsPerDay;
+constexpr std::uint64_t kMaxLifetimeSeconds = 3650 * kSecondsPerDay;
+
+Result<TokenClaims> read_claims(const ApiCall& call) {
+  JsonReader body = JsonReader::parse(call.request.body);
+  TokenClaims claims{.id = generate_token_id(), .tenant = body.get_string("tenant")};
+  body.record_error(check_name("tenant", claims.tenant));
+  const std::string role = body.get_string("role", "tenant");
+  const std::uint64_t lifetime_seconds =
+      body.get_count("lifetime_seconds", kDefaultLifetimeSeconds);
+  if (body.has_field("quota")) {
+    JsonReader quota = body.get_object("quota");
+    claims.quota_volume_count = quota.get_count("volume_count", 0);
+    claims.quota_size_bytes = quota.get_count("size_bytes", 0);
+    body.record_error(quota.finish());
+  }
+  BULKHEAD_RETURN_IF_ERROR(body.finish());
+
+  if (role != "tenant" && role != "operator") {
+    return make_error(StatusCode::kInvalidArgument, "role is '{}', not tenant or operator", role);
+  }
+  if (lifetime_seconds == 0 || lifetime_seconds > kMaxLifetimeSeconds) {
+    return make_error(StatusCode::kInvalidArgument, "lifetime_seconds is {}, not from 1 to {}",
+                      lifetime_seconds, kMaxLifetimeSeconds);
+  }
+  claims.is_operator = role == "operator";
+  claims.expires_at =
+      std::chrono::ceil<std::chrono::seconds>(call.context.runtime.get_wall_time()) +
+      std::chrono::seconds(lifetime_seconds);
+  return claims;
+}
+
+// Otherwise a revoked operator could use an instance that has just started.
+Status check_revocations_are_known(const ApiCall& call) {
+  if (call.context.revocations->has_read_most_zones()) return {};
+  return make_shed_error(StatusCode::kUnavailable,
+                         "most zones have not answered since this API instance started");
+}
+
+Status issue_token(const CallPointer& call) {
+  BULKHEAD_RETURN_IF_ERROR(check_revocations_are_known(*call));
+  BULKHEAD_ASSIGN_OR_RETURN(claims, read_claims(*call));
+  call->subject_id = claims.id;
+  call->respond(
+      {{"token", call->context.keys.issue_token(claims)}, {"claims", render_claims(claims)}}, 201);
+  return {};
+}
+
+Status show_own_token(const CallPointer& call) {
+  call->respond(render_claims(call->claims));
+  return {};
+}
+
+Status revoke_token(const CallPointer& call) {
+  BULKHEAD_RETURN_IF_ERROR(check_revocations_are_known(*call));
+  call->subject_id = call->path_parameters.at("token_id");
+  BULKHEAD_RETURN_IF_ERROR(check_token_id(call->subject_id));
+  call->context.revocations->revoke_token(
+      call->subject_id, [call](const std::vector<std::string>& pending_zones) {
+        if (pending_zones.size() == call->context.zones.size()) {
+          return call->fail(absl::DeadlineExceededError("no zone has stored the revocation yet"));
+        }
+        call->respond({{"id", call->subject_id}, {"pending_zones", pending_zones}});
+      });
+  return {};
+}
+
+}  // namespace
+
+void add_token_routes(Router& router) {
+  router.add_route({"POST", "/v1/tokens", Access::kOperator, issue_token});
+  router.add_route({"GET", "/v1/tokens/self", Access::kTenant, show_own_token});
+  router.add_route({"DELETE", "/v1/tokens/{token_id}", Access::kOperator, revoke_token});
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,208 @@
+// Calls about one volume.
+
+#include "api/json_reader.h"
+#include "api/names.h"
+#include "api/router.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::size_t kMaxHostLength = 255;
+
+// A request for the volume of the call's path, and the zone that has it.
+struct VolumeRequest {
+  ZoneClient* zone = nullptr;
+  pb::ControllerRequest request;
+};
+
+Result<VolumeRequest> make_volume_request(const ApiCall& call) {
+  pb::ControllerRequest request = call.make_controller_request();
+  Result<ZoneClient*> zone;
+  if (const auto text = call.path_parameters.find("volume_id");
+      text != call.path_parameters.end()) {
+    BULKHEAD_ASSIGN_OR_RETURN(id, parse_volume_id(text->second));
+    request.mutable_volume()->set_volume_id(id.number);
+    zone = call.context.find_zone(id.zone);
+  } else {
+    const std::string& name = call.path_parameters.at("name");
+    BULKHEAD_RETURN_IF_ERROR(check_name("volume name", name));
+    request.mutable_volume()->set_name(name);
+    zone = call.find_path_zone();
+  }
+  if (!zone.ok()) return zone.status();
+  return VolumeRequest{*zone, std::move(request)};
+}
+
+// Passes the volume of the reply to `on_volume`.
+template <typename Function>
+Status send_volume_request(const CallPointer& call, VolumeRequest target, Function on_volume) {
+  const bool frees_resources =
+      target.request.has_detach_volume() || target.request.has_delete_volume();
+  target.zone->call_controller(
+      std::move(target.request),
+      call->make_ticket(frees_resources ? CallPriority::kHigh : CallPriority::kNormal),
+      forward_errors(call, [zone = target.zone, on_volume](const CallPointer& call,
+                                                           const pb::ControllerReply& reply) {
+        if (const VolumeId number = reply.volume().config().volume_id(); number != 0) {
+          call->subject_id = format_volume_id(zone->get_name(), number);
+        }
+        on_volume(call, *zone, reply.volume());
+      }));
+  return {};
+}
+
+void respond_with_volume(const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
+  call->respond(render_volume(zone.get_name(), volume));
+}
+
+std::uint64_t read_size(JsonReader& body) {
+  const std::uint64_t size = body.get_count("size_bytes");
+  if (size == 0 || size > kMaxVolumeSize || size % kBlockSize != 0) {
+    body.record_error(make_error(StatusCode::kInvalidArgument,
+                                 "size_bytes is {}, not a multiple of {} from {} to {} ({} TiB)",
+                                 size, kBlockSize, kBlockSize, kMaxVolumeSize,
+                                 kMaxVolumeSize / kTiB));
+  }
+  return size;
+}
+
+pb::IoLimits read_limits(JsonReader& body) {
+  JsonReader fields = body.get_object("limits");
+  pb::IoLimits limits;
+  limits.set_iops(fields.get_count("iops", 0));
+  limits.set_bytes_per_second(fields.get_count("bytes_per_second", 0));
+  body.record_error(fields.finish());
+  return limits;
+}
+
+std::string read_host(JsonReader& body) {
+  std::string host = body.get_string("host");
+  body.record_error(check_printable("host", host, kMaxHostLength));
+  return host;
+}
+
+Status create_volume(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(zone, call->find_path_zone());
+  VolumeRequest target{zone, call->make_controller_request()};
+  pb::CreateVolume& create = *target.request.mutable_create_volume();
+  JsonReader body = JsonReader::parse(call->request.body);
+  create.set_name(body.get_string("name"));
+  body.record_error(check_name("volume name", create.name()));
+  create.set_size_bytes(read_size(body));
+  if (body.has_field("limits")) *create.mutable_limits() = read_limits(body);
+  BULKHEAD_RETURN_IF_ERROR(body.finish());
+  return send_volume_request(
+      call, std::move(target),
+      [](const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
+        call->respond(render_volume(zone.get_name(), volume), 201);
+      });
+}
+
+Status show_volume(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  target.request.mutable_get_volume();
+  return send_volume_request(call, std::move(target), respond_with_volume);
+}
+
+Status update_volume(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  pb::UpdateVolume& update = *target.request.mutable_update_volume();
+  JsonReader body = JsonReader::parse(call->request.body);
+  if (body.has_field("size_bytes")) update.set_size_bytes(read_size(body));
+  if (body.has_field("limits")) *update.mutable_limits() = read_limits(body);
+  BULKHEAD_RETURN_IF_ERROR(body.finish());
+  if (!update.has_size_bytes() && !update.has_limits()) {
+    return absl::InvalidArgumentError("field 'size_bytes' or 'limits' is required");
+  }
+  return send_volume_request(call, std::move(target), respond_with_volume);
+}
+
+Status delete_volume(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  target.request.mutable_delete_volume();
+  return send_volume_request(call, std::move(target),
+                             [](const CallPointer& call, ZoneClient&, const pb::Volume&) {
+                               call->respond(JsonView::object());
+                             });
+}
+
+Status attach_volume(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  JsonReader body = JsonReader::parse(call->request.body);
+  target.request.mutable_attach_volume()->set_host(read_host(body));
+  BULKHEAD_RETURN_IF_ERROR(body.finish());
+  return send_volume_request(
+      call, std::move(target),
+      [](const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
+        call->respond(render_attachment(zone.get_addresses(), volume));
+      });
+}
+
+Status detach_volume(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  pb::DetachVolume& detach = *target.request.mutable_detach_volume();
+  JsonReader body = JsonReader::parse(call->request.body);
+  detach.set_is_forced(body.get_bool("force", false));
+  detach.set_host(detach.is_forced() ? body.get_string("host", "") : read_host(body));
+  BULKHEAD_RETURN_IF_ERROR(body.finish());
+  return send_volume_request(call, std::move(target), respond_with_volume);
+}
+
+// Adds placement's entry for the volume, or the reason that it is unavailable.
+void respond_with_explanation(const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
+  pb::PlacementRequest request;
+  request.mutable_get_recovery_status()->set_volume_id(volume.config().volume_id());
+  request.mutable_get_recovery_status()->set_entry_limit(1);
+  zone.call_placement(std::move(request), call->make_short_ticket(),
+                      [call, &zone, volume](const Result<pb::PlacementReply>& reply) {
+                        JsonView body = {{"volume", render_volume(zone.get_name(), volume)},
+                                         {"recovery", nullptr},
+                                         {"recovery_error", nullptr}};
+                        if (!reply.ok()) {
+                          body["recovery_error"] = render_error(to_api_error(reply.status()));
+                        } else if (const auto& entries = reply->recovery_status().entries();
+                                   !entries.empty()) {
+                          body["recovery"] = render_recovery_entry(zone.get_name(), entries[0]);
+                        }
+                        call->respond(body);
+                      });
+}
+
+Status explain_volume(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  target.request.mutable_get_volume();
+  return send_volume_request(call, std::move(target), respond_with_explanation);
+}
+
+Status prioritize_volume(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  target.request.mutable_get_volume();
+  JsonReader body = JsonReader::parse(call->request.body);
+  const bool is_prioritized = body.get_bool("is_prioritized");
+  BULKHEAD_RETURN_IF_ERROR(body.finish());
+  return send_volume_request(
+      call, std::move(target),
+      [is_prioritized](const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
+        pb::PlacementRequest request;
+        request.mutable_prioritize_volume()->set_volume_id(volume.config().volume_id());
+        request.mutable_prioritize_volume()->set_is_prioritized(is_prioritized);
+        send_recovery_request(call, zone, std::move(request));
+      });
+}
+
+}  // namespace
+
+void add_volume_routes(Router& router) {
+  router.add_route({"POST", "/v1/zones/{zone}/volumes", Access::kTenant, create_volume});
+  for (const std::string path : {"/v1/volumes/{volume_id}", "/v1/zones/{zone}/volumes/{name}"}) {
+    router.add_route({"GET", path, Access::kTenant, show_volume});
+    router.add_route({"PATCH", path, Access::kTenant, update_volume});
+    router.add_route({"DELETE", path, Access::kTenant, delete_volume});
+    router.add_route({"POST", path + "/attach", Access::kTenant, attach_volume});
+    router.add_route({"POST", path + "/detach", Access::kTenant, detach_volume});
+    router.add_route({"GET", path + "/explanation", Access::kTenant, explain_volume});
+    router.add_route({"PUT", path + "/priority", Access::kOperator, prioritize_volume});
+  }
+}
+
+}  // namespace bulkhead
