@@ -1,1 +1,1 @@
-bulkhead_add_component(recovery DEPENDS bulkhead_replication TEST_DEPENDS bulkhead_sim)
+bulkhead_add_component(recovery DEPENDS bulkhead_replication)

@@ -1,2 +1,1 @@
-bulkhead_add_component(replication DEPENDS bulkhead_protocol bulkhead_storage
-                       TEST_DEPENDS bulkhead_sim)
+bulkhead_add_component(replication DEPENDS bulkhead_protocol bulkhead_storage)

@@ -1,0 +1,268 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ByteRange kFirstBlock{0, kBlockSize};
+constexpr ByteRange kSecondBlock{kBlockSize, kBlockSize};
+constexpr ByteRange kWholeVolume{0, ScriptedZone::kVolumeSize};
+
+class NodeTest : public testing::Test, public ScriptedZone {
+ protected:
+  void SetUp() override { ASSERT_TRUE(write_value(volume_, kWholeVolume, 'a')); }
+
+  void cut_replication_link() {
+    world.get_fabric().block_link(get_host(0), get_host(1));
+    world.get_fabric().block_link(get_host(1), get_host(0));
+  }
+  bool wait_for_proposal(pb::Proposal::Kind kind) {
+    return world.run_until([&] { return has_proposal(kind); }, 30s);
+  }
+  std::uint64_t get_recovery_bytes(std::size_t target) {
+    return world.get_fabric().get_byte_count(servers.at(target).member.recovery_address());
+  }
+  // Flips a bit in every copy of a block of `value` on the server's disk.
+  void corrupt_blocks(std::size_t index, char value) {
+    sim::Medium& medium = *servers.at(index).medium;
+    for (const auto& [offset, block] : sim::Medium::Snapshot(medium.get_snapshot())) {
+      if (block && std::ranges::count(*block, value) == kBlockSize) medium.corrupt_block(offset);
+    }
+  }
+  // Writes a block, and then enough elsewhere that only the disk holds it.
+  void write_cold_block(char value) {
+    ASSERT_TRUE(write_value(volume_, kFirstBlock, value));
+    for (int round = 0; round < 2048; ++round) {
+      ASSERT_TRUE(write_value(volume_, {kMiB + (round % 128) * 4 * kBlockSize, 4 * kBlockSize}, 'z'));
+    }
+    world.run_for(1s);
+  }
+
+  AttachedVolume& volume_ = open_client();
+};
+
+TEST_F(NodeTest, LonePrimaryServesReadsAndAcknowledgesOnlyAfterRejoin) {
+  kill_server(1);
+  world.run_for(10ms);
+  const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
+  world.run_for(20s);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_EQ(read_value(volume_, kSecondBlock), 'a');
+  ASSERT_EQ(servers[0].report.degraded_replicas_size(), 1);
+  EXPECT_TRUE(servers[0].report.degraded_replicas(0).has_waiting_writer());
+
+  start_server(1);
+  EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, 100ms));
+  EXPECT_EQ(get_recovery_bytes(1), 0);
+}
+
+TEST_F(NodeTest, RejoinSendsOnlyTheWriteInFlightAndHidesItUntilThen) {
+  cut_replication_link();
+  const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
+  world.run_for(5s);
+  const PendingRead read = start_read(volume_, kFirstBlock);
+  world.run_for(5s);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_FALSE(read->has_value());
+
+  world.get_fabric().heal();
+  ASSERT_TRUE(world.run_until([&] { return write->has_value() && read->has_value(); }, 1s));
+  EXPECT_GT(get_recovery_bytes(1), kBlockSize);
+  EXPECT_LT(get_recovery_bytes(1), 2 * kBlockSize);
+  commit_epoch(1, 0, {0, 1});
+  EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
+}
+
+TEST_F(NodeTest, PairServesWithoutLeases) {
+  servers[0].gets_leases = servers[1].gets_leases = false;
+  world.run_for(5s);
+  EXPECT_TRUE(write_value(volume_, kFirstBlock, 'b'));
+  EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
+  cut_replication_link();
+  EXPECT_EQ(read_value(volume_, kFirstBlock), std::nullopt);
+}
+
+TEST_F(NodeTest, ResumedPrimaryLogsNoWriteOfAFencedClient) {
+  servers[0].process->pause();
+  servers[0].gets_leases = false;
+  world.run_for(1100ms);
+  force_new_attachment({1});
+  const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
+  world.run_for(50ms);
+  servers[0].process->resume();
+  world.run_for(5s);
+  ASSERT_TRUE(write->has_value());
+  EXPECT_TRUE(absl::IsPermissionDenied(**write));
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), 'a');
+}
+
+TEST_F(NodeTest, LoneMirrorWithholdsReadsAfterForcedDetach) {
+  cut_replication_link();
+  start_write(volume_, kFirstBlock, 'b');
+  world.run_for(10ms);
+  kill_server(0);
+  commit_epoch(1, 0, {1});
+  force_new_attachment({1});
+  AttachedVolume& successor = open_client();
+  EXPECT_EQ(read_value(successor, kFirstBlock), std::nullopt);
+  world.get_fabric().heal();
+  start_server(0);
+  EXPECT_EQ(read_value(successor, kFirstBlock), 'b');
+}
+
+TEST_F(NodeTest, RemirrorKeepsItsRateAndCutsOver) {
+  kill_server(1);
+  const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
+  world.run_for(100ms);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kMiB);
+  world.run_for(1s);
+  const std::uint64_t bytes_before = get_recovery_bytes(2);
+  world.run_for(2s);
+  EXPECT_LE(get_recovery_bytes(2) - bytes_before, 2 * kMiB);
+  EXPECT_GE(get_recovery_bytes(2) - bytes_before, 2 * kMiB * 9 / 10);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  EXPECT_FALSE(write->has_value());
+
+  commit_epoch(0, 2, {0, 2});
+  ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 100ms));
+  commit_epoch(2, 0, {0, 2});
+  EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
+  EXPECT_EQ(read_value(volume_, {kBlockSize, kVolumeSize - kBlockSize}), 'a');
+  start_server(1);
+  world.run_for(1s);
+  EXPECT_EQ(find_replica(1), nullptr);
+}
+
+TEST_F(NodeTest, SealSurvivesRestartAndBlocksRejoinUntilTheNextEpoch) {
+  kill_server(1);
+  world.run_for(100ms);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  servers[0].grants.clear_copies();
+  kill_server(0);
+  start_server(0);
+  start_server(1);
+  const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
+  world.run_for(60s);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_TRUE(has_proposal(pb::Proposal::UNSEAL));
+  EXPECT_NE(find_replica(2), nullptr) << "the cutover may still commit";
+
+  commit_epoch(0, 1, {0, 1, 2});
+  EXPECT_TRUE(world.run_until([&] { return write->has_value() && !find_replica(2); }, 30s));
+}
+
+TEST_F(NodeTest, StandbyLeavesOnlyTheDeltaForTheOtherMember) {
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(2s);
+  EXPECT_TRUE(proposals.empty());
+  servers[0].grants.clear_copies();
+  world.run_for(1s);
+  ASSERT_TRUE(write_value(volume_, kFirstBlock, 'b'));
+  world.run_for(1s);
+  kill_server(0);
+  const std::uint64_t bytes_before = get_recovery_bytes(2);
+  grant_copy(1, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  EXPECT_LT(get_recovery_bytes(2) - bytes_before, 2 * kChunkSize);
+  commit_epoch(2, 1, {1, 2});
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), 'b');
+}
+
+TEST_F(NodeTest, MoveFollowsWrites) {
+  grant_copy(0, 2, pb::CopyGrant::MOVE, 4 * kMiB);
+  char value = 0;
+  while (!find_replica(0)->is_sealed()) {
+    const PendingWrite write = start_write(volume_, kFirstBlock, ++value);
+    world.run_for(20ms);
+  }
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  commit_epoch(2, 0, {0, 1, 2});
+  world.run_for(1s);
+  EXPECT_EQ(read_value(volume_, kFirstBlock), value);
+}
+
+TEST_F(NodeTest, OldDiskIsFoundByItsPeerAndNeverServes) {
+  const sim::Medium::Snapshot old_disk = servers[0].medium->get_snapshot();
+  ASSERT_TRUE(write_value(volume_, kFirstBlock, 'b'));
+  world.run_for(1s);
+  kill_server(0);
+  servers[0].medium->restore(old_disk);
+  servers[0].is_rolled_back = true;
+  start_server(0);
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), std::nullopt);
+  EXPECT_TRUE(find_replica(0)->record.is_stale());
+  ASSERT_EQ(servers[1].report.degraded_replicas_size(), 1);
+  EXPECT_TRUE(servers[1].report.degraded_replicas(0).is_peer_unusable());
+}
+
+TEST_F(NodeTest, ReadRepairsACorruptBlock) {
+  write_cold_block('b');
+  corrupt_blocks(0, 'b');
+  EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
+  EXPECT_GT(get_recovery_bytes(1), kBlockSize);
+  kill_server(1);
+  EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
+}
+
+TEST_F(NodeTest, ScrubRepairsACorruptBlockOfTheMirror) {
+  write_cold_block('b');
+  corrupt_blocks(1, 'b');
+  world.run_for(70s);
+  EXPECT_GT(get_recovery_bytes(0), kBlockSize);
+  kill_server(0);
+  commit_epoch(1, 0, {1});
+  EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
+}
+
+TEST_F(NodeTest, BlockThatIsBadOnBothMembersIsAnErrorUntilOverwritten) {
+  write_cold_block('b');
+  corrupt_blocks(0, 'b');
+  corrupt_blocks(1, 'b');
+  const PendingRead read = start_read(volume_, kFirstBlock);
+  ASSERT_TRUE(world.run_until([&] { return read->has_value(); }, 1s));
+  EXPECT_TRUE(absl::IsDataLoss((*read)->status()));
+  ASSERT_TRUE(write_value(volume_, kFirstBlock, 'c'));
+  EXPECT_EQ(read_value(volume_, kFirstBlock), 'c');
+}
+
+TEST_F(NodeTest, RetainedReplicaRepairsAnErrorMarker) {
+  write_cold_block('b');
+  corrupt_blocks(0, 'b');
+  kill_server(1);
+  world.run_for(100ms);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  EXPECT_TRUE(proposals.back().retains_removed_member());
+  config.set_retained_node_id(servers[1].member.node_id());
+  commit_epoch(0, 2, {0, 2});
+  ASSERT_TRUE(write_value(volume_, kSecondBlock, 'c'));
+  start_server(1);
+  world.run_for(1s);
+  EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
+}
+
+TEST_F(NodeTest, HungDiskResignsAndItsPeerReportsIt) {
+  servers[1].medium->get_options().is_hung = true;
+  start_write(volume_, kFirstBlock, 'b');
+  world.run_for(6s);
+  EXPECT_TRUE(servers[1].report.is_resigning());
+  EXPECT_FALSE(servers[0].report.is_resigning());
+  EXPECT_EQ(servers[0].report.slow_node_ids_size(), 1);
+}
+
+TEST_F(NodeTest, IopsLimitDelaysRequests) {
+  config.mutable_limits()->set_iops(100);
+  commit_epoch(0, 1, {0, 1});
+  const auto started_at = world.get_time();
+  for (int count = 0; count < 500; ++count) ASSERT_EQ(read_value(volume_, kFirstBlock), 'a');
+  const Duration elapsed = world.get_time() - started_at;
+  EXPECT_GT(elapsed, 3900ms);
+  EXPECT_LT(elapsed, 5100ms);
+}
+
+}  // namespace
+}  // namespace bulkhead

@@ -1,0 +1,179 @@
+#include "tests/unit/server/scripted_zone.h"
+
+#include "common/check.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::uint64_t kCapacity = 16 * kMiB;
+constexpr Duration kTimeout = std::chrono::seconds(10);
+
+}  // namespace
+
+ScriptedZone::ScriptedZone() {
+  listeners_.push_back(serve(controller_, &ScriptedZone::handle_controller_message));
+  listeners_.push_back(serve(placement_, &ScriptedZone::handle_report));
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    servers[index].medium =
+        std::make_unique<sim::Medium>(world, Store::compute_disk_size(kCapacity));
+    start_server(index);
+  }
+  world.run_for(std::chrono::milliseconds(100));
+  config.set_volume_id(kVolumeId);
+  config.set_size_bytes(kVolumeSize);
+  config.set_attachment_number(1);
+  config.set_attachment_secret("secret");
+  commit_epoch(0, 1, {0, 1});
+  world.run_for(std::chrono::milliseconds(100));
+}
+
+template <typename Message>
+std::unique_ptr<Listener> ScriptedZone::serve(
+    sim::Process& process, void (ScriptedZone::*handle)(Server&, Connection&, const Message&)) {
+  const auto accept = [this, handle](std::unique_ptr<Connection> accepted) {
+    Connection& connection = *connections_.emplace_back(std::move(accepted));
+    Server& server = servers.at(connection.get_peer().name.back() - '0');
+    connection.set_handlers({.on_frame =
+                                 [this, handle, &server, &connection](const Frame& frame) {
+                                   Message message;
+                                   BULKHEAD_CHECK(frame.parse_into(message));
+                                   (this->*handle)(server, connection, message);
+                                 },
+                             .on_closed = [](const Status&) {}});
+  };
+  return *process.listen(process.get_identity().name + ":1", accept);
+}
+
+void ScriptedZone::handle_controller_message(Server& server, Connection& connection,
+                                             const pb::NodeToController& message) {
+  pb::ControllerToNode reply;
+  if (message.has_registration()) {
+    server.member = message.registration().description().member();
+    server.controller_connection = &connection;
+    reply.mutable_registered()->set_incarnation(++last_number_);
+    reply.mutable_registered()->set_is_rolled_back(std::exchange(server.is_rolled_back, false));
+    if (config.epoch() != 0) *reply.mutable_registered()->add_configs() = config;
+  } else if (message.has_heartbeat()) {
+    // An empty reply keeps the connection.
+    if (server.gets_leases) reply.mutable_lease()->set_heartbeat_number(message.heartbeat().number());
+  } else if (message.has_proposal()) {
+    proposals.push_back(message.proposal());
+  }
+  connection.send(reply);
+}
+
+void ScriptedZone::handle_report(Server& server, Connection& connection,
+                                 const pb::NodeToPlacement& message) {
+  server.report = message.report();
+  server.grants.set_number(++last_number_);
+  server.grants.set_report_number(server.report.number());
+  pb::PlacementToNode reply;
+  *reply.mutable_grants() = server.grants;
+  connection.send(reply);
+}
+
+void ScriptedZone::start_server(std::size_t index) {
+  Server& server = servers.at(index);
+  const std::string host = get_host(index);
+  server.process = std::make_unique<sim::Process>(world, Identity{Role::kServer, "a", host});
+  server.disk = std::make_unique<sim::SimDisk>(*server.process, *server.medium);
+  server.shard = std::make_unique<Shard>(
+      *server.process, *server.process, *server.disk, kCapacity,
+      NodeOptions{.zone = "a",
+                  .server_name = host,
+                  .rack = host,
+                  .address = host + ":1",
+                  .recovery_address = host + ":2",
+                  .bandwidth_bytes_per_second = kGiB,
+                  .controllers = {"controller:1"},
+                  .placements = {"placement:1"},
+                  .scrub = {.interval = std::chrono::seconds(60)}},
+      [](const Status& status) { BULKHEAD_CHECK(status.ok(), "{}", get_message(status)); });
+}
+
+void ScriptedZone::kill_server(std::size_t index) {
+  Server& server = servers.at(index);
+  server.process->crash();
+  server.shard.reset();
+  server.disk.reset();
+  server.medium->lose_power();
+}
+
+Replica* ScriptedZone::find_replica(std::size_t index) {
+  Node* node = servers.at(index).shard->get_node();
+  return node != nullptr ? node->get_replicas().find_replica(kVolumeId) : nullptr;
+}
+
+void ScriptedZone::commit_epoch(std::size_t primary, std::size_t mirror,
+                                std::initializer_list<std::size_t> recipients) {
+  config.set_epoch(config.epoch() + 1);
+  *config.mutable_primary() = servers.at(primary).member;
+  *config.mutable_mirror() = servers.at(mirror).member;
+  publish_config(recipients);
+}
+
+void ScriptedZone::force_new_attachment(std::initializer_list<std::size_t> recipients) {
+  config.set_forced_detach_number(config.attachment_number() + 1);
+  config.set_attachment_number(config.attachment_number() + 2);
+  publish_config(recipients);
+}
+
+void ScriptedZone::publish_config(std::initializer_list<std::size_t> recipients) {
+  config.set_version(config.version() + 1);
+  pb::ControllerToNode message;
+  message.mutable_update()->set_number(++last_number_);
+  *message.mutable_update()->add_configs() = config;
+  for (const std::size_t index : recipients) servers.at(index).controller_connection->send(message);
+}
+
+void ScriptedZone::grant_copy(std::size_t source, std::size_t target,
+                              pb::CopyGrant::Purpose purpose, std::uint64_t bytes_per_second) {
+  servers.at(source).grants.clear_copies();
+  pb::CopyGrant& grant = *servers.at(source).grants.add_copies();
+  grant.set_volume_id(kVolumeId);
+  grant.set_replaced_node_id(find_replica(source)->get_peer().node_id());
+  *grant.mutable_target() = servers.at(target).member;
+  grant.set_bytes_per_second(bytes_per_second);
+  grant.set_purpose(purpose);
+}
+
+bool ScriptedZone::has_proposal(pb::Proposal::Kind kind) const {
+  return std::ranges::any_of(proposals, [&](const pb::Proposal& proposal) {
+    return proposal.kind() == kind && proposal.epoch() == config.epoch();
+  });
+}
+
+AttachedVolume& ScriptedZone::open_client() {
+  Client& client = clients_.emplace_back(world, "client-" + std::to_string(clients_.size()));
+  client.volume = client.client.open_volume({.zone = "a", .config = config});
+  return *client.volume;
+}
+
+ScriptedZone::PendingWrite ScriptedZone::start_write(AttachedVolume& volume, ByteRange range,
+                                                     char value) {
+  auto result = std::make_shared<PendingWrite::element_type>();
+  volume.write(range.offset, Buffer::copy_from(std::string(range.length, value)),
+               [result](const Status& status) { *result = status; });
+  return result;
+}
+
+ScriptedZone::PendingRead ScriptedZone::start_read(AttachedVolume& volume, ByteRange range) {
+  auto result = std::make_shared<PendingRead::element_type>();
+  volume.read(range, [result](Result<Buffer> data) { *result = std::move(data); });
+  return result;
+}
+
+bool ScriptedZone::write_value(AttachedVolume& volume, ByteRange range, char value) {
+  const PendingWrite write = start_write(volume, range, value);
+  return world.run_until([&] { return write->has_value(); }, kTimeout) && (*write)->ok();
+}
+
+std::optional<char> ScriptedZone::read_value(AttachedVolume& volume, ByteRange range) {
+  const PendingRead read = start_read(volume, range);
+  if (!world.run_until([&] { return read->has_value(); }, kTimeout) || !(*read)->ok()) return {};
+  const std::string_view data = (**read)->as_string_view();
+  if (data.find_first_not_of(data.front()) != std::string_view::npos) return {};
+  return data.front();
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "client/block_client.h"
+#include "server/shard.h"
+#include "sim/process.h"
+#include "sim/sim_disk.h"
+
+namespace bulkhead {
+
+// Three real nodes, one volume and a real client, around a control plane that does only what the
+// test tells it to. Node 0 starts as the primary, and node 1 as the mirror.
+class ScriptedZone {
+ public:
+  static constexpr VolumeId kVolumeId = 7;
+  static constexpr std::uint64_t kVolumeSize = 4 * kMiB;
+
+  struct Server {
+    std::unique_ptr<sim::Medium> medium;
+    std::unique_ptr<sim::Process> process;
+    std::unique_ptr<sim::SimDisk> disk;
+    std::unique_ptr<Shard> shard;
+    pb::Member member;
+    Connection* controller_connection = nullptr;
+    bool gets_leases = true;
+    bool is_rolled_back = false;  // The answer to its next registration.
+    pb::Grants grants;
+    pb::NodeReport report;
+  };
+  // Empty until the request completes.
+  using PendingRead = std::shared_ptr<std::optional<Result<Buffer>>>;
+  using PendingWrite = std::shared_ptr<std::optional<Status>>;
+
+  ScriptedZone();
+
+  void start_server(std::size_t index);
+  void kill_server(std::size_t index);
+  static std::string get_host(std::size_t index) { return "server-" + std::to_string(index); }
+  Replica* find_replica(std::size_t index);
+
+  // Commits the next epoch, and tells the nodes in `recipients`.
+  void commit_epoch(std::size_t primary, std::size_t mirror,
+                    std::initializer_list<std::size_t> recipients);
+  void force_new_attachment(std::initializer_list<std::size_t> recipients);
+  void grant_copy(std::size_t source, std::size_t target, pb::CopyGrant::Purpose purpose,
+                  std::uint64_t bytes_per_second);
+  [[nodiscard]] bool has_proposal(pb::Proposal::Kind kind) const;
+
+  // Opens the present attachment in a new client.
+  AttachedVolume& open_client();
+  static PendingWrite start_write(AttachedVolume& volume, ByteRange range, char value);
+  static PendingRead start_read(AttachedVolume& volume, ByteRange range);
+  // Both run the world for at most 10 s. read_value() is empty unless all bytes are equal.
+  bool write_value(AttachedVolume& volume, ByteRange range, char value);
+  std::optional<char> read_value(AttachedVolume& volume, ByteRange range);
+
+  sim::World world;
+  std::array<Server, 3> servers;
+  pb::VolumeConfig config;
+  std::vector<pb::Proposal> proposals;
+
+ private:
+  struct Client {
+    explicit Client(sim::World& world, const std::string& name)
+        : process(world, {Role::kAgent, "", name}), client(process, process) {}
+    sim::Process process;
+    BlockClient client;
+    std::unique_ptr<AttachedVolume> volume;
+  };
+
+  template <typename Message>
+  std::unique_ptr<Listener> serve(sim::Process& process,
+                                  void (ScriptedZone::*handle)(Server&, Connection&, const Message&));
+  void handle_controller_message(Server& server, Connection& connection,
+                                 const pb::NodeToController& message);
+  void handle_report(Server& server, Connection& connection, const pb::NodeToPlacement& message);
+  void publish_config(std::initializer_list<std::size_t> recipients);
+
+  sim::Process controller_{world, {Role::kController, "a", "controller"}};
+  sim::Process placement_{world, {Role::kPlacement, "a", "placement"}};
+  std::vector<std::unique_ptr<Listener>> listeners_;
+  std::vector<std::unique_ptr<Connection>> connections_;
+  std::uint64_t last_number_ = 0;
+  std::list<Client> clients_;
+};
+
+}  // namespace bulkhead
