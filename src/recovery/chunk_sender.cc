@@ -113,6 +113,10 @@ std::optional<ChunkSender::Piece> ChunkSender::take_piece(std::uint64_t size_lim
   Piece piece;
   piece.header.set_offset(read.index * kChunkSize);
   piece.header.set_clears_chunk(std::exchange(read.clears_chunk, false));
+  if (piece.header.clears_chunk()) {
+    bad_blocks_.erase(bad_blocks_.lower_bound(read.index * kChunkSize),
+                      bad_blocks_.lower_bound((read.index + 1) * kChunkSize));
+  }
   if (read.mask != 0) {
     const int first_block = std::countr_zero(read.mask);
     const std::uint64_t run_size = std::countr_one(read.mask >> first_block) * kBlockSize;
@@ -120,11 +124,13 @@ std::optional<ChunkSender::Piece> ChunkSender::take_piece(std::uint64_t size_lim
                           std::min(run_size, size_limit)};
     read.mask &= ~DirtyBlocks::compute_mask(read.index, range);
     piece.header.set_offset(range.offset);
+    bad_blocks_.erase(bad_blocks_.lower_bound(range.offset),
+                      bad_blocks_.lower_bound(range.get_end()));
     piece.payload = read.content->data.slice(range.offset - read.range.offset, range.length);
     for (const std::uint64_t offset : read.content->bad_blocks) {
       if (!range.overlaps({offset, kBlockSize})) continue;
       piece.header.add_bad_blocks(offset);
-      has_sent_bad_blocks_ = true;
+      bad_blocks_.insert(offset);
     }
   }
   if (read.mask == 0) {
@@ -137,7 +143,8 @@ std::optional<ChunkSender::Piece> ChunkSender::take_piece(std::uint64_t size_lim
 
 // A chunk with error markers gets no version, so that a resumed copy finds the markers again.
 bool ChunkSender::is_version_reliable(const ChunkRead& read) const {
-  return !has_sent_bad_blocks_ &&
+  const auto bad_block = bad_blocks_.lower_bound(read.index * kChunkSize);
+  return (bad_block == bad_blocks_.end() || *bad_block / kChunkSize != read.index) &&
          read.version == store_.get_chunk_version(volume_id_, read.index) &&
          read.version <= store_.find_replica(volume_id_)->committed_sequence;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <deque>
 #include <memory>
 #include <optional>
@@ -38,7 +40,8 @@ class ChunkSender final : public WriteObserver {
   [[nodiscard]] std::uint64_t get_remaining_bytes() const {
     return dirty_.get_byte_count() + read_ahead_bytes_;
   }
-  [[nodiscard]] bool has_sent_bad_blocks() const { return has_sent_bad_blocks_; }
+  // The offsets at which the candidate holds error markers.
+  [[nodiscard]] const absl::btree_set<std::uint64_t>& get_bad_blocks() const { return bad_blocks_; }
 
  private:
   struct ChunkRead {
@@ -61,7 +64,7 @@ class ChunkSender final : public WriteObserver {
   DirtyBlocks dirty_;
   std::deque<std::shared_ptr<ChunkRead>> reads_;
   std::uint64_t read_ahead_bytes_ = 0;
-  bool has_sent_bad_blocks_ = false;
+  absl::btree_set<std::uint64_t> bad_blocks_;
 };
 
 }  // namespace bulkhead

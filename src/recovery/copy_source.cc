@@ -85,7 +85,7 @@ std::optional<pb::Proposal> CopySource::get_proposal() const {
   proposal.set_volume_id(volume_id_);
   proposal.set_epoch(sealed_epoch_);
   proposal.set_candidate_node_id(get_target_node_id());
-  proposal.set_retains_removed_member(sender_->has_sent_bad_blocks());
+  proposal.set_retains_removed_member(!sender_->get_bad_blocks().empty());
   return proposal;
 }
 
@@ -138,6 +138,9 @@ void CopySource::run_step() {
   if (state_ == State::kCopying && should_seal(replica)) seal_epoch(replica);
   if (state_ == State::kSealed &&
       (has_sent_everything() || is_bug_injected("promote_incomplete_copy"))) {
+    if (!sender_->get_bad_blocks().empty()) {
+      context_.replicas.record_markers(replica, sender_->get_bad_blocks());
+    }
     pb::PeerMessage message = make_peer_message(volume_id_, copy_id_);
     *message.mutable_finish_copy()->mutable_config() = replica.get_config();
     message.mutable_finish_copy()->set_last_sequence(replica.stored->last_sequence);

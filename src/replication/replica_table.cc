@@ -8,6 +8,9 @@
 namespace bulkhead {
 namespace {
 
+// Keeps the replica's record small.
+constexpr int kMaxMarkerCount = 256;
+
 bool is_incomplete_candidate(const Replica& replica) {
   return replica.record.is_candidate() && replica.record.completed_epoch() == 0;
 }
@@ -131,6 +134,7 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
   }
   // A candidate that lost its race keeps its chunks for the next attempt.
   if (is_new_epoch) record.set_completed_epoch(0);
+  if (is_new_epoch && config.retained_node_id() == 0) record.clear_markers();
   const bool is_forced_detach =
       config.forced_detach_number() > record.config().forced_detach_number();
   replica.has_every_write &=
@@ -147,12 +151,44 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
 void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
                                 std::vector<std::uint64_t> bad_blocks) {
   for (WriteObserver* observer : replica.write_observers) observer->observe_write(range);
+  if (replica.record.has_markers()) remove_markers(replica, range);
   ++replica.write_count;
   if (data.empty()) {
     store_.write_zeros(replica.id, range);
   } else {
     store_.write(replica.id, range.offset, std::move(data), std::move(bad_blocks));
   }
+}
+
+void ReplicaTable::record_markers(Replica& replica, const absl::btree_set<std::uint64_t>& offsets) {
+  // The controller keeps the replica that it has retained first.
+  if (replica.get_config().retained_node_id() != 0) return;
+  pb::ErrorMarkers& markers = *replica.record.mutable_markers();
+  markers.Clear();
+  *markers.mutable_removed_member() = replica.get_peer();
+  markers.set_cutover_epoch(replica.record.cutover_epoch());
+  markers.set_committed_sequence(replica.stored->committed_sequence);
+  for (const std::uint64_t offset : offsets) {
+    if (markers.offsets_size() < kMaxMarkerCount &&
+        replica.find_uncommitted_write({offset, kBlockSize}) == 0) {
+      markers.add_offsets(offset);
+    } else {
+      markers.set_is_incomplete(true);
+    }
+  }
+  save_record(replica);
+}
+
+// The record is logged before the write, so no crash leaves a written block in the list.
+void ReplicaTable::remove_markers(Replica& replica, ByteRange range) {
+  auto& offsets = *replica.record.mutable_markers()->mutable_offsets();
+  const auto removed =
+      std::remove_if(offsets.begin(), offsets.end(), [range](std::uint64_t offset) {
+        return range.overlaps({offset, kBlockSize});
+      });
+  if (removed == offsets.end()) return;
+  offsets.erase(removed, offsets.end());
+  save_record(replica);
 }
 
 void ReplicaTable::commit_writes(Replica& replica, Sequence sequence) {

@@ -47,6 +47,8 @@ class ReplicaTable {
   void pair_replica(Replica& replica, std::uint64_t peer_attachment_number);
   void unpair_replica(Replica& replica);
   void seal_replica(Replica& replica);
+  // Call on a sealed source whose copy holds error markers at `offsets`.
+  void record_markers(Replica& replica, const absl::btree_set<std::uint64_t>& offsets);
   void mark_stale(Replica& replica);
 
   // Returns the existing candidate or a new one. Fails with kResourceExhausted, or with
@@ -68,6 +70,7 @@ class ReplicaTable {
   void grow_replica(Replica& replica, Eviction eviction);
   bool evict_one_candidate(Eviction eviction);
   void delete_replica(VolumeId id);
+  void remove_markers(Replica& replica, ByteRange range);
   void retry_allocations();
   void save_record(Replica& replica);
   [[nodiscard]] bool is_named_by(const pb::VolumeConfig& config) const;

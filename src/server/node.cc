@@ -46,6 +46,9 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       replicator_(runtime, store, replicas_, inbound_peers_,
                   [this](Replica& replica) { clients_.advance_session(replica); }),
       repairer_(runtime, store, replicas_, recovery_links_, inbound_recovery_, rejoin_pacer_),
+      marker_healer_(runtime, store, replicas_, replicator_, recovery_links_, inbound_recovery_,
+                     rejoin_pacer_,
+                     [this](const auto& proposal) { controller_.send_proposal(proposal); }),
       scrubber_(runtime, store, replicas_, repairer_, options_.scrub),
       copies_(
           runtime, store, replicas_, recovery_links_, lease_, options_.mtu,
@@ -115,6 +118,7 @@ bool Node::check_resigning() { return is_disk_slow_() || is_stopping_; }
 void Node::update_replica(VolumeId id) {
   pairs_.update_replica(id);
   catch_up_.update_replica(id);
+  marker_healer_.update_replica(id);
   copies_.update_replica(id);
   copy_target_.update_replica(id);
   clients_.update_replica(id);
@@ -150,12 +154,16 @@ void Node::handle_mirror_message(NodeId sender, const pb::PeerMessage& message) 
 void Node::handle_recovery_request(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   if (message.has_catch_up()) return catch_up_.handle_write(sender, message, payload);
   if (message.has_fetch_block()) return repairer_.handle_request(sender, message);
+  if (message.has_fetch_retained_block()) return marker_healer_.handle_request(sender, message);
   copy_target_.handle_message(sender, message, std::move(payload));
 }
 
 void Node::handle_recovery_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   if (message.has_fetched_block()) {
     return repairer_.handle_reply(sender, message, std::move(payload));
+  }
+  if (message.has_retained_block_offset()) {
+    return marker_healer_.handle_reply(sender, message, std::move(payload));
   }
   copies_.handle_message(sender, message);
 }

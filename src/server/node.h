@@ -7,6 +7,7 @@
 #include "recovery/catch_up.h"
 #include "recovery/copy_manager.h"
 #include "recovery/copy_target.h"
+#include "recovery/marker_healer.h"
 #include "recovery/repairer.h"
 #include "recovery/scrubber.h"
 #include "replication/pair_manager.h"
@@ -76,6 +77,7 @@ class Node {
   PairManager pairs_;
   Replicator replicator_;
   Repairer repairer_;
+  MarkerHealer marker_healer_;
   Scrubber scrubber_;
   CopyManager copies_;
   CopyTarget copy_target_;

@@ -36,7 +36,8 @@ class NodeTest : public testing::Test, public ScriptedZone {
   void write_cold_block(char value) {
     ASSERT_TRUE(write_value(volume_, kFirstBlock, value));
     for (int round = 0; round < 2048; ++round) {
-      ASSERT_TRUE(write_value(volume_, {kMiB + (round % 128) * 4 * kBlockSize, 4 * kBlockSize}, 'z'));
+      ASSERT_TRUE(
+          write_value(volume_, {kMiB + (round % 128) * 4 * kBlockSize, 4 * kBlockSize}, 'z'));
     }
     world.run_for(1s);
   }
@@ -68,6 +69,7 @@ TEST_F(NodeTest, RejoinSendsOnlyTheWriteInFlightAndHidesItUntilThen) {
   EXPECT_FALSE(write->has_value());
   EXPECT_FALSE(read->has_value());
 
+  world.get_fabric().reset_connections(get_host(1));
   world.get_fabric().heal();
   ASSERT_TRUE(world.run_until([&] { return write->has_value() && read->has_value(); }, 1s));
   EXPECT_GT(get_recovery_bytes(1), kBlockSize);
@@ -241,7 +243,9 @@ TEST_F(NodeTest, RetainedReplicaRepairsAnErrorMarker) {
   commit_epoch(0, 2, {0, 2});
   ASSERT_TRUE(write_value(volume_, kSecondBlock, 'c'));
   start_server(1);
-  world.run_for(1s);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::RELEASE_RETAINED));
+  commit_epoch(2, 0, {0, 2});
+  kill_server(0);
   EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
 }
 

@@ -28,8 +28,9 @@ ScriptedZone::ScriptedZone() {
 }
 
 template <typename Message>
-std::unique_ptr<Listener> ScriptedZone::serve(
-    sim::Process& process, void (ScriptedZone::*handle)(Server&, Connection&, const Message&)) {
+std::unique_ptr<Listener> ScriptedZone::serve(sim::Process& process,
+                                              void (ScriptedZone::*handle)(Server&, Connection&,
+                                                                           const Message&)) {
   const auto accept = [this, handle](std::unique_ptr<Connection> accepted) {
     Connection& connection = *connections_.emplace_back(std::move(accepted));
     Server& server = servers.at(connection.get_peer().name.back() - '0');
@@ -55,7 +56,8 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
     if (config.epoch() != 0) *reply.mutable_registered()->add_configs() = config;
   } else if (message.has_heartbeat()) {
     // An empty reply keeps the connection.
-    if (server.gets_leases) reply.mutable_lease()->set_heartbeat_number(message.heartbeat().number());
+    if (server.gets_leases)
+      reply.mutable_lease()->set_heartbeat_number(message.heartbeat().number());
   } else if (message.has_proposal()) {
     proposals.push_back(message.proposal());
   }

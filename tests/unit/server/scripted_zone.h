@@ -75,7 +75,8 @@ class ScriptedZone {
 
   template <typename Message>
   std::unique_ptr<Listener> serve(sim::Process& process,
-                                  void (ScriptedZone::*handle)(Server&, Connection&, const Message&));
+                                  void (ScriptedZone::*handle)(Server&, Connection&,
+                                                               const Message&));
   void handle_controller_message(Server& server, Connection& connection,
                                  const pb::NodeToController& message);
   void handle_report(Server& server, Connection& connection, const pb::NodeToPlacement& message);

@@ -1,0 +1,121 @@
+#include "recovery/marker_healer.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kRoundInterval = std::chrono::milliseconds(500);
+
+}  // namespace
+
+MarkerHealer::MarkerHealer(Runtime& runtime, Store& store, ReplicaTable& replicas,
+                           Replicator& replicator, PeerLinks& links, InboundPeers& inbound,
+                           Pacer& pacer,
+                           absl::AnyInvocable<void(const pb::Proposal&)> send_proposal)
+    : runtime_(runtime),
+      store_(store),
+      replicas_(replicas),
+      replicator_(replicator),
+      links_(links),
+      inbound_(inbound),
+      pacer_(pacer),
+      send_proposal_(std::move(send_proposal)),
+      timer_(runtime) {}
+
+Replica* MarkerHealer::find_marked_replica(VolumeId id) {
+  Replica* replica = replicas_.find_replica(id);
+  const bool is_marked = replica != nullptr && replica->is_primary() &&
+                         replica->record.has_markers() &&
+                         replica->record.markers().removed_member().node_id() ==
+                             replica->get_config().retained_node_id();
+  return is_marked ? replica : nullptr;
+}
+
+void MarkerHealer::update_replica(VolumeId id) {
+  if (find_marked_replica(id) == nullptr) {
+    healings_.erase(id);
+    return;
+  }
+  healings_.try_emplace(id);
+  if (!timer_.is_pending()) timer_.start(kRoundInterval, [this] { run_round(); });
+}
+
+void MarkerHealer::run_round() {
+  const Time now = runtime_.get_time();
+  for (auto& [id, healing] : healings_) {
+    const Replica* replica = find_marked_replica(id);
+    if (replica == nullptr || !replica->is_paired()) continue;
+    const pb::ErrorMarkers& markers = replica->record.markers();
+    if (markers.offsets().empty()) {
+      propose_release(*replica, healing);
+      continue;
+    }
+    const pb::Member& member = markers.removed_member();
+    healing.link = links_.acquire_link(member.node_id(), member.recovery_address());
+    healing.request_id = runtime_.get_random();
+    if (!healing.link->is_connected() || pacer_.get_delay(now) > Duration::zero()) continue;
+    for (const std::uint64_t offset : markers.offsets()) {
+      pb::PeerMessage message = make_peer_message(id, healing.request_id);
+      pb::FetchBlock& request = *message.mutable_fetch_retained_block();
+      request.set_epoch(markers.cutover_epoch());
+      request.set_offset(offset);
+      request.set_committed_sequence(markers.committed_sequence());
+      healing.link->send(message);
+      pacer_.charge_message(kBlockSize, now);
+      if (pacer_.get_delay(now) > kRoundInterval / 10) break;
+    }
+  }
+  if (!healings_.empty()) timer_.start(kRoundInterval, [this] { run_round(); });
+}
+
+void MarkerHealer::propose_release(const Replica& replica, Healing& healing) {
+  healing.link.reset();
+  if (!healing.final_sequence) healing.final_sequence = replica.stored->last_sequence;
+  if (replica.record.markers().is_incomplete() ||
+      replica.stored->committed_sequence < *healing.final_sequence) {
+    return;
+  }
+  pb::Proposal proposal;
+  proposal.set_kind(pb::Proposal::RELEASE_RETAINED);
+  proposal.set_volume_id(replica.id);
+  proposal.set_epoch(replica.get_epoch());
+  send_proposal_(proposal);
+}
+
+void MarkerHealer::handle_request(NodeId sender, const pb::PeerMessage& message) {
+  const pb::FetchBlock& request = message.fetch_retained_block();
+  const ByteRange range{request.offset(), kBlockSize};
+  const Replica* replica = replicas_.find_replica(message.volume_id());
+  // A retained replica never changes. It must have been the sender's peer in the cutover's pair.
+  if (replica == nullptr || replica->role != ReplicaRole::kRetained || replica->record.is_stale() ||
+      replica->record.is_suspect() || replica->record.cutover_epoch() != request.epoch() ||
+      !replica->contains(range) || replica->stored->last_sequence < request.committed_sequence() ||
+      replica->find_uncommitted_write(range) > request.committed_sequence()) {
+    return;
+  }
+  pb::PeerMessage reply = make_peer_message(replica->id, message.exchange_id());
+  reply.set_retained_block_offset(range.offset);
+  store_.read(replica->id, range,
+              [this, sender, reply, instance = replica->instance](ReadResult content) {
+                const Replica* current = replicas_.find_replica(reply.volume_id());
+                if (current == nullptr || current->instance != instance) return;
+                if (content.bad_blocks.empty()) inbound_.send(sender, reply, content.data);
+              });
+}
+
+void MarkerHealer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
+  Replica* replica = find_marked_replica(message.volume_id());
+  const auto healing = healings_.find(message.volume_id());
+  // Any write to the block since the cutover has removed it from the list.
+  if (replica == nullptr || healing == healings_.end() ||
+      healing->second.request_id != message.exchange_id() ||
+      sender != replica->get_config().retained_node_id() || payload.size() != kBlockSize ||
+      std::ranges::count(replica->record.markers().offsets(), message.retained_block_offset()) ==
+          0 ||
+      !Replicator::can_submit_write(*replica)) {
+    return;
+  }
+  replicator_.submit_write(*replica, {message.retained_block_offset(), kBlockSize},
+                           std::move(payload));
+}
+
+}  // namespace bulkhead
