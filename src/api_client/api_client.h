@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "api_client/client_config.h"
+#include "api_client/retry_policy.h"
+#include "http/client.h"
+
+namespace bulkhead {
+
+struct ApiCall {
+  std::string method;
+  std::string target;
+  nlohmann::json body;  // Null for none.
+};
+
+// "/v1/zones/ZONE" followed by `suffix`.
+std::string make_zone_target(std::string_view zone, std::string_view suffix);
+
+// A blocking client of the regional API (docs/openapi.yaml). A call keeps one idempotency key
+// across its attempts. An error has the API's cause and remedy as its message, and the code
+// kNotFound for 404 and kUnavailable if repeating the call later may succeed.
+class ApiClient {
+ public:
+  static Result<std::unique_ptr<ApiClient>> create(const ClientConfig& config,
+                                                   const RetryLimits& limits);
+
+  Result<nlohmann::json> call(const ApiCall& api_call);
+  // Returns the results in the order of `api_calls`.
+  std::vector<Result<nlohmann::json>> call_in_parallel(const std::vector<ApiCall>& api_calls,
+                                                       const RetryLimits& limits);
+
+  [[nodiscard]] const RetryLimits& get_limits() const { return limits_; }
+  // For other blocking clients of the same thread.
+  [[nodiscard]] EventLoop& get_loop() { return *loop_; }
+
+ private:
+  struct PendingCall;
+
+  [[nodiscard]] HttpRequest make_request(const ApiCall& api_call) const;
+  void start_attempt(PendingCall& pending);
+  void handle_response(PendingCall& pending, const Result<HttpResponse>& response);
+
+  ClientConfig config_;
+  RetryLimits limits_;
+  std::unique_ptr<EventLoop> loop_;
+  std::vector<std::unique_ptr<HttpClient>> clients_;
+  std::size_t preferred_index_ = 0;
+  std::size_t pending_count_ = 0;
+};
+
+}  // namespace bulkhead
