@@ -1,0 +1,1 @@
+bulkhead_add_component(deployment DEPENDS bulkhead_api bulkhead_api_client)

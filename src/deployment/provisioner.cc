@@ -1,0 +1,88 @@
+#include "deployment/provisioner.h"
+
+#include <future>
+
+#include "common/file_descriptor.h"
+#include "deployment/config_files.h"
+#include "security/files.h"
+
+namespace bulkhead {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The work is mostly waiting for fsync, which concurrent calls share.
+constexpr std::size_t kMaxThreadCount = 64;
+
+}  // namespace
+
+Status create_private_directory(const fs::path& path) {
+  std::error_code error;
+  if (fs::create_directories(path, error)) fs::permissions(path, fs::perms::owner_all, error);
+  if (error) return make_system_error(error.value(), "cannot create directory {}", path.string());
+  return {};
+}
+
+fs::path get_config_path(const fs::path& directory, const ProcessSpec& process) {
+  return directory / "config" / process.name / get_config_file_name(process.role);
+}
+
+fs::path get_client_config_path(const fs::path& directory) { return directory / "client.toml"; }
+
+Result<Provisioner> Provisioner::open(const fs::path& directory, const RegionSpec& region) {
+  BULKHEAD_RETURN_IF_ERROR(create_private_directory(directory / "config"));
+  BULKHEAD_ASSIGN_OR_RETURN(pki, Pki::open(directory / "pki", region.list_zones()));
+  BULKHEAD_ASSIGN_OR_RETURN(token_keys, TokenKeys::load_or_create(directory / kTokenKeyFileName));
+  return Provisioner(directory, region, std::move(pki), std::move(token_keys));
+}
+
+Status Provisioner::provision_processes(const std::vector<const ProcessSpec*>& processes) const {
+  const std::size_t thread_count = std::min(kMaxThreadCount, processes.size());
+  const auto provision_stride = [&](std::size_t first_index) -> Status {
+    for (std::size_t index = first_index; index < processes.size(); index += thread_count) {
+      BULKHEAD_RETURN_IF_ERROR(issue_certificate(*processes[index]));
+      BULKHEAD_RETURN_IF_ERROR(write_config(*processes[index]));
+    }
+    return {};
+  };
+  std::vector<std::future<Status>> results;
+  for (std::size_t index = 0; index < thread_count; ++index) {
+    results.push_back(std::async(std::launch::async, provision_stride, index));
+  }
+  Status status;
+  for (auto& result : results) status.Update(result.get());
+  return status;
+}
+
+Status Provisioner::issue_certificate(const ProcessSpec& process) const {
+  std::vector<std::string> hosts{process.host};
+  // etcd checks a peer's source address against its certificate, and every connection to a
+  // loopback address comes from 127.0.0.1.
+  if (process.host.starts_with("127.")) hosts.emplace_back("127.0.0.1");
+  return pki_
+      .issue_credentials({process.role, process.zone, process.name}, hosts,
+                         get_config_path(directory_, process).parent_path())
+      .status();
+}
+
+Status Provisioner::write_config(const ProcessSpec& process) const {
+  const fs::path path = get_config_path(directory_, process);
+  if (process.role == Role::kApi) {
+    BULKHEAD_ASSIGN_OR_RETURN(keys, read_secret_file(directory_ / kTokenKeyFileName));
+    BULKHEAD_RETURN_IF_ERROR(write_file_atomically(path.parent_path() / kTokenKeyFileName, keys));
+  }
+  return write_file_atomically(path, render_config(region_, process), FileAccess::kWorldReadable);
+}
+
+Status Provisioner::write_client_config(ClientConfig config) const {
+  config.api_addresses = region_.list_addresses(Role::kApi, "");
+  config.ca = pki_.get_region_ca_path();
+  config.token = token_keys_.issue_token(
+      {.id = generate_token_id(),
+       .tenant = "operator",
+       .is_operator = true,
+       .expires_at = std::chrono::system_clock::now() + Pki::kDefaultValidity});
+  return write_file_atomically(get_client_config_path(directory_), render_client_config(config));
+}
+
+}  // namespace bulkhead

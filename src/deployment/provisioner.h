@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "api/token.h"
+#include "api_client/client_config.h"
+#include "deployment/region.h"
+#include "security/pki.h"
+
+namespace bulkhead {
+
+// Creates `path` and its parents. `path` itself is accessible to its owner only.
+Status create_private_directory(const std::filesystem::path& path);
+
+// Writes a region's credentials and configuration files:
+//
+//   pki/           the certificate authorities
+//   token.key      signs API tokens
+//   config/NAME/   all that the process NAME reads at its start
+//   client.toml    an operator's client configuration
+class Provisioner {
+ public:
+  // Creates the certificate authorities and the token key that `directory` lacks.
+  static Result<Provisioner> open(const std::filesystem::path& directory, const RegionSpec& region);
+
+  // Issues a new certificate to each of `processes`, and then replaces its configuration file.
+  [[nodiscard]] Status provision_processes(const std::vector<const ProcessSpec*>& processes) const;
+  [[nodiscard]] Status issue_certificate(const ProcessSpec& process) const;
+  [[nodiscard]] Status write_config(const ProcessSpec& process) const;
+  // Adds the API addresses, the CA and a new operator token to `config`.
+  [[nodiscard]] Status write_client_config(ClientConfig config) const;
+
+ private:
+  Provisioner(std::filesystem::path directory, const RegionSpec& region, Pki pki, TokenKeys keys)
+      : directory_(std::move(directory)),
+        region_(region),
+        pki_(std::move(pki)),
+        token_keys_(std::move(keys)) {}
+
+  std::filesystem::path directory_;
+  const RegionSpec& region_;
+  Pki pki_;
+  TokenKeys token_keys_;
+};
+
+std::filesystem::path get_config_path(const std::filesystem::path& directory,
+                                      const ProcessSpec& process);
+std::filesystem::path get_client_config_path(const std::filesystem::path& directory);
+
+}  // namespace bulkhead
