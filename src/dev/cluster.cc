@@ -1,0 +1,250 @@
+#include "dev/cluster.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <random>
+#include <set>
+
+#include "common/units.h"
+#include "deployment/provisioner.h"
+#include "dev/etcd_members.h"
+#include "dev/namespaces.h"
+#include "dev/readiness.h"
+#include "dev/socket_probe.h"
+#include "security/files.h"
+
+namespace bulkhead {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kLayoutFileName = "cluster.json";
+constexpr Duration kGracePeriod = std::chrono::seconds(10);
+
+// Waits for the lock. `operation` is LOCK_EX or LOCK_SH.
+Result<FileDescriptor> lock_path(const fs::path& path, int operation) {
+  const int creation_flag = fs::is_directory(path) ? 0 : O_CREAT;
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | creation_flag, 0600));
+  if (file.is_open() && flock(file.get(), operation) == 0) return file;
+  return make_system_error(errno, "cannot lock {}", path.string());
+}
+
+Result<ClusterLayout> load_layout(const fs::path& directory) {
+  const fs::path path = directory / kLayoutFileName;
+  const auto text = read_file(path);
+  if (text.status().code() == StatusCode::kNotFound) {
+    return make_error(StatusCode::kNotFound,
+                      "there is no cluster in {}\nCheck --dir, or run `bulkhead dev up`.",
+                      directory.string());
+  }
+  BULKHEAD_RETURN_IF_ERROR(text.status());
+  auto layout = parse_layout(*text);
+  if (layout.ok()) return layout;
+  return make_error(layout.status().code(), "cannot read {}: {}\nUse another --dir.", path.string(),
+                    get_message(layout.status()));
+}
+
+Status check_no_file_is_overwritten(const fs::path& directory) {
+  for (const char* name : {"client.toml", "config", "data", "logs", "pki", "run", "token.key"}) {
+    if (!fs::exists(directory / name)) continue;
+    return make_error(StatusCode::kAlreadyExists,
+                      "{} contains {} but is not a cluster's directory\nUse a new or empty --dir.",
+                      directory.string(), name);
+  }
+  return {};
+}
+
+Status check_options_are_compatible(const ClusterOptions& current, const ClusterOptions& next) {
+  const auto have_same_budget = [&] {
+    const Budget left = parse_budget(current.recovery_budget).value_or(Budget());
+    const Budget right = parse_budget(next.recovery_budget).value_or(Budget());
+    return left.is_fraction == right.is_fraction && left.value == right.value;
+  };
+  for (const auto& [option, is_compatible] : {
+           std::pair{"--zones", current.server_counts.size() == next.server_counts.size()},
+           {"--servers-per-zone",
+            std::ranges::equal(current.server_counts, next.server_counts, std::less_equal())},
+           {"--server-capacity", current.server_capacity == next.server_capacity},
+           {"--server-bandwidth", current.server_bandwidth == next.server_bandwidth},
+           {"--recovery-budget", have_same_budget()},
+           {"--shards", current.shard_count == next.shard_count},
+           {"--apis", current.api_count == next.api_count},
+           {"--agents", current.agent_count <= next.agent_count},
+           {"--netns", current.has_namespaces == next.has_namespaces},
+           {"--metrics", current.has_metrics == next.has_metrics},
+           {"--set or --encryption", current.settings == next.settings},
+       }) {
+    if (is_compatible) continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the cluster exists with another value of {}\nLeave the option out to reopen "
+                      "the cluster, or use another --dir.",
+                      option);
+  }
+  return {};
+}
+
+Result<ClusterLayout> update_layout(const fs::path& directory, const OptionsEditor& edit_options) {
+  ClusterLayout layout{.id = std::random_device()()};
+  if (fs::exists(directory / kLayoutFileName)) {
+    BULKHEAD_ASSIGN_OR_RETURN(current, load_layout(directory));
+    layout = current;
+    BULKHEAD_RETURN_IF_ERROR(edit_options(layout.options));
+    BULKHEAD_RETURN_IF_ERROR(check_options_are_compatible(current.options, layout.options));
+  } else {
+    BULKHEAD_RETURN_IF_ERROR(edit_options(layout.options));
+    BULKHEAD_RETURN_IF_ERROR(check_no_file_is_overwritten(directory));
+  }
+  if (layout.options.has_namespaces && geteuid() != 0) {
+    return make_error(StatusCode::kPermissionDenied,
+                      "--netns needs root\nRun the command with sudo, or without --netns.");
+  }
+  BULKHEAD_RETURN_IF_ERROR(add_missing_processes(layout, directory, is_port_free));
+  BULKHEAD_RETURN_IF_ERROR(
+      write_file_atomically(directory / kLayoutFileName, serialize_layout(layout)));
+  return layout;
+}
+
+// Leaves existing files as they are, so that an edited configuration survives a restart.
+Status create_missing_files(const fs::path& directory, const ClusterLayout& layout) {
+  for (const char* name : {"data", "logs", "run"}) {
+    BULKHEAD_RETURN_IF_ERROR(create_private_directory(directory / name));
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(provisioner, Provisioner::open(directory, layout.region));
+  ProcessList new_processes;
+  for (const ProcessSpec& process : layout.region.processes) {
+    if (!fs::exists(get_config_path(directory, process))) new_processes.push_back(&process);
+  }
+  BULKHEAD_RETURN_IF_ERROR(provisioner.provision_processes(new_processes));
+  if (fs::exists(get_client_config_path(directory))) return {};
+  return provisioner.write_client_config(
+      {.agent_socket = get_control_socket_path(*layout.region.list_processes(Role::kAgent).front()),
+       .network_namespace = layout.get_router_namespace()});
+}
+
+ProcessList select_roles(ProcessList processes, const std::set<Role>& roles) {
+  std::erase_if(processes,
+                [&](const ProcessSpec* process) { return !roles.contains(process->role); });
+  return processes;
+}
+
+ProcessList select_stopped(const Supervisor& supervisor, ProcessList processes) {
+  std::erase_if(processes, [&](const ProcessSpec* process) {
+    return supervisor.find_pid(*process).has_value();
+  });
+  return processes;
+}
+
+ProcessList list_all_processes(const Supervisor& supervisor) {
+  ProcessList processes;
+  for (const ProcessSpec& process : supervisor.get_layout().region.processes) {
+    processes.push_back(&process);
+  }
+  return processes;
+}
+
+// Sorted by name and without duplicates, which is the order for locking.
+Result<ProcessList> find_processes(const Supervisor& supervisor,
+                                   const std::vector<std::string>& names) {
+  ProcessList processes;
+  for (const std::string& name : std::set(names.begin(), names.end())) {
+    processes.push_back(supervisor.get_layout().region.find_process(name));
+    if (processes.back() != nullptr) continue;
+    return make_error(StatusCode::kNotFound,
+                      "the cluster has no process {:?}\n`bulkhead dev status` lists the names.",
+                      name);
+  }
+  return processes;
+}
+
+// Commands for different processes may run at the same time, but not beside `up` or `down`.
+Result<std::vector<FileDescriptor>> lock_processes(const Supervisor& supervisor,
+                                                   const ProcessList& processes) {
+  std::vector<FileDescriptor> locks;
+  BULKHEAD_ASSIGN_OR_RETURN(cluster_lock, lock_path(supervisor.get_directory(), LOCK_SH));
+  locks.push_back(std::move(cluster_lock));
+  for (const ProcessSpec* process : processes) {
+    BULKHEAD_ASSIGN_OR_RETURN(lock, lock_path(supervisor.get_run_path(*process, "lock"), LOCK_EX));
+    locks.push_back(std::move(lock));
+  }
+  return locks;
+}
+
+Status launch_processes(const Supervisor& supervisor, const ProcessList& processes) {
+  BULKHEAD_RETURN_IF_ERROR(launch_etcd_members(supervisor, select_roles(processes, {Role::kEtcd})));
+  for (const ProcessSpec* process : processes) {
+    if (process->role != Role::kEtcd) BULKHEAD_RETURN_IF_ERROR(supervisor.launch_process(*process));
+  }
+  for (const ProcessSpec* process : processes) {
+    BULKHEAD_RETURN_IF_ERROR(supervisor.wait_until_listening(*process));
+  }
+  return {};
+}
+
+// Placement stops before the servers, so that it starts no recovery, and the controllers after
+// them, to record their clean stop. etcd is crash-safe, and on SIGTERM it would spend seconds
+// handing its leadership to members that are stopping too.
+Status stop_in_order(const Supervisor& supervisor, const ProcessList& processes) {
+  Status status;
+  for (const std::set<Role>& roles : {std::set{Role::kApi, Role::kAgent, Role::kPlacement},
+                                      std::set{Role::kServer}, std::set{Role::kController}}) {
+    status.Update(supervisor.stop_processes(select_roles(processes, roles), kGracePeriod));
+  }
+  status.Update(supervisor.stop_processes(select_roles(processes, {Role::kEtcd}), {}));
+  return status;
+}
+
+}  // namespace
+
+Result<Supervisor> start_cluster(const fs::path& directory, const OptionsEditor& edit_options) {
+  BULKHEAD_RETURN_IF_ERROR(create_private_directory(directory));
+  const auto lock = lock_path(directory, LOCK_EX);
+  BULKHEAD_RETURN_IF_ERROR(lock.status());
+  BULKHEAD_ASSIGN_OR_RETURN(layout, update_layout(directory, edit_options));
+  BULKHEAD_RETURN_IF_ERROR(create_missing_files(directory, layout));
+
+  Supervisor supervisor(directory, layout);
+  const ProcessList stopped = select_stopped(supervisor, list_all_processes(supervisor));
+  const bool was_down = stopped.size() == layout.region.processes.size();
+  // An interrupted start may have left namespaces without their links.
+  Status status = was_down ? delete_namespaces(layout) : Status();
+  if (status.ok()) status = create_namespaces(layout);
+  if (status.ok()) status = launch_processes(supervisor, stopped);
+  if (status.ok()) status = wait_until_ready(supervisor);
+  if (status.ok()) return supervisor;
+  status.Update(stop_in_order(supervisor, stopped));
+  if (was_down) status.Update(delete_namespaces(layout));
+  return status;
+}
+
+Status stop_cluster(const Supervisor& supervisor) {
+  const auto lock = lock_path(supervisor.get_directory(), LOCK_EX);
+  BULKHEAD_RETURN_IF_ERROR(lock.status());
+  BULKHEAD_RETURN_IF_ERROR(stop_in_order(supervisor, list_all_processes(supervisor)));
+  for (const ProcessSpec* agent : supervisor.get_layout().region.list_processes(Role::kAgent)) {
+    std::error_code ignored;
+    fs::remove_all(agent->socket_directory, ignored);
+  }
+  return delete_namespaces(supervisor.get_layout());
+}
+
+Result<Supervisor> open_cluster(const fs::path& directory) {
+  BULKHEAD_ASSIGN_OR_RETURN(layout, load_layout(directory));
+  return Supervisor(directory, std::move(layout));
+}
+
+Status start_processes(const Supervisor& supervisor, const std::vector<std::string>& names) {
+  BULKHEAD_ASSIGN_OR_RETURN(processes, find_processes(supervisor, names));
+  const auto locks = lock_processes(supervisor, processes);
+  BULKHEAD_RETURN_IF_ERROR(locks.status());
+  return launch_processes(supervisor, select_stopped(supervisor, processes));
+}
+
+Status stop_processes(const Supervisor& supervisor, const std::vector<std::string>& names) {
+  BULKHEAD_ASSIGN_OR_RETURN(processes, find_processes(supervisor, names));
+  const auto locks = lock_processes(supervisor, processes);
+  BULKHEAD_RETURN_IF_ERROR(locks.status());
+  return stop_in_order(supervisor, processes);
+}
+
+}  // namespace bulkhead
