@@ -1,0 +1,17 @@
+bulkhead_add_component(cli DEPENDS bulkhead_dev CLI11::CLI11)
+foreach(role agent api controller placement server)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${role}/daemon.h)
+    target_link_libraries(bulkhead_cli PUBLIC bulkhead_${role})
+  endif()
+endforeach()
+set_source_files_properties(command_line.cc PROPERTIES
+                            COMPILE_DEFINITIONS BULKHEAD_VERSION="${PROJECT_VERSION}")
+
+add_executable(bulkhead main.cc)
+target_link_libraries(bulkhead PRIVATE bulkhead_cli bulkhead_bugs_disabled)
+
+if(BUILD_TESTING)
+  # The same program, except that it obeys BULKHEAD_INJECTED_BUGS.
+  add_executable(bulkhead-test main.cc)
+  target_link_libraries(bulkhead-test PRIVATE bulkhead_cli bulkhead_bugs_enabled)
+endif()

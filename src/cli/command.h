@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+
+namespace bulkhead {
+
+struct Parameter {
+  enum class Kind { kRequired, kOptional, kRepeated, kFlag };
+
+  std::string name;  // "--zone", or "NAME" for a positional argument.
+  Kind kind = Kind::kOptional;
+  std::string value_name;
+  std::string description;
+
+  [[nodiscard]] bool is_positional() const { return !name.starts_with("--"); }
+};
+
+// The values on a command line, by the parameter's name.
+class Arguments {
+ public:
+  using Values = std::map<std::string, std::vector<std::string>>;
+
+  explicit Arguments(Values values) : values_(std::move(values)) {}
+
+  [[nodiscard]] bool has(const std::string& name) const { return values_.contains(name); }
+  // Without surrounding whitespace. Empty if the parameter is absent.
+  [[nodiscard]] std::string get_text(const std::string& name) const;
+  [[nodiscard]] std::vector<std::string> get_list(const std::string& name) const;
+
+  // Assigns parse(text) to `value` if the parameter is present.
+  template <typename Value, typename Parser>
+  Status parse_into(const std::string& name, Parser parse, Value& value) const {
+    if (!has(name)) return {};
+    auto parsed = parse(get_text(name));
+    if (!parsed.ok()) {
+      return make_error(StatusCode::kInvalidArgument, "{}: {}", name, get_message(parsed.status()));
+    }
+    value = *std::move(parsed);
+    return {};
+  }
+
+ private:
+  Values values_;
+};
+
+using IntegerParser = std::function<Result<int>(const std::string&)>;
+IntegerParser make_integer_parser(int minimum, int maximum);
+
+// Parsing, help, shell completion and docs/cli.md all derive from these descriptions.
+struct Command {
+  std::string name;  // "status", or a group and a verb: "volume create".
+  std::string summary;
+  std::string example;  // Without the program's name.
+  std::vector<Parameter> parameters;
+  // Null for a group. The message of an error has the cause, and the remedy on the next line.
+  std::function<Status(const Arguments&)> run;
+};
+
+using CommandList = std::vector<Command>;
+
+}  // namespace bulkhead

@@ -1,0 +1,15 @@
+#include "cli/commands.h"
+
+namespace bulkhead {
+
+CommandList list_all_commands() {
+  CommandList commands;
+  for (const auto list_commands :
+       {list_status_commands, list_volume_commands, list_recovery_commands, list_dev_commands,
+        list_daemon_commands, list_server_commands}) {
+    for (Command& command : list_commands()) commands.push_back(std::move(command));
+  }
+  return commands;
+}
+
+}  // namespace bulkhead

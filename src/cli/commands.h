@@ -1,0 +1,17 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace bulkhead {
+
+// A group comes before its commands.
+CommandList list_volume_commands();
+CommandList list_recovery_commands();
+CommandList list_status_commands();
+CommandList list_server_commands();
+CommandList list_dev_commands();
+CommandList list_daemon_commands();
+
+CommandList list_all_commands();
+
+}  // namespace bulkhead

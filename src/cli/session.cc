@@ -1,0 +1,60 @@
+#include "cli/session.h"
+
+#include <absl/strings/ascii.h>
+
+#include <cstdlib>
+
+#include "common/units.h"
+#include "dev/namespaces.h"
+
+namespace bulkhead {
+namespace {
+
+Result<ClientConfig> load_selected_config(const Arguments& arguments) {
+  if (arguments.has("--config")) return load_client_config(arguments.get_text("--config"));
+  const char* path = std::getenv("BULKHEAD_CONFIG");
+  if (path != nullptr && *path != '\0') return load_client_config(path);
+  return make_error(StatusCode::kInvalidArgument,
+                    "no client configuration is given\nPass --config FILE or set BULKHEAD_CONFIG. "
+                    "`bulkhead dev up --dir DIR` writes DIR/client.toml.");
+}
+
+Status run_in_session(const Arguments& arguments,
+                      const std::function<Status(const Session&)>& run) {
+  RetryLimits limits;
+  BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--timeout", parse_duration, limits.timeout));
+  BULKHEAD_RETURN_IF_ERROR(
+      arguments.parse_into("--retries", make_integer_parser(0, 100), limits.retry_count));
+  BULKHEAD_ASSIGN_OR_RETURN(config, load_selected_config(arguments));
+  const auto scope = NamespaceScope::enter(config.network_namespace);
+  BULKHEAD_RETURN_IF_ERROR(scope.status());
+  BULKHEAD_ASSIGN_OR_RETURN(api, ApiClient::create(config, limits));
+  return run({.arguments = arguments, .config = config, .api = *api});
+}
+
+}  // namespace
+
+std::string Session::get_zone() const {
+  return absl::AsciiStrToLower(arguments.get_text("--zone"));
+}
+
+std::string Session::get_zone_target(std::string_view suffix) const {
+  return make_zone_target(get_zone(), suffix);
+}
+
+Command make_api_command(Command command, std::function<Status(const Session&)> run) {
+  using enum Parameter::Kind;
+  command.parameters.insert(
+      command.parameters.end(),
+      {{"--config", kOptional, "FILE", "Client configuration (default: $BULKHEAD_CONFIG)"},
+       {"--timeout", kOptional, "DURATION", "Limit for one call and its retries (default: 30s)"},
+       {"--retries", kOptional, "COUNT", "Retries while a zone is unavailable (default: 5)"}});
+  command.run = [run = std::move(run)](const Arguments& arguments) {
+    return run_in_session(arguments, run);
+  };
+  return command;
+}
+
+Parameter make_zone_parameter() { return {"--zone", Parameter::Kind::kRequired, "ZONE", "Zone"}; }
+
+}  // namespace bulkhead

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "api_client/api_client.h"
+#include "cli/command.h"
+
+namespace bulkhead {
+
+// What a command that calls the API works with.
+struct Session {
+  const Arguments& arguments;
+  const ClientConfig& config;
+  ApiClient& api;
+
+  // In lower case. Empty without --zone.
+  [[nodiscard]] std::string get_zone() const;
+  // The target of the zone that --zone names, followed by `suffix`.
+  [[nodiscard]] std::string get_zone_target(std::string_view suffix) const;
+};
+
+// Completes `command` with the parameters that all API commands share, and with a run function
+// that opens a session for `run`.
+Command make_api_command(Command command, std::function<Status(const Session&)> run);
+
+// The required --zone.
+Parameter make_zone_parameter();
+
+}  // namespace bulkhead

@@ -1,0 +1,207 @@
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "cli/attachment.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/volume_resolver.h"
+#include "common/units.h"
+
+namespace bulkhead {
+namespace {
+
+using nlohmann::json;
+using enum Parameter::Kind;
+
+constexpr int kMaxIops = 100'000'000;
+
+// A decimal size, such as 10GB, is rarely a whole number of blocks.
+Result<std::uint64_t> parse_volume_size(std::string_view text) {
+  BULKHEAD_ASSIGN_OR_RETURN(size, parse_size(text));
+  if (size < kBlockSize || size > kMaxVolumeSize) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "the size {} is out of range\nA volume has from {} to {}; write the unit, as "
+                      "in 64MiB.",
+                      format_size(size), format_size(kBlockSize), format_size(kMaxVolumeSize));
+  }
+  if (size % kBlockSize != 0) {
+    print_note(fmt::format("note: the size is rounded up to {} bytes, a multiple of {}",
+                           round_up(size, kBlockSize), kBlockSize));
+  }
+  return round_up(size, kBlockSize);
+}
+
+Status parse_limits_into(const Arguments& arguments, json& limits) {
+  int iops = limits.value("iops", 0);
+  auto bandwidth = limits.value<std::uint64_t>("bytes_per_second", 0);
+  BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--iops", make_integer_parser(0, kMaxIops), iops));
+  BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--bandwidth", parse_rate, bandwidth));
+  limits = {{"iops", iops}, {"bytes_per_second", bandwidth}};
+  return {};
+}
+
+std::string format_limits(const json& limits) {
+  std::vector<std::string> parts;
+  if (limits.value("iops", json(0)) != 0) parts.push_back(format_field(limits, "iops") + " IOPS");
+  if (limits.value("bytes_per_second", json(0)) != 0) {
+    parts.push_back(format_rate_field(limits, "bytes_per_second"));
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string format_volume(const json& volume) {
+  std::string health = format_field(volume, "health");
+  const std::string reason = format_field(volume, "health_reason");
+  if (!reason.empty()) health += fmt::format(" ({})", reason);
+  return format_table({{"Name", get_qualified_name(volume)},
+                       {"Id", format_field(volume, "id")},
+                       {"Tenant", format_field(volume, "tenant")},
+                       {"Size", format_size_field(volume, "size_bytes")},
+                       {"Health", health},
+                       {"Primary", format_field(volume, "primary")},
+                       {"Mirror", format_field(volume, "mirror")},
+                       {"Epoch", format_field(volume, "epoch")},
+                       {"Attached to", format_field(volume, "attached_host")},
+                       {"Limits", format_limits(volume.at("limits"))},
+                       {"Created", format_field(volume, "created_at")}});
+}
+
+std::string format_volume_list(const json& list) {
+  if (list.at("volumes").empty()) return "No volumes.";
+  std::vector<Row> rows{
+      {"ZONE", "NAME", "TENANT", "SIZE", "HEALTH", "PRIMARY", "MIRROR", "ATTACHED TO"}};
+  for (const json& volume : list.at("volumes")) {
+    rows.push_back({format_field(volume, "zone"), format_field(volume, "name"),
+                    format_field(volume, "tenant"), format_size_field(volume, "size_bytes"),
+                    format_field(volume, "health"), format_field(volume, "primary"),
+                    format_field(volume, "mirror"), format_field(volume, "attached_host")});
+  }
+  return format_table(rows);
+}
+
+Status create_volume(const Session& session) {
+  const Arguments& arguments = session.arguments;
+  json body{{"name", arguments.get_text("NAME")}, {"limits", json::object()}};
+  BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--size", parse_volume_size, body["size_bytes"]));
+  BULKHEAD_RETURN_IF_ERROR(parse_limits_into(arguments, body["limits"]));
+  BULKHEAD_ASSIGN_OR_RETURN(volume,
+                            session.api.call({"POST", session.get_zone_target("/volumes"), body}));
+  return print_result(arguments, volume, format_volume);
+}
+
+Status list_volumes(const Session& session) {
+  std::string target = "/v1/volumes?page_size=1000";
+  if (session.arguments.has("--zone"))
+    target += "&zone=" + encode_url_component(session.get_zone());
+  json volumes = json::array();
+  std::set<std::string> unreachable_zones;
+  for (std::string page_query;;) {
+    BULKHEAD_ASSIGN_OR_RETURN(page, session.api.call({"GET", target + page_query}));
+    for (json& volume : page.at("volumes")) volumes.push_back(std::move(volume));
+    unreachable_zones.merge(page.at("unreachable_zones").get<std::set<std::string>>());
+    if (page.at("next_page_token").is_null()) break;
+    page_query = "&page_token=" + encode_url_component(format_field(page, "next_page_token"));
+  }
+  for (const std::string& zone : unreachable_zones) {
+    print_note(fmt::format("warning: zone {} is unreachable, so its volumes are missing", zone));
+  }
+  return print_result(session.arguments,
+                      {{"volumes", std::move(volumes)}, {"unreachable_zones", unreachable_zones}},
+                      format_volume_list);
+}
+
+Status show_volume(const Session& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kAccept));
+  return print_result(session.arguments, volume, format_volume);
+}
+
+Status resize_volume(const Session& session) {
+  json body;
+  BULKHEAD_RETURN_IF_ERROR(
+      session.arguments.parse_into("--size", parse_volume_size, body["size_bytes"]));
+  BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kRefuse));
+  BULKHEAD_ASSIGN_OR_RETURN(volume, session.api.call({"PATCH", target, body}));
+  return print_result(session.arguments, volume, format_volume);
+}
+
+Status set_volume_limits(const Session& session) {
+  if (!session.arguments.has("--iops") && !session.arguments.has("--bandwidth")) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "no limit is given\nPass --iops, --bandwidth or both.");
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(current, fetch_volume(session, UncertainName::kRefuse));
+  json body{{"limits", current.at("limits")}};
+  BULKHEAD_RETURN_IF_ERROR(parse_limits_into(session.arguments, body["limits"]));
+  BULKHEAD_ASSIGN_OR_RETURN(volume, session.api.call({"PATCH", get_volume_target(current), body}));
+  return print_result(session.arguments, volume, format_volume);
+}
+
+Status delete_volume(const Session& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kRefuse));
+  BULKHEAD_RETURN_IF_ERROR(session.api.call({"DELETE", get_volume_target(volume)}).status());
+  const json result{
+      {"id", volume.at("id")}, {"name", volume.at("name")}, {"zone", volume.at("zone")}};
+  return print_result(session.arguments, result,
+                      fmt::format("Deleted {}.", get_qualified_name(volume)));
+}
+
+}  // namespace
+
+CommandList list_volume_commands() {
+  const Parameter name{"NAME", kRequired, "", "An id, ZONE/NAME, or a name that one zone has"};
+  const Parameter zone{"--zone", kOptional, "ZONE", "Look only in this zone"};
+  const Parameter size{"--size", kRequired, "SIZE", "Size, such as 64MiB or 1.5 TiB"};
+  const Parameter iops{"--iops", kOptional, "COUNT", "Operations per second; 0 for no limit"};
+  const Parameter bandwidth{"--bandwidth", kOptional, "RATE", "Such as 50MiB/s; 0 for no limit"};
+  return {
+      {"volume", "Manage volumes", "volume list"},
+      make_api_command({"volume create",
+                        "Create a volume with two replicas in one zone",
+                        "volume create db --zone a --size 10GiB",
+                        {{"NAME", kRequired, "", "Unique per tenant and zone"},
+                         make_zone_parameter(),
+                         size,
+                         iops,
+                         bandwidth}},
+                       create_volume),
+      make_api_command({"volume list",
+                        "List the volumes of the reachable zones",
+                        "volume list --zone a",
+                        {zone}},
+                       list_volumes),
+      make_api_command({"volume show",
+                        "Show a volume's replicas and health",
+                        "volume show a/db --json",
+                        {name, zone}},
+                       show_volume),
+      make_api_command({"volume attach",
+                        "Attach a volume to this host's agent and print its NBD URI",
+                        "volume attach db",
+                        {name, zone}},
+                       attach_volume),
+      make_api_command(
+          {"volume detach",
+           "End a volume's attachment",
+           "volume detach db",
+           {name, zone, {"--force", kFlag, "", "Fence the attached host, whichever it is"}}},
+          detach_volume),
+      make_api_command({"volume resize",
+                        "Grow a volume, attached or not",
+                        "volume resize db --size 20GiB",
+                        {name, zone, size}},
+                       resize_volume),
+      make_api_command({"volume set-limits",
+                        "Limit a volume's IOPS or bandwidth",
+                        "volume set-limits db --iops 3000 --bandwidth 125MiB/s",
+                        {name, zone, iops, bandwidth}},
+                       set_volume_limits),
+      make_api_command({"volume delete",
+                        "Delete a detached volume and its data",
+                        "volume delete a/db",
+                        {name, zone}},
+                       delete_volume),
+  };
+}
+
+}  // namespace bulkhead

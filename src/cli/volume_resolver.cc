@@ -1,0 +1,122 @@
+#include "cli/volume_resolver.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
+
+#include "cli/output.h"
+
+namespace bulkhead {
+namespace {
+
+using nlohmann::json;
+
+// Bounds the delay that an unresponsive zone adds to a command for another zone's volume.
+constexpr RetryLimits kProbeLimits{.timeout = std::chrono::seconds(1), .retry_count = 0};
+
+struct NameSearch {
+  std::vector<json> matches;
+  std::vector<std::string> unanswered_zones;
+  Status last_error;
+};
+
+// Ids have the form vol-ZONE-CELL-NUMBER, with a NUMBER of 16 hexadecimal digits.
+bool is_volume_id(std::string_view text) {
+  const std::string_view number = text.substr(text.rfind('-') + 1);
+  return text.starts_with("vol-") && std::ranges::count(text, '-') >= 3 && number.size() == 16 &&
+         std::ranges::all_of(number, absl::ascii_isxdigit);
+}
+
+std::string make_name_target(std::string_view zone, std::string_view name) {
+  return make_zone_target(zone, "/volumes/" + encode_url_component(name));
+}
+
+Status ask_unanswered_zones(ApiClient& api, const std::string& name, const RetryLimits& limits,
+                            NameSearch& search) {
+  const std::vector<std::string> zones = std::exchange(search.unanswered_zones, {});
+  std::vector<ApiCall> calls;
+  calls.reserve(zones.size());
+  for (const std::string& zone : zones) calls.push_back({"GET", make_name_target(zone, name)});
+  const auto results = api.call_in_parallel(calls, limits);
+  for (std::size_t index = 0; index < zones.size(); ++index) {
+    const Status& status = results[index].status();
+    if (status.ok()) {
+      search.matches.push_back(*results[index]);
+    } else if (status.code() == StatusCode::kUnavailable) {
+      search.unanswered_zones.push_back(zones[index]);
+      search.last_error = status;
+    } else if (status.code() != StatusCode::kNotFound) {
+      return status;
+    }
+  }
+  return {};
+}
+
+Result<json> search_zones(ApiClient& api, const std::string& name, UncertainName uncertain_name) {
+  BULKHEAD_ASSIGN_OR_RETURN(zone_list, api.call({"GET", "/v1/zones"}));
+  NameSearch search{.unanswered_zones = zone_list.at("zones")};
+  BULKHEAD_RETURN_IF_ERROR(ask_unanswered_zones(api, name, kProbeLimits, search));
+  const auto needs_all_zones = [&] {
+    return search.matches.empty() || uncertain_name == UncertainName::kRefuse;
+  };
+  if (needs_all_zones()) {
+    BULKHEAD_RETURN_IF_ERROR(ask_unanswered_zones(api, name, api.get_limits(), search));
+  }
+  if (search.matches.size() > 1) {
+    std::vector<std::string> names;
+    std::ranges::transform(search.matches, std::back_inserter(names), get_qualified_name);
+    return make_error(StatusCode::kInvalidArgument, "several zones have a volume {:?}\nName {}.",
+                      name, fmt::join(names, " or "));
+  }
+  if (!search.unanswered_zones.empty()) {
+    const std::string doubt = fmt::format("zone {} did not answer and may have a volume {:?}",
+                                          fmt::join(search.unanswered_zones, " and "), name);
+    if (search.matches.empty()) {
+      return make_error(StatusCode::kUnavailable, "{}: {}", doubt, get_message(search.last_error));
+    }
+    const std::string match = get_qualified_name(search.matches.front());
+    if (needs_all_zones()) {
+      return make_error(StatusCode::kUnavailable, "{} too\nName {} if that is the one you mean.",
+                        doubt, match);
+    }
+    print_note(fmt::format("warning: {} too; using {}", doubt, match));
+  }
+  if (!search.matches.empty()) return search.matches.front();
+  return make_error(StatusCode::kNotFound,
+                    "volume {:?} was not found in any zone\n`bulkhead volume list` shows the "
+                    "volumes. Another tenant's volume needs its id.",
+                    name);
+}
+
+// Empty for a bare name.
+std::string find_direct_target(const Session& session) {
+  const std::string name = session.arguments.get_text("NAME");
+  if (is_volume_id(name)) return "/v1/volumes/" + encode_url_component(name);
+  if (const std::size_t slash = name.find('/'); slash != std::string::npos) {
+    return make_name_target(absl::AsciiStrToLower(name.substr(0, slash)), name.substr(slash + 1));
+  }
+  return session.get_zone().empty() ? "" : make_name_target(session.get_zone(), name);
+}
+
+}  // namespace
+
+Result<std::string> resolve_volume(const Session& session, UncertainName uncertain_name) {
+  if (std::string target = find_direct_target(session); !target.empty()) return target;
+  BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, uncertain_name));
+  return get_volume_target(volume);
+}
+
+Result<json> fetch_volume(const Session& session, UncertainName uncertain_name) {
+  const std::string target = find_direct_target(session);
+  if (!target.empty()) return session.api.call({"GET", target});
+  return search_zones(session.api, session.arguments.get_text("NAME"), uncertain_name);
+}
+
+std::string get_volume_target(const json& volume) {
+  return "/v1/volumes/" + encode_url_component(format_field(volume, "id"));
+}
+
+std::string get_qualified_name(const json& volume) {
+  return format_field(volume, "zone") + "/" + format_field(volume, "name");
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+
+#include "cli/session.h"
+
+namespace bulkhead {
+
+// What to do with a bare name that one zone has while another zone does not answer.
+enum class UncertainName { kAccept, kRefuse };
+
+// Returns the API target of the volume that the argument NAME denotes: an id, ZONE/NAME, or a name
+// that only one zone has (or that --zone qualifies).
+Result<std::string> resolve_volume(const Session& session, UncertainName uncertain_name);
+Result<nlohmann::json> fetch_volume(const Session& session, UncertainName uncertain_name);
+
+// The target and the ZONE/NAME of a Volume or Attachment object.
+std::string get_volume_target(const nlohmann::json& volume);
+std::string get_qualified_name(const nlohmann::json& volume);
+
+}  // namespace bulkhead
