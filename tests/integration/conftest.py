@@ -1,0 +1,71 @@
+import itertools
+import os
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness import Cluster
+
+CORES_PER_WORKER = 3
+MAX_WORKER_COUNT = 8
+QUOTED_LOG_LINE_COUNT = 15
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_auto_num_workers() -> int:
+    return max(2, min(MAX_WORKER_COUNT, len(os.sched_getaffinity(0)) // CORES_PER_WORKER))
+
+
+def destroy_clusters(clusters: list[Cluster]) -> None:
+    """Fails if a daemon crashed. pytest shows the printed logs only for a failed test."""
+    crashes = []
+    for cluster in clusters:
+        if (cluster.directory / "cluster.json").exists():
+            cluster.stop()
+        crashes += cluster.find_crashes()
+        for name, log in cluster.read_logs().items():
+            if "etcd" not in name:
+                print(f"--- {name}", *log.splitlines()[-QUOTED_LOG_LINE_COUNT:], sep="\n")
+        cluster.destroy()
+    assert not crashes
+
+
+@pytest.fixture
+def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    """Starts a cluster with the given `dev up` options. By default it has one zone."""
+    clusters = []
+    numbers = itertools.count(1)
+
+    def start(directory: Path | None = None, **options: Any) -> Cluster:
+        directory = directory or tmp_path / f"cluster-{next(numbers)}"
+        clusters.append(Cluster(directory, **({"zones": 1} | options)))
+        clusters[-1].start()
+        return clusters[-1]
+
+    yield start
+    destroy_clusters(clusters)
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    """Zone a with four servers, for one test."""
+    return start_cluster()
+
+
+@pytest.fixture(scope="session")
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """Zones a, b and c, for tests that inject no fault and use volume names of their own."""
+    cluster = Cluster(tmp_path_factory.mktemp("shared"), servers_per_zone=3)
+    try:
+        cluster.start()
+        yield cluster
+    finally:
+        destroy_clusters([cluster])
+
+
+@pytest.fixture
+def volume_name(request: pytest.FixtureRequest) -> str:
+    """A valid volume name that no other test uses."""
+    return f"{request.function.__name__[:50]}-{os.urandom(4).hex()}"
