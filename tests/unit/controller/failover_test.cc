@@ -112,6 +112,7 @@ TEST_F(FailoverTest, ResigningPrimaryHandsOverOnlyToAPairedMirror) {
 TEST_F(FailoverTest, StoppedPrimaryIsReplacedWithoutALeaseWait) {
   primary_.is_stopped = true;
   primary_.send_heartbeat();
+  world_.run_for(300us);  // Long enough to send the heartbeat, too short for an acknowledgement.
   primary_.process.pause();
   EXPECT_LT(wait_until([&] { return mirror_.is_primary(id_); }), 20ms);
 }
