@@ -1,2 +1,2 @@
 bulkhead_add_component(io DEPENDS
-  bulkhead_common bulkhead_security PkgConfig::uring protobuf::libprotobuf Threads::Threads)
+  Boost::headers bulkhead_common bulkhead_security PkgConfig::uring protobuf::libprotobuf Threads::Threads)

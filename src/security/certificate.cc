@@ -1,12 +1,9 @@
 #include "security/certificate.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <arpa/inet.h>
 #include <openssl/ec.h>
 #include <openssl/rand.h>
-
-#include <algorithm>
 
 #include "common/check.h"
 #include "security/crypto.h"
@@ -76,13 +73,6 @@ void sign_certificate(X509* certificate, const CertifiedKey& authority) {
       X509_set_issuer_name(certificate, X509_get_subject_name(authority.certificate.get())) == 1 &&
           X509_sign(certificate, authority.key.get(), EVP_sha256()) > 0,
       "{}", take_openssl_error());
-}
-
-bool is_plain_name(std::string_view name) {
-  return !name.empty() && std::ranges::all_of(name, [](char character) {
-    return absl::ascii_isalnum(character) || character == '-' || character == '.' ||
-           character == '_';
-  });
 }
 
 Result<std::string> format_alternative_names(const std::vector<std::string>& hosts) {

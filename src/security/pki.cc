@@ -1,8 +1,5 @@
 #include "security/pki.h"
 
-#include <absl/strings/ascii.h>
-
-#include <algorithm>
 #include <map>
 
 #include "common/file_descriptor.h"
@@ -21,12 +18,10 @@ namespace {
 constexpr std::size_t kMaxZoneLength = 48;
 
 Status check_zone_name(const std::string& zone) {
-  const bool is_plain = std::ranges::all_of(zone, [](char character) {
-    return absl::ascii_isalnum(character) || character == '-' || character == '_';
-  });
-  if (is_plain && !zone.empty() && zone.size() <= kMaxZoneLength) return {};
+  if (is_plain_name(zone) && zone.size() <= kMaxZoneLength) return {};
   return make_error(StatusCode::kInvalidArgument,
-                    "zone {:?} must be 1 to {} letters, digits, '-' or '_'", zone, kMaxZoneLength);
+                    "zone {:?} must be 1 to {} letters, digits, '-', '.' or '_'", zone,
+                    kMaxZoneLength);
 }
 
 Status ensure_directory(const std::filesystem::path& directory) {

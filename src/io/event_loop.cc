@@ -1,0 +1,240 @@
+#include "io/event_loop.h"
+
+#include <fcntl.h>
+#include <malloc.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/eventfd.h>
+#include <sys/random.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <charconv>
+#include <ctime>
+#include <deque>
+#include <mutex>
+#include <vector>
+
+#include "common/check.h"
+#include "common/file_descriptor.h"
+#include "io/busy_poll_policy.h"
+#include "io/ring.h"
+#include "io/timer_queue.h"
+
+namespace bulkhead {
+namespace {
+
+// A chain of zero-delay timers yields to I/O after this many links.
+constexpr int kMaxImmediateRounds = 8;
+constexpr Duration kBackgroundBudget = std::chrono::microseconds(500);
+constexpr Duration kTrimInterval = std::chrono::seconds(2);
+
+Time read_clock() {
+  timespec now{};
+  ::clock_gettime(CLOCK_BOOTTIME, &now);
+  return Time(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
+}
+
+// Whether at least a quarter of the processors that this thread may use have nothing to run.
+bool has_idle_processors() {
+  static const FileDescriptor kLoadFile(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
+  std::array<char, 128> text{};  // "0.20 0.18 0.12 RUNNABLE/TOTAL PID"
+  cpu_set_t processors;
+  if (::pread(kLoadFile.get(), text.data(), text.size() - 1, 0) <= 0 ||
+      ::sched_getaffinity(0, sizeof(processors), &processors) != 0) {
+    return false;
+  }
+  const std::string_view line(text.data());
+  int runnable_count = CPU_SETSIZE;
+  std::from_chars(line.data() + line.rfind(' ', line.find('/')) + 1, line.end(), runnable_count);
+  return 4 * runnable_count <= 3 * CPU_COUNT(&processors);
+}
+
+// The part of a loop that other threads use.
+class Mailbox {
+ public:
+  void post(Callback callback) {
+    const std::lock_guard lock(mutex_);
+    if (is_closed_) return;
+    callbacks_.push_back(std::move(callback));
+    if (callbacks_.size() == 1) ::eventfd_write(event_.get(), 1);
+  }
+
+  void request_stop() {
+    const std::lock_guard lock(mutex_);
+    is_stop_requested_ = true;
+    ::eventfd_write(event_.get(), 1);
+  }
+
+  bool take_stop_request() { return is_stop_requested_ && is_stop_requested_.exchange(false); }
+
+  std::vector<Callback> take_callbacks(bool is_final) {
+    const std::lock_guard lock(mutex_);
+    is_closed_ = is_final;
+    eventfd_t count = 0;
+    ::eventfd_read(event_.get(), &count);
+    return std::exchange(callbacks_, {});
+  }
+
+  [[nodiscard]] const FileDescriptor& get_event() const { return event_; }
+
+ private:
+  FileDescriptor event_{::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+  std::mutex mutex_;
+  std::vector<Callback> callbacks_;
+  bool is_closed_ = false;
+  std::atomic<bool> is_stop_requested_ = false;
+};
+
+}  // namespace
+
+struct EventLoop::State {
+  void watch_mailbox() {
+    ring->start_poll(mailbox->get_event().get(), POLLIN, [this](int, std::uint32_t) {
+      watch_mailbox();
+      for (Callback& callback : mailbox->take_callbacks(false)) callback();
+    });
+  }
+
+  void run_deferred_work() {
+    for (int round = 0; round < kMaxImmediateRounds && timers.has_immediates(); ++round) {
+      timers.run_immediates();
+    }
+    running_flushes.swap(flushes);
+    for (Callback& callback : running_flushes) callback();
+    running_flushes.clear();
+  }
+
+  void run_background_work() {
+    if (background.empty()) return;
+    const Time deadline = read_clock() + kBackgroundBudget;
+    do {
+      Callback callback = std::move(background.front());
+      background.pop_front();
+      callback();
+    } while (!background.empty() && read_clock() < deadline);
+  }
+
+  void wait_for_events(Time now) {
+    const bool has_work = timers.has_immediates() || !flushes.empty() || !background.empty();
+    const Duration timeout = std::min(timers.get_next_deadline(), next_trim) - now;
+    if (has_work || timeout <= Duration::zero() || ring->has_pending_completions()) {
+      return ring->submit_and_wait(Duration::zero());
+    }
+    if (options.busy_poll_limit <= Duration::zero() || !poll_policy.should_poll(now)) {
+      return ring->submit_and_wait(timeout);
+    }
+    ring->submit_and_wait(Duration::zero());
+    if (ring->has_pending_completions()) return;
+    const Time poll_end = std::min(read_clock() + options.busy_poll_limit, now + timeout);
+    while (!ring->has_pending_completions() && read_clock() < poll_end) {
+    }
+    const bool found_event = ring->has_pending_completions();
+    poll_policy.record_poll(found_event);
+    ring->submit_and_wait(found_event ? Duration::zero() : now + timeout - read_clock());
+  }
+
+  // Returns the memory of a past burst to the system.
+  void trim_memory(Time now) {
+    next_trim = now + kTrimInterval;
+    const std::size_t pooled_bytes = Buffer::trim_pool();
+    peak_pooled_bytes = std::max(peak_pooled_bytes, pooled_bytes);
+    if (peak_pooled_bytes > kMiB && pooled_bytes < kMiB / 2) {
+      ::malloc_trim(0);
+      peak_pooled_bytes = 0;
+    }
+  }
+
+  EventLoopOptions options;
+  std::unique_ptr<Ring> ring;
+  std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>();
+  TimerQueue timers;
+  std::vector<Callback> flushes;
+  std::vector<Callback> running_flushes;
+  std::deque<Callback> background;
+  BusyPollPolicy poll_policy{has_idle_processors};
+  Time next_trim;
+  std::size_t peak_pooled_bytes = 0;
+  std::array<std::uint64_t, 32> random_values{};
+  std::size_t random_count = 0;
+};
+
+Result<std::unique_ptr<EventLoop>> EventLoop::create(const EventLoopOptions& options) {
+  auto state = std::make_unique<State>();
+  if (!state->mailbox->get_event().is_open()) return make_system_error(errno, "eventfd failed");
+  BULKHEAD_ASSIGN_OR_RETURN(ring, Ring::create());
+  state->options = options;
+  state->ring = std::move(ring);
+  state->watch_mailbox();
+  return std::unique_ptr<EventLoop>(new EventLoop(std::move(state)));
+}
+
+EventLoop::EventLoop(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+EventLoop::~EventLoop() {
+  // Pending callbacks may own objects whose destructors use the loop.
+  state_->mailbox->take_callbacks(true);
+  std::exchange(state_->background, {});
+  std::exchange(state_->flushes, {});
+  state_->timers.clear();
+  state_->ring->abandon_operations();
+}
+
+void EventLoop::run() {
+  State& state = *state_;
+  state.run_deferred_work();
+  while (!state.mailbox->take_stop_request()) {
+    // Only timers that expired before the sockets were polled may fire. One that expires during
+    // the wait fires in the next iteration, which does not block.
+    const Time cutoff = read_clock();
+    if (cutoff >= state.next_trim) state.trim_memory(cutoff);
+    state.wait_for_events(cutoff);
+    state.ring->dispatch_completions();
+    state.timers.run_expired(cutoff);
+    state.run_background_work();
+    state.run_deferred_work();
+  }
+  state.ring->submit_and_wait(Duration::zero());
+}
+
+void EventLoop::stop() { state_->mailbox->request_stop(); }
+
+void EventLoop::post(Callback callback) { state_->mailbox->post(std::move(callback)); }
+
+Time EventLoop::get_time() { return read_clock(); }
+
+WallTime EventLoop::get_wall_time() { return std::chrono::system_clock::now(); }
+
+std::uint64_t EventLoop::get_random() {
+  auto& values = state_->random_values;
+  if (state_->random_count == 0) {
+    BULKHEAD_CHECK(::getentropy(values.data(), sizeof(values)) == 0, "errno={}", errno);
+    state_->random_count = values.size();
+  }
+  return values[--state_->random_count];
+}
+
+Runtime::TimerId EventLoop::schedule(Duration delay, Callback callback) {
+  if (delay <= Duration::zero()) return state_->timers.add_immediate(std::move(callback));
+  const Time now = read_clock();
+  return state_->timers.add_timer(now + std::min(delay, Time::max() - now), std::move(callback));
+}
+
+void EventLoop::cancel(TimerId id) { state_->timers.cancel(id); }
+
+Ring& EventLoop::get_ring() { return *state_->ring; }
+
+void EventLoop::schedule_flush(Callback callback) {
+  state_->flushes.push_back(std::move(callback));
+}
+
+void EventLoop::schedule_background(Callback callback) {
+  state_->background.push_back(std::move(callback));
+}
+
+absl::AnyInvocable<void(Callback)> EventLoop::create_poster() {
+  return [mailbox = state_->mailbox](Callback callback) { mailbox->post(std::move(callback)); };
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,178 @@
+#include "io/file_disk.h"
+
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "common/check.h"
+#include "io/ring.h"
+
+namespace bulkhead {
+namespace {
+
+// On tmpfs, io_uring hands every operation to a kernel thread, and the two wakeups take longer than
+// copying this much on the loop's thread (journal/event-loop.md).
+constexpr std::size_t kMaxInlineSize = 256 * kKiB;
+
+// What a disk shares with its operations in flight.
+struct DiskState {
+  EventLoop& loop;
+  std::shared_ptr<const DiskFile> file;
+  bool is_destroyed = false;
+};
+
+struct Operation {
+  enum class Kind { kRead, kWrite, kFlush };
+
+  std::shared_ptr<DiskState> disk;
+  Kind kind = Kind::kFlush;
+  int flags = 0;
+  std::uint64_t offset = 0;  // Of the remaining bytes, in the file.
+  std::size_t remaining_size = 0;
+  std::vector<Buffer> buffers;
+  std::vector<iovec> vectors;  // The remaining bytes.
+  Disk::Completion completion;
+
+  [[nodiscard]] int get_vector_count() const {
+    return static_cast<int>(std::min<std::size_t>(vectors.size(), IOV_MAX));
+  }
+
+  void advance(std::size_t size) {
+    offset += size;
+    remaining_size -= size;
+    auto first = vectors.begin();
+    for (; size > 0 && size >= first->iov_len; ++first) size -= first->iov_len;
+    if (size > 0)
+      *first = {static_cast<std::uint8_t*>(first->iov_base) + size, first->iov_len - size};
+    vectors.erase(vectors.begin(), first);
+  }
+
+  [[nodiscard]] Status describe_failure(int error_number) const {
+    const std::string path = disk->file->path.string();
+    if (kind == Kind::kFlush) return make_system_error(error_number, "cannot flush {}", path);
+    return make_system_error(error_number, "cannot {} {} bytes at offset {} of {}",
+                             kind == Kind::kRead ? "read" : "write", remaining_size, offset, path);
+  }
+};
+
+void start_operation(std::unique_ptr<Operation> operation);
+
+void handle_result(std::unique_ptr<Operation> operation, int result) {
+  if (operation->disk->is_destroyed) return;
+  // None of these is an I/O error, so a repeated flush cannot hide one.
+  if (result == -EINTR || result == -EAGAIN || result == -ECANCELED) {
+    return start_operation(std::move(operation));
+  }
+  if (result == 0 && operation->remaining_size > 0) result = -ENODATA;  // The file was truncated.
+  if (result < 0) return operation->completion(operation->describe_failure(-result));
+  operation->advance(result);
+  if (operation->remaining_size > 0) return start_operation(std::move(operation));
+  operation->buffers.clear();
+  operation->completion({});
+}
+
+int transfer_inline(const Operation& operation) {
+  if (operation.kind == Operation::Kind::kFlush) return 0;
+  const auto transfer = operation.kind == Operation::Kind::kRead ? ::preadv : ::pwritev;
+  const ssize_t size = transfer(operation.disk->file->descriptor.get(), operation.vectors.data(),
+                                operation.get_vector_count(), static_cast<off_t>(operation.offset));
+  return size < 0 ? -errno : static_cast<int>(size);
+}
+
+void prepare_entry(const Operation& operation, io_uring_sqe* entry) {
+  const int descriptor = operation.disk->file->descriptor.get();
+  switch (operation.kind) {
+    case Operation::Kind::kRead:
+      return io_uring_prep_readv(entry, descriptor, operation.vectors.data(),
+                                 operation.get_vector_count(), operation.offset);
+    case Operation::Kind::kWrite:
+      return io_uring_prep_writev2(entry, descriptor, operation.vectors.data(),
+                                   operation.get_vector_count(), operation.offset, operation.flags);
+    case Operation::Kind::kFlush:
+      return io_uring_prep_fsync(entry, descriptor, IORING_FSYNC_DATASYNC);
+  }
+}
+
+void start_operation(std::unique_ptr<Operation> operation) {
+  const Operation& request = *operation;
+  EventLoop& loop = request.disk->loop;
+  if (request.disk->file->is_in_memory && request.remaining_size <= kMaxInlineSize) {
+    const int result = transfer_inline(request);
+    loop.schedule(Duration::zero(), [operation = std::move(operation), result]() mutable {
+      handle_result(std::move(operation), result);
+    });
+    return;
+  }
+  loop.get_ring().start_operation(
+      [&](io_uring_sqe* entry) { prepare_entry(request, entry); },
+      [operation = std::move(operation)](int result, std::uint32_t) mutable {
+        handle_result(std::move(operation), result);
+      });
+}
+
+class FileDisk final : public Disk {
+ public:
+  FileDisk(EventLoop& loop, std::shared_ptr<const DiskFile> file, ByteRange range)
+      : state_(std::make_shared<DiskState>(DiskState{loop, std::move(file)})), range_(range) {}
+  ~FileDisk() override { state_->is_destroyed = true; }
+
+  [[nodiscard]] std::uint64_t get_size() const override { return range_.length; }
+
+  void read(std::uint64_t offset, Buffer buffer, Completion completion) override {
+    start_transfer(Operation::Kind::kRead, 0, offset, {std::move(buffer)}, std::move(completion));
+  }
+
+  void write(std::uint64_t offset, std::vector<Buffer> buffers, Durability durability,
+             Completion completion) override {
+    start_transfer(Operation::Kind::kWrite, durability == Durability::kDurable ? RWF_DSYNC : 0,
+                   offset, std::move(buffers), std::move(completion));
+  }
+
+  void flush(Completion completion) override {
+    start_transfer(Operation::Kind::kFlush, 0, 0, {}, std::move(completion));
+  }
+
+ private:
+  void start_transfer(Operation::Kind kind, int flags, std::uint64_t offset,
+                      std::vector<Buffer> buffers, Completion completion) {
+    std::size_t size = 0;
+    std::vector<iovec> vectors;
+    vectors.reserve(buffers.size());
+    for (const Buffer& buffer : buffers) {
+      if (buffer.empty()) continue;
+      // tmpfs would accept a misaligned buffer, and hide the bug until it met a real disk.
+      BULKHEAD_CHECK(reinterpret_cast<std::uintptr_t>(buffer.data()) % kBlockSize == 0 &&
+                         buffer.size() % kBlockSize == 0,
+                     "misaligned buffer: address={} size={}", fmt::ptr(buffer.data()),
+                     buffer.size());
+      vectors.push_back({buffer.data(), buffer.size()});
+      size += buffer.size();
+    }
+    BULKHEAD_CHECK(offset % kBlockSize == 0 && offset <= get_size() && size <= get_size() - offset,
+                   "offset={} size={} disk size={}", offset, size, get_size());
+    start_operation(std::make_unique<Operation>(
+        Operation{state_, kind, flags, range_.offset + offset, size, std::move(buffers),
+                  std::move(vectors), std::move(completion)}));
+  }
+
+  std::shared_ptr<DiskState> state_;
+  ByteRange range_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> create_file_disk(EventLoop& loop, std::shared_ptr<const DiskFile> file,
+                                       ByteRange range) {
+  BULKHEAD_CHECK(range.offset % kBlockSize == 0 && range.length % kBlockSize == 0 &&
+                     range.get_end() <= file->size,
+                 "offset={} length={} file size={}", range.offset, range.length, file->size);
+  return std::make_unique<FileDisk>(loop, std::move(file), range);
+}
+
+Result<std::unique_ptr<Disk>> open_file_disk(EventLoop& loop, const DiskFileOptions& options) {
+  BULKHEAD_ASSIGN_OR_RETURN(file, open_disk_file(options));
+  return create_file_disk(loop, file, {0, file->size});
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,52 @@
+#include "io/stream.h"
+
+#include "io/socket_stream.h"
+
+namespace bulkhead {
+namespace {
+
+class OwnedStream final : public Stream {
+ public:
+  explicit OwnedStream(SocketStreamHandle stream) : stream_(std::move(stream)) {}
+
+  void set_handlers(StreamHandlers handlers) override {
+    stream_->set_handlers(std::move(handlers));
+  }
+  void set_read_size(std::size_t size) override { stream_->set_read_size(size); }
+  void pause_reading() override { stream_->pause_reading(); }
+  void resume_reading() override { stream_->resume_reading(); }
+  void write(Buffer bytes) override { stream_->write(std::move(bytes)); }
+  void write_copy(std::span<const std::uint8_t> bytes) override { stream_->write_copy(bytes); }
+  [[nodiscard]] std::size_t get_unsent_bytes() const override {
+    return stream_->get_unsent_bytes();
+  }
+  void close_after_flush() override { stream_->close_after_flush(); }
+  [[nodiscard]] const std::string& get_peer_address() const override {
+    return stream_->get_peer_address();
+  }
+  [[nodiscard]] const std::optional<Identity>& get_peer_identity() const override {
+    return stream_->get_peer_identity();
+  }
+
+ private:
+  SocketStreamHandle stream_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<StreamListener>> listen_for_streams(
+    EventLoop& loop, const StreamListenOptions& options,
+    absl::AnyInvocable<void(std::unique_ptr<Stream>)> on_accept) {
+  return listen_for_socket_streams(
+      loop, options, [on_accept = std::move(on_accept)](SocketStreamHandle stream) mutable {
+        on_accept(std::make_unique<OwnedStream>(std::move(stream)));
+      });
+}
+
+std::unique_ptr<Stream> connect_stream(EventLoop& loop, const StreamConnectOptions& options) {
+  SocketStreamHandle stream(loop);
+  stream->connect(options);
+  return std::make_unique<OwnedStream>(std::move(stream));
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,196 @@
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <map>
+
+#include "io/release_wait.h"
+#include "io/socket_stream.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr int kMaxAcceptsPerIteration = 32;
+// How long accepting pauses at max_stream_count, or without descriptors or memory.
+constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(10);
+// At max_stream_count, a handshake at least this old gives way to a new connection.
+constexpr Duration kMinEvictionAge = std::chrono::seconds(1);
+
+struct ListeningSocket {
+  FileDescriptor descriptor;
+  std::string address;
+};
+
+bool is_stale_unix_socket(const std::string& path, const SocketAddress& address) {
+  struct stat attributes {};
+  return ::lstat(path.c_str(), &attributes) == 0 && S_ISSOCK(attributes.st_mode) &&
+         ::connect(create_socket(address).get(), address.get(), address.size) != 0 &&
+         errno == ECONNREFUSED;
+}
+
+Result<SocketAddress> resolve_listen_address(const std::string& address) {
+  if (const auto path = get_unix_path(address)) return make_unix_socket_address(*path);
+  BULKHEAD_ASSIGN_OR_RETURN(host_port, parse_host_port(address));
+  BULKHEAD_ASSIGN_OR_RETURN(candidates, resolve_address(host_port, false));
+  return candidates.front();
+}
+
+Result<ListeningSocket> open_listening_socket(const std::string& text) {
+  BULKHEAD_ASSIGN_OR_RETURN(address, resolve_listen_address(text));
+  const std::optional<std::string> path = get_unix_path(text);
+  FileDescriptor socket = create_socket(address);
+  // Linux creates the socket file with the mode of the descriptor.
+  if (!socket.is_open() || (path && ::fchmod(socket.get(), 0600) != 0)) {
+    return make_system_error(errno, "cannot create a socket for {}", text);
+  }
+  if (!path) configure_tcp_socket(socket.get());
+  int error = retry_until_released(EADDRINUSE, [&] {
+    if (path && is_stale_unix_socket(*path, address)) ::unlink(path->c_str());
+    return ::bind(socket.get(), address.get(), address.size);
+  });
+  // The kernel lowers the backlog to net.core.somaxconn.
+  if (error == 0 && ::listen(socket.get(), INT32_MAX) != 0) error = errno;
+  if (error != 0) return make_system_error(error, "cannot listen on {}", text);
+  if (!path) ::getsockname(socket.get(), address.get(), &address.size);
+  return ListeningSocket{std::move(socket), path ? text : address.format()};
+}
+
+// Accepts connections and owns them during their TLS handshakes.
+class Acceptor : public std::enable_shared_from_this<Acceptor> {
+ public:
+  Acceptor(EventLoop& loop, StreamListenOptions options, FileDescriptor socket,
+           absl::AnyInvocable<void(SocketStreamHandle)> on_accept)
+      : loop_(loop),
+        options_(std::move(options)),
+        socket_(std::move(socket)),
+        on_accept_(std::move(on_accept)),
+        retry_timer_(loop) {}
+
+  void wait_for_connections() {
+    poll_id_ = loop_.get_ring().start_poll(socket_.get(), POLLIN,
+                                           [weak = weak_from_this()](int, std::uint32_t) {
+                                             if (const auto self = weak.lock())
+                                               self->accept_connections();
+                                           });
+  }
+
+  void stop() {
+    is_stopped_ = true;
+    handshakes_.clear();
+    if (const auto path = get_unix_path(options_.address)) ::unlink(path->c_str());
+    // This frees the port at once, although the poll still refers to the socket.
+    ::shutdown(socket_.get(), SHUT_RDWR);
+    loop_.get_ring().cancel_operation(poll_id_);
+  }
+
+ private:
+  struct Handshake {
+    SocketStreamHandle stream;
+    Time started_at;
+  };
+
+  void accept_connections() {
+    for (int count = 0; count < kMaxAcceptsPerIteration; ++count) {
+      // Only for the first connection is it known that one is waiting.
+      if (is_full() && count > 0) break;
+      if (is_full() && !evict_oldest_handshake()) return retry_later();
+      ConnectedSocket socket;
+      const int descriptor = ::accept4(socket_.get(), socket.peer.get(), &socket.peer.size,
+                                       SOCK_NONBLOCK | SOCK_CLOEXEC);
+      if (descriptor < 0) {
+        if (errno == EAGAIN || errno == EINTR || errno == ECONNABORTED) break;
+        if (!std::exchange(is_failing_, true)) {
+          spdlog::warn("cannot accept on {}: {}", options_.address,
+                       std::generic_category().message(errno));
+        }
+        return retry_later();
+      }
+      is_failing_ = false;
+      socket.descriptor = FileDescriptor(descriptor);
+      admit_socket(std::move(socket));
+      if (is_stopped_) return;
+    }
+    wait_for_connections();
+  }
+
+  void admit_socket(ConnectedSocket socket) {
+    SocketStreamHandle stream(loop_);
+    stream->accept(std::move(socket), options_, admission_);
+    if (!options_.tls) return on_accept_(std::move(stream));
+    const std::uint64_t id = next_handshake_id_++;
+    stream->set_handlers({.on_connected = [this, id] { finish_handshake(id); },
+                          .on_closed =
+                              [this, id](const Status& status) {
+                                const bool is_refusal =
+                                    status.code() == StatusCode::kUnauthenticated;
+                                spdlog::log(is_refusal ? spdlog::level::warn : spdlog::level::debug,
+                                            "dropped a connection: {}", get_message(status));
+                                handshakes_.erase(id);
+                              }});
+    handshakes_.emplace(id, Handshake{std::move(stream), loop_.get_time()});
+  }
+
+  void finish_handshake(std::uint64_t id) {
+    const auto self = shared_from_this();
+    SocketStreamHandle stream = std::move(handshakes_.extract(id).mapped().stream);
+    stream->set_handlers({});
+    on_accept_(std::move(stream));
+  }
+
+  bool evict_oldest_handshake() {
+    if (handshakes_.empty() ||
+        loop_.get_time() - handshakes_.begin()->second.started_at < kMinEvictionAge) {
+      return false;
+    }
+    handshakes_.erase(handshakes_.begin());
+    return true;
+  }
+
+  void retry_later() {
+    retry_timer_.start(kAcceptRetryDelay, [this] { wait_for_connections(); });
+  }
+
+  [[nodiscard]] bool is_full() const {
+    return static_cast<std::size_t>(admission_.use_count()) > options_.max_stream_count;
+  }
+
+  EventLoop& loop_;
+  StreamListenOptions options_;
+  FileDescriptor socket_;
+  absl::AnyInvocable<void(SocketStreamHandle)> on_accept_;
+  std::shared_ptr<void> admission_ = std::make_shared<bool>();  // Each open stream holds a copy.
+  std::map<std::uint64_t, Handshake> handshakes_;               // Oldest first.
+  std::uint64_t next_handshake_id_ = 0;
+  Ring::OperationId poll_id_ = 0;
+  Timer retry_timer_;
+  bool is_failing_ = false;
+  bool is_stopped_ = false;
+};
+
+class SocketListener final : public StreamListener {
+ public:
+  SocketListener(std::shared_ptr<Acceptor> acceptor, std::string address)
+      : acceptor_(std::move(acceptor)), address_(std::move(address)) {
+    acceptor_->wait_for_connections();
+  }
+  ~SocketListener() override { acceptor_->stop(); }
+
+  [[nodiscard]] const std::string& get_address() const override { return address_; }
+
+ private:
+  std::shared_ptr<Acceptor> acceptor_;  // Shared, because on_accept may destroy the listener.
+  std::string address_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<StreamListener>> listen_for_socket_streams(
+    EventLoop& loop, const StreamListenOptions& options,
+    absl::AnyInvocable<void(SocketStreamHandle)> on_accept) {
+  BULKHEAD_ASSIGN_OR_RETURN(socket, open_listening_socket(options.address));
+  return std::make_unique<SocketListener>(
+      std::make_shared<Acceptor>(loop, options, std::move(socket.descriptor), std::move(on_accept)),
+      std::move(socket.address));
+}
+
+}  // namespace bulkhead
