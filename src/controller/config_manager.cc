@@ -136,6 +136,11 @@ void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& propos
       return commit_cutover(*record, sender_id, proposal);
     case pb::Proposal::UNSEAL:
       return commit_next_epoch(*record);
+    case pb::Proposal::RELEASE_RETAINED: {
+      pb::VolumeRecord released = *record;
+      released.clear_retained_node_id();
+      return commit_next_epoch(std::move(released));
+    }
     case pb::Proposal::HANDOVER:
       if (sender_id == record->primary_node_id() &&
           can_become_primary(id, zone_.nodes.get_node(record->mirror_node_id()))) {

@@ -187,6 +187,20 @@ TEST_F(FailoverTest, CutoverToAnUnknownNodeOnlyLiftsTheSeal) {
   EXPECT_EQ(primary_.configs.at(id_).mirror().node_id(), 2);
 }
 
+TEST_F(FailoverTest, RemovedMemberIsRetainedUntilAMemberReleasesIt) {
+  pb::NodeToController message;
+  pb::Proposal& cutover = *message.mutable_proposal();
+  cutover.set_volume_id(id_);
+  cutover.set_epoch(1);
+  cutover.set_candidate_node_id(3);
+  cutover.set_retains_removed_member(true);
+  primary_.send(message);
+  wait_until([&] { return mirror_.configs.at(id_).retained_node_id() == 2; });
+  primary_.propose(pb::Proposal::RELEASE_RETAINED, id_, 2);
+  wait_until([&] { return mirror_.configs.at(id_).retained_node_id() == 0; });
+  EXPECT_EQ(mirror_.configs.at(id_).epoch(), 3);
+}
+
 TEST_F(FailoverTest, OnlyMembersProposeAndOnlyThePrimaryHandsOver) {
   get_node(3).propose(pb::Proposal::CUTOVER, id_, 1, 4);
   mirror_.propose(pb::Proposal::HANDOVER, id_, 1);
