@@ -1,0 +1,115 @@
+#include "server/replica_export.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "common/file_descriptor.h"
+#include "io/event_loop.h"
+#include "io/file_disk.h"
+#include "protocol/node_state.pb.h"
+#include "server/disk_label.h"
+#include "storage/store.h"
+
+namespace bulkhead {
+namespace {
+
+// Calls `start` with a completion, and runs `loop` until the completion has its value.
+template <typename Value, typename Function>
+Value wait_for_value(EventLoop& loop, Function start) {
+  Value result;
+  start([&](Value value) {
+    result = std::move(value);
+    loop.stop();
+  });
+  loop.run();
+  return result;
+}
+
+Status write_fully(const FileDescriptor& file, std::uint64_t offset, Buffer data) {
+  while (!data.empty()) {
+    const ssize_t size = ::pwrite(file.get(), data.data(), data.size(), static_cast<off_t>(offset));
+    if (size < 0) return make_system_error(errno, "cannot write the image at offset {}", offset);
+    data.remove_prefix(size);
+    offset += size;
+  }
+  return {};
+}
+
+Status copy_chunks(EventLoop& loop, Store& store, VolumeId volume_id, const FileDescriptor& output,
+                   ExportSummary& summary) {
+  if (::ftruncate(output.get(), static_cast<off_t>(summary.size)) != 0) {
+    return make_system_error(errno, "cannot extend the image to {} bytes", summary.size);
+  }
+  for (const ChunkVersion& chunk :
+       store.list_chunks(volume_id, 0, std::numeric_limits<std::size_t>::max())) {
+    const std::uint64_t offset = chunk.index * kChunkSize;
+    const auto content = wait_for_value<ReadResult>(loop, [&](auto completion) {
+      store.read(volume_id, {offset, std::min(kChunkSize, summary.size - offset)}, completion);
+    });
+    std::ranges::copy(content.bad_blocks, std::back_inserter(summary.bad_blocks));
+    BULKHEAD_RETURN_IF_ERROR(write_fully(output, offset, content.data));
+  }
+  if (::fsync(output.get()) != 0) return make_system_error(errno, "cannot flush the image");
+  return {};
+}
+
+Result<ExportSummary> write_image(EventLoop& loop, Store& store, VolumeId volume_id,
+                                  const std::filesystem::path& output_path) {
+  const StoredReplica& replica = *store.find_replica(volume_id);
+  pb::ReplicaRecord record;
+  if (!record.ParseFromString(replica.metadata)) {
+    return make_error(StatusCode::kDataLoss, "the replica of volume {} has invalid metadata",
+                      volume_id);
+  }
+  if (record.is_candidate() && record.completed_epoch() == 0) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "this disk has only an incomplete copy of volume {}; export it from the "
+                      "disk of its primary or its mirror",
+                      volume_id);
+  }
+  ExportSummary summary{.size = replica.size,
+                        .stored_bytes = store.get_stored_bytes(volume_id),
+                        .epoch = record.config().epoch(),
+                        .last_sequence = replica.last_sequence,
+                        .may_be_outdated = record.is_stale() || record.is_suspect()};
+  const FileDescriptor output(
+      ::open(output_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!output.is_open()) return make_system_error(errno, "cannot create {}", output_path.string());
+  if (Status status = copy_chunks(loop, store, volume_id, output, summary); !status.ok()) {
+    ::unlink(output_path.c_str());
+    return status;
+  }
+  return summary;
+}
+
+}  // namespace
+
+Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, VolumeId volume_id,
+                                     const std::filesystem::path& output_path) {
+  BULKHEAD_ASSIGN_OR_RETURN(file, open_disk_file({.path = disk_path}));
+  BULKHEAD_ASSIGN_OR_RETURN(regions, read_shard_regions(*file));
+  BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
+  Status error = make_error(StatusCode::kNotFound, "{} has no replica of volume {}",
+                            disk_path.string(), volume_id);
+  for (const ByteRange& region : regions) {
+    const std::unique_ptr<Disk> disk = create_file_disk(*loop, file, region);
+    const auto store = wait_for_value<Result<std::unique_ptr<Store>>>(*loop, [&](auto completion) {
+      Store::open(*loop, *disk, {.is_read_only = true}, completion);
+    });
+    // Another shard may hold the replica, so an error counts only if none does.
+    if (!store.ok()) {
+      error = store.status();
+    } else if ((*store)->find_replica(volume_id) != nullptr) {
+      auto summary = write_image(*loop, **store, volume_id, output_path);
+      if (summary.status().code() != StatusCode::kFailedPrecondition) return summary;
+      error = summary.status();
+    }
+  }
+  return error;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,79 @@
+#include "server/replica_export.h"
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <fstream>
+#include <iterator>
+
+#include "protocol/node_state.pb.h"
+#include "server/disk_label.h"
+#include "storage/store.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr VolumeId kMember = 1;
+constexpr VolumeId kIncompleteCopy = 2;
+constexpr std::uint64_t kReplicaSize = kMiB + kBlockSize;
+
+std::string read_content(const std::filesystem::path& path) {
+  std::ifstream stream(path, std::ios::binary);
+  return {std::istreambuf_iterator<char>(stream), {}};
+}
+
+// A disk of two shards. The second holds the replicas, with their last write only in the log.
+class ReplicaExportTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::string name = testing::TempDir() + "bulkhead-export-XXXXXX";
+    ASSERT_NE(::mkdtemp(name.data()), nullptr);
+    directory_ = name;
+    const std::uint64_t size = kDiskLabelSize + 2 * Store::compute_disk_size(16 * kMiB);
+    const auto file = open_disk_file({.path = directory_ / "disk", .creation_size = size}).value();
+    const auto loop = EventLoop::create().value();
+    const auto disk = create_file_disk(*loop, file, prepare_shard_regions(*file, 2).value().back());
+    std::unique_ptr<Store> store;
+    Store::open(*loop, *disk, {.capacity = 8 * kMiB}, [&](auto result) {
+      store = std::move(result).value();
+      pb::ReplicaRecord candidate;
+      candidate.set_is_candidate(true);
+      EXPECT_TRUE(store->create_replica(kIncompleteCopy, kMiB, candidate.SerializeAsString()).ok());
+      EXPECT_TRUE(store->create_replica(kMember, kReplicaSize, "").ok());
+      store->write(kMember, kMiB, Buffer::copy_from(std::string(kBlockSize, 'x')), {});
+      store->write(kMember, kBlockSize, Buffer::allocate_zeroed(kBlockSize), {kBlockSize});
+      store->flush([&] { loop->stop(); });
+    });
+    loop->run();
+  }
+
+  void TearDown() override { std::filesystem::remove_all(directory_); }
+
+  Result<ExportSummary> export_volume(VolumeId id) {
+    return export_replica(directory_ / "disk", id, directory_ / "image");
+  }
+
+  std::filesystem::path directory_;
+};
+
+TEST_F(ReplicaExportTest, WritesTheImageAndLeavesTheDiskUnchanged) {
+  const std::string disk_content = read_content(directory_ / "disk");
+  const auto summary = export_volume(kMember);
+  ASSERT_TRUE(summary.ok()) << summary.status();
+  EXPECT_EQ(summary->last_sequence, 2);
+  EXPECT_EQ(summary->bad_blocks, std::vector{kBlockSize});
+  EXPECT_TRUE(read_content(directory_ / "image") ==
+              std::string(kMiB, '\0') + std::string(kBlockSize, 'x'));
+  EXPECT_TRUE(read_content(directory_ / "disk") == disk_content);
+}
+
+TEST_F(ReplicaExportTest, RefusesAnIncompleteCopyAndAnExistingOutput) {
+  EXPECT_EQ(export_volume(kIncompleteCopy).status().code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(export_volume(99).status().code(), StatusCode::kNotFound);
+  std::ofstream(directory_ / "image") << "kept";
+  EXPECT_EQ(export_volume(kMember).status().code(), StatusCode::kAlreadyExists);
+  EXPECT_EQ(read_content(directory_ / "image"), "kept");
+}
+
+}  // namespace
+}  // namespace bulkhead
