@@ -1,0 +1,18 @@
+# Adds the program fuzz_NAME from NAME.cc, which defines LLVMFuzzerTestOneInput, and a short run of
+# it as a test. The remaining arguments are libraries.
+#
+# With clang and -fsanitize=fuzzer-no-link in CMAKE_CXX_FLAGS, the program is a coverage-guided
+# libFuzzer binary. Otherwise it links a driver that feeds it seeded random inputs.
+function(bulkhead_add_fuzzer name)
+  add_executable(fuzz_${name} ${name}.cc)
+  target_include_directories(fuzz_${name} PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(fuzz_${name} PRIVATE ${ARGN} bulkhead_bugs_disabled)
+  if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
+    target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    target_sources(fuzz_${name} PRIVATE random_driver.cc)
+  endif()
+  add_test(NAME fuzz_${name} COMMAND fuzz_${name} -runs=20000 -seed=1)
+endfunction()
+
+bulkhead_add_fuzzer(disk_records bulkhead_storage)

@@ -1,0 +1,86 @@
+// Feeds the decoders of the disk format. Batches get valid checksums, or nothing would get past
+// them.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/check.h"
+#include "storage/log_replayer.h"
+
+namespace bulkhead::storage {
+namespace {
+
+const Superblock kSuperblock{.log_salt = 1, .geometry = Geometry::compute(4 * kMiB)};
+
+// Replays one batch, in a segment that is just large enough for it.
+bool replay_batch(StoreState& state, std::string_view records, std::size_t block_count) {
+  std::string segment(
+      encode_batch(kSuperblock.log_salt, state.log_end.batch_number, records, block_count)
+          .as_string_view());
+  segment.append(block_count * kBlockSize, 'x');
+  state.log_end.segment_offset = 0;
+  return LogReplayer(state).replay_segment(state.log_end.generation, segment).ok();
+}
+
+// Builds records from small values, which are often valid and sometimes just out of range.
+std::optional<Record> make_plausible_record(Decoder& decoder) {
+  struct {
+    std::uint8_t type, volume_id, offset, length, sequence, checksum, extent;
+  } fields{};
+  if (!decoder.read_value(fields)) return std::nullopt;
+  static const Checksum kBlockChecksum = compute_checksum(std::string(kBlockSize, 'x'));
+  Record record{.type = static_cast<RecordType>(fields.type % 12 + 1),
+                .volume_id = fields.volume_id % 2U,
+                .range = {fields.offset * 16 * kBlockSize, fields.length * kBlockSize},
+                .sequence = fields.sequence};
+  record.checksums.resize(fields.length, fields.checksum < 2 ? fields.checksum : kBlockChecksum);
+  record.extents.resize(split_into_chunks(record.range).size(), ExtentIndex{fields.extent} - 1);
+  return record;
+}
+
+void replay_plausible_records(std::string_view input) {
+  StoreState state(kSuperblock);
+  Decoder decoder(input);
+  while (const std::optional<Record> record = make_plausible_record(decoder)) {
+    if (!state.catalog.validate_record(*record).ok()) continue;
+    std::string encoded;
+    encode_record(*record, encoded);
+    if (!replay_batch(state, encoded, list_logged_checksums(*record).size())) return;
+  }
+  // Whatever replay accepts must also survive checkpoints.
+  for (; state.table.get_sealed_generation_count() > 0; state.table.drop_oldest_generation()) {
+    state.table.release_extents();
+    state.table.assign_extents();
+  }
+  const std::string snapshot = state.catalog.encode();
+  StoreState restored(kSuperblock);
+  Decoder snapshot_decoder(snapshot);
+  BULKHEAD_CHECK(restored.catalog.decode(snapshot_decoder));
+  BULKHEAD_CHECK(restored.catalog.encode() == snapshot);
+}
+
+void decode_raw_bytes(std::string_view input) {
+  decode_superblock(input).IgnoreError();
+  StoreState replayed(kSuperblock);
+  replay_batch(replayed, input, 1);
+
+  StoreState loaded(kSuperblock);
+  Decoder decoder(input);
+  TablePage page;
+  if (loaded.catalog.decode(decoder) && loaded.table_directory.decode(decoder) &&
+      decoder.read_value(page)) {
+    std::ignore = loaded.table.load_page(page);
+  }
+}
+
+}  // namespace
+}  // namespace bulkhead::storage
+
+// NOLINTNEXTLINE(readability-identifier-naming): libFuzzer defines the name.
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const std::string_view input(reinterpret_cast<const char*>(data), size);
+  bulkhead::storage::decode_raw_bytes(input);
+  bulkhead::storage::replay_plausible_records(input);
+  return 0;
+}
