@@ -1,0 +1,283 @@
+// Measures the storage engine alone: several stores, each with a thread and a file on one disk.
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <barrier>
+#include <cmath>
+#include <cstring>
+#include <filesystem>
+#include <map>
+#include <random>
+#include <thread>
+#include <vector>
+
+#include "common/check.h"
+#include "engine.h"
+#include "io/file_disk.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr VolumeId kVolume = 1;
+
+enum class Pattern { kUniform, kZipf, kSequential };
+
+struct Job {
+  Pattern pattern = Pattern::kUniform;
+  std::uint64_t io_size = kBlockSize;
+  double write_share = 1;
+  int queue_depth = 1;  // For each store. At depth 1, only the first store runs.
+};
+
+const std::map<std::string, Job> kJobs = {
+    {"write-qd1", {Pattern::kUniform, kBlockSize, 1, 1}},
+    {"read-qd1", {Pattern::kUniform, kBlockSize, 0, 1}},
+    {"write", {Pattern::kUniform, kBlockSize, 1, 128}},
+    {"write-zipf", {Pattern::kZipf, kBlockSize, 1, 128}},
+    {"mixed-zipf", {Pattern::kZipf, 2 * kBlockSize, 0.75, 64}},
+    {"write-64k", {Pattern::kUniform, 64 * kKiB, 1, 16}},
+    {"read", {Pattern::kUniform, kBlockSize, 0, 64}},
+    {"read-1m", {Pattern::kSequential, kMiB, 0, 4}},
+    {"write-1m", {Pattern::kSequential, kMiB, 1, 8}},
+};
+
+struct Options {
+  std::filesystem::path directory;
+  std::vector<std::string> jobs = {"write-qd1",  "read-qd1", "write",   "write-zipf",
+                                   "mixed-zipf", "read",     "read-1m", "write-1m"};
+  int store_count = 4;
+  std::uint64_t volume_mib = 2048;
+  double seconds = 5;
+  bool is_copy_on_write = false;
+};
+
+struct Measurement {
+  std::vector<Duration> latencies;
+  Duration elapsed{};
+  Duration user_time{};
+  Duration system_time{};
+};
+
+class StoreEngine final : public Engine {
+ public:
+  StoreEngine(EventLoop& loop, Disk& disk, std::uint64_t capacity, std::uint64_t size) {
+    const auto on_failure = [](const Status& status) {
+      BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
+    };
+    Store::open(loop, disk, {.capacity = capacity, .on_failure = on_failure}, [&](auto store) {
+      store_ = std::move(store).value();
+      loop.stop();
+    });
+    loop.run();
+    if (store_->find_replica(kVolume) == nullptr) {
+      BULKHEAD_CHECK(store_->create_replica(kVolume, size, "").ok());
+    }
+  }
+
+  void write_durably(std::uint64_t offset, Buffer data, Callback completion) override {
+    store_->write(kVolume, offset, std::move(data), {});
+    store_->flush([this, sequence = store_->find_replica(kVolume)->last_sequence,
+                   completion = std::move(completion)]() mutable {
+      store_->commit(kVolume, sequence);
+      completion();
+    });
+  }
+
+  void read(ByteRange range, absl::AnyInvocable<void(ReadResult)> completion) override {
+    store_->read(kVolume, range, std::move(completion));
+  }
+
+ private:
+  std::unique_ptr<Store> store_;
+};
+
+std::pair<Duration, Duration> get_thread_times() {
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  const auto convert = [](const timeval& time) {
+    return std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec);
+  };
+  return {convert(usage.ru_utime), convert(usage.ru_stime)};
+}
+
+// A closed-loop client of one store that is 92% full. Every block starts with its own offset.
+class Client {
+ public:
+  Client(const Options& options, int index)
+      : size_(options.volume_mib * kMiB),
+        capacity_(size_ * 100 / 92),
+        random_(index),
+        content_(Buffer::allocate(kMaxIoSize)),
+        loop_(EventLoop::create().value()) {
+    std::ranges::generate(content_.as_span(), std::ref(random_));
+    const auto path = options.directory / fmt::format("storage-bench-{}-{}", ::getpid(), index);
+    disk_ = open_file_disk(*loop_, {path, Store::compute_disk_size(capacity_)}).value();
+    std::filesystem::remove(path);
+    overwrite_disk();
+    engine_ = options.is_copy_on_write
+                  ? create_copy_on_write_engine(*loop_, *disk_, capacity_, size_)
+                  : std::make_unique<StoreEngine>(*loop_, *disk_, capacity_, size_);
+    run_job(kJobs.at("write-1m"), std::chrono::hours(1), size_ / kMiB);
+  }
+
+  Measurement run_job(const Job& job, Duration duration, std::uint64_t max_count = ~0ULL) {
+    job_ = job;
+    remaining_count_ = max_count;
+    const Time start = loop_->get_time();
+    deadline_ = start + duration;
+    const auto [user_time, system_time] = get_thread_times();
+    for (active_count_ = 0; active_count_ < job.queue_depth; ++active_count_) start_request(start);
+    loop_->run();
+    const auto [user_end, system_end] = get_thread_times();
+    return {std::exchange(latencies_, {}), loop_->get_time() - start, user_end - user_time,
+            system_end - system_time};
+  }
+
+  // Lets background work finish, so that it does not disturb the next job.
+  void pause(Duration duration) {
+    loop_->schedule(duration, [this] { loop_->stop(); });
+    loop_->run();
+  }
+
+  Duration measure_restart() {
+    engine_.reset();
+    pause(std::chrono::milliseconds(100));
+    const Time start = loop_->get_time();
+    engine_ = std::make_unique<StoreEngine>(*loop_, *disk_, capacity_, size_);
+    return loop_->get_time() - start;
+  }
+
+ private:
+  // A file system's first write to a block is slower than in the steady state.
+  void overwrite_disk() {
+    const Buffer zeros = Buffer::allocate_zeroed(8 * kMiB);
+    for (std::uint64_t offset = 0; offset < disk_->get_size(); offset += zeros.size()) {
+      disk_->write(offset, {zeros.slice(0, std::min(zeros.size(), disk_->get_size() - offset))},
+                   Disk::Durability::kDurable, [this](const Status& status) {
+                     BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
+                     loop_->stop();
+                   });
+      loop_->run();
+    }
+  }
+
+  std::uint64_t draw_offset() {
+    const std::uint64_t count = size_ / job_.io_size;
+    if (job_.pattern == Pattern::kSequential) return next_index_++ % count * job_.io_size;
+    if (job_.pattern == Pattern::kUniform) return random_() % count * job_.io_size;
+    // A log-uniform rank approximates Zipf with exponent 1. The prime scatters the ranks.
+    const double rank = std::pow(count, std::uniform_real_distribution<>()(random_));
+    return static_cast<std::uint64_t>(rank) * 2'654'435'761 % count * job_.io_size;
+  }
+
+  void start_request(Time now) {
+    --remaining_count_;
+    const std::uint64_t offset = draw_offset();
+    if (std::bernoulli_distribution(job_.write_share)(random_)) {
+      Buffer data = Buffer::copy_from(content_.as_span().first(job_.io_size));
+      for (std::uint64_t block = offset; block < offset + job_.io_size; block += kBlockSize) {
+        std::memcpy(data.data() + (block - offset), &block, sizeof(block));
+      }
+      engine_->write_durably(offset, std::move(data), [this, now] { finish_request(now); });
+      return;
+    }
+    engine_->read({offset, job_.io_size}, [this, now, offset](const ReadResult& result) {
+      BULKHEAD_CHECK(result.bad_blocks.empty() &&
+                         std::memcmp(result.data.data(), &offset, sizeof(offset)) == 0,
+                     "wrong data at offset {}", offset);
+      finish_request(now);
+    });
+  }
+
+  void finish_request(Time start) {
+    const Time now = loop_->get_time();
+    latencies_.push_back(now - start);
+    if (now < deadline_ && remaining_count_ > 0) return start_request(now);
+    if (--active_count_ == 0) loop_->stop();
+  }
+
+  std::uint64_t size_;
+  std::uint64_t capacity_;
+  std::mt19937_64 random_;
+  Buffer content_;
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<Engine> engine_;
+  Job job_;
+  Time deadline_;
+  std::uint64_t remaining_count_ = 0;
+  std::uint64_t next_index_ = 0;
+  int active_count_ = 0;
+  std::vector<Duration> latencies_;
+};
+
+void print_row(const std::string& name, const std::vector<Measurement>& measurements) {
+  Measurement total;
+  for (const Measurement& measurement : measurements) {
+    std::ranges::copy(measurement.latencies, std::back_inserter(total.latencies));
+    total.elapsed = std::max(total.elapsed, measurement.elapsed);
+    total.user_time += measurement.user_time;
+    total.system_time += measurement.system_time;
+  }
+  std::ranges::sort(total.latencies);
+  const auto count = static_cast<double>(total.latencies.size());
+  const auto get_percentile = [&](double share) {
+    return to_seconds(total.latencies[static_cast<std::size_t>(share * count)]) * 1e6;
+  };
+  const double rate = count / to_seconds(total.elapsed);
+  fmt::print("{:<11}{:>9.0f}{:>8.0f}{:>9.0f}{:>9.0f}{:>9.0f}{:>9.1f}{:>9.1f}\n", name, rate,
+             rate * static_cast<double>(kJobs.at(name).io_size) / kMiB, get_percentile(0.5),
+             get_percentile(0.99), get_percentile(0.999), to_seconds(total.user_time) * 1e6 / count,
+             to_seconds(total.system_time) * 1e6 / count);
+}
+
+void run_benchmark(const Options& options) {
+  fmt::print("{:<11}{:>9}{:>8}{:>9}{:>9}{:>9}{:>9}{:>9}\n", "job", "IOPS", "MiB/s", "p50 us",
+             "p99 us", "p99.9 us", "user us", "sys us");
+  std::vector<Measurement> measurements(options.store_count);
+  std::barrier barrier(options.store_count);
+  const auto run_store = [&](int index) {
+    Client client(options, index);
+    for (const std::string& name : options.jobs) {
+      client.pause(std::chrono::milliseconds(500));
+      barrier.arrive_and_wait();
+      const Job& job = kJobs.at(name);
+      measurements[index] = job.queue_depth > 1 || index == 0
+                                ? client.run_job(job, from_seconds(options.seconds))
+                                : Measurement();
+      barrier.arrive_and_wait();
+      if (index == 0) print_row(name, measurements);
+    }
+    if (options.is_copy_on_write) return client.pause(std::chrono::milliseconds(500));
+    if (index == 0) fmt::print("restart: {} ms\n", to_milliseconds(client.measure_restart()));
+  };
+  std::vector<std::jthread> threads;
+  threads.reserve(options.store_count);
+  for (int index = 0; index < options.store_count; ++index) threads.emplace_back(run_store, index);
+}
+
+}  // namespace
+}  // namespace bulkhead
+
+int main(int argc, char** argv) try {
+  bulkhead::Options options;
+  CLI::App app("Measures the storage engine without replication or a network.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("directory", options.directory, "Where to create the temporary disk files")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  app.add_option("--jobs", options.jobs)->delimiter(',')->check(CLI::IsMember(bulkhead::kJobs));
+  app.add_option("--stores", options.store_count)->check(CLI::Range(1, 64));
+  app.add_option("--volume-mib", options.volume_mib)->check(CLI::Range(16, 1 << 24));
+  app.add_option("--seconds", options.seconds, "For each job")->check(CLI::PositiveNumber);
+  app.add_flag("--copy-on-write", options.is_copy_on_write, "Measure the prototype layout");
+  CLI11_PARSE(app, argc, argv);
+  bulkhead::run_benchmark(options);
+  return 0;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "error: {}\n", error.what());
+  return 1;
+}
