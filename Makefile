@@ -1,0 +1,69 @@
+# Entry points. Each installs the Debian packages that it lacks.
+
+# A compiler process takes up to 1.5 GiB.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { limit = int($$2 / 1572864); \
+          print (limit < 1 ? 1 : limit < cores ? limit : cores) }' /proc/meminfo)
+# Debian's interpreter is the one that sees Debian's python3-* packages.
+PYTHON := /usr/bin/python3
+PYTEST := $(PYTHON) -m pytest -n auto -q
+
+list_files = $(shell find $(wildcard src sim tools tests bench scenarios examples) -name '$(1)')
+CXX_SOURCES = $(call list_files,*.cc)
+TYPED_PYTHON_SOURCES = $(filter-out tests/integration/% %/conftest.py,\
+                         $(filter-out $(call list_files,test_*.py),$(call list_files,*.py)))
+
+.NOTPARALLEL:
+.PHONY: build build-all demo test lint lint-python lint-format lint-tidy format package \
+        build-sanitize test-sanitize install-build-packages install-test-packages clean
+
+build: install-build-packages
+	cmake --preset release --log-level=WARNING
+	cmake --build build -j $(JOBS) --target bulkhead
+
+build-all: install-test-packages
+	cmake --preset release --log-level=WARNING
+	cmake --build build -j $(JOBS)
+
+demo: build
+	$(PYTHON) tools/demo/demo.py --bulkhead build/bin/bulkhead
+
+test: build-all
+	ctest --test-dir build -j $(JOBS) --output-on-failure
+	$(PYTEST)
+
+build-sanitize: install-test-packages
+	cmake --preset sanitize --log-level=WARNING
+	cmake --build build-sanitize -j $(JOBS)
+
+test-sanitize: build-sanitize
+	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --label-exclude 'model|slow'
+	BULKHEAD_BUILD_DIRECTORY=build-sanitize $(PYTEST) -m sanitize
+
+lint: lint-format lint-python lint-tidy
+
+lint-format: install-test-packages
+	@clang-format --dry-run --Werror $(CXX_SOURCES) $(call list_files,*.h)
+
+lint-python: install-test-packages
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy $(TYPED_PYTHON_SOURCES)
+
+# Needs the compilation database and the generated protobuf headers.
+lint-tidy: build
+	@printf '%s\n' $(CXX_SOURCES) | xargs -n 1 -P $(JOBS) clang-tidy -p build --quiet \
+	  --extra-arg=-fno-caret-diagnostics
+
+format:
+	@clang-format -i $(CXX_SOURCES) $(call list_files,*.h)
+
+package: build
+	cpack --config build/CPackConfig.cmake -B build/package
+
+install-build-packages:
+	@tools/install-packages packages.txt
+
+install-test-packages:
+	@tools/install-packages packages.txt packages-test.txt
+
+clean:
+	rm -rf build build-sanitize
