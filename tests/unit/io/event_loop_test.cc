@@ -1,0 +1,93 @@
+#include <atomic>
+#include <thread>
+
+#include "io/busy_poll_policy.h"
+#include "tests/unit/io/loop_test_base.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+using EventLoopTest = LoopTestBase;
+
+TEST_F(EventLoopTest, RunsTimersInOrderAndNeverEarly) {
+  std::vector<int> order;
+  const Time start = loop_->get_time();
+  loop_->schedule(Duration::max(), [&] { order.push_back(-1); });
+  loop_->schedule(0ms, [&] { order.push_back(0); });
+  loop_->cancel(loop_->schedule(0ms, [&] { order.push_back(-1); }));
+  loop_->cancel(loop_->schedule(1ms, [&] { order.push_back(-1); }));
+  loop_->schedule(1ms, [&] { order.push_back(1); });
+  run_for(5ms);
+  EXPECT_GE(loop_->get_time() - start, 5ms);
+  EXPECT_THAT(order, testing::ElementsAre(0, 1));
+}
+
+TEST_F(EventLoopTest, EndlessZeroDelayChainStarvesNothing) {
+  Timer timer(*loop_);
+  int run_count = 0;
+  std::function<void()> restart = [&] {
+    ++run_count;
+    timer.start(0ms, restart);
+  };
+  restart();
+  run_for(1ms);
+  EXPECT_GT(run_count, 1);
+}
+
+TEST_F(EventLoopTest, RunsPostsInOrderAndMovesBetweenThreads) {
+  constexpr int kPostCount = 20'000;
+  int next_index = 0;
+  std::thread thread([&] { loop_->run(); });
+  for (int index = 0; index < kPostCount; ++index) {
+    loop_->post([&, index] { EXPECT_EQ(next_index++, index); });
+  }
+  loop_->post([&] { loop_->stop(); });
+  thread.join();
+  loop_->post([&] { ++next_index; });
+  EXPECT_TRUE(run_until([&] { return next_index == kPostCount + 1; }));
+}
+
+TEST_F(EventLoopTest, PosterOutlivesLoop) {
+  auto post = loop_->create_poster();
+  loop_.reset();
+  const auto token = std::make_shared<int>();
+  post([token] {});
+  EXPECT_EQ(token.use_count(), 1);
+}
+
+TEST_F(EventLoopTest, BackgroundWorkYieldsToTimers) {
+  int done_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    loop_->schedule_background([&, end = Time()]() mutable {
+      end = loop_->get_time() + 1ms;
+      while (loop_->get_time() < end) {
+      }
+      ++done_count;
+    });
+  }
+  run_for(3ms);
+  EXPECT_THAT(done_count, testing::AllOf(testing::Ge(1), testing::Le(5)));
+}
+
+// The fraction of the waits during one second at which the policy polls.
+double measure_poll_share(Duration interval, bool has_idle_processors, bool do_polls_succeed) {
+  BusyPollPolicy policy([=] { return has_idle_processors; });
+  int poll_count = 0;
+  for (Time now(1s); now < Time(2s); now += interval) {
+    if (!policy.should_poll(now)) continue;
+    ++poll_count;
+    policy.record_poll(do_polls_succeed);
+  }
+  return poll_count * to_seconds(interval);
+}
+
+TEST(BusyPollPolicyTest, PollsOnlyWhileItPays) {
+  EXPECT_GT(measure_poll_share(40us, true, true), 0.95);
+  EXPECT_EQ(measure_poll_share(1ms, true, true), 0);
+  EXPECT_EQ(measure_poll_share(40us, false, true), 0);
+  EXPECT_LT(measure_poll_share(100us, true, false), 0.06);
+}
+
+}  // namespace
+}  // namespace bulkhead

@@ -1,0 +1,80 @@
+#include "io/file_disk.h"
+
+#include "tests/unit/io/loop_test_base.h"
+#include "tests/unit/security/test_pki.h"
+
+namespace bulkhead {
+namespace {
+
+class FileDiskTest : public LoopTestBase, public testing::WithParamInterface<const char*> {
+ protected:
+  Status wait_for_completion(const std::function<void(Disk::Completion)>& start) {
+    std::optional<Status> result;
+    start([&](const Status& status) { result = status; });
+    EXPECT_FALSE(result) << "the completion ran inside the call";
+    EXPECT_TRUE(run_until([&] { return result.has_value(); }));
+    return result.value_or(absl::UnknownError("timeout"));
+  }
+
+  Result<std::string> read_text(Disk& disk, std::uint64_t offset, std::size_t size) {
+    const Buffer buffer = Buffer::allocate(size);
+    BULKHEAD_RETURN_IF_ERROR(
+        wait_for_completion([&](auto done) { disk.read(offset, buffer, std::move(done)); }));
+    return std::string(buffer.as_string_view());
+  }
+
+  const TemporaryDirectory directory_{GetParam()};
+  const DiskFileOptions options_{.path = directory_ / "disk", .creation_size = 16 * kMiB + 1};
+};
+
+INSTANTIATE_TEST_SUITE_P(All, FileDiskTest, testing::Values("/var/tmp", "/dev/shm"));
+
+TEST_P(FileDiskTest, RangeViewWritesAtItsOffsetAndDataSurvivesReopening) {
+  auto view = create_file_disk(*loop_, open_disk_file(options_).value(), {8 * kMiB, 8 * kMiB});
+  const std::string text = make_random_text(1500 * kBlockSize);
+  std::vector<Buffer> buffers;  // More than one system call takes.
+  for (std::size_t offset = 0; offset < text.size(); offset += kBlockSize) {
+    buffers.push_back(Buffer::copy_from(text.substr(offset, kBlockSize)));
+  }
+  EXPECT_EQ(wait_for_completion([&](auto done) {
+              view->write(kBlockSize, buffers, Disk::Durability::kDurable, std::move(done));
+            }),
+            Status());
+  EXPECT_EQ(wait_for_completion([&](auto done) { view->flush(std::move(done)); }), Status());
+  view.reset();
+
+  const auto disk = open_file_disk(*loop_, {options_.path, kGiB}).value();
+  EXPECT_EQ(disk->get_size(), 16 * kMiB);
+  EXPECT_TRUE(read_text(*disk, 8 * kMiB + kBlockSize, text.size()).value() == text);
+  EXPECT_EQ(read_text(*disk, 8 * kMiB, kBlockSize).value(), std::string(kBlockSize, '\0'));
+  EXPECT_EQ(std::filesystem::status(options_.path).permissions(), std::filesystem::perms(0600));
+}
+
+TEST_P(FileDiskTest, RefusesMissingAndLockedFiles) {
+  EXPECT_EQ(open_disk_file({options_.path}).status().code(), StatusCode::kNotFound);
+  const auto file = open_disk_file(options_).value();
+  EXPECT_THAT(get_message(open_disk_file(options_).status()), testing::HasSubstr("in use"));
+}
+
+TEST_P(FileDiskTest, ReadPastTruncationFails) {
+  const auto disk = open_file_disk(*loop_, options_).value();
+  std::filesystem::resize_file(options_.path, kBlockSize);
+  EXPECT_FALSE(read_text(*disk, 0, 2 * kBlockSize).ok());
+}
+
+TEST_P(FileDiskTest, DestructionStopsCallbacks) {
+  auto disk = open_file_disk(*loop_, options_).value();
+  int call_count = 0;
+  for (int index = 0; index < 300; ++index) {
+    disk->read(0, Buffer::allocate(kBlockSize), [&](const Status&) {
+      disk.reset();
+      ++call_count;
+    });
+  }
+  ASSERT_TRUE(run_until([&] { return !disk; }));
+  run_for(std::chrono::milliseconds(5));
+  EXPECT_EQ(call_count, 1);
+}
+
+}  // namespace
+}  // namespace bulkhead
