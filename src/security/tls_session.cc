@@ -40,6 +40,9 @@ OpenSslPtr<SSL_CTX> TlsSession::create_ssl_context() {
                                               "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:"
                                               "TLS_CHACHA20_POLY1305_SHA256") == 1,
                  "{}", take_openssl_error());
+  // A system default may put P-384 first, which OpenSSL 3.0 computes many times more slowly.
+  BULKHEAD_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384") == 1, "{}",
+                 take_openssl_error());
   // Sessions stay in memory, because resuming from a stateless ticket decodes the client's
   // certificate again (journal/transport-security.md).
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
