@@ -1,0 +1,251 @@
+#include "tools/controller_scale/experiment.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <ctime>
+#include <fstream>
+#include <iostream>
+
+#include "dev/polling.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStageTimeout = 120s;
+constexpr Duration kCallTimeout = 30s;
+constexpr Duration kIdleDuration = 10s;
+constexpr int kConcurrentCreateCount = 2000;
+constexpr std::int64_t kTenantCount = 1000;
+
+template <typename Predicate>
+Status wait_for(const char* condition, Predicate predicate) {
+  if (wait_until(kStageTimeout, predicate, 2ms)) return {};
+  return make_error(StatusCode::kDeadlineExceeded, "timed out waiting until {}", condition);
+}
+
+double read_cpu_seconds(pid_t pid) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) return 0;
+  return to_seconds(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+std::uint64_t read_resident_bytes(pid_t pid) {
+  std::uint64_t total_page_count = 0;
+  std::uint64_t resident_page_count = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> total_page_count >> resident_page_count;
+  return resident_page_count * sysconf(_SC_PAGESIZE);
+}
+
+double round_to_thousandths(double value) { return std::round(value * 1000) / 1000; }
+
+pb::ControllerRequest make_status_request() {
+  pb::ControllerRequest request;
+  request.set_is_operator(true);
+  request.mutable_list_nodes();
+  return request;
+}
+
+pb::ControllerRequest make_create_request(std::int64_t index) {
+  pb::ControllerRequest request;
+  request.set_tenant(fmt::format("tenant-{}", index % kTenantCount));
+  request.set_idempotency_key(std::to_string(index));
+  request.mutable_create_volume()->set_name(fmt::format("database-volume-{}", index));
+  request.mutable_create_volume()->set_size_bytes(5 * kGiB);
+  return request;
+}
+
+}  // namespace
+
+Experiment::Experiment(ExperimentOptions options, const Supervisor& cluster, Fleet& fleet,
+                       BorrowedIdentity api)
+    : options_(std::move(options)),
+      cluster_(cluster),
+      fleet_(fleet),
+      counters_(fleet.get_counters()),
+      api_(std::move(api)),
+      client_(*api_.loop, *api_.network, get_leader_options(cluster, Role::kController)) {}
+
+Status Experiment::run() {
+  using Stage = std::pair<const char*, Result<Json> (Experiment::*)()>;
+  std::vector<Stage> stages{{"connect", &Experiment::connect_servers},
+                            {"create", &Experiment::create_volumes},
+                            {"idle", &Experiment::measure_idle_load}};
+  for (int index = 0; index < options_.repeat_count; ++index) {
+    stages.emplace_back("failover", &Experiment::fail_servers);
+    stages.emplace_back("takeover", &Experiment::kill_leader);
+  }
+  for (const auto& [name, run_stage] : stages) {
+    const std::int64_t lapse_count = counters_.lease_lapse_count;
+    const std::int64_t promotion_count = counters_.promotion_count;
+    BULKHEAD_ASSIGN_OR_RETURN(figures, (this->*run_stage)());
+    Json result{{"stage", name}};
+    result.update(figures);
+    result["failover_count"] = counters_.promotion_count - promotion_count;
+    result["lease_lapse_count"] = counters_.lease_lapse_count - lapse_count;
+    std::cout << result << std::endl;
+  }
+  return {};
+}
+
+double Experiment::get_seconds_since(Time start) const {
+  return round_to_thousandths(to_seconds(api_.loop->get_time() - start));
+}
+
+Result<Experiment::Json> Experiment::connect_servers() {
+  const Time start = api_.loop->get_time();
+  fleet_.visit_servers(options_.server_count, &SyntheticServer::start);
+  BULKHEAD_RETURN_IF_ERROR(wait_for("all servers are connected", [&] {
+    return counters_.leased_count == options_.server_count &&
+           counters_.placement_count == options_.server_count;
+  }));
+  return Json{{"server_count", options_.server_count}, {"seconds", get_seconds_since(start)}};
+}
+
+Result<Experiment::Json> Experiment::create_volumes() {
+  const Time start = api_.loop->get_time();
+  Time progressed_at = start;
+  std::int64_t started_count = 0;
+  std::int64_t created_count = 0;
+  std::int64_t retry_count = 0;
+  Status status;
+  std::function<void(std::int64_t)> create_volume = [&](std::int64_t index) {
+    client_.call(make_create_request(index), kCallTimeout, [&, index](const auto& reply) {
+      if (reply.ok()) {
+        progressed_at = api_.loop->get_time();
+        if (++created_count == options_.volume_count) api_.loop->stop();
+        if (started_count < options_.volume_count) create_volume(started_count++);
+      } else if (api_.loop->get_time() - progressed_at < kStageTimeout) {
+        ++retry_count;
+        create_volume(index);
+      } else {
+        status = reply.status();
+        api_.loop->stop();
+      }
+    });
+  };
+  while (started_count < std::min<std::int64_t>(kConcurrentCreateCount, options_.volume_count)) {
+    create_volume(started_count++);
+  }
+  api_.loop->run();
+  BULKHEAD_RETURN_IF_ERROR(status);
+  BULKHEAD_RETURN_IF_ERROR(wait_for(
+      "all replicas exist", [&] { return counters_.replica_count == 2 * options_.volume_count; }));
+  return Json{{"volume_count", created_count},
+              {"seconds", get_seconds_since(start)},
+              {"retry_count", retry_count}};
+}
+
+Result<Experiment::Json> Experiment::measure_idle_load() {
+  std::this_thread::sleep_for(kIdleDuration);
+  std::map<std::string, std::pair<pid_t, double>> processes;
+  for (const Role role : {Role::kController, Role::kPlacement, Role::kEtcd}) {
+    for (const ProcessSpec* process : cluster_.get_layout().region.list_processes(role)) {
+      BULKHEAD_RETURN_IF_ERROR(cluster_.check_running(*process));
+      const pid_t pid = cluster_.find_pid(*process).value_or(0);
+      processes[process->name] = {pid, read_cpu_seconds(pid)};
+    }
+  }
+  std::this_thread::sleep_for(kIdleDuration);
+  Json result;
+  for (const auto& [name, sample] : processes) {
+    const auto& [pid, cpu_seconds] = sample;
+    const double core_count = (read_cpu_seconds(pid) - cpu_seconds) / to_seconds(kIdleDuration);
+    result[name] = {{"cores", round_to_thousandths(core_count)},
+                    {"resident_mib", read_resident_bytes(pid) / kMiB}};
+  }
+  return result;
+}
+
+// The time runs from the kill until every mirror knows that it is the primary, so it includes the
+// lease term. Each round stops the shortest prefix of the servers that has enough primaries.
+Result<Experiment::Json> Experiment::fail_servers() {
+  std::atomic<std::int64_t> primary_count = 0;
+  std::size_t failed_count = 0;
+  while (primary_count < options_.failover_count) {
+    if (2 * ++failed_count > static_cast<std::size_t>(options_.server_count)) {
+      return absl::InvalidArgumentError("--failovers needs more than half of the servers");
+    }
+    primary_count = 0;
+    fleet_.visit_servers(failed_count, [&](const SyntheticServer& server) {
+      primary_count += server.count_primaries_with_peers_from(failed_count);
+    });
+  }
+  const std::int64_t promotion_count = counters_.promotion_count;
+  const Time start = api_.loop->get_time();
+  fleet_.visit_servers(failed_count, &SyntheticServer::stop);
+  BULKHEAD_RETURN_IF_ERROR(
+      wait_for("a failover", [&] { return counters_.promotion_count > promotion_count; }));
+  const double first_seconds = get_seconds_since(start);
+  BULKHEAD_RETURN_IF_ERROR(wait_for("all volumes have failed over", [&] {
+    return counters_.promotion_count >= promotion_count + primary_count;
+  }));
+  const double seconds = get_seconds_since(start);
+  fleet_.visit_servers(failed_count, &SyntheticServer::start);
+  BULKHEAD_RETURN_IF_ERROR(wait_until_healthy());
+  return Json{
+      {"server_count", failed_count}, {"first_seconds", first_seconds}, {"seconds", seconds}};
+}
+
+Result<Experiment::Json> Experiment::kill_leader() {
+  BULKHEAD_ASSIGN_OR_RETURN(leader, find_leader());
+  const std::optional<pid_t> pid = cluster_.find_pid(*leader);
+  if (!pid) return cluster_.check_running(*leader);
+  const std::int64_t lease_count = counters_.first_lease_count;
+  const Time start = api_.loop->get_time();
+  kill(*pid, SIGKILL);
+  BULKHEAD_RETURN_IF_ERROR(
+      wait_for("a new lease", [&] { return counters_.first_lease_count > lease_count; }));
+  const double first_seconds = get_seconds_since(start);
+  BULKHEAD_RETURN_IF_ERROR(wait_for(
+      "all servers have a lease", [&] { return counters_.leased_count == options_.server_count; }));
+  const double seconds = get_seconds_since(start);
+  BULKHEAD_RETURN_IF_ERROR(
+      run_program({options_.program, "dev", "start", "--dir", options_.directory, leader->name})
+          .status());
+  BULKHEAD_RETURN_IF_ERROR(wait_until_healthy());
+  // Lets the new standby finish starting.
+  std::this_thread::sleep_for(options_.volume_count * 20us);
+  return Json{{"first_lease_seconds", first_seconds}, {"seconds", seconds}};
+}
+
+Result<pb::ZoneStatus> Experiment::get_zone_status() {
+  Result<pb::ControllerReply> result;
+  client_.call(make_status_request(), kCallTimeout, [&](Result<pb::ControllerReply> reply) {
+    result = std::move(reply);
+    api_.loop->stop();
+  });
+  api_.loop->run();
+  BULKHEAD_RETURN_IF_ERROR(result.status());
+  return result->zone_status();
+}
+
+Status Experiment::wait_until_healthy() {
+  return wait_for("all volumes are healthy", [&] {
+    std::this_thread::sleep_for(500ms);
+    const Result<pb::ZoneStatus> status = get_zone_status();
+    return status.ok() &&
+           static_cast<std::int64_t>(status->healthy_count()) == options_.volume_count;
+  });
+}
+
+Result<const ProcessSpec*> Experiment::find_leader() {
+  for (const ProcessSpec* process :
+       cluster_.get_layout().region.list_processes(Role::kController)) {
+    decltype(client_) client(*api_.loop, *api_.network,
+                             {{process->get_address()}, Role::kController, "a"});
+    bool is_leader = false;
+    client.call(make_status_request(), 1s, [&](const auto& reply) {
+      is_leader = reply.ok();
+      api_.loop->stop();
+    });
+    api_.loop->run();
+    if (is_leader) return process;
+  }
+  return absl::UnavailableError("no controller leads");
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "protocol/admin.pb.h"
+#include "protocol/rpc_client.h"
+#include "tools/controller_scale/fleet.h"
+
+namespace bulkhead {
+
+struct ExperimentOptions {
+  std::filesystem::path program;
+  std::filesystem::path directory;
+  std::int64_t server_count = 6000;
+  std::int64_t volume_count = 1'400'000;
+  std::int64_t failover_count = 40'000;
+  std::size_t thread_count = 8;
+  int repeat_count = 3;
+};
+
+// Measures the control plane of a running local cluster whose own servers are stopped.
+class Experiment {
+ public:
+  Experiment(ExperimentOptions options, const Supervisor& cluster, Fleet& fleet,
+             BorrowedIdentity api);
+
+  // Prints each stage's result as a line of JSON.
+  Status run();
+
+ private:
+  using Json = nlohmann::ordered_json;
+
+  Result<Json> connect_servers();
+  Result<Json> create_volumes();
+  Result<Json> measure_idle_load();
+  Result<Json> fail_servers();
+  Result<Json> kill_leader();
+
+  Result<pb::ZoneStatus> get_zone_status();
+  Status wait_until_healthy();
+  [[nodiscard]] Result<const ProcessSpec*> find_leader();
+  [[nodiscard]] double get_seconds_since(Time start) const;
+
+  const ExperimentOptions options_;
+  const Supervisor& cluster_;
+  Fleet& fleet_;
+  const FleetCounters& counters_;
+  BorrowedIdentity api_;
+  RpcClient<pb::ControllerRequest, pb::ControllerReply> client_;
+};
+
+}  // namespace bulkhead

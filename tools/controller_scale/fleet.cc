@@ -1,0 +1,63 @@
+#include "tools/controller_scale/fleet.h"
+
+#include <latch>
+
+#include "deployment/provisioner.h"
+
+namespace bulkhead {
+
+Result<BorrowedIdentity> BorrowedIdentity::open(const Supervisor& cluster,
+                                                const ProcessSpec& process) {
+  const auto directory = get_config_path(cluster.get_directory(), process).parent_path();
+  BULKHEAD_ASSIGN_OR_RETURN(
+      tls, TlsContext::load(
+               {directory / "ca.pem", directory / "certificate.pem", directory / "key.pem"}));
+  BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create({.busy_poll_limit = Duration::zero()}));
+  auto network = create_tcp_network(*loop, tls, Encryption::kAlways);
+  return BorrowedIdentity{std::move(loop), std::move(network)};
+}
+
+LeaderOptions get_leader_options(const Supervisor& cluster, Role role) {
+  return {cluster.get_layout().region.list_addresses(role, "a"), role, "a"};
+}
+
+Result<std::unique_ptr<Fleet>> Fleet::create(const Supervisor& cluster, std::size_t server_count,
+                                             std::size_t thread_count) {
+  auto fleet = std::make_unique<Fleet>();
+  const ProcessSpec& server = *cluster.get_layout().region.list_processes(Role::kServer).front();
+  const LeaderOptions controller = get_leader_options(cluster, Role::kController);
+  const LeaderOptions placement = get_leader_options(cluster, Role::kPlacement);
+  for (std::size_t first_index = 0; first_index < thread_count; ++first_index) {
+    BULKHEAD_ASSIGN_OR_RETURN(io, BorrowedIdentity::open(cluster, server));
+    Worker& worker = fleet->workers_.emplace_back(std::move(io));
+    for (std::size_t index = first_index; index < server_count; index += thread_count) {
+      worker.servers.emplace_back(*worker.io.loop, *worker.io.network, controller, placement, index,
+                                  fleet->counters_);
+    }
+    worker.thread = std::jthread([&worker] {
+      worker.io.loop->run();
+      worker.servers.clear();
+    });
+  }
+  return fleet;
+}
+
+Fleet::~Fleet() {
+  for (Worker& worker : workers_) worker.io.loop->stop();
+}
+
+void Fleet::visit_servers(std::size_t count,
+                          const std::function<void(SyntheticServer&)>& function) {
+  std::latch unfinished(static_cast<std::ptrdiff_t>(workers_.size()));
+  for (std::size_t first_index = 0; first_index < workers_.size(); ++first_index) {
+    workers_[first_index].io.loop->post([&, first_index] {
+      for (std::size_t index = first_index; index < count; index += workers_.size()) {
+        function(workers_[first_index].servers[index / workers_.size()]);
+      }
+      unfinished.count_down();
+    });
+  }
+  unfinished.wait();
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <thread>
+
+#include "dev/supervisor.h"
+#include "io/tcp_network.h"
+#include "tools/controller_scale/synthetic_server.h"
+
+namespace bulkhead {
+
+// An event loop and a network with the credentials of one of a local cluster's processes.
+struct BorrowedIdentity {
+  static Result<BorrowedIdentity> open(const Supervisor& cluster, const ProcessSpec& process);
+
+  std::unique_ptr<EventLoop> loop;
+  std::unique_ptr<Network> network;
+};
+
+LeaderOptions get_leader_options(const Supervisor& cluster, Role role);
+
+// Synthetic servers for zone "a", spread over several threads.
+class Fleet {
+ public:
+  static Result<std::unique_ptr<Fleet>> create(const Supervisor& cluster, std::size_t server_count,
+                                               std::size_t thread_count);
+  ~Fleet();
+
+  // Calls `function` for servers 0 to `count` - 1, each on its own thread, and waits for that.
+  void visit_servers(std::size_t count, const std::function<void(SyntheticServer&)>& function);
+  [[nodiscard]] const FleetCounters& get_counters() const { return counters_; }
+
+ private:
+  struct Worker {
+    BorrowedIdentity io;
+    std::deque<SyntheticServer> servers;
+    std::jthread thread;
+  };
+
+  FleetCounters counters_;
+  std::deque<Worker> workers_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,180 @@
+#include "tools/controller_scale/synthetic_server.h"
+
+#include "common/check.h"
+#include "protocol/timing.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr NodeId kFirstNodeId = 1;
+constexpr std::size_t kServersPerRack = 20;
+constexpr Duration kNewsDelay = 5ms;
+// The volumes are created far faster than in a real zone, so inventories are spaced out.
+constexpr Duration kMaxInventoryDelay = 30s;
+
+}  // namespace
+
+SyntheticServer::SyntheticServer(Runtime& runtime, Network& network,
+                                 const LeaderOptions& controller, const LeaderOptions& placement,
+                                 std::size_t index, FleetCounters& counters)
+    : runtime_(runtime),
+      counters_(counters),
+      controller_(runtime, network, controller,
+                  {.on_connecting = [this] { send_registration(); },
+                   .on_frame = [this](const Frame& frame) { handle_controller_frame(frame); },
+                   .on_disconnected = [this](const Status&) { end_controller_session(); }}),
+      heartbeat_timer_(runtime),
+      placement_(runtime, network, placement,
+                 {.on_connecting = [this] { send_report(); },
+                  .on_frame = [this](const Frame& frame) { handle_placement_frame(frame); },
+                  .on_disconnected = [this](const Status&) { end_placement_session(); }}),
+      report_timer_(runtime) {
+  pb::Member& member = *description_.mutable_member();
+  member.set_node_id(kFirstNodeId + index);
+  member.set_server_name(fmt::format("synthetic-{}", index));
+  // Nothing connects to these.
+  member.set_address(member.server_name() + ".invalid:7000");
+  member.set_recovery_address(member.server_name() + ".invalid:7100");
+  description_.set_rack(fmt::format("rack-{}", index / kServersPerRack));
+  description_.set_capacity_bytes(16 * kTiB);
+  description_.set_bandwidth_bytes_per_second(1'250'000'000);
+}
+
+void SyntheticServer::start() {
+  controller_.start();
+  placement_.start();
+}
+
+void SyntheticServer::stop() {
+  controller_.stop();
+  placement_.stop();
+  end_controller_session();
+  end_placement_session();
+}
+
+std::int64_t SyntheticServer::count_primaries_with_peers_from(std::size_t first_index) const {
+  return std::ranges::count_if(replicas_, [&](const auto& entry) {
+    return entry.second.is_primary && entry.second.peer_id >= kFirstNodeId + first_index;
+  });
+}
+
+void SyntheticServer::send_registration() {
+  pb::NodeToController message;
+  pb::Register& registration = *message.mutable_registration();
+  *registration.mutable_description() = description_;
+  *registration.mutable_mark() = heartbeat_.mark();
+  for (const auto& [id, replica] : replicas_) {
+    registration.add_volume_ids(id);
+    registration.add_versions(replica.version);
+  }
+  controller_.send(message);
+  controller_.expect_frame();
+}
+
+void SyntheticServer::handle_controller_frame(const Frame& frame) {
+  pb::ControllerToNode message;
+  BULKHEAD_CHECK(frame.parse_into(message));
+  if (message.has_lease()) return handle_lease(message.lease());
+  if (message.has_registered()) {
+    BULKHEAD_CHECK(!message.registered().wants_configs() && !message.registered().is_rolled_back());
+    controller_.reset_backoff();
+    heartbeat_.mutable_mark()->set_incarnation(message.registered().incarnation());
+  }
+  for (const pb::VolumeConfig& config : message.registered().configs()) apply_config(config);
+  for (const pb::VolumeConfig& config : message.update().configs()) apply_config(config);
+  heartbeat_.set_applied_update_number(message.update().number());
+  if (message.has_registered() || !message.update().configs().empty()) {
+    const Time sent_at = heartbeat_times_.at(heartbeat_.number() % heartbeat_times_.size());
+    heartbeat_timer_.start(std::max(Duration::zero(), sent_at + kNewsDelay - runtime_.get_time()),
+                           [this] { send_heartbeat(); });
+  }
+}
+
+void SyntheticServer::handle_lease(const pb::Lease& lease) {
+  if (!lease_expires_at_) {
+    ++counters_.leased_count;
+    ++counters_.first_lease_count;
+  } else if (*lease_expires_at_ < runtime_.get_time()) {
+    ++counters_.lease_lapse_count;
+  }
+  lease_expires_at_ =
+      heartbeat_times_.at(lease.heartbeat_number() % heartbeat_times_.size()) + kLeaseTerm;
+}
+
+void SyntheticServer::end_controller_session() {
+  heartbeat_timer_.stop();
+  if (std::exchange(lease_expires_at_, std::nullopt)) --counters_.leased_count;
+}
+
+void SyntheticServer::apply_config(const pb::VolumeConfig& config) {
+  const auto [iterator, is_new] = replicas_.try_emplace(config.volume_id());
+  const bool is_primary = config.primary().node_id() == description_.member().node_id();
+  if (is_new) {
+    ++counters_.replica_count;
+    provisioned_bytes_ += config.size_bytes();
+  } else if (is_primary && !iterator->second.is_primary) {
+    ++counters_.promotion_count;
+  }
+  iterator->second = {config.version(), config.epoch(),
+                      (is_primary ? config.mirror() : config.primary()).node_id(),
+                      config.size_bytes(), is_primary};
+  if (!inventory_due_at_) {
+    inventory_due_at_ = runtime_.get_time() + draw_jitter(runtime_, kMaxInventoryDelay);
+  }
+}
+
+void SyntheticServer::send_heartbeat() {
+  heartbeat_.set_number(heartbeat_.number() + 1);
+  heartbeat_.mutable_mark()->set_position(heartbeat_.number());  // As if the disk were busy.
+  heartbeat_times_.at(heartbeat_.number() % heartbeat_times_.size()) = runtime_.get_time();
+  pb::NodeToController message;
+  *message.mutable_heartbeat() = heartbeat_;
+  controller_.send(message);
+  controller_.expect_frame();
+  heartbeat_timer_.start(kHeartbeatInterval, [this] { send_heartbeat(); });
+}
+
+void SyntheticServer::send_report() {
+  pb::NodeToPlacement message;
+  pb::NodeReport& report = *message.mutable_report();
+  report.set_number(++report_number_);
+  report.set_provisioned_bytes(provisioned_bytes_);
+  report.set_applied_grants_number(applied_grants_number_);
+  const bool is_first = report_number_ == 1;
+  if (is_first) *report.mutable_description() = description_;
+  if (is_first || (inventory_due_at_ && *inventory_due_at_ <= runtime_.get_time())) {
+    inventory_due_at_.reset();
+    pb::Inventory& inventory = *report.mutable_inventory();
+    for (const auto& [id, replica] : replicas_) {
+      pb::ReplicaReport& entry = *inventory.add_replicas();
+      entry.set_volume_id(id);
+      entry.set_epoch(replica.epoch);
+      entry.set_tenant("tenant");
+      entry.set_size_bytes(replica.size_bytes);
+      entry.set_is_primary(replica.is_primary);
+      entry.set_peer_node_id(replica.peer_id);
+    }
+  }
+  placement_.send(message);
+  placement_.expect_frame();
+  report_timer_.start(kReportInterval, [this] { send_report(); });
+}
+
+void SyntheticServer::handle_placement_frame(const Frame& frame) {
+  pb::PlacementToNode message;
+  BULKHEAD_CHECK(frame.parse_into(message));
+  placement_.reset_backoff();
+  applied_grants_number_ = message.grants().number();
+  if (!std::exchange(has_placement_reply_, true)) ++counters_.placement_count;
+}
+
+void SyntheticServer::end_placement_session() {
+  report_timer_.stop();
+  report_number_ = 0;
+  applied_grants_number_ = 0;
+  if (std::exchange(has_placement_reply_, false)) --counters_.placement_count;
+}
+
+}  // namespace bulkhead

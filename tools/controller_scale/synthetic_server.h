@@ -1,0 +1,76 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <atomic>
+
+#include "protocol/leader_link.h"
+#include "protocol/membership.pb.h"
+#include "protocol/recovery.pb.h"
+
+namespace bulkhead {
+
+// Totals over all synthetic servers, which run on several threads.
+struct FleetCounters {
+  std::atomic<std::int64_t> leased_count;  // Servers with a lease on their current connection.
+  std::atomic<std::int64_t> first_lease_count;
+  std::atomic<std::int64_t> lease_lapse_count;  // Leases that expired on a working connection.
+  std::atomic<std::int64_t> placement_count;    // Servers that placement answers.
+  std::atomic<std::int64_t> replica_count;
+  std::atomic<std::int64_t> promotion_count;
+};
+
+// Speaks a server's side of the controller and placement protocols, with configs but no data. It
+// never reports a degraded replica, so it causes no recovery.
+class SyntheticServer {
+ public:
+  SyntheticServer(Runtime& runtime, Network& network, const LeaderOptions& controller,
+                  const LeaderOptions& placement, std::size_t index, FleetCounters& counters);
+
+  void start();
+  // Closes the connections, like a killed process.
+  void stop();
+  // Counts the volumes that would fail over if the servers before `first_index` failed.
+  [[nodiscard]] std::int64_t count_primaries_with_peers_from(std::size_t first_index) const;
+
+ private:
+  struct Replica {
+    std::uint64_t version = 0;
+    Epoch epoch = 0;
+    NodeId peer_id = 0;
+    std::uint64_t size_bytes = 0;
+    bool is_primary = false;
+  };
+
+  void send_registration();
+  void handle_controller_frame(const Frame& frame);
+  void handle_lease(const pb::Lease& lease);
+  void end_controller_session();
+  void apply_config(const pb::VolumeConfig& config);
+  void send_heartbeat();
+  void send_report();
+  void handle_placement_frame(const Frame& frame);
+  void end_placement_session();
+
+  Runtime& runtime_;
+  FleetCounters& counters_;
+  pb::NodeDescription description_;
+  absl::flat_hash_map<VolumeId, Replica> replicas_;
+  std::uint64_t provisioned_bytes_ = 0;
+
+  pb::Heartbeat heartbeat_;
+  std::array<Time, 64> heartbeat_times_{};  // Indexed by the number, modulo the size.
+  std::optional<Time> lease_expires_at_;
+  LeaderLink controller_;
+  Timer heartbeat_timer_;
+
+  std::uint64_t report_number_ = 0;
+  std::uint64_t applied_grants_number_ = 0;
+  bool has_placement_reply_ = false;
+  std::optional<Time> inventory_due_at_;
+  LeaderLink placement_;
+  Timer report_timer_;
+};
+
+}  // namespace bulkhead
