@@ -1,4 +1,4 @@
-bulkhead_add_component(cli DEPENDS bulkhead_dev CLI11::CLI11)
+bulkhead_add_component(cli DEPENDS bulkhead_dev bulkhead_etcd_admin CLI11::CLI11)
 foreach(role agent api controller placement server)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${role}/daemon.h)
     target_link_libraries(bulkhead_cli PUBLIC bulkhead_${role})

@@ -9,6 +9,7 @@ CommandList list_volume_commands();
 CommandList list_recovery_commands();
 CommandList list_status_commands();
 CommandList list_server_commands();
+CommandList list_etcd_commands();
 CommandList list_dev_commands();
 CommandList list_daemon_commands();
 

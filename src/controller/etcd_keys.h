@@ -12,6 +12,8 @@ inline constexpr char kControllerElectionPrefix[] = "election/controller/";
 inline constexpr char kControllerPrefix[] = "controller/";
 inline constexpr char kFormatKey[] = "controller/format";
 inline constexpr char kFormatVersion[] = "1";
+// The format key starts with this while a backup is being restored.
+inline constexpr char kRestoringFormat[] = "restoring ";
 // While it exists, etcd may lack committed changes, and the leader collects them from the nodes.
 inline constexpr char kRebuildKey[] = "controller/rebuild";
 inline constexpr char kWriteSlotPrefix[] = "controller/slots/";

@@ -5,6 +5,7 @@
 namespace bulkhead {
 namespace {
 
+constexpr std::size_t kMinPartitionedNodeCount = 64;
 constexpr std::size_t kConcurrentReadCount = 16;
 
 Status make_malformed_error(const Etcd::Entry& entry) {
@@ -14,8 +15,7 @@ Status make_malformed_error(const Etcd::Entry& entry) {
 
 }  // namespace
 
-std::vector<std::string> list_volume_partitions(std::size_t node_count) {
-  if (node_count < 64) return {kVolumePrefix};
+std::vector<std::string> list_volume_partitions() {
   std::vector<std::string> prefixes;
   for (int byte = 0; byte <= 0xff; ++byte) {
     prefixes.push_back(fmt::format("{}{:02x}", kVolumePrefix, byte));
@@ -40,7 +40,9 @@ void ZoneLoader::read_prefix(const std::string& prefix, EntryLoader load_entry, 
 }
 
 void ZoneLoader::start_volumes() {
-  unread_partitions_ = list_volume_partitions(zone_.nodes.get_nodes().size());
+  unread_partitions_ = zone_.nodes.get_nodes().size() < kMinPartitionedNodeCount
+                           ? std::vector<std::string>{kVolumePrefix}
+                           : list_volume_partitions();
   unfinished_partition_count_ = unread_partitions_.size();
   for (std::size_t index = 0; index < kConcurrentReadCount; ++index) read_next_partition();
 }
@@ -68,6 +70,9 @@ void ZoneLoader::finish(Status status) {
 Status ZoneLoader::load_controller_entry(const Etcd::Entry& entry) {
   if (entry.key == kFormatKey) {
     has_format_ = true;
+    if (entry.value.starts_with(kRestoringFormat)) {
+      return absl::FailedPreconditionError("'bulkhead etcd restore' has not finished");
+    }
     if (entry.value != kFormatVersion) {
       return make_error(StatusCode::kFailedPrecondition,
                         "etcd holds format version {} and this release reads version {}: run the "

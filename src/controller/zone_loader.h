@@ -38,6 +38,6 @@ class ZoneLoader {
 
 // Key prefixes that together cover all volumes. etcd 3.4 walks a whole range for each page of it,
 // so a large zone is read as many small ranges; ids are random, which keeps them even.
-std::vector<std::string> list_volume_partitions(std::size_t node_count);
+std::vector<std::string> list_volume_partitions();
 
 }  // namespace bulkhead

@@ -1,0 +1,1 @@
+bulkhead_add_component(etcd_admin DEPENDS bulkhead_controller nlohmann_json::nlohmann_json)

@@ -1,0 +1,114 @@
+#include "etcd_admin/backup.h"
+
+#include "controller/etcd_keys.h"
+#include "controller/fingerprint.h"
+#include "controller/zone_loader.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::string_view kMagic = "bulkhead-backup ";
+constexpr char kPlacementPrefix[] = "placement/";
+constexpr std::size_t kConcurrentTransactionCount = 16;
+
+std::string make_header(std::string_view body) {
+  return fmt::format("{}{} {:016x}\n", kMagic, kFormatVersion, compute_fingerprint(body));
+}
+
+// Sets the format key to `marker`, which keeps controllers out. Returns the key's revision.
+Result<std::int64_t> claim_etcd(BlockingEtcd& etcd, const std::string& marker) {
+  BULKHEAD_ASSIGN_OR_RETURN(format, etcd.read_range({.start_key = kFormatKey}));
+  if (!format.entries.empty() && format.entries[0].value == marker) {
+    return format.entries[0].mod_revision;
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(any,
+                            etcd.read_range({.start_key = "\x01", .end_key = "\xff", .limit = 1}));
+  if (!any.entries.empty()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the etcd of zone {} is not empty\nStop the zone's controllers and placement "
+                      "services, and start etcd with empty data directories.",
+                      etcd.get_zone());
+  }
+  return etcd.commit({{.conditions = {{kFormatKey, 0}}, .operations = {{kFormatKey, marker}}}});
+}
+
+}  // namespace
+
+Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd) {
+  BULKHEAD_ASSIGN_OR_RETURN(state,
+                            etcd.read_range({kFormatKey, kRebuildKey + std::string(1, '\0')}));
+  if (state.entries.size() != 1 || state.entries[0].value != kFormatVersion) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the etcd of zone {} holds no complete records of format version {}\nWait "
+                      "until the zone's controller serves, and use the release that it runs.",
+                      etcd.get_zone(), kFormatVersion);
+  }
+  // Nodes come after volumes, so that the backup has the members of all its volumes.
+  std::vector<std::string> prefixes = list_volume_partitions();
+  prefixes.insert(prefixes.end(), {kNodePrefix, kRevocationPrefix, kPlacementPrefix});
+  pb::ZoneBackup backup;
+  backup.set_zone(etcd.get_zone());
+  for (const std::string& prefix : prefixes) {
+    BULKHEAD_RETURN_IF_ERROR(etcd.read_prefix(prefix, [&](const Etcd::Entry& entry) {
+      pb::EtcdEntry& copy = *backup.add_entries();
+      copy.set_key(entry.key);
+      copy.set_value(entry.value);
+      return Status();
+    }));
+  }
+  return backup;
+}
+
+Status restore_backup(BlockingEtcd& etcd, const pb::ZoneBackup& backup) {
+  if (backup.zone() != etcd.get_zone()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "the backup is of zone {} and the configuration of zone {}\nUse a backup of "
+                      "the same zone.",
+                      backup.zone(), etcd.get_zone());
+  }
+  const std::string marker =
+      fmt::format("{}{:016x}", kRestoringFormat, compute_fingerprint(backup.SerializeAsString()));
+  BULKHEAD_ASSIGN_OR_RETURN(revision, claim_etcd(etcd, marker));
+  // No delayed transaction can commit after the last one.
+  const Etcd::Transaction guarded{.conditions = {{kFormatKey, revision}}};
+  std::vector<Etcd::Transaction> batch{guarded};
+  for (const pb::EtcdEntry& entry : backup.entries()) {
+    if (batch.back().operations.size() == Etcd::kMaxOperationCount) {
+      if (batch.size() == kConcurrentTransactionCount) {
+        BULKHEAD_RETURN_IF_ERROR(etcd.commit(std::exchange(batch, {})).status());
+      }
+      batch.push_back(guarded);
+    }
+    batch.back().operations.push_back({entry.key(), entry.value()});
+  }
+  BULKHEAD_RETURN_IF_ERROR(etcd.commit(std::move(batch)).status());
+  Etcd::Transaction last = guarded;
+  last.operations = {{kFormatKey, kFormatVersion}, {kRebuildKey, ""}};
+  return etcd.commit({last}).status();
+}
+
+std::string encode_backup(const pb::ZoneBackup& backup) {
+  const std::string body = backup.SerializeAsString();
+  return make_header(body) + body;
+}
+
+Result<pb::ZoneBackup> decode_backup(std::string_view content) {
+  if (!content.starts_with(kMagic)) {
+    return absl::InvalidArgumentError(
+        "the file is not a backup\nUse a file that 'bulkhead etcd backup' wrote.");
+  }
+  if (!content.substr(kMagic.size()).starts_with(std::string(kFormatVersion) + " ")) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the backup's format version is not {}\nUse the release that wrote it.",
+                      kFormatVersion);
+  }
+  const std::string_view body = content.substr(content.find('\n') + 1);
+  pb::ZoneBackup backup;
+  if (!content.starts_with(make_header(body)) ||
+      !backup.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+    return absl::DataLossError("the backup is truncated or damaged\nUse another backup.");
+  }
+  return backup;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "etcd_admin/blocking_etcd.h"
+#include "protocol/controller_record.pb.h"
+
+namespace bulkhead {
+
+// Reads the zone's records and settings while the zone runs. They are not of one instant, and need
+// not be: after a restore, the controller brings them up to date from the servers.
+Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd);
+// Fills an empty etcd, or finishes an interrupted restore of the same backup.
+Status restore_backup(BlockingEtcd& etcd, const pb::ZoneBackup& backup);
+
+std::string encode_backup(const pb::ZoneBackup& backup);
+Result<pb::ZoneBackup> decode_backup(std::string_view content);
+
+}  // namespace bulkhead

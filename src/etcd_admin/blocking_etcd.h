@@ -1,0 +1,36 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "coordination/prefix_reader.h"
+#include "etcd/etcd_client.h"
+
+namespace bulkhead {
+
+// A zone's etcd for commands, which have nothing else to do while they wait.
+class BlockingEtcd {
+ public:
+  // The zone is that of the certificate in `files`.
+  static Result<BlockingEtcd> open(std::vector<std::string> endpoints, const TlsFiles& files);
+
+  [[nodiscard]] const std::string& get_zone() const { return zone_; }
+
+  Result<Etcd::RangeReply> read_range(Etcd::RangeRequest request);
+  Status read_prefix(const std::string& prefix, PrefixReader::EntryHandler on_entry);
+  // Commits the transactions concurrently, and returns the highest revision. Fails with kAborted if
+  // a condition does not hold.
+  Result<std::int64_t> commit(std::vector<Etcd::Transaction> transactions);
+  // Posts `body` to a path of the JSON gateway, once.
+  Result<nlohmann::json> call(const std::string& path, const nlohmann::json& body);
+
+ private:
+  // Runs the loop until `start` has passed a Value to its argument.
+  template <typename Value, typename Function>
+  Value wait_for(Function start);
+
+  std::string zone_;
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<EtcdClient> client_;
+};
+
+}  // namespace bulkhead
