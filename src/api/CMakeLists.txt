@@ -1,2 +1,3 @@
 bulkhead_add_component(api DEPENDS
-  bulkhead_daemon bulkhead_http bulkhead_protocol bulkhead_security nlohmann_json::nlohmann_json)
+  bulkhead_daemon bulkhead_http bulkhead_protocol bulkhead_security nlohmann_json::nlohmann_json
+  TEST_DEPENDS bulkhead_sim)

@@ -50,7 +50,7 @@ class Bulkhead {
       : options_(options), limit_(options.concurrency), breaker_(options.breaker) {}
 
   [[nodiscard]] Decisions submit_call(CallId id, const CallTicket& ticket, Time now);
-  // Any reply is an answer, even an error.
+  // An error that the caller caused is an answer too.
   [[nodiscard]] Decisions finish_call(CallId id, bool is_answered, Time now);
   // Call at get_next_expiry().
   [[nodiscard]] Decisions handle_timer(Time now);

@@ -75,7 +75,8 @@ void ZoneClient::call_lane(Lane<Client>& lane, Request request, const CallTicket
             std::move(request), permit->timeout,
             [this, &lane, id = permit->id, completion = std::move(completion)](auto reply) mutable {
               const bool is_timeout = reply.status().code() == StatusCode::kDeadlineExceeded;
-              lane.gate->finish_call(id, !is_timeout);
+              // kUnavailable: the service timed out on etcd or placement.
+              lane.gate->finish_call(id, !is_timeout && !absl::IsUnavailable(reply.status()));
               if (!is_timeout) return completion(std::move(reply));
               completion(make_error(StatusCode::kDeadlineExceeded, "zone {}: {}", get_name(),
                                     get_message(reply.status())));

@@ -1,0 +1,48 @@
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include "api/json_reader.h"
+#include "api/names.h"
+
+namespace bulkhead {
+namespace {
+
+using testing::HasSubstr;
+
+RC_GTEST_PROP(VolumeIdTest, RoundTripsWithAnyZoneName, ()) {
+  const RegionalVolumeId id{*rc::gen::nonEmpty<std::string>(), *rc::gen::nonZero<VolumeId>()};
+  RC_ASSERT(parse_volume_id(format_volume_id(id.zone, id.number)).value() == id);
+}
+
+TEST(VolumeIdTest, RefusesAllButTheCanonicalForm) {
+  for (const char* text : {"", "vol-a-0-1", "vol--0-0000000000000001", "vol-a-1-0000000000000001",
+                           "vol-a-0-0000000000000000", "vol-a-0-000000000000000g"}) {
+    EXPECT_FALSE(parse_volume_id(text).ok()) << text;
+  }
+}
+
+std::string get_size_error(const std::string& text) {
+  JsonReader reader = JsonReader::parse(text);
+  reader.get_count("size");
+  return get_message(reader.finish());
+}
+
+TEST(JsonReaderTest, ErrorsNameTheField) {
+  EXPECT_EQ(get_size_error(R"({"size": 1, "other": null})"), "");
+  EXPECT_THAT(get_size_error("[1]"), HasSubstr("not a JSON object"));
+  EXPECT_THAT(get_size_error("{}"), HasSubstr("'size' (a non-negative integer) is required"));
+  EXPECT_THAT(get_size_error(R"({"Size": 1})"), HasSubstr("'Size' is unknown"));
+  for (const char* value : {"-1", "1.5", "\"1\"", "18446744073709551616"}) {
+    EXPECT_THAT(get_size_error(fmt::format("{{\"size\": {}}}", value)),
+                HasSubstr("'size' must be"));
+  }
+}
+
+TEST(JsonReaderTest, DeepNestingDoesNotOverflowTheStack) {
+  const std::string nested = std::string(200'000, '[') + std::string(200'000, ']');
+  JsonReader reader = JsonReader::parse(R"({"limits": {"deep": )" + nested + "}}");
+  EXPECT_THAT(get_message(reader.get_object("limits").finish()), HasSubstr("'limits.deep'"));
+}
+
+}  // namespace
+}  // namespace bulkhead
