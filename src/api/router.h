@@ -43,5 +43,6 @@ void add_volume_routes(Router& router);
 void add_listing_routes(Router& router);
 void add_zone_routes(Router& router);
 void add_token_routes(Router& router);
+void add_page_routes(Router& router);
 
 }  // namespace bulkhead

@@ -65,6 +65,7 @@ ApiService::ApiService(Runtime& runtime, Network& network, TokenKeys keys, ApiOp
   add_listing_routes(router_);
   add_zone_routes(router_);
   add_token_routes(router_);
+  add_page_routes(router_);
 }
 
 void ApiService::handle_request(HttpRequest request, HttpResponder responder) {
