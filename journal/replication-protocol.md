@@ -1,0 +1,63 @@
+# Replication protocol
+
+The problem: two replicas, no write acknowledged on one, and a storm in which 40,000 pairs break at
+once. The protocol is in `docs/replication.md`. This entry records what else was considered. The
+options were compared by argument and by the model checker, not by benchmark.
+
+## Who wins a rejoin
+
+| Option | Result |
+|---|---|
+| The primary's content overwrites the union of both in-doubt sets | Rejected. The committed watermark trails, so a primary with a slightly old disk overwrites acknowledged writes that the mirror still counts as in doubt. |
+| Keep in-doubt records in the log and exchange them | Rejected. One frozen volume would pin the log that all volumes of the shard share. |
+| The longer history wins; send the present content of each missing write's range | Chosen. Both members always hold a prefix of one history, so nothing is ever undone, and a catch-up message is idempotent: it applies only as the next sequence number. |
+
+A node only ever declares *itself* stale. Letting the member that is ahead condemn its peer is
+wrong: a delayed sync request carries an old last sequence and would condemn a good replica.
+
+## Client fencing
+
+The starting design stored a (attachment, reconnection counter) generation on both replicas. We use
+in-memory sessions instead: a client sends I/O only after its open is answered, and a session ends
+with its connection, with the primary role, or with a later open. That needs no disk write on
+reconnection and no counter in the agent's state.
+
+The first version had two holes:
+
+1. A paused primary resumed, logged a fenced client's write, and the rejoin carried it to the new
+   primary. A write now needs a lease or a confirmation before it is logged.
+2. A lone former mirror showed a new client old data, and a rejoin later surfaced a write of the
+   previous client. Withholding reads after every new attachment would have made a degraded volume
+   unreadable after a normal detach, so only a forced detach does it.
+
+## The lease wait
+
+Options: the successor waits on its own clock; the controller commits only after the lease has
+expired; the controller commits at once and withholds the config. We chose the third. The commit
+and the copy overlap the wait, a live primary ends the wait by acknowledging, and any node that
+knows a config may act on it, which lets members pass configs to each other during an outage.
+
+## Tracking what a copy must send
+
+| Option | Result |
+|---|---|
+| A cursor, as in a live repair | Cannot resume from the other member, or follow a writer for hours. |
+| A dirty bitmap on the primary | Lost with the primary, which is when a standby copy is needed. |
+| Hash comparison | Reads the whole volume on both sides. |
+| A version (last sequence number) for each 256 KiB chunk, kept by the store | Chosen. Either member computes the delta from metadata. |
+
+With versions alone, one 4 KiB write resends 256 KiB. A running copy therefore also keeps a 64-bit
+mask for each dirty chunk. An uncommitted sequence number can be reused for other data after a
+cutover, so such content is copied without a version.
+
+## Sub-block writes
+
+Read-modify-write is in the client library, not in the server. The client is the only writer, so it
+can order overlapping writes, and every layer below sees whole checksummed blocks. The cost is one
+more round trip for a partial block.
+
+## Old disks
+
+Comparing last sequence numbers is not enough. A node that was removed and later added again can
+return with a disk from its first membership, with the same last sequence and a different last
+write. Both members therefore store the epoch of the cutover that formed their pair.
