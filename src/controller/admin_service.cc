@@ -263,7 +263,7 @@ Result<const pb::VolumeRecord*> AdminService::find_volume(const Request& request
 Status AdminService::check_quota(const pb::Quota& quota, const std::string& tenant,
                                  Reservation addition) const {
   const VolumeTable::TenantUsage& usage = zone_.volumes.get_tenant_usage(tenant);
-  Reservation used{usage.ids_by_name.size(), usage.size_bytes};
+  Reservation used{usage.names_and_ids.size(), usage.size_bytes};
   if (const auto reservation = reservations_.find(tenant); reservation != reservations_.end()) {
     used.volume_count += reservation->second.volume_count;
     used.size_bytes += reservation->second.size_bytes;

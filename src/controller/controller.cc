@@ -18,6 +18,7 @@ Status Controller::start() {
   BULKHEAD_ASSIGN_OR_RETURN(
       listener, network_.listen(options_.address, std::bind_front(&Controller::accept, this)));
   listener_ = std::move(listener);
+  follower_ = std::make_unique<VolumeFollower>(runtime_, etcd_);
   election_ = std::make_unique<LeaderElection>(
       runtime_, etcd_, kControllerElectionPrefix, options_.name,
       LeaderElection::Handlers{.on_elected = [this] { start_term(); },
@@ -28,6 +29,7 @@ Status Controller::start() {
 void Controller::stop(Callback on_stopped) {
   listener_.reset();
   election_->stop(std::move(on_stopped));
+  follower_.reset();
 }
 
 bool Controller::is_serving() const {
@@ -47,12 +49,14 @@ void Controller::start_term() {
   term_ = std::make_unique<LeaderTerm>(runtime_, network_, etcd_, *election_,
                                        LeaderOptions{.addresses = options_.placement_addresses,
                                                      .role = Role::kPlacement,
-                                                     .zone = options_.zone});
+                                                     .zone = options_.zone},
+                                       std::move(follower_));
 }
 
 void Controller::end_term() {
   admin_server_.disconnect_clients();
   term_.reset();
+  follower_ = std::make_unique<VolumeFollower>(runtime_, etcd_);
 }
 
 }  // namespace bulkhead

@@ -43,6 +43,8 @@ class Controller {
   const ControllerOptions options_;
   AdminServer admin_server_;
   std::unique_ptr<LeaderElection> election_;
+  // A standby has a follower, and a leader a term.
+  std::unique_ptr<VolumeFollower> follower_;
   std::unique_ptr<LeaderTerm> term_;
   std::unique_ptr<Listener> listener_;
 };

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <fmt/format.h>
-
+#include <optional>
 #include <string>
+#include <vector>
 
+#include "common/status.h"
 #include "common/types.h"
 
 namespace bulkhead {
@@ -17,13 +18,22 @@ inline constexpr char kRestoringFormat[] = "restoring ";
 // While it exists, etcd may lack committed changes, and the leader collects them from the nodes.
 inline constexpr char kRebuildKey[] = "controller/rebuild";
 inline constexpr char kWriteSlotPrefix[] = "controller/slots/";
-inline constexpr char kRevocationPrefix[] = "controller/revocations/";
+inline constexpr char kRevocationPrefix[] = "revocations/";
 inline constexpr char kNodePrefix[] = "nodes/";
 inline constexpr char kVolumePrefix[] = "volumes/";
 
-inline std::string get_node_key(NodeId id) { return fmt::format("{}{:016x}", kNodePrefix, id); }
-inline std::string get_volume_key(VolumeId id) {
-  return fmt::format("{}{:016x}", kVolumePrefix, id);
-}
+std::string get_node_key(NodeId id);
+std::string get_volume_key(VolumeId id);
+std::optional<VolumeId> parse_volume_key(std::string_view key);
+// The key of the ChangeBatch of a write slot's last transaction.
+std::string get_changes_key(const std::string& slot_key);
+
+// Key prefixes that together cover all volumes. etcd 3.4 walks a whole range for each page of it,
+// so a large zone is read as many small ranges; ids are random, which keeps them even.
+std::vector<std::string> list_volume_partitions();
+
+// Succeeds if this release can read an etcd whose kFormatKey has `value`.
+Status check_format(const std::string& value);
+Status make_malformed_key_error(const std::string& key);
 
 }  // namespace bulkhead

@@ -14,7 +14,7 @@ constexpr Duration kLoadRetryDelay = std::chrono::milliseconds(500);
 }  // namespace
 
 LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
-                       LeaderOptions placement)
+                       LeaderOptions placement, std::unique_ptr<VolumeFollower> follower)
     : runtime_(runtime),
       network_(network),
       election_(election),
@@ -22,7 +22,8 @@ LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderEle
       started_at_(runtime.get_time()),
       zone_(runtime, etcd, election.get_fence(), [this] { end_term(); }),
       listener_(runtime),
-      loader_(etcd, zone_, [this](const Status& status) { handle_loaded(status); }),
+      loader_(etcd, std::move(follower), zone_,
+              [this](const Status& status) { handle_loaded(status); }),
       timer_(runtime) {}
 
 void LeaderTerm::handle_call(const AdminCallPointer& call) {
@@ -41,7 +42,15 @@ void LeaderTerm::handle_loaded(const Status& status) {
   // never had a node has none.
   const bool needs_wait = !zone_.nodes.get_nodes().empty() && !is_bug_injected("skip_lease_wait");
   const Duration delay = needs_wait ? add_clock_drift(kLeaseTerm) - elapsed : Duration::zero();
-  timer_.start(std::max(delay, Duration::zero()), [this] { start_services(); });
+  timer_.start(std::max(delay, Duration::zero()), [this] { confirm_load(); });
+}
+
+// If this term had ended during the load, the records might include a successor's withheld ones.
+void LeaderTerm::confirm_load() {
+  election_.confirm_leadership([this](bool is_confirmed) {
+    if (is_confirmed) return start_services();
+    timer_.start(kLoadRetryDelay, [this] { confirm_load(); });
+  });
 }
 
 void LeaderTerm::start_services() {

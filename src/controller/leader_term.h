@@ -13,7 +13,7 @@ namespace bulkhead {
 class LeaderTerm {
  public:
   LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
-             LeaderOptions placement);
+             LeaderOptions placement, std::unique_ptr<VolumeFollower> follower);
 
   void accept_node(std::unique_ptr<Connection> connection) {
     listener_.accept(std::move(connection));
@@ -29,6 +29,7 @@ class LeaderTerm {
 
  private:
   void handle_loaded(const Status& status);
+  void confirm_load();
   void start_services();
   void request_rebuild();
   // The next term, here or on the standby, starts from what etcd holds.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/etcd_keys.h"
+#include "protocol/controller_record.pb.h"
 
 namespace bulkhead {
 namespace {
@@ -11,7 +12,7 @@ using namespace std::chrono_literals;
 using Priority = RecordWriter::Priority;
 
 constexpr Duration kTransactionTimeout = 2s;
-constexpr std::size_t kBatchSize = Etcd::kMaxOperationCount - 1;
+constexpr std::size_t kBatchSize = Etcd::kMaxOperationCount - 2;
 // A priority's other slots take only full batches.
 constexpr std::size_t kPartialBatchSlotCount = 2;
 constexpr std::pair<Priority, int> kSlotCounts[] = {
@@ -40,7 +41,9 @@ RecordWriter::RecordWriter(Runtime& runtime, Etcd& etcd, Etcd::Condition fence, 
 
 void RecordWriter::load_slot(const Etcd::Entry& entry) {
   for (Slot& slot : slots_) {
-    if (slot.key == entry.key) slot.mod_revision = entry.mod_revision;
+    if (slot.key != entry.key) continue;
+    slot.mod_revision = entry.mod_revision;
+    slot.transaction_id = entry.value;
   }
 }
 
@@ -80,11 +83,21 @@ void RecordWriter::fill_slot(Slot& slot) {
   slot.transaction.conditions = {fence_, {slot.key, slot.mod_revision}};
   slot.transaction.operations = {
       {slot.key, fmt::format("{}/{}", fence_.key, ++transaction_count_)}};
+  pb::ChangeBatch batch;
+  batch.set_previous_revision(slot.mod_revision);
+  batch.set_previous_transaction_id(slot.transaction_id);
   std::deque<Write>& queue = get_queue(slot.priority);
   for (; !queue.empty() && slot.callbacks.size() < kBatchSize; queue.pop_front()) {
-    slot.transaction.operations.push_back(std::move(queue.front().operation));
+    Etcd::Operation& operation = queue.front().operation;
+    if (operation.key.starts_with(kVolumePrefix)) {
+      pb::EtcdEntry& change = *batch.add_changes();
+      change.set_key(operation.key);
+      change.set_value(operation.value);
+    }
+    slot.transaction.operations.push_back(std::move(operation));
     slot.callbacks.push_back(std::move(queue.front().on_committed));
   }
+  slot.transaction.operations.push_back({get_changes_key(slot.key), batch.SerializeAsString()});
   send_transaction(slot);
 }
 
@@ -121,6 +134,7 @@ void RecordWriter::retry_transaction(Slot& slot, const Status& failure) {
 
 void RecordWriter::complete_transaction(Slot& slot, std::int64_t revision) {
   slot.mod_revision = revision;
+  slot.transaction_id = std::move(slot.transaction.operations[0].value);
   slot.transaction = {};
   slot.backoff.reset();
   for (Callback& callback : std::exchange(slot.callbacks, {})) {

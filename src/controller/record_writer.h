@@ -15,7 +15,8 @@ namespace bulkhead {
 //
 // Each transaction in flight occupies a slot, and advances the slot's key by compare-and-swap. One
 // whose outcome is unknown is resent until the key shows that it committed. From then on no delayed
-// duplicate can commit, so it cannot overwrite a later write.
+// duplicate can commit, so it cannot overwrite a later write. The transaction also records its
+// changes for VolumeFollower.
 class RecordWriter {
  public:
   // A priority has its own queue and slots, so it never waits for a lower one.
@@ -40,7 +41,9 @@ class RecordWriter {
     Slot(Runtime& runtime, Priority slot_priority, std::string slot_key);
     Priority priority;
     std::string key;
+    // The revision and value of `key` after the last committed transaction.
     std::int64_t mod_revision = 0;
+    std::string transaction_id;
     // Both empty while the slot is free. The transaction's first operation writes `key`.
     Etcd::Transaction transaction;
     std::vector<Callback> callbacks;

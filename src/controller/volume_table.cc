@@ -47,8 +47,9 @@ const pb::VolumeRecord* VolumeTable::find_for_node(VolumeId id, NodeId node_id) 
 
 const pb::VolumeRecord* VolumeTable::find_by_name(const std::string& tenant,
                                                   const std::string& name) const {
-  const VolumeId* id = find_value(get_tenant_usage(tenant).ids_by_name, name);
-  return id != nullptr ? find(*id) : nullptr;
+  const auto& entries = get_tenant_usage(tenant).names_and_ids;
+  const auto entry = entries.lower_bound({name, 0});
+  return entry != entries.end() && entry->first == name ? find(entry->second) : nullptr;
 }
 
 const pb::VolumeRecord* VolumeTable::find_by_fingerprint(std::uint64_t fingerprint) const {
@@ -87,7 +88,7 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
     node.size_bytes += record.size_bytes();
   }
   TenantUsage& tenant = tenants_[record.tenant()];
-  tenant.ids_by_name[record.name()] = id;
+  tenant.names_and_ids.emplace(record.name(), id);
   tenant.size_bytes += record.size_bytes();
 }
 
@@ -107,9 +108,9 @@ void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
     node.size_bytes -= record.size_bytes();
   }
   TenantUsage& tenant = tenants_[record.tenant()];
-  tenant.ids_by_name.erase(record.name());
+  tenant.names_and_ids.erase({record.name(), record.volume_id()});
   tenant.size_bytes -= record.size_bytes();
-  if (tenant.ids_by_name.empty()) tenants_.erase(record.tenant());
+  if (tenant.names_and_ids.empty()) tenants_.erase(record.tenant());
 }
 
 }  // namespace bulkhead

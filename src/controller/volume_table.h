@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
@@ -34,7 +33,8 @@ class VolumeTable {
     std::uint64_t size_bytes = 0;
   };
   struct TenantUsage {
-    absl::btree_map<std::string, VolumeId> ids_by_name;
+    // A name can occur twice while a follower or a rebuild is part of the way through.
+    absl::btree_set<std::pair<std::string, VolumeId>> names_and_ids;
     std::uint64_t size_bytes = 0;
   };
 

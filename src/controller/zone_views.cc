@@ -51,8 +51,9 @@ pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& 
   for (auto tenant = tenants.lower_bound(first_tenant); tenant != tenants.end(); ++tenant) {
     const bool is_first = tenant->first == first_tenant;
     if (!is_first && !request.is_operator()) break;
-    const auto& ids = tenant->second.ids_by_name;
-    for (auto entry = ids.lower_bound(is_first ? first_name : ""); entry != ids.end(); ++entry) {
+    const auto& ids = tenant->second.names_and_ids;
+    for (auto entry = ids.lower_bound({is_first ? first_name : "", 0}); entry != ids.end();
+         ++entry) {
       if (page.volumes_size() == page_size) {
         page.set_next_page_token(entry->first + ":" + tenant->first);
         return page;

@@ -2,7 +2,6 @@
 
 #include "controller/etcd_keys.h"
 #include "controller/fingerprint.h"
-#include "controller/zone_loader.h"
 
 namespace bulkhead {
 namespace {

@@ -26,7 +26,7 @@ TEST_F(RecordWriterTest, DelayedTransactionNeverOverwritesALaterWrite) {
   cluster_.get_options().late_request_probability = 0.3;
   std::vector<std::string> committed;
   cluster_.set_observer([&](const Etcd::Transaction& transaction) {
-    committed.push_back(transaction.operations.back().value);
+    committed.push_back(transaction.operations.at(1).value);
   });
   std::vector<std::string> expected;
   for (int index = 0; index < 300; ++index) {
@@ -43,14 +43,14 @@ TEST_F(RecordWriterTest, DelayedTransactionNeverOverwritesALaterWrite) {
 
 TEST_F(RecordWriterTest, GroupsWritesAndLetsReconfigurationPass) {
   int bulk_count = 0;
-  for (int index = 0; index < 12'700; ++index) {
+  for (int index = 0; index < 12'600; ++index) {
     writer_.write(Priority::kBulk, {std::to_string(index), ""}, [&] { ++bulk_count; });
   }
   int overtaken_count = 0;
   writer_.write(Priority::kReconfiguration, {"failover", ""},
-                [&] { overtaken_count = 12'700 - bulk_count; });
+                [&] { overtaken_count = 12'600 - bulk_count; });
   world_.run_for(1s);
-  EXPECT_EQ(bulk_count, 12'700);
+  EXPECT_EQ(bulk_count, 12'600);
   EXPECT_GT(overtaken_count, 11'000);
   EXPECT_EQ(cluster_.get_request_count(), 101);
 }

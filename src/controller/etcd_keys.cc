@@ -1,0 +1,45 @@
+#include "controller/etcd_keys.h"
+
+#include <charconv>
+
+namespace bulkhead {
+
+std::string get_node_key(NodeId id) { return fmt::format("{}{:016x}", kNodePrefix, id); }
+
+std::string get_volume_key(VolumeId id) { return fmt::format("{}{:016x}", kVolumePrefix, id); }
+
+std::optional<VolumeId> parse_volume_key(std::string_view key) {
+  if (!key.starts_with(kVolumePrefix)) return std::nullopt;
+  key.remove_prefix(std::string_view(kVolumePrefix).size());
+  VolumeId id = 0;
+  const auto [end, error] = std::from_chars(key.begin(), key.end(), id, 16);
+  return end == key.end() && id != 0 ? std::optional(id) : std::nullopt;
+}
+
+std::string get_changes_key(const std::string& slot_key) { return "changes/" + slot_key; }
+
+std::vector<std::string> list_volume_partitions() {
+  std::vector<std::string> prefixes;
+  for (int byte = 0; byte <= 0xff; ++byte) {
+    prefixes.push_back(fmt::format("{}{:02x}", kVolumePrefix, byte));
+  }
+  return prefixes;
+}
+
+Status check_format(const std::string& value) {
+  if (value == kFormatVersion) return {};
+  if (value.starts_with(kRestoringFormat)) {
+    return absl::FailedPreconditionError("'bulkhead etcd restore' has not finished");
+  }
+  return make_error(StatusCode::kFailedPrecondition,
+                    "etcd holds format version {} and this release reads version {}: run the "
+                    "release that wrote it",
+                    value, kFormatVersion);
+}
+
+Status make_malformed_key_error(const std::string& key) {
+  return make_error(StatusCode::kDataLoss, "etcd key {} is malformed: restore etcd from a backup",
+                    key);
+}
+
+}  // namespace bulkhead
