@@ -139,7 +139,7 @@ void VolumeSession::handle_located(const Result<pb::VolumeConfig>& config) {
   last_locate_interval_ = stalled_interval_count_;
   if (config.ok()) {
     apply_config(*config);
-  } else if (absl::IsPermissionDenied(config.status()) || absl::IsNotFound(config.status())) {
+  } else if (absl::IsPermissionDenied(config.status())) {
     end_attachment(absl::PermissionDeniedError(config.status().message()));
   }
   advance();
