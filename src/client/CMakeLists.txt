@@ -1,1 +1,8 @@
-bulkhead_add_component(client DEPENDS bulkhead_protocol absl::inlined_vector)
+bulkhead_add_component(client
+  DEPENDS bulkhead_protocol absl::inlined_vector
+  TEST_DEPENDS bulkhead_sim)
+
+if(BUILD_TESTING)
+  add_executable(increment_counter ${PROJECT_SOURCE_DIR}/examples/increment_counter.cc)
+  target_link_libraries(increment_counter PRIVATE bulkhead_client bulkhead_bugs_disabled)
+endif()

@@ -7,13 +7,6 @@ namespace {
 
 constexpr std::size_t kExportNamePaddingSize = 124;
 
-template <typename... Values>
-std::string encode_integers(Values... values) {
-  std::string output;
-  append_integers(output, values...);
-  return output;
-}
-
 }  // namespace
 
 class Negotiation::ReplyWriter {

@@ -104,6 +104,13 @@ void append_integers(std::string& output, Values... values) {
   (append(values), ...);
 }
 
+template <typename... Values>
+std::string encode_integers(Values... values) {
+  std::string output;
+  append_integers(output, values...);
+  return output;
+}
+
 // Reads fields in order. Past the end it returns zeros, and is_complete() is false from then on.
 class FieldReader {
  public:

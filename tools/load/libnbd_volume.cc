@@ -94,7 +94,8 @@ class LibnbdVolume final : public AttachedVolume {
   void poll_socket(const std::stop_token& stop) {
     const std::stop_callback wake_on_stop(stop, [this] { eventfd_write(wakeup_.get(), 1); });
     nbd_handle* handle = handle_.get();
-    while (!stop.stop_requested() && nbd_aio_is_dead(handle) == 0 && nbd_aio_is_closed(handle) == 0) {
+    while (!stop.stop_requested() && nbd_aio_is_dead(handle) == 0 &&
+           nbd_aio_is_closed(handle) == 0) {
       const auto events = static_cast<short>(POLLIN | (is_sending() ? POLLOUT : 0));
       std::array<pollfd, 2> descriptors{
           {{nbd_aio_get_fd(handle), events, 0}, {wakeup_.get(), POLLIN, 0}}};

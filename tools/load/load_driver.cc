@@ -96,41 +96,42 @@ void LoadDriver::submit_write(TenantVolume& volume, ByteRange range, Time start)
   VolumeChecker::Versions versions;
   Buffer data = volume.checker.begin_write(range, versions);
   if (drops_writes_ && random_() % kDroppedWriteInterval == 0) data = Buffer();
-  volume.device->write(
-      range.offset, std::move(data),
-      [this, &volume, range, start, versions = std::move(versions),
-       mark_count = mark_count_](const Status& status) {
-        const Wait wait{start, runtime_.get_time()};
-        check_status(volume, status);
-        if (status.ok()) {
-          volume.checker.end_write(range, versions);
-          ++volume.write_count;
-          auto& firsts = volume.first_acknowledgements;
-          if (firsts.size() < mark_count) firsts.resize(mark_count, wait.end);
-          if (options_.records_every_write) volume.acknowledged_writes.push_back(wait);
-          TimelineSample& sample = get_sample(volume, wait.end);
-          sample.write_latency.add(wait.get_length());
-          sample.written_bytes += range.length;
-        }
-        end_wait(volume, volume.write_waits, wait);
-      });
+  volume.device->write(range.offset, std::move(data),
+                       [this, &volume, range, start, versions = std::move(versions),
+                        mark_count = mark_count_](const Status& status) {
+                         const Wait wait{start, runtime_.get_time()};
+                         check_status(volume, status);
+                         if (status.ok()) {
+                           volume.checker.end_write(range, versions);
+                           ++volume.write_count;
+                           auto& firsts = volume.first_acknowledgements;
+                           if (firsts.size() < mark_count) firsts.resize(mark_count, wait.end);
+                           if (options_.records_every_write)
+                             volume.acknowledged_writes.push_back(wait);
+                           TimelineSample& sample = get_sample(volume, wait.end);
+                           sample.write_latency.add(wait.get_length());
+                           sample.written_bytes += range.length;
+                         }
+                         end_wait(volume, volume.write_waits, wait);
+                       });
 }
 
 void LoadDriver::submit_read(TenantVolume& volume, ByteRange range, TenantVolume::Waits& waits,
                              Time start) {
-  volume.device->read(range, [this, &volume, &waits, range, start,
-                              versions = volume.checker.begin_read(range)](
-                                 const Result<Buffer>& data) {
-    const Wait wait{start, runtime_.get_time()};
-    check_status(volume, data.ok() ? volume.checker.end_read(range, versions, *data) : data.status());
-    if (data.ok()) {
-      ++volume.read_count;
-      TimelineSample& sample = get_sample(volume, wait.end);
-      sample.read_latency.add(wait.get_length());
-      sample.read_bytes += range.length;
-    }
-    end_wait(volume, waits, wait);
-  });
+  volume.device->read(
+      range, [this, &volume, &waits, range, start,
+              versions = volume.checker.begin_read(range)](const Result<Buffer>& data) {
+        const Wait wait{start, runtime_.get_time()};
+        check_status(volume,
+                     data.ok() ? volume.checker.end_read(range, versions, *data) : data.status());
+        if (data.ok()) {
+          ++volume.read_count;
+          TimelineSample& sample = get_sample(volume, wait.end);
+          sample.read_latency.add(wait.get_length());
+          sample.read_bytes += range.length;
+        }
+        end_wait(volume, waits, wait);
+      });
 }
 
 TimelineSample& LoadDriver::get_sample(const TenantVolume& volume, Time now) {
@@ -164,7 +165,8 @@ void LoadDriver::drain(PhaseCallback on_done) {
     for (TenantVolume& volume : volumes_) {
       for (TenantVolume::Waits* waits : {&volume.write_waits, &volume.read_waits}) {
         if (waits->open_starts.empty()) continue;
-        waits->log.add({*waits->open_starts.begin(), runtime_.get_time()}, options_.stall_threshold);
+        waits->log.add({*waits->open_starts.begin(), runtime_.get_time()},
+                       options_.stall_threshold);
       }
     }
     on_done(is_complete);
@@ -219,7 +221,8 @@ void LoadDriver::submit_sweep_request(Sweep& sweep, bool is_writing) {
   sweep_request_size_ += range.length;
   const auto finish = [this, &sweep, range, is_writing](const Status& status) {
     check_status(*sweep.volume, status);
-    if (++sweep.finished_count == sweep.ranges.size() && !is_writing) sweep.volume->is_read_back = true;
+    if (++sweep.finished_count == sweep.ranges.size() && !is_writing)
+      sweep.volume->is_read_back = true;
     --sweep_request_count_;
     sweep_request_size_ -= range.length;
     last_progress_ = runtime_.get_time();

@@ -70,9 +70,9 @@ Result<TenantVolume> open_tenant_volume(Worker& worker, const VolumeSpec& spec,
 Result<std::list<Worker>> start_workers(std::vector<VolumeSpec> specs, const RunOptions& options) {
   std::shared_ptr<TlsContext> tls;
   if (const auto& directory = options.tls_directory; !directory.empty()) {
-    BULKHEAD_ASSIGN_OR_RETURN(loaded, TlsContext::load({directory / "ca.pem",
-                                                        directory / "certificate.pem",
-                                                        directory / "key.pem"}));
+    BULKHEAD_ASSIGN_OR_RETURN(
+        loaded, TlsContext::load(
+                    {directory / "ca.pem", directory / "certificate.pem", directory / "key.pem"}));
     tls = loaded;
   }
   // A thread gets neighbors in this order, so that few threads connect to any one server.
@@ -154,8 +154,8 @@ void apply_load(std::list<Worker>& workers, const RunOptions& options, const sig
 }  // namespace
 
 Result<Verdict> run_load(RunOptions options) {
-  BULKHEAD_ASSIGN_OR_RETURN(list,
-                            read_volume_list(options.volume_file, options.volume_skew, options.seed));
+  BULKHEAD_ASSIGN_OR_RETURN(
+      list, read_volume_list(options.volume_file, options.volume_skew, options.seed));
   options.driver.group_count = list.groups.size();
   sigset_t signals;
   sigemptyset(&signals);

@@ -52,8 +52,10 @@ void add_options(CLI::App& app, RunOptions& options) {
   add_parsed_option(app, "--request-size", workload.request_size, parse_size,
                     "A multiple of 4 KiB (default: 4 to 16 KiB, with a tail to 1 MiB)");
   app.add_flag("--sequential", workload.is_sequential);
-  app.add_option("--volume-skew", options.volume_skew, "Zipf exponent")->check(CLI::Range(0.0, 4.0));
-  app.add_option("--block-skew", workload.block_skew, "Zipf exponent")->check(CLI::Range(0.0, 0.999));
+  app.add_option("--volume-skew", options.volume_skew, "Zipf exponent")
+      ->check(CLI::Range(0.0, 4.0));
+  app.add_option("--block-skew", workload.block_skew, "Zipf exponent")
+      ->check(CLI::Range(0.0, 0.999));
 
   add_parsed_option(app, "--interval", driver.sample_interval, parse_duration,
                     "Of the timeline (default: 500ms)");

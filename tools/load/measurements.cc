@@ -9,7 +9,8 @@ void LatencyHistogram::add(Duration latency) {
   constexpr int kSignificantBitCount = 6;
   const auto microseconds = static_cast<std::uint64_t>(
       std::chrono::ceil<std::chrono::microseconds>(std::max(latency, Duration::zero())).count());
-  const int shift = std::max(0, static_cast<int>(std::bit_width(microseconds)) - kSignificantBitCount);
+  const int shift =
+      std::max(0, static_cast<int>(std::bit_width(microseconds)) - kSignificantBitCount);
   ++buckets_[round_up(microseconds, std::uint64_t{1} << shift)];
   ++count_;
   total_ += latency;

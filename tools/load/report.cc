@@ -19,10 +19,11 @@ Json describe_waits(const RunRecord& run, const std::vector<Wait>& waits) {
 
 Json describe_stall(const RunRecord& run, const TenantVolume::Waits& waits) {
   const Wait& longest = waits.log.longest;
-  return {{"seconds", to_seconds(longest.get_length())},
-          {"start", longest.start == Time() ? Json() : Json(run.to_monotonic_seconds(longest.start))},
-          {"is_open", !waits.open_starts.empty()},
-          {"intervals", describe_waits(run, waits.log.stalls)}};
+  return {
+      {"seconds", to_seconds(longest.get_length())},
+      {"start", longest.start == Time() ? Json() : Json(run.to_monotonic_seconds(longest.start))},
+      {"is_open", !waits.open_starts.empty()},
+      {"intervals", describe_waits(run, waits.log.stalls)}};
 }
 
 Json describe_volume(const RunRecord& run, const TenantVolume& volume) {
@@ -109,7 +110,8 @@ Json describe_timeline(const RunRecord& run, const Timeline& timeline,
       entry["reads"]["histogram"] = sample.read_latency.list_buckets();
       entry["stalled_volume_count"] = stalled_counts[index][group];
     }
-    intervals.push_back({{"start", run.to_monotonic_seconds(start)}, {"groups", std::move(groups)}});
+    intervals.push_back(
+        {{"start", run.to_monotonic_seconds(start)}, {"groups", std::move(groups)}});
     start += run.options.sample_interval;
   }
   return intervals;
@@ -125,7 +127,8 @@ Json summarize_run(const RunRecord& run, const Timeline& timeline,
   const auto request_count = total.write_latency.get_count() + total.read_latency.get_count();
   const double seconds = to_seconds(run.stop - run.start);
   summary["iops"] = static_cast<double>(request_count) / seconds;
-  summary["bytes_per_second"] = static_cast<double>(total.written_bytes + total.read_bytes) / seconds;
+  summary["bytes_per_second"] =
+      static_cast<double>(total.written_bytes + total.read_bytes) / seconds;
 
   std::uint64_t violation_count = 0;
   std::uint64_t unverified_count = 0;

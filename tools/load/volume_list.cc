@@ -48,7 +48,8 @@ void assign_weights(std::vector<VolumeSpec>& volumes, double skew, std::uint64_t
     zipf_total += ranked[rank]->weight = std::pow(static_cast<double>(rank + 1), -skew);
   }
   // Their mean becomes 1, so that an explicit weight is a multiple of the average volume's.
-  for (VolumeSpec* volume : ranked) volume->weight *= static_cast<double>(ranked.size()) / zipf_total;
+  for (VolumeSpec* volume : ranked)
+    volume->weight *= static_cast<double>(ranked.size()) / zipf_total;
   double total = 0;
   for (const VolumeSpec& volume : volumes) total += volume.weight;
   if (total == 0) return;

@@ -12,8 +12,11 @@ std::uint64_t draw_tenant_request_size(RandomEngine& random) {
     double cumulative_probability;
     std::uint64_t size;
   };
-  constexpr std::array<Step, 5> kSteps{
-      {{0.55, 4 * kKiB}, {0.75, 8 * kKiB}, {0.95, 16 * kKiB}, {0.99, 64 * kKiB}, {0.999, 256 * kKiB}}};
+  constexpr std::array<Step, 5> kSteps{{{0.55, 4 * kKiB},
+                                        {0.75, 8 * kKiB},
+                                        {0.95, 16 * kKiB},
+                                        {0.99, 64 * kKiB},
+                                        {0.999, 256 * kKiB}}};
   const double fraction = draw_fraction(random);
   for (const Step& step : kSteps) {
     if (fraction < step.cumulative_probability) return step.size;
@@ -33,8 +36,8 @@ std::uint64_t draw_zipf_rank(RandomEngine& random, std::uint64_t count, double s
 
 ByteRange Workload::draw_range(RandomEngine& random, std::uint64_t working_set_size,
                                ByteRange previous) const {
-  const std::uint64_t length =
-      std::min(working_set_size, request_size != 0 ? request_size : draw_tenant_request_size(random));
+  const std::uint64_t length = std::min(
+      working_set_size, request_size != 0 ? request_size : draw_tenant_request_size(random));
   if (is_sequential) {
     return {previous.get_end() + length <= working_set_size ? previous.get_end() : 0, length};
   }

@@ -1,0 +1,63 @@
+#include "client/blocking_volume.h"
+
+#include <algorithm>
+
+#include "client/attachment_document.h"
+#include "io/tcp_network.h"
+
+namespace bulkhead {
+
+Result<std::unique_ptr<BlockingVolume>> BlockingVolume::open(std::string_view attachment_json,
+                                                             const TlsFiles& credentials) {
+  BULKHEAD_ASSIGN_OR_RETURN(document, parse_attachment_document(attachment_json));
+  BULKHEAD_ASSIGN_OR_RETURN(tls, TlsContext::load(credentials));
+  if (const auto identity = tls->get_identity(); !identity || identity->role != Role::kAgent) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "certificate '{}' is not an agent's; servers accept no other client",
+                      credentials.certificate.string());
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
+  auto volume = std::make_unique<BlockingVolume>();
+  volume->network_ = create_tcp_network(*loop, tls, Encryption::kBetweenMachines);
+  volume->client_ = std::make_unique<BlockClient>(*loop, *volume->network_);
+  volume->volume_ = volume->client_->open_volume(to_volume_attachment(document));
+  volume->loop_ = std::move(loop);
+  return volume;
+}
+
+BlockingVolume::~BlockingVolume() = default;
+
+template <typename Value, typename Start>
+Value BlockingVolume::run_request(const Start& start) {
+  Value result;
+  start([&](Value value) {
+    result = std::move(value);
+    loop_->stop();
+  });
+  loop_->run();
+  return result;
+}
+
+Status BlockingVolume::read(std::uint64_t offset, std::span<std::uint8_t> data) {
+  BULKHEAD_ASSIGN_OR_RETURN(buffer, run_request<Result<Buffer>>([&](auto on_done) {
+                              volume_->read({offset, data.size()}, on_done);
+                            }));
+  std::ranges::copy(buffer.as_span(), data.begin());
+  return {};
+}
+
+Status BlockingVolume::write(std::uint64_t offset, std::span<const std::uint8_t> data) {
+  return run_request<Status>(
+      [&](auto on_done) { volume_->write(offset, Buffer::copy_from(data), on_done); });
+}
+
+Status BlockingVolume::write_zeros(ByteRange range) {
+  return run_request<Status>([&](auto on_done) { volume_->write_zeros(range, on_done); });
+}
+
+Result<BlockStatus> BlockingVolume::get_block_status(ByteRange range) {
+  return run_request<Result<BlockStatus>>(
+      [&](auto on_done) { volume_->get_block_status(range, on_done); });
+}
+
+}  // namespace bulkhead

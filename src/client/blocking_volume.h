@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "client/block_client.h"
+#include "security/pki.h"
+
+namespace bulkhead {
+
+class EventLoop;
+
+// An AttachedVolume for programs without an event loop. Each call blocks until its request has
+// completed, through any failover. Use it from one thread at a time.
+class BlockingVolume {
+ public:
+  // `attachment_json` is the API's attach reply, and `credentials` are those of an agent.
+  static Result<std::unique_ptr<BlockingVolume>> open(std::string_view attachment_json,
+                                                      const TlsFiles& credentials);
+  ~BlockingVolume();
+
+  Status read(std::uint64_t offset, std::span<std::uint8_t> data);
+  // Returns once the data is durable on two replicas.
+  Status write(std::uint64_t offset, std::span<const std::uint8_t> data);
+  Status write_zeros(ByteRange range);
+  Result<BlockStatus> get_block_status(ByteRange range);
+  [[nodiscard]] std::uint64_t get_size() const { return volume_->get_size(); }
+
+ private:
+  template <typename Value, typename Start>
+  Value run_request(const Start& start);
+
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<BlockClient> client_;
+  std::unique_ptr<AttachedVolume> volume_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,295 @@
+#include "client/block_client.h"
+
+#include <gtest/gtest.h>
+
+#include <optional>
+#include <random>
+
+#include "protocol/admin.pb.h"
+#include "protocol/error.h"
+#include "tests/unit/client/fake_node.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+using Body = pb::ClientMessage;
+
+constexpr std::uint64_t kVolumeSize = 8 * kMiB;
+
+Buffer make_data(std::size_t size, std::uint8_t value) {
+  Buffer data = Buffer::allocate(size);
+  std::ranges::fill(data.as_span(), value);
+  return data;
+}
+
+class BlockClientTest : public testing::Test {
+ protected:
+  BlockClientTest() {
+    first_.config = second_.config = make_config(1, first_, second_);
+    volume_ = open_volume(1);
+    controller_listener_ = *controller_.listen("controller:1", [this](auto connection) {
+      Connection* peer = controller_peers_.emplace_back(std::move(connection)).get();
+      peer->set_handlers({.on_frame = [this, peer](const Frame& frame) { locate(*peer, frame); },
+                          .on_closed = [](const Status&) {}});
+    });
+  }
+
+  static pb::VolumeConfig make_config(Epoch epoch, const FakeNode& primary, const FakeNode& mirror) {
+    pb::VolumeConfig config;
+    config.set_version(epoch);
+    config.set_epoch(epoch);
+    *config.mutable_primary() = primary.member;
+    *config.mutable_mirror() = mirror.member;
+    config.set_size_bytes(kVolumeSize);
+    config.set_attachment_number(1);
+    return config;
+  }
+
+  std::unique_ptr<AttachedVolume> open_volume(VolumeId id) {
+    VolumeAttachment attachment{"a", {"controller:1"}, make_config(1, first_, second_)};
+    attachment.config.set_volume_id(id);
+    return client_.open_volume(attachment,
+                               {.on_ended = [this](const Status&) { ++ended_count_; }});
+  }
+
+  void locate(Connection& peer, const Frame& frame) {
+    pb::ControllerRequest request;
+    ASSERT_TRUE(frame.parse_into(request));
+    ++locate_count_;
+    pb::ControllerReply reply;
+    reply.set_request_id(request.request_id());
+    if (located_.ok()) {
+      *reply.mutable_volume()->mutable_config() = *located_;
+      reply.mutable_volume()->mutable_config()->set_volume_id(request.volume().volume_id());
+    } else {
+      *reply.mutable_error() = to_wire_error(located_.status());
+    }
+    peer.send(reply);
+  }
+
+  void start_write(std::uint64_t offset, std::size_t size = kBlockSize, std::uint8_t value = 1) {
+    volume_->write(offset, make_data(size, value), record_write());
+  }
+
+  AttachedVolume::WriteCallback record_write() {
+    ++pending_count_;
+    return [this](const Status& status) {
+      --pending_count_;
+      write_status_.Update(status);
+    };
+  }
+
+  bool wait_for_writes(Duration timeout) {
+    return world_.run_until([this] { return pending_count_ == 0; }, timeout);
+  }
+
+  void open_session() {
+    start_write(0);
+    ASSERT_TRUE(wait_for_writes(10ms));
+  }
+
+  Result<Buffer> read(ByteRange range) {
+    std::optional<Result<Buffer>> result;
+    volume_->read(range, [&](Result<Buffer> data) { result = std::move(data); });
+    EXPECT_FALSE(result.has_value());
+    EXPECT_TRUE(world_.run_until([&] { return result.has_value(); }));
+    return result.value_or(absl::DeadlineExceededError("no reply"));
+  }
+
+  sim::World world_;
+  std::vector<std::uint8_t> content_ = std::vector<std::uint8_t>(2 * kVolumeSize);
+  FakeNode first_{world_, "first", content_};
+  FakeNode second_{world_, "second", content_};
+  FakeNode third_{world_, "third", content_};
+  sim::Process controller_{world_, {Role::kController, "a", "controller"}};
+  std::unique_ptr<Listener> controller_listener_;
+  std::vector<std::unique_ptr<Connection>> controller_peers_;
+  Result<pb::VolumeConfig> located_ = absl::UnavailableError("no leader");
+  std::size_t locate_count_ = 0;
+  sim::Process host_{world_, {Role::kAgent, "", "host"}};
+  BlockClient client_{host_, host_};
+  std::unique_ptr<AttachedVolume> volume_;
+  std::size_t pending_count_ = 0;
+  std::size_t ended_count_ = 0;
+  Status write_status_;
+};
+
+TEST_F(BlockClientTest, ConcurrentUnalignedWritesApplyInOrderThroughConnectionResets) {
+  std::mt19937_64 random(1);
+  std::vector<std::uint8_t> expected(kVolumeSize);
+  for (int index = 0; index < 2000; ++index) {
+    const std::uint64_t length = random() % (index % 100 == 0 ? 3 * kMiB : 3 * kBlockSize);
+    const std::uint64_t offset = random() % (16 * kBlockSize);
+    const auto value = static_cast<std::uint8_t>(index % 7 == 0 ? 0 : random());
+    std::fill_n(expected.data() + offset, length, value);
+    if (value == 0) {
+      volume_->write_zeros({offset, length}, record_write());
+    } else {
+      start_write(offset, length, value);
+    }
+    world_.run_for(std::chrono::microseconds(random() % 300));
+    if (index % 150 == 0) world_.get_fabric().reset_connections("first");
+  }
+  ASSERT_TRUE(wait_for_writes(60s));
+  EXPECT_TRUE(write_status_.ok());
+  const Result<Buffer> data = read({1, kVolumeSize - 2});
+  ASSERT_TRUE(data.ok());
+  EXPECT_TRUE(std::ranges::equal(data->as_span(), std::span(expected).subspan(1, kVolumeSize - 2)));
+}
+
+TEST_F(BlockClientTest, IdleVolumeCausesNoEvent) {
+  world_.run_for(10s);
+  EXPECT_EQ(world_.get_fabric().get_connect_count(), 0);
+  open_session();
+  world_.run_for(1s);
+  const std::uint64_t event_count = world_.get_event_count();
+  world_.run_for(60s);
+  EXPECT_EQ(world_.get_event_count(), event_count);
+}
+
+TEST_F(BlockClientTest, RefusesRangesPastTheEnd) {
+  EXPECT_TRUE(absl::IsOutOfRange(read({kVolumeSize - 1, 2}).status()));
+  EXPECT_TRUE(absl::IsOutOfRange(read({UINT64_MAX, 2}).status()));
+  EXPECT_TRUE(read({kVolumeSize, 0}).ok());
+  EXPECT_TRUE(first_.received.empty());
+}
+
+TEST_F(BlockClientTest, ClipsBlockStatusToTheRequestedBytes) {
+  content_[0] = content_[2 * kBlockSize] = 1;
+  std::optional<Result<BlockStatus>> status;
+  volume_->get_block_status({100, 2 * kBlockSize}, [&](Result<BlockStatus> result) { status = result; });
+  ASSERT_TRUE(world_.run_until([&] { return status.has_value(); }));
+  EXPECT_EQ((*status)->described_length, 2 * kBlockSize);
+  EXPECT_EQ((*status)->data_ranges,
+            (std::vector<ByteRange>{{100, kBlockSize - 100}, {2 * kBlockSize, 100}}));
+}
+
+TEST_F(BlockClientTest, WatchesTheMirrorOnceWhileThePrimaryIsSilentAndFollowsTheFailover) {
+  open_session();
+  first_.process.pause();
+  start_write(0);
+  world_.run_for(250ms);
+  ASSERT_EQ(second_.get_watch_count(), 1);
+  world_.run_for(10s);
+  ASSERT_EQ(second_.get_count(Body::kWatch), 1);
+  const pb::Watch& watch = std::ranges::find_if(second_.received, &Body::has_watch)->watch();
+  EXPECT_TRUE(watch.has_waiting_writer());
+  EXPECT_EQ(watch.open().acknowledged_sequence(), 1);
+
+  second_.set_config(make_config(2, second_, first_));
+  EXPECT_TRUE(wait_for_writes(2ms));
+  EXPECT_TRUE(write_status_.ok());
+}
+
+TEST_F(BlockClientTest, ShortSilenceKeepsTheSessionAndReleasesTheWatch) {
+  open_session();
+  first_.process.pause();
+  start_write(0);
+  world_.run_for(500ms);
+  first_.process.resume();
+  EXPECT_TRUE(wait_for_writes(1ms));
+  world_.run_for(1s);
+  EXPECT_EQ(first_.get_count(Body::kOpen), 1);
+  EXPECT_EQ(second_.get_count(Body::kWatch), 1);
+  EXPECT_EQ(second_.get_watch_count(), 0);
+}
+
+TEST_F(BlockClientTest, NoticesAHealedLinkWithinASecond) {
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    world_.get_fabric().set_isolated("first", true);
+    start_write(0);
+    world_.run_for(5s + attempt * 370ms);
+    world_.get_fabric().heal();
+    ASSERT_TRUE(wait_for_writes(1s));
+  }
+}
+
+TEST_F(BlockClientTest, WatchesARefusingPrimaryInsteadOfPolling) {
+  first_.can_serve = false;
+  start_write(0);
+  world_.run_for(30s);
+  EXPECT_EQ(first_.get_count(Body::kOpen), 1);
+  EXPECT_EQ(first_.get_count(Body::kWatch), 1);
+  EXPECT_EQ(second_.get_count(Body::kWatch), 1);
+  first_.can_serve = true;
+  first_.set_config(first_.config);
+  EXPECT_TRUE(wait_for_writes(2ms));
+}
+
+TEST_F(BlockClientTest, LeavesADeposedPrimaryThatStillAnswersPings) {
+  open_session();
+  first_.holds_writes = true;
+  second_.config = make_config(2, second_, first_);
+  start_write(0);
+  EXPECT_TRUE(wait_for_writes(1s));
+}
+
+TEST_F(BlockClientTest, HeldWritesDoNotBlockReads) {
+  first_.holds_writes = true;
+  for (std::uint64_t index = 1; index < 2000; ++index) start_write(index * kBlockSize);
+  EXPECT_TRUE(read({0, kBlockSize}).ok());
+  EXPECT_EQ(pending_count_, 1999);
+  first_.release_writes();
+  EXPECT_TRUE(wait_for_writes(1s));
+}
+
+TEST_F(BlockClientTest, AsksTheControllerWhenBothMembersHaveMoved) {
+  first_.process.crash();
+  second_.config.Clear();
+  located_ = third_.config = make_config(5, third_, second_);
+  start_write(0);
+  EXPECT_TRUE(wait_for_writes(1s));
+  EXPECT_EQ(locate_count_, 1);
+}
+
+TEST_F(BlockClientTest, LoadOnTheZoneDoesNotGrowWithTheCountOfStalledVolumes) {
+  first_.process.crash();
+  second_.process.crash();
+  std::vector<std::unique_ptr<AttachedVolume>> volumes;
+  for (VolumeId id = 2; id < 2000; ++id) {
+    volumes.push_back(open_volume(id));
+    volumes.back()->write(0, make_data(kBlockSize, 1), record_write());
+  }
+  world_.run_for(10s);
+  EXPECT_GT(locate_count_, 0);
+  EXPECT_LT(locate_count_, 300);
+  EXPECT_LT(world_.get_fabric().get_connect_count(), 300);
+}
+
+TEST_F(BlockClientTest, LearnsAGrownSize) {
+  first_.config.set_version(2);
+  first_.config.set_size_bytes(2 * kVolumeSize);
+  open_session();
+  EXPECT_EQ(volume_->get_size(), 2 * kVolumeSize);
+  EXPECT_TRUE(read({kVolumeSize, kBlockSize}).ok());
+}
+
+TEST_F(BlockClientTest, FencingFailsPendingAndLaterRequests) {
+  first_.config.set_attachment_number(2);
+  start_write(0);
+  start_write(1, 512);
+  ASSERT_TRUE(wait_for_writes(10ms));
+  EXPECT_TRUE(absl::IsPermissionDenied(write_status_));
+  EXPECT_TRUE(absl::IsPermissionDenied(read({0, 1}).status()));
+  EXPECT_EQ(ended_count_, 1);
+  EXPECT_EQ(first_.get_count(Body::kIo), 0);
+}
+
+TEST_F(BlockClientTest, ControllerEndsTheAttachmentOfAVolumeThatNoNodeKnows) {
+  first_.config.Clear();
+  second_.config.Clear();
+  located_ = absl::PermissionDeniedError("the attachment has ended");
+  EXPECT_TRUE(absl::IsPermissionDenied(read({0, 1}).status()));
+  EXPECT_EQ(ended_count_, 1);
+}
+
+TEST_F(BlockClientTest, OpeningAVolumeAgainEndsTheEarlierHandle) {
+  open_session();
+  const auto earlier = std::exchange(volume_, open_volume(1));
+  EXPECT_TRUE(read({0, 1}).ok());
+  EXPECT_EQ(ended_count_, 1);
+}
+
+}  // namespace
+}  // namespace bulkhead

@@ -1,0 +1,154 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <cstring>
+#include <list>
+#include <map>
+#include <vector>
+
+#include "protocol/data.pb.h"
+#include "sim/process.h"
+
+namespace bulkhead {
+
+// A scripted node that speaks data.proto. All its volumes share `config` and `content`.
+class FakeNode {
+ public:
+  FakeNode(sim::World& world, const std::string& name, std::vector<std::uint8_t>& content)
+      : process(world, {Role::kServer, "a", name}), content_(content) {
+    member.set_node_id(std::hash<std::string>()(name));
+    member.set_address(name + ":1");
+    listener_ = *process.listen(member.address(), [this](std::unique_ptr<Connection> connection) {
+      Connection* peer = connections_.emplace_back(std::move(connection)).get();
+      peer->set_handlers({.on_frame = [this, peer](const Frame& frame) { handle(*peer, frame); },
+                          .on_closed = [](const Status&) {}});
+    });
+  }
+
+  // Answers the watches that `next` satisfies.
+  void set_config(const pb::VolumeConfig& next) {
+    config = next;
+    for (auto& [id, watch] : std::exchange(watches_, {})) handle_watch(*watch.peer, watch.message);
+  }
+
+  void release_writes() {
+    holds_writes = false;
+    for (const Request& write : std::exchange(held_writes_, {})) execute(write);
+  }
+
+  [[nodiscard]] std::size_t get_count(pb::ClientMessage::BodyCase body) const {
+    return std::ranges::count(received, body, &pb::ClientMessage::body_case);
+  }
+  [[nodiscard]] std::size_t get_watch_count() const { return watches_.size(); }
+
+  sim::Process process;
+  pb::Member member;
+  pb::VolumeConfig config;  // Empty if the node does not know the volume.
+  bool can_serve = true;
+  bool holds_writes = false;
+  std::vector<pb::ClientMessage> received;
+
+ private:
+  struct Request {
+    Connection* peer;
+    pb::ClientMessage message;
+    Buffer payload;
+  };
+
+  static pb::ServerMessage make_reply(const pb::ClientMessage& message) {
+    pb::ServerMessage reply;
+    reply.set_volume_id(message.volume_id());
+    reply.set_request_id(message.request_id());
+    return reply;
+  }
+
+  [[nodiscard]] bool is_serving() const {
+    return can_serve && config.primary().node_id() == member.node_id();
+  }
+
+  pb::VolumeConfig get_config(const pb::ClientMessage& message) const {
+    pb::VolumeConfig result = config;
+    result.set_volume_id(message.volume_id());
+    return result;
+  }
+
+  void handle(Connection& peer, const Frame& frame) {
+    pb::ClientMessage message;
+    ASSERT_TRUE(frame.parse_into(message));
+    received.push_back(message);
+    pb::ServerMessage reply = make_reply(message);
+    if (message.has_ping()) {
+      reply.mutable_pong();
+      return peer.send(reply);
+    }
+    if (message.has_io()) return handle_io({&peer, message, frame.payload});
+    watches_.erase(message.volume_id());
+    if (message.has_watch()) return handle_watch(peer, message);
+    if (!message.has_open()) return;
+    if (message.open().attachment_number() < config.attachment_number()) {
+      reply.mutable_closed()->set_reason(pb::Closed::FENCED);
+    } else if (is_serving()) {
+      held_writes_.clear();
+      *reply.mutable_opened()->mutable_config() = get_config(message);
+    } else {
+      *reply.mutable_closed()->mutable_config() = get_config(message);
+    }
+    peer.send(reply);
+  }
+
+  void handle_watch(Connection& peer, const pb::ClientMessage& message) {
+    pb::ServerMessage reply = make_reply(message);
+    if (config.epoch() == 0) {
+      reply.mutable_closed();
+    } else if (is_serving() || config.epoch() > message.watch().open().epoch()) {
+      *reply.mutable_config_changed()->mutable_config() = get_config(message);
+    } else {
+      watches_[message.volume_id()] = {&peer, message};
+      return;
+    }
+    peer.send(reply);
+  }
+
+  void handle_io(const Request& request) {
+    const pb::IoRequest& io = request.message.io();
+    ASSERT_EQ(io.offset() % kBlockSize + io.length() % kBlockSize, 0);
+    ASSERT_LE(io.offset() + io.length(), content_.size());
+    const bool is_write = io.kind() == pb::IoRequest::WRITE || io.kind() == pb::IoRequest::WRITE_ZEROS;
+    if (is_write && holds_writes) return held_writes_.push_back(request);
+    execute(request);
+  }
+
+  void execute(const Request& request) {
+    const pb::IoRequest& io = request.message.io();
+    const auto bytes = std::span(content_).subspan(io.offset(), io.length());
+    pb::ServerMessage reply = make_reply(request.message);
+    pb::IoReply& result = *reply.mutable_io();
+    Buffer payload;
+    if (io.kind() == pb::IoRequest::READ) {
+      payload = Buffer::copy_from(bytes);
+    } else if (io.kind() == pb::IoRequest::BLOCK_STATUS) {
+      result.set_described_length(io.length());
+      for (std::uint64_t offset = 0; offset < io.length(); offset += kBlockSize) {
+        if (bytes[offset] == 0) continue;
+        pb::DataRange& range = *result.add_data_ranges();
+        range.set_offset(io.offset() + offset);
+        range.set_length(kBlockSize);
+      }
+    } else {
+      std::ranges::fill(bytes, 0);
+      std::ranges::copy(request.payload.as_span(), bytes.begin());
+      result.set_sequence(++last_sequence_);
+    }
+    request.peer->send(reply, payload);
+  }
+
+  std::vector<std::uint8_t>& content_;
+  std::unique_ptr<Listener> listener_;
+  std::list<std::unique_ptr<Connection>> connections_;
+  std::map<VolumeId, Request> watches_;
+  std::vector<Request> held_writes_;
+  Sequence last_sequence_ = 0;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,147 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <optional>
+
+#include "common/check.h"
+#include "nbd/server_connection.h"
+
+namespace bulkhead::nbd {
+
+// A stream whose peer is the test.
+class FakeStream final : public Stream {
+ public:
+  void set_handlers(StreamHandlers next) override { handlers = std::move(next); }
+  void set_read_size(std::size_t size) override { read_size = size; }
+  void pause_reading() override { is_paused = true; }
+  void resume_reading() override { is_paused = false; }
+  void write(Buffer bytes) override { write_copy(bytes.as_span()); }
+  void write_copy(std::span<const std::uint8_t> bytes) override {
+    BULKHEAD_CHECK(!is_closing);
+    output.append(bytes.begin(), bytes.end());
+  }
+  [[nodiscard]] std::size_t get_unsent_bytes() const override { return output.size(); }
+  void close_after_flush() override { is_closing = true; }
+  [[nodiscard]] const std::string& get_peer_address() const override { return address_; }
+  [[nodiscard]] const std::optional<Identity>& get_peer_identity() const override {
+    return identity_;
+  }
+
+  // Delivers `bytes`, and earlier input, as far as the connection reads.
+  void deliver(std::string_view bytes = {}) {
+    input += bytes;
+    std::size_t offset = 0;
+    while (!is_paused && !is_closing && input.size() - offset >= read_size) {
+      const std::size_t start = std::exchange(offset, offset + read_size);
+      handlers.on_data(Buffer::copy_from(std::string_view(input).substr(start, read_size)));
+    }
+    input.erase(0, offset);
+  }
+
+  StreamHandlers handlers;
+  std::string input;
+  std::string output;
+  std::size_t read_size = 0;
+  bool is_paused = false;
+  bool is_closing = false;
+
+ private:
+  std::string address_ = "unix";
+  std::optional<Identity> identity_;
+};
+
+// A volume in memory, whose requests wait for complete_requests().
+class FakeVolume final : public AttachedVolume {
+ public:
+  void read(ByteRange range, ReadCallback on_done) override {
+    enqueue(range, std::move(on_done), [this, range] {
+      return Buffer::copy_from(std::string_view(content).substr(range.offset, range.length));
+    });
+  }
+
+  void write(std::uint64_t offset, Buffer data, WriteCallback on_done) override {
+    enqueue({offset, data.size()}, std::move(on_done), [this, offset, data] {
+      content.replace(offset, data.size(), data.as_string_view());
+      return Status();
+    });
+  }
+
+  void write_zeros(ByteRange range, WriteCallback on_done) override {
+    enqueue(range, std::move(on_done), [this, range] {
+      content.replace(range.offset, range.length, range.length, '\0');
+      return Status();
+    });
+  }
+
+  // Reports each nonzero byte as a range of its own.
+  void get_block_status(ByteRange range, BlockStatusCallback on_done) override {
+    enqueue(range, std::move(on_done), [this, range]() -> Result<BlockStatus> {
+      if (range.length == 0) return absl::OutOfRangeError("empty range");
+      BlockStatus status{.described_length = range.length};
+      for (std::uint64_t offset = range.offset; offset < range.get_end(); ++offset) {
+        if (content[offset] != 0) status.data_ranges.push_back({offset, 1});
+      }
+      return status;
+    });
+  }
+
+  [[nodiscard]] std::uint64_t get_size() const override { return content.size(); }
+
+  void complete_requests() {
+    for (Callback& request : std::exchange(pending, {})) request();
+  }
+
+  std::string content = std::string(2 * kBlockSize, '\0');
+  std::deque<Callback> pending;
+  Status failure;
+
+ private:
+  template <typename Function, typename Execute>
+  void enqueue(ByteRange range, Function on_done, Execute execute) {
+    pending.emplace_back([this, range, on_done = std::move(on_done), execute]() mutable {
+      if (!failure.ok()) return on_done(failure);
+      if (range.offset > get_size() || range.length > get_size() - range.offset) {
+        return on_done(absl::OutOfRangeError("past the end"));
+      }
+      on_done(execute());
+    });
+  }
+};
+
+// A started connection between the two fakes, for the export "data".
+struct FakeServer {
+  FakeServer() {
+    auto owned_stream = std::make_unique<FakeStream>();
+    stream = owned_stream.get();
+    connection.emplace(std::move(owned_stream), volume, std::vector<std::string>{"data"},
+                       [this] { connection.reset(); });
+    connection->start();
+  }
+
+  std::optional<ServerConnection> connection;
+  FakeVolume volume;
+  FakeStream* stream = nullptr;
+};
+
+inline std::string encode_option(OptionCode code, std::string_view data = {}) {
+  return encode_integers(kOptionMagic, code, static_cast<std::uint32_t>(data.size())).append(data);
+}
+
+inline std::string encode_request(Command command, std::uint64_t offset, std::uint32_t length,
+                                  std::uint16_t flags = 0, std::uint64_t cookie = 7) {
+  return encode_integers(kRequestMagic, flags, command, cookie, offset, length);
+}
+
+// The client's side of a handshake, with or without structured replies and block status.
+inline std::string encode_handshake(bool is_structured) {
+  std::string bytes = encode_integers(std::uint32_t{kHandshakeFixedNewstyle});
+  if (is_structured) {
+    bytes += encode_option(OptionCode::kStructuredReply);
+    bytes += encode_option(OptionCode::kSetMetaContext,
+                           encode_integers(0U, 1U, 15U).append(kAllocationContext));
+  }
+  return bytes + encode_option(OptionCode::kGo, encode_integers(0U, std::uint16_t{0}));
+}
+
+}  // namespace bulkhead::nbd
