@@ -35,7 +35,8 @@ class BlockClientTest : public testing::Test {
     });
   }
 
-  static pb::VolumeConfig make_config(Epoch epoch, const FakeNode& primary, const FakeNode& mirror) {
+  static pb::VolumeConfig make_config(Epoch epoch, const FakeNode& primary,
+                                      const FakeNode& mirror) {
     pb::VolumeConfig config;
     config.set_version(epoch);
     config.set_epoch(epoch);
@@ -49,8 +50,7 @@ class BlockClientTest : public testing::Test {
   std::unique_ptr<AttachedVolume> open_volume(VolumeId id) {
     VolumeAttachment attachment{"a", {"controller:1"}, make_config(1, first_, second_)};
     attachment.config.set_volume_id(id);
-    return client_.open_volume(attachment,
-                               {.on_ended = [this](const Status&) { ++ended_count_; }});
+    return client_.open_volume(attachment, {.on_ended = [this](const Status&) { ++ended_count_; }});
   }
 
   void locate(Connection& peer, const Frame& frame) {
@@ -158,7 +158,8 @@ TEST_F(BlockClientTest, RefusesRangesPastTheEnd) {
 TEST_F(BlockClientTest, ClipsBlockStatusToTheRequestedBytes) {
   content_[0] = content_[2 * kBlockSize] = 1;
   std::optional<Result<BlockStatus>> status;
-  volume_->get_block_status({100, 2 * kBlockSize}, [&](Result<BlockStatus> result) { status = result; });
+  volume_->get_block_status({100, 2 * kBlockSize},
+                            [&](Result<BlockStatus> result) { status = result; });
   ASSERT_TRUE(world_.run_until([&] { return status.has_value(); }));
   EXPECT_EQ((*status)->described_length, 2 * kBlockSize);
   EXPECT_EQ((*status)->data_ranges,

@@ -114,7 +114,8 @@ class FakeNode {
     const pb::IoRequest& io = request.message.io();
     ASSERT_EQ(io.offset() % kBlockSize + io.length() % kBlockSize, 0);
     ASSERT_LE(io.offset() + io.length(), content_.size());
-    const bool is_write = io.kind() == pb::IoRequest::WRITE || io.kind() == pb::IoRequest::WRITE_ZEROS;
+    const bool is_write =
+        io.kind() == pb::IoRequest::WRITE || io.kind() == pb::IoRequest::WRITE_ZEROS;
     if (is_write && holds_writes) return held_writes_.push_back(request);
     execute(request);
   }

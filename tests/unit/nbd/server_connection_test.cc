@@ -100,8 +100,9 @@ TEST_F(ServerConnectionTest, StructuredRepliesCarryDataExtentsAndErrors) {
   EXPECT_EQ(exchange(encode_request(Command::kBlockStatus, 10, 16, kCommandOneExtent)),
             encode_chunk(ChunkType::kBlockStatus, encode_integers(1U, 2U, 0U)));
   volume.failure = absl::DataLossError("bad");
-  EXPECT_EQ(exchange(encode_request(Command::kRead, 0, 1)),
-            encode_chunk(ChunkType::kError, encode_integers(ErrorCode::kIo, std::uint16_t{3}) + "bad"));
+  EXPECT_EQ(
+      exchange(encode_request(Command::kRead, 0, 1)),
+      encode_chunk(ChunkType::kError, encode_integers(ErrorCode::kIo, std::uint16_t{3}) + "bad"));
 }
 
 TEST_F(ServerConnectionTest, FramingErrorAnswersEarlierRequestsAndCloses) {
@@ -141,9 +142,10 @@ TEST_F(ServerConnectionTest, PausesReadingAtTheRequestAndMemoryLimits) {
   EXPECT_FALSE(stream->is_paused);
 }
 
-RC_GTEST_PROP(ServerConnectionProperty, EveryFramedRequestGetsExactlyOneReply,
-              (const std::vector<std::tuple<std::uint8_t, std::uint8_t, std::uint16_t,
-                                            std::uint16_t>>& requests)) {
+RC_GTEST_PROP(
+    ServerConnectionProperty, EveryFramedRequestGetsExactlyOneReply,
+    (const std::vector<std::tuple<std::uint8_t, std::uint8_t, std::uint16_t, std::uint16_t>>&
+         requests)) {
   FakeServer server;
   server.stream->deliver(encode_handshake(true));
   server.stream->output.clear();
