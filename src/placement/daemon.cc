@@ -1,0 +1,31 @@
+#include "placement/daemon.h"
+
+#include "daemon/daemon.h"
+#include "etcd/etcd_client.h"
+#include "placement/placement_service.h"
+
+namespace bulkhead {
+
+Status run_placement(const std::filesystem::path& config_path) {
+  BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
+  PlacementOptions options{.zone = config.get_string("zone"),
+                           .address = config.get_string("address")};
+  options.recovery_budget = config.get_string("recovery_budget", options.recovery_budget);
+  if (const Result<Budget> budget = parse_budget(options.recovery_budget); !budget.ok()) {
+    config.reject_value("recovery_budget", get_message(budget.status()));
+  }
+  EtcdClientOptions etcd_options{.endpoints = config.get_strings("etcd"), .zone = options.zone};
+  if (etcd_options.endpoints.empty()) config.reject_value("etcd", "list an address");
+  BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kPlacement, options.zone));
+  options.name = daemon->get_name();
+  etcd_options.tls = daemon->get_tls();
+
+  EventLoop& loop = daemon->get_loop();
+  EtcdClient etcd(loop, etcd_options);
+  PlacementService service(loop, daemon->get_network(), etcd, std::move(options));
+  BULKHEAD_RETURN_IF_ERROR(service.start());
+  daemon->run([&] { service.stop([&] { loop.stop(); }); });
+  return {};
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "placement/move_registry.h"
+
+namespace bulkhead::placement {
+
+// Takes work off nodes: primaries off servers in maintenance, everything off slow and draining
+// servers, and small volumes off a node that a large degraded volume needs.
+class Evacuator {
+ public:
+  Evacuator(ZoneMap& zone, RecoveryQueue& queue, MoveRegistry& moves, const Policy& policy)
+      : zone_(zone), queue_(queue), moves_(moves), policy_(policy) {}
+
+  void evacuate_nodes(Time now);
+  void make_room(Time now);
+
+ private:
+  struct Clearing {
+    NodeIndex node = 0;
+    Time progressed_at;
+  };
+
+  void start_clearing(Task& task, std::uint64_t& cleared_bytes, Time now);
+  // Returns false once the clearing has served its purpose or cannot.
+  bool continue_clearing(VolumeId volume_id, Clearing& clearing, std::uint64_t leaving_bytes,
+                         Time now);
+  // The replicas that can move off `node` to free `size_bytes`, or none if they do not suffice.
+  [[nodiscard]] std::vector<const Replica*> select_replicas(const Node& node,
+                                                            std::uint64_t size_bytes) const;
+
+  ZoneMap& zone_;
+  RecoveryQueue& queue_;
+  MoveRegistry& moves_;
+  const Policy& policy_;
+  std::map<VolumeId, Clearing> clearings_;
+};
+
+}  // namespace bulkhead::placement

@@ -1,0 +1,170 @@
+#include "placement/grant_ledger.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "placement/saturating.h"
+
+namespace bulkhead::placement {
+namespace {
+
+// A node's bucket holds 10 ms of its rate, and its clock may be 1% fast: 1/50 in all. It also
+// holds the price of one message, which is 20 ms of the rate or one block with its framing.
+constexpr std::uint64_t kAllowanceDivisor = 50;
+constexpr std::uint64_t kSmallestMessageSize = kBlockSize + 512;
+
+}  // namespace
+
+std::uint64_t get_peak_rate(std::uint64_t rate) {
+  if (rate == 0) return 0;
+  const std::uint64_t allowance = rate / kAllowanceDivisor;
+  return rate + allowance + std::max(allowance, kSmallestMessageSize);
+}
+
+std::uint64_t get_rate_within(std::uint64_t peak_rate) {
+  const std::uint64_t small_message_rate = subtract_saturating(peak_rate, kSmallestMessageSize) /
+                                           (kAllowanceDivisor + 1) * kAllowanceDivisor;
+  return std::min(small_message_rate, peak_rate / (kAllowanceDivisor + 2) * kAllowanceDivisor);
+}
+
+void GrantLedger::set_plan(std::vector<Grant> plan) {
+  ++plan_number_;
+  std::erase_if(plan, [this](const Grant& planned) {
+    add_accounts(std::max(planned.source, planned.target));
+    Entry* entry = find_entry(planned);
+    if (entry == nullptr) return false;
+    entry->plan_number = plan_number_;
+    if (entry->grant.purpose != planned.purpose) {
+      entry->grant.purpose = planned.purpose;
+      mark_changed(planned.source);
+    }
+    if (planned.rate < entry->grant.rate) lower_rate(*entry, planned.rate);
+    return planned.rate == entry->grant.rate;
+  });
+  for (Account& account : accounts_) {
+    if (account.entries.empty()) continue;
+    for (Entry& entry : account.entries) {
+      if (entry.plan_number != plan_number_) lower_rate(entry, 0);
+    }
+    std::erase_if(account.entries, [](const Entry& entry) { return entry.grant.rate == 0; });
+  }
+  pending_raises_ = std::move(plan);
+  can_raise_ = true;
+}
+
+void GrantLedger::lower_rate(Entry& entry, std::uint64_t rate) {
+  Grant& grant = entry.grant;
+  Account& account = accounts_[grant.source];
+  account.releases.push_back({.target = grant.target,
+                              .rate = grant.rate - rate,
+                              .peak_rate = get_peak_rate(grant.rate) - get_peak_rate(rate),
+                              .number = account.issued_number + 1,
+                              .expires_at = account.expires_at});
+  ++release_count_;
+  granted_rate_ -= grant.rate - rate;
+  grant.rate = rate;
+  mark_changed(grant.source);
+}
+
+void GrantLedger::raise_rates(const BandwidthLimits& limits) {
+  if (!std::exchange(can_raise_, false)) return;
+  std::erase_if(pending_raises_, [&](const Grant& planned) { return raise_rate(planned, limits); });
+}
+
+bool GrantLedger::raise_rate(const Grant& planned, const BandwidthLimits& limits) {
+  Account& source = accounts_[planned.source];
+  Account& target = accounts_[planned.target];
+  Entry* entry = find_entry(planned);
+  const std::uint64_t old_rate = entry == nullptr ? 0 : entry->grant.rate;
+  const std::uint64_t other_peak_rate = held_peak_rate_ - get_peak_rate(old_rate);
+  const std::uint64_t rate = std::min(
+      {planned.rate, get_rate_within(subtract_saturating(limits.zone_peak_rate, other_peak_rate)),
+       old_rate + subtract_saturating(limits.node_caps[planned.source], source.outbound_rate),
+       old_rate + subtract_saturating(limits.node_caps[planned.target], target.inbound_rate)});
+  if (rate < std::min(planned.rate, old_rate + kMinimumRate)) return false;
+
+  if (entry == nullptr) {
+    entry = &source.entries.emplace_back(Entry{planned, source.issued_number + 1, plan_number_});
+  }
+  entry->grant.rate = rate;
+  held_peak_rate_ = other_peak_rate + get_peak_rate(rate);
+  granted_rate_ += rate - old_rate;
+  source.outbound_rate += rate - old_rate;
+  target.inbound_rate += rate - old_rate;
+  mark_changed(planned.source);
+  return rate == planned.rate;
+}
+
+std::uint64_t GrantLedger::issue_grants(NodeIndex source, Time expires_at) {
+  add_accounts(source);
+  Account& account = accounts_[source];
+  account.expires_at = std::max(account.expires_at, expires_at);
+  return ++account.issued_number;
+}
+
+template <typename Predicate>
+void GrantLedger::free_releases(Account& account, Predicate is_over) {
+  std::erase_if(account.releases, [&](const Release& release) {
+    if (!is_over(release)) return false;
+    held_peak_rate_ -= release.peak_rate;
+    account.outbound_rate -= release.rate;
+    accounts_[release.target].inbound_rate -= release.rate;
+    --release_count_;
+    can_raise_ = true;
+    return true;
+  });
+}
+
+void GrantLedger::confirm_grants(NodeIndex source, std::uint64_t applied_number) {
+  add_accounts(source);
+  Account& account = accounts_[source];
+  // A number outside the issued range comes from another leader, or from a restarted node.
+  account.applied_number = applied_number <= account.issued_number ? applied_number : 0;
+  free_releases(account,
+                [&](const Release& release) { return release.number <= account.applied_number; });
+}
+
+void GrantLedger::expire_grants(Time now) {
+  if (release_count_ == 0) return;
+  for (Account& account : accounts_) {
+    free_releases(account, [&](const Release& release) { return release.expires_at <= now; });
+  }
+}
+
+std::vector<NodeIndex> GrantLedger::take_changed_sources() {
+  for (const NodeIndex source : changed_sources_) accounts_[source].is_changed = false;
+  return std::exchange(changed_sources_, {});
+}
+
+std::span<const GrantLedger::Entry> GrantLedger::get_entries(NodeIndex source) const {
+  if (source >= accounts_.size()) return {};
+  return accounts_[source].entries;
+}
+
+std::uint64_t GrantLedger::get_rate(NodeIndex source, VolumeId volume_id) const {
+  for (const Entry& entry : get_entries(source)) {
+    if (entry.grant.volume_id == volume_id) return entry.grant.rate;
+  }
+  return 0;
+}
+
+void GrantLedger::add_accounts(NodeIndex last_node) {
+  if (last_node >= accounts_.size())
+    accounts_.resize(last_node + 1, {.issued_number = number_base_});
+}
+
+GrantLedger::Entry* GrantLedger::find_entry(const Grant& grant) {
+  for (Entry& entry : accounts_[grant.source].entries) {
+    if (entry.grant.volume_id == grant.volume_id && entry.grant.target == grant.target &&
+        entry.grant.replaced == grant.replaced) {
+      return &entry;
+    }
+  }
+  return nullptr;
+}
+
+void GrantLedger::mark_changed(NodeIndex source) {
+  if (!std::exchange(accounts_[source].is_changed, true)) changed_sources_.push_back(source);
+}
+
+}  // namespace bulkhead::placement

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "placement/policy.h"
+#include "protocol/recovery.pb.h"
+
+namespace bulkhead::placement {
+
+// The most that a copy at `rate` puts on the wire in any second, bursts and clock drift included.
+std::uint64_t get_peak_rate(std::uint64_t rate);
+// The highest rate whose peak rate is at most `peak_rate`.
+std::uint64_t get_rate_within(std::uint64_t peak_rate);
+
+// No copy is granted less: it would take longer than a grant's term to send one block.
+inline constexpr std::uint64_t kMinimumRate = 4 * kKiB;
+
+struct BandwidthLimits {
+  std::uint64_t zone_peak_rate = 0;      // For the sum of all peak rates.
+  std::vector<std::uint64_t> node_caps;  // By NodeIndex, for each direction.
+};
+
+struct Grant {
+  VolumeId volume_id = 0;
+  NodeIndex source = 0;
+  NodeIndex target = 0;
+  NodeIndex replaced = 0;
+  pb::CopyGrant::Purpose purpose = pb::CopyGrant::REMIRROR;
+  std::uint64_t rate = 0;
+};
+
+// Enforces the budget (P4), whatever the plan says. It accounts for every rate that a node may be
+// sending at: a lowered rate stays held until the node confirms the change or the grant expires,
+// and a rate rises only into what is free.
+class GrantLedger {
+ public:
+  struct Entry {
+    Grant grant;
+    std::uint64_t first_number = 0;  // Of the first message that has the grant.
+    std::uint64_t plan_number = 0;   // Of the last plan that has it.
+  };
+
+  // Message numbers start after `number_base`, which must be far from those of other leaders.
+  explicit GrantLedger(std::uint64_t number_base) : number_base_(number_base) {}
+
+  // Lowers or removes the grants that exceed `plan`, which is in order of priority.
+  void set_plan(std::vector<Grant> plan);
+  // Raises grants toward the plan as far as `limits` allow.
+  void raise_rates(const BandwidthLimits& limits);
+
+  // Records that the source's grants are being sent, and returns the message's number.
+  std::uint64_t issue_grants(NodeIndex source, Time expires_at);
+  // Frees the rates that were lowered in messages up to `applied_number`.
+  void confirm_grants(NodeIndex source, std::uint64_t applied_number);
+  // Frees the lowered rates whose grants have expired.
+  void expire_grants(Time now);
+  // The sources whose grants have changed since the previous call.
+  std::vector<NodeIndex> take_changed_sources();
+
+  [[nodiscard]] std::span<const Entry> get_entries(NodeIndex source) const;
+  [[nodiscard]] std::uint64_t get_rate(NodeIndex source, VolumeId volume_id) const;
+  [[nodiscard]] bool is_applied(const Entry& entry) const {
+    return accounts_[entry.grant.source].applied_number >= entry.first_number;
+  }
+  [[nodiscard]] std::uint64_t get_granted_rate() const { return granted_rate_; }
+  [[nodiscard]] std::uint64_t get_inbound_rate(NodeIndex node) const {
+    return node < accounts_.size() ? accounts_[node].inbound_rate : 0;
+  }
+  [[nodiscard]] bool has_pending_releases() const { return release_count_ > 0; }
+
+ private:
+  // A lowering that the source may not have applied.
+  struct Release {
+    NodeIndex target;
+    std::uint64_t rate;
+    std::uint64_t peak_rate;
+    std::uint64_t number;  // Of the first message without the rate.
+    Time expires_at;
+  };
+  struct Account {
+    std::vector<Entry> entries;
+    std::vector<Release> releases;
+    // Both include releases.
+    std::uint64_t outbound_rate = 0;
+    std::uint64_t inbound_rate = 0;
+    std::uint64_t issued_number = 0;
+    std::uint64_t applied_number = 0;
+    Time expires_at;
+    bool is_changed = false;
+  };
+
+  void add_accounts(NodeIndex last_node);
+  Entry* find_entry(const Grant& grant);
+  void lower_rate(Entry& entry, std::uint64_t rate);
+  // Returns whether the grant has reached its planned rate.
+  bool raise_rate(const Grant& planned, const BandwidthLimits& limits);
+  template <typename Predicate>
+  void free_releases(Account& account, Predicate is_over);
+  void mark_changed(NodeIndex source);
+
+  std::uint64_t number_base_;
+  std::vector<Account> accounts_;  // By NodeIndex.
+  std::vector<Grant> pending_raises_;
+  std::vector<NodeIndex> changed_sources_;
+  std::uint64_t plan_number_ = 0;
+  std::uint64_t held_peak_rate_ = 0;
+  std::uint64_t granted_rate_ = 0;
+  std::size_t release_count_ = 0;
+  bool can_raise_ = false;
+};
+
+}  // namespace bulkhead::placement

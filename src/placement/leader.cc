@@ -1,0 +1,208 @@
+#include "placement/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "placement/settings.h"
+#include "protocol/error.h"
+#include "protocol/timing.h"
+
+namespace bulkhead::placement {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Space that a delete has freed shows in the next report.
+constexpr Duration kParkingTime = kReportInterval + milliseconds(150);
+constexpr Duration kParkedRetryInterval = milliseconds(50);
+constexpr std::size_t kMaxParkedRequestCount = 4096;
+// Until most nodes have found a new leader, new volumes would crowd onto the first few.
+constexpr Duration kWarmUpTime = milliseconds(1000);
+constexpr Duration kTotalsInterval = std::chrono::seconds(1);
+
+// A status call costs one token, and one more for every kEntriesPerToken entries and servers.
+constexpr double kStatusTokensPerSecond = 10000;
+constexpr double kEntriesPerToken = 10;
+constexpr std::size_t kMaxUnsentBytes = 16 * kMiB;
+
+}  // namespace
+
+Leader::Leader(Runtime& runtime, Etcd& etcd, LeaderElection& election, const Policy& policy,
+               std::string default_budget)
+    : runtime_(runtime),
+      election_(election),
+      default_budget_(std::move(default_budget)),
+      elected_at_(runtime.get_time()),
+      scheduler_(policy, runtime.get_random(), elected_at_),
+      store_(runtime, etcd, election.get_fence(),
+             [this](const pb::PlacementRecord& record) { return apply_record(record); }),
+      directory_(runtime, etcd,
+                 [this](std::span<const pb::NodeDescription> descriptions) {
+                   scheduler_.set_registered_nodes(descriptions);
+                   has_nodes_ = true;
+                   if (is_ready()) sessions_.request_run();
+                 }),
+      sessions_(runtime, election, scheduler_, directory_),
+      retry_timer_(runtime),
+      totals_timer_(runtime) {
+  status_bucket_.set_rate(kStatusTokensPerSecond, kStatusTokensPerSecond / 4, elected_at_);
+  save_totals();
+}
+
+Status Leader::apply_record(const pb::PlacementRecord& record) {
+  BULKHEAD_ASSIGN_OR_RETURN(settings, decode_settings(record, default_budget_));
+  budget_ = record.budget().empty() ? default_budget_ : record.budget();
+  saved_totals_ = {record.copied_bytes_total(), record.rejoin_bytes_total()};
+  if (!std::exchange(has_settings_, true)) scheduler_.add_totals(saved_totals_);
+  scheduler_.set_settings(settings, runtime_.get_time());
+  reporter_.invalidate_summary();
+  if (is_ready()) sessions_.request_run();
+  return {};
+}
+
+void Leader::save_totals() {
+  totals_timer_.start(kTotalsInterval, [this] { save_totals(); });
+  if (store_.is_busy() || scheduler_.get_totals() == saved_totals_) return;
+  store_.update_record(
+      [totals = scheduler_.get_totals()](pb::PlacementRecord& record) {
+        record.set_copied_bytes_total(totals.copied_bytes);
+        record.set_rejoin_bytes_total(totals.rejoin_bytes);
+        return Status();
+      },
+      [](const Status&) {});
+}
+
+void Leader::add_node_connection(std::unique_ptr<Connection> connection) {
+  sessions_.add_connection(std::move(connection));
+}
+
+void Leader::add_caller_connection(std::unique_ptr<Connection> connection) {
+  const CallerId id = ++last_caller_id_;
+  connection->set_handlers(
+      {.on_frame = [this, id](const Frame& frame) { handle_request(id, frame); },
+       .on_closed = [this, id](const Status&) { callers_.erase(id); }});
+  callers_[id] = std::move(connection);
+}
+
+void Leader::handle_request(CallerId caller_id, const Frame& frame) {
+  const Connection& connection = *callers_.at(caller_id);
+  pb::PlacementRequest request;
+  // A caller that does not read its replies would otherwise hold unbounded memory.
+  if (!frame.parse_into(request) || connection.get_unsent_bytes() > kMaxUnsentBytes) {
+    callers_.erase(caller_id);
+    return;
+  }
+  const std::uint64_t request_id = request.request_id();
+  if (request.timeout_ms() == 0) {
+    return send_reply(caller_id, request_id, absl::DeadlineExceededError("the request expired"));
+  }
+  if (!election_.is_active_leader()) {
+    pb::PlacementReply reply;
+    reply.set_is_not_leader(true);
+    return send_reply(caller_id, request_id, {}, std::move(reply));
+  }
+  const bool is_space_request = request.has_place_volume() || request.has_reserve_growth();
+  if (connection.get_peer().role != (is_space_request ? Role::kController : Role::kApi)) {
+    return send_reply(caller_id, request_id,
+                      absl::PermissionDeniedError("the caller's role does not allow this call"));
+  }
+  if (request.has_get_recovery_status()) return serve_status_request(caller_id, request);
+  if (!is_space_request) return serve_operator_call(caller_id, request);
+
+  const Time now = runtime_.get_time();
+  const Duration timeout = to_duration(request.timeout_ms());
+  const bool can_park = parked_requests_.size() < kMaxParkedRequestCount;
+  const Time parked_until = std::max(now + kParkingTime, elected_at_ + kWarmUpTime);
+  ParkedRequest parked{caller_id, std::move(request),
+                       can_park ? std::min(parked_until, now + timeout / 2) : now, now + timeout};
+  if (!serve_space_request(parked, now)) park_request(std::move(parked));
+}
+
+bool Leader::serve_space_request(const ParkedRequest& parked, Time now) {
+  const bool can_wait = now < parked.refuse_at;
+  is_warm_ = is_warm_ || now >= elected_at_ + kWarmUpTime ||
+             scheduler_.get_zone().are_all_nodes_reporting();
+  if (!is_warm_ && can_wait) return false;
+
+  const pb::PlacementRequest& request = parked.request;
+  pb::PlacementReply reply;
+  Status status;
+  if (!is_warm_) {
+    status = absl::UnavailableError("placement has just started; retry in 1 second");
+  } else if (request.has_reserve_growth()) {
+    status = scheduler_.reserve_growth(request.reserve_growth(), now);
+  } else if (auto placed = scheduler_.place_volume(request.place_volume(), now); placed.ok()) {
+    *reply.mutable_placed() = *std::move(placed);
+  } else {
+    status = placed.status();
+  }
+  if (!status.ok() && !absl::IsInvalidArgument(status) && can_wait) return false;
+  if (status.ok()) sessions_.request_run();  // For the evictions.
+  send_reply(parked.caller_id, request.request_id(), status, std::move(reply));
+  return true;
+}
+
+void Leader::park_request(ParkedRequest parked) {
+  parked_requests_.push_back(std::move(parked));
+  if (retry_timer_.is_pending()) return;
+  retry_timer_.start(kParkedRetryInterval, [this] { retry_parked_requests(); });
+}
+
+void Leader::retry_parked_requests() {
+  const Time now = runtime_.get_time();
+  for (ParkedRequest& parked : std::exchange(parked_requests_, {})) {
+    if (now >= parked.deadline || !callers_.contains(parked.caller_id)) continue;
+    if (!serve_space_request(parked, now)) park_request(std::move(parked));
+  }
+}
+
+void Leader::serve_status_request(CallerId caller_id, const pb::PlacementRequest& request) {
+  const Time now = runtime_.get_time();
+  if (status_bucket_.get_delay(now) > Duration::zero()) {
+    return send_reply(caller_id, request.request_id(),
+                      absl::UnavailableError("too many status requests; retry in 1 second"));
+  }
+  pb::PlacementReply reply;
+  const auto& status = *reply.mutable_recovery_status() = get_status(request.get_recovery_status());
+  status_bucket_.consume(1 + (status.entries_size() + status.servers_size()) / kEntriesPerToken,
+                         now);
+  send_reply(caller_id, request.request_id(), {}, std::move(reply));
+}
+
+void Leader::serve_operator_call(CallerId caller_id, const pb::PlacementRequest& request) {
+  const pb::SetServerMode& mode_call = request.set_server_mode();
+  // The mode of a removed server can still be cleared.
+  if (request.has_set_server_mode() && !scheduler_.get_zone().has_server(mode_call.server_name()) &&
+      !scheduler_.get_settings().server_modes.contains(mode_call.server_name())) {
+    return send_reply(caller_id, request.request_id(),
+                      make_error(StatusCode::kNotFound, "the zone has no server named \"{}\"",
+                                 mode_call.server_name()));
+  }
+  store_.update_record(
+      [request](pb::PlacementRecord& record) { return apply_operator_call(request, record); },
+      [this, caller_id, request](const Status& status) {
+        pb::PlacementReply reply;
+        if (status.ok()) {
+          spdlog::info("operator call: {}", request.ShortDebugString());
+          scheduler_.advance(runtime_.get_time());
+          *reply.mutable_recovery_status() = get_status({});
+        }
+        send_reply(caller_id, request.request_id(), status, std::move(reply));
+      });
+}
+
+pb::RecoveryStatus Leader::get_status(const pb::GetRecoveryStatus& request) {
+  pb::RecoveryStatus status = reporter_.get_status(request, runtime_.get_time());
+  status.set_budget(budget_);
+  return status;
+}
+
+void Leader::send_reply(CallerId caller_id, std::uint64_t request_id, const Status& status,
+                        pb::PlacementReply reply) {
+  const auto caller = callers_.find(caller_id);
+  if (caller == callers_.end()) return;
+  reply.set_request_id(request_id);
+  if (!status.ok()) *reply.mutable_error() = to_wire_error(status);
+  caller->second->send(reply);
+}
+
+}  // namespace bulkhead::placement

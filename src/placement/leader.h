@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/token_bucket.h"
+#include "placement/node_sessions.h"
+#include "placement/record_store.h"
+#include "placement/status_reporter.h"
+
+namespace bulkhead::placement {
+
+// One term of leadership: the scheduler, its inputs from etcd, and the calls of the controller and
+// `api`. Nothing survives the term but the placement record.
+class Leader {
+ public:
+  Leader(Runtime& runtime, Etcd& etcd, LeaderElection& election, const Policy& policy,
+         std::string default_budget);
+
+  // Whether the settings and the node records are loaded. Until then, add no connection.
+  [[nodiscard]] bool is_ready() const { return has_settings_ && has_nodes_; }
+  void add_node_connection(std::unique_ptr<Connection> connection);
+  void add_caller_connection(std::unique_ptr<Connection> connection);
+
+  pb::RecoveryStatus get_status(const pb::GetRecoveryStatus& request);
+
+ private:
+  using CallerId = std::uint64_t;
+
+  // A request for space that waits for fresher reports before it is refused.
+  struct ParkedRequest {
+    CallerId caller_id;
+    pb::PlacementRequest request;
+    Time refuse_at;
+    Time deadline;
+  };
+
+  Status apply_record(const pb::PlacementRecord& record);
+  void save_totals();
+  void handle_request(CallerId caller_id, const Frame& frame);
+  // Returns false if the request has to wait.
+  bool serve_space_request(const ParkedRequest& parked, Time now);
+  void park_request(ParkedRequest parked);
+  void retry_parked_requests();
+  void serve_status_request(CallerId caller_id, const pb::PlacementRequest& request);
+  void serve_operator_call(CallerId caller_id, const pb::PlacementRequest& request);
+  void send_reply(CallerId caller_id, std::uint64_t request_id, const Status& status,
+                  pb::PlacementReply reply = {});
+
+  Runtime& runtime_;
+  LeaderElection& election_;
+  const std::string default_budget_;
+  const Time elected_at_;
+  Scheduler scheduler_;
+  StatusReporter reporter_{scheduler_};
+  RecordStore store_;
+  NodeDirectory directory_;
+  NodeSessions sessions_;
+  bool has_settings_ = false;
+  bool has_nodes_ = false;
+  bool is_warm_ = false;
+  std::string budget_;
+  Scheduler::Totals saved_totals_;
+
+  std::map<CallerId, std::unique_ptr<Connection>> callers_;
+  CallerId last_caller_id_ = 0;
+  std::vector<ParkedRequest> parked_requests_;
+  TokenBucket status_bucket_;
+  Timer retry_timer_;
+  Timer totals_timer_;
+};
+
+}  // namespace bulkhead::placement

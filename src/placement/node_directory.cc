@@ -1,0 +1,57 @@
+#include "placement/node_directory.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/node_record.pb.h"
+
+namespace bulkhead::placement {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::seconds(5);
+constexpr Duration kRefreshInterval = std::chrono::milliseconds(100);
+constexpr Duration kRefreshIntervalPerNode = std::chrono::microseconds(500);
+
+}  // namespace
+
+NodeDirectory::NodeDirectory(Runtime& runtime, Etcd& etcd, Observer observer)
+    : runtime_(runtime), etcd_(etcd), observer_(std::move(observer)), timer_(runtime) {
+  read_records();
+}
+
+void NodeDirectory::request_refresh() {
+  if (!std::exchange(is_refresh_requested_, true) && reader_ == nullptr) schedule_read();
+}
+
+void NodeDirectory::read_records() {
+  is_refresh_requested_ = false;
+  descriptions_.clear();
+  auto add_record = [this](const Etcd::Entry& entry) -> Status {
+    pb::NodeRecord record;
+    if (!record.ParseFromString(entry.value)) {
+      return make_error(StatusCode::kDataLoss, "the record {} is malformed", entry.key);
+    }
+    if (!record.is_replaced()) descriptions_.push_back(std::move(*record.mutable_description()));
+    return {};
+  };
+  reader_ =
+      std::make_unique<PrefixReader>(etcd_, "nodes/", add_record, [this](const Status& status) {
+        read_at_ = runtime_.get_time();
+        if (status.ok()) {
+          observer_(descriptions_);
+        } else {
+          spdlog::warn("cannot read the node records: {}", get_message(status));
+          is_refresh_requested_ = true;
+        }
+        schedule_read();
+        reader_.reset();
+      });
+}
+
+void NodeDirectory::schedule_read() {
+  const Duration refresh_interval =
+      kRefreshInterval + kRefreshIntervalPerNode * std::ssize(descriptions_);
+  const Time time = read_at_ + (is_refresh_requested_ ? refresh_interval : kPollInterval);
+  timer_.start(std::max(time - runtime_.get_time(), Duration::zero()), [this] { read_records(); });
+}
+
+}  // namespace bulkhead::placement

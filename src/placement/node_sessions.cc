@@ -1,0 +1,152 @@
+#include "placement/node_sessions.h"
+
+#include <spdlog/spdlog.h>
+
+namespace bulkhead::placement {
+namespace {
+
+// Reports of this long share one leadership check. A node's first report waits less.
+constexpr Duration kConfirmationDelay = std::chrono::milliseconds(100);
+constexpr Duration kFirstConfirmationDelay = std::chrono::milliseconds(5);
+// Connections have no keepalive.
+constexpr Duration kSessionTimeout = std::chrono::seconds(10);
+constexpr std::size_t kMaxUnsentBytes = kMiB;
+
+}  // namespace
+
+NodeSessions::NodeSessions(Runtime& runtime, LeaderElection& election, Scheduler& scheduler,
+                           NodeDirectory& directory)
+    : runtime_(runtime),
+      election_(election),
+      scheduler_(scheduler),
+      directory_(directory),
+      run_timer_(runtime),
+      confirm_timer_(runtime),
+      silence_timer_(runtime) {
+  close_silent_sessions();
+}
+
+void NodeSessions::add_connection(std::unique_ptr<Connection> connection) {
+  const SessionId id = ++last_session_id_;
+  connection->set_handlers({.on_frame = [this, id](const Frame& frame) { handle_frame(id, frame); },
+                            .on_closed = [this, id](const Status&) { close_session(id); }});
+  sessions_[id] = {.connection = std::move(connection), .active_at = runtime_.get_time()};
+}
+
+void NodeSessions::handle_frame(SessionId id, const Frame& frame) {
+  Session& session = sessions_.at(id);
+  pb::NodeToPlacement message;
+  const bool is_parsed = frame.parse_into(message);
+  if (is_parsed && !message.has_report()) return;
+  pb::NodeReport& report = *message.mutable_report();
+  if (!is_parsed || (!session.node && report.description().member().node_id() == 0)) {
+    spdlog::warn("closing the connection of server {}: malformed report",
+                 session.connection->get_peer().name);
+    return close_session(id);
+  }
+  if (!session.node) {
+    session.node = scheduler_.add_node(report.description());
+    // The node has reconnected, so its state stays.
+    sessions_.erase(std::exchange(session_ids_[*session.node], id));
+  }
+
+  session.active_at = runtime_.get_time();
+  if (!session.unconfirmed_receipt) unconfirmed_session_ids_.push_back(id);
+  session.unconfirmed_receipt = {report.number(), session.active_at};
+  schedule_confirmation(session.confirmed_receipt ? kConfirmationDelay : kFirstConfirmationDelay);
+
+  if (!session.pending_report) {
+    pending_session_ids_.push_back(id);
+  } else if (!report.has_inventory() && session.pending_report->has_inventory()) {
+    report.mutable_inventory()->Swap(session.pending_report->mutable_inventory());
+  }
+  session.pending_report = std::move(report);
+  request_run();
+}
+
+void NodeSessions::close_session(SessionId id) {
+  const auto entry = sessions_.extract(id);
+  if (const std::optional<NodeIndex> node = entry.mapped().node) {
+    session_ids_.erase(*node);
+    scheduler_.handle_disconnect(*node, runtime_.get_time());
+    request_run();
+  }
+}
+
+void NodeSessions::close_silent_sessions() {
+  const Time now = runtime_.get_time();
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+    const auto& [id, session] = *entry++;
+    if (now - session.active_at > kSessionTimeout) close_session(id);
+  }
+  silence_timer_.start(kSessionTimeout, [this] { close_silent_sessions(); });
+}
+
+void NodeSessions::request_run() {
+  if (std::exchange(is_run_requested_, true)) return;
+  run_timer_.start(Duration::zero(), [this] { run_scheduler(); });
+}
+
+void NodeSessions::run_scheduler() {
+  is_run_requested_ = false;
+  const Time now = runtime_.get_time();
+  for (const SessionId id : std::exchange(pending_session_ids_, {})) {
+    Session* session = find_session(id);
+    if (session == nullptr) continue;
+    scheduler_.handle_report(*session->node, *session->pending_report, now);
+    session->pending_report.reset();
+    if (!scheduler_.get_zone().get_node(*session->node).is_registered) directory_.request_refresh();
+  }
+  const Time next_time = scheduler_.advance(now);
+  for (const NodeIndex node : scheduler_.take_changed_nodes()) {
+    const auto id = session_ids_.find(node);
+    if (id != session_ids_.end()) send_grants(sessions_.at(id->second));
+  }
+  // Never zero, so that the loop sends and receives between runs.
+  const Duration delay = std::max(next_time - runtime_.get_time(), Duration(1000));
+  run_timer_.start(delay, [this] { run_scheduler(); });
+}
+
+void NodeSessions::schedule_confirmation(Duration delay) {
+  const Time time = runtime_.get_time() + delay;
+  if (confirm_timer_.is_pending() && confirm_at_ <= time) return;
+  confirm_at_ = time;
+  confirm_timer_.start(delay, [this] { confirm_reports(); });
+}
+
+void NodeSessions::confirm_reports() {
+  std::vector<std::pair<SessionId, Receipt>> receipts;
+  for (const SessionId id : std::exchange(unconfirmed_session_ids_, {})) {
+    if (Session* session = find_session(id)) {
+      receipts.emplace_back(id, *std::exchange(session->unconfirmed_receipt, std::nullopt));
+    }
+  }
+  election_.confirm_leadership(
+      scope_.wrap([this, receipts = std::move(receipts)](bool is_confirmed) {
+        if (!is_confirmed) return;
+        for (const auto& [id, receipt] : receipts) {
+          Session* session = find_session(id);
+          if (session == nullptr) continue;
+          session->confirmed_receipt = receipt;
+          send_grants(*session);
+        }
+      }));
+}
+
+// What is not sent now goes out with the answer to the next report.
+void NodeSessions::send_grants(Session& session) {
+  if (!session.confirmed_receipt || session.connection->get_unsent_bytes() > kMaxUnsentBytes)
+    return;
+  pb::PlacementToNode message;
+  *message.mutable_grants() =
+      scheduler_.issue_grants(*session.node, session.confirmed_receipt->report_number,
+                              session.confirmed_receipt->received_at);
+  session.connection->send(message);
+}
+
+NodeSessions::Session* NodeSessions::find_session(SessionId id) {
+  const auto found = sessions_.find(id);
+  return found == sessions_.end() ? nullptr : &found->second;
+}
+
+}  // namespace bulkhead::placement

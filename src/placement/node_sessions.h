@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "coordination/leader_election.h"
+#include "io/network.h"
+#include "placement/node_directory.h"
+#include "placement/scheduler.h"
+
+namespace bulkhead::placement {
+
+// Connects the scheduler to the nodes: feeds it their reports, runs it, and sends its grants.
+//
+// A grant expires relative to a report that arrived before a successful leadership check began, so
+// it outlives no leader. A new grant names the last such report, and so needs no check of its own.
+class NodeSessions {
+ public:
+  NodeSessions(Runtime& runtime, LeaderElection& election, Scheduler& scheduler,
+               NodeDirectory& directory);
+
+  void add_connection(std::unique_ptr<Connection> connection);
+  // Runs the scheduler once the events that are ready have been handled.
+  void request_run();
+
+ private:
+  using SessionId = std::uint64_t;
+
+  struct Receipt {
+    std::uint64_t report_number = 0;
+    Time received_at;
+  };
+  struct Session {
+    std::unique_ptr<Connection> connection;
+    Time active_at;
+    std::optional<NodeIndex> node;
+    // A report is the node's whole state, so of a backlog only the last one is applied.
+    std::optional<pb::NodeReport> pending_report;
+    std::optional<Receipt> unconfirmed_receipt;
+    std::optional<Receipt> confirmed_receipt;
+  };
+
+  void handle_frame(SessionId id, const Frame& frame);
+  void close_session(SessionId id);
+  void close_silent_sessions();
+  void run_scheduler();
+  void schedule_confirmation(Duration delay);
+  void confirm_reports();
+  void send_grants(Session& session);
+  Session* find_session(SessionId id);
+
+  Runtime& runtime_;
+  LeaderElection& election_;
+  Scheduler& scheduler_;
+  NodeDirectory& directory_;
+  std::map<SessionId, Session> sessions_;
+  absl::flat_hash_map<NodeIndex, SessionId> session_ids_;
+  SessionId last_session_id_ = 0;
+  std::vector<SessionId> pending_session_ids_;
+  std::vector<SessionId> unconfirmed_session_ids_;
+  bool is_run_requested_ = false;
+  Time confirm_at_;
+  Timer run_timer_;
+  Timer confirm_timer_;
+  Timer silence_timer_;
+  CallbackScope scope_;
+};
+
+}  // namespace bulkhead::placement

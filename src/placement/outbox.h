@@ -1,0 +1,19 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "placement/policy.h"
+
+namespace bulkhead::placement {
+
+// Commands that go to a node once, with its next grants. Each is derived from reports again if it
+// is lost.
+struct NodeCommands {
+  std::set<VolumeId> evicted_volume_ids;
+  std::set<VolumeId> handover_volume_ids;
+  bool is_announced = false;  // By Scheduler::take_changed_nodes().
+};
+using Outbox = std::map<NodeIndex, NodeCommands>;
+
+}  // namespace bulkhead::placement

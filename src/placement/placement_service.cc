@@ -1,0 +1,64 @@
+#include "placement/placement_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "placement/leader.h"
+
+namespace bulkhead {
+
+PlacementService::PlacementService(Runtime& runtime, Network& network, Etcd& etcd,
+                                   PlacementOptions options)
+    : runtime_(runtime), network_(network), etcd_(etcd), options_(std::move(options)) {}
+
+PlacementService::~PlacementService() = default;
+
+Status PlacementService::start() {
+  BULKHEAD_RETURN_IF_ERROR(parse_budget(options_.recovery_budget).status());
+  BULKHEAD_ASSIGN_OR_RETURN(
+      listener, network_.listen(options_.address, [this](std::unique_ptr<Connection> connection) {
+        accept_connection(std::move(connection));
+      }));
+  listener_ = std::move(listener);
+  election_.emplace(runtime_, etcd_, "election/placement/", options_.name,
+                    LeaderElection::Handlers{.on_elected = [this] { start_term(); },
+                                             .on_deposed = [this] { end_term(); }});
+  return {};
+}
+
+void PlacementService::stop(Callback on_done) {
+  listener_.reset();
+  leader_.reset();
+  election_->stop(std::move(on_done));
+}
+
+bool PlacementService::is_leader() const { return leader_ != nullptr && leader_->is_ready(); }
+
+std::optional<pb::RecoveryStatus> PlacementService::get_status(
+    const pb::GetRecoveryStatus& request) {
+  if (!is_leader()) return std::nullopt;
+  return leader_->get_status(request);
+}
+
+void PlacementService::start_term() {
+  spdlog::info("leading placement of zone {}", options_.zone);
+  leader_ = std::make_unique<placement::Leader>(runtime_, etcd_, *election_, options_.policy,
+                                                options_.recovery_budget);
+}
+
+void PlacementService::end_term() {
+  spdlog::info("no longer leading placement of zone {}", options_.zone);
+  leader_.reset();
+}
+
+void PlacementService::accept_connection(std::unique_ptr<Connection> connection) {
+  if (!is_leader() || !election_->is_active_leader()) return;
+  const Identity& peer = connection->get_peer();
+  const bool is_in_zone = peer.zone == options_.zone;
+  if (peer.role == Role::kServer && is_in_zone) {
+    leader_->add_node_connection(std::move(connection));
+  } else if (peer.role == Role::kApi || (peer.role == Role::kController && is_in_zone)) {
+    leader_->add_caller_connection(std::move(connection));
+  }
+}
+
+}  // namespace bulkhead

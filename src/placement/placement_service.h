@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "coordination/leader_election.h"
+#include "io/etcd.h"
+#include "io/network.h"
+#include "io/runtime.h"
+#include "placement/policy.h"
+
+namespace bulkhead {
+
+namespace placement {
+class Leader;
+}
+
+struct PlacementOptions {
+  std::string name;
+  std::string zone;
+  std::string address;
+  std::string recovery_budget = "20%";  // Until an operator sets one.
+  placement::Policy policy;
+};
+
+// A zone's placement service, as leader or standby. A standby closes every connection.
+class PlacementService {
+ public:
+  PlacementService(Runtime& runtime, Network& network, Etcd& etcd, PlacementOptions options);
+  ~PlacementService();
+
+  Status start();
+  // Gives up leadership. `on_done` runs once the standby is free to take over.
+  void stop(Callback on_done);
+
+  [[nodiscard]] bool is_leader() const;
+  // Empty on a standby.
+  std::optional<pb::RecoveryStatus> get_status(const pb::GetRecoveryStatus& request = {});
+
+ private:
+  void start_term();
+  void end_term();
+  void accept_connection(std::unique_ptr<Connection> connection);
+
+  Runtime& runtime_;
+  Network& network_;
+  Etcd& etcd_;
+  const PlacementOptions options_;
+  std::optional<LeaderElection> election_;
+  std::unique_ptr<placement::Leader> leader_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+
+#include "common/types.h"
+#include "common/units.h"
+#include "protocol/placement.pb.h"
+
+namespace bulkhead::placement {
+
+// The position of a node in the ZoneMap. Stable for one leader's term.
+using NodeIndex = std::uint32_t;
+using ServerMode = pb::SetServerMode::Mode;
+
+// What an operator changes at run time.
+struct Settings {
+  Budget budget;
+  bool is_paused = false;
+  bool is_rebalancing_enabled = true;
+  bool is_standby_enabled = true;
+  // The fraction of a node's bandwidth, in each direction, that copies may use.
+  double server_cap = 0.5;
+  std::map<std::string, ServerMode> server_modes;
+  std::set<VolumeId> prioritized_volume_ids;
+};
+
+// Design parameters. Only tests and the region simulation change them; journal/recovery-policy.md
+// has the measurements behind the values.
+struct Policy {
+  // Queue order. Arrival order, and one class for all degraded volumes, are for comparison only.
+  bool is_shortest_first = true;
+  bool is_writer_first = true;
+  // A copy that has waited this long ranks like one of half its size.
+  Duration aging_time = std::chrono::seconds(60);
+  // The fraction of the bytes of a tenant's earlier copies that counts against its next one.
+  double tenant_weight = 0.01;
+
+  // How long a degraded volume without a waiting writer leaves its peer to rejoin.
+  Duration isolated_hold_down = std::chrono::seconds(4);
+  Duration correlated_hold_down = std::chrono::seconds(60);
+  Duration maintenance_hold_down = std::chrono::minutes(15);
+  // How long after the source's start even a writer waits: its peer is probably starting too.
+  Duration startup_hold_down = std::chrono::seconds(5);
+  bool is_migration_limited = true;
+
+  // Fractions of the zone's capacity that new volumes, and copies of idle volumes, leave free.
+  double recovery_reserve = 0.06;
+  double writer_reserve = 0.02;
+  // Past this count, a node's new replicas go to its existing peers where balance allows.
+  std::size_t peer_limit = 64;
+
+  // Rebalancing starts after this long without a degraded volume, at this gap in utilization.
+  Duration rebalance_delay = std::chrono::seconds(60);
+  double rebalance_gap = 0.15;
+  // A busy volume gets a standby if it stores this much and a full copy would take this long.
+  std::uint64_t standby_minimum_bytes = kGiB;
+  Duration standby_minimum_copy_time = std::chrono::seconds(5);
+};
+
+}  // namespace bulkhead::placement

@@ -1,0 +1,265 @@
+#include "placement/scheduler.h"
+
+#include <algorithm>
+
+#include "common/injected_bug.h"
+#include "protocol/timing.h"
+
+namespace bulkhead::placement {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+using std::chrono::nanoseconds;
+using std::chrono::seconds;
+
+// By then the node's grants have expired too.
+constexpr Duration kSilenceTimeout = kGrantTerm;
+constexpr Duration kCheckInterval = milliseconds(100);
+constexpr Duration kMoveInterval = milliseconds(500);
+constexpr Duration kBackgroundMoveInterval = seconds(5);
+// Work that grows with the queue is spaced in proportion, so that it takes a bounded share of the
+// processor and reports are never starved.
+constexpr Duration kRankingInterval = milliseconds(200);
+constexpr Duration kRankingIntervalPerTask = microseconds(10);
+constexpr Duration kPlanIntervalPerCostUnit = nanoseconds(400);
+
+constexpr std::uint64_t kNaiveBudget = std::uint64_t{1} << 56;
+
+Policy make_naive(Policy policy) {
+  policy.isolated_hold_down = policy.correlated_hold_down = policy.startup_hold_down = {};
+  policy.is_shortest_first = policy.is_writer_first = policy.is_migration_limited = false;
+  policy.writer_reserve = 0;
+  return policy;
+}
+
+std::uint64_t scale_rate(std::uint64_t rate, double factor) {
+  return static_cast<std::uint64_t>(static_cast<double>(rate) * factor);
+}
+
+}  // namespace
+
+Scheduler::Scheduler(const Policy& policy, std::uint64_t seed, Time elected_at)
+    : is_naive_(is_bug_injected("naive_recovery")),
+      policy_(is_naive_ ? make_naive(policy) : policy),
+      ledger_(std::mt19937_64(seed)() >> 1),
+      selector_(zone_, policy_, seed),
+      last_degraded_at_(elected_at),
+      next_check_at_(elected_at),
+      next_ranking_at_(elected_at),
+      next_moves_at_(elected_at),
+      next_background_moves_at_(elected_at + kBackgroundMoveInterval),
+      next_plan_at_(elected_at) {
+  if (!is_bug_injected("skip_grant_wait")) {
+    grants_start_at_ = elected_at + add_clock_drift(kGrantTerm);
+  }
+}
+
+void Scheduler::set_settings(const Settings& settings, Time now) {
+  std::set<VolumeId> volume_ids = std::exchange(settings_, settings).prioritized_volume_ids;
+  volume_ids.insert(settings.prioritized_volume_ids.begin(), settings.prioritized_volume_ids.end());
+  for (const VolumeId volume_id : volume_ids) {
+    if (Task* task = queue_.find_task(volume_id)) tracker_.update_task(*task, now);
+  }
+  zone_.set_server_modes(settings.server_modes);
+  are_limits_outdated_ = true;
+  next_moves_at_ = now;
+}
+
+void Scheduler::set_registered_nodes(std::span<const pb::NodeDescription> descriptions) {
+  zone_.set_registered_nodes(descriptions);
+  are_limits_outdated_ = true;
+}
+
+void Scheduler::add_totals(const Totals& totals) {
+  totals_.copied_bytes += totals.copied_bytes;
+  totals_.rejoin_bytes += totals.rejoin_bytes;
+}
+
+NodeIndex Scheduler::add_node(const pb::NodeDescription& description) {
+  are_limits_outdated_ = true;
+  return zone_.describe_node(description).index;
+}
+
+void Scheduler::handle_report(NodeIndex index, const pb::NodeReport& report, Time now) {
+  Node& node = zone_.get_node(index);
+  zone_.apply_report(node, report, now);
+  ledger_.confirm_grants(index, report.applied_grants_number());
+  tracker_.apply_report(node, report, now);
+  if (node.space.get_standby_bytes() > 0) standbys_.evict_standbys(node, now);
+  count_bytes(index, report);
+}
+
+void Scheduler::count_bytes(NodeIndex index, const pb::NodeReport& report) {
+  if (index >= node_totals_.size()) node_totals_.resize(index + 1);
+  const Totals current{report.copied_bytes_total(), report.rejoin_bytes_total()};
+  // What a node sent before its first report belongs to an earlier leader.
+  const Totals previous = std::exchange(node_totals_[index], current).value_or(current);
+  const bool has_restarted =
+      current.copied_bytes < previous.copied_bytes || current.rejoin_bytes < previous.rejoin_bytes;
+  add_totals(has_restarted ? current
+                           : Totals{current.copied_bytes - previous.copied_bytes,
+                                    current.rejoin_bytes - previous.rejoin_bytes});
+}
+
+void Scheduler::handle_disconnect(NodeIndex index, Time now) {
+  Node& node = zone_.get_node(index);
+  if (!node.is_reporting) return;
+  zone_.mark_silent(node, now);
+  tracker_.remove_reports(node, now);
+}
+
+Result<pb::Placed> Scheduler::place_volume(const pb::PlaceVolume& request, Time now) {
+  BULKHEAD_ASSIGN_OR_RETURN(pair, placer_.place_volume(request, queue_.get_needed_space(), now));
+  for (const NodeIndex index : pair) standbys_.evict_standbys(zone_.get_node(index), now);
+  pb::Placed placed;
+  placed.set_primary_node_id(zone_.get_node(pair[0]).id);
+  placed.set_mirror_node_id(zone_.get_node(pair[1]).id);
+  return placed;
+}
+
+Status Scheduler::reserve_growth(const pb::ReserveGrowth& request, Time now) {
+  BULKHEAD_ASSIGN_OR_RETURN(pair, placer_.reserve_growth(request, queue_.get_needed_space(), now));
+  for (const NodeIndex index : pair) standbys_.evict_standbys(zone_.get_node(index), now);
+  return {};
+}
+
+Time Scheduler::advance(Time now) {
+  if (now >= next_check_at_) check_nodes(now);
+  if (grants_start_at_ && now >= *grants_start_at_) {
+    grants_start_at_.reset();
+    are_limits_outdated_ = true;
+  }
+  if (are_limits_outdated_) update_limits();
+  // Reports may name nodes that were never described. Their caps are 0.
+  limits_.node_caps.resize(zone_.get_nodes().size());
+  if (now >= next_moves_at_) plan_moves(now);
+  tracker_.wake_tasks(now);
+  if (now >= next_ranking_at_) {
+    queue_.rank_tasks(now);
+    next_ranking_at_ = now + kRankingInterval + kRankingIntervalPerTask * queue_.get_size();
+    is_plan_outdated_ |= queue_.get_size() > 0;
+  }
+  is_plan_outdated_ |= tracker_.take_change();
+  if (is_plan_outdated_ && now >= next_plan_at_) plan_copies(now);
+  ledger_.raise_rates(limits_);
+
+  Time next_time = std::min(next_check_at_, grants_start_at_.value_or(Time::max()));
+  if (is_plan_outdated_) next_time = std::min(next_time, next_plan_at_);
+  if (const auto& blocked = queue_.get_blocked_tasks(); !blocked.empty()) {
+    next_time = std::min(next_time, std::max(blocked.begin()->first.first, next_plan_at_));
+  }
+  return next_time;
+}
+
+void Scheduler::check_nodes(Time now) {
+  next_check_at_ = now + kCheckInterval;
+  for (const Node& node : zone_.get_nodes()) {
+    if (node.is_reporting && now - *node.reported_at > kSilenceTimeout) {
+      handle_disconnect(node.index, now);
+    }
+  }
+  zone_.refresh_health(now);
+  ledger_.expire_grants(now);
+}
+
+void Scheduler::plan_copies(Time now) {
+  std::vector<Grant> plan = planner_.plan_copies(limits_, now);
+  for (const Grant& grant : plan) {
+    const Node& target = zone_.get_node(grant.target);
+    // Evictions would change tasks during the pass.
+    if (target.space.get_standby_bytes() > 0) standbys_.evict_standbys(target, now);
+  }
+  ledger_.set_plan(std::move(plan));
+  is_plan_outdated_ = false;
+  next_plan_at_ = now + kPlanIntervalPerCostUnit * planner_.get_pass_cost();
+}
+
+void Scheduler::plan_moves(Time now) {
+  next_moves_at_ = now + kMoveInterval + microseconds(2) * queue_.get_size();
+  moves_.refresh_moves(now);
+  evacuator_.evacuate_nodes(now);
+  evacuator_.make_room(now);
+  if (queue_.get_degraded_count() > 0) last_degraded_at_ = now;
+  if (!settings_.is_rebalancing_enabled) rebalancer_.cancel_moves(now);
+  if (!settings_.is_standby_enabled) standbys_.cancel_standbys(now);
+  if (now >= next_background_moves_at_) plan_background_moves(now);
+}
+
+void Scheduler::plan_background_moves(Time now) {
+  next_background_moves_at_ = now + kBackgroundMoveInterval;
+  tracker_.remove_expired_history(now);
+  if (limits_.zone_peak_rate == 0) return;
+  if (settings_.is_standby_enabled) standbys_.plan_standbys(settings_.server_cap, now);
+  if (settings_.is_rebalancing_enabled && now - last_degraded_at_ >= policy_.rebalance_delay) {
+    rebalancer_.balance_space(now);
+    rebalancer_.balance_primaries(now);
+  }
+}
+
+void Scheduler::update_limits() {
+  are_limits_outdated_ = false;
+  is_plan_outdated_ = true;
+  // Each node's rejoin bucket has its own burst, and a node that is down may yet be sending.
+  const std::uint64_t rejoin_peak_rate = get_peak_rate(get_rejoin_share());
+  limits_.zone_peak_rate = get_budget() - std::min(get_budget(), rejoin_peak_rate);
+  if (settings_.is_paused) limits_.zone_peak_rate = 0;
+  if (is_naive_) limits_.zone_peak_rate = kNaiveBudget;
+  if (grants_start_at_) limits_.zone_peak_rate = 0;
+
+  limits_.node_caps.clear();
+  for (const Node& node : zone_.get_nodes()) {
+    limits_.node_caps.push_back(scale_rate(node.description.bandwidth_bytes_per_second(),
+                                           is_naive_ ? 1 : settings_.server_cap));
+  }
+}
+
+std::uint64_t Scheduler::get_rejoin_share() const {
+  return scale_rate(zone_.get_bandwidth(), kRejoinShare);
+}
+
+std::uint64_t Scheduler::get_budget() const {
+  const Budget& budget = settings_.budget;
+  return std::max(get_rejoin_share(), budget.is_fraction
+                                          ? scale_rate(zone_.get_bandwidth(), budget.value)
+                                          : static_cast<std::uint64_t>(budget.value));
+}
+
+std::vector<NodeIndex> Scheduler::take_changed_nodes() {
+  std::vector<NodeIndex> nodes;
+  // Evictions go out first, so that they precede the copies that need the space.
+  for (auto& [index, commands] : outbox_) {
+    if (!std::exchange(commands.is_announced, true)) nodes.push_back(index);
+  }
+  const auto command_count = std::ssize(nodes);
+  for (const NodeIndex index : ledger_.take_changed_sources()) {
+    if (!std::binary_search(nodes.begin(), nodes.begin() + command_count, index)) {
+      nodes.push_back(index);
+    }
+  }
+  return nodes;
+}
+
+pb::Grants Scheduler::issue_grants(NodeIndex index, std::uint64_t report_number, Time received_at) {
+  pb::Grants grants;
+  grants.set_number(ledger_.issue_grants(index, received_at + add_clock_drift(kGrantTerm)));
+  grants.set_report_number(report_number);
+  for (const GrantLedger::Entry& entry : ledger_.get_entries(index)) {
+    pb::CopyGrant& copy = *grants.add_copies();
+    copy.set_volume_id(entry.grant.volume_id);
+    copy.set_replaced_node_id(zone_.get_node(entry.grant.replaced).id);
+    *copy.mutable_target() = zone_.get_node(entry.grant.target).description.member();
+    copy.set_bytes_per_second(entry.grant.rate);
+    copy.set_purpose(entry.grant.purpose);
+  }
+  if (const auto entry = outbox_.extract(index)) {
+    const NodeCommands& commands = entry.mapped();
+    grants.mutable_evicted_volume_ids()->Add(commands.evicted_volume_ids.begin(),
+                                             commands.evicted_volume_ids.end());
+    grants.mutable_handover_volume_ids()->Add(commands.handover_volume_ids.begin(),
+                                              commands.handover_volume_ids.end());
+  }
+  return grants;
+}
+
+}  // namespace bulkhead::placement

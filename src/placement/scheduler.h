@@ -1,0 +1,98 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "placement/copy_planner.h"
+#include "placement/evacuator.h"
+#include "placement/rebalancer.h"
+#include "placement/standby_planner.h"
+#include "placement/volume_placer.h"
+
+namespace bulkhead::placement {
+
+// All decisions of one leader's term, as a state machine without I/O or clock. After any input,
+// call advance(), then send issue_grants() to each of take_changed_nodes().
+class Scheduler {
+ public:
+  struct Totals {
+    std::uint64_t copied_bytes = 0;
+    std::uint64_t rejoin_bytes = 0;
+    bool operator==(const Totals&) const = default;
+  };
+
+  // Grants nothing until those of the leader that was replaced at `elected_at` have expired.
+  Scheduler(const Policy& policy, std::uint64_t seed, Time elected_at);
+  Scheduler(const Scheduler&) = delete;
+  Scheduler& operator=(const Scheduler&) = delete;
+
+  void set_settings(const Settings& settings, Time now);
+  void set_registered_nodes(std::span<const pb::NodeDescription> descriptions);
+  // Continues the counters of earlier leaders.
+  void add_totals(const Totals& totals);
+
+  NodeIndex add_node(const pb::NodeDescription& description);
+  void handle_report(NodeIndex index, const pb::NodeReport& report, Time now);
+  void handle_disconnect(NodeIndex index, Time now);
+
+  Result<pb::Placed> place_volume(const pb::PlaceVolume& request, Time now);
+  Status reserve_growth(const pb::ReserveGrowth& request, Time now);
+
+  // Does the work that is due, and returns when more will be.
+  Time advance(Time now);
+  std::vector<NodeIndex> take_changed_nodes();
+  // The report must have arrived, at `received_at`, before a successful leadership check began.
+  pb::Grants issue_grants(NodeIndex index, std::uint64_t report_number, Time received_at);
+
+  [[nodiscard]] const ZoneMap& get_zone() const { return zone_; }
+  [[nodiscard]] const RecoveryQueue& get_queue() const { return queue_; }
+  [[nodiscard]] const GrantLedger& get_ledger() const { return ledger_; }
+  [[nodiscard]] const CopyPlanner& get_planner() const { return planner_; }
+  [[nodiscard]] const Settings& get_settings() const { return settings_; }
+  [[nodiscard]] const Totals& get_totals() const { return totals_; }
+  [[nodiscard]] const BandwidthLimits& get_limits() const { return limits_; }
+  // In bytes per second. The budget is never below the rejoin share, which it includes.
+  [[nodiscard]] std::uint64_t get_budget() const;
+  [[nodiscard]] std::uint64_t get_rejoin_share() const;
+  [[nodiscard]] bool is_waiting_for_old_grants() const { return grants_start_at_.has_value(); }
+
+ private:
+  void update_limits();
+  void count_bytes(NodeIndex index, const pb::NodeReport& report);
+  void check_nodes(Time now);
+  void plan_moves(Time now);
+  void plan_background_moves(Time now);
+  void plan_copies(Time now);
+
+  const bool is_naive_;
+  const Policy policy_;
+  Settings settings_;
+  ZoneMap zone_;
+  RecoveryQueue queue_{policy_};
+  GrantLedger ledger_;
+  Outbox outbox_;
+  NodeSelector selector_;
+  VolumePlacer placer_{zone_, selector_, policy_};
+  TaskTracker tracker_{zone_, queue_, ledger_, policy_, settings_};
+  CopyPlanner planner_{zone_, queue_, tracker_, selector_, ledger_, policy_};
+  MoveRegistry moves_{zone_, queue_, tracker_, outbox_};
+  Evacuator evacuator_{zone_, queue_, moves_, policy_};
+  Rebalancer rebalancer_{zone_, moves_, policy_};
+  StandbyPlanner standbys_{zone_, queue_, moves_, outbox_, policy_};
+
+  BandwidthLimits limits_;
+  bool are_limits_outdated_ = true;
+  bool is_plan_outdated_ = false;
+  Totals totals_;
+  std::vector<std::optional<Totals>> node_totals_;  // By NodeIndex, as last reported.
+
+  std::optional<Time> grants_start_at_;
+  Time last_degraded_at_;
+  Time next_check_at_;
+  Time next_ranking_at_;
+  Time next_moves_at_;
+  Time next_background_moves_at_;
+  Time next_plan_at_;
+};
+
+}  // namespace bulkhead::placement

@@ -1,0 +1,97 @@
+#include "placement/settings.h"
+
+#include <algorithm>
+
+namespace bulkhead::placement {
+namespace {
+
+constexpr int kMaxPrioritizedVolumeCount = 1024;
+
+template <typename Field, typename Predicate>
+void erase_elements(Field& field, Predicate predicate) {
+  field.erase(std::remove_if(field.begin(), field.end(), predicate), field.end());
+}
+
+Status set_budget(const pb::SetBudget& call, pb::PlacementRecord& record) {
+  BULKHEAD_RETURN_IF_ERROR(parse_budget(call.budget()).status());
+  record.set_budget(call.budget());
+  return {};
+}
+
+Status update_settings(const pb::UpdateRecoverySettings& call, pb::PlacementRecord& record) {
+  if (call.has_server_cap() && !(call.server_cap() > 0 && call.server_cap() <= 1)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "server_cap is {}; it must be above 0 and at most 1", call.server_cap());
+  }
+  record.mutable_settings()->MergeFrom(call);
+  return {};
+}
+
+Status set_server_mode(const pb::SetServerMode& call, pb::PlacementRecord& record) {
+  if (!pb::SetServerMode::Mode_IsValid(call.mode())) {
+    return make_error(StatusCode::kInvalidArgument, "server mode {} is unknown; upgrade placement",
+                      static_cast<int>(call.mode()));
+  }
+  erase_elements(*record.mutable_server_modes(), [&](const pb::SetServerMode& entry) {
+    return entry.server_name() == call.server_name();
+  });
+  if (call.mode() != pb::SetServerMode::IN_SERVICE) *record.add_server_modes() = call;
+  return {};
+}
+
+Status prioritize_volume(const pb::PrioritizeVolume& call, pb::PlacementRecord& record) {
+  auto& volume_ids = *record.mutable_prioritized_volume_ids();
+  erase_elements(volume_ids, [&](VolumeId volume_id) { return volume_id == call.volume_id(); });
+  if (!call.is_prioritized()) return {};
+  if (volume_ids.size() >= kMaxPrioritizedVolumeCount) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{} volumes are prioritized, which is the limit; clear another's priority",
+                      volume_ids.size());
+  }
+  volume_ids.Add(call.volume_id());
+  return {};
+}
+
+}  // namespace
+
+Result<Settings> decode_settings(const pb::PlacementRecord& record,
+                                 const std::string& default_budget) {
+  if (record.format_version() != kRecordFormatVersion) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the placement record has format version {}, and this program reads version "
+                      "{}; upgrade the program",
+                      record.format_version(), kRecordFormatVersion);
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(
+      budget, parse_budget(record.budget().empty() ? default_budget : record.budget()));
+  const pb::UpdateRecoverySettings& stored = record.settings();
+  Settings settings{.budget = budget, .is_paused = stored.is_paused()};
+  if (stored.has_is_rebalancing_enabled()) {
+    settings.is_rebalancing_enabled = stored.is_rebalancing_enabled();
+  }
+  if (stored.has_is_standby_enabled()) settings.is_standby_enabled = stored.is_standby_enabled();
+  if (stored.has_server_cap()) settings.server_cap = stored.server_cap();
+  for (const pb::SetServerMode& entry : record.server_modes()) {
+    settings.server_modes[entry.server_name()] = entry.mode();
+  }
+  settings.prioritized_volume_ids.insert(record.prioritized_volume_ids().begin(),
+                                         record.prioritized_volume_ids().end());
+  return settings;
+}
+
+Status apply_operator_call(const pb::PlacementRequest& request, pb::PlacementRecord& record) {
+  switch (request.body_case()) {
+    case pb::PlacementRequest::kSetBudget:
+      return set_budget(request.set_budget(), record);
+    case pb::PlacementRequest::kUpdateSettings:
+      return update_settings(request.update_settings(), record);
+    case pb::PlacementRequest::kSetServerMode:
+      return set_server_mode(request.set_server_mode(), record);
+    case pb::PlacementRequest::kPrioritizeVolume:
+      return prioritize_volume(request.prioritize_volume(), record);
+    default:
+      return make_error(StatusCode::kUnimplemented, "the call is unknown; upgrade placement");
+  }
+}
+
+}  // namespace bulkhead::placement

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "common/status.h"
+#include "placement/policy.h"
+
+namespace bulkhead::placement {
+
+inline constexpr std::uint32_t kRecordFormatVersion = 1;
+
+// `default_budget` applies while the record has none.
+Result<Settings> decode_settings(const pb::PlacementRecord& record,
+                                 const std::string& default_budget);
+
+// Applies an operator's call. After an error `record` is unchanged.
+Status apply_operator_call(const pb::PlacementRequest& request, pb::PlacementRecord& record);
+
+}  // namespace bulkhead::placement

@@ -1,0 +1,46 @@
+#include "placement/space_account.h"
+
+#include <algorithm>
+
+namespace bulkhead::placement {
+
+void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
+  std::uint64_t growth =
+      report.provisioned_bytes() - std::min(report.provisioned_bytes(), provisioned_bytes_);
+  provisioned_bytes_ = report.provisioned_bytes();
+  standby_bytes_ = 0;
+  for (const pb::CandidateReport& candidate : report.candidates()) {
+    growth -= std::min(growth, release(candidate.volume_id()));
+    if (candidate.is_standby()) standby_bytes_ += candidate.size_bytes();
+  }
+  standby_bytes_ = std::min(standby_bytes_, provisioned_bytes_);
+
+  // Only the inventory names new members, and it is seconds late. Counting them twice until then
+  // would refuse creates in a zone with room, so growth settles the oldest reservations.
+  for (Reservation& reservation : reservations_) {
+    const std::uint64_t grown_bytes = std::min(growth, reservation.size_bytes);
+    const std::uint64_t settled_bytes =
+        now >= reservation.expires_at ? reservation.size_bytes : grown_bytes;
+    if (now < reservation.expires_at) growth -= grown_bytes;
+    reservation.size_bytes -= settled_bytes;
+    reserved_bytes_ -= settled_bytes;
+  }
+  std::erase_if(reservations_, [](const Reservation& item) { return item.size_bytes == 0; });
+}
+
+void SpaceAccount::reserve(VolumeId volume_id, std::uint64_t size_bytes, Time now) {
+  release(volume_id);
+  reservations_.push_back({volume_id, size_bytes, now + kReservationTimeout});
+  reserved_bytes_ += size_bytes;
+}
+
+std::uint64_t SpaceAccount::release(VolumeId volume_id) {
+  const auto found = std::ranges::find(reservations_, volume_id, &Reservation::volume_id);
+  if (found == reservations_.end()) return 0;
+  const std::uint64_t size_bytes = found->size_bytes;
+  reserved_bytes_ -= size_bytes;
+  reservations_.erase(found);
+  return size_bytes;
+}
+
+}  // namespace bulkhead::placement

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/types.h"
+#include "protocol/recovery.pb.h"
+
+namespace bulkhead::placement {
+
+// One node's space: what it last reported, plus what was promised and is not yet in a report.
+// Reservations are soft. The node itself refuses a replica that does not fit.
+class SpaceAccount {
+ public:
+  static constexpr Duration kReservationTimeout = std::chrono::seconds(5);
+
+  void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  void apply_report(const pb::NodeReport& report, Time now);
+
+  // Replaces the volume's reservation, if it has one.
+  void reserve(VolumeId volume_id, std::uint64_t size_bytes, Time now);
+  // Returns the bytes released.
+  std::uint64_t release(VolumeId volume_id);
+
+  [[nodiscard]] std::uint64_t get_capacity() const { return capacity_bytes_; }
+  // Standby copies count as free, because they are evicted on demand.
+  [[nodiscard]] std::uint64_t get_used_bytes() const {
+    return provisioned_bytes_ - standby_bytes_ + reserved_bytes_;
+  }
+  [[nodiscard]] std::uint64_t get_free_bytes() const {
+    return capacity_bytes_ - std::min(capacity_bytes_, get_used_bytes());
+  }
+  [[nodiscard]] std::uint64_t get_standby_bytes() const { return standby_bytes_; }
+  [[nodiscard]] double get_utilization(std::uint64_t added_bytes = 0) const {
+    return static_cast<double>(get_used_bytes() + added_bytes) /
+           static_cast<double>(std::max<std::uint64_t>(capacity_bytes_, 1));
+  }
+
+ private:
+  struct Reservation {
+    VolumeId volume_id;
+    std::uint64_t size_bytes;
+    Time expires_at;
+  };
+
+  std::uint64_t capacity_bytes_ = 0;
+  std::uint64_t provisioned_bytes_ = 0;
+  std::uint64_t standby_bytes_ = 0;
+  std::uint64_t reserved_bytes_ = 0;
+  std::vector<Reservation> reservations_;  // Oldest first.
+};
+
+}  // namespace bulkhead::placement

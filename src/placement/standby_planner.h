@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "placement/move_registry.h"
+
+namespace bulkhead::placement {
+
+// Keeps a lagging third copy of large busy volumes in spare space, so that after a failure only
+// the delta moves. A standby never counts toward an acknowledgement, gets only the bandwidth that
+// nothing else uses, and gives up its space on demand.
+class StandbyPlanner {
+ public:
+  StandbyPlanner(ZoneMap& zone, RecoveryQueue& queue, MoveRegistry& moves, Outbox& outbox,
+                 const Policy& policy)
+      : zone_(zone), queue_(queue), moves_(moves), outbox_(outbox), policy_(policy) {}
+
+  // Scans every inventory.
+  void plan_standbys(double server_cap, Time now);
+  void cancel_standbys(Time now);
+  // Evicts standbys until the node's replicas and reservations fit.
+  void evict_standbys(const Node& node, Time now);
+
+ private:
+  ZoneMap& zone_;
+  RecoveryQueue& queue_;
+  MoveRegistry& moves_;
+  Outbox& outbox_;
+  const Policy& policy_;
+  // For large volumes that were written recently.
+  absl::flat_hash_map<VolumeId, Time> written_at_;
+};
+
+}  // namespace bulkhead::placement

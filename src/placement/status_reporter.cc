@@ -1,0 +1,238 @@
+#include "placement/status_reporter.h"
+
+#include <algorithm>
+#include <map>
+
+namespace bulkhead::placement {
+namespace {
+
+constexpr Duration kSummaryLifetimePerItem = std::chrono::microseconds(10);
+
+struct Explanation {
+  const char* reason;
+  const char* text;
+};
+
+Explanation explain_wait(const Scheduler& scheduler, const Task& task) {
+  const WaitReason reason = scheduler.get_planner().get_wait_reason(task);
+  if (scheduler.get_settings().is_paused) {
+    return {"paused", "An operator has paused recovery. Resume it."};
+  }
+  if (scheduler.is_waiting_for_old_grants()) {
+    return {"leader_change", "The previous placement leader's grants expire within 2 seconds."};
+  }
+  if (get_rate_within(scheduler.get_limits().zone_peak_rate) < kMinimumRate) {
+    return {"zero_budget", "The recovery budget allows no copy. Raise the budget."};
+  }
+  switch (reason) {
+    case WaitReason::kBudget:
+      break;
+    case WaitReason::kSourceBusy:
+      return {"source_busy", "The source server is at its bandwidth cap with earlier copies."};
+    case WaitReason::kTargetBusy:
+      return {"target_busy", "The servers that have space are at their bandwidth cap."};
+    case WaitReason::kHoldDown:
+      return {"hold_down",
+              "The missing replica may still return. Prioritize the volume to copy it now."};
+    case WaitReason::kMigrationLimit:
+      return {"migration_limit",
+              "The volume has been copied repeatedly in the last minutes. Repair the flapping "
+              "server, or prioritize the volume."};
+    case WaitReason::kNoSpace:
+      if (task.cleared_target) {
+        return {"making_room", "Smaller volumes are moving off a server to make room."};
+      }
+      return {"no_space", "No server in another rack has space. Add servers or delete volumes."};
+    case WaitReason::kSpaceReserved:
+      return {"space_reserved",
+              "The remaining space is reserved for volumes with a waiting writer. Add servers or "
+              "delete volumes."};
+    case WaitReason::kNoTarget:
+      return {"no_target",
+              "No other server outside the source's rack is in service. Start or add one."};
+    case WaitReason::kRetryDelay:
+      return {"retry_delay", "The last attempt has just ended. The next one starts in seconds."};
+  }
+  return {"budget", "Earlier copies use the whole budget. Raise it, or prioritize the volume."};
+}
+
+const char* get_purpose_name(const Task& task) {
+  if (task.is_degraded()) return "remirror";
+  switch (task.move->priority) {
+    case Priority::kSlowServer:
+      return "slow_server";
+    case Priority::kMakeRoom:
+      return "make_room";
+    case Priority::kRebalance:
+      return "rebalance";
+    case Priority::kStandby:
+      return "standby";
+    default:
+      return "drain";
+  }
+}
+
+NodeIndex get_source(const Task& task) {
+  if (task.assignment) return task.assignment->source;
+  return task.is_degraded() ? task.survivors.front().node : task.move->source;
+}
+
+}  // namespace
+
+pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& request, Time now) {
+  const RecoveryQueue& queue = scheduler_.get_queue();
+  if (!summary_expires_at_ || now >= *summary_expires_at_) {
+    summary_.Clear();
+    summarize_queue(now);
+    summarize_servers();
+    summarize_settings();
+    summary_expires_at_ = now + kSummaryLifetimePerItem *
+                                    (queue.get_size() + scheduler_.get_zone().get_nodes().size());
+  }
+  pb::RecoveryStatus status = summary_;
+  status.set_granted_bytes_per_second(scheduler_.get_ledger().get_granted_rate());
+  status.set_copied_bytes_total(scheduler_.get_totals().copied_bytes);
+  status.set_rejoin_bytes_total(scheduler_.get_totals().rejoin_bytes);
+
+  const VolumeId requested_id = request.volume_id();
+  const std::span<const VolumeId> volume_ids =
+      requested_id != 0
+          ? std::span(&requested_id, 1)
+          : std::span<const VolumeId>(first_volume_ids_)
+                .first(std::min<std::size_t>(request.entry_limit(), first_volume_ids_.size()));
+  for (const VolumeId volume_id : volume_ids) {
+    if (const Task* task = queue.find_task(volume_id))
+      describe_task(*task, *status.add_entries(), now);
+  }
+  return status;
+}
+
+// A task finishes when the zone has copied everything up to it, or its source has, whichever is
+// later. Blocked tasks get no estimate.
+void StatusReporter::summarize_queue(Time now) {
+  first_volume_ids_.clear();
+  estimated_seconds_.clear();
+  const BandwidthLimits& limits = scheduler_.get_limits();
+  const auto zone_rate = static_cast<double>(get_rate_within(limits.zone_peak_rate));
+  double zone_bytes = 0;
+  std::vector<double> source_bytes(limits.node_caps.size());
+  const RecoveryQueue& queue = scheduler_.get_queue();
+  for (const auto& [rank, task] : queue.get_ready_tasks()) {
+    if (task->is_standby()) continue;
+    summarize_task(*task, now);
+    const NodeIndex source = get_source(*task);
+    if (zone_rate == 0 || source >= source_bytes.size() || limits.node_caps[source] == 0) continue;
+    const auto bytes = static_cast<double>(task->get_remaining_bytes());
+    zone_bytes += bytes;
+    source_bytes[source] += bytes;
+    const double seconds =
+        std::max(zone_bytes / zone_rate,
+                 source_bytes[source] / static_cast<double>(limits.node_caps[source]));
+    estimated_seconds_[task->volume_id] = seconds;
+    summary_.set_estimated_seconds(std::max(summary_.estimated_seconds(), seconds));
+  }
+  for (const auto& [key, task] : queue.get_blocked_tasks()) {
+    if (!task->is_standby()) summarize_task(*task, now);
+  }
+  summary_.set_standby_count(queue.get_size() - summary_.active_count() - summary_.queued_count());
+}
+
+void StatusReporter::summarize_task(const Task& task, Time now) {
+  if (first_volume_ids_.size() < kMaxEntryCount) first_volume_ids_.push_back(task.volume_id);
+  summary_.set_remaining_bytes(summary_.remaining_bytes() + task.get_remaining_bytes());
+  if (task.is_degraded()) summary_.set_degraded_count(summary_.degraded_count() + 1);
+  if (const std::optional<Time> waiting_since = task.get_writer_waiting_since()) {
+    summary_.set_waiting_writer_count(summary_.waiting_writer_count() + 1);
+    summary_.set_longest_writer_wait_seconds(
+        std::max(summary_.longest_writer_wait_seconds(), to_seconds(now - *waiting_since)));
+  }
+  if (get_rate(task) > 0) {
+    summary_.set_active_count(summary_.active_count() + 1);
+  } else {
+    summary_.set_queued_count(summary_.queued_count() + 1);
+    ++(*summary_.mutable_queued_count_by_reason())[explain_wait(scheduler_, task).reason];
+  }
+}
+
+void StatusReporter::summarize_servers() {
+  const ZoneMap& zone = scheduler_.get_zone();
+  std::map<std::string, pb::ServerCondition> servers;
+  for (const Node& node : zone.get_nodes()) {
+    if (!node.is_registered) continue;
+    if (node.is_reporting) {
+      summary_.set_reporting_node_count(summary_.reporting_node_count() + 1);
+      summary_.set_capacity_bytes(summary_.capacity_bytes() + node.space.get_capacity());
+      summary_.set_provisioned_bytes(summary_.provisioned_bytes() + node.space.get_used_bytes());
+    }
+    if (node.is_in_service() && node.is_healthy()) continue;
+    const auto [entry, is_new] = servers.try_emplace(node.get_server_name());
+    pb::ServerCondition& server = entry->second;
+    server.set_server_name(node.get_server_name());
+    server.set_mode(node.mode);
+    server.set_is_reporting(node.is_reporting && (is_new || server.is_reporting()));
+    server.set_is_slow(server.is_slow() || node.is_slow);
+    server.set_is_flapping(server.is_flapping() || node.is_flapping);
+    if (!node.is_reporting) {
+      // Its inventory is out of date, but its peers report what they still miss.
+      server.set_replica_count(server.replica_count() + node.missed_replica_count);
+      continue;
+    }
+    server.set_replica_count(server.replica_count() + node.replicas.size());
+    for (const Replica& replica : node.replicas) {
+      server.set_primary_count(server.primary_count() + (replica.is_primary ? 1 : 0));
+      server.set_stored_bytes(server.stored_bytes() + replica.stored_bytes);
+    }
+  }
+  for (auto& [name, server] : servers) *summary_.add_servers() = std::move(server);
+  summary_.set_is_failure_correlated(zone.is_failure_correlated());
+}
+
+void StatusReporter::summarize_settings() {
+  summary_.set_budget_bytes_per_second(scheduler_.get_budget());
+  summary_.set_rejoin_bytes_per_second(scheduler_.get_rejoin_share());
+  const Settings& settings = scheduler_.get_settings();
+  pb::UpdateRecoverySettings& message = *summary_.mutable_settings();
+  message.set_is_paused(settings.is_paused);
+  message.set_is_rebalancing_enabled(settings.is_rebalancing_enabled);
+  message.set_is_standby_enabled(settings.is_standby_enabled);
+  message.set_server_cap(settings.server_cap);
+  summary_.mutable_prioritized_volume_ids()->Add(settings.prioritized_volume_ids.begin(),
+                                                 settings.prioritized_volume_ids.end());
+}
+
+void StatusReporter::describe_task(const Task& task, pb::RecoveryEntry& entry, Time now) const {
+  const ZoneMap& zone = scheduler_.get_zone();
+  entry.set_volume_id(task.volume_id);
+  entry.set_tenant(zone.get_tenants().get_name(task.tenant));
+  entry.set_purpose(get_purpose_name(task));
+  entry.set_has_waiting_writer(task.get_writer_waiting_since().has_value());
+  entry.set_remaining_bytes(task.get_remaining_bytes());
+  entry.set_bytes_per_second(get_rate(task));
+  entry.set_is_active(entry.bytes_per_second() > 0);
+  if (task.is_degraded()) entry.set_degraded_seconds(to_seconds(now - task.degraded_at));
+  entry.set_source_server(zone.get_node(get_source(task)).get_server_name());
+  if (task.assignment) {
+    entry.set_target_server(zone.get_node(task.assignment->target).get_server_name());
+  }
+  if (entry.is_active()) {
+    entry.set_estimated_seconds(static_cast<double>(entry.remaining_bytes()) /
+                                static_cast<double>(entry.bytes_per_second()));
+  } else {
+    const Explanation explanation = explain_wait(scheduler_, task);
+    entry.set_reason(explanation.reason);
+    entry.set_explanation(explanation.text);
+  }
+  // A copy that runs on leftover bandwidth speeds up when those ahead of it finish.
+  if (const auto found = estimated_seconds_.find(task.volume_id);
+      found != estimated_seconds_.end() &&
+      (!entry.is_active() || found->second < entry.estimated_seconds())) {
+    entry.set_estimated_seconds(found->second);
+  }
+}
+
+std::uint64_t StatusReporter::get_rate(const Task& task) const {
+  if (!task.assignment) return 0;
+  return scheduler_.get_ledger().get_rate(task.assignment->source, task.volume_id);
+}
+
+}  // namespace bulkhead::placement

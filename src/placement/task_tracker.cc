@@ -1,0 +1,346 @@
+#include "placement/task_tracker.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace bulkhead::placement {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// After one member reports a pair as whole, the other's report is out of date for up to this long.
+constexpr Duration kStaleReportTime = kReportInterval + milliseconds(100);
+// A flapping node that stays silent for this long is taken for dead.
+constexpr Duration kLongestFlap = seconds(60);
+constexpr std::size_t kMaxExclusionCount = 8;
+
+Duration get_backoff(Duration first_delay, std::uint32_t failure_count) {
+  return first_delay * (1 << std::min<std::uint32_t>(failure_count, 4));
+}
+
+}  // namespace
+
+void TaskTracker::apply_report(Node& node, const pb::NodeReport& report, Time now) {
+  apply_degraded_replicas(node, report, now);
+  apply_copies(node, report, now);
+}
+
+void TaskTracker::remove_reports(Node& node, Time now) {
+  apply_degraded_replicas(node, pb::NodeReport::default_instance(), now);
+  has_changed_ = true;
+}
+
+void TaskTracker::apply_degraded_replicas(Node& node, const pb::NodeReport& report, Time now) {
+  if (node.index >= degraded_volume_ids_.size()) degraded_volume_ids_.resize(node.index + 1);
+  std::vector<VolumeId> volume_ids;
+  volume_ids.reserve(report.degraded_replicas_size());
+  for (const pb::ReplicaReport& replica : report.degraded_replicas()) {
+    volume_ids.push_back(replica.volume_id());
+    apply_degraded_replica(node, replica, now);
+  }
+  std::ranges::sort(volume_ids);
+  for (const VolumeId volume_id : degraded_volume_ids_[node.index]) {
+    if (std::ranges::binary_search(volume_ids, volume_id)) continue;
+    Task* task = queue_.find_task(volume_id);
+    if (task == nullptr || task->find_survivor(node.index) == nullptr) continue;
+    remove_survivor(*task, node.index, now);
+    if (node.is_reporting) task->retry_at = now + kStaleReportTime;
+    update_task(*task, now);
+  }
+  degraded_volume_ids_[node.index] = std::move(volume_ids);
+}
+
+void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& replica, Time now) {
+  Node& peer = zone_.intern_node(replica.peer_node_id());
+  // A removed member reports its replica as degraded until it learns of the cutover.
+  const Replica* peer_replica = peer.find_replica(replica.volume_id());
+  const bool is_removed_member = peer_replica != nullptr && peer_replica->peer != node.index &&
+                                 peer_replica->epoch > replica.epoch();
+  Task& task = queue_.intern_task(replica.volume_id());
+  task.size_bytes = replica.size_bytes();
+  task.stored_bytes = replica.stored_bytes();
+
+  // Keep only the reports that agree on the members of the latest epoch.
+  bool is_current = !is_removed_member;
+  bool has_changed = false;
+  for (const Survivor other : decltype(task.survivors)(task.survivors)) {
+    const bool is_same_pair = (other.node == node.index && other.peer == peer.index) ||
+                              (other.node == peer.index && other.peer == node.index);
+    if (other.node == node.index ? is_removed_member || !is_same_pair
+                                 : !is_same_pair && other.epoch < replica.epoch()) {
+      remove_survivor(task, other.node, now);
+      has_changed = true;
+    } else if (!is_same_pair) {
+      is_current = false;
+    }
+  }
+  if (!is_current) {
+    if (has_changed || !task.is_degraded()) update_task(task, now);
+    return;
+  }
+
+  Survivor* survivor = task.find_survivor(node.index);
+  if (survivor == nullptr) {
+    if (!task.is_degraded()) task.degraded_at = now - to_duration(replica.degraded_ms());
+    task.tenant = zone_.get_tenants().intern_name(replica.tenant());
+    task.retry_at = now;
+    survivor = &task.survivors.emplace_back(Survivor{.node = node.index, .peer = peer.index});
+    ++peer.missed_replica_count;
+    limiter_.observe_members(task.volume_id, node.index, peer.index);
+    has_changed = true;
+  }
+  survivor->epoch = replica.epoch();
+  survivor->is_primary = replica.is_primary();
+  has_changed |= std::exchange(survivor->is_peer_unusable, replica.is_peer_unusable()) !=
+                 replica.is_peer_unusable();
+  if (survivor->writer_waiting_since.has_value() != replica.has_waiting_writer()) {
+    survivor->writer_waiting_since.reset();
+    if (replica.has_waiting_writer()) {
+      survivor->writer_waiting_since = now - to_duration(replica.writer_wait_ms());
+    }
+    has_changed = true;
+  }
+  if (has_changed) update_task(task, now);
+}
+
+void TaskTracker::remove_survivor(Task& task, NodeIndex node, Time now) {
+  Survivor* survivor = task.find_survivor(node);
+  --zone_.get_node(survivor->peer).missed_replica_count;
+  task.survivors.erase(survivor);
+  if (task.assignment && task.assignment->source == node) {
+    if (task.is_cutting_over()) task.move.reset();
+    clear_assignment(task, now);
+  }
+}
+
+void TaskTracker::apply_copies(Node& node, const pb::NodeReport& report, Time now) {
+  for (const GrantLedger::Entry& entry : ledger_.get_entries(node.index)) {
+    Task* task = queue_.find_task(entry.grant.volume_id);
+    if (!ledger_.is_applied(entry) || task == nullptr || !task->assignment ||
+        task->assignment->source != node.index || task->assignment->target != entry.grant.target) {
+      continue;
+    }
+    const NodeId target_id = zone_.get_node(entry.grant.target).id;
+    const auto copy = std::ranges::find_if(report.copies(), [&](const pb::CopyReport& item) {
+      return item.volume_id() == task->volume_id && item.target_node_id() == target_id;
+    });
+    if (copy == report.copies().end()) {
+      handle_copy_end(*task, now);
+    } else {
+      apply_progress(*task, *copy, now);
+    }
+  }
+  for (const pb::CopyReport& copy : report.copies()) {
+    if (copy.state() == pb::CopyReport::CUTTING_OVER) adopt_cutover(node, copy, now);
+  }
+}
+
+void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time now) {
+  const bool is_cutting_over = copy.state() == pb::CopyReport::CUTTING_OVER;
+  if (!is_cutting_over && copy.state() != pb::CopyReport::COPYING &&
+      copy.state() != pb::CopyReport::CAUGHT_UP) {
+    return handle_copy_failure(task, copy.state(), now);
+  }
+  Assignment& assignment = *task.assignment;
+  const std::uint64_t previous_bytes =
+      std::exchange(assignment.remaining_bytes, copy.remaining_bytes());
+  if (assignment.remaining_bytes < previous_bytes) {
+    queue_.charge_tenant(task, previous_bytes - assignment.remaining_bytes);
+    zone_.get_node(assignment.source).copy_failures.reset();
+    zone_.get_node(assignment.target).copy_failures.reset();
+  }
+  if (std::exchange(assignment.is_cutting_over, is_cutting_over) != is_cutting_over ||
+      (is_cutting_over && assignment.remaining_bytes != previous_bytes)) {
+    update_task(task, now);
+  }
+}
+
+// A sealed member must finish its own copy, also if another leader granted it.
+void TaskTracker::adopt_cutover(Node& node, const pb::CopyReport& copy, Time now) {
+  Task* task = queue_.find_task(copy.volume_id());
+  if (task == nullptr || task->is_cutting_over()) return;
+  const Survivor* survivor = task->find_survivor(node.index);
+  const Node& target = zone_.intern_node(copy.target_node_id());
+  if (survivor == nullptr || !target.is_reporting ||
+      task->is_excluded(node.index, target.index, now)) {
+    return;
+  }
+  clear_assignment(*task, now);
+  task->assignment = {.source = node.index,
+                      .target = target.index,
+                      .replaced = survivor->peer,
+                      .initial_bytes = task->stored_bytes,
+                      .remaining_bytes = copy.remaining_bytes(),
+                      .is_cutting_over = true};
+  update_task(*task, now);
+}
+
+void TaskTracker::handle_copy_failure(Task& task, pb::CopyReport::State state, Time now) {
+  const Assignment assignment = *task.assignment;
+  if (state == pb::CopyReport::TARGET_UNREACHABLE) {
+    // Either end may be at fault. The one that is fails with every partner.
+    zone_.record_copy_failure(zone_.get_node(assignment.source), now);
+    zone_.record_copy_failure(zone_.get_node(assignment.target), now);
+    if (Survivor* survivor = task.find_survivor(assignment.source)) ++survivor->failure_count;
+  }
+  if (task.exclusions.size() == kMaxExclusionCount) task.exclusions.erase(task.exclusions.begin());
+  task.exclusions.push_back({assignment.source, assignment.target,
+                             now + get_backoff(milliseconds(250), task.failure_count++)});
+  clear_assignment(task, now);
+  update_task(task, now);
+}
+
+// The source has no copy for a grant that it has applied: the copy is over, or the grant is void.
+void TaskTracker::handle_copy_end(Task& task, Time now) {
+  Survivor* survivor = task.find_survivor(task.assignment->source);
+  task.retry_at =
+      now + (survivor == nullptr ? kStaleReportTime
+                                 : get_backoff(milliseconds(20), survivor->failure_count++));
+  task.move.reset();
+  clear_assignment(task, now);
+  update_task(task, now);
+}
+
+bool TaskTracker::add_move(const Replica& replica, const Move& move, Time now) {
+  Task& task = queue_.intern_task(replica.volume_id);
+  if (task.is_degraded() || task.is_cutting_over() ||
+      (task.move && task.move->priority <= move.priority)) {
+    return false;
+  }
+  clear_assignment(task, now);
+  task.tenant = replica.tenant;
+  task.size_bytes = replica.size_bytes;
+  task.stored_bytes = replica.stored_bytes;
+  task.degraded_at = now;
+  task.move = move;
+  limiter_.observe_members(task.volume_id, move.source, move.replaced);
+  update_task(task, now);
+  return true;
+}
+
+void TaskTracker::cancel_move(Task& task, Time now) {
+  task.move.reset();
+  update_task(task, now);
+}
+
+void TaskTracker::assign_copy(Task& task, const Assignment& assignment, Time now) {
+  task.assignment = assignment;
+  Node& target = zone_.get_node(assignment.target);
+  if (target.find_candidate(task.volume_id) == nullptr) {
+    zone_.reserve_space(target, task.volume_id, task.size_bytes, now);
+  }
+  if (!task.is_standby()) limiter_.record_attempt(task.volume_id, target.index, false, now);
+}
+
+void TaskTracker::clear_assignment(Task& task, Time now) {
+  if (!task.assignment) return;
+  const Assignment assignment = *std::exchange(task.assignment, std::nullopt);
+  has_changed_ = true;
+  // A copy that ended by cutover may be in no report of its target yet.
+  if (task.is_excluded(assignment.source, assignment.target, now)) {
+    zone_.release_space(zone_.get_node(assignment.target), task.volume_id);
+  }
+  if (task.is_standby()) return;
+  limiter_.record_attempt(task.volume_id, assignment.target,
+                          assignment.remaining_bytes < assignment.initial_bytes / 2, now);
+}
+
+void TaskTracker::update_task(Task& task, Time now) {
+  if (!task.is_degraded() && !task.move) {
+    clear_assignment(task, now);
+    return queue_.remove_task(task);
+  }
+  const Priority priority = get_priority(task);
+  if (const Delay delay = get_delay(task, priority, now); delay.until > now) {
+    // The cause of a long delay may end early.
+    return queue_.block_task(task, priority, delay.reason,
+                             std::min(delay.until, now + get_recheck_interval()));
+  }
+  task.resumable_bytes = 0;
+  for (const NodeIndex index : zone_.find_candidate_holders(task.volume_id)) {
+    const Node& holder = zone_.get_node(index);
+    if (!holder.is_reporting) continue;
+    task.resumable_bytes =
+        std::max(task.resumable_bytes, holder.find_candidate(task.volume_id)->stored_bytes);
+  }
+  queue_.make_ready(task, priority);
+  has_changed_ = true;
+}
+
+void TaskTracker::defer_task(Task& task, WaitReason reason, Time now) {
+  const Duration delay =
+      reason == WaitReason::kRetryDelay ? milliseconds(100) : get_recheck_interval();
+  queue_.block_task(task, task.priority, reason, now + delay);
+}
+
+void TaskTracker::wake_tasks(Time now) {
+  const RecoveryQueue::BlockedTasks& blocked = queue_.get_blocked_tasks();
+  while (!blocked.empty() && blocked.begin()->first.first <= now) {
+    update_task(*blocked.begin()->second, now);
+  }
+}
+
+Priority TaskTracker::get_priority(const Task& task) const {
+  if (task.is_cutting_over()) return Priority::kCuttingOver;
+  if (!task.is_standby() && settings_.prioritized_volume_ids.contains(task.volume_id)) {
+    return Priority::kPrioritized;
+  }
+  if (!task.is_degraded()) return task.move->priority;
+  return task.get_writer_waiting_since() && policy_.is_writer_first ? Priority::kWaitingWriter
+                                                                    : Priority::kIdle;
+}
+
+TaskTracker::Delay TaskTracker::get_delay(const Task& task, Priority priority, Time now) const {
+  Delay delay{WaitReason::kRetryDelay, now};
+  if (task.assignment) return delay;
+  const auto extend_delay = [&](WaitReason reason, Time until) {
+    if (until > delay.until) delay = {reason, until};
+  };
+  extend_delay(WaitReason::kRetryDelay, task.retry_at);
+  if (priority == Priority::kPrioritized) return delay;
+
+  if (policy_.is_migration_limited) {
+    extend_delay(WaitReason::kMigrationLimit,
+                 limiter_.get_earliest_start(task.volume_id, can_peer_return(task, now), now));
+  }
+  if (!task.is_degraded() || std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) {
+    return delay;
+  }
+  if (!task.get_writer_waiting_since()) {
+    extend_delay(WaitReason::kHoldDown, task.degraded_at + get_hold_down(task));
+  }
+  for (const Survivor& survivor : task.survivors) {
+    // Only if the pair has not been in sync since the start.
+    const std::optional<Time>& started_at = zone_.get_node(survivor.node).started_at;
+    if (started_at && task.degraded_at - *started_at < seconds(1)) {
+      extend_delay(WaitReason::kHoldDown, *started_at + policy_.startup_hold_down);
+    }
+  }
+  return delay;
+}
+
+Duration TaskTracker::get_hold_down(const Task& task) const {
+  const Survivor& survivor = task.survivors.front();
+  const Node& peer = zone_.get_node(survivor.peer);
+  if (peer.mode == pb::SetServerMode::MAINTENANCE) return policy_.maintenance_hold_down;
+  if (zone_.is_failure_correlated() || peer.is_flapping) return policy_.correlated_hold_down;
+  return policy_.isolated_hold_down;
+}
+
+bool TaskTracker::can_peer_return(const Task& task, Time now) const {
+  if (!task.is_degraded()) return task.move->priority > Priority::kDrain;
+  if (std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) return false;
+  const Node& peer = zone_.get_node(task.survivors.front().peer);
+  return peer.is_reporting ||
+         (peer.is_flapping && peer.reported_at && now - *peer.reported_at < kLongestFlap);
+}
+
+// Grows with the queue, so that rechecks take a bounded share of the processor.
+Duration TaskTracker::get_recheck_interval() const {
+  return kReportInterval + microseconds(20) * static_cast<std::int64_t>(queue_.get_size());
+}
+
+}  // namespace bulkhead::placement

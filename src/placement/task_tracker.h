@@ -1,0 +1,72 @@
+#pragma once
+
+#include <vector>
+
+#include "placement/grant_ledger.h"
+#include "placement/migration_limiter.h"
+#include "placement/recovery_queue.h"
+#include "placement/zone_map.h"
+
+namespace bulkhead::placement {
+
+// Derives the queue from reports: creates and removes tasks, follows their copies, and decides
+// which tasks are admissible.
+class TaskTracker {
+ public:
+  TaskTracker(ZoneMap& zone, RecoveryQueue& queue, const GrantLedger& ledger, const Policy& policy,
+              const Settings& settings)
+      : zone_(zone), queue_(queue), ledger_(ledger), policy_(policy), settings_(settings) {}
+
+  void apply_report(Node& node, const pb::NodeReport& report, Time now);
+  // Forgets what the node has reported.
+  void remove_reports(Node& node, Time now);
+
+  // Replaces a less urgent move of the same volume. Returns false if the volume cannot move now.
+  bool add_move(const Replica& replica, const Move& move, Time now);
+  void cancel_move(Task& task, Time now);
+
+  void assign_copy(Task& task, const Assignment& assignment, Time now);
+  void clear_assignment(Task& task, Time now);
+  // Removes the task, blocks it or makes it ready, according to its current state.
+  void update_task(Task& task, Time now);
+  // Blocks a ready task that cannot start for `reason`, and tries it again later.
+  void defer_task(Task& task, WaitReason reason, Time now);
+  void wake_tasks(Time now);
+  void remove_expired_history(Time now) { limiter_.remove_expired(now); }
+
+  // Whether anything that the plan depends on has changed since the previous call.
+  bool take_change() { return std::exchange(has_changed_, false); }
+
+ private:
+  struct Delay {
+    WaitReason reason;
+    Time until;
+  };
+
+  void apply_degraded_replicas(Node& node, const pb::NodeReport& report, Time now);
+  void apply_degraded_replica(Node& node, const pb::ReplicaReport& replica, Time now);
+  void remove_survivor(Task& task, NodeIndex node, Time now);
+  void apply_copies(Node& node, const pb::NodeReport& report, Time now);
+  void apply_progress(Task& task, const pb::CopyReport& copy, Time now);
+  void adopt_cutover(Node& node, const pb::CopyReport& copy, Time now);
+  void handle_copy_failure(Task& task, pb::CopyReport::State state, Time now);
+  void handle_copy_end(Task& task, Time now);
+
+  [[nodiscard]] Priority get_priority(const Task& task) const;
+  [[nodiscard]] Delay get_delay(const Task& task, Priority priority, Time now) const;
+  [[nodiscard]] Duration get_hold_down(const Task& task) const;
+  [[nodiscard]] bool can_peer_return(const Task& task, Time now) const;
+  [[nodiscard]] Duration get_recheck_interval() const;
+
+  ZoneMap& zone_;
+  RecoveryQueue& queue_;
+  const GrantLedger& ledger_;
+  const Policy& policy_;
+  const Settings& settings_;
+  MigrationLimiter limiter_;
+  // By NodeIndex: the sorted ids of the degraded replicas in the node's last report.
+  std::vector<std::vector<VolumeId>> degraded_volume_ids_;
+  bool has_changed_ = false;
+};
+
+}  // namespace bulkhead::placement

@@ -1,0 +1,111 @@
+#include "placement/volume_placer.h"
+
+#include <algorithm>
+
+namespace bulkhead::placement {
+namespace {
+
+constexpr std::size_t kMaxRecentPairCount = 262144;
+
+Status check_size(std::uint64_t size_bytes) {
+  if (size_bytes > 0 && size_bytes <= kMaxVolumeSize) return {};
+  return make_error(StatusCode::kInvalidArgument, "size {} is not between 1 and {} bytes",
+                    size_bytes, kMaxVolumeSize);
+}
+
+}  // namespace
+
+Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& request,
+                                                      std::uint64_t needed_bytes, Time now) {
+  BULKHEAD_RETURN_IF_ERROR(check_size(request.size_bytes()));
+  if (const auto recent = recent_pairs_.find(request.volume_id()); recent != recent_pairs_.end()) {
+    const auto is_usable = [&](NodeIndex index) { return zone_.get_node(index).is_in_service(); };
+    if (std::ranges::all_of(recent->second, is_usable)) return recent->second;
+  }
+  const ZoneMap::FreeIndex& free_index = zone_.get_free_index();
+  if (free_index.empty() || !selector_.has_other_rack(zone_.get_node(free_index.begin()->second),
+                                                      free_index.begin()->second)) {
+    return make_error(StatusCode::kUnavailable,
+                      "a volume needs servers in service in 2 racks; start or add a server");
+  }
+  BULKHEAD_RETURN_IF_ERROR(check_reserve(request.size_bytes(), needed_bytes));
+  BULKHEAD_ASSIGN_OR_RETURN(pair, select_pair(request.size_bytes()));
+
+  Node* primary = &zone_.get_node(pair[0]);
+  Node* mirror = &zone_.get_node(pair[1]);
+  if (mirror->primary_excess < primary->primary_excess) std::swap(primary, mirror);
+  ++primary->primary_excess;
+  --mirror->primary_excess;
+  ZoneMap::add_peer(*primary, mirror->index);
+  ZoneMap::add_peer(*mirror, primary->index);
+  for (Node* node : {primary, mirror}) {
+    zone_.reserve_space(*node, request.volume_id(), request.size_bytes(), now);
+  }
+  pair = {primary->index, mirror->index};
+  remember_pair(request.volume_id(), pair);
+  return pair;
+}
+
+Result<VolumePlacer::Pair> VolumePlacer::select_pair(std::uint64_t size_bytes) {
+  const auto accept_node = [](const Node&) { return std::optional(0.0); };
+  if (const auto first = selector_.select_node(size_bytes, nullptr, accept_node)) {
+    const Node& partner = zone_.get_node(first->node);
+    if (const auto second = selector_.select_node(size_bytes, &partner, accept_node)) {
+      return Pair{first->node, second->node};
+    }
+  }
+  return make_error(StatusCode::kResourceExhausted,
+                    "no 2 servers in different racks have {} free each; choose a smaller size, "
+                    "delete volumes or add servers",
+                    format_size(size_bytes));
+}
+
+Result<VolumePlacer::Pair> VolumePlacer::reserve_growth(const pb::ReserveGrowth& request,
+                                                        std::uint64_t needed_bytes, Time now) {
+  BULKHEAD_RETURN_IF_ERROR(check_size(request.added_bytes()));
+  const std::array nodes{zone_.find_node(request.primary_node_id()),
+                         zone_.find_node(request.mirror_node_id())};
+  for (Node* node : nodes) {
+    if (node == nullptr || !node->is_reporting) {
+      return make_error(StatusCode::kUnavailable,
+                        "a server of the volume is down; retry when the volume is healthy");
+    }
+    zone_.release_space(*node, request.volume_id());
+  }
+  BULKHEAD_RETURN_IF_ERROR(check_reserve(request.added_bytes(), needed_bytes));
+  for (const Node* node : nodes) {
+    if (node->space.get_free_bytes() >= request.added_bytes()) continue;
+    return make_error(StatusCode::kResourceExhausted,
+                      "a server of the volume has {} free, less than the {} to add; choose a "
+                      "smaller size or delete volumes",
+                      format_size(node->space.get_free_bytes()),
+                      format_size(request.added_bytes()));
+  }
+  for (Node* node : nodes) {
+    zone_.reserve_space(*node, request.volume_id(), request.added_bytes(), now);
+  }
+  return Pair{nodes[0]->index, nodes[1]->index};
+}
+
+Status VolumePlacer::check_reserve(std::uint64_t size_bytes, std::uint64_t needed_bytes) const {
+  if (zone_.has_room(2 * size_bytes + needed_bytes, policy_.recovery_reserve)) return {};
+  const auto reserve_bytes = static_cast<std::uint64_t>(policy_.recovery_reserve *
+                                                        static_cast<double>(zone_.get_capacity()));
+  return make_error(StatusCode::kResourceExhausted,
+                    "the zone has no room for 2 replicas of {}: {} is free, and recovery reserves "
+                    "{}; delete volumes or add servers",
+                    format_size(size_bytes), format_size(zone_.get_free_bytes()),
+                    format_size(reserve_bytes + needed_bytes));
+}
+
+void VolumePlacer::remember_pair(VolumeId volume_id, const Pair& pair) {
+  if (recent_pairs_.insert_or_assign(volume_id, pair).second) {
+    recent_volume_ids_.push_back(volume_id);
+  }
+  if (recent_volume_ids_.size() > kMaxRecentPairCount) {
+    recent_pairs_.erase(recent_volume_ids_.front());
+    recent_volume_ids_.pop_front();
+  }
+}
+
+}  // namespace bulkhead::placement

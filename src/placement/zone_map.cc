@@ -1,0 +1,274 @@
+#include "placement/zone_map.h"
+
+#include <algorithm>
+#include <set>
+
+namespace bulkhead::placement {
+namespace {
+
+using std::chrono::seconds;
+
+// Two outages within one half-life of Node::outages.
+constexpr double kFlappingOutageCount = 1.5;
+constexpr std::size_t kMinimumCorrelatedServerCount = 3;
+constexpr double kCorrelatedServerFraction = 0.01;
+
+// A node that is merely stopping resigns for a shorter time.
+constexpr Duration kSlowResignationTime = seconds(3);
+// The evidence vanishes as the writers leave, so a verdict outlasts it.
+constexpr Duration kSlowVerdictTime = seconds(30);
+// If more nodes than this look slow, the zone is overloaded and copying would add to the load.
+constexpr double kMaxSlowNodeFraction = 0.1;
+
+void sort_unique(std::vector<NodeIndex>& indexes) {
+  std::ranges::sort(indexes);
+  indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
+}
+
+}  // namespace
+
+Node& ZoneMap::intern_node(NodeId id) {
+  const auto [found, is_new] = indexes_.try_emplace(id, nodes_.size());
+  if (is_new) {
+    nodes_.push_back({.id = id, .index = found->second, .is_impaired = true});
+    indexed_spaces_.emplace_back();
+  }
+  return nodes_[found->second];
+}
+
+Node* ZoneMap::find_node(NodeId id) {
+  const auto found = indexes_.find(id);
+  return found == indexes_.end() ? nullptr : &nodes_[found->second];
+}
+
+Node& ZoneMap::describe_node(const pb::NodeDescription& description) {
+  Node& node = intern_node(description.member().node_id());
+  node.description = description;
+  node.rack = racks_.intern_name(description.rack());
+  node.server = servers_.intern_name(node.get_server_name());
+  const auto mode = server_modes_.find(node.get_server_name());
+  node.mode = mode == server_modes_.end() ? pb::SetServerMode::IN_SERVICE : mode->second;
+  node.space.set_capacity(description.capacity_bytes());
+  index_space(node);
+  return node;
+}
+
+void ZoneMap::set_registered_nodes(std::span<const pb::NodeDescription> descriptions) {
+  for (Node& node : nodes_) node.is_registered = false;
+  bandwidth_ = 0;
+  for (const pb::NodeDescription& description : descriptions) {
+    Node& node = intern_node(description.member().node_id());
+    if (!node.is_reporting) describe_node(description);
+    node.is_registered = true;
+    bandwidth_ += description.bandwidth_bytes_per_second();
+  }
+  for (const Node& node : nodes_) index_space(node);
+}
+
+void ZoneMap::set_server_modes(const std::map<std::string, ServerMode>& modes) {
+  if (modes == server_modes_) return;
+  server_modes_ = modes;
+  for (Node& node : nodes_) {
+    if (node.description.has_member()) describe_node(pb::NodeDescription(node.description));
+  }
+}
+
+void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
+  node.is_reporting = true;
+  if (report.has_uptime_ms()) node.started_at = now - to_duration(report.uptime_ms());
+  if (!report.is_resigning()) {
+    node.resigned_at.reset();
+  } else if (!node.resigned_at) {
+    node.resigned_at = now;
+  }
+  node.space.apply_report(report, now);
+  if (report.has_inventory()) apply_inventory(node, report.inventory(), now);
+  apply_candidates(node, report);
+  set_unreachable_nodes(node, intern_nodes(report.unreachable_node_ids()), now);
+  node.slow_nodes = intern_nodes(report.slow_node_ids());
+  node.reported_at = now;
+  derive_health(node, now);
+  index_space(node);
+}
+
+void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time now) {
+  // The first inventory's write counts cover an unknown time.
+  const double elapsed_seconds =
+      node.inventory_at ? std::max(to_seconds(now - *node.inventory_at), 1.0) : 10;
+  node.inventory_at = now;
+  node.replicas.clear();
+  node.replicas.reserve(inventory.replicas_size());
+  node.peers.clear();
+  node.primary_excess = 0;
+  for (const pb::ReplicaReport& replica : inventory.replicas()) {
+    const NodeIndex peer = intern_node(replica.peer_node_id()).index;
+    node.replicas.push_back({.volume_id = replica.volume_id(),
+                             .epoch = replica.epoch(),
+                             .size_bytes = replica.size_bytes(),
+                             .stored_bytes = replica.stored_bytes(),
+                             .peer = peer,
+                             .tenant = tenants_.intern_name(replica.tenant()),
+                             .writes_per_second = static_cast<float>(
+                                 static_cast<double>(replica.write_count()) / elapsed_seconds),
+                             .is_primary = replica.is_primary()});
+    node.peers.push_back(peer);
+    node.primary_excess += replica.is_primary() ? 1 : -1;
+  }
+  std::ranges::sort(node.replicas, {}, &Replica::volume_id);
+  sort_unique(node.peers);
+}
+
+void ZoneMap::apply_candidates(Node& node, const pb::NodeReport& report) {
+  for (const Candidate& candidate : node.candidates) {
+    candidate_holders_.erase({candidate.volume_id, node.index});
+  }
+  node.candidates.clear();
+  for (const pb::CandidateReport& candidate : report.candidates()) {
+    node.candidates.push_back({candidate.volume_id(), candidate.size_bytes(),
+                               candidate.stored_bytes(), candidate.is_complete(),
+                               candidate.is_standby()});
+    candidate_holders_.emplace(candidate.volume_id(), node.index);
+  }
+  std::ranges::sort(node.candidates, {}, &Candidate::volume_id);
+}
+
+std::vector<NodeIndex> ZoneMap::intern_nodes(const google::protobuf::RepeatedField<NodeId>& ids) {
+  std::vector<NodeIndex> indexes;
+  indexes.reserve(ids.size());
+  for (const NodeId id : ids) indexes.push_back(intern_node(id).index);
+  sort_unique(indexes);
+  return indexes;
+}
+
+void ZoneMap::set_unreachable_nodes(Node& node, std::vector<NodeIndex> indexes, Time now) {
+  if (indexes == node.unreachable_nodes) return;
+  std::swap(indexes, node.unreachable_nodes);
+  for (const NodeIndex index : node.unreachable_nodes) ++nodes_[index].unreachable_from_count;
+  for (const NodeIndex index : indexes) --nodes_[index].unreachable_from_count;
+  for (const NodeIndex index : node.unreachable_nodes) derive_health(nodes_[index], now);
+  for (const NodeIndex index : indexes) derive_health(nodes_[index], now);
+}
+
+void ZoneMap::mark_silent(Node& node, Time now) {
+  node.is_reporting = false;
+  node.resigned_at.reset();
+  node.slow_nodes.clear();
+  set_unreachable_nodes(node, {}, now);
+  derive_health(node, now);
+  index_space(node);
+}
+
+void ZoneMap::record_copy_failure(Node& node, Time now) {
+  node.copy_failures.increment(now);
+  derive_health(node, now);
+}
+
+void ZoneMap::derive_health(Node& node, Time now) {
+  const auto peer_count = static_cast<double>(std::max<std::size_t>(node.peers.size(), 2));
+  const double unreachable_fraction =
+      std::min(1.0, static_cast<double>(node.unreachable_from_count) / peer_count);
+  const bool is_impaired = !node.is_reporting || unreachable_fraction > 0.6;
+  if (is_impaired && !node.is_impaired) node.outages.increment(now);
+  node.is_impaired = is_impaired;
+
+  const double outage_count = node.outages.get_value(now);
+  node.is_flapping = outage_count >= kFlappingOutageCount;
+  node.connectivity_penalty = unreachable_fraction + std::min(1.0, outage_count / 4) +
+                              std::min(1.0, node.copy_failures.get_value(now) / 4);
+}
+
+void ZoneMap::refresh_health(Time now) {
+  std::set<std::uint32_t> failed_servers;
+  for (Node& node : nodes_) {
+    derive_health(node, now);
+    if (node.is_impaired && node.missed_replica_count > 0) failed_servers.insert(node.server);
+  }
+  is_failure_correlated_ = failed_servers.size() >= kMinimumCorrelatedServerCount &&
+                           static_cast<double>(failed_servers.size()) >=
+                               kCorrelatedServerFraction * static_cast<double>(servers_.get_size());
+  detect_slow_nodes(now);
+}
+
+void ZoneMap::detect_slow_nodes(Time now) {
+  std::map<NodeIndex, std::vector<const Node*>> reporters;
+  for (const Node& node : nodes_) {
+    for (const NodeIndex slow_node : node.slow_nodes) reporters[slow_node].push_back(&node);
+    if (node.resigned_at && now - *node.resigned_at >= kSlowResignationTime) {
+      slow_until_[node.index] = now + kSlowVerdictTime;
+    }
+  }
+  for (const auto& [index, nodes] : reporters) {
+    // A node with a slow link finds all its peers slow. Its report counts only against a node that
+    // more nodes complain about than it complains about.
+    std::set<std::uint32_t> servers;
+    for (const Node* reporter : nodes) {
+      if (reporter->slow_nodes.size() < nodes.size()) servers.insert(reporter->server);
+    }
+    if (servers.size() >= 2) slow_until_[index] = now + kSlowVerdictTime;
+  }
+
+  const bool is_zone_slow = static_cast<double>(slow_until_.size()) >
+                            std::max(static_cast<double>(nodes_.size()) * kMaxSlowNodeFraction,
+                                     static_cast<double>(nodes_.size()) /
+                                         static_cast<double>(std::max(servers_.get_size(), 1UL)));
+  for (const auto& [index, until] : slow_until_) {
+    nodes_[index].is_slow = now < until && !is_zone_slow && nodes_[index].is_reporting;
+  }
+  std::erase_if(slow_until_, [&](const auto& verdict) { return !(now < verdict.second); });
+}
+
+void ZoneMap::reserve_space(Node& node, VolumeId volume_id, std::uint64_t size_bytes, Time now) {
+  node.space.reserve(volume_id, size_bytes, now);
+  index_space(node);
+}
+
+void ZoneMap::release_space(Node& node, VolumeId volume_id) {
+  node.space.release(volume_id);
+  index_space(node);
+}
+
+void ZoneMap::set_cleared_volume(Node& node, VolumeId volume_id) {
+  node.cleared_for_volume_id = volume_id;
+  index_space(node);
+}
+
+void ZoneMap::add_peer(Node& node, NodeIndex peer) {
+  if (!node.has_peer(peer)) node.peers.insert(std::ranges::lower_bound(node.peers, peer), peer);
+}
+
+void ZoneMap::index_space(const Node& node) {
+  IndexedSpace current;
+  if (node.is_in_service() && node.cleared_for_volume_id == 0) {
+    current = {true, node.space.get_free_bytes(), node.space.get_capacity()};
+  }
+  const IndexedSpace previous = std::exchange(indexed_spaces_[node.index], current);
+  free_bytes_ += current.free_bytes - previous.free_bytes;
+  capacity_bytes_ += current.capacity_bytes - previous.capacity_bytes;
+  if (previous.is_indexed == current.is_indexed && previous.free_bytes == current.free_bytes) {
+    return;
+  }
+  if (previous.is_indexed) free_index_.erase({previous.free_bytes, node.index});
+  if (current.is_indexed) free_index_.emplace(current.free_bytes, node.index);
+}
+
+bool ZoneMap::has_server(const std::string& server_name) const {
+  return std::ranges::any_of(nodes_, [&](const Node& node) {
+    return node.is_registered && node.get_server_name() == server_name;
+  });
+}
+
+bool ZoneMap::are_all_nodes_reporting() const {
+  return std::ranges::all_of(
+      nodes_, [](const Node& node) { return node.is_reporting || !node.is_registered; });
+}
+
+std::vector<NodeIndex> ZoneMap::find_candidate_holders(VolumeId volume_id) const {
+  std::vector<NodeIndex> holders;
+  for (auto holder = candidate_holders_.lower_bound({volume_id, 0});
+       holder != candidate_holders_.end() && holder->first == volume_id; ++holder) {
+    holders.push_back(holder->second);
+  }
+  return holders;
+}
+
+}  // namespace bulkhead::placement

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "placement/node.h"
+
+namespace bulkhead::placement {
+
+// Gives each distinct name a small number, counting from 0.
+class NameTable {
+ public:
+  std::uint32_t intern_name(const std::string& name) {
+    const auto [found, is_new] = numbers_.try_emplace(name, names_.size());
+    if (is_new) names_.push_back(name);
+    return found->second;
+  }
+  [[nodiscard]] const std::string& get_name(std::uint32_t number) const { return names_[number]; }
+  [[nodiscard]] std::size_t get_size() const { return names_.size(); }
+
+ private:
+  absl::flat_hash_map<std::string, std::uint32_t> numbers_;
+  std::vector<std::string> names_;
+};
+
+// The zone's nodes, their space and their health, rebuilt from reports by each leader.
+class ZoneMap {
+ public:
+  // (free bytes, node), most free first.
+  using FreeIndex = absl::btree_set<std::pair<std::uint64_t, NodeIndex>, std::greater<>>;
+
+  // Adds the node if it is unknown. References to nodes stay valid.
+  Node& intern_node(NodeId id);
+  Node& describe_node(const pb::NodeDescription& description);
+  // Nodes that are missing from `descriptions` were replaced or removed.
+  void set_registered_nodes(std::span<const pb::NodeDescription> descriptions);
+  void set_server_modes(const std::map<std::string, ServerMode>& modes);
+
+  void apply_report(Node& node, const pb::NodeReport& report, Time now);
+  void mark_silent(Node& node, Time now);
+  void record_copy_failure(Node& node, Time now);
+  // Call a few times a second: health decays, and depends on the reports of other nodes.
+  void refresh_health(Time now);
+
+  void reserve_space(Node& node, VolumeId volume_id, std::uint64_t size_bytes, Time now);
+  void release_space(Node& node, VolumeId volume_id);
+  void set_cleared_volume(Node& node, VolumeId volume_id);
+  static void add_peer(Node& node, NodeIndex peer);
+
+  [[nodiscard]] Node& get_node(NodeIndex index) { return nodes_[index]; }
+  [[nodiscard]] const Node& get_node(NodeIndex index) const { return nodes_[index]; }
+  [[nodiscard]] Node* find_node(NodeId id);
+  [[nodiscard]] const std::deque<Node>& get_nodes() const { return nodes_; }
+  [[nodiscard]] NameTable& get_tenants() { return tenants_; }
+  [[nodiscard]] const NameTable& get_tenants() const { return tenants_; }
+  [[nodiscard]] bool has_server(const std::string& server_name) const;
+  // The nodes that hold a candidate of the volume.
+  [[nodiscard]] std::vector<NodeIndex> find_candidate_holders(VolumeId volume_id) const;
+
+  // These three cover the nodes that accept new replicas.
+  [[nodiscard]] const FreeIndex& get_free_index() const { return free_index_; }
+  [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }
+  [[nodiscard]] std::uint64_t get_capacity() const { return capacity_bytes_; }
+  // Whether `size_bytes` more would leave `reserve`, a fraction of the capacity, free.
+  [[nodiscard]] bool has_room(std::uint64_t size_bytes, double reserve) const {
+    return static_cast<double>(free_bytes_) >=
+           static_cast<double>(size_bytes) + reserve * static_cast<double>(capacity_bytes_);
+  }
+
+  // Of all registered nodes, up or not.
+  [[nodiscard]] std::uint64_t get_bandwidth() const { return bandwidth_; }
+  [[nodiscard]] bool are_all_nodes_reporting() const;
+  // Whether volumes miss replicas on so many servers that the cause is probably shared.
+  [[nodiscard]] bool is_failure_correlated() const { return is_failure_correlated_; }
+
+ private:
+  // What a node contributes to free_index_ and the totals.
+  struct IndexedSpace {
+    bool is_indexed = false;
+    std::uint64_t free_bytes = 0;
+    std::uint64_t capacity_bytes = 0;
+  };
+
+  void apply_inventory(Node& node, const pb::Inventory& inventory, Time now);
+  void apply_candidates(Node& node, const pb::NodeReport& report);
+  void set_unreachable_nodes(Node& node, std::vector<NodeIndex> indexes, Time now);
+  std::vector<NodeIndex> intern_nodes(const google::protobuf::RepeatedField<NodeId>& ids);
+  static void derive_health(Node& node, Time now);
+  void detect_slow_nodes(Time now);
+  void index_space(const Node& node);
+
+  std::deque<Node> nodes_;
+  absl::flat_hash_map<NodeId, NodeIndex> indexes_;
+  NameTable racks_;
+  NameTable servers_;
+  NameTable tenants_;
+  std::map<std::string, ServerMode> server_modes_;
+  absl::btree_set<std::pair<VolumeId, NodeIndex>> candidate_holders_;
+  std::map<NodeIndex, Time> slow_until_;
+
+  std::vector<IndexedSpace> indexed_spaces_;
+  FreeIndex free_index_;
+  std::uint64_t free_bytes_ = 0;
+  std::uint64_t capacity_bytes_ = 0;
+  std::uint64_t bandwidth_ = 0;
+  bool is_failure_correlated_ = false;
+};
+
+}  // namespace bulkhead::placement
