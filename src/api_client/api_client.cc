@@ -75,6 +75,10 @@ Result<json> ApiClient::call(const ApiCall& api_call) {
   return std::move(call_in_parallel({api_call}, limits_).front());
 }
 
+Result<json> ApiClient::probe(const ApiCall& api_call) {
+  return std::move(call_in_parallel({api_call}, kProbeLimits).front());
+}
+
 std::vector<Result<json>> ApiClient::call_in_parallel(const std::vector<ApiCall>& api_calls,
                                                       const RetryLimits& limits) {
   std::deque<PendingCall> pending_calls;

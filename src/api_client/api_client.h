@@ -26,10 +26,14 @@ std::string make_zone_target(std::string_view zone, std::string_view suffix);
 // kNotFound for 404 and kUnavailable if repeating the call later may succeed.
 class ApiClient {
  public:
+  static constexpr RetryLimits kProbeLimits{.timeout = std::chrono::seconds(1), .retry_count = 0};
+
   static Result<std::unique_ptr<ApiClient>> create(const ClientConfig& config,
                                                    const RetryLimits& limits);
 
   Result<nlohmann::json> call(const ApiCall& api_call);
+  // For information that is not worth a long wait: one attempt, within kProbeLimits.
+  Result<nlohmann::json> probe(const ApiCall& api_call);
   // Returns the results in the order of `api_calls`.
   std::vector<Result<nlohmann::json>> call_in_parallel(const std::vector<ApiCall>& api_calls,
                                                        const RetryLimits& limits);

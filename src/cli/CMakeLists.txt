@@ -1,9 +1,6 @@
-bulkhead_add_component(cli DEPENDS bulkhead_dev bulkhead_etcd_admin CLI11::CLI11)
-foreach(role agent api controller placement server)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${role}/daemon.h)
-    target_link_libraries(bulkhead_cli PUBLIC bulkhead_${role})
-  endif()
-endforeach()
+bulkhead_add_component(cli DEPENDS
+  bulkhead_agent bulkhead_api bulkhead_controller bulkhead_dev bulkhead_etcd_admin
+  bulkhead_placement bulkhead_server CLI11::CLI11)
 set_source_files_properties(command_line.cc PROPERTIES
                             COMPILE_DEFINITIONS BULKHEAD_VERSION="${PROJECT_VERSION}")
 

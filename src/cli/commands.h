@@ -10,8 +10,11 @@ CommandList list_recovery_commands();
 CommandList list_status_commands();
 CommandList list_server_commands();
 CommandList list_etcd_commands();
+CommandList list_token_commands();
+CommandList list_region_commands();
 CommandList list_dev_commands();
 CommandList list_daemon_commands();
+CommandList list_completion_commands();
 
 CommandList list_all_commands();
 

@@ -117,7 +117,7 @@ json describe_process(const Supervisor& supervisor, const ProcessSpec& process) 
   }
   if (process.role == Role::kEtcd) description["peer_port"] = process.secondary_port;
   if (process.role == Role::kAgent)
-    description["control_socket"] = get_control_socket_path(process);
+    description["control_socket"] = process.get_control_socket_path();
   return description;
 }
 

@@ -1,6 +1,10 @@
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "cli/session.h"
+#include "cli/recovery_view.h"
+#include "cli/volume_resolver.h"
 #include "common/units.h"
 
 namespace bulkhead {
@@ -11,37 +15,6 @@ using enum Parameter::Kind;
 
 bool is_budget_at_minimum(const json& status) {
   return status.at("budget_bytes_per_second") <= status.at("rejoin_bytes_per_second");
-}
-
-std::string format_entries(const json& entries) {
-  std::vector<Row> rows{
-      {"VOLUME", "STATE", "WRITER WAITS", "DEGRADED", "REMAINING", "RATE", "SOURCE", "TARGET"}};
-  for (const json& entry : entries) {
-    rows.push_back(
-        {format_field(entry, "volume_id"),
-         entry.at("is_active") ? "copying" : format_field(entry, "reason"),
-         format_field(entry, "has_waiting_writer"), format_seconds_field(entry, "degraded_seconds"),
-         format_size_field(entry, "remaining_bytes"), format_rate_field(entry, "bytes_per_second"),
-         format_field(entry, "source_server"), format_field(entry, "target_server")});
-  }
-  return format_table(rows);
-}
-
-std::string format_recovery_status(const json& status) {
-  std::vector<Row> rows{{"Zone", format_field(status, "zone")},
-                        {"Budget", format_field(status, "budget")},
-                        {"Effective budget", format_rate_field(status, "budget_bytes_per_second")},
-                        {"  for rejoin", format_rate_field(status, "rejoin_bytes_per_second")},
-                        {"  granted", format_rate_field(status, "granted_bytes_per_second")},
-                        {"Copying", format_field(status, "active_count")},
-                        {"Queued", format_field(status, "queued_count")}};
-  for (const auto& [reason, count] : status.at("queued_count_by_reason").items()) {
-    if (count != 0) rows.push_back({"  " + reason, count.dump()});
-  }
-  rows.push_back({"Time left", format_seconds_field(status, "estimated_seconds")});
-  rows.push_back({"Copied so far", format_size_field(status, "copied_bytes_total")});
-  const json& entries = status.at("entries");
-  return format_table(rows) + (entries.empty() ? "" : "\n" + format_entries(entries));
 }
 
 Status show_recovery_status(const Session& session) {
@@ -73,6 +46,66 @@ Status set_recovery_budget(const Session& session) {
   return print_result(session.arguments, status, text);
 }
 
+Status change_settings(const Session& session, const json& settings, const std::string& text) {
+  BULKHEAD_ASSIGN_OR_RETURN(
+      status, session.api.call({"PATCH", session.get_zone_target("/recovery"), settings}));
+  return print_result(session.arguments, status, text);
+}
+
+Status pause_recovery(const Session& session) {
+  return change_settings(
+      session, {{"is_paused", true}},
+      "Recovery is paused. Writes to a degraded volume wait until its other server returns.");
+}
+
+Status resume_recovery(const Session& session) {
+  return change_settings(session, {{"is_paused", false}}, "Recovery is running.");
+}
+
+Result<bool> parse_switch(const std::string& text) {
+  bool value = absl::EqualsIgnoreCase(text, "on");
+  if (value || absl::EqualsIgnoreCase(text, "off") || absl::SimpleAtob(text, &value)) return value;
+  return make_error(StatusCode::kInvalidArgument, "expected on or off, not {:?}", text);
+}
+
+Result<double> parse_percentage(const std::string& text) {
+  const auto budget = parse_budget(text);
+  if (budget.ok() && budget->is_fraction) return budget->value;
+  return make_error(StatusCode::kInvalidArgument, "expected a percentage such as 50%, not {:?}",
+                    text);
+}
+
+Status configure_recovery(const Session& session) {
+  const Arguments& arguments = session.arguments;
+  BULKHEAD_ASSIGN_OR_RETURN(status,
+                            session.api.call({"GET", session.get_zone_target("/recovery")}));
+  json settings = status.at("settings");
+  settings.erase("is_paused");
+  BULKHEAD_RETURN_IF_ERROR(
+      arguments.parse_into("--rebalancing", parse_switch, settings["is_rebalancing_enabled"]));
+  BULKHEAD_RETURN_IF_ERROR(
+      arguments.parse_into("--standby", parse_switch, settings["is_standby_enabled"]));
+  BULKHEAD_RETURN_IF_ERROR(
+      arguments.parse_into("--server-cap", parse_percentage, settings["server_cap"]));
+  return change_settings(
+      session, settings,
+      format_table(
+          {{"Rebalancing", format_field(settings, "is_rebalancing_enabled")},
+           {"Standby copies", format_field(settings, "is_standby_enabled")},
+           {"Server cap", fmt::format("{:g}%", 100 * settings.value("server_cap", 0.0))}}));
+}
+
+Status prioritize_volume(const Session& session) {
+  const bool is_prioritized = !session.arguments.has("--undo");
+  BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kAccept));
+  BULKHEAD_ASSIGN_OR_RETURN(
+      status,
+      session.api.call({"PUT", target + "/priority", {{"is_prioritized", is_prioritized}}}));
+  return print_result(session.arguments, status,
+                      is_prioritized ? "The volume is recovered before all others."
+                                     : "The volume has its normal priority.");
+}
+
 }  // namespace
 
 CommandList list_recovery_commands() {
@@ -91,6 +124,30 @@ CommandList list_recovery_commands() {
            "recovery set-budget --zone a 20%",
            {zone, {"BUDGET", kRequired, "", "20% of the zone's bandwidth, 50MiB/s, or 0"}}},
           set_recovery_budget),
+      make_api_command({"recovery pause",
+                        "Stop all copying, and keep the budget",
+                        "recovery pause --zone a",
+                        {zone}},
+                       pause_recovery),
+      make_api_command(
+          {"recovery resume", "Continue after a pause", "recovery resume --zone a", {zone}},
+          resume_recovery),
+      make_api_command({"recovery prioritize",
+                        "Recover one volume before all others",
+                        "recovery prioritize a/db",
+                        {make_volume_parameter(),
+                         make_zone_filter_parameter(),
+                         {"--undo", kFlag, "", "Restore the volume's normal priority"}}},
+                       prioritize_volume),
+      make_api_command(
+          {"recovery configure",
+           "Show or change the zone's other recovery settings",
+           "recovery configure --zone a --rebalancing off",
+           {zone,
+            {"--rebalancing", kOptional, "on|off", "Even out space and primaries"},
+            {"--standby", kOptional, "on|off", "Keep lagging third copies of busy volumes"},
+            {"--server-cap", kOptional, "PERCENTAGE", "Of one server's bandwidth, for copies"}}},
+          configure_recovery),
   };
 }
 

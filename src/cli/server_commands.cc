@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/session.h"
@@ -6,32 +8,151 @@ namespace bulkhead {
 namespace {
 
 using nlohmann::json;
+using enum Parameter::Kind;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(250);
+
+const json* find_by_name(const json& objects, const std::string& name) {
+  const auto match =
+      std::ranges::find_if(objects, [&](const json& object) { return object.at("name") == name; });
+  return match == objects.end() ? nullptr : &*match;
+}
+
+std::string get_server_target(const Session& session) {
+  return session.get_zone_target("/servers/" +
+                                 encode_url_component(session.arguments.get_text("SERVER")));
+}
 
 std::string format_server_list(const json& list) {
-  std::vector<Row> rows{
-      {"NAME", "RACK", "ADDRESS", "STATE", "PRIMARIES", "MIRRORS", "PROVISIONED", "CAPACITY"}};
+  std::vector<Row> rows{{"NAME", "RACK", "ADDRESS", "STATE", "MODE", "PRIMARIES", "MIRRORS",
+                         "PROVISIONED", "CAPACITY"}};
   for (const json& server : list.at("servers")) {
     rows.push_back({format_field(server, "name"), format_field(server, "rack"),
                     format_field(server, "address"), server.at("is_up") ? "up" : "down",
-                    format_field(server, "primary_count"), format_field(server, "mirror_count"),
+                    format_field(server, "mode"), format_field(server, "primary_count"),
+                    format_field(server, "mirror_count"),
                     format_size_field(server, "provisioned_bytes"),
                     format_size_field(server, "capacity_bytes")});
   }
   return format_table(rows);
 }
 
+// The modes come from placement, and are null while it does not answer.
 Status list_servers(const Session& session) {
   BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
+  const auto recovery = session.api.probe({"GET", session.get_zone_target("/recovery")});
+  for (json& server : list.at("servers")) {
+    server["mode"] = nullptr;
+    if (!recovery.ok()) continue;
+    const json* condition = find_by_name(recovery->at("servers"), server.at("name"));
+    server["mode"] = condition != nullptr ? condition->at("mode") : "in_service";
+  }
   return print_result(session.arguments, list, format_server_list);
+}
+
+// As the controller sees it, so its replica counts are those of committed configurations.
+Result<json> fetch_server(const Session& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
+  const std::string name = session.arguments.get_text("SERVER");
+  if (const json* server = find_by_name(list.at("servers"), name)) return *server;
+  return make_error(
+      StatusCode::kNotFound,
+      "zone {0} has no server {1:?}\n`bulkhead server list --zone {0}` shows the names.",
+      session.get_zone(), name);
+}
+
+std::string describe_queue(const Session& session) {
+  const auto recovery = session.api.probe({"GET", session.get_zone_target("/recovery")});
+  if (!recovery.ok()) return "; placement does not answer";
+  std::string text;
+  for (const auto& [reason, count] : recovery->at("queued_count_by_reason").items()) {
+    if (count != 0) text += fmt::format("; {} queued ({})", count.dump(), reason);
+  }
+  return text;
+}
+
+// Reports progress until the server has no primary, and with `includes_mirrors` no replica.
+Result<json> wait_for_evacuation(const Session& session, bool includes_mirrors) {
+  for (std::string last_progress;; std::this_thread::sleep_for(kPollInterval)) {
+    BULKHEAD_ASSIGN_OR_RETURN(server, fetch_server(session));
+    std::size_t count = server.at("primary_count");
+    if (includes_mirrors) count += server.at("mirror_count").get<std::size_t>();
+    if (count == 0) return server;
+    const std::string progress =
+        fmt::format("{} left{}", format_count(count, includes_mirrors ? "replica" : "primary role"),
+                    describe_queue(session));
+    if (std::exchange(last_progress, progress) != progress) print_note(progress);
+  }
+}
+
+Status change_mode(const Session& session, const std::string& mode, const std::string& outcome) {
+  BULKHEAD_ASSIGN_OR_RETURN(server, fetch_server(session));
+  BULKHEAD_RETURN_IF_ERROR(
+      session.api.call({"PUT", get_server_target(session) + "/mode", {{"mode", mode}}}).status());
+  const bool should_wait = !session.arguments.has("--no-wait");
+  if (mode != "in_service" && should_wait) {
+    BULKHEAD_ASSIGN_OR_RETURN(evacuated, wait_for_evacuation(session, mode == "draining"));
+    server = evacuated;
+  }
+  server["mode"] = mode;
+  return print_result(session.arguments, server,
+                      fmt::format("{} {}", format_field(server, "name"),
+                                  should_wait ? outcome : "has the mode " + mode + "."));
+}
+
+Status drain_server(const Session& session) {
+  return change_mode(session, "draining",
+                     "has no replica left. Stop it, and run `bulkhead server remove`.");
+}
+
+Status start_maintenance(const Session& session) {
+  return change_mode(session, "maintenance",
+                     "is the primary of no volume. While it is stopped, writes to its mirrors "
+                     "wait for its return or for a copy.");
+}
+
+Status resume_server(const Session& session) {
+  return change_mode(session, "in_service", "is in service.");
+}
+
+Status remove_server(const Session& session) {
+  const std::string query = session.arguments.has("--force") ? "?force=true" : "";
+  BULKHEAD_RETURN_IF_ERROR(
+      session.api.call({"DELETE", get_server_target(session) + query}).status());
+  const std::string name = session.arguments.get_text("SERVER");
+  return print_result(session.arguments, {{"name", name}}, fmt::format("Removed {}.", name));
 }
 
 }  // namespace
 
 CommandList list_server_commands() {
   const Parameter zone = make_zone_parameter();
+  const Parameter server{"SERVER", kRequired, "", "A name from `server list`"};
+  const Parameter no_wait{"--no-wait", kFlag, "", "Return at once; the work goes on"};
   return {
       make_api_command({"server list", "List a zone's servers", "server list --zone a", {zone}},
                        list_servers),
+      make_api_command({"server drain",
+                        "Move all replicas off a server, within the recovery budget",
+                        "server drain a-server-1 --zone a",
+                        {server, zone, no_wait}},
+                       drain_server),
+      make_api_command({"server maintenance",
+                        "Hand a server's primary roles to their mirrors, before a restart",
+                        "server maintenance a-server-1 --zone a",
+                        {server, zone, no_wait}},
+                       start_maintenance),
+      make_api_command({"server resume",
+                        "Return a server to service after a drain or maintenance",
+                        "server resume a-server-1 --zone a",
+                        {server, zone}},
+                       resume_server),
+      make_api_command(
+          {"server remove",
+           "Forget a server that is drained and stopped",
+           "server remove a-server-1 --zone a",
+           {server, zone, {"--force", kFlag, "", "Although volumes still have replicas on it"}}},
+          remove_server),
   };
 }
 

@@ -2,11 +2,14 @@
 
 #include <set>
 
+#include "api/names.h"
 #include "cli/attachment.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/recovery_view.h"
 #include "cli/volume_resolver.h"
 #include "common/units.h"
+#include "server/replica_export.h"
 
 namespace bulkhead {
 namespace {
@@ -116,6 +119,61 @@ Status show_volume(const Session& session) {
   return print_result(session.arguments, volume, format_volume);
 }
 
+std::string format_explanation(const json& explanation) {
+  const json& volume = explanation.at("volume");
+  const std::string name = get_qualified_name(volume);
+  std::string text =
+      volume.at("health") == "healthy"
+          ? fmt::format("{} is healthy and writable, on {} and {}.\n", name,
+                        format_field(volume, "primary"), format_field(volume, "mirror"))
+          : fmt::format("{} is {} and not writable: {}\n", name, format_field(volume, "health"),
+                        format_field(volume, "health_reason"));
+  if (const json& error = explanation.at("recovery_error"); !error.is_null()) {
+    text += fmt::format("The state of its recovery is unknown: {}\n{}\n",
+                        format_field(error, "cause"), format_field(error, "remedy"));
+  } else if (const json& entry = explanation.at("recovery"); !entry.is_null()) {
+    text +=
+        format_field(entry, "explanation") + "\n\n" + format_recovery_entries(json::array({entry}));
+  } else if (volume.at("health") == "unavailable") {
+    text += fmt::format("There is no live copy to recover from. Start {} or {}.\n",
+                        format_field(volume, "primary"), format_field(volume, "mirror"));
+  }
+  return text;
+}
+
+Status explain_volume(const Session& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kAccept));
+  BULKHEAD_ASSIGN_OR_RETURN(explanation, session.api.call({"GET", target + "/explanation"}));
+  return print_result(session.arguments, explanation, format_explanation);
+}
+
+Status export_volume(const Arguments& arguments) {
+  BULKHEAD_ASSIGN_OR_RETURN(id, parse_volume_id(arguments.get_text("ID")));
+  const std::string image = arguments.get_text("--output");
+  BULKHEAD_ASSIGN_OR_RETURN(summary,
+                            export_replica(arguments.get_text("--disk"), id.number, image));
+  if (summary.may_be_outdated) {
+    print_note("warning: the replica is stale or suspect, so it may lack acknowledged writes");
+  }
+  BULKHEAD_RETURN_IF_ERROR(print_result(
+      arguments,
+      {{"size_bytes", summary.size},
+       {"stored_bytes", summary.stored_bytes},
+       {"epoch", summary.epoch},
+       {"last_sequence", summary.last_sequence},
+       {"may_be_outdated", summary.may_be_outdated},
+       {"bad_block_offsets", summary.bad_blocks}},
+      fmt::format("Wrote {} ({}, of which {} is data), as of epoch {} and sequence {}.", image,
+                  format_size(summary.size), format_size(summary.stored_bytes), summary.epoch,
+                  summary.last_sequence)));
+  if (summary.bad_blocks.empty()) return {};
+  return make_error(StatusCode::kDataLoss,
+                    "the image has zeros for {}, the first at offset {}\nExport the other replica "
+                    "too. --json lists the offsets.",
+                    format_count(summary.bad_blocks.size(), "unreadable block"),
+                    summary.bad_blocks.front());
+}
+
 Status resize_volume(const Session& session) {
   json body;
   BULKHEAD_RETURN_IF_ERROR(
@@ -149,8 +207,8 @@ Status delete_volume(const Session& session) {
 }  // namespace
 
 CommandList list_volume_commands() {
-  const Parameter name{"NAME", kRequired, "", "An id, ZONE/NAME, or a name that one zone has"};
-  const Parameter zone{"--zone", kOptional, "ZONE", "Look only in this zone"};
+  const Parameter name = make_volume_parameter();
+  const Parameter zone = make_zone_filter_parameter();
   const Parameter size{"--size", kRequired, "SIZE", "Size, such as 64MiB or 1.5 TiB"};
   const Parameter iops{"--iops", kOptional, "COUNT", "Operations per second; 0 for no limit"};
   const Parameter bandwidth{"--bandwidth", kOptional, "RATE", "Such as 50MiB/s; 0 for no limit"};
@@ -175,6 +233,11 @@ CommandList list_volume_commands() {
                         "volume show a/db --json",
                         {name, zone}},
                        show_volume),
+      make_api_command({"volume explain",
+                        "Say why a volume is not writable, and what would fix it",
+                        "volume explain db",
+                        {name, zone}},
+                       explain_volume),
       make_api_command({"volume attach",
                         "Attach a volume to this host's agent and print its NBD URI",
                         "volume attach db",
@@ -201,6 +264,13 @@ CommandList list_volume_commands() {
                         "volume delete a/db",
                         {name, zone}},
                        delete_volume),
+      {"volume export",
+       "Copy a replica from a stopped server's disk to a raw image, without a cluster",
+       "volume export vol-a-0-0000000000000001 --disk /dev/nvme0n1 --output db.raw",
+       {{"ID", kRequired, "", "The volume's id"},
+        {"--disk", kRequired, "PATH", "The server's data_path"},
+        {"--output", kRequired, "FILE", "The image, which must not exist"}},
+       export_volume},
   };
 }
 

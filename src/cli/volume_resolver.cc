@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
+#include "api/names.h"
 #include "cli/output.h"
 
 namespace bulkhead {
@@ -10,21 +11,11 @@ namespace {
 
 using nlohmann::json;
 
-// Bounds the delay that an unresponsive zone adds to a command for another zone's volume.
-constexpr RetryLimits kProbeLimits{.timeout = std::chrono::seconds(1), .retry_count = 0};
-
 struct NameSearch {
   std::vector<json> matches;
   std::vector<std::string> unanswered_zones;
   Status last_error;
 };
-
-// Ids have the form vol-ZONE-CELL-NUMBER, with a NUMBER of 16 hexadecimal digits.
-bool is_volume_id(std::string_view text) {
-  const std::string_view number = text.substr(text.rfind('-') + 1);
-  return text.starts_with("vol-") && std::ranges::count(text, '-') >= 3 && number.size() == 16 &&
-         std::ranges::all_of(number, absl::ascii_isxdigit);
-}
 
 std::string make_name_target(std::string_view zone, std::string_view name) {
   return make_zone_target(zone, "/volumes/" + encode_url_component(name));
@@ -54,7 +45,8 @@ Status ask_unanswered_zones(ApiClient& api, const std::string& name, const Retry
 Result<json> search_zones(ApiClient& api, const std::string& name, UncertainName uncertain_name) {
   BULKHEAD_ASSIGN_OR_RETURN(zone_list, api.call({"GET", "/v1/zones"}));
   NameSearch search{.unanswered_zones = zone_list.at("zones")};
-  BULKHEAD_RETURN_IF_ERROR(ask_unanswered_zones(api, name, kProbeLimits, search));
+  // An unresponsive zone only briefly delays a command for the volume of another zone.
+  BULKHEAD_RETURN_IF_ERROR(ask_unanswered_zones(api, name, ApiClient::kProbeLimits, search));
   const auto needs_all_zones = [&] {
     return search.matches.empty() || uncertain_name == UncertainName::kRefuse;
   };
@@ -90,7 +82,7 @@ Result<json> search_zones(ApiClient& api, const std::string& name, UncertainName
 // Empty for a bare name.
 std::string find_direct_target(const Session& session) {
   const std::string name = session.arguments.get_text("NAME");
-  if (is_volume_id(name)) return "/v1/volumes/" + encode_url_component(name);
+  if (parse_volume_id(name).ok()) return "/v1/volumes/" + encode_url_component(name);
   if (const std::size_t slash = name.find('/'); slash != std::string::npos) {
     return make_name_target(absl::AsciiStrToLower(name.substr(0, slash)), name.substr(slash + 1));
   }
@@ -98,6 +90,14 @@ std::string find_direct_target(const Session& session) {
 }
 
 }  // namespace
+
+Parameter make_volume_parameter() {
+  return {"NAME", Parameter::Kind::kRequired, "", "An id, ZONE/NAME, or a name that one zone has"};
+}
+
+Parameter make_zone_filter_parameter() {
+  return {"--zone", Parameter::Kind::kOptional, "ZONE", "Look only in this zone"};
+}
 
 Result<std::string> resolve_volume(const Session& session, UncertainName uncertain_name) {
   if (std::string target = find_direct_target(session); !target.empty()) return target;

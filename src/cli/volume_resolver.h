@@ -6,6 +6,10 @@
 
 namespace bulkhead {
 
+// NAME, and the optional --zone that qualifies it.
+Parameter make_volume_parameter();
+Parameter make_zone_filter_parameter();
+
 // What to do with a bare name that one zone has while another zone does not answer.
 enum class UncertainName { kAccept, kRefuse };
 

@@ -70,8 +70,7 @@ toml::table make_role_table(const RegionSpec& region, const ProcessSpec& process
 }
 
 // etcd reads YAML, of which JSON is a subset.
-std::string render_etcd_config(const RegionSpec& region, const ProcessSpec& member,
-                               std::string_view cluster_state) {
+std::string render_etcd_config(const RegionSpec& region, const ProcessSpec& member) {
   std::vector<std::string> members;
   for (const ProcessSpec* peer : region.list_processes(Role::kEtcd, member.zone)) {
     members.push_back(fmt::format("{}=https://{}", peer->name, peer->get_secondary_address()));
@@ -89,7 +88,7 @@ std::string render_etcd_config(const RegionSpec& region, const ProcessSpec& memb
                                          {"listen-peer-urls", peer_url},
                                          {"initial-advertise-peer-urls", peer_url},
                                          {"initial-cluster", absl::StrJoin(members, ",")},
-                                         {"initial-cluster-state", cluster_state},
+                                         {"initial-cluster-state", "new"},
                                          {"initial-cluster-token", "bulkhead-" + member.zone},
                                          {"client-transport-security", mutual_tls},
                                          {"peer-transport-security", mutual_tls},
@@ -112,7 +111,7 @@ std::string get_config_file_name(Role role) {
 }
 
 std::string render_config(const RegionSpec& region, const ProcessSpec& process) {
-  if (process.role == Role::kEtcd) return render_etcd_config(region, process, "new");
+  if (process.role == Role::kEtcd) return render_etcd_config(region, process);
   toml::table table = make_role_table(region, process);
   table.insert("name", process.name);
   if (!process.zone.empty()) table.insert("zone", process.zone);
@@ -122,10 +121,6 @@ std::string render_config(const RegionSpec& region, const ProcessSpec& process) 
       "tls", toml::table{{"ca", "ca.pem"}, {"certificate", "certificate.pem"}, {"key", "key.pem"}});
   for (const auto& [key, value] : process.settings) apply_setting(table, key, value);
   return format_table(table);
-}
-
-std::string render_etcd_join_config(const RegionSpec& region, const ProcessSpec& member) {
-  return render_etcd_config(region, member, "existing");
 }
 
 std::string render_client_config(const ClientConfig& config) {

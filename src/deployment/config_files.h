@@ -13,8 +13,6 @@ inline constexpr const char* kTokenKeyFileName = "token.key";
 std::string get_config_file_name(Role role);
 // The file refers to the process's credentials by paths relative to its own directory.
 std::string render_config(const RegionSpec& region, const ProcessSpec& process);
-// For an etcd member with an empty data directory that was added to a running cluster.
-std::string render_etcd_join_config(const RegionSpec& region, const ProcessSpec& member);
 std::string render_client_config(const ClientConfig& config);
 
 }  // namespace bulkhead

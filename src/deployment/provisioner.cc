@@ -24,24 +24,30 @@ Status create_private_directory(const fs::path& path) {
 }
 
 fs::path get_config_path(const fs::path& directory, const ProcessSpec& process) {
-  return directory / "config" / process.name / get_config_file_name(process.role);
+  return directory / process.config_directory / get_config_file_name(process.role);
 }
 
 fs::path get_client_config_path(const fs::path& directory) { return directory / "client.toml"; }
 
 Result<Provisioner> Provisioner::open(const fs::path& directory, const RegionSpec& region) {
-  BULKHEAD_RETURN_IF_ERROR(create_private_directory(directory / "config"));
+  BULKHEAD_RETURN_IF_ERROR(create_private_directory(directory));
   BULKHEAD_ASSIGN_OR_RETURN(pki, Pki::open(directory / "pki", region.list_zones()));
   BULKHEAD_ASSIGN_OR_RETURN(token_keys, TokenKeys::load_or_create(directory / kTokenKeyFileName));
   return Provisioner(directory, region, std::move(pki), std::move(token_keys));
 }
 
-Status Provisioner::provision_processes(const std::vector<const ProcessSpec*>& processes) const {
+Status Provisioner::provision_processes(const ProcessList& processes,
+                                        CertificatePolicy policy) const {
   const std::size_t thread_count = std::min(kMaxThreadCount, processes.size());
   const auto provision_stride = [&](std::size_t first_index) -> Status {
     for (std::size_t index = first_index; index < processes.size(); index += thread_count) {
-      BULKHEAD_RETURN_IF_ERROR(issue_certificate(*processes[index]));
-      BULKHEAD_RETURN_IF_ERROR(write_config(*processes[index]));
+      const ProcessSpec& process = *processes[index];
+      // The configuration file is written last, so it proves that the credentials are complete.
+      if (policy == CertificatePolicy::kReissue ||
+          !fs::exists(get_config_path(directory_, process))) {
+        BULKHEAD_RETURN_IF_ERROR(issue_certificate(process));
+      }
+      BULKHEAD_RETURN_IF_ERROR(write_config(process));
     }
     return {};
   };

@@ -14,21 +14,23 @@ namespace bulkhead {
 // Creates `path` and its parents. `path` itself is accessible to its owner only.
 Status create_private_directory(const std::filesystem::path& path);
 
+enum class CertificatePolicy { kIssueMissing, kReissue };
+
 // Writes a region's credentials and configuration files:
 //
-//   pki/           the certificate authorities
-//   token.key      signs API tokens
-//   config/NAME/   all that the process NAME reads at its start
-//   client.toml    an operator's client configuration
+//   pki/          the certificate authorities
+//   token.key     signs API tokens
+//   client.toml   an operator's client configuration
+//
+// and, in the config_directory of each process, all that the process reads at its start.
 class Provisioner {
  public:
   // Creates the certificate authorities and the token key that `directory` lacks.
   static Result<Provisioner> open(const std::filesystem::path& directory, const RegionSpec& region);
 
-  // Issues a new certificate to each of `processes`, and then replaces its configuration file.
-  [[nodiscard]] Status provision_processes(const std::vector<const ProcessSpec*>& processes) const;
-  [[nodiscard]] Status issue_certificate(const ProcessSpec& process) const;
-  [[nodiscard]] Status write_config(const ProcessSpec& process) const;
+  // Replaces the configuration file of each of `processes`.
+  [[nodiscard]] Status provision_processes(const ProcessList& processes,
+                                           CertificatePolicy policy) const;
   // Adds the API addresses, the CA and a new operator token to `config`.
   [[nodiscard]] Status write_client_config(ClientConfig config) const;
 
@@ -38,6 +40,9 @@ class Provisioner {
         region_(region),
         pki_(std::move(pki)),
         token_keys_(std::move(keys)) {}
+
+  [[nodiscard]] Status issue_certificate(const ProcessSpec& process) const;
+  [[nodiscard]] Status write_config(const ProcessSpec& process) const;
 
   std::filesystem::path directory_;
   const RegionSpec& region_;

@@ -25,9 +25,14 @@ std::vector<std::string> RegionSpec::list_zones() const {
   return {zones.begin(), zones.end()};
 }
 
-std::vector<const ProcessSpec*> RegionSpec::list_processes(
-    Role role, std::optional<std::string_view> zone) const {
-  std::vector<const ProcessSpec*> matches;
+ProcessList RegionSpec::list_all_processes() const {
+  ProcessList all;
+  for (const ProcessSpec& process : processes) all.push_back(&process);
+  return all;
+}
+
+ProcessList RegionSpec::list_processes(Role role, std::optional<std::string_view> zone) const {
+  ProcessList matches;
   for (const ProcessSpec& process : processes) {
     if (process.role == role && (!zone || process.zone == *zone)) matches.push_back(&process);
   }

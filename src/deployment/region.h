@@ -16,7 +16,8 @@ namespace bulkhead {
 struct ProcessSpec {
   std::string name;
   Role role = Role::kServer;
-  std::string zone;  // Empty for the regional roles.
+  std::string zone;              // Empty for the regional roles.
+  std::string config_directory;  // Relative to the region's directory.
   std::string host;
   std::uint16_t port = 0;
   // A server's recovery port, or an etcd member's peer port.
@@ -32,16 +33,22 @@ struct ProcessSpec {
   [[nodiscard]] std::string get_address() const;
   [[nodiscard]] std::string get_secondary_address() const;
   [[nodiscard]] std::string get_metrics_address() const;
+  [[nodiscard]] std::string get_control_socket_path() const {
+    return socket_directory + "/control.sock";
+  }
 };
+
+using ProcessList = std::vector<const ProcessSpec*>;
 
 struct RegionSpec {
   std::vector<ProcessSpec> processes;
 
   // Sorted.
   [[nodiscard]] std::vector<std::string> list_zones() const;
+  [[nodiscard]] ProcessList list_all_processes() const;
   // Of all zones if `zone` is absent.
-  [[nodiscard]] std::vector<const ProcessSpec*> list_processes(
-      Role role, std::optional<std::string_view> zone = {}) const;
+  [[nodiscard]] ProcessList list_processes(Role role,
+                                           std::optional<std::string_view> zone = {}) const;
   [[nodiscard]] std::vector<std::string> list_addresses(Role role, std::string_view zone) const;
   [[nodiscard]] const ProcessSpec* find_process(std::string_view name) const;
 };

@@ -1,1 +1,1 @@
-bulkhead_add_component(dev DEPENDS absl::cleanup bulkhead_deployment)
+bulkhead_add_component(dev DEPENDS absl::cleanup bulkhead_deployment bulkhead_etcd_admin)

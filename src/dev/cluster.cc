@@ -115,10 +115,12 @@ Status create_missing_files(const fs::path& directory, const ClusterLayout& layo
   for (const ProcessSpec& process : layout.region.processes) {
     if (!fs::exists(get_config_path(directory, process))) new_processes.push_back(&process);
   }
-  BULKHEAD_RETURN_IF_ERROR(provisioner.provision_processes(new_processes));
+  BULKHEAD_RETURN_IF_ERROR(
+      provisioner.provision_processes(new_processes, CertificatePolicy::kIssueMissing));
   if (fs::exists(get_client_config_path(directory))) return {};
   return provisioner.write_client_config(
-      {.agent_socket = get_control_socket_path(*layout.region.list_processes(Role::kAgent).front()),
+      {.agent_socket =
+           layout.region.list_processes(Role::kAgent).front()->get_control_socket_path(),
        .network_namespace = layout.get_router_namespace()});
 }
 
@@ -132,14 +134,6 @@ ProcessList select_stopped(const Supervisor& supervisor, ProcessList processes) 
   std::erase_if(processes, [&](const ProcessSpec* process) {
     return supervisor.find_pid(*process).has_value();
   });
-  return processes;
-}
-
-ProcessList list_all_processes(const Supervisor& supervisor) {
-  ProcessList processes;
-  for (const ProcessSpec& process : supervisor.get_layout().region.processes) {
-    processes.push_back(&process);
-  }
   return processes;
 }
 
@@ -204,7 +198,8 @@ Result<Supervisor> start_cluster(const fs::path& directory, const OptionsEditor&
   BULKHEAD_RETURN_IF_ERROR(create_missing_files(directory, layout));
 
   Supervisor supervisor(directory, layout);
-  const ProcessList stopped = select_stopped(supervisor, list_all_processes(supervisor));
+  const ProcessList stopped =
+      select_stopped(supervisor, supervisor.get_layout().region.list_all_processes());
   const bool was_down = stopped.size() == layout.region.processes.size();
   // An interrupted start may have left namespaces without their links.
   Status status = was_down ? delete_namespaces(layout) : Status();
@@ -220,7 +215,8 @@ Result<Supervisor> start_cluster(const fs::path& directory, const OptionsEditor&
 Status stop_cluster(const Supervisor& supervisor) {
   const auto lock = lock_path(supervisor.get_directory(), LOCK_EX);
   BULKHEAD_RETURN_IF_ERROR(lock.status());
-  BULKHEAD_RETURN_IF_ERROR(stop_in_order(supervisor, list_all_processes(supervisor)));
+  BULKHEAD_RETURN_IF_ERROR(
+      stop_in_order(supervisor, supervisor.get_layout().region.list_all_processes()));
   for (const ProcessSpec* agent : supervisor.get_layout().region.list_processes(Role::kAgent)) {
     std::error_code ignored;
     fs::remove_all(agent->socket_directory, ignored);

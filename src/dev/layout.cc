@@ -11,8 +11,9 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::kServer, "server"},
                                     {Role::kApi, "api"},
                                     {Role::kAgent, "agent"},
                                     {Role::kEtcd, "etcd"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessSpec, name, role, zone, host, port, secondary_port,
-                                   metrics_port, data_path, rack, socket_directory, settings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessSpec, name, role, zone, config_directory, host, port,
+                                   secondary_port, metrics_port, data_path, rack, socket_directory,
+                                   settings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RegionSpec, processes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterOptions, server_counts, server_capacity, server_bandwidth,
                                    recovery_budget, shard_count, api_count, agent_count,
@@ -79,6 +80,7 @@ class LayoutBuilder {
       ProcessSpec process{.name = name,
                           .role = role,
                           .zone = zone,
+                          .config_directory = "config/" + name,
                           .host = get_host(role, zone_number, number),
                           .data_path = "../../data/" + name};
       assign_ports(process);
@@ -137,6 +139,7 @@ class LayoutBuilder {
                         {"bandwidth", fmt::format("{}B/s", options_.server_bandwidth)},
                         {"shard_count", std::to_string(options_.shard_count)},
                         {"preallocate", "false"}};
+    if (options_.has_namespaces) process.settings["mtu"] = std::to_string(kNamespaceMtu);
   }
 
   [[nodiscard]] std::string get_socket_directory(const std::string& name) const {

@@ -13,6 +13,8 @@
 
 namespace bulkhead {
 
+inline constexpr int kNamespaceMtu = 9000;
+
 struct ClusterOptions {
   static constexpr int kMaxZoneCount = 26;
   static constexpr int kMaxServerCount = 6000;  // Per zone.

@@ -16,7 +16,6 @@ constexpr std::string_view kRouterAddress = "10.0.0.1";
 // Every link is point-to-point, so all of them can use the same pair of addresses.
 constexpr std::string_view kRouterMac = "02:00:00:00:00:01";
 constexpr std::string_view kProcessMac = "02:00:00:00:00:02";
-constexpr int kMtu = 9000;
 constexpr std::size_t kThreadCount = 8;
 
 std::filesystem::path get_namespace_path(const std::string& name) {
@@ -56,8 +55,7 @@ std::string make_link_commands(std::string_view device, std::string_view peer_ad
       device, peer_address, peer_mac);
 }
 
-Status configure_process_namespaces(const ClusterLayout& layout,
-                                    const std::vector<const ProcessSpec*>& processes,
+Status configure_process_namespaces(const ClusterLayout& layout, const ProcessList& processes,
                                     std::size_t first_index) {
   for (std::size_t index = first_index; index < processes.size(); index += kThreadCount) {
     BULKHEAD_RETURN_IF_ERROR(run_ip_commands(
@@ -93,7 +91,7 @@ Status create_namespaces(const ClusterLayout& layout) {
   if (router.empty()) return {};
   std::string host_commands = has_namespace(router) ? "" : fmt::format("netns add {}\n", router);
   std::string router_commands;
-  std::vector<const ProcessSpec*> new_processes;
+  ProcessList new_processes;
   for (const ProcessSpec& process : layout.region.processes) {
     const std::string name = layout.get_namespace(process);
     if (has_namespace(name)) continue;
@@ -103,7 +101,7 @@ Status create_namespaces(const ClusterLayout& layout) {
     router_commands += fmt::format(
         "link add name {0} address {1} mtu {2} type veth peer name eth0 address {3} mtu {2} "
         "netns {4}\n{5}",
-        process.name, kRouterMac, kMtu, kProcessMac, name,
+        process.name, kRouterMac, kNamespaceMtu, kProcessMac, name,
         make_link_commands(process.name, process.host, kProcessMac));
   }
   BULKHEAD_RETURN_IF_ERROR(run_ip_commands("", host_commands));

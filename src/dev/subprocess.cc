@@ -21,7 +21,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// etcd and etcdctl would take options and a proxy from the environment.
+// etcd would take options and a proxy from the environment.
 bool is_inherited(std::string_view variable) {
   const std::string name(variable.substr(0, variable.find('=')));
   return !name.starts_with("ETCD") && !absl::EndsWithIgnoreCase(name, "_proxy");
@@ -66,7 +66,7 @@ Result<pid_t> spawn(std::vector<std::string> arguments, const fs::path& working_
   if (error == ENOENT) {
     return make_error(StatusCode::kNotFound,
                       "the program {} is not in PATH\nA local cluster needs the Debian packages "
-                      "etcd-server, etcd-client and, for --netns, iproute2.",
+                      "etcd-server and, for --netns, iproute2.",
                       arguments.front());
   }
   if (error != 0) return make_system_error(error, "cannot start {}", arguments.front());

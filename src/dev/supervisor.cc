@@ -47,11 +47,7 @@ Status create_socket_directory(const fs::path& path) {
 
 }  // namespace
 
-fs::path get_control_socket_path(const ProcessSpec& agent) {
-  return fs::path(agent.socket_directory) / "control.sock";
-}
-
-Status Supervisor::launch_process(const ProcessSpec& process, fs::path config_path) const {
+Status Supervisor::launch_process(const ProcessSpec& process) const {
   const auto scope = NamespaceScope::enter(layout_.get_namespace(process));
   BULKHEAD_RETURN_IF_ERROR(scope.status());
   BULKHEAD_RETURN_IF_ERROR(wait_for_previous_instance(process));
@@ -59,7 +55,7 @@ Status Supervisor::launch_process(const ProcessSpec& process, fs::path config_pa
   if (process.role == Role::kAgent) {
     BULKHEAD_RETURN_IF_ERROR(create_socket_directory(process.socket_directory));
   }
-  if (config_path.empty()) config_path = get_config_path(directory_, process);
+  const fs::path config_path = get_config_path(directory_, process);
   std::vector<std::string> arguments{"etcd", "--config-file", config_path};
   if (process.role != Role::kEtcd) {
     arguments = {fs::read_symlink("/proc/self/exe"), std::string(get_role_name(process.role)),
@@ -100,7 +96,7 @@ Status Supervisor::wait_until_listening(const ProcessSpec& process) const {
   const auto has_settled = [&] {
     if (!find_pid(process)) return true;
     if (process.role != Role::kAgent) return is_port_listening(process.host, process.port);
-    return is_unix_socket_listening(get_control_socket_path(process));
+    return is_unix_socket_listening(process.get_control_socket_path());
   };
   if (wait_until(kListenTimeout, has_settled)) return check_running(process);
   return make_error(StatusCode::kDeadlineExceeded, "{} is not listening after {}\nSee {}.",

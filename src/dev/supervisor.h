@@ -10,8 +10,6 @@
 
 namespace bulkhead {
 
-using ProcessList = std::vector<const ProcessSpec*>;
-
 // Starts and stops the processes of a local cluster. It keeps its state in DIR/run, and restarts
 // nothing by itself.
 class Supervisor {
@@ -19,9 +17,8 @@ class Supervisor {
   Supervisor(std::filesystem::path directory, ClusterLayout layout)
       : directory_(std::move(directory)), layout_(std::move(layout)) {}
 
-  // Returns once the program is executing. An empty `config_path` means the process's usual file.
-  [[nodiscard]] Status launch_process(const ProcessSpec& process,
-                                      std::filesystem::path config_path = {}) const;
+  // Returns once the program is executing.
+  [[nodiscard]] Status launch_process(const ProcessSpec& process) const;
   [[nodiscard]] Status wait_until_listening(const ProcessSpec& process) const;
   // Sends SIGTERM, then SIGKILL after `grace_period`, and returns once all have exited.
   [[nodiscard]] Status stop_processes(const ProcessList& processes, Duration grace_period) const;
@@ -46,7 +43,5 @@ class Supervisor {
   std::filesystem::path directory_;
   ClusterLayout layout_;
 };
-
-std::filesystem::path get_control_socket_path(const ProcessSpec& agent);
 
 }  // namespace bulkhead

@@ -1,0 +1,43 @@
+#include "cli/recovery_view.h"
+
+#include "cli/output.h"
+
+namespace bulkhead {
+
+using nlohmann::json;
+
+std::string format_recovery_entries(const json& entries) {
+  std::vector<Row> rows{
+      {"VOLUME", "STATE", "WRITER WAITS", "DEGRADED", "REMAINING", "RATE", "SOURCE", "TARGET"}};
+  for (const json& entry : entries) {
+    rows.push_back(
+        {format_field(entry, "volume_id"),
+         entry.at("is_active") ? "copying" : format_field(entry, "reason"),
+         format_field(entry, "has_waiting_writer"), format_seconds_field(entry, "degraded_seconds"),
+         format_size_field(entry, "remaining_bytes"), format_rate_field(entry, "bytes_per_second"),
+         format_field(entry, "source_server"), format_field(entry, "target_server")});
+  }
+  return format_table(rows);
+}
+
+std::string format_recovery_status(const json& status) {
+  const bool is_paused = status.at("settings").value("is_paused", false);
+  std::vector<Row> rows{
+      {"Zone", format_field(status, "zone")},
+      {"Budget", format_field(status, "budget") + (is_paused ? " (recovery is paused)" : "")},
+      {"Effective budget", format_rate_field(status, "budget_bytes_per_second")},
+      {"  for rejoin", format_rate_field(status, "rejoin_bytes_per_second")},
+      {"  granted", format_rate_field(status, "granted_bytes_per_second")},
+      {"Copying", format_field(status, "active_count")},
+      {"Queued", format_field(status, "queued_count")}};
+  for (const auto& [reason, count] : status.at("queued_count_by_reason").items()) {
+    if (count != 0) rows.push_back({"  " + reason, count.dump()});
+  }
+  rows.push_back({"Waiting writers", format_field(status, "waiting_writer_count")});
+  rows.push_back({"Time left", format_seconds_field(status, "estimated_seconds")});
+  rows.push_back({"Copied so far", format_size_field(status, "copied_bytes_total")});
+  const json& entries = status.at("entries");
+  return format_table(rows) + (entries.empty() ? "" : "\n" + format_recovery_entries(entries));
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,93 @@
+#include <set>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "deployment/inventory.h"
+#include "deployment/provisioner.h"
+
+namespace bulkhead {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+using enum Parameter::Kind;
+
+// All processes without --host.
+Result<ProcessList> select_hosts(const RegionSpec& region, const std::vector<std::string>& hosts) {
+  ProcessList processes = region.list_all_processes();
+  if (hosts.empty()) return processes;
+  std::erase_if(processes, [&](const ProcessSpec* process) {
+    return std::ranges::find(hosts, process->host) == hosts.end();
+  });
+  for (const std::string& host : hosts) {
+    if (std::ranges::find(processes, host, &ProcessSpec::host) != processes.end()) continue;
+    return make_error(StatusCode::kNotFound,
+                      "the inventory has no host {:?}\nWrite it as the inventory does.", host);
+  }
+  return processes;
+}
+
+Status write_missing_client_config(const Provisioner& provisioner, const fs::path& directory,
+                                   const RegionSpec& region) {
+  if (fs::exists(get_client_config_path(directory))) return {};
+  const ProcessList agents = region.list_processes(Role::kAgent);
+  return provisioner.write_client_config(
+      {.agent_socket = agents.empty() ? "" : agents.front()->get_control_socket_path()});
+}
+
+template <CertificatePolicy kPolicy>
+Status generate_files(const Arguments& arguments) {
+  const fs::path directory = fs::absolute(arguments.get_text("--dir")).lexically_normal();
+  BULKHEAD_ASSIGN_OR_RETURN(region, load_inventory(arguments.get_text("--inventory")));
+  BULKHEAD_ASSIGN_OR_RETURN(processes, select_hosts(region, arguments.get_list("--host")));
+  // New authorities would issue certificates that no running process trusts.
+  const bool needs_authorities =
+      kPolicy == CertificatePolicy::kReissue || fs::exists(directory / "hosts");
+  if (needs_authorities && !fs::exists(directory / "pki")) {
+    return make_error(StatusCode::kNotFound,
+                      "{} has no certificate authorities\nGive the --dir of the first `bulkhead "
+                      "region generate`, or restore its pki directory.",
+                      directory.string());
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(provisioner, Provisioner::open(directory, region));
+  BULKHEAD_RETURN_IF_ERROR(provisioner.provision_processes(processes, kPolicy));
+  BULKHEAD_RETURN_IF_ERROR(write_missing_client_config(provisioner, directory, region));
+
+  json descriptions = json::array();
+  std::set<std::string> hosts;
+  for (const ProcessSpec* process : processes) {
+    hosts.insert(process->host);
+    descriptions.push_back({{"name", process->name},
+                            {"role", get_role_name(process->role)},
+                            {"host", process->host},
+                            {"config_path", get_config_path(directory, *process)}});
+  }
+  return print_result(
+      arguments,
+      {{"client_config", get_client_config_path(directory)}, {"processes", descriptions}},
+      fmt::format("Wrote the files of {}. Copy the contents of {}/HOST to /etc/bulkhead on each.",
+                  format_count(hosts.size(), "host"), (directory / "hosts").string()));
+}
+
+}  // namespace
+
+CommandList list_region_commands() {
+  const Parameter inventory{"--inventory", kRequired, "FILE", "The list of machines"};
+  const Parameter directory{"--dir", kRequired, "DIR", "Holds the region's keys; keep it safe"};
+  return {
+      {"region", "Configure a region of separate machines",
+       "region generate --inventory inventory.toml --dir region"},
+      {"region generate",
+       "Write every host's configuration, and the credentials that are missing",
+       "region generate --inventory inventory.toml --dir region",
+       {inventory, directory},
+       generate_files<CertificatePolicy::kIssueMissing>},
+      {"region reissue",
+       "Like generate, but replace the hosts' keys and certificates",
+       "region reissue --inventory inventory.toml --dir region --host 10.1.1.1",
+       {inventory, directory, {"--host", kRepeated, "HOST", "Only this host (default: all)"}},
+       generate_files<CertificatePolicy::kReissue>},
+  };
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,183 @@
+#include "deployment/inventory.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <set>
+
+#include "api/names.h"
+#include "common/config_reader.h"
+#include "common/units.h"
+
+namespace bulkhead {
+namespace {
+
+// A certificate's name has at most 64 characters, and starts with the role.
+constexpr std::size_t kMaxHostLength = 53;
+constexpr std::int64_t kMaxShardCount = 64;
+constexpr std::uint16_t kFirstMetricsPort = 7300;
+
+struct RolePorts {
+  std::uint16_t port = 0;
+  std::uint16_t secondary_port = 0;
+};
+
+// They differ between roles, so that one machine can have all roles.
+RolePorts get_ports(Role role) {
+  switch (role) {
+    case Role::kServer:
+      return {7000, 7100};
+    case Role::kController:
+      return {7201};
+    case Role::kPlacement:
+      return {7202};
+    case Role::kEtcd:
+      return {7379, 7380};
+    case Role::kApi:
+      return {7443};
+    case Role::kAgent:
+      break;
+  }
+  return {};
+}
+
+bool is_valid_host(const std::string& host) {
+  return !host.empty() && host.size() <= kMaxHostLength && absl::ascii_isalnum(host.front()) &&
+         std::ranges::all_of(host, [](char character) {
+           return absl::ascii_isalnum(character) || character == '.' || character == '-';
+         });
+}
+
+bool is_ipv4_address(const std::string& host) {
+  return std::ranges::count(host, '.') == 3 &&
+         host.find_first_not_of("0123456789.") == std::string::npos;
+}
+
+// A TOML string, which a setting needs if its text could be read as a number.
+std::string quote(const std::string& text) { return fmt::format("{:?}", text); }
+
+class InventoryReader {
+ public:
+  explicit InventoryReader(ConfigReader& reader)
+      : reader_(reader),
+        state_directory_(reader.get_string("state_directory", "/var/lib/bulkhead")),
+        socket_directory_(reader.get_string("socket_directory", "/run/bulkhead")),
+        has_metrics_(reader.get_bool("metrics", false)) {}
+
+  RegionSpec read_region() {
+    const std::vector<std::string> zones = reader_.list_keys("zones");
+    if (zones.empty()) reader_.reject_value("zones", "it needs at least one zone");
+    for (const std::string& zone : zones) read_zone(zone);
+    const std::vector<std::string> api_hosts = read_hosts("api");
+    if (api_hosts.empty()) reader_.reject_value("api", "it needs at least one host");
+    for (const std::string& host : api_hosts) add_process(Role::kApi, "", host, "api");
+    for (const std::string& host : read_hosts("agents")) {
+      add_process(Role::kAgent, "", host, "agents").socket_directory = socket_directory_;
+    }
+    return std::move(region_);
+  }
+
+ private:
+  void read_zone(const std::string& zone) {
+    const std::string key = "zones." + zone;
+    if (!check_name("zone", zone).ok() || absl::AsciiStrToLower(zone) != zone) {
+      reader_.reject_value(key, "a zone's name consists of lowercase letters, digits and '-'");
+    }
+    read_control_plane(zone, key + ".control");
+    const std::vector<std::string> racks = reader_.list_keys(key + ".racks");
+    if (racks.size() < 2) {
+      reader_.reject_value(key + ".racks", "it needs at least 2 racks, one for each replica");
+    }
+    for (const std::string& rack : racks) {
+      const std::string rack_key = fmt::format("{}.racks.{}", key, rack);
+      for (const std::string& host : read_hosts(rack_key)) {
+        describe_server(add_process(Role::kServer, zone, host, rack_key), rack);
+      }
+    }
+  }
+
+  // Each service has a standby, on different pairs of hosts.
+  void read_control_plane(const std::string& zone, const std::string& key) {
+    const std::string budget = reader_.get_string("recovery_budget", "20%");
+    if (const Status status = parse_budget(budget).status(); !status.ok()) {
+      reader_.reject_value("recovery_budget", get_message(status));
+    }
+    const std::vector<std::string> hosts = read_hosts(key);
+    if (hosts.size() != 3 || !std::ranges::all_of(hosts, is_ipv4_address)) {
+      reader_.reject_value(key, "expected 3 IPv4 addresses, one for each etcd member");
+    }
+    for (std::size_t index = 0; index < hosts.size(); ++index) {
+      add_process(Role::kEtcd, zone, hosts[index], key);
+      if (index != 2) add_process(Role::kController, zone, hosts[index], key);
+      if (index != 0) {
+        add_process(Role::kPlacement, zone, hosts[index], key).settings["recovery_budget"] =
+            quote(budget);
+      }
+    }
+  }
+
+  void describe_server(ProcessSpec& server, const std::string& rack) {
+    server.rack = rack;
+    server.data_path = reader_.get_string("server.data_path");
+    server.settings = {
+        {"capacity", fmt::format("{}B", reader_.get_size("server.capacity"))},
+        {"bandwidth", fmt::format("{}B/s", reader_.get_rate("server.bandwidth"))},
+        {"shard_count",
+         std::to_string(reader_.get_integer("server.shard_count", 1, kMaxShardCount, 1))},
+        {"mtu", std::to_string(reader_.get_integer("server.mtu", 576, 65536, 1500))}};
+  }
+
+  std::vector<std::string> read_hosts(const std::string& key) {
+    std::vector<std::string> hosts = reader_.get_strings(key);
+    for (std::string& host : hosts) {
+      absl::AsciiStrToLower(&host);
+      if (is_valid_host(host)) continue;
+      reader_.reject_value(key, fmt::format("{:?} is not an IPv4 address or a DNS name of up to {} "
+                                            "characters, without a port",
+                                            host, kMaxHostLength));
+    }
+    return hosts;
+  }
+
+  ProcessSpec& add_process(Role role, const std::string& zone, const std::string& host,
+                           const std::string& key) {
+    const std::string_view role_name = get_role_name(role);
+    const std::string name = fmt::format("{}-{}", role_name, host);
+    if (!names_.insert(name).second) {
+      reader_.reject_value(key,
+                           fmt::format("{} is listed twice with the role {}", host, role_name));
+    }
+    const RolePorts ports = get_ports(role);
+    ProcessSpec& process = region_.processes.emplace_back(
+        ProcessSpec{.name = name,
+                    .role = role,
+                    .zone = zone,
+                    .config_directory = fmt::format("hosts/{}/{}", host, role_name),
+                    .host = host,
+                    .port = ports.port,
+                    .secondary_port = ports.secondary_port,
+                    .data_path = fmt::format("{}/{}", state_directory_, role_name)});
+    if (has_metrics_ && role != Role::kEtcd) {
+      process.metrics_port = kFirstMetricsPort + static_cast<int>(role);
+    }
+    return process;
+  }
+
+  ConfigReader& reader_;
+  std::string state_directory_;
+  std::string socket_directory_;
+  bool has_metrics_;
+  std::set<std::string> names_;
+  RegionSpec region_;
+};
+
+}  // namespace
+
+Result<RegionSpec> load_inventory(const std::filesystem::path& path) {
+  BULKHEAD_ASSIGN_OR_RETURN(reader, ConfigReader::open(path));
+  RegionSpec region = InventoryReader(reader).read_region();
+  BULKHEAD_RETURN_IF_ERROR(reader.finish());
+  return region;
+}
+
+}  // namespace bulkhead
