@@ -60,8 +60,8 @@ class Daemon {
   EventLoopOptions loop_options_;
   std::shared_ptr<TlsContext> tls_;
   FileDescriptor signals_;
-  Callback on_stop_;
   IoContext main_;
+  Callback on_stop_;
 };
 
 }  // namespace bulkhead

@@ -21,7 +21,7 @@ void SendQueue::append(Buffer bytes) {
 }
 
 void SendQueue::append_copy(std::span<const std::uint8_t> bytes) {
-  std::ranges::copy(bytes, append_uninitialized(bytes.size()).begin());
+  std::copy_n(bytes.data(), bytes.size(), append_uninitialized(bytes.size()).data());
 }
 
 std::span<std::uint8_t> SendQueue::append_uninitialized(std::size_t size) {

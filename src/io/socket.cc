@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 #include <sys/un.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -15,8 +16,11 @@
 namespace bulkhead {
 namespace {
 
-// Bounds the bytes that wait in the kernel, so that a healed link releases no burst.
-constexpr int kMaxUnsentKernelBytes = 128 * kKiB;
+// The bytes that wait in the kernel are bounded, so that a healed link releases no burst. The bound
+// is kUnsentTime of a connection's recent traffic, because a low one throttles a fast connection.
+constexpr Duration kUnsentTime = std::chrono::milliseconds(2);
+constexpr double kMinUnsentLimit = 128 * kKiB;
+constexpr double kMaxUnsentLimit = 4 * kMiB;
 // A connection whose peer vanished ends after kDeadPeerMilliseconds.
 constexpr int kKeepaliveIdleSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 10;
@@ -101,13 +105,19 @@ void configure_tcp_socket(int socket) {
   // Also on outgoing sockets, whose ephemeral port must not keep a restarting daemon from binding.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentKernelBytes);
+  set_unsent_limit(socket, 0);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kDeadPeerMilliseconds);
   set_option(socket, IPPROTO_TCP, kMaxRetransmissionTimeoutOption, kMaxRetransmissionMilliseconds);
   set_reset_on_close(socket, true);
+}
+
+void set_unsent_limit(int socket, double bytes_per_second) {
+  const double limit =
+      std::clamp(bytes_per_second * to_seconds(kUnsentTime), kMinUnsentLimit, kMaxUnsentLimit);
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(limit));
 }
 
 void set_reset_on_close(int socket, bool is_enabled) {

@@ -35,6 +35,8 @@ Result<std::vector<SocketAddress>> resolve_address(const HostPort& address, bool
 FileDescriptor create_socket(const SocketAddress& address);
 // Sets the options of a TCP connection. Accepted sockets inherit them from their listener.
 void configure_tcp_socket(int socket);
+// Bounds the bytes that wait in the kernel, for a connection that sends at the given rate.
+void set_unsent_limit(int socket, double bytes_per_second);
 // Whether closing `socket`, or the death of this process, discards what the peer has not received.
 void set_reset_on_close(int socket, bool is_enabled);
 bool has_unacknowledged_bytes(int socket);

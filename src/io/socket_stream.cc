@@ -15,6 +15,7 @@ constexpr std::size_t kMinDirectReceiveSize = 32 * kKiB;
 constexpr std::size_t kMaxSendSegmentCount = 256;
 // Encryption runs only this far ahead of the socket, so the peer starts decrypting early.
 constexpr std::size_t kMaxCiphertextBacklog = 256 * kKiB;
+constexpr std::size_t kRateSampleSize = 16 * kMiB;
 // Closing with unread input resets the connection, which may destroy the last response. So an
 // orderly close first discards input until the peer closes too, for at most this long.
 constexpr Duration kLingerTimeout = std::chrono::seconds(2);
@@ -321,9 +322,19 @@ void SocketStream::handle_send(int result) {
     send_error_ = -result;
     return;
   }
-  unsent_.remove_prefix(std::max(result, 0));
+  record_sent_bytes(std::max(result, 0));
   if (get_unsent_bytes() > 0 || is_close_requested_) return request_flush();
   if (state_ == State::kOpen) notify(&StreamHandlers::on_drained);
+}
+
+void SocketStream::record_sent_bytes(std::size_t size) {
+  unsent_.remove_prefix(size);
+  sample_byte_count_ += size;
+  if (sample_byte_count_ < kRateSampleSize) return;
+  const Time now = loop_.get_time();
+  const double seconds = to_seconds(now - std::exchange(sample_start_, now));
+  set_unsent_limit(socket_.get(),
+                   static_cast<double>(std::exchange(sample_byte_count_, 0)) / seconds);
 }
 
 // Closing

@@ -75,6 +75,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   Status encrypt_output(std::size_t backlog_limit);
   void start_send();
   void handle_send(int result);
+  void record_sent_bytes(std::size_t size);
   void start_lingering();
 
   void release_idle_socket();
@@ -114,6 +115,8 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   msghdr send_message_{};
   Ring::OperationId send_id_ = 0;
   int send_error_ = 0;
+  std::size_t sample_byte_count_ = 0;  // Sent since sample_start_.
+  Time sample_start_;
   bool is_flush_scheduled_ = false;
   bool is_close_requested_ = false;
 };

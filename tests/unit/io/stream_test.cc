@@ -197,6 +197,9 @@ TEST_F(StreamTest, LimitsAcceptedStreams) {
 }
 
 TEST_F(StreamTest, ResumesAcceptingAfterDescriptorExhaustion) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizers' virtual call check needs a free descriptor";
+#endif
   listen({.address = make_unix_address(directory / "s")});
   const SocketAddress address = make_unix_socket_address(directory / "s").value();
   const FileDescriptor socket = create_socket(address);
