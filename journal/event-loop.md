@@ -63,3 +63,9 @@ Aligned buffers are pooled per thread; the pool's gain was not measured separate
 Encrypted bulk transfer reaches half of the 1,930 MiB/s at which one core runs AES-128-GCM in
 OpenSSL 3.0. Each end also copies every byte once between OpenSSL and the socket buffers. Kernel TLS
 would remove that copy, but the test kernel lacks it.
+
+## Idle memory
+
+A process with 100 encrypted connection ends had 82 MiB resident just after a burst of 50 MiB, and
+17 MiB (6 MiB anonymous) seven seconds later. Every two seconds the loop frees the pooled buffers that
+went unused, and after a burst it calls `malloc_trim`.
