@@ -124,7 +124,10 @@ void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& propos
     if (proposals.size() < kMaxWaitingProposalCount) proposals.emplace_back(sender_id, proposal);
     return;
   }
-  const bool is_current = proposal.epoch() == record->epoch() && is_member(*record, sender_id);
+  // A complete candidate whose source has gone asks for a later epoch too.
+  const bool is_current =
+      proposal.epoch() == record->epoch() &&
+      (is_member(*record, sender_id) || proposal.kind() == pb::Proposal::UNSEAL);
   if (record->is_deleted() || !(is_current || is_bug_injected("rebase_proposal"))) {
     ++counters_.rejected_proposal_count;
     push_config(sender_id, id);

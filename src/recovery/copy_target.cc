@@ -14,12 +14,14 @@ constexpr Duration kCandidateLifetime = std::chrono::seconds(15);
 
 CopyTarget::CopyTarget(Runtime& runtime, Store& store, ReplicaTable& replicas,
                        InboundPeers& inbound,
-                       absl::AnyInvocable<void(const std::vector<VolumeId>&)> query_configs)
+                       absl::AnyInvocable<void(const std::vector<VolumeId>&)> query_configs,
+                       absl::AnyInvocable<void(const pb::Proposal&)> send_proposal)
     : runtime_(runtime),
       store_(store),
       replicas_(replicas),
       inbound_(inbound),
       query_configs_(std::move(query_configs)),
+      send_proposal_(std::move(send_proposal)),
       reclaim_timer_(runtime) {}
 
 void CopyTarget::handle_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
@@ -173,14 +175,25 @@ void CopyTarget::update_replica(VolumeId id) {
   }
 }
 
-// A complete candidate is never evicted: only a later config, which the query brings, releases it.
+// Only a later epoch releases a complete candidate, and its source may be gone for good.
+void CopyTarget::release_candidate(VolumeId id) {
+  const Replica* replica = replicas_.find_replica(id);
+  if (replica == nullptr || replica->role != ReplicaRole::kCandidate) return;
+  if (replica->record.completed_epoch() == 0) return replicas_.evict_candidate(id);
+  pb::Proposal proposal;
+  proposal.set_kind(pb::Proposal::UNSEAL);
+  proposal.set_volume_id(id);
+  proposal.set_epoch(replica->record.completed_epoch());
+  send_proposal_(proposal);
+}
+
 void CopyTarget::reclaim_candidates() {
   const Time now = runtime_.get_time();
   std::vector<VolumeId> abandoned_ids;
   for (const auto& [id, candidate] : candidates_) {
     if (candidate.source != 0) continue;
     abandoned_ids.push_back(id);
-    if (now - candidate.abandoned_at >= kCandidateLifetime) replicas_.evict_candidate(id);
+    if (now - candidate.abandoned_at >= kCandidateLifetime) release_candidate(id);
   }
   if (!abandoned_ids.empty()) query_configs_(abandoned_ids);
   if (!candidates_.empty()) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "protocol/membership.pb.h"
 #include "protocol/recovery.pb.h"
 #include "replication/inbound_peers.h"
 #include "replication/replica_table.h"
@@ -14,7 +15,8 @@ class CopyTarget {
  public:
   // `query_configs` asks the controller for the present configs of volumes.
   CopyTarget(Runtime& runtime, Store& store, ReplicaTable& replicas, InboundPeers& inbound,
-             absl::AnyInvocable<void(const std::vector<VolumeId>&)> query_configs);
+             absl::AnyInvocable<void(const std::vector<VolumeId>&)> query_configs,
+             absl::AnyInvocable<void(const pb::Proposal&)> send_proposal);
 
   void handle_message(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void handle_inbound_closed(NodeId node_id);
@@ -43,12 +45,14 @@ class CopyTarget {
   void send_failure(NodeId source, const pb::PeerMessage& request, pb::CopyFailure failure);
   void abandon_candidate(Candidate& candidate);
   void reclaim_candidates();
+  void release_candidate(VolumeId id);
 
   Runtime& runtime_;
   Store& store_;
   ReplicaTable& replicas_;
   InboundPeers& inbound_;
   absl::AnyInvocable<void(const std::vector<VolumeId>&)> query_configs_;
+  absl::AnyInvocable<void(const pb::Proposal&)> send_proposal_;
   std::map<VolumeId, Candidate> candidates_;
   Timer reclaim_timer_;
 };

@@ -108,8 +108,8 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
 void ReplicaTable::create_member(const pb::VolumeConfig& config) {
   pb::ReplicaRecord record;
   *record.mutable_config() = config;
-  // An empty replica is right only if this node never had one, which its peer can tell.
-  record.set_is_suspect(was_rolled_back_ || config.epoch() > 1);
+  // A member without a replica has acknowledged no write, unless its disk was rolled back.
+  record.set_is_suspect(was_rolled_back_);
   if (const auto replica = create_replica(std::move(record), Eviction::kAllCandidates);
       !replica.ok()) {
     missing_replicas_[config.volume_id()] = config;

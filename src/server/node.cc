@@ -54,8 +54,10 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
           runtime, store, replicas_, recovery_links_, lease_, options_.mtu,
           {.send_proposal = [this](const auto& proposal) { controller_.send_proposal(proposal); },
            .on_report_change = [this] { placement_.send_report_soon(); }}),
-      copy_target_(runtime, store, replicas_, inbound_recovery_,
-                   [this](const std::vector<VolumeId>& ids) { controller_.query_configs(ids); }),
+      copy_target_(
+          runtime, store, replicas_, inbound_recovery_,
+          [this](const std::vector<VolumeId>& ids) { controller_.query_configs(ids); },
+          [this](const auto& proposal) { controller_.send_proposal(proposal); }),
       clients_({runtime, store, replicas_, replicator_, repairer_, lease_}),
       controller_(
           runtime, network,
