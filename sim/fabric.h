@@ -21,7 +21,7 @@ class Socket;
 
 using HostId = std::uint32_t;
 
-// A frame at the moment it enters the sender's socket buffer.
+// A frame and its route. It is sent when it enters the socket buffer.
 struct SentFrame {
   const Identity& sender;
   const Identity& receiver;
@@ -41,6 +41,8 @@ class Fabric {
     // A healed link resumes after up to this long, like TCP's retransmission timer.
     Duration max_retransmission_delay = std::chrono::milliseconds(200);
     Duration handshake_timeout = std::chrono::seconds(10);
+    // TCP's keepalive ends a connection this long after its peer has lost power.
+    Duration keepalive_timeout = std::chrono::seconds(90);
   };
 
   Fabric(Scheduler& scheduler, Random& random) : scheduler_(scheduler), random_(random) {}
@@ -65,6 +67,11 @@ class Fabric {
   [[nodiscard]] std::uint64_t get_connect_count() const { return connect_count_; }
   void set_observer(std::function<void(const SentFrame&)> observer) {
     observer_ = std::move(observer);
+  }
+
+  // Sees each frame when the receiving process does, with the time since it was sent.
+  void set_delivery_observer(std::function<void(const SentFrame&, Duration)> observer) {
+    delivery_observer_ = std::move(observer);
   }
 
   // The rest serves the other simulated components.
@@ -105,6 +112,7 @@ class Fabric {
   std::map<std::uint64_t, std::shared_ptr<Socket>> sockets_;
   std::vector<std::shared_ptr<Socket>> stalled_sockets_;
   std::function<void(const SentFrame&)> observer_;
+  std::function<void(const SentFrame&, Duration)> delivery_observer_;
   std::uint64_t socket_count_ = 0;
   std::uint64_t frame_count_ = 0;
   std::uint64_t connect_count_ = 0;

@@ -7,7 +7,6 @@
 namespace bulkhead::sim {
 namespace {
 
-constexpr std::size_t kSectorSize = 512;
 constexpr Medium::Block kZeroBlock{};
 
 const Medium::Block& get_content(const Medium::BlockPointer& block) {
@@ -109,6 +108,7 @@ Medium::BlockPointer Medium::get_block(std::uint64_t offset) const {
 
 void Medium::set_durable_block(std::uint64_t offset, BlockPointer block) {
   if (block) {
+    if (observer_) observer_(*block);
     durable_blocks_[offset] = std::move(block);
   } else {
     durable_blocks_.erase(offset);

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -12,6 +13,9 @@
 #include "sim/world.h"
 
 namespace bulkhead::sim {
+
+// The unit that a power loss never tears.
+inline constexpr std::size_t kSectorSize = 512;
 
 // The sparse content and the faults of a block device. It outlives the processes that open it.
 // Offsets and sizes are multiples of kBlockSize.
@@ -34,6 +38,8 @@ class Medium {
     double flush_error_probability = 0;
     // The write reports success, and lands at another offset.
     double misdirected_write_probability = 0;
+    // A write below this offset is never misdirected, and none lands there.
+    std::uint64_t min_misdirected_offset = 0;
     // Operations wait while this is set.
     bool is_hung = false;
   };
@@ -51,6 +57,9 @@ class Medium {
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
   Options& get_options() { return options_; }
   Counters& get_counters() { return counters_; }
+
+  // Sees each nonzero block when it becomes durable.
+  void set_observer(std::function<void(const Block&)> observer) { observer_ = std::move(observer); }
 
   // Each cached sector keeps any content that it has had since it was last durable. Destroy the
   // SimDisk first, so that its writes in flight take part.
@@ -90,6 +99,7 @@ class Medium {
   std::uint64_t size_;
   Options options_;
   Counters counters_;
+  std::function<void(const Block&)> observer_;
   Snapshot durable_blocks_;
   absl::btree_map<std::uint64_t, std::vector<CachedVersion>> cached_blocks_;
   absl::btree_set<std::uint64_t> unreadable_offsets_;

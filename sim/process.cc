@@ -14,6 +14,7 @@ Process::Process(World& world, Identity identity)
       identity_(std::move(identity)),
       host_(world.get_fabric().get_host(identity_.name)),
       random_(world.get_random().draw()),
+      group_{.name = identity_.name},
       clock_origin_(random_.draw_duration(1h, 1000h)) {
   world_.get_fabric().set_powered(host_, true);
 }

@@ -33,6 +33,8 @@ class Process final : public Runtime, public Network {
   [[nodiscard]] bool is_crashed() const { return is_crashed_; }
   [[nodiscard]] bool is_paused() const { return group_.is_suspended; }
 
+  // Attributes the rest of the current event to this process.
+  void enter() { world_.set_running_group(&group_); }
   // Like schedule(), with `delay` in true time.
   TimerId post(Duration delay, Callback callback);
 

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <iterator>
+#include <numeric>
+#include <span>
 
 #include "common/types.h"
 
@@ -31,6 +33,14 @@ class Random {
   // Uniform in [0, 1).
   double draw_fraction() { return static_cast<double>(draw() >> 11) * 0x1p-53; }
   bool draw_chance(double probability) { return probability > 0 && draw_fraction() < probability; }
+
+  // At least one weight is positive.
+  std::size_t draw_weighted_index(std::span<const std::uint64_t> weights) {
+    std::uint64_t rest = draw_below(std::reduce(weights.begin(), weights.end()));
+    std::size_t index = 0;
+    for (; rest >= weights[index]; ++index) rest -= weights[index];
+    return index;
+  }
 
   template <typename Container>
   auto& draw_element(Container& container) {

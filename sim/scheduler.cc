@@ -32,6 +32,7 @@ void Scheduler::cancel(EventId id) {
 }
 
 void Scheduler::cancel_group(const Group* group) {
+  if (running_group_ == group) running_group_ = nullptr;
   // Destroying a callback may schedule events, which invalidates iterators.
   for (std::size_t index = 0; index < slots_.size(); ++index) {  // NOLINT(modernize-loop-convert)
     if (slots_[index].group == group) cancel(slots_[index].id);
@@ -77,7 +78,9 @@ bool Scheduler::run_next_event(Duration deadline) {
     now_ = time;
     ++event_count_;
     add_to_digest(time.count() ^ id);
+    running_group_ = slot.group;
     release_slot(id)();
+    running_group_ = nullptr;
     return true;
   }
   now_ = deadline;

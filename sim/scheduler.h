@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <queue>
+#include <string>
 #include <vector>
 
 #include "common/types.h"
@@ -17,6 +18,7 @@ class Scheduler {
 
   // Events that are suspended or cancelled together, such as those of one process.
   struct Group {
+    std::string name;
     bool is_suspended = false;
     std::vector<EventId> deferred_ids;
   };
@@ -32,6 +34,10 @@ class Scheduler {
   // A hash of the time and id of every event so far, to check determinism.
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
   void add_to_digest(std::uint64_t value) { digest_ = (digest_ ^ value) * 0x100000001b3; }
+
+  // For traces: the group on whose behalf the current event runs, or null.
+  [[nodiscard]] const Group* get_running_group() const { return running_group_; }
+  void set_running_group(const Group* group) { running_group_ = group; }
 
   // Returns a nonzero id.
   EventId schedule(Duration delay, Callback callback, Group* group = nullptr);
@@ -62,6 +68,7 @@ class Scheduler {
   bool run_next_event(Duration deadline);
 
   Duration now_{};
+  const Group* running_group_ = nullptr;
   std::uint64_t scheduled_count_ = 0;
   std::uint64_t event_count_ = 0;
   std::uint64_t digest_ = 0;

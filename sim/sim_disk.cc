@@ -1,5 +1,6 @@
 #include "sim/sim_disk.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/check.h"
@@ -119,11 +120,13 @@ Status SimDisk::execute_write(const Operation& operation) {
     return absl::DataLossError("write: Input/output error");
   }
   std::uint64_t offset = operation.offset;
-  if (random_.draw_chance(options.misdirected_write_probability)) {
+  if (offset >= options.min_misdirected_offset &&
+      random_.draw_chance(options.misdirected_write_probability)) {
     ++counters.misdirected_write_count;
     // Most of a sparse disk is unused, so aim at a block that holds data.
     const Medium::Snapshot& blocks = medium_.get_snapshot();
-    offset = std::min(blocks.empty() ? 0 : random_.draw_element(blocks).first, get_size() - size);
+    offset = blocks.empty() ? 0 : random_.draw_element(blocks).first;
+    offset = std::clamp(offset, options.min_misdirected_offset, get_size() - size);
   }
   for (const Buffer& buffer : operation.buffers) {
     medium_.write(offset, buffer.as_span(), operation.kind == Kind::kDurableWrite);

@@ -147,7 +147,9 @@ void Socket::close() {
   if (peer != nullptr && fabric_.hosts_[host_].is_powered) {
     peer->enqueue_incoming({.is_end_of_stream = true});
   } else if (peer != nullptr) {
-    // Nothing is retransmitted after a power loss. The peer learns of it only by sending.
+    // After a power loss nothing is retransmitted, and the peer is not told.
+    peer->schedule_failure(fabric_.options_.keepalive_timeout,
+                           absl::UnavailableError("connection timed out"));
     auto& packets = peer->incoming_packets_;
     packets.resize(fabric_.random_.draw_between(peer->arrived_count_, packets.size()));
     peer->incoming_bytes_ = 0;
@@ -207,6 +209,7 @@ void Socket::enqueue_incoming(Packet packet) {
   link_idle_time_ =
       std::max(link_idle_time_, now) +
       from_seconds(static_cast<double>(packet.get_size()) / fabric_.options_.bytes_per_second);
+  packet.sending_time = now;
   packet.arrival_time = link_idle_time_ + fabric_.options_.latency.draw(fabric_.random_);
   incoming_bytes_ += packet.get_size();
   if (!is_delivery_pending_) schedule_delivery(packet.arrival_time - now);
@@ -256,11 +259,17 @@ void Socket::dispatch() {
       process_->post({}, [self = shared_from_this()] { self->dispatch(); });
       break;
     }
+    process_->enter();
     Packet packet = std::move(incoming_packets_.front());
     incoming_packets_.pop_front();
     --arrived_count_;
     incoming_bytes_ -= packet.get_size();
     if (packet.is_end_of_stream) return fail(absl::UnavailableError("connection closed by peer"));
+    if (fabric_.delivery_observer_) {
+      fabric_.delivery_observer_({peer_identity_, process_->get_identity(), listen_address_,
+                                  !is_accepted_, packet.get_frame()},
+                                 fabric_.scheduler_.get_time() - packet.sending_time);
+    }
     packet.payload = copy_payload(packet.payload, fabric_.random_);
     if (handlers_.on_frame) handlers_.on_frame(packet.get_frame());
   }

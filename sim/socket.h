@@ -32,6 +32,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   struct Packet {
     std::string message;
     Buffer payload;
+    Duration sending_time{};
     Duration arrival_time{};
     bool is_end_of_stream = false;
 
