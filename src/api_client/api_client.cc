@@ -71,20 +71,20 @@ Result<std::unique_ptr<ApiClient>> ApiClient::create(const ClientConfig& config,
   return client;
 }
 
-Result<json> ApiClient::call(const ApiCall& api_call) {
-  return std::move(call_in_parallel({api_call}, limits_).front());
+Result<json> ApiClient::call(const ApiRequest& api_request) {
+  return std::move(call_in_parallel({api_request}, limits_).front());
 }
 
-Result<json> ApiClient::probe(const ApiCall& api_call) {
-  return std::move(call_in_parallel({api_call}, kProbeLimits).front());
+Result<json> ApiClient::probe(const ApiRequest& api_request) {
+  return std::move(call_in_parallel({api_request}, kProbeLimits).front());
 }
 
-std::vector<Result<json>> ApiClient::call_in_parallel(const std::vector<ApiCall>& api_calls,
+std::vector<Result<json>> ApiClient::call_in_parallel(const std::vector<ApiRequest>& api_requests,
                                                       const RetryLimits& limits) {
   std::deque<PendingCall> pending_calls;
-  pending_count_ = api_calls.size();
-  for (const ApiCall& api_call : api_calls) {
-    pending_calls.push_back({.request = make_request(api_call),
+  pending_count_ = api_requests.size();
+  for (const ApiRequest& api_request : api_requests) {
+    pending_calls.push_back({.request = make_request(api_request),
                              .policy = RetryPolicy(limits, clients_.size(), loop_->get_time()),
                              .client_index = preferred_index_});
     start_attempt(pending_calls.back());
@@ -96,17 +96,17 @@ std::vector<Result<json>> ApiClient::call_in_parallel(const std::vector<ApiCall>
   return results;
 }
 
-HttpRequest ApiClient::make_request(const ApiCall& api_call) const {
-  HttpRequest request{.method = api_call.method,
-                      .target = api_call.target,
+HttpRequest ApiClient::make_request(const ApiRequest& api_request) const {
+  HttpRequest request{.method = api_request.method,
+                      .target = api_request.target,
                       .headers = {{"Authorization", "Bearer " + config_.token}}};
-  if (api_call.method != "GET") {
+  if (api_request.method != "GET") {
     request.headers.emplace_back("Idempotency-Key",
                                  absl::BytesToHexString(generate_random_bytes(16)));
   }
-  if (!api_call.body.is_null()) {
+  if (!api_request.body.is_null()) {
     request.headers.emplace_back("Content-Type", "application/json");
-    request.body = api_call.body.dump(-1, ' ', false, json::error_handler_t::replace);
+    request.body = api_request.body.dump(-1, ' ', false, json::error_handler_t::replace);
   }
   return request;
 }

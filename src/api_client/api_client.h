@@ -12,7 +12,7 @@
 
 namespace bulkhead {
 
-struct ApiCall {
+struct ApiRequest {
   std::string method;
   std::string target;
   nlohmann::json body;  // Null for none.
@@ -31,11 +31,11 @@ class ApiClient {
   static Result<std::unique_ptr<ApiClient>> create(const ClientConfig& config,
                                                    const RetryLimits& limits);
 
-  Result<nlohmann::json> call(const ApiCall& api_call);
+  Result<nlohmann::json> call(const ApiRequest& api_request);
   // For information that is not worth a long wait: one attempt, within kProbeLimits.
-  Result<nlohmann::json> probe(const ApiCall& api_call);
-  // Returns the results in the order of `api_calls`.
-  std::vector<Result<nlohmann::json>> call_in_parallel(const std::vector<ApiCall>& api_calls,
+  Result<nlohmann::json> probe(const ApiRequest& api_request);
+  // Returns the results in the order of `api_requests`.
+  std::vector<Result<nlohmann::json>> call_in_parallel(const std::vector<ApiRequest>& api_requests,
                                                        const RetryLimits& limits);
 
   [[nodiscard]] const RetryLimits& get_limits() const { return limits_; }
@@ -45,7 +45,7 @@ class ApiClient {
  private:
   struct PendingCall;
 
-  [[nodiscard]] HttpRequest make_request(const ApiCall& api_call) const;
+  [[nodiscard]] HttpRequest make_request(const ApiRequest& api_request) const;
   void start_attempt(PendingCall& pending);
   void handle_response(PendingCall& pending, const Result<HttpResponse>& response);
 

@@ -9,7 +9,7 @@ namespace {
 
 using nlohmann::json;
 
-Result<std::unique_ptr<AgentClient>> connect_to_agent(const Session& session) {
+Result<std::unique_ptr<AgentClient>> connect_to_agent(const CliSession& session) {
   if (session.config.agent_socket.empty()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the client configuration has no `agent_socket`\nSet it to control.sock in "
@@ -19,7 +19,7 @@ Result<std::unique_ptr<AgentClient>> connect_to_agent(const Session& session) {
 }
 
 // The agent goes first, so that requests in progress complete before the attachment ends.
-Result<json> detach_from_this_host(const Session& session) {
+Result<json> detach_from_this_host(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kRefuse));
   BULKHEAD_ASSIGN_OR_RETURN(agent, connect_to_agent(session));
   BULKHEAD_ASSIGN_OR_RETURN(host, agent->get_host_name());
@@ -29,14 +29,14 @@ Result<json> detach_from_this_host(const Session& session) {
 
 // Involves no agent, since the attached one may be dead or hung. It learns of the end of its
 // attachment from the servers.
-Result<json> detach_by_force(const Session& session) {
+Result<json> detach_by_force(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kRefuse));
   return session.api.call({"POST", target + "/detach", {{"force", true}}});
 }
 
 }  // namespace
 
-Status attach_volume(const Session& session) {
+Status attach_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kAccept));
   BULKHEAD_ASSIGN_OR_RETURN(agent, connect_to_agent(session));
   BULKHEAD_ASSIGN_OR_RETURN(host, agent->get_host_name());
@@ -58,7 +58,7 @@ Status attach_volume(const Session& session) {
   return print_result(session.arguments, result, exported->nbd_uri);
 }
 
-Status detach_volume(const Session& session) {
+Status detach_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(volume, session.arguments.has("--force")
                                         ? detach_by_force(session)
                                         : detach_from_this_host(session));

@@ -5,7 +5,7 @@
 namespace bulkhead {
 
 // The volume commands that involve both the API and this host's agent.
-Status attach_volume(const Session& session);
-Status detach_volume(const Session& session);
+Status attach_volume(const CliSession& session);
+Status detach_volume(const CliSession& session);
 
 }  // namespace bulkhead

@@ -17,7 +17,7 @@ bool is_budget_at_minimum(const json& status) {
   return status.at("budget_bytes_per_second") <= status.at("rejoin_bytes_per_second");
 }
 
-Status show_recovery_status(const Session& session) {
+Status show_recovery_status(const CliSession& session) {
   int entry_limit = 20;
   BULKHEAD_RETURN_IF_ERROR(
       session.arguments.parse_into("--entries", make_integer_parser(0, 1000), entry_limit));
@@ -27,7 +27,7 @@ Status show_recovery_status(const Session& session) {
   return print_result(session.arguments, status, format_recovery_status);
 }
 
-Status set_recovery_budget(const Session& session) {
+Status set_recovery_budget(const CliSession& session) {
   const std::string budget = session.arguments.get_text("BUDGET");
   BULKHEAD_RETURN_IF_ERROR(parse_budget(budget).status());
   BULKHEAD_ASSIGN_OR_RETURN(
@@ -46,19 +46,19 @@ Status set_recovery_budget(const Session& session) {
   return print_result(session.arguments, status, text);
 }
 
-Status change_settings(const Session& session, const json& settings, const std::string& text) {
+Status change_settings(const CliSession& session, const json& settings, const std::string& text) {
   BULKHEAD_ASSIGN_OR_RETURN(
       status, session.api.call({"PATCH", session.get_zone_target("/recovery"), settings}));
   return print_result(session.arguments, status, text);
 }
 
-Status pause_recovery(const Session& session) {
+Status pause_recovery(const CliSession& session) {
   return change_settings(
       session, {{"is_paused", true}},
       "Recovery is paused. Writes to a degraded volume wait until its other server returns.");
 }
 
-Status resume_recovery(const Session& session) {
+Status resume_recovery(const CliSession& session) {
   return change_settings(session, {{"is_paused", false}}, "Recovery is running.");
 }
 
@@ -75,7 +75,7 @@ Result<double> parse_percentage(const std::string& text) {
                     text);
 }
 
-Status configure_recovery(const Session& session) {
+Status configure_recovery(const CliSession& session) {
   const Arguments& arguments = session.arguments;
   BULKHEAD_ASSIGN_OR_RETURN(status,
                             session.api.call({"GET", session.get_zone_target("/recovery")}));
@@ -95,7 +95,7 @@ Status configure_recovery(const Session& session) {
            {"Server cap", fmt::format("{:g}%", 100 * settings.value("server_cap", 0.0))}}));
 }
 
-Status prioritize_volume(const Session& session) {
+Status prioritize_volume(const CliSession& session) {
   const bool is_prioritized = !session.arguments.has("--undo");
   BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kAccept));
   BULKHEAD_ASSIGN_OR_RETURN(

@@ -18,7 +18,7 @@ const json* find_by_name(const json& objects, const std::string& name) {
   return match == objects.end() ? nullptr : &*match;
 }
 
-std::string get_server_target(const Session& session) {
+std::string get_server_target(const CliSession& session) {
   return session.get_zone_target("/servers/" +
                                  encode_url_component(session.arguments.get_text("SERVER")));
 }
@@ -38,7 +38,7 @@ std::string format_server_list(const json& list) {
 }
 
 // The modes come from placement, and are null while it does not answer.
-Status list_servers(const Session& session) {
+Status list_servers(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
   const auto recovery = session.api.probe({"GET", session.get_zone_target("/recovery")});
   for (json& server : list.at("servers")) {
@@ -51,7 +51,7 @@ Status list_servers(const Session& session) {
 }
 
 // As the controller sees it, so its replica counts are those of committed configurations.
-Result<json> fetch_server(const Session& session) {
+Result<json> fetch_server(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
   const std::string name = session.arguments.get_text("SERVER");
   if (const json* server = find_by_name(list.at("servers"), name)) return *server;
@@ -61,7 +61,7 @@ Result<json> fetch_server(const Session& session) {
       session.get_zone(), name);
 }
 
-std::string describe_queue(const Session& session) {
+std::string describe_queue(const CliSession& session) {
   const auto recovery = session.api.probe({"GET", session.get_zone_target("/recovery")});
   if (!recovery.ok()) return "; placement does not answer";
   std::string text;
@@ -72,7 +72,7 @@ std::string describe_queue(const Session& session) {
 }
 
 // Reports progress until the server has no primary, and with `includes_mirrors` no replica.
-Result<json> wait_for_evacuation(const Session& session, bool includes_mirrors) {
+Result<json> wait_for_evacuation(const CliSession& session, bool includes_mirrors) {
   for (std::string last_progress;; std::this_thread::sleep_for(kPollInterval)) {
     BULKHEAD_ASSIGN_OR_RETURN(server, fetch_server(session));
     std::size_t count = server.at("primary_count");
@@ -85,7 +85,7 @@ Result<json> wait_for_evacuation(const Session& session, bool includes_mirrors) 
   }
 }
 
-Status change_mode(const Session& session, const std::string& mode, const std::string& outcome) {
+Status change_mode(const CliSession& session, const std::string& mode, const std::string& outcome) {
   BULKHEAD_ASSIGN_OR_RETURN(server, fetch_server(session));
   BULKHEAD_RETURN_IF_ERROR(
       session.api.call({"PUT", get_server_target(session) + "/mode", {{"mode", mode}}}).status());
@@ -100,22 +100,22 @@ Status change_mode(const Session& session, const std::string& mode, const std::s
                                   should_wait ? outcome : "has the mode " + mode + "."));
 }
 
-Status drain_server(const Session& session) {
+Status drain_server(const CliSession& session) {
   return change_mode(session, "draining",
                      "has no replica left. Stop it, and run `bulkhead server remove`.");
 }
 
-Status start_maintenance(const Session& session) {
+Status start_maintenance(const CliSession& session) {
   return change_mode(session, "maintenance",
                      "is the primary of no volume. While it is stopped, writes to its mirrors "
                      "wait for its return or for a copy.");
 }
 
-Status resume_server(const Session& session) {
+Status resume_server(const CliSession& session) {
   return change_mode(session, "in_service", "is in service.");
 }
 
-Status remove_server(const Session& session) {
+Status remove_server(const CliSession& session) {
   const std::string query = session.arguments.has("--force") ? "?force=true" : "";
   BULKHEAD_RETURN_IF_ERROR(
       session.api.call({"DELETE", get_server_target(session) + query}).status());

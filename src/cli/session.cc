@@ -20,7 +20,7 @@ Result<ClientConfig> load_selected_config(const Arguments& arguments) {
 }
 
 Status run_in_session(const Arguments& arguments,
-                      const std::function<Status(const Session&)>& run) {
+                      const std::function<Status(const CliSession&)>& run) {
   RetryLimits limits;
   BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--timeout", parse_duration, limits.timeout));
   BULKHEAD_RETURN_IF_ERROR(
@@ -34,15 +34,15 @@ Status run_in_session(const Arguments& arguments,
 
 }  // namespace
 
-std::string Session::get_zone() const {
+std::string CliSession::get_zone() const {
   return absl::AsciiStrToLower(arguments.get_text("--zone"));
 }
 
-std::string Session::get_zone_target(std::string_view suffix) const {
+std::string CliSession::get_zone_target(std::string_view suffix) const {
   return make_zone_target(get_zone(), suffix);
 }
 
-Command make_api_command(Command command, std::function<Status(const Session&)> run) {
+Command make_api_command(Command command, std::function<Status(const CliSession&)> run) {
   using enum Parameter::Kind;
   command.parameters.insert(
       command.parameters.end(),

@@ -10,7 +10,7 @@
 namespace bulkhead {
 
 // What a command that calls the API works with.
-struct Session {
+struct CliSession {
   const Arguments& arguments;
   const ClientConfig& config;
   ApiClient& api;
@@ -23,7 +23,7 @@ struct Session {
 
 // Completes `command` with the parameters that all API commands share, and with a run function
 // that opens a session for `run`.
-Command make_api_command(Command command, std::function<Status(const Session&)> run);
+Command make_api_command(Command command, std::function<Status(const CliSession&)> run);
 
 // The required --zone.
 Parameter make_zone_parameter();

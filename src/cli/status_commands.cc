@@ -42,7 +42,7 @@ std::string format_region_status(const json& status) {
   return format_table(rows) + errors;
 }
 
-Status show_region_status(const Session& session) {
+Status show_region_status(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(status, session.api.call({"GET", "/v1/status"}));
   return print_result(session.arguments, status, format_region_status);
 }

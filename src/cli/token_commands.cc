@@ -25,7 +25,7 @@ std::string format_claims(const json& claims) {
                        {"Size per zone", size == 0 ? "" : format_size(size)}});
 }
 
-Status issue_token(const Session& session) {
+Status issue_token(const CliSession& session) {
   const Arguments& arguments = session.arguments;
   Duration lifetime = std::chrono::days(30);
   int volume_count = 0;
@@ -44,12 +44,12 @@ Status issue_token(const Session& session) {
   return print_result(arguments, issued, format_field(issued, "token"));
 }
 
-Status show_token(const Session& session) {
+Status show_token(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(claims, session.api.call({"GET", "/v1/tokens/self"}));
   return print_result(session.arguments, claims, format_claims);
 }
 
-Status revoke_token(const Session& session) {
+Status revoke_token(const CliSession& session) {
   const std::string id = session.arguments.get_text("ID");
   BULKHEAD_ASSIGN_OR_RETURN(revocation,
                             session.api.call({"DELETE", "/v1/tokens/" + encode_url_component(id)}));

@@ -83,7 +83,7 @@ std::string format_volume_list(const json& list) {
   return format_table(rows);
 }
 
-Status create_volume(const Session& session) {
+Status create_volume(const CliSession& session) {
   const Arguments& arguments = session.arguments;
   json body{{"name", arguments.get_text("NAME")}, {"limits", json::object()}};
   BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--size", parse_volume_size, body["size_bytes"]));
@@ -93,7 +93,7 @@ Status create_volume(const Session& session) {
   return print_result(arguments, volume, format_volume);
 }
 
-Status list_volumes(const Session& session) {
+Status list_volumes(const CliSession& session) {
   std::string target = "/v1/volumes?page_size=1000";
   if (session.arguments.has("--zone"))
     target += "&zone=" + encode_url_component(session.get_zone());
@@ -114,7 +114,7 @@ Status list_volumes(const Session& session) {
                       format_volume_list);
 }
 
-Status show_volume(const Session& session) {
+Status show_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kAccept));
   return print_result(session.arguments, volume, format_volume);
 }
@@ -141,7 +141,7 @@ std::string format_explanation(const json& explanation) {
   return text;
 }
 
-Status explain_volume(const Session& session) {
+Status explain_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kAccept));
   BULKHEAD_ASSIGN_OR_RETURN(explanation, session.api.call({"GET", target + "/explanation"}));
   return print_result(session.arguments, explanation, format_explanation);
@@ -174,7 +174,7 @@ Status export_volume(const Arguments& arguments) {
                     summary.bad_blocks.front());
 }
 
-Status resize_volume(const Session& session) {
+Status resize_volume(const CliSession& session) {
   json body;
   BULKHEAD_RETURN_IF_ERROR(
       session.arguments.parse_into("--size", parse_volume_size, body["size_bytes"]));
@@ -183,7 +183,7 @@ Status resize_volume(const Session& session) {
   return print_result(session.arguments, volume, format_volume);
 }
 
-Status set_volume_limits(const Session& session) {
+Status set_volume_limits(const CliSession& session) {
   if (!session.arguments.has("--iops") && !session.arguments.has("--bandwidth")) {
     return make_error(StatusCode::kInvalidArgument,
                       "no limit is given\nPass --iops, --bandwidth or both.");
@@ -195,7 +195,7 @@ Status set_volume_limits(const Session& session) {
   return print_result(session.arguments, volume, format_volume);
 }
 
-Status delete_volume(const Session& session) {
+Status delete_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kRefuse));
   BULKHEAD_RETURN_IF_ERROR(session.api.call({"DELETE", get_volume_target(volume)}).status());
   const json result{

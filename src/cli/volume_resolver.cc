@@ -24,7 +24,7 @@ std::string make_name_target(std::string_view zone, std::string_view name) {
 Status ask_unanswered_zones(ApiClient& api, const std::string& name, const RetryLimits& limits,
                             NameSearch& search) {
   const std::vector<std::string> zones = std::exchange(search.unanswered_zones, {});
-  std::vector<ApiCall> calls;
+  std::vector<ApiRequest> calls;
   calls.reserve(zones.size());
   for (const std::string& zone : zones) calls.push_back({"GET", make_name_target(zone, name)});
   const auto results = api.call_in_parallel(calls, limits);
@@ -80,7 +80,7 @@ Result<json> search_zones(ApiClient& api, const std::string& name, UncertainName
 }
 
 // Empty for a bare name.
-std::string find_direct_target(const Session& session) {
+std::string find_direct_target(const CliSession& session) {
   const std::string name = session.arguments.get_text("NAME");
   if (parse_volume_id(name).ok()) return "/v1/volumes/" + encode_url_component(name);
   if (const std::size_t slash = name.find('/'); slash != std::string::npos) {
@@ -99,13 +99,13 @@ Parameter make_zone_filter_parameter() {
   return {"--zone", Parameter::Kind::kOptional, "ZONE", "Look only in this zone"};
 }
 
-Result<std::string> resolve_volume(const Session& session, UncertainName uncertain_name) {
+Result<std::string> resolve_volume(const CliSession& session, UncertainName uncertain_name) {
   if (std::string target = find_direct_target(session); !target.empty()) return target;
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, uncertain_name));
   return get_volume_target(volume);
 }
 
-Result<json> fetch_volume(const Session& session, UncertainName uncertain_name) {
+Result<json> fetch_volume(const CliSession& session, UncertainName uncertain_name) {
   const std::string target = find_direct_target(session);
   if (!target.empty()) return session.api.call({"GET", target});
   return search_zones(session.api, session.arguments.get_text("NAME"), uncertain_name);

@@ -15,8 +15,8 @@ enum class UncertainName { kAccept, kRefuse };
 
 // Returns the API target of the volume that the argument NAME denotes: an id, ZONE/NAME, or a name
 // that only one zone has (or that --zone qualifies).
-Result<std::string> resolve_volume(const Session& session, UncertainName uncertain_name);
-Result<nlohmann::json> fetch_volume(const Session& session, UncertainName uncertain_name);
+Result<std::string> resolve_volume(const CliSession& session, UncertainName uncertain_name);
+Result<nlohmann::json> fetch_volume(const CliSession& session, UncertainName uncertain_name);
 
 // The target and the ZONE/NAME of a Volume or Attachment object.
 std::string get_volume_target(const nlohmann::json& volume);
