@@ -27,13 +27,13 @@ Result<ZoneClient*> ApiContext::find_zone(std::string_view name) {
   return &zone->second;
 }
 
-Result<ZoneClient*> ApiCall::find_path_zone() const {
+Result<ZoneClient*> RoutedCall::find_path_zone() const {
   return context.find_zone(path_parameters.at("zone"));
 }
 
-Result<std::uint32_t> ApiCall::get_query_count(std::string_view key, std::uint32_t minimum,
-                                               std::uint32_t maximum,
-                                               std::uint32_t default_value) const {
+Result<std::uint32_t> RoutedCall::get_query_count(std::string_view key, std::uint32_t minimum,
+                                                  std::uint32_t maximum,
+                                                  std::uint32_t default_value) const {
   const auto parameter = query.find(key);
   if (parameter == query.end()) return default_value;
   std::uint32_t value = 0;
@@ -44,7 +44,7 @@ Result<std::uint32_t> ApiCall::get_query_count(std::string_view key, std::uint32
                     parameter->second, minimum, maximum);
 }
 
-pb::ControllerRequest ApiCall::make_controller_request() const {
+pb::ControllerRequest RoutedCall::make_controller_request() const {
   pb::ControllerRequest result;
   result.set_tenant(claims.tenant);
   result.set_is_operator(claims.is_operator);
@@ -59,11 +59,11 @@ pb::ControllerRequest ApiCall::make_controller_request() const {
   return result;
 }
 
-CallTicket ApiCall::make_ticket(CallPriority priority) const {
+CallTicket RoutedCall::make_ticket(CallPriority priority) const {
   return {claims.tenant, priority, deadline};
 }
 
-CallTicket ApiCall::make_short_ticket() const {
+CallTicket RoutedCall::make_short_ticket() const {
   CallTicket ticket = make_ticket();
   ticket.deadline = std::min(deadline, context.runtime.get_time() + kShortTimeout);
   return ticket;

@@ -26,7 +26,7 @@ struct ApiContext {
 };
 
 // A routed and authorized request.
-struct ApiCall {
+struct RoutedCall {
   using Parameters = std::map<std::string, std::string, std::less<>>;
 
   ApiContext& context;
@@ -37,7 +37,7 @@ struct ApiCall {
   Time deadline;
   std::string idempotency_key;  // Empty if the caller sent none.
   std::string subject_id;       // The volume or token that the call created or changed.
-  absl::AnyInvocable<void(ApiCall&, Result<HttpResponse>)> on_finished;
+  absl::AnyInvocable<void(RoutedCall&, Result<HttpResponse>)> on_finished;
 
   // Call one of these, once.
   void respond(const JsonView& body, int http_status = 200) {
@@ -56,7 +56,7 @@ struct ApiCall {
   [[nodiscard]] CallTicket make_short_ticket() const;
 };
 
-using CallPointer = std::shared_ptr<ApiCall>;
+using CallPointer = std::shared_ptr<RoutedCall>;
 
 // Returns a completion that fails `call` with an error, and passes a reply to `on_reply`.
 template <typename Function>

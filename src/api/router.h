@@ -23,7 +23,7 @@ class Router {
  public:
   struct Match {
     const Route* route = nullptr;  // Null if the path or the method is unknown.
-    ApiCall::Parameters path_parameters;
+    RoutedCall::Parameters path_parameters;
     std::vector<std::string_view> other_methods;  // Of the path, if `route` is null.
   };
 

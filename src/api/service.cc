@@ -39,6 +39,11 @@ Result<Duration> read_timeout(const HttpRequest& request) {
   return std::min<Duration>(std::chrono::milliseconds(milliseconds), ApiService::kMaxTimeout);
 }
 
+// No valid request has a secret in its target or body, but one may have a token there by mistake.
+std::string quote_request_text(const std::string& text) {
+  return text.substr(0, std::min(kMaxAuditedTextLength, find_token(text)));
+}
+
 HttpResponse make_routing_error(const HttpRequest& request, const Router::Match& match) {
   if (match.other_methods.empty()) {
     return make_error_response(make_http_error(404, fmt::format("no path {}", request.target)));
@@ -74,10 +79,10 @@ void ApiService::handle_request(HttpRequest request, HttpResponder responder) {
   Router::Match match = router_.match_request(request.method, target->segments);
   if (!match.route) return responder(make_routing_error(request, match));
 
-  const auto call = std::make_shared<ApiCall>(ApiCall{
+  const auto call = std::make_shared<RoutedCall>(RoutedCall{
       context_, std::move(request), std::move(match.path_parameters), std::move(target->query)});
   call->on_finished = [this, responder = std::move(responder)](
-                          const ApiCall& finished_call, Result<HttpResponse> result) mutable {
+                          const RoutedCall& finished_call, Result<HttpResponse> result) mutable {
     finish_call(finished_call, std::move(result), std::move(responder));
   };
   if (const Status status = start_call(*match.route, call); !status.ok()) call->fail(status);
@@ -119,7 +124,7 @@ Result<TokenClaims> ApiService::authenticate_request(const HttpRequest& request)
   return claims;
 }
 
-void ApiService::finish_call(const ApiCall& call, Result<HttpResponse> result,
+void ApiService::finish_call(const RoutedCall& call, Result<HttpResponse> result,
                              HttpResponder responder) {
   if (result.ok()) {
     audit_call(call, result->status);
@@ -144,19 +149,15 @@ void ApiService::finish_call(const ApiCall& call, Result<HttpResponse> result,
       });
 }
 
-void ApiService::audit_call(const ApiCall& call, int http_status) {
+void ApiService::audit_call(const RoutedCall& call, int http_status) {
   if (call.request.method == "GET" || !write_audit_record_) return;
-  // No valid request has a secret in its target or body. An invalid one may, by mistake.
-  const auto quote_request = [&](const std::string& text) {
-    return http_status == 400 ? JsonView() : JsonView(text.substr(0, kMaxAuditedTextLength));
-  };
   write_audit_record_(format_json({{"time", format_wall_time(context_.runtime.get_wall_time())},
                                    {"tenant", call.claims.tenant},
                                    {"token_id", call.claims.id},
                                    {"peer", call.request.peer_address},
                                    {"method", call.request.method},
-                                   {"target", quote_request(call.request.target)},
-                                   {"body", quote_request(call.request.body)},
+                                   {"target", quote_request_text(call.request.target)},
+                                   {"body", quote_request_text(call.request.body)},
                                    {"status", http_status},
                                    {"subject_id", call.subject_id}}));
 }

@@ -35,8 +35,8 @@ class ApiService {
  private:
   Status start_call(const Route& route, const CallPointer& call);
   [[nodiscard]] Result<TokenClaims> authenticate_request(const HttpRequest& request) const;
-  void finish_call(const ApiCall& call, Result<HttpResponse> result, HttpResponder responder);
-  void audit_call(const ApiCall& call, int http_status);
+  void finish_call(const RoutedCall& call, Result<HttpResponse> result, HttpResponder responder);
+  void audit_call(const RoutedCall& call, int http_status);
 
   ApiContext context_;
   Router router_;

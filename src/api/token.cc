@@ -63,6 +63,11 @@ Status check_token_id(std::string_view id) {
                     2 * kTokenIdSize);
 }
 
+std::size_t find_token(std::string_view text) {
+  // The claims begin with `["`, which base64 encodes as "Wy".
+  return text.find(std::string(kTokenPrefix) + "Wy");
+}
+
 std::string TokenKeys::generate_key() {
   return absl::BytesToHexString(generate_random_bytes(kKeySize));
 }

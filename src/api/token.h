@@ -26,6 +26,8 @@ struct TokenClaims {
 
 std::string generate_token_id();
 Status check_token_id(std::string_view id);
+// The offset of the first token in `text`, or npos.
+std::size_t find_token(std::string_view text);
 
 // The keys that sign tokens, one per line of the key file. The first signs and all verify, so a
 // key can be replaced without downtime.

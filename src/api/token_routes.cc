@@ -11,7 +11,7 @@ constexpr std::uint64_t kSecondsPerDay = 86'400;
 constexpr std::uint64_t kDefaultLifetimeSeconds = 30 * kSecondsPerDay;
 constexpr std::uint64_t kMaxLifetimeSeconds = 3650 * kSecondsPerDay;
 
-Result<TokenClaims> read_claims(const ApiCall& call) {
+Result<TokenClaims> read_claims(const RoutedCall& call) {
   JsonReader body = JsonReader::parse(call.request.body);
   TokenClaims claims{.id = generate_token_id(), .tenant = body.get_string("tenant")};
   body.record_error(check_name("tenant", claims.tenant));
@@ -41,7 +41,7 @@ Result<TokenClaims> read_claims(const ApiCall& call) {
 }
 
 // Otherwise a revoked operator could use an instance that has just started.
-Status check_revocations_are_known(const ApiCall& call) {
+Status check_revocations_are_known(const RoutedCall& call) {
   if (call.context.revocations->has_read_most_zones()) return {};
   return make_shed_error(StatusCode::kUnavailable,
                          "most zones have not answered since this API instance started");
@@ -63,8 +63,9 @@ Status show_own_token(const CallPointer& call) {
 
 Status revoke_token(const CallPointer& call) {
   BULKHEAD_RETURN_IF_ERROR(check_revocations_are_known(*call));
-  call->subject_id = call->path_parameters.at("token_id");
-  BULKHEAD_RETURN_IF_ERROR(check_token_id(call->subject_id));
+  const std::string& token_id = call->path_parameters.at("token_id");
+  BULKHEAD_RETURN_IF_ERROR(check_token_id(token_id));
+  call->subject_id = token_id;
   call->context.revocations->revoke_token(
       call->subject_id, [call](const std::vector<std::string>& pending_zones) {
         if (pending_zones.size() == call->context.zones.size()) {

@@ -15,7 +15,7 @@ struct VolumeRequest {
   pb::ControllerRequest request;
 };
 
-Result<VolumeRequest> make_volume_request(const ApiCall& call) {
+Result<VolumeRequest> make_volume_request(const RoutedCall& call) {
   pb::ControllerRequest request = call.make_controller_request();
   Result<ZoneClient*> zone;
   if (const auto text = call.path_parameters.find("volume_id");

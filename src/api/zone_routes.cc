@@ -65,7 +65,7 @@ Status update_recovery_settings(const CallPointer& call) {
   return {};
 }
 
-Result<std::string> get_server_name(const ApiCall& call) {
+Result<std::string> get_server_name(const RoutedCall& call) {
   const std::string& name = call.path_parameters.at("server");
   BULKHEAD_RETURN_IF_ERROR(check_printable("the server name", name, kMaxServerNameLength));
   return name;
@@ -107,7 +107,7 @@ Status remove_server(const CallPointer& call) {
   return {};
 }
 
-pb::ControllerRequest make_list_nodes_request(const ApiCall& call) {
+pb::ControllerRequest make_list_nodes_request(const RoutedCall& call) {
   pb::ControllerRequest request = call.make_controller_request();
   request.mutable_list_nodes();
   return request;
