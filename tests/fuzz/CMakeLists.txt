@@ -16,3 +16,4 @@ function(bulkhead_add_fuzzer name)
 endfunction()
 
 bulkhead_add_fuzzer(disk_records bulkhead_storage)
+bulkhead_add_fuzzer(nbd_connection bulkhead_nbd)
