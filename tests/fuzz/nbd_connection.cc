@@ -16,8 +16,10 @@ void send_request(FieldReader& script, FakeStream& stream) {
   const auto command = static_cast<Command>(script.read<std::uint8_t>());
   const std::uint16_t flags = script.read<std::uint8_t>();
   const bool is_wide = script.read<std::uint8_t>() > 127;
-  const std::uint64_t offset = is_wide ? script.read<std::uint64_t>() : script.read<std::uint16_t>();
-  const std::uint32_t length = is_wide ? script.read<std::uint32_t>() : script.read<std::uint16_t>();
+  const std::uint64_t offset =
+      is_wide ? script.read<std::uint64_t>() : script.read<std::uint16_t>();
+  const std::uint32_t length =
+      is_wide ? script.read<std::uint32_t>() : script.read<std::uint16_t>();
   stream.deliver(encode_request(command, offset, length, flags));
   if (command == Command::kWrite && !is_wide) stream.deliver(std::string(length, 'x'));
 }
