@@ -11,12 +11,13 @@ constexpr Duration kCongestionDelay = std::chrono::milliseconds(5);
 }  // namespace
 
 CatchUp::CatchUp(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-                 Pacer& pacer)
+                 Pacer& pacer, Repairer& repairer)
     : runtime_(runtime),
       store_(store),
       replicas_(replicas),
       links_(links),
       pacer_(pacer),
+      repairer_(repairer),
       send_timer_(runtime) {}
 
 void CatchUp::start_sending(Replica& replica, Sequence peer_sequence) {
@@ -97,14 +98,32 @@ void CatchUp::read_content(VolumeId id, Job& job, ByteRange range) {
     return;
   }
   job.is_reading = true;
-  store_.read(id, range, [this, id, serial = job.serial](ReadResult content) {
-    const auto found = jobs_.find(id);
-    if (found == jobs_.end() || found->second.serial != serial) return;
-    if (content.bad_blocks.empty() && is_all_zeros(content.data.as_span())) content.data = {};
-    found->second.is_reading = false;
-    found->second.content = std::move(content);
-    schedule_sending(Duration::zero());
-  });
+  store_.read(id, range, std::bind_front(&CatchUp::handle_content, this, id, job.serial));
+}
+
+CatchUp::Job* CatchUp::find_job(VolumeId id, std::uint64_t serial) {
+  const auto found = jobs_.find(id);
+  return found != jobs_.end() && found->second.serial == serial ? &found->second : nullptr;
+}
+
+void CatchUp::handle_content(VolumeId id, std::uint64_t serial, ReadResult content) {
+  Job* job = find_job(id, serial);
+  if (job == nullptr || find_next_write(id, *job) == nullptr) return;
+  // An error marker would replace the peer's last good content of the block.
+  if (!content.bad_blocks.empty() && !std::exchange(job->is_repair_failed, false)) {
+    return repairer_.repair_blocks(*replicas_.find_replica(id), content.bad_blocks,
+                                   [this, id, serial](bool is_readable) {
+                                     Job* waiting = find_job(id, serial);
+                                     if (waiting == nullptr) return;
+                                     waiting->is_reading = false;
+                                     waiting->is_repair_failed = !is_readable;
+                                     schedule_sending(Duration::zero());
+                                   });
+  }
+  if (content.bad_blocks.empty() && is_all_zeros(content.data.as_span())) content.data = {};
+  job->is_reading = false;
+  job->content = std::move(content);
+  schedule_sending(Duration::zero());
 }
 
 void CatchUp::send_piece(VolumeId id, Job& job, const UncommittedWrite& write) {

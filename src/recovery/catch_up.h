@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "recovery/pacer.h"
+#include "recovery/repairer.h"
 #include "replication/replica_table.h"
 
 namespace bulkhead {
@@ -13,7 +14,8 @@ namespace bulkhead {
 // durable on the sender, and they follow.
 class CatchUp {
  public:
-  CatchUp(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer);
+  CatchUp(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer,
+          Repairer& repairer);
 
   // The replica is unpaired and durable, and `peer_sequence` is at least its committed sequence.
   void start_sending(Replica& replica, Sequence peer_sequence);
@@ -30,6 +32,7 @@ class CatchUp {
     Sequence next_sequence = 0;
     std::shared_ptr<PeerLink> link;
     bool is_reading = false;
+    bool is_repair_failed = false;
     std::optional<ReadResult> content;  // Of next_sequence.
     std::uint64_t piece_offset = 0;
   };
@@ -43,6 +46,8 @@ class CatchUp {
   const UncommittedWrite* find_next_write(VolumeId id, const Job& job);
   void send_pieces();
   void read_content(VolumeId id, Job& job, ByteRange range);
+  void handle_content(VolumeId id, std::uint64_t serial, ReadResult content);
+  Job* find_job(VolumeId id, std::uint64_t serial);
   void send_piece(VolumeId id, Job& job, const UncommittedWrite& write);
   void schedule_sending(Duration delay);
   // Adds a piece, and returns the data if the write is now whole.
@@ -54,6 +59,7 @@ class CatchUp {
   ReplicaTable& replicas_;
   PeerLinks& links_;
   Pacer& pacer_;
+  Repairer& repairer_;
   std::map<VolumeId, Job> jobs_;
   std::map<VolumeId, PartialWrite> partial_writes_;
   std::uint64_t last_serial_ = 0;

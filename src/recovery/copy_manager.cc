@@ -12,11 +12,13 @@ constexpr Duration kCutoverTimeout = std::chrono::seconds(10);
 }  // namespace
 
 CopyManager::CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-                         const Lease& lease, std::uint64_t mtu, Handlers handlers)
+                         Repairer& repairer, const Lease& lease, std::uint64_t mtu,
+                         Handlers handlers)
     : context_{.runtime = runtime,
                .store = store,
                .replicas = replicas,
                .links = links,
+               .repairer = repairer,
                .lease = lease,
                .mtu = mtu,
                .on_state_change =

@@ -16,6 +16,8 @@ constexpr std::uint64_t kMaxWindowSize = 4 * kMiB;
 constexpr Duration kFinalPassDuration = milliseconds(10);
 // A writer that outruns the grant is sealed anyway, after this many times the volume's size.
 constexpr std::uint64_t kMaxPassCount = 4;
+constexpr Duration kRepairTimeout = std::chrono::seconds(3);
+constexpr std::size_t kMaxRepairCount = 1024;
 constexpr Duration kRetryDelay = milliseconds(200);
 constexpr Duration kPollInterval = milliseconds(100);
 
@@ -135,7 +137,9 @@ void CopySource::run_step() {
   }
   if (state_ == State::kIdle) begin_copy(replica);
   if (state_ >= State::kListing && state_ <= State::kSealed) send_data();
-  if (state_ == State::kCopying && should_seal(replica)) seal_epoch(replica);
+  if (state_ == State::kCopying && should_seal(replica) && !wait_for_repairs(replica)) {
+    seal_epoch(replica);
+  }
   if (state_ == State::kSealed &&
       (has_sent_everything() || is_bug_injected("promote_incomplete_copy"))) {
     if (!sender_->get_bad_blocks().empty()) {
@@ -144,6 +148,9 @@ void CopySource::run_step() {
     pb::PeerMessage message = make_peer_message(volume_id_, copy_id_);
     *message.mutable_finish_copy()->mutable_config() = replica.get_config();
     message.mutable_finish_copy()->set_last_sequence(replica.stored->last_sequence);
+    if (replica.record.has_markers()) {
+      *message.mutable_finish_copy()->mutable_markers() = replica.record.markers();
+    }
     send_message(message);
     set_state(State::kFinishing);
   }
@@ -209,6 +216,30 @@ bool CopySource::should_seal(const Replica& replica) const {
   }
   return sender_->get_remaining_bytes() <= pacer_.get_bytes_per(kFinalPassDuration) ||
          sent_bytes_ > kMaxPassCount * replica.stored->size;
+}
+
+// A repaired block is sent again, which is better than an error marker.
+bool CopySource::wait_for_repairs(Replica& replica) {
+  const auto& bad_blocks = sender_->get_bad_blocks();
+  if (bad_blocks.empty()) return false;
+  const Time now = context_.runtime.get_time();
+  if (std::exchange(requested_repair_count_, bad_blocks.size()) != bad_blocks.size()) {
+    repairs_requested_at_ = now;
+    const auto count = static_cast<std::ptrdiff_t>(std::min(bad_blocks.size(), kMaxRepairCount));
+    context_.repairer.repair_blocks(
+        replica, {bad_blocks.begin(), std::next(bad_blocks.begin(), count)}, nullptr);
+  }
+  // The controller retains only one replica, so this cutover would delete the peer's.
+  const bool is_peer_last_copy =
+      replica.get_config().retained_node_id() != 0 && !replica.record.markers().is_incomplete() &&
+      !std::ranges::all_of(bad_blocks, std::bind_front(&Replica::is_block_retained, &replica));
+  const Duration waited = now - repairs_requested_at_;
+  const bool is_waiting =
+      !replica.is_peer_unusable &&
+      (is_peer_last_copy ? waited < kLastCopyTimeout
+                         : waited < kRepairTimeout && !replica.link->is_failing());
+  if (is_waiting) schedule_step(kPollInterval);
+  return is_waiting;
 }
 
 void CopySource::seal_epoch(Replica& replica) {

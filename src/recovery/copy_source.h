@@ -7,6 +7,7 @@
 #include "protocol/recovery.pb.h"
 #include "recovery/chunk_sender.h"
 #include "recovery/pacer.h"
+#include "recovery/repairer.h"
 #include "replication/lease.h"
 #include "replication/replica_table.h"
 
@@ -18,6 +19,7 @@ struct CopyContext {
   Store& store;
   ReplicaTable& replicas;
   PeerLinks& links;
+  Repairer& repairer;
   const Lease& lease;
   std::uint64_t mtu = 0;
   // A copy has reached a state that placement or the controller should hear of.
@@ -60,6 +62,7 @@ class CopySource {
   void begin_copy(Replica& replica);
   void send_data();
   [[nodiscard]] bool should_seal(const Replica& replica) const;
+  bool wait_for_repairs(Replica& replica);
   void seal_epoch(Replica& replica);
   void handle_chunk_list(const pb::ChunkList& list);
   // Forgets the progress, which the next attempt recovers from the candidate's chunk versions.
@@ -90,6 +93,8 @@ class CopySource {
   std::uint64_t unacknowledged_bytes_ = 0;
   std::uint64_t acknowledged_count_ = 0;
   std::uint64_t sent_bytes_ = 0;
+  std::size_t requested_repair_count_ = 0;
+  Time repairs_requested_at_;
   Timer step_timer_;
 };
 

@@ -88,8 +88,7 @@ void MarkerHealer::handle_request(NodeId sender, const pb::PeerMessage& message)
   // A retained replica never changes. It must have been the sender's peer in the cutover's pair.
   if (replica == nullptr || replica->role != ReplicaRole::kRetained || replica->record.is_stale() ||
       replica->record.is_suspect() || replica->record.cutover_epoch() != request.epoch() ||
-      !replica->contains(range) || replica->stored->last_sequence < request.committed_sequence() ||
-      replica->find_uncommitted_write(range) > request.committed_sequence()) {
+      !replica->contains(range) || replica->stored->last_sequence < request.committed_sequence()) {
     return;
   }
   pb::PeerMessage reply = make_peer_message(replica->id, message.exchange_id());
@@ -98,7 +97,7 @@ void MarkerHealer::handle_request(NodeId sender, const pb::PeerMessage& message)
               [this, sender, reply, instance = replica->instance](ReadResult content) {
                 const Replica* current = replicas_.find_replica(reply.volume_id());
                 if (current == nullptr || current->instance != instance) return;
-                if (content.bad_blocks.empty()) inbound_.send(sender, reply, content.data);
+                inbound_.send(sender, reply, content.bad_blocks.empty() ? content.data : Buffer());
               });
 }
 
@@ -108,14 +107,16 @@ void MarkerHealer::handle_reply(NodeId sender, const pb::PeerMessage& message, B
   // Any write to the block since the cutover has removed it from the list.
   if (replica == nullptr || healing == healings_.end() ||
       healing->second.request_id != message.exchange_id() ||
-      sender != replica->get_config().retained_node_id() || payload.size() != kBlockSize ||
-      std::ranges::count(replica->record.markers().offsets(), message.retained_block_offset()) ==
-          0 ||
-      !Replicator::can_submit_write(*replica)) {
+      sender != replica->get_config().retained_node_id() ||
+      !replica->is_block_retained(message.retained_block_offset())) {
     return;
   }
-  replicator_.submit_write(*replica, {message.retained_block_offset(), kBlockSize},
-                           std::move(payload));
+  const ByteRange block{message.retained_block_offset(), kBlockSize};
+  if (payload.size() != kBlockSize) {
+    replicas_.remove_markers(*replica, block);
+  } else if (Replicator::can_submit_write(*replica)) {
+    replicator_.submit_write(*replica, block, std::move(payload));
+  }
 }
 
 }  // namespace bulkhead

@@ -10,7 +10,7 @@ namespace bulkhead {
 
 // Recovers the blocks that were bad on the source of a cutover from the member that it removed, and
 // then has that retained replica released. A recovered block goes through the ordinary write path,
-// so both members get it; this works while the source is the primary.
+// so both members get it.
 class MarkerHealer {
  public:
   MarkerHealer(Runtime& runtime, Store& store, ReplicaTable& replicas, Replicator& replicator,

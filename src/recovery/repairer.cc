@@ -28,16 +28,21 @@ Repairer::~Repairer() {
   }
 }
 
-void Repairer::repair_block(Replica& replica, std::uint64_t offset, Completion completion) {
-  const auto [entry, is_new] = repairs_.try_emplace({replica.id, offset});
-  Repair& repair = entry->second;
-  if (is_new) {
+void Repairer::repair_blocks(Replica& replica, const std::vector<std::uint64_t>& offsets,
+                             Completion completion) {
+  for (const std::uint64_t offset : offsets) {
+    const auto [entry, is_new] = repairs_.try_emplace({replica.id, offset});
+    if (!is_new) continue;
+    Repair& repair = entry->second;
     repair.range = {offset, kBlockSize};
     repair.instance = replica.instance;
+    repair.started_at = runtime_.get_time();
     replica.write_observers.push_back(&repair);
     request_timer_.start(Duration::zero(), [this] { send_requests(); });
   }
-  if (completion) repair.completions.push_back(std::move(completion));
+  if (completion) {
+    repairs_.at({replica.id, offsets.back()}).completions.push_back(std::move(completion));
+  }
 }
 
 Replica* Repairer::find_replica(const BlockAddress& address, const Repair& repair) {
@@ -50,7 +55,7 @@ void Repairer::send_requests() {
   std::vector<BlockAddress> obsolete_addresses;
   Duration delay = kRetryInterval;
   for (auto& [address, repair] : repairs_) {
-    const Replica* replica = find_replica(address, repair);
+    Replica* replica = find_replica(address, repair);
     if (replica == nullptr || !replica->is_intact() || repair.is_overwritten) {
       obsolete_addresses.push_back(address);
       continue;
@@ -59,11 +64,13 @@ void Repairer::send_requests() {
     const pb::Member& peer = replica->get_peer();
     repair.link = links_.acquire_link(peer.node_id(), peer.recovery_address());
     if (repair.link->is_failing()) continue;
+    // In a pair, an uncommitted write is about to reach both members.
     if (!repair.link->is_connected() || pacer_.get_delay(now) > Duration::zero() ||
-        replica->find_uncommitted_write(repair.range) != 0) {
+        (replica->is_paired() && replica->find_uncommitted_write(repair.range) != 0)) {
       delay = kPollInterval;
       continue;
     }
+    replicas_.disown_uncommitted_writes(*replica, repair.range);
     repair.request_id = runtime_.get_random();
     repair.requested_at = now;
     pb::PeerMessage message = make_peer_message(replica->id, repair.request_id);
@@ -86,8 +93,7 @@ void Repairer::handle_request(NodeId sender, const pb::PeerMessage& message) {
     const Replica* replica = replicas_.find_replica(id);
     return replica != nullptr && replica->has_peer(sender) && replicas_.is_trusted(*replica) &&
            replica->get_epoch() == request.epoch() && replica->contains(range) &&
-           replica->stored->last_sequence >= request.committed_sequence() &&
-           replica->find_uncommitted_write(range) == 0;
+           replica->stored->last_sequence >= request.committed_sequence();
   };
   pb::PeerMessage reply = make_peer_message(id, message.exchange_id());
   reply.mutable_fetched_block()->set_offset(range.offset);
@@ -98,7 +104,9 @@ void Repairer::handle_request(NodeId sender, const pb::PeerMessage& message) {
           content.bad_blocks.empty() ? pb::FetchedBlock::FOUND : pb::FetchedBlock::BAD);
     }
     const bool is_found = reply.fetched_block().outcome() == pb::FetchedBlock::FOUND;
-    inbound_.send(sender, reply, is_found ? std::move(content.data) : Buffer());
+    store_.flush([this, sender, reply, data = is_found ? std::move(content.data) : Buffer()] {
+      inbound_.send(sender, reply, data);
+    });
   });
 }
 
@@ -106,21 +114,24 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   const BlockAddress address{message.volume_id(), message.fetched_block().offset()};
   const auto found = repairs_.find(address);
   if (found == repairs_.end() || found->second.request_id != message.exchange_id()) return;
-  const Replica* replica = find_replica(address, found->second);
+  Replica* replica = find_replica(address, found->second);
   if (replica == nullptr || !replica->has_peer(sender) || found->second.is_overwritten) {
     return finish_repair(address, true);
   }
   const auto [id, offset] = address;
   if (message.fetched_block().outcome() == pb::FetchedBlock::BAD) {
+    // MarkerHealer will overwrite the block.
+    if (replica->is_block_retained(offset) &&
+        runtime_.get_time() - found->second.started_at < kLastCopyTimeout) {
+      return;
+    }
     ++lost_count_;
     spdlog::error("volume {}: the block at offset {} is bad on both replicas", id, offset);
     finish_repair(address, false);
   } else if (payload.size() == kBlockSize) {
     ++repaired_count_;
     spdlog::warn("volume {}: repaired the block at offset {} from the peer", id, offset);
-    const Sequence version = store_.get_chunk_version(id, offset / kChunkSize);
-    store_.install_blocks(id, offset, {.data = std::move(payload)},
-                          version != 0 ? version : kUnknownVersion);
+    replicas_.replace_bad_block(*replica, offset, std::move(payload));
     finish_repair(address, true);
   }
 }

@@ -10,9 +10,12 @@
 
 namespace bulkhead {
 
+// How long a read or a cutover waits for the one replica that may still have a block's data.
+inline constexpr Duration kLastCopyTimeout = std::chrono::minutes(10);
+
 // Replaces bad blocks with the peer's, within the node's rejoin share, and serves the peer's
-// requests. A block is taken only if neither member has an uncommitted write to it, and this one
-// has had no write to it since it asked.
+// requests. The peer's durable content holds every acknowledged write, and is taken unless this
+// replica has had a write to the block since it asked.
 class Repairer {
  public:
   // Receives false if the block is bad on both members, otherwise true: read it again.
@@ -24,8 +27,9 @@ class Repairer {
   Repairer& operator=(const Repairer&) = delete;
   ~Repairer();
 
-  // Waits for as long as the peer is away. `completion` may be null.
-  void repair_block(Replica& replica, std::uint64_t offset, Completion completion);
+  // Waits for as long as the peer is away. `completion`, which may be null, is for the last block.
+  void repair_blocks(Replica& replica, const std::vector<std::uint64_t>& offsets,
+                     Completion completion);
   void handle_request(NodeId sender, const pb::PeerMessage& message);
   void handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload);
 
@@ -44,6 +48,7 @@ class Repairer {
     std::uint64_t instance = 0;
     bool is_overwritten = false;
     std::uint64_t request_id = 0;
+    Time started_at;
     Time requested_at = Time::min();
     std::shared_ptr<PeerLink> link;
     std::vector<Completion> completions;

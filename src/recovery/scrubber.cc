@@ -33,9 +33,7 @@ void Scrubber::read_next_chunk() {
                   Replica* scrubbed = replicas_.find_replica(id);
                   if (scrubbed != nullptr && scrubbed->instance == instance &&
                       repairer_.get_pending_count() < kMaxPendingRepairCount) {
-                    for (const std::uint64_t bad_offset : content.bad_blocks) {
-                      repairer_.repair_block(*scrubbed, bad_offset, nullptr);
-                    }
+                    repairer_.repair_blocks(*scrubbed, content.bad_blocks, nullptr);
                   }
                   schedule_read(from_seconds(static_cast<double>(kChunkSize) /
                                              static_cast<double>(options_.bytes_per_second)));

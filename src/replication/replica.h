@@ -64,6 +64,8 @@ struct Replica {
   std::uint64_t requested_confirmation = 0;
   std::uint64_t received_confirmation = 0;
 
+  // Raising it ends the session, so that the client sends its unacknowledged writes again.
+  std::uint64_t session_generation = 0;
   bool is_in_flush_batch = false;
   bool is_replicating = false;
   std::uint64_t write_count = 0;
@@ -96,6 +98,12 @@ struct Replica {
   [[nodiscard]] bool contains(ByteRange range) const {
     return range.offset % kBlockSize == 0 && range.length % kBlockSize == 0 && range.length > 0 &&
            range.offset <= stored->size && range.length <= stored->size - range.offset;
+  }
+
+  // Whether the retained replica may hold the data of the block at `offset`.
+  [[nodiscard]] bool is_block_retained(std::uint64_t offset) const {
+    return get_config().retained_node_id() == record.markers().removed_member().node_id() &&
+           std::ranges::count(record.markers().offsets(), offset) != 0;
   }
 
   // The last write to `range` that may be on this replica only, or 0.

@@ -161,6 +161,8 @@ void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
 }
 
 void ReplicaTable::record_markers(Replica& replica, const absl::btree_set<std::uint64_t>& offsets) {
+  for (const std::uint64_t offset : offsets)
+    disown_uncommitted_writes(replica, {offset, kBlockSize});
   // The controller keeps the replica that it has retained first.
   if (replica.get_config().retained_node_id() != 0) return;
   pb::ErrorMarkers& markers = *replica.record.mutable_markers();
@@ -169,8 +171,7 @@ void ReplicaTable::record_markers(Replica& replica, const absl::btree_set<std::u
   markers.set_cutover_epoch(replica.record.cutover_epoch());
   markers.set_committed_sequence(replica.stored->committed_sequence);
   for (const std::uint64_t offset : offsets) {
-    if (markers.offsets_size() < kMaxMarkerCount &&
-        replica.find_uncommitted_write({offset, kBlockSize}) == 0) {
+    if (markers.offsets_size() < kMaxMarkerCount) {
       markers.add_offsets(offset);
     } else {
       markers.set_is_incomplete(true);
@@ -189,6 +190,20 @@ void ReplicaTable::remove_markers(Replica& replica, ByteRange range) {
   if (removed == offsets.end()) return;
   offsets.erase(removed, offsets.end());
   save_record(replica);
+}
+
+void ReplicaTable::disown_uncommitted_writes(Replica& replica, ByteRange block) {
+  if (replica.find_uncommitted_write(block) == 0) return;
+  ++replica.session_generation;
+  notify_change(replica.id);
+}
+
+// The data may include a later write than this replica has, so the chunk loses its version.
+void ReplicaTable::replace_bad_block(Replica& replica, std::uint64_t offset, Buffer data) {
+  for (WriteObserver* observer : replica.write_observers) {
+    observer->observe_write({offset, kBlockSize});
+  }
+  store_.install_blocks(replica.id, offset, {.data = std::move(data)}, kUnknownVersion);
 }
 
 void ReplicaTable::commit_writes(Replica& replica, Sequence sequence) {
@@ -265,8 +280,10 @@ Result<Replica*> ReplicaTable::prepare_candidate(const pb::VolumeConfig& config,
   return replica;
 }
 
-void ReplicaTable::complete_candidate(Replica& replica, Sequence last_sequence) {
-  store_.reset_sequence(replica.id, last_sequence);
+void ReplicaTable::complete_candidate(Replica& replica, const pb::FinishCopy& finish) {
+  store_.reset_sequence(replica.id, finish.last_sequence());
+  replica.record.clear_markers();
+  if (finish.has_markers()) *replica.record.mutable_markers() = finish.markers();
   replica.record.set_completed_epoch(replica.get_epoch());
   replica.record.set_is_suspect(false);
   save_record(replica);

@@ -43,18 +43,23 @@ class ReplicaTable {
   // Appends the next write. Empty `data` zeroes the range.
   void append_write(Replica& replica, ByteRange range, Buffer data,
                     std::vector<std::uint64_t> bad_blocks = {});
+  void replace_bad_block(Replica& replica, std::uint64_t offset, Buffer data);
   void commit_writes(Replica& replica, Sequence sequence);
   void pair_replica(Replica& replica, std::uint64_t peer_attachment_number);
   void unpair_replica(Replica& replica);
   void seal_replica(Replica& replica);
   // Call on a sealed source whose copy holds error markers at `offsets`.
   void record_markers(Replica& replica, const absl::btree_set<std::uint64_t>& offsets);
+  void remove_markers(Replica& replica, ByteRange range);
+  // Call before a bad block gets content that may lack an uncommitted write to it. That write must
+  // then not be acknowledged; the replica is unpaired.
+  void disown_uncommitted_writes(Replica& replica, ByteRange block);
   void mark_stale(Replica& replica);
 
   // Returns the existing candidate or a new one. Fails with kResourceExhausted, or with
   // kFailedPrecondition if the node holds any other replica of the volume.
   Result<Replica*> prepare_candidate(const pb::VolumeConfig& config, bool is_standby);
-  void complete_candidate(Replica& replica, Sequence last_sequence);
+  void complete_candidate(Replica& replica, const pb::FinishCopy& finish);
   // Does nothing unless the volume's replica is an incomplete candidate.
   void evict_candidate(VolumeId id);
 
@@ -70,7 +75,7 @@ class ReplicaTable {
   void grow_replica(Replica& replica, Eviction eviction);
   bool evict_one_candidate(Eviction eviction);
   void delete_replica(VolumeId id);
-  void remove_markers(Replica& replica, ByteRange range);
+
   void retry_allocations();
   void save_record(Replica& replica);
   [[nodiscard]] bool is_named_by(const pb::VolumeConfig& config) const;

@@ -40,18 +40,19 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
            .on_connected = [this](NodeId id) { recovery_links_.retry_peer(id); },
            .on_disconnected = [this](NodeId id) { copy_target_.handle_inbound_closed(id); }}),
       replicas_(runtime, store, [this](VolumeId id) { update_replica(id); }),
-      catch_up_(runtime, store, replicas_, recovery_links_, rejoin_pacer_),
+      repairer_(runtime, store, replicas_, recovery_links_, inbound_recovery_, rejoin_pacer_),
+      catch_up_(runtime, store, replicas_, recovery_links_, rejoin_pacer_, repairer_),
       pairs_(runtime, store, replicas_, peer_links_, inbound_peers_,
              std::bind_front(&CatchUp::start_sending, &catch_up_)),
       replicator_(runtime, store, replicas_, inbound_peers_,
                   [this](Replica& replica) { clients_.advance_session(replica); }),
-      repairer_(runtime, store, replicas_, recovery_links_, inbound_recovery_, rejoin_pacer_),
+
       marker_healer_(runtime, store, replicas_, replicator_, recovery_links_, inbound_recovery_,
                      rejoin_pacer_,
                      [this](const auto& proposal) { controller_.send_proposal(proposal); }),
       scrubber_(runtime, store, replicas_, repairer_, options_.scrub),
       copies_(
-          runtime, store, replicas_, recovery_links_, lease_, options_.mtu,
+          runtime, store, replicas_, recovery_links_, repairer_, lease_, options_.mtu,
           {.send_proposal = [this](const auto& proposal) { controller_.send_proposal(proposal); },
            .on_report_change = [this] { placement_.send_report_soon(); }}),
       copy_target_(

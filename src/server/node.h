@@ -73,10 +73,11 @@ class Node {
   InboundPeers inbound_recovery_;
   ReplicaTable replicas_;
 
+  Repairer repairer_;
   CatchUp catch_up_;
   PairManager pairs_;
   Replicator replicator_;
-  Repairer repairer_;
+
   MarkerHealer marker_healer_;
   Scrubber scrubber_;
   CopyManager copies_;

@@ -34,6 +34,7 @@ Session::Session(SessionContext& context, const Replica& replica, Connection& co
       id_(session_id),
       volume_id_(replica.id),
       instance_(replica.instance),
+      generation_(replica.session_generation),
       attachment_number_(replica.get_config().attachment_number()),
       config_version_(replica.get_config().version()),
       throttle_timer_(context.runtime) {
@@ -43,7 +44,8 @@ Session::Session(SessionContext& context, const Replica& replica, Connection& co
 Replica* Session::find_replica() const {
   Replica* replica = context_.replicas.find_replica(volume_id_);
   const bool is_current = replica != nullptr && replica->instance == instance_ &&
-                          replica->is_primary() && context_.replicas.is_trusted(*replica) &&
+                          replica->session_generation == generation_ && replica->is_primary() &&
+                          context_.replicas.is_trusted(*replica) &&
                           (replica->get_config().attachment_number() == attachment_number_ ||
                            is_bug_injected("keep_fenced_session"));
   return is_current ? replica : nullptr;
@@ -169,12 +171,9 @@ void Session::start_read(Replica& replica, Request request) {
 
 void Session::repair_and_reread(Replica& replica, Request request,
                                 const std::vector<std::uint64_t>& bad_blocks) {
-  for (const std::uint64_t offset : bad_blocks) {
-    context_.repairer.repair_block(replica, offset, nullptr);
-  }
   const std::uint64_t offset = bad_blocks.back();
-  context_.repairer.repair_block(
-      replica, offset,
+  context_.repairer.repair_blocks(
+      replica, bad_blocks,
       [this, offset, lifetime = std::weak_ptr(lifetime_),
        request = std::move(request)](bool is_readable) mutable {
         Replica* current = lifetime.expired() ? nullptr : find_replica();

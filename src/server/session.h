@@ -84,6 +84,7 @@ class Session {
   std::uint64_t id_;
   VolumeId volume_id_;
   std::uint64_t instance_;
+  std::uint64_t generation_;
   std::uint64_t attachment_number_;
   std::uint64_t config_version_;
 
