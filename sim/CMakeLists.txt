@@ -1,2 +1,3 @@
 bulkhead_add_component(sim DEPENDS bulkhead_protocol)
 target_include_directories(bulkhead_sim PUBLIC ${PROJECT_SOURCE_DIR})
+add_subdirectory(system)

@@ -45,6 +45,7 @@ class Node {
   void stop(Callback on_stopped);
 
   [[nodiscard]] ReplicaTable& get_replicas() { return replicas_; }
+  [[nodiscard]] const Lease& get_lease() const { return lease_; }
 
  private:
   [[nodiscard]] pb::NodeDescription describe_node() const;

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+
+#include "sim/system/zone.h"
+
+namespace bulkhead::sim {
+
+// P4: the bytes that enter all recovery connections, in every window of one second, fit the budget.
+class BudgetChecker {
+ public:
+  BudgetChecker(World& world, Verdict& verdict, Zone& zone)
+      : world_(world),
+        verdict_(verdict),
+        budget_bytes_(zone.get_options().budget_bytes_per_second) {
+    zone.add_frame_observer([this](const SentFrame& frame) {
+      if (is_recovery_frame(frame))
+        add_bytes(frame.frame.message.size() + frame.frame.payload.size());
+    });
+  }
+
+ private:
+  struct Sample {
+    Duration time;
+    std::uint64_t byte_count;
+  };
+
+  void add_bytes(std::uint64_t byte_count) {
+    const Duration now = world_.get_time();
+    samples_.push_back({now, byte_count});
+    window_bytes_ += byte_count;
+    for (; samples_.front().time <= now - std::chrono::seconds(1); samples_.pop_front()) {
+      window_bytes_ -= samples_.front().byte_count;
+    }
+    if (window_bytes_ > budget_bytes_) {
+      verdict_.report("budget_exceeded", "{} bytes in one second; the budget is {}", window_bytes_,
+                      budget_bytes_);
+    }
+  }
+
+  World& world_;
+  Verdict& verdict_;
+  std::uint64_t budget_bytes_;
+  std::deque<Sample> samples_;
+  std::uint64_t window_bytes_ = 0;
+};
+
+}  // namespace bulkhead::sim

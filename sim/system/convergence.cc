@@ -1,0 +1,62 @@
+#include "sim/system/convergence.h"
+
+namespace bulkhead::sim {
+namespace {
+
+std::optional<Violation> check_member(const Zone& zone, const pb::VolumeRecord& record,
+                                      NodeId node_id) {
+  const ServerHost& server = zone.get_server(node_id);
+  Node* node = server.get_node();
+  const Replica* replica = node != nullptr && node->get_replicas().get_node_id() == node_id
+                               ? node->get_replicas().find_replica(record.volume_id())
+                               : nullptr;
+  if (replica != nullptr && replica->is_paired() &&
+      replica->get_config().version() == record.version()) {
+    return std::nullopt;
+  }
+  return Violation{
+      "unhealthy_volume",
+      fmt::format("volume {} version {} is {} on {}", record.volume_id(), record.version(),
+                  replica != nullptr ? "not paired" : "missing", server.get_name())};
+}
+
+std::optional<Violation> check_space(const Zone& zone, const ServerHost& server) {
+  Node* node = server.get_node();
+  if (node == nullptr) return std::nullopt;
+  const Store& store = *server.get_store();
+  std::uint64_t expected_bytes = 0;
+  for (const VolumeId id : store.list_replicas()) {
+    const pb::VolumeRecord& record = zone.get_volumes().at(id).back();
+    const Replica* replica = node->get_replicas().find_replica(id);
+    const bool is_needed = record.primary_node_id() == store.get_node_id() ||
+                           record.mirror_node_id() == store.get_node_id() ||
+                           (replica != nullptr && replica->record.is_standby());
+    if (record.is_deleted() || !is_needed) {
+      return Violation{"leaked_space",
+                       fmt::format("{} holds volume {}", server.get_name(), record.volume_id())};
+    }
+    expected_bytes += round_up(store.find_replica(id)->size, kChunkSize);
+  }
+  if (store.get_provisioned_bytes() == expected_bytes) return std::nullopt;
+  return Violation{"leaked_space",
+                   fmt::format("{} has {} provisioned bytes; expected {}", server.get_name(),
+                               store.get_provisioned_bytes(), expected_bytes)};
+}
+
+}  // namespace
+
+std::optional<Violation> find_unconverged_state(const Zone& zone) {
+  for (const auto& [id, history] : zone.get_volumes()) {
+    const pb::VolumeRecord& record = history.back();
+    if (record.is_deleted()) continue;
+    for (const NodeId node_id : {record.primary_node_id(), record.mirror_node_id()}) {
+      if (auto violation = check_member(zone, record, node_id)) return violation;
+    }
+  }
+  for (const auto& server : zone.get_servers()) {
+    if (auto violation = check_space(zone, *server)) return violation;
+  }
+  return std::nullopt;
+}
+
+}  // namespace bulkhead::sim

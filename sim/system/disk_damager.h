@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "sim/system/zone.h"
+
+namespace bulkhead::sim {
+
+// Destroys data on one server, the victim, which keeps the run within the fault model: every
+// acknowledged write has a second copy elsewhere. It never causes a rollback without a witness.
+class DiskDamager {
+ public:
+  DiskDamager(World& world, Zone& zone);
+
+  [[nodiscard]] ServerHost& get_victim() const { return victim_; }
+
+  void take_snapshot();
+  // Both leave the victim powered off.
+  void install_empty_disk();
+  void install_old_disk();
+  // Flips bits in some blocks, or makes them unreadable.
+  void damage_blocks();
+  void set_misdirecting(bool is_misdirecting);
+
+ private:
+  struct Snapshot {
+    NodeId node_id = 0;
+    pb::DiskMark mark;
+    Medium::Snapshot blocks;
+  };
+
+  // The latest or a random snapshot that etcd knows to be out of date, or null.
+  const Snapshot* draw_witnessed_snapshot();
+
+  Random random_;
+  Zone& zone_;
+  ServerHost& victim_;
+  // Damage to the end of the log looks like a torn write, so it is a rollback.
+  std::uint64_t log_end_offset_;
+  std::vector<Snapshot> snapshots_;
+};
+
+}  // namespace bulkhead::sim

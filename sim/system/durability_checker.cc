@@ -1,0 +1,125 @@
+#include "sim/system/durability_checker.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "sim/sim_disk.h"
+
+namespace bulkhead::sim {
+namespace {
+
+ReadResult read_chunk(World& world, Store* store, VolumeId id, ByteRange range) {
+  const StoredReplica* replica = store != nullptr ? store->find_replica(id) : nullptr;
+  // A member may learn of a new volume, or of its new size, after the controller.
+  ReadResult result{Buffer::allocate_zeroed(range.length)};
+  if (replica == nullptr || replica->size <= range.offset) return result;
+  bool is_complete = false;
+  store->read(id, {range.offset, std::min(range.length, replica->size - range.offset)},
+              [&](ReadResult content) {
+                std::ranges::copy(content.data.as_span(), result.data.data());
+                result.bad_blocks = std::move(content.bad_blocks);
+                is_complete = true;
+              });
+  BULKHEAD_CHECK(world.run_until([&] { return is_complete; }));
+  return result;
+}
+
+}  // namespace
+
+DurabilityChecker::DurabilityChecker(World& world, Verdict& verdict, Zone& zone)
+    : world_(world), verdict_(verdict), zone_(zone) {
+  zone.add_record_observer(std::bind_front(&DurabilityChecker::handle_record, this));
+}
+
+VolumeModel& DurabilityChecker::add_volume(VolumeId id, std::uint64_t max_size) {
+  return models_.try_emplace(id, id, max_size).first->second;
+}
+
+void DurabilityChecker::check_acknowledgement(VolumeId id, const VolumeModel::Write& write) {
+  const Zone::RecordHistory& history = zone_.get_volumes().at(id);
+  const auto is_on_two_members = [&](std::uint64_t word) {
+    return std::any_of(history.rbegin(), history.rend(), [&](const pb::VolumeRecord& record) {
+      const auto [primary, mirror] = zone_.get_members(record);
+      return primary->has_stored_word(word) && mirror->has_stored_word(word);
+    });
+  };
+  for (std::uint64_t offset = write.range.offset; offset < write.range.get_end();
+       offset = round_down(offset + kBlockSize, kBlockSize)) {
+    if (!models_.at(id).is_write_stored(write, offset, is_on_two_members)) {
+      verdict_.report("early_acknowledgement",
+                      "volume {}: write #{} at offset {} is not durable on two members", id,
+                      write.order.write_number, offset);
+    }
+  }
+}
+
+void DurabilityChecker::handle_record(const Zone::RecordHistory& history) {
+  const pb::VolumeRecord& record = history.back();
+  if (record.is_deleted()) return;
+  const auto members = zone_.get_members(record);
+  if (members[0]->get_options().rack == members[1]->get_options().rack) {
+    verdict_.report("shared_rack", "volume {} epoch {}", record.volume_id(), record.epoch());
+  }
+  if (history.size() < 2) return;
+  const pb::VolumeRecord& previous = history[history.size() - 2];
+  if (record.version() < previous.version() || record.epoch() < previous.epoch() ||
+      previous.is_deleted()) {
+    verdict_.report("record_regressed", "volume {}: version {} follows version {}",
+                    record.volume_id(), record.version(), previous.version());
+  }
+  const auto previous_members = zone_.get_members(previous);
+  if (std::ranges::is_permutation(members, previous_members)) return;
+  for (ServerHost* server : members) {
+    if (!server->is_damaged()) audit_server(*server);
+  }
+}
+
+void DurabilityChecker::audit_server(ServerHost& server) {
+  ++audit_count_;
+  World world(world_.get_random().draw());
+  Process process(world, {Role::kServer, kZoneName, "audit"});
+  Medium medium = server.get_medium();
+  medium.set_observer(nullptr);
+  medium.get_options() = {};
+  medium.lose_power();
+  SimDisk disk(process, medium);
+  std::optional<Result<std::unique_ptr<Store>>> opened;
+  Store::open(process, disk, {.is_read_only = true},
+              [&](Result<std::unique_ptr<Store>> store) { opened = std::move(store); });
+  BULKHEAD_CHECK(world.run_until([&] { return opened.has_value(); }));
+  const Status status = opened->status();
+  if (!status.ok() && !absl::IsNotFound(status)) {
+    return verdict_.report("unrecoverable_disk", "{}: {}", server.get_name(), get_message(status));
+  }
+  for (const auto& [id, history] : zone_.get_volumes()) {
+    const pb::VolumeRecord& record = history.back();
+    if (!record.is_deleted() && models_.contains(id) &&
+        std::ranges::count(zone_.get_members(record), &server) > 0) {
+      audit_replica(world, server, status.ok() ? (*opened)->get() : nullptr, record);
+    }
+  }
+}
+
+void DurabilityChecker::audit_replica(World& world, const ServerHost& server, Store* store,
+                                      const pb::VolumeRecord& record) {
+  const VolumeModel& model = models_.at(record.volume_id());
+  // A copy from a damaged disk has error markers until it is repaired.
+  const bool may_have_markers = std::ranges::any_of(zone_.get_servers(), &ServerHost::is_damaged);
+  for (std::uint64_t offset = 0; offset < record.size_bytes(); offset += kChunkSize) {
+    const ByteRange range{offset, std::min(kChunkSize, record.size_bytes() - offset)};
+    const ReadResult content = read_chunk(world, store, record.volume_id(), range);
+    if (!content.bad_blocks.empty() && may_have_markers) continue;
+    std::optional<Violation> violation = model.check_content(range, content.data.as_span());
+    if (!content.bad_blocks.empty()) {
+      violation = {"bad_block", fmt::format("volume {} offset {}", record.volume_id(),
+                                            content.bad_blocks.front())};
+    }
+    if (violation) {
+      return verdict_.report("lost_write", "on the disk of {} in epoch {}: {}: {}",
+                             server.get_name(), record.epoch(), violation->check,
+                             violation->details);
+    }
+  }
+}
+
+}  // namespace bulkhead::sim

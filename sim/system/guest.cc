@@ -1,0 +1,134 @@
+#include "sim/system/guest.h"
+
+#include <algorithm>
+
+namespace bulkhead::sim {
+namespace {
+
+constexpr double kHotIoProbability = 0.8;
+// A prime, so that the hot blocks fall into different chunks.
+constexpr std::uint64_t kHotBlockStride = 37;
+constexpr Duration kMaxIdleTime = std::chrono::seconds(6);
+constexpr double kIdleProbability = 0.004;
+
+}  // namespace
+
+Guest::Guest(GuestContext& context, std::shared_ptr<Agent> agent, const pb::VolumeConfig& config)
+    : context_(context), random_(context.world.get_random().draw()), config_(config) {
+  reopen(std::move(agent));
+}
+
+void Guest::reopen(std::shared_ptr<Agent> agent) {
+  has_abandoned_operations_ |= std::exchange(pending_count_, 0) > 0;
+  timer_.reset();
+  volume_.reset();
+  agent_ = std::move(agent);
+  timer_.emplace(agent_->process);
+  volume_ = agent_->client.open_volume(
+      {kZoneName, Zone::list_controller_addresses(), config_},
+      {.on_config_changed = [this](const pb::VolumeConfig& config) { config_ = config; }});
+  schedule_operation();
+}
+
+void Guest::set_active(bool is_active) {
+  is_active_ = is_active;
+  timer_->stop();
+  schedule_operation();
+}
+
+void Guest::read_whole_volume() { start_read({0, volume_->get_size()}); }
+
+void Guest::schedule_operation() {
+  const IoProfile& profile = context_.profile;
+  if (!is_active_ || timer_->is_pending()) return;
+  Duration delay = random_.draw_duration({}, profile.max_think_time);
+  if (random_.draw_chance(0.3)) delay /= 200;
+  if (random_.draw_chance(kIdleProbability)) delay = random_.draw_duration({}, kMaxIdleTime);
+  timer_->start(delay, [this, &profile] {
+    // Reads have their own slots, so they go on while the writes to a degraded volume wait.
+    if (pending_count_ >= 2 * profile.queue_depth) return;
+    if (pending_count_ < profile.queue_depth && random_.draw_chance(profile.write_probability)) {
+      start_write(draw_range(), random_.draw_chance(profile.zeros_probability));
+    } else {
+      start_read(draw_range());
+    }
+    schedule_operation();
+  });
+}
+
+ByteRange Guest::draw_range() {
+  const IoProfile& profile = context_.profile;
+  const std::uint64_t size = volume_->get_size();
+  const std::uint64_t block_index =
+      random_.draw_chance(kHotIoProbability)
+          ? random_.draw_below(profile.hot_block_count) * kHotBlockStride
+          : random_.draw();
+  ByteRange range{block_index % (size / kBlockSize) * kBlockSize, kBlockSize};
+  if (random_.draw_chance(profile.large_io_probability)) {
+    range.length = kBlockSize << random_.draw_between(2, 8);
+    if (random_.draw_chance(0.5)) range.offset = round_down(range.offset, kChunkSize);
+  } else if (random_.draw_chance(profile.partial_block_probability)) {
+    range.offset += random_.draw_below(kBlockSize / kSectorSize) * kSectorSize;
+    range.length = random_.draw_between(1, 2 * kBlockSize / kSectorSize) * kSectorSize;
+  } else if (random_.draw_chance(0.2)) {
+    range.length *= random_.draw_between(2, 3);
+  }
+  range.length = std::min(range.length, size - range.offset);
+  return range;
+}
+
+void Guest::start_read(ByteRange range) {
+  ++pending_count_;
+  spdlog::debug("READ volume {} attachment {} offset {} length {}", config_.volume_id(),
+                get_attachment_number(), range.offset, range.length);
+  volume_->read(range, [this, read = context_.model.begin_read(range),
+                        was_fenced = is_fenced()](const Result<Buffer>& data) {
+    if (!complete_operation(data.status(), was_fenced)) return;
+    ++context_.counters.read_count;
+    if (const auto violation =
+            context_.model.complete_read(read, get_attachment_number(), data->as_span())) {
+      context_.verdict.report(*violation);
+    }
+  });
+}
+
+void Guest::start_write(ByteRange range, bool is_zeros) {
+  ++pending_count_;
+  const VolumeModel::Write& write =
+      context_.model.begin_write(get_attachment_number(), range, is_zeros, is_fenced());
+  spdlog::debug("WRITE #{} volume {} attachment {} offset {} length {}{}", write.order.write_number,
+                config_.volume_id(), get_attachment_number(), range.offset, range.length,
+                is_zeros ? " zeros" : "");
+  auto on_done = [this, &write](const Status& status) {
+    if (!complete_operation(status, write.is_fenced)) return;
+    spdlog::debug("ACKNOWLEDGED #{} volume {}", write.order.write_number, config_.volume_id());
+    ++context_.counters.write_count;
+    context_.model.complete_write(write);
+    context_.durability.check_acknowledgement(config_.volume_id(), write);
+  };
+  if (is_zeros) return volume_->write_zeros(range, on_done);
+  volume_->write(range.offset, context_.model.make_data(write), on_done);
+}
+
+bool Guest::complete_operation(const Status& status, bool was_fenced) {
+  --pending_count_;
+  if (!status.ok()) {
+    if (!absl::IsPermissionDenied(status) || !is_end_expected_) {
+      context_.verdict.report("io_error", "volume {}: {}", config_.volume_id(), status.ToString());
+    }
+    set_active(false);
+    return false;
+  }
+  if (was_fenced) {
+    context_.verdict.report("fenced_io", "volume {}: an operation of attachment {} has succeeded",
+                            config_.volume_id(), get_attachment_number());
+  }
+  context_.min_attachment_number =
+      std::max(context_.min_attachment_number, get_attachment_number());
+  schedule_operation();
+  return true;
+}
+
+bool Guest::is_fenced() const { return get_attachment_number() < context_.min_attachment_number; }
+
+}  // namespace bulkhead::sim

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+
+#include "client/block_client.h"
+#include "sim/system/durability_checker.h"
+
+namespace bulkhead::sim {
+
+// A process with the client library, on a compute host.
+struct Agent {
+  Agent(World& world, const std::string& host_name)
+      : process(world, {Role::kAgent, "", host_name}), client(process, process) {}
+  ~Agent() { process.crash(); }
+
+  Process process;
+  BlockClient client;
+};
+
+// How the guests of one run issue I/O.
+struct IoProfile {
+  std::size_t queue_depth = 4;
+  Duration max_think_time = std::chrono::milliseconds(50);
+  double write_probability = 0.5;
+  double large_io_probability = 0.02;
+  double partial_block_probability = 0.1;
+  double zeros_probability = 0.05;
+  // Most I/O goes to this many blocks, spread over the volume.
+  std::uint64_t hot_block_count = 8;
+};
+
+struct IoCounters {
+  std::uint64_t read_count = 0;
+  std::uint64_t write_count = 0;
+};
+
+// What the guests of one volume share.
+struct GuestContext {
+  World& world;
+  Verdict& verdict;
+  DurabilityChecker& durability;
+  const IoProfile& profile;
+  IoCounters& counters;
+  VolumeModel& model;
+  // An operation that begins with an earlier attachment number than this must have no effect.
+  std::uint64_t min_attachment_number = 0;
+};
+
+// Issues random I/O on one attachment and checks every result.
+class Guest {
+ public:
+  Guest(GuestContext& context, std::shared_ptr<Agent> agent, const pb::VolumeConfig& config);
+
+  // Abandons the pending operations and opens the volume again, like a restarted agent.
+  void reopen(std::shared_ptr<Agent> agent);
+  void set_active(bool is_active);
+  void read_whole_volume();
+  // From now on the attachment may end at any time.
+  void expect_end() { is_end_expected_ = true; }
+
+  [[nodiscard]] std::uint64_t get_attachment_number() const { return config_.attachment_number(); }
+  [[nodiscard]] std::size_t get_pending_count() const { return pending_count_; }
+  [[nodiscard]] bool has_abandoned_operations() const { return has_abandoned_operations_; }
+
+ private:
+  void schedule_operation();
+  ByteRange draw_range();
+  void start_read(ByteRange range);
+  void start_write(ByteRange range, bool is_zeros);
+  // Returns whether the operation succeeded.
+  bool complete_operation(const Status& status, bool was_fenced);
+  [[nodiscard]] bool is_fenced() const;
+
+  GuestContext& context_;
+  Random random_;
+  pb::VolumeConfig config_;
+  std::shared_ptr<Agent> agent_;
+  std::unique_ptr<AttachedVolume> volume_;
+  std::optional<Timer> timer_;
+  std::size_t pending_count_ = 0;
+  bool is_active_ = true;
+  bool is_end_expected_ = false;
+  bool has_abandoned_operations_ = false;
+};
+
+}  // namespace bulkhead::sim

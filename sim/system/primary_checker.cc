@@ -1,0 +1,72 @@
+#include "sim/system/primary_checker.h"
+
+#include "protocol/data.pb.h"
+
+namespace bulkhead::sim {
+
+PrimaryChecker::PrimaryChecker(Verdict& verdict, Zone& zone) : verdict_(verdict), zone_(zone) {
+  zone.add_delivery_observer([this](const SentFrame& frame, Duration) {
+    if (frame.sender.role == Role::kAgent && frame.receiver.role == Role::kServer) {
+      handle_request(frame);
+    }
+  });
+  zone.add_frame_observer([this](const SentFrame& frame) {
+    if (frame.sender.role == Role::kServer && frame.receiver.role == Role::kAgent) {
+      handle_reply(frame);
+    }
+  });
+}
+
+std::map<Epoch, ServerHost*> PrimaryChecker::list_primaries(VolumeId id) const {
+  std::map<Epoch, ServerHost*> primaries;
+  for (const auto& server : zone_.get_servers()) {
+    Node* node = server->get_node();
+    const Replica* replica = node != nullptr ? node->get_replicas().find_replica(id) : nullptr;
+    if (replica != nullptr && replica->is_primary()) primaries[replica->get_epoch()] = server.get();
+  }
+  return primaries;
+}
+
+void PrimaryChecker::handle_request(const SentFrame& frame) {
+  pb::ClientMessage request;
+  if (!frame.frame.parse_into(request) || !request.has_io()) return;
+  check_leases(request.volume_id());
+  const RequestKey key{frame.receiver.name, request.volume_id(), request.session_id(),
+                       request.request_id()};
+  const auto primaries = list_primaries(request.volume_id());
+  if (request.io().kind() == pb::IoRequest::READ && !primaries.empty() &&
+      primaries.rbegin()->second->get_name() != frame.receiver.name) {
+    superseded_reads_.insert(key);
+  }
+}
+
+void PrimaryChecker::handle_reply(const SentFrame& frame) {
+  pb::ServerMessage reply;
+  if (!frame.frame.parse_into(reply)) return;
+  if (reply.has_opened()) {
+    check_leases(reply.volume_id());
+    // A restarted client uses the same ids again.
+    std::erase_if(superseded_reads_, [&](const RequestKey& key) {
+      return std::get<0>(key) == frame.sender.name && std::get<1>(key) == reply.volume_id();
+    });
+  }
+  if (reply.has_io() && superseded_reads_.contains({frame.sender.name, reply.volume_id(),
+                                                    reply.session_id(), reply.request_id()})) {
+    verdict_.report("superseded_read", "volume {}: {} has answered after it was replaced",
+                    reply.volume_id(), frame.sender.name);
+  }
+}
+
+void PrimaryChecker::check_leases(VolumeId id) {
+  const auto primaries = list_primaries(id);
+  for (const auto& [epoch, server] : primaries) {
+    const auto& [latest_epoch, latest_server] = *primaries.rbegin();
+    if (epoch != latest_epoch &&
+        server->get_node()->get_lease().is_valid(server->get_process()->get_time())) {
+      verdict_.report("two_primaries", "volume {}: {} has a lease in epoch {}, and {} is in {}", id,
+                      server->get_name(), epoch, latest_server->get_name(), latest_epoch);
+    }
+  }
+}
+
+}  // namespace bulkhead::sim

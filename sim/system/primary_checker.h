@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <tuple>
+
+#include "sim/system/zone.h"
+
+namespace bulkhead::sim {
+
+// P2: at most one primary serves a volume at any moment. A guest talks to one primary at a time, so
+// its reads rarely expose a second one; this check looks at the servers instead.
+class PrimaryChecker {
+ public:
+  PrimaryChecker(Verdict& verdict, Zone& zone);
+
+ private:
+  // The server's name, the volume, the session and the request.
+  using RequestKey = std::tuple<std::string, VolumeId, std::uint64_t, std::uint64_t>;
+  // The running servers that take themselves for a volume's primary, by epoch.
+  [[nodiscard]] std::map<Epoch, ServerHost*> list_primaries(VolumeId id) const;
+
+  void handle_request(const SentFrame& frame);
+  void handle_reply(const SentFrame& frame);
+  void check_leases(VolumeId id);
+
+  Verdict& verdict_;
+  Zone& zone_;
+  // Reads that reached a primary when a later one existed.
+  std::set<RequestKey> superseded_reads_;
+};
+
+}  // namespace bulkhead::sim

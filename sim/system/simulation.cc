@@ -1,0 +1,233 @@
+#include "sim/system/simulation.h"
+
+#include <algorithm>
+
+#include "sim/system/budget_checker.h"
+#include "sim/system/convergence.h"
+#include "sim/system/fault_injector.h"
+#include "sim/system/primary_checker.h"
+#include "sim/system/tracer.h"
+
+namespace bulkhead::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kRecoveryTimeout = 10min;
+// Far above any run that makes progress.
+constexpr std::uint64_t kMaxEventCount = 20'000'000;
+
+template <typename Value>
+Value draw_choice(Random& random, std::initializer_list<Value> choices) {
+  return random.draw_element(choices);
+}
+
+ZoneOptions draw_zone_options(Random& random) {
+  ZoneOptions options;
+  options.server_count = random.draw_between(3, 5);
+  // Without any one server there are still two racks, so a replica can always be replaced.
+  options.rack_count = random.draw_between(options.server_count > 3 ? 2 : 3, options.server_count);
+  options.server_capacity = draw_choice<std::uint64_t>(random, {8 * kMiB, 32 * kMiB});
+  options.server_bytes_per_second = draw_choice<std::uint64_t>(random, {8 * kMiB, 64 * kMiB});
+  const double budget_fraction = draw_choice(random, {0.03, 0.2, 0.2});
+  options.budget_bytes_per_second = static_cast<std::uint64_t>(
+      budget_fraction *
+      static_cast<double>(options.server_count * options.server_bytes_per_second));
+  options.scrub.interval = draw_choice<Duration>(random, {5s, 24h});
+  if (random.draw_chance(0.5)) {
+    // Copies start sooner and more often than in production, so that more of them race.
+    options.policy.isolated_hold_down = 200ms;
+    options.policy.correlated_hold_down = 1s;
+    options.policy.startup_hold_down = {};
+    options.policy.is_migration_limited = false;
+  }
+  if (random.draw_chance(0.3)) {
+    options.policy.standby_minimum_bytes = kChunkSize;
+    options.policy.standby_minimum_copy_time = {};
+  }
+  if (random.draw_chance(0.3)) options.policy.rebalance_delay = 1s;
+  return options;
+}
+
+IoProfile draw_io_profile(Random& random) {
+  return {.queue_depth = draw_choice<std::size_t>(random, {1, 4, 16}),
+          .max_think_time = draw_choice<Duration>(random, {60ms, 200ms, 200ms, 600ms}),
+          .write_probability = draw_choice(random, {0.1, 0.5, 0.5, 0.9}),
+          .large_io_probability = draw_choice(random, {0.0, 0.02, 0.1}),
+          .partial_block_probability = draw_choice(random, {0.0, 0.3}),
+          .zeros_probability = draw_choice(random, {0.0, 0.05, 0.2}),
+          .hot_block_count = draw_choice<std::uint64_t>(random, {1, 4, 32})};
+}
+
+TenantProfile draw_tenant_profile(Random& random) {
+  const auto draw_weight = [&] { return draw_choice<std::uint64_t>(random, {0, 0, 1, 4}); };
+  return {.max_action_interval = draw_choice<Duration>(random, {2s, 8s}),
+          .detach_weight = draw_weight(),
+          .force_detach_weight = draw_weight(),
+          .reopen_weight = draw_weight(),
+          .resize_weight = draw_weight(),
+          .delete_weight = draw_weight() / 2};
+}
+
+class Simulation {
+ public:
+  Simulation(std::uint64_t seed, spdlog::level::level_enum log_level)
+      : world_(seed),
+        random_(world_.get_random()),
+        zone_(world_, verdict_, draw_zone_options(random_)),
+        tracer_(world_, zone_, log_level),
+        durability_(world_, verdict_, zone_),
+        budget_(world_, verdict_, zone_),
+        primaries_(verdict_, zone_),
+        leases_(world_, zone_),
+        workload_{world_,
+                  verdict_,
+                  zone_,
+                  durability_,
+                  leases_,
+                  draw_io_profile(random_),
+                  draw_tenant_profile(random_)},
+        faults_(workload_) {}
+
+  SimulationResult run() {
+    start();
+    run_faults();
+    check_recovery();
+    return {verdict_.get_violation(), world_.get_digest(), collect_statistics()};
+  }
+
+ private:
+  void start() {
+    world_.get_fabric().get_options().latency.maximum =
+        draw_choice<Duration>(random_, {200us, 5ms});
+    const auto flush_time = draw_choice<Duration>(random_, {500us, 10ms});
+    for (const auto& server : zone_.get_servers()) {
+      server->get_medium().get_options().flush_latency.maximum = flush_time;
+      server->get_medium().get_options().latency.maximum = flush_time / 2;
+    }
+    zone_.start();
+    for (const char* name : {"agent-0", "agent-1"}) {
+      workload_.agents.push_back(std::make_shared<Agent>(world_, name));
+    }
+    for (std::uint64_t count = random_.draw_between(1, 4); count > 0; --count) {
+      tenants_.push_back(std::make_unique<Tenant>(workload_, fmt::format("tenant-{}", count)));
+    }
+  }
+
+  void run_faults() {
+    run_for(random_.draw_duration(1s, 6s));
+    faults_.start();
+    for (int index = 0; index < 2; ++index) {
+      run_for(random_.draw_duration(5s, 15s));
+      ServerHost& server = *random_.draw_element(zone_.get_servers());
+      if (!server.is_damaged()) durability_.audit_server(server);
+    }
+    faults_.stop();
+  }
+
+  void check_recovery() {
+    for (const auto& tenant : tenants_) tenant->begin_drain();
+    wait_until_clear([this] { return find_waiting_tenant(); });
+    wait_until_clear([this] { return find_unconverged_state(zone_); });
+    if (verdict_.get_violation()) return;
+    for (const auto& tenant : tenants_) tenant->get_guest().read_whole_volume();
+    wait_until_clear([this] { return find_waiting_tenant(); });
+    wait_until_clear([this] { return find_health_mismatch(); });
+    for (const auto& server : zone_.get_servers()) {
+      if (!server->is_damaged()) durability_.audit_server(*server);
+    }
+  }
+
+  [[nodiscard]] std::optional<Violation> find_waiting_tenant() const {
+    for (const auto& tenant : tenants_) {
+      if (!tenant->is_drained()) return Violation{"stuck_tenant", tenant->describe_state()};
+    }
+    if (!faults_.is_stopped()) return Violation{"stuck_operator", "placement does not answer"};
+    return std::nullopt;
+  }
+
+  std::optional<Violation> find_health_mismatch() {
+    pb::ControllerRequest request;
+    request.set_is_operator(true);
+    request.mutable_list_nodes();
+    zone_.get_controller_client().call(request, 5s, [this](const auto& reply) {
+      if (reply.ok()) healthy_count_ = reply->zone_status().healthy_count();
+    });
+    if (healthy_count_ == tenants_.size()) return std::nullopt;
+    return Violation{"unhealthy_volume", fmt::format("the controller reports {} of {} as healthy",
+                                                     healthy_count_, tenants_.size())};
+  }
+
+  void run_for(Duration duration) {
+    const auto is_over = [this] {
+      if (world_.get_event_count() > kMaxEventCount) verdict_.report("livelock", "too many events");
+      return verdict_.get_violation().has_value();
+    };
+    std::ignore = world_.run_until(is_over, duration);
+  }
+
+  // Reports what `find_violation` still returns after kRecoveryTimeout.
+  void wait_until_clear(absl::FunctionRef<std::optional<Violation>()> find_violation) {
+    const Duration deadline = world_.get_time() + kRecoveryTimeout;
+    while (!verdict_.get_violation()) {
+      const std::optional<Violation> violation = find_violation();
+      if (!violation) return;
+      if (world_.get_time() >= deadline) verdict_.report(*violation);
+      run_for(kPollInterval);
+    }
+  }
+
+  [[nodiscard]] Statistics collect_statistics() const {
+    Statistics statistics{
+        .event_count = world_.get_event_count(),
+        .simulated_milliseconds = static_cast<std::uint64_t>(to_milliseconds(world_.get_time())),
+        .fault_count = faults_.get_fault_count(),
+        .read_count = workload_.counters.read_count,
+        .write_count = workload_.counters.write_count,
+        .audit_count = durability_.get_audit_count()};
+    for (const auto& [id, history] : zone_.get_volumes()) {
+      for (std::size_t index = 1; index < history.size(); ++index) {
+        const NodeId mirror_id = history[index].mirror_node_id();
+        if (mirror_id == history[index - 1].mirror_node_id()) continue;
+        ++(mirror_id == history[index - 1].primary_node_id() ? statistics.failover_count
+                                                             : statistics.cutover_count);
+      }
+    }
+    return statistics;
+  }
+
+  World world_;
+  Random& random_;
+  Verdict verdict_;
+  Zone zone_;
+  Tracer tracer_;
+  DurabilityChecker durability_;
+  BudgetChecker budget_;
+  PrimaryChecker primaries_;
+  LeaseMonitor leases_;
+  Workload workload_;
+  FaultInjector faults_;
+  std::vector<std::unique_ptr<Tenant>> tenants_;
+  std::uint64_t healthy_count_ = 0;
+};
+
+}  // namespace
+
+Statistics& Statistics::operator+=(const Statistics& other) {
+  event_count += other.event_count;
+  simulated_milliseconds += other.simulated_milliseconds;
+  fault_count += other.fault_count;
+  read_count += other.read_count;
+  write_count += other.write_count;
+  failover_count += other.failover_count;
+  cutover_count += other.cutover_count;
+  audit_count += other.audit_count;
+  return *this;
+}
+
+SimulationResult run_simulation(std::uint64_t seed, spdlog::level::level_enum log_level) {
+  return Simulation(seed, log_level).run();
+}
+
+}  // namespace bulkhead::sim

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "common/types.h"
+#include "sim/system/verdict.h"
+
+namespace bulkhead::sim {
+
+// What one run, or many, have exercised.
+struct Statistics {
+  std::uint64_t event_count = 0;
+  std::uint64_t simulated_milliseconds = 0;
+  std::uint64_t fault_count = 0;
+  std::uint64_t read_count = 0;
+  std::uint64_t write_count = 0;
+  std::uint64_t failover_count = 0;
+  std::uint64_t cutover_count = 0;
+  std::uint64_t audit_count = 0;
+
+  Statistics& operator+=(const Statistics& other);
+};
+
+struct SimulationResult {
+  std::optional<Violation> violation;
+  std::uint64_t digest = 0;  // Equal in all runs of one seed.
+  Statistics statistics;
+};
+
+// Runs a zone, a workload and faults that are all drawn from `seed`. Then it stops the faults and
+// checks that the zone recovers.
+SimulationResult run_simulation(std::uint64_t seed,
+                                spdlog::level::level_enum log_level = spdlog::level::off);
+
+}  // namespace bulkhead::sim

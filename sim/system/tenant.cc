@@ -1,0 +1,186 @@
+#include "sim/system/tenant.h"
+
+#include <algorithm>
+
+namespace bulkhead::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kCallTimeout = 5s;
+constexpr Duration kPollInterval = 50ms;
+
+bool is_transient(const Status& status) {
+  return absl::IsDeadlineExceeded(status) || absl::IsUnavailable(status) ||
+         absl::IsResourceExhausted(status);
+}
+
+}  // namespace
+
+Tenant::Tenant(Workload& workload, std::string name)
+    : workload_(workload), random_(workload.world.get_random().draw()), name_(std::move(name)) {
+  create_volume();
+}
+
+void Tenant::begin_drain() {
+  is_draining_ = true;
+  if (guest_) guest_->set_active(false);
+  for (const auto& guest : former_guests_) guest->set_active(false);
+}
+
+bool Tenant::is_drained() const {
+  return pending_action_.empty() && guest_ && guest_->get_pending_count() == 0 &&
+         std::ranges::none_of(former_guests_, &Guest::get_pending_count);
+}
+
+std::string Tenant::describe_state() const {
+  return fmt::format("{} volume {}: action '{}', {} pending operations, {} waiting former guests",
+                     name_, volume_id_, pending_action_, guest_ ? guest_->get_pending_count() : 0,
+                     std::ranges::count_if(former_guests_, &Guest::get_pending_count));
+}
+
+void Tenant::create_volume() {
+  size_ = random_.draw_between(1, kMaxSimulatedVolumeSize * 3 / 4 / kBlockSize) * kBlockSize;
+  volume_id_ = 0;
+  pb::ControllerRequest request;
+  request.mutable_create_volume()->set_name("volume");
+  request.mutable_create_volume()->set_size_bytes(size_);
+  call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
+    volume_id_ = reply->volume().config().volume_id();
+    contexts_.push_back({workload_.world, workload_.verdict, workload_.durability,
+                         workload_.io_profile, workload_.counters,
+                         workload_.durability.add_volume(volume_id_, kMaxSimulatedVolumeSize)});
+    attach_volume();
+  });
+}
+
+void Tenant::attach_volume() {
+  attached_host_ = fmt::format("host-{}", request_count_);
+  pb::ControllerRequest request;
+  request.mutable_attach_volume()->set_host(attached_host_);
+  call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
+    guest_ = std::make_unique<Guest>(contexts_.back(), random_.draw_element(workload_.agents),
+                                     reply->volume().config());
+    guest_->set_active(!is_draining_);
+    schedule_action();
+  });
+}
+
+void Tenant::schedule_action() {
+  pending_action_.clear();
+  workload_.world.schedule(random_.draw_duration({}, workload_.tenant_profile.max_action_interval),
+                           [this] { run_action(); });
+}
+
+void Tenant::run_action() {
+  if (is_draining_) return;
+  const TenantProfile& profile = workload_.tenant_profile;
+  const std::size_t action = random_.draw_weighted_index(
+      std::array{profile.detach_weight, profile.delete_weight, profile.force_detach_weight,
+                 profile.resize_weight, profile.reopen_weight, profile.idle_weight});
+  if (action <= 1) return drain_and_detach(/*is_deleting=*/action == 1);
+  if (action == 2) return detach_volume(/*is_forced=*/true, /*is_deleting=*/false);
+  if (action == 3) return resize_volume();
+  if (action == 4) reopen_volume();
+  schedule_action();
+}
+
+void Tenant::drain_and_detach(bool is_deleting) {
+  pending_action_ = "drain before detach";
+  guest_->set_active(false);
+  // A detach that is not forced asserts that no write is outstanding.
+  if (guest_->get_pending_count() == 0) {
+    return detach_volume(guest_->has_abandoned_operations(), is_deleting);
+  }
+  workload_.world.schedule(kPollInterval, [this, is_deleting] { drain_and_detach(is_deleting); });
+}
+
+void Tenant::detach_volume(bool is_forced, bool is_deleting) {
+  guest_->expect_end();
+  pb::ControllerRequest request;
+  request.mutable_detach_volume()->set_host(attached_host_);
+  request.mutable_detach_volume()->set_is_forced(is_forced);
+  call_controller(request, [this, is_forced, is_deleting, start_time = workload_.world.get_time(),
+                            index = get_history().size() - 1](const auto&) {
+    handle_detached(start_time, index);
+    if (is_forced) {
+      guest_->set_active(!is_draining_);
+      former_guests_.push_back(std::move(guest_));
+    }
+    guest_.reset();
+    is_deleting ? delete_volume() : attach_volume();
+  });
+}
+
+// A pair of which neither member is in contact with the controller learns of the detach only with
+// the next attachment. Guest notices that moment.
+void Tenant::handle_detached(Duration start_time, std::size_t first_record_index) {
+  const auto has_member_in_contact = [&](const pb::VolumeRecord& record) {
+    return std::ranges::any_of(workload_.zone.get_members(record), [&](const ServerHost* server) {
+      return workload_.leases.has_held_lease_since(*server, start_time);
+    });
+  };
+  if (std::ranges::all_of(std::span(get_history()).subspan(first_record_index),
+                          has_member_in_contact)) {
+    spdlog::debug("FENCED volume {} attachment {}", volume_id_, guest_->get_attachment_number());
+    contexts_.back().min_attachment_number = guest_->get_attachment_number() + 1;
+  }
+}
+
+void Tenant::resize_volume() {
+  const std::uint64_t size =
+      random_.draw_between(size_ / kBlockSize, kMaxSimulatedVolumeSize / kBlockSize) * kBlockSize;
+  pb::ControllerRequest request;
+  request.mutable_update_volume()->set_size_bytes(size);
+  call_controller(request, [this, size](const auto&) {
+    size_ = size;
+    schedule_action();
+  });
+}
+
+void Tenant::delete_volume() {
+  pb::ControllerRequest request;
+  request.mutable_delete_volume();
+  call_controller(request, [this](const auto&) { create_volume(); });
+}
+
+void Tenant::reopen_volume() {
+  std::shared_ptr<Agent>& agent = random_.draw_element(workload_.agents);
+  spdlog::debug("REOPEN volume {}", volume_id_);
+  if (random_.draw_chance(0.5)) {
+    agent = std::make_shared<Agent>(workload_.world, agent->process.get_identity().name);
+  }
+  guest_->reopen(agent);
+}
+
+void Tenant::call_controller(pb::ControllerRequest request, Continuation continuation) {
+  request.set_tenant(name_);
+  request.set_idempotency_key(std::to_string(++request_count_));
+  request.mutable_volume()->set_volume_id(volume_id_);
+  pending_action_ = request.GetDescriptor()->FindFieldByNumber(request.body_case())->name();
+  send_request(request, continuation);
+}
+
+void Tenant::send_request(const pb::ControllerRequest& request, const Continuation& continuation) {
+  workload_.zone.get_controller_client().call(
+      request, kCallTimeout,
+      [this, request, continuation](const Result<pb::ControllerReply>& reply) {
+        // A resize is optional: it needs room on both members, which may be gone for good.
+        if (reply.ok() || (request.has_update_volume() && is_transient(reply.status()))) {
+          return continuation(reply);
+        }
+        if (!is_transient(reply.status())) {
+          return workload_.verdict.report("call_failed", "{}: {}", describe_state(),
+                                          reply.status().ToString());
+        }
+        workload_.world.schedule(random_.draw_duration({}, 500ms), [this, request, continuation] {
+          send_request(request, continuation);
+        });
+      });
+}
+
+const Zone::RecordHistory& Tenant::get_history() const {
+  return workload_.zone.get_volumes().at(volume_id_);
+}
+
+}  // namespace bulkhead::sim

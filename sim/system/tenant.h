@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sim/system/guest.h"
+#include "sim/system/lease_monitor.h"
+
+namespace bulkhead::sim {
+
+inline constexpr std::uint64_t kMaxSimulatedVolumeSize = 5 * kChunkSize;
+
+// The relative frequencies of a tenant's actions on an attached volume.
+struct TenantProfile {
+  Duration max_action_interval = std::chrono::seconds(5);
+  std::uint64_t detach_weight = 1;
+  std::uint64_t force_detach_weight = 1;
+  std::uint64_t reopen_weight = 1;
+  std::uint64_t resize_weight = 1;
+  std::uint64_t delete_weight = 1;
+  std::uint64_t idle_weight = 1;
+};
+
+// What the tenants of one run share.
+struct Workload {
+  World& world;
+  Verdict& verdict;
+  Zone& zone;
+  DurabilityChecker& durability;
+  const LeaseMonitor& leases;
+  IoProfile io_profile;
+  TenantProfile tenant_profile;
+  // The current process of each compute host.
+  std::vector<std::shared_ptr<Agent>> agents;
+  IoCounters counters;
+};
+
+// Owns one volume at a time, and takes it through its life cycle, one action after another.
+class Tenant {
+ public:
+  Tenant(Workload& workload, std::string name);
+
+  // Starts no more actions or I/O. The volume ends up attached.
+  void begin_drain();
+  [[nodiscard]] bool is_drained() const;
+  [[nodiscard]] std::string describe_state() const;
+  // Valid once drained.
+  Guest& get_guest() { return *guest_; }
+
+ private:
+  using Continuation = std::function<void(const Result<pb::ControllerReply>&)>;
+
+  void create_volume();
+  void attach_volume();
+  void schedule_action();
+  void run_action();
+  void drain_and_detach(bool is_deleting);
+  void detach_volume(bool is_forced, bool is_deleting);
+  void handle_detached(Duration start_time, std::size_t first_record_index);
+  void resize_volume();
+  void delete_volume();
+  void reopen_volume();
+
+  // Repeats the request, with one idempotency key, until it has a definite result.
+  void call_controller(pb::ControllerRequest request, Continuation continuation);
+  void send_request(const pb::ControllerRequest& request, const Continuation& continuation);
+  [[nodiscard]] const Zone::RecordHistory& get_history() const;
+
+  Workload& workload_;
+  Random random_;
+  std::string name_;
+  VolumeId volume_id_ = 0;
+  std::uint64_t size_ = 0;
+  std::string attached_host_;
+  std::uint64_t request_count_ = 0;
+  std::deque<GuestContext> contexts_;  // The last is the current volume's.
+  std::unique_ptr<Guest> guest_;
+  // Force-detached guests, which keep issuing I/O until they learn of it.
+  std::vector<std::unique_ptr<Guest>> former_guests_;
+  std::string pending_action_;
+  bool is_draining_ = false;
+};
+
+}  // namespace bulkhead::sim

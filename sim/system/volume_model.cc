@@ -1,0 +1,170 @@
+#include "sim/system/volume_model.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace bulkhead::sim {
+namespace {
+
+constexpr int kWriteNumberShift = 32;
+constexpr std::size_t kWordSize = sizeof(std::uint64_t);
+
+bool covers(const VolumeModel::Write& write, std::uint64_t offset) {
+  return write.range.overlaps({offset, kSectorSize});
+}
+
+std::uint64_t load_word(std::span<const std::uint8_t> data, std::size_t position) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, &data[position], kWordSize);
+  return word;
+}
+
+}  // namespace
+
+VolumeModel::VolumeModel(VolumeId id, std::uint64_t max_size)
+    : id_(id), sectors_(max_size / kSectorSize) {
+  begin_write(0, {0, max_size}, /*is_zeros=*/true, /*is_fenced=*/false);
+}
+
+const VolumeModel::Write& VolumeModel::begin_write(std::uint64_t attachment_number, ByteRange range,
+                                                   bool is_zeros, bool is_fenced) {
+  const Order order{attachment_number, static_cast<std::uint32_t>(writes_.size())};
+  writes_.push_back({order, range, is_zeros, is_fenced});
+  // Zeros do not name their write, so a fenced one must not explain them.
+  if (is_zeros && !is_fenced) zero_writes_.push_back(&writes_.back());
+  return writes_.back();
+}
+
+void VolumeModel::complete_write(const Write& write) {
+  for (auto offset = write.range.offset; offset < write.range.get_end(); offset += kSectorSize) {
+    Order& newest = sectors_[offset / kSectorSize].newest_visible;
+    newest = std::max(newest, write.order);
+  }
+}
+
+Buffer VolumeModel::make_data(const Write& write) const {
+  Buffer data = Buffer::allocate(write.range.length);
+  for (std::size_t position = 0; position < data.size(); position += kSectorSize) {
+    std::array<std::uint64_t, kSectorSize / kWordSize> words{};
+    words.fill(get_word(write, write.range.offset + position));
+    std::memcpy(data.data() + position, words.data(), kSectorSize);
+  }
+  return data;
+}
+
+std::uint64_t VolumeModel::get_word(const Write& write, std::uint64_t offset) const {
+  if (write.is_zeros) return 0;
+  return std::uint64_t{write.order.write_number} << kWriteNumberShift |
+         static_cast<std::uint32_t>(id_ + offset);
+}
+
+bool VolumeModel::is_write_stored(const Write& write, std::uint64_t offset,
+                                  absl::FunctionRef<bool(std::uint64_t)> is_stored) const {
+  return std::any_of(
+      writes_.begin() + write.order.write_number, writes_.end(), [&](const Write& later) {
+        return covers(later, offset) && (later.is_zeros || is_stored(get_word(later, offset)));
+      });
+}
+
+VolumeModel::Read VolumeModel::begin_read(ByteRange range) const {
+  Read read{range};
+  read.oldest_allowed.reserve(range.length / kSectorSize);
+  for (std::uint64_t offset = range.offset; offset < range.get_end(); offset += kSectorSize) {
+    read.oldest_allowed.push_back(sectors_[offset / kSectorSize].newest_visible);
+  }
+  return read;
+}
+
+std::optional<Violation> VolumeModel::complete_read(const Read& read,
+                                                    std::uint64_t attachment_number,
+                                                    std::span<const std::uint8_t> data) {
+  std::vector<const Write*> matches;
+  if (auto violation = match_writes(read, data, matches)) return violation;
+  for (std::size_t index = 0; index < matches.size(); ++index) {
+    const std::uint64_t offset = read.range.offset + index * kSectorSize;
+    const std::uint64_t word = load_word(data, index * kSectorSize);
+    const Order order = matches[index]->order;
+    Sector& sector = sectors_[offset / kSectorSize];
+    sector.newest_visible = std::max(sector.newest_visible, order);
+    if (order.attachment_number >= attachment_number) continue;
+    if (attachment_number > sector.settled_attachment_number) {
+      sector.settled_attachment_number = attachment_number;
+      sector.settled_word = word;
+    } else if (attachment_number == sector.settled_attachment_number && word != 0 &&
+               word != sector.settled_word) {
+      return make_violation("unstable_read", offset, word, read.oldest_allowed[index]);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Violation> VolumeModel::check_content(ByteRange range,
+                                                    std::span<const std::uint8_t> data) const {
+  std::vector<const Write*> matches;
+  return match_writes(begin_read(range), data, matches);
+}
+
+std::optional<Violation> VolumeModel::match_writes(const Read& read,
+                                                   std::span<const std::uint8_t> data,
+                                                   std::vector<const Write*>& matches) const {
+  matches.reserve(read.oldest_allowed.size());
+  const Write* newest_in_block = nullptr;
+  std::size_t block_start_index = 0;
+  for (std::size_t index = 0; index < read.oldest_allowed.size(); ++index) {
+    const std::uint64_t offset = read.range.offset + index * kSectorSize;
+    const auto sector = data.subspan(index * kSectorSize, kSectorSize);
+    const std::uint64_t word = load_word(sector, 0);
+    const Order oldest_allowed = read.oldest_allowed[index];
+    const bool is_uniform =
+        std::memcmp(sector.data(), &sector[kWordSize], kSectorSize - kWordSize) == 0;
+    const Write* write = is_uniform ? find_write(offset, word, oldest_allowed) : nullptr;
+    if (write == nullptr) {
+      const bool is_known = is_uniform && find_write(offset, word, {}) != nullptr;
+      return make_violation(is_known ? "stale_read" : "corrupt_read", offset, word, oldest_allowed);
+    }
+    if (write->is_fenced) return make_violation("fenced_write", offset, word, oldest_allowed);
+    matches.push_back(write);
+
+    // A block that shows any sector of a write shows that write, or a later one, in all of them.
+    if (word != 0 && (newest_in_block == nullptr || write->order > newest_in_block->order)) {
+      newest_in_block = write;
+    }
+    if ((offset + kSectorSize) % kBlockSize != 0 && index + 1 < read.oldest_allowed.size())
+      continue;
+    for (; block_start_index <= index; ++block_start_index) {
+      const std::uint64_t other_offset = read.range.offset + block_start_index * kSectorSize;
+      const std::uint64_t other_word = load_word(data, block_start_index * kSectorSize);
+      if (newest_in_block != nullptr && covers(*newest_in_block, other_offset) &&
+          find_write(other_offset, other_word, newest_in_block->order) == nullptr) {
+        return make_violation("torn_block", other_offset, other_word, newest_in_block->order);
+      }
+    }
+    newest_in_block = nullptr;
+  }
+  return std::nullopt;
+}
+
+const VolumeModel::Write* VolumeModel::find_write(std::uint64_t offset, std::uint64_t word,
+                                                  Order oldest_allowed) const {
+  const auto is_match = [&](const Write& write) {
+    return write.order >= oldest_allowed && covers(write, offset) &&
+           get_word(write, offset) == word;
+  };
+  const std::uint64_t number = word != 0 ? word >> kWriteNumberShift : oldest_allowed.write_number;
+  if (number < writes_.size() && is_match(writes_[number])) return &writes_[number];
+  const Write* oldest = nullptr;
+  for (const Write* write : zero_writes_) {
+    if (is_match(*write) && (oldest == nullptr || write->order < oldest->order)) oldest = write;
+  }
+  return oldest;
+}
+
+Violation VolumeModel::make_violation(const char* check, std::uint64_t offset, std::uint64_t word,
+                                      Order expected) const {
+  return {check, fmt::format("volume {} offset {} has write #{} (word {:#x}); expected #{} of "
+                             "attachment {} or a later one",
+                             id_, offset, word >> kWriteNumberShift, word, expected.write_number,
+                             expected.attachment_number)};
+}
+
+}  // namespace bulkhead::sim

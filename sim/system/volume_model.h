@@ -1,0 +1,84 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/buffer.h"
+#include "sim/medium.h"
+#include "sim/system/verdict.h"
+
+namespace bulkhead::sim {
+
+// The history of one volume, which decides whether a read is linearizable.
+//
+// Writes are totally ordered: by attachment, then by the order of the calls. Each fills its sectors
+// with a word that names the write and the sector. A read must return, for each sector, a write
+// that is no older than the newest one that was acknowledged or read there when the read began.
+// Ranges are multiples of kSectorSize.
+class VolumeModel {
+ public:
+  struct Order {
+    std::uint64_t attachment_number = 0;
+    std::uint32_t write_number = 0;
+    auto operator<=>(const Order&) const = default;
+  };
+  struct Write {
+    Order order;
+    ByteRange range;
+    bool is_zeros = false;
+    // It began after its attachment was fenced, so it must have no effect.
+    bool is_fenced = false;
+  };
+  struct Read {
+    ByteRange range;
+    std::vector<Order> oldest_allowed;  // For each sector.
+  };
+
+  VolumeModel(VolumeId id, std::uint64_t max_size);
+
+  const Write& begin_write(std::uint64_t attachment_number, ByteRange range, bool is_zeros,
+                           bool is_fenced);
+  void complete_write(const Write& write);
+  [[nodiscard]] Buffer make_data(const Write& write) const;
+  [[nodiscard]] std::uint64_t get_word(const Write& write, std::uint64_t offset) const;
+
+  // Whether `is_stored` accepts the word of `write` at `offset`, or of a later write that replaces
+  // it. The client library merges queued writes to one block.
+  [[nodiscard]] bool is_write_stored(const Write& write, std::uint64_t offset,
+                                     absl::FunctionRef<bool(std::uint64_t)> is_stored) const;
+
+  [[nodiscard]] Read begin_read(ByteRange range) const;
+  std::optional<Violation> complete_read(const Read& read, std::uint64_t attachment_number,
+                                         std::span<const std::uint8_t> data);
+  // For data that no client has seen, such as the content of a disk. Changes nothing.
+  [[nodiscard]] std::optional<Violation> check_content(ByteRange range,
+                                                       std::span<const std::uint8_t> data) const;
+
+ private:
+  struct Sector {
+    Order newest_visible;
+    // Once an attachment has read the sector, no other write of an earlier one may surface.
+    std::uint64_t settled_attachment_number = 0;
+    std::uint64_t settled_word = 0;
+  };
+
+  // Finds the oldest write that explains each sector of `data`.
+  std::optional<Violation> match_writes(const Read& read, std::span<const std::uint8_t> data,
+                                        std::vector<const Write*>& matches) const;
+  [[nodiscard]] const Write* find_write(std::uint64_t offset, std::uint64_t word,
+                                        Order oldest_allowed) const;
+  [[nodiscard]] Violation make_violation(const char* check, std::uint64_t offset,
+                                         std::uint64_t word, Order expected) const;
+
+  VolumeId id_;
+  // By write number. The first stands for the zeros of a new volume.
+  std::deque<Write> writes_;
+  std::vector<const Write*> zero_writes_;
+  std::vector<Sector> sectors_;
+};
+
+}  // namespace bulkhead::sim

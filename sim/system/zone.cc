@@ -1,0 +1,162 @@
+#include "sim/system/zone.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "controller/controller.h"
+#include "controller/etcd_keys.h"
+#include "placement/placement_service.h"
+
+namespace bulkhead::sim {
+namespace {
+
+constexpr std::string_view kRecoveryPortSuffix = ":2";
+constexpr std::array kControllerNames{"controller-0", "controller-1"};
+constexpr std::array kPlacementNames{"placement-0", "placement-1"};
+
+std::string get_address(std::string_view host_name) { return fmt::format("{}:1", host_name); }
+
+std::vector<std::string> list_placement_addresses() {
+  return {get_address(kPlacementNames[0]), get_address(kPlacementNames[1])};
+}
+
+// Runs a Controller or a PlacementService.
+template <typename Service, typename Options>
+class ControlHost final : public Host {
+ public:
+  ControlHost(World& world, EtcdCluster& etcd, Role role, Options options)
+      : Host(world, {role, options.zone, options.name}),
+        etcd_(etcd),
+        options_(std::move(options)) {}
+
+ private:
+  struct ControlProgram final : Program {
+    ControlProgram(Process& process, EtcdCluster& cluster, const Options& options)
+        : etcd(process, cluster), service(process, process, etcd, options) {
+      BULKHEAD_CHECK(service.start().ok());
+    }
+    void stop(Callback on_stopped) override { service.stop(std::move(on_stopped)); }
+
+    SimEtcd etcd;
+    Service service;
+  };
+
+  std::unique_ptr<Program> create_program(Process& process) override {
+    return std::make_unique<ControlProgram>(process, etcd_, options_);
+  }
+
+  EtcdCluster& etcd_;
+  Options options_;
+};
+
+NodeOptions make_node_options(const ZoneOptions& zone, std::size_t index) {
+  const std::string name = fmt::format("server-{}", index);
+  return {.zone = kZoneName,
+          .server_name = name,
+          .rack = fmt::format("rack-{}", index % zone.rack_count),
+          .address = get_address(name),
+          .recovery_address = name + std::string(kRecoveryPortSuffix),
+          .bandwidth_bytes_per_second = zone.server_bytes_per_second,
+          .controllers = Zone::list_controller_addresses(),
+          .placements = list_placement_addresses(),
+          .scrub = zone.scrub};
+}
+
+}  // namespace
+
+Zone::Zone(World& world, Verdict& verdict, const ZoneOptions& options)
+    : options_(options),
+      etcd_(world, kEtcdHostName),
+      api_process_(world, {Role::kApi, "", "api"}),
+      controller_client_(api_process_, api_process_,
+                         {list_controller_addresses(), Role::kController, kZoneName}),
+      placement_client_(api_process_, api_process_,
+                        {list_placement_addresses(), Role::kPlacement, kZoneName}) {
+  for (std::size_t index = 0; index < options.server_count; ++index) {
+    servers_.push_back(std::make_unique<ServerHost>(world, verdict, options.server_capacity,
+                                                    make_node_options(options, index)));
+  }
+  for (const char* name : kControllerNames) {
+    control_hosts_.push_back(std::make_unique<ControlHost<Controller, ControllerOptions>>(
+        world, etcd_, Role::kController,
+        ControllerOptions{name, kZoneName, get_address(name), list_placement_addresses()}));
+  }
+  for (const char* name : kPlacementNames) {
+    const std::string budget = fmt::format("{}B/s", options.budget_bytes_per_second);
+    control_hosts_.push_back(std::make_unique<ControlHost<PlacementService, PlacementOptions>>(
+        world, etcd_, Role::kPlacement,
+        PlacementOptions{name, kZoneName, get_address(name), budget, options.policy}));
+  }
+  etcd_.set_observer([this](const Etcd::Transaction& transaction) {
+    for (const Etcd::Operation& operation : transaction.operations) record_commit(operation);
+  });
+  world.get_fabric().set_observer([this](const SentFrame& frame) {
+    for (const auto& observer : frame_observers_) observer(frame);
+  });
+  world.get_fabric().set_delivery_observer([this](const SentFrame& frame, Duration delay) {
+    for (const auto& observer : delivery_observers_) observer(frame, delay);
+  });
+}
+
+void Zone::start() {
+  for (Host* host : list_hosts()) host->start();
+}
+
+std::vector<Host*> Zone::list_hosts() const {
+  std::vector<Host*> hosts;
+  hosts.reserve(servers_.size() + control_hosts_.size());
+  for (const auto& server : servers_) hosts.push_back(server.get());
+  for (const auto& host : control_hosts_) hosts.push_back(host.get());
+  return hosts;
+}
+
+std::vector<std::string> Zone::list_controller_addresses() {
+  return {get_address(kControllerNames[0]), get_address(kControllerNames[1])};
+}
+
+const pb::NodeRecord* Zone::find_node_record(NodeId id) const {
+  const auto entry = nodes_.find(id);
+  return entry == nodes_.end() ? nullptr : &entry->second;
+}
+
+ServerHost& Zone::get_server(NodeId id) const {
+  const std::string& name = nodes_.at(id).description().member().server_name();
+  return **std::ranges::find(servers_, name, &ServerHost::get_name);
+}
+
+std::array<ServerHost*, 2> Zone::get_members(const pb::VolumeRecord& record) const {
+  return {&get_server(record.primary_node_id()), &get_server(record.mirror_node_id())};
+}
+
+void Zone::add_record_observer(std::function<void(const RecordHistory&)> observer) {
+  record_observers_.push_back(std::move(observer));
+}
+
+void Zone::add_frame_observer(std::function<void(const SentFrame&)> observer) {
+  frame_observers_.push_back(std::move(observer));
+}
+
+void Zone::add_delivery_observer(std::function<void(const SentFrame&, Duration)> observer) {
+  delivery_observers_.push_back(std::move(observer));
+}
+
+void Zone::record_commit(const Etcd::Operation& operation) {
+  if (operation.is_delete) return;
+  if (operation.key.starts_with(kNodePrefix)) {
+    pb::NodeRecord record;
+    BULKHEAD_CHECK(record.ParseFromString(operation.value));
+    nodes_[record.description().member().node_id()] = record;
+  } else if (operation.key.starts_with(kVolumePrefix)) {
+    pb::VolumeRecord record;
+    BULKHEAD_CHECK(record.ParseFromString(operation.value));
+    RecordHistory& history = volumes_[record.volume_id()];
+    history.push_back(std::move(record));
+    for (const auto& observer : record_observers_) observer(history);
+  }
+}
+
+bool is_recovery_frame(const SentFrame& frame) {
+  return frame.listen_address.ends_with(kRecoveryPortSuffix);
+}
+
+}  // namespace bulkhead::sim

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "placement/policy.h"
+#include "protocol/admin.pb.h"
+#include "protocol/controller_record.pb.h"
+#include "protocol/node_record.pb.h"
+#include "protocol/placement.pb.h"
+#include "protocol/rpc_client.h"
+#include "sim/sim_etcd.h"
+#include "sim/system/server_host.h"
+
+namespace bulkhead::sim {
+
+inline constexpr char kZoneName[] = "a";
+inline constexpr char kEtcdHostName[] = "etcd";
+
+struct ZoneOptions {
+  std::size_t server_count = 4;
+  std::size_t rack_count = 4;
+  std::uint64_t server_capacity = 16 * kMiB;
+  std::uint64_t server_bytes_per_second = 16 * kMiB;
+  std::uint64_t budget_bytes_per_second = 4 * kMiB;
+  Scrubber::Options scrub;
+  placement::Policy policy;
+};
+
+// One zone of production daemons: servers, and two controllers and two placement services on a
+// simulated etcd. It also mirrors the records that etcd has committed.
+class Zone {
+ public:
+  using ControllerClient = RpcClient<pb::ControllerRequest, pb::ControllerReply>;
+  using PlacementClient = RpcClient<pb::PlacementRequest, pb::PlacementReply>;
+  // The versions of a volume's record, in the order of their commits.
+  using RecordHistory = std::vector<pb::VolumeRecord>;
+
+  Zone(World& world, Verdict& verdict, const ZoneOptions& options);
+  void start();
+
+  [[nodiscard]] const ZoneOptions& get_options() const { return options_; }
+  EtcdCluster& get_etcd() { return etcd_; }
+  [[nodiscard]] const auto& get_servers() const { return servers_; }
+  [[nodiscard]] const auto& get_control_hosts() const { return control_hosts_; }
+  [[nodiscard]] std::vector<Host*> list_hosts() const;
+  [[nodiscard]] static std::vector<std::string> list_controller_addresses();
+
+  // Clients with the identity of `api`, on a host that never fails.
+  ControllerClient& get_controller_client() { return controller_client_; }
+  PlacementClient& get_placement_client() { return placement_client_; }
+
+  [[nodiscard]] const std::map<VolumeId, RecordHistory>& get_volumes() const { return volumes_; }
+  [[nodiscard]] const pb::NodeRecord* find_node_record(NodeId id) const;
+  // The server that has or had the disk `id`.
+  [[nodiscard]] ServerHost& get_server(NodeId id) const;
+  [[nodiscard]] std::array<ServerHost*, 2> get_members(const pb::VolumeRecord& record) const;
+  void add_record_observer(std::function<void(const RecordHistory&)> observer);
+  void add_frame_observer(std::function<void(const SentFrame&)> observer);
+  void add_delivery_observer(std::function<void(const SentFrame&, Duration delay)> observer);
+
+ private:
+  void record_commit(const Etcd::Operation& operation);
+
+  ZoneOptions options_;
+  EtcdCluster etcd_;
+  std::map<VolumeId, RecordHistory> volumes_;
+  std::map<NodeId, pb::NodeRecord> nodes_;
+  std::vector<std::function<void(const RecordHistory&)>> record_observers_;
+  std::vector<std::function<void(const SentFrame&)>> frame_observers_;
+  std::vector<std::function<void(const SentFrame&, Duration)>> delivery_observers_;
+  std::vector<std::unique_ptr<ServerHost>> servers_;
+  std::vector<std::unique_ptr<Host>> control_hosts_;
+  Process api_process_;
+  ControllerClient controller_client_;
+  PlacementClient placement_client_;
+};
+
+// Whether a frame is on a connection to a server's recovery port.
+bool is_recovery_frame(const SentFrame& frame);
+
+}  // namespace bulkhead::sim
