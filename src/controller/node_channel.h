@@ -36,6 +36,7 @@ class NodeChannel {
   void send_lease(std::uint64_t heartbeat_number, Time received_at);
   void handle_acknowledgement(std::uint64_t update_number);
   void release_lease();
+  [[nodiscard]] Time get_lease_expiry() const { return lease_expires_at_; }
 
   // Pushes the volume's config, and calls back, possibly at once, when the node has stored it or
   // all leases sent before it have expired.

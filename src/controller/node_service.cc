@@ -10,6 +10,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMarkWriteInterval = 10s;
+constexpr std::uint32_t kMarkGroupCount = 10;
+// Renewals can wait, and every leadership check costs etcd processor time.
+constexpr Duration kRenewalBatchInterval = 200ms;
+constexpr Duration kUrgentLeaseRemainder = 450ms;
 constexpr Duration kEtcdStallThreshold = 750ms;
 
 }  // namespace
@@ -22,11 +26,13 @@ NodeService::NodeService(Runtime& runtime, LeaderElection& election, ZoneState& 
       listener_(listener),
       handlers_(std::move(handlers)),
       detector_(runtime.get_time()),
-      tick_timer_(runtime) {}
+      tick_timer_(runtime),
+      mark_timer_(runtime) {}
 
 void NodeService::start() {
   for (const auto& [id, node] : zone_.nodes.get_nodes()) get_session(id);
   tick_timer_.start(FailureDetector::kTickInterval, [this] { run_tick(); });
+  store_some_marks();
   listener_.start({.on_register = std::bind_front(&NodeService::handle_register, this),
                    .on_message = std::bind_front(&NodeService::handle_message, this),
                    .on_closed = std::bind_front(&NodeService::handle_closed, this)});
@@ -130,9 +136,7 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   const bool is_first = std::exchange(session.phase, Phase::kActive) == Phase::kRegistered;
   session.heard_at = detector_.get_running_time();
   node.raise_mark(heartbeat.mark());
-  if (is_first || heartbeat.is_stopped() || now - session.mark_written_at >= kMarkWriteInterval) {
-    store_mark(session);
-  }
+  if (is_first || heartbeat.is_stopped()) store_mark(node);
   if (heartbeat.is_stopped()) {
     session.phase = Phase::kStopped;
     set_liveness(session, Liveness::kDown);
@@ -141,6 +145,8 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   }
 
   session.lease_request = {node.get_id(), session.incarnation, heartbeat.number(), now};
+  session.needs_lease_soon =
+      is_first || session.channel.get_lease_expiry() < now + kUrgentLeaseRemainder;
   if (is_first) node.conditions.clear();
   const bool was_resigning = std::exchange(node.is_resigning, heartbeat.is_resigning());
   update_conditions(node, heartbeat);
@@ -171,13 +177,20 @@ void NodeService::update_conditions(NodeState& node, const pb::Heartbeat& heartb
 void NodeService::handle_closed(NodeId id) {
   Session& session = get_session(id);
   session.channel.close();
-  if (std::exchange(session.phase, Phase::kDisconnected) == Phase::kActive) store_mark(session);
+  if (std::exchange(session.phase, Phase::kDisconnected) == Phase::kActive)
+    store_mark(session.node);
 }
 
-void NodeService::store_mark(Session& session) {
-  session.mark_written_at = runtime_.get_time();
-  if (is_lower_mark(session.node.stored_mark, session.node.record.mark())) {
-    zone_.nodes.store_record(session.node.get_id());
+void NodeService::store_mark(const NodeState& node) {
+  if (is_lower_mark(node.stored_mark, node.record.mark())) zone_.nodes.store_record(node.get_id());
+}
+
+// A tenth of the nodes each time, so that their writes share a few transactions.
+void NodeService::store_some_marks() {
+  mark_timer_.start(kMarkWriteInterval / kMarkGroupCount, [this] { store_some_marks(); });
+  mark_group_ = (mark_group_ + 1) % kMarkGroupCount;
+  for (const auto& [id, session] : sessions_) {
+    if (id % kMarkGroupCount == mark_group_) store_mark(session.node);
   }
 }
 
@@ -219,25 +232,28 @@ void NodeService::run_tick() {
   const bool is_stalled = unconfirmed_since_ && now - *unconfirmed_since_ > kEtcdStallThreshold;
   detector_.advance(now, !is_stalled && election_.is_active_leader());
 
-  std::vector<LeaseRequest> requests;
+  bool is_lease_urgent = false;
   for (auto& [id, session] : sessions_) {
     // A node that waits for the controller is not silent.
     if (session.phase == Phase::kRegistering) session.heard_at = detector_.get_running_time();
     const Liveness liveness = detector_.classify_node(session.node.liveness, session.heard_at,
                                                       session.phase != Phase::kDisconnected);
     if (liveness != session.node.liveness) set_liveness(session, liveness);
-    // Once etcd has the incarnation, no older copy of the disk can pass for the current one.
-    if (session.lease_request && session.node.stored_mark.incarnation() >= session.incarnation) {
-      requests.push_back(*std::exchange(session.lease_request, std::nullopt));
-    }
+    is_lease_urgent |= session.can_get_lease() && session.needs_lease_soon;
   }
   if (zone_.needs_rebuild) return;
-  if (!requests.empty() || unconfirmed_since_) request_leases(std::move(requests));
+  if (is_lease_urgent || now - leases_requested_at_ >= kRenewalBatchInterval) request_leases(now);
 }
 
-void NodeService::request_leases(std::vector<LeaseRequest> requests) {
+void NodeService::request_leases(Time now) {
+  std::vector<LeaseRequest> requests;
+  for (auto& [id, session] : sessions_) {
+    if (session.can_get_lease()) requests.push_back(*std::exchange(session.lease_request, {}));
+  }
+  if (requests.empty() && !unconfirmed_since_) return;
+  leases_requested_at_ = now;
   if (is_bug_injected("skip_leadership_check")) return grant_leases(requests);
-  if (!unconfirmed_since_) unconfirmed_since_ = runtime_.get_time();
+  if (!unconfirmed_since_) unconfirmed_since_ = now;
   election_.confirm_leadership([this, requests = std::move(requests)](bool is_confirmed) {
     if (!is_confirmed) return;
     unconfirmed_since_.reset();

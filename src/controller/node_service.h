@@ -50,13 +50,18 @@ class NodeService {
   struct Session {
     Session(Runtime& runtime, ZoneState& zone, NodeId id)
         : node(zone.nodes.get_node(id)), channel(runtime, zone, id) {}
+    // Once etcd has the incarnation, no older copy of the disk can pass for the current one.
+    [[nodiscard]] bool can_get_lease() const {
+      return lease_request && node.stored_mark.incarnation() >= incarnation;
+    }
+
     NodeState& node;
     NodeChannel channel;
     Phase phase = Phase::kDisconnected;
     std::uint64_t incarnation = 0;  // Differs for each registration.
     Duration heard_at{};            // On the failure detector's clock.
-    Time mark_written_at;
     std::optional<LeaseRequest> lease_request;
+    bool needs_lease_soon = false;
   };
 
   Session& get_session(NodeId id);
@@ -67,12 +72,13 @@ class NodeService {
   void handle_heartbeat(Session& session, const pb::Heartbeat& heartbeat);
   void update_conditions(NodeState& node, const pb::Heartbeat& heartbeat);
   void handle_closed(NodeId id);
-  void store_mark(Session& session);
+  void store_mark(const NodeState& node);
+  void store_some_marks();
   void set_liveness(Session& session, Liveness liveness);
   void report_node_changed(NodeId id);
   void push_to_peers(NodeId id);
   void run_tick();
-  void request_leases(std::vector<LeaseRequest> requests);
+  void request_leases(Time now);
   void grant_leases(const std::vector<LeaseRequest>& requests);
 
   Runtime& runtime_;
@@ -84,7 +90,10 @@ class NodeService {
   std::map<NodeId, Session> sessions_;
   // Since when leadership checks have been under way without a success.
   std::optional<Time> unconfirmed_since_;
+  Time leases_requested_at_;
+  std::uint32_t mark_group_ = 0;
   Timer tick_timer_;
+  Timer mark_timer_;
 };
 
 }  // namespace bulkhead

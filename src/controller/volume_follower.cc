@@ -8,6 +8,7 @@ namespace bulkhead {
 namespace {
 
 constexpr Duration kReadTimeout = std::chrono::seconds(2);
+constexpr Duration kUrgentRetryDelay = std::chrono::milliseconds(200);
 constexpr std::size_t kConcurrentPartitionCount = 8;
 // If the first partition has fewer volumes, all of them are read as one range.
 constexpr std::size_t kSmallPartitionSize = 16;
@@ -158,7 +159,7 @@ void VolumeFollower::abandon_round(const Status& failure, bool is_table_valid) {
     spdlog::warn("loading the volume records again: {}", get_message(failure));
     slots_.reset();
   }
-  timer_.start(kPollInterval, [this] { poll_slots(); });
+  timer_.start(on_table_ ? kUrgentRetryDelay : kPollInterval, [this] { poll_slots(); });
 }
 
 }  // namespace bulkhead

@@ -19,7 +19,7 @@ namespace bulkhead {
 // compaction or by a restore.
 class VolumeFollower {
  public:
-  static constexpr Duration kPollInterval = std::chrono::milliseconds(250);
+  static constexpr Duration kPollInterval = std::chrono::seconds(1);
 
   using TableCallback = absl::AnyInvocable<void(VolumeTable)>;
 

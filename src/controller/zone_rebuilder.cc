@@ -38,7 +38,7 @@ void copy_config(const pb::VolumeConfig& config, pb::VolumeRecord& record) {
 
 ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& listener,
                              Callback on_done)
-    : runtime_(runtime), zone_(zone), on_done_(std::move(on_done)), timer_(runtime) {
+    : zone_(zone), on_done_(std::move(on_done)), timer_(runtime) {
   spdlog::warn("rebuilding the zone's records from the servers' reports");
   for (const VolumeId id : zone_.volumes.get_tombstone_ids()) {
     volumes_[id].record = *zone_.volumes.find(id);

@@ -42,7 +42,6 @@ class ZoneRebuilder {
   void store_nodes();
   void store_volumes();
 
-  Runtime& runtime_;
   ZoneState& zone_;
   Callback on_done_;
   std::map<VolumeId, Volume> volumes_;

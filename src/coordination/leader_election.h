@@ -18,8 +18,8 @@ namespace bulkhead {
 // leads, so safety comes from get_fence() and confirm_leadership().
 class LeaderElection {
  public:
-  static constexpr Duration kRenewalInterval = std::chrono::milliseconds(400);
-  static constexpr Duration kPollInterval = std::chrono::milliseconds(150);
+  static constexpr Duration kRenewalInterval = std::chrono::milliseconds(500);
+  static constexpr Duration kPollInterval = std::chrono::milliseconds(200);
   static constexpr Duration kTakeoverDelay = std::chrono::milliseconds(1600);
 
   // They alternate, run from the event loop, and must not destroy the election.

@@ -29,7 +29,8 @@ Result<std::unique_ptr<Fleet>> Fleet::create(const Supervisor& cluster, std::siz
   const LeaderOptions placement = get_leader_options(cluster, Role::kPlacement);
   for (std::size_t first_index = 0; first_index < thread_count; ++first_index) {
     BULKHEAD_ASSIGN_OR_RETURN(io, BorrowedIdentity::open(cluster, server));
-    Worker& worker = fleet->workers_.emplace_back(std::move(io));
+    Worker& worker = fleet->workers_.emplace_back();
+    worker.io = std::move(io);
     for (std::size_t index = first_index; index < server_count; index += thread_count) {
       worker.servers.emplace_back(*worker.io.loop, *worker.io.network, controller, placement, index,
                                   fleet->counters_);

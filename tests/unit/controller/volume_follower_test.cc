@@ -72,7 +72,7 @@ TEST_P(VolumeFollowerTest, LoadsAndFollowsWhileRecordsChange) {
   write_changes(15'000, 1);
   follower_.emplace(standby_, standby_etcd_);
   write_changes(15'000, 2);
-  world_.run_for(1s);
+  world_.run_for(2 * VolumeFollower::kPollInterval);
   const std::uint64_t request_count = cluster_.get_request_count();
   expect_current_table();
   EXPECT_EQ(cluster_.get_request_count() - request_count, 1);

@@ -56,7 +56,7 @@ TEST_F(LeaderElectionTest, StandbyTakesOverWithinTwoSecondsOfACrash) {
 
 TEST_F(LeaderElectionTest, CleanStopHandsOverAtTheNextPoll) {
   leader_.election.stop([] {});
-  EXPECT_LT(measure_takeover(), 200ms);
+  EXPECT_LT(measure_takeover(), LeaderElection::kPollInterval + 20ms);
 }
 
 TEST_F(LeaderElectionTest, RestartedLeaderDoesNotWaitForItsPreviousTerm) {
