@@ -1,0 +1,141 @@
+import json
+import shlex
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness import (
+    Cluster, Process, connect_nbd, generate_data, read_range, wait_until, write_range)
+
+DATA_SIZE = 1024 * 1024
+
+
+def list_names(cluster: Cluster, *roles: str) -> list[str]:
+    return [process.name for process in cluster.list_processes() if process.role in roles]
+
+
+def list_backup_arguments(cluster: Cluster, verb: str, path: Path) -> list[object]:
+    config_path = cluster.list_processes("controller")[0].config_path
+    return ["etcd", verb, path, "--controller-config", config_path]
+
+
+def lose_etcd(cluster: Cluster) -> None:
+    """Leaves an empty etcd running, and the controllers and placement services stopped."""
+    cluster.kill_processes(*list_names(cluster, "controller", "placement", "etcd"))
+    for member in cluster.list_processes("etcd"):
+        shutil.rmtree(member.data_directory)
+    cluster.start_processes(*list_names(cluster, "etcd"))
+
+
+def create_written_volume(cluster: Cluster, name: str, seed: int) -> str:
+    cluster.create_volume(name)
+    uri = cluster.attach_volume(name)
+    write_range(connect_nbd(uri), generate_data(DATA_SIZE, seed))
+    return uri
+
+
+def wait_until_serving(cluster: Cluster) -> None:
+    wait_until(lambda: cluster.cli.try_run("server", "list", "--zone", "a").returncode == 0,
+               "the controller serves", 60)
+
+
+def list_members(member: Process) -> dict[str, Any]:
+    directory = member.config_path.parent
+    output = subprocess.check_output([
+        "etcdctl", "--endpoints", f"https://{member.address}", "--cacert", directory / "ca.pem",
+        "--cert", directory / "certificate.pem", "--key", directory / "key.pem",
+        "member", "list", "--write-out", "json"])
+    return {entry.get("name"): entry for entry in json.loads(output)["members"]}
+
+
+def test_restore_recovers_changes_made_after_the_backup(cluster: Cluster, tmp_path: Path) -> None:
+    backup_path = tmp_path / "zone.backup"
+    uris = {"moved": create_written_volume(cluster, "moved", 0)}
+    cluster.create_volume("deleted")
+    cluster.set_budget("35%")
+    budget = cluster.get_recovery_status()["budget"]
+    cluster.cli.run(*list_backup_arguments(cluster, "backup", backup_path))
+    assert backup_path.stat().st_mode & 0o077 == 0
+
+    cluster.cli.run("volume", "delete", "deleted")
+    uris["new"] = create_written_volume(cluster, "new", 1)
+    old_primary = cluster.get_volume("moved")["primary"]
+    cluster.kill_processes(old_primary)
+    write_range(connect_nbd(uris["moved"]), generate_data(DATA_SIZE, 2))
+    cluster.wait_for_health("moved", excluded_server=old_primary)
+    expected_ids = {name: cluster.get_volume(name)["id"] for name in uris}
+
+    lose_etcd(cluster)
+    cluster.cli.run(*list_backup_arguments(cluster, "restore", backup_path))
+    cluster.start_processes(old_primary, *list_names(cluster, "controller", "placement"))
+    wait_until_serving(cluster)
+
+    volumes = cluster.cli.run("volume", "list")["volumes"]
+    assert {volume["name"]: volume["id"] for volume in volumes} == expected_ids
+    assert cluster.get_recovery_status()["budget"] == budget
+    for name, seed in (("moved", 2), ("new", 1)):
+        handle = connect_nbd(uris[name])
+        assert read_range(handle, DATA_SIZE) == generate_data(DATA_SIZE, seed)
+        write_range(handle, generate_data(4096))
+        cluster.wait_for_health(name)
+
+
+def test_rebuild_without_a_backup_waits_for_a_missing_server(cluster: Cluster) -> None:
+    uri = create_written_volume(cluster, "data", 0)
+    lost_server = cluster.get_volume("data")["primary"]
+    lose_etcd(cluster)
+    cluster.kill_processes(lost_server)
+    cluster.start_processes(*list_names(cluster, "controller", "placement"))
+    wait_until(lambda: lost_server in cluster.cli.run_failing("volume", "show", "a/data"),
+               "the controller names the missing server", 60)
+
+    cluster.cli.run("server", "remove", lost_server, "--zone", "a", "--force")
+    wait_until_serving(cluster)
+    handle = connect_nbd(uri)
+    write_range(handle, generate_data(4096), DATA_SIZE)
+    assert read_range(handle, DATA_SIZE) == generate_data(DATA_SIZE, 0)
+    cluster.wait_for_health("data", excluded_server=lost_server)
+
+
+def test_restore_refuses_a_live_etcd_and_a_damaged_backup(cluster: Cluster, tmp_path: Path) -> None:
+    backup_path = tmp_path / "zone.backup"
+    cluster.cli.run(*list_backup_arguments(cluster, "backup", backup_path))
+    restore = list_backup_arguments(cluster, "restore", backup_path)
+    assert "not empty" in cluster.cli.run_failing(*restore)
+    backup_path.write_bytes(backup_path.read_bytes()[:-1])
+    assert "truncated or damaged" in cluster.cli.run_failing(*restore)
+    cluster.create_volume("unharmed")
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_replaced_member_votes_only_after_catching_up(
+    cluster: Cluster, tmp_path: Path, disk: str
+) -> None:
+    member, second, third = cluster.list_processes("etcd")
+    raft_directory = member.data_directory / "member"
+    replace = ["etcd", "replace-member", "--member-config", member.config_path,
+               "--endpoint", second.address]
+    assert "is running" in cluster.cli.run_failing(*replace)
+    old_id = list_members(second)[member.name]["ID"]
+
+    shutil.copytree(raft_directory, tmp_path / "old")
+    cluster.create_volume("before")
+    cluster.kill_processes(member.name)
+    shutil.rmtree(raft_directory)
+    if disk == "old":
+        shutil.copytree(tmp_path / "old", raft_directory)
+
+    assert "has not caught up" in cluster.cli.run_failing(*replace, "--timeout", "1s")
+    members = list_members(second).values()
+    assert [entry["ID"] != old_id for entry in members] == [True] * 3
+    assert sum(entry.get("isLearner", False) for entry in members) == 1
+
+    start = [cluster.cli.executable, "dev", "start", "--dir", cluster.directory, member.name]
+    cluster.cli.run(*replace, "--start", shlex.join(map(str, start)))
+    assert not list_members(second)[member.name].get("isLearner")
+    cluster.kill_processes(third.name)
+    cluster.create_volume("after")
+    assert cluster.get_volume("before")["name"] == "before"
