@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include <map>
 #include <memory>
@@ -59,7 +59,7 @@ class ClientService {
 
   SessionContext context_;
   ClientId last_client_id_ = 0;
-  absl::flat_hash_map<ClientId, std::unique_ptr<Connection>> connections_;
+  absl::btree_map<ClientId, std::unique_ptr<Connection>> connections_;
   std::map<VolumeId, ActiveSession> sessions_;
   std::multimap<VolumeId, Watch> watches_;
 };

@@ -50,6 +50,7 @@ void ControllerSession::send_registration(bool includes_configs) {
   *registration.mutable_description() = description_;
   *registration.mutable_mark() = get_mark();
   for (const auto& [id, replica] : replicas_.get_replicas()) {
+    registered_instance_ = std::max(registered_instance_, replica.instance);
     registration.add_volume_ids(id);
     registration.add_versions(replica.durable_version);
     if (includes_configs) *registration.add_configs() = replica.get_config();
@@ -92,9 +93,20 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
     for (const auto& [id, replica] : replicas_.get_replicas()) update_replica(id);
     unreported_ids_.clear();
     for (const auto& [id, condition] : conditions_) unreported_ids_.insert(id);
+    query_unlisted_replicas();
     heartbeats_.start();
     handlers_.on_registered();
   });
+}
+
+// A copy that began after Register was sent may have ended, and this node may have been replaced
+// again, while the controller could not tell it. The answer precedes the first lease.
+void ControllerSession::query_unlisted_replicas() {
+  std::vector<VolumeId> ids;
+  for (const auto& [id, replica] : replicas_.get_replicas()) {
+    if (replica.instance > registered_instance_) ids.push_back(id);
+  }
+  if (!ids.empty()) query_configs(ids);
 }
 
 void ControllerSession::handle_update(const pb::ConfigUpdate& update) {

@@ -38,6 +38,7 @@ class ControllerSession {
   void send_registration(bool includes_configs);
   void handle_frame(const Frame& frame);
   void handle_registered(const pb::Registered& registered);
+  void query_unlisted_replicas();
   void handle_update(const pb::ConfigUpdate& update);
   void handle_lease(const pb::Lease& lease);
   void handle_disconnect(const Status& status);
@@ -59,6 +60,7 @@ class ControllerSession {
   std::uint64_t connection_number_ = 0;
   bool is_registered_ = false;
   bool is_stopped_ = false;
+  std::uint64_t registered_instance_ = 0;  // Register listed the replicas up to this instance.
   std::uint64_t applied_update_number_ = 0;
   std::map<VolumeId, pb::ReplicaCondition> conditions_;  // All that are not PAIRED.
   absl::btree_set<VolumeId> unreported_ids_;
