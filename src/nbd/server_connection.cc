@@ -32,11 +32,11 @@ ServerConnection::ServerConnection(std::unique_ptr<Stream> stream, AttachedVolum
       on_finished_(std::move(on_finished)),
       negotiation_(std::move(export_names)) {
   stream_->set_handlers({.on_data = [this](Buffer bytes) { handle_data(std::move(bytes)); },
-                         .on_drained = [this] { update_reading(); },
+                         .on_drained = [this] { resume_reading_if_able(); },
                          .on_end_of_input = [this] { drain(); },
                          .on_closed = [this](const Status&) { handle_closed(); }});
   stream_->set_read_size(parser_.get_read_size());
-  update_reading();
+  stream_->pause_reading();
 }
 
 void ServerConnection::start() {
@@ -44,13 +44,13 @@ void ServerConnection::start() {
   state_ = State::kServing;
   output_ = Negotiation::make_greeting();
   flush_output();
-  update_reading();
+  stream_->resume_reading();
 }
 
 void ServerConnection::drain() {
   if (state_ >= State::kClosing) return;
   state_ = State::kDraining;
-  update_reading();
+  stream_->pause_reading();
   if (request_count_ > 0) return;
   state_ = State::kClosing;
   stream_->close_after_flush();
@@ -61,16 +61,15 @@ void ServerConnection::handle_closed() {
   if (request_count_ == 0) std::exchange(on_finished_, nullptr)();
 }
 
-void ServerConnection::update_reading() {
-  if (state_ >= State::kClosing) return;
-  const bool should_read = state_ == State::kServing && request_count_ < kMaxRequestCount &&
-                           buffered_size_ + stream_->get_unsent_bytes() < kMaxBufferedSize;
-  if (std::exchange(is_reading_, should_read) == should_read) return;
-  if (should_read) {
-    stream_->resume_reading();
-  } else {
-    stream_->pause_reading();
-  }
+bool ServerConnection::can_take_request() const {
+  return state_ == State::kServing && request_count_ < kMaxRequestCount &&
+         buffered_size_ + stream_->get_unsent_bytes() < kMaxBufferedSize;
+}
+
+// Call it only when a send has just shown that the client is still there. A client that died while
+// reading was paused leaves writes in the socket, which must not land on those of its successor.
+void ServerConnection::resume_reading_if_able() {
+  if (can_take_request()) stream_->resume_reading();
 }
 
 void ServerConnection::handle_data(Buffer bytes) {
@@ -86,7 +85,7 @@ void ServerConnection::handle_data(Buffer bytes) {
     drain();
   }
   stream_->set_read_size(parser_.get_read_size());
-  update_reading();
+  if (state_ == State::kServing && !can_take_request()) stream_->pause_reading();
 }
 
 void ServerConnection::handle_option(const Option& option) {
@@ -192,8 +191,7 @@ void ServerConnection::end_request(std::uint64_t buffered_size) {
   --request_count_;
   buffered_size_ -= buffered_size;
   if (state_ == State::kClosed) return handle_closed();
-  if (state_ == State::kDraining) return drain();
-  update_reading();
+  if (state_ == State::kDraining) drain();
 }
 
 void ServerConnection::send_status(Command command, std::uint64_t cookie, const Status& status) {

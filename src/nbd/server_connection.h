@@ -40,7 +40,8 @@ class ServerConnection {
   void begin_request(std::uint64_t buffered_size);
   void end_request(std::uint64_t buffered_size);
   void handle_closed();
-  void update_reading();
+  [[nodiscard]] bool can_take_request() const;
+  void resume_reading_if_able();
 
   void send_status(Command command, std::uint64_t cookie, const Status& status);
   void send_data(std::uint64_t cookie, std::uint64_t offset, Buffer data);
@@ -54,7 +55,6 @@ class ServerConnection {
   Parser parser_;
   Negotiation negotiation_;
   State state_ = State::kNew;
-  bool is_reading_ = true;
   std::size_t request_count_ = 0;
   std::uint64_t buffered_size_ = 0;
   std::string output_;  // The reply being built. A member, to keep its allocation.

@@ -1,5 +1,6 @@
 """The agent's attachments through restarts, resizes and detaches."""
 
+import socket
 import stat
 import subprocess
 from pathlib import Path
@@ -140,3 +141,28 @@ def test_second_agent_on_the_same_directories_is_refused(cluster):
     config_path = cluster.get_process("agent-1").config_path
     assert "another agent" in cluster.cli.run_failing("agent", "--config", config_path)
     assert read_range(connect_nbd(uri), 4096) == bytes(4096)
+
+
+def test_unread_write_of_a_dead_client_does_not_land_on_a_newer_one(cluster):
+    uri = attach_new_volume(cluster)
+    dead_client = connect_nbd(uri)
+    cluster.set_budget("0")
+    mirror = cluster.get_volume("data")["mirror"]
+    cluster.pause_processes(mirror)
+    # The first write reaches the connection's memory limit, so the agent leaves the second unread.
+    dead_client.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(64 * MIB)), 0)
+    dead_client.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"old")), 0)
+    while dead_client.aio_get_direction() & nbd.AIO_DIRECTION_WRITE:
+        dead_client.poll(100)
+    with socket.fromfd(dead_client.aio_get_fd(), socket.AF_UNIX, socket.SOCK_STREAM) as connection:
+        connection.shutdown(socket.SHUT_RDWR)
+
+    handle = connect_nbd(uri)
+    cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"new")), 0)
+    assert not poll_command(handle, cookie, 0.2)
+    cluster.resume_processes(mirror)
+    assert poll_command(handle, cookie, 60)
+    # These follow the dead client's writes through the agent's queue.
+    write_range(handle, b"x", 64 * MIB - 1)
+    write_range(handle, b"x", 3)
+    assert read_range(handle, 3) == b"new"

@@ -128,6 +128,9 @@ TEST_F(ServerConnectionTest, PausesReadingAtTheRequestAndMemoryLimits) {
   }
   EXPECT_EQ(volume.pending.size(), ServerConnection::kMaxRequestCount);
   volume.complete_requests();
+  EXPECT_TRUE(stream->is_paused) << "the client may have died";
+  stream->output.clear();
+  stream->handlers.on_drained();
   exchange("");
   EXPECT_TRUE(stream->input.empty());
 
