@@ -243,6 +243,7 @@ function signOut(reason) {
 
 function showSignIn(reason) {
   document.getElementById("sign-in").hidden = false;
+  document.getElementById("token").value = "";
   document.getElementById("sign-in-error").textContent = reason;
 }
 
