@@ -1,0 +1,1 @@
+"""Benchmarks on a local cluster: `python3 -m bench --help`."""

@@ -1,0 +1,126 @@
+"""The healthy I/O path on four servers, beside the same jobs on the bare file system."""
+
+import argparse
+import dataclasses
+import shutil
+import subprocess
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from bench.measurement import (
+    Job, Sample, format_range, get_cpu_seconds, get_resident_mib, print_header, print_row, run_fio)
+from harness import KIB, MIB, Cluster, TenantLoad
+
+SERVER_COUNT = 4
+VOLUME_COUNT = 8
+VOLUME_SIZE = 512 * MIB
+FILL_FRACTION = 0.92
+JOBS = [
+    Job("write-qd1", "randwrite", 4 * KIB, 1, 1),
+    Job("read-qd1", "randread", 4 * KIB, 1, 1),
+    Job("write-8x32", "randwrite", 4 * KIB, 8, 32),
+    Job("write-8x32-zipf", "randwrite", 4 * KIB, 8, 32, is_skewed=True),
+    Job("read-8x32", "randread", 4 * KIB, 8, 32),
+    Job("write-1m", "write", MIB, 1, 16),
+]
+EXTRA_JOBS = [
+    Job("write-512-qd1", "randwrite", 512, 1, 1),
+    Job("write-512-sequential", "write", 512, 1, 32),
+    Job("write-unaligned", "write", 5000, 1, 32),
+    Job("write-16k-8x32", "randwrite", 16 * KIB, 8, 32),
+    Job("write-64k-8x8", "randwrite", 64 * KIB, 8, 8),
+    Job("write-32m", "write", 32 * MIB, 1, 2),
+    Job("read-1m", "read", MIB, 1, 16),
+]
+
+
+def print_samples(job: Job, interface: str, samples: list[Sample]) -> None:
+    cpu_times = [sample.server_cpu_us for sample in samples if sample.server_cpu_us is not None]
+    print_row(
+        job.name, interface, format_range([sample.iops for sample in samples]),
+        format_range([sample.iops * job.request_size / MIB for sample in samples]),
+        format_range([sample.mean_us for sample in samples]),
+        format_range([sample.p99_us for sample in samples]),
+        format_range([sample.p999_us for sample in samples]),
+        format_range(cpu_times) if cpu_times else "")
+
+
+def measure_roofline(jobs: list[Job], options: argparse.Namespace) -> None:
+    """One copy on prewritten files. A deep queue is not flushed: group commit amortizes that."""
+    directory: Path = options.directory / "roofline"
+    directory.mkdir()
+    paths = [directory / str(index) for index in range(VOLUME_COUNT)]
+    for path in paths:
+        subprocess.run(["dd", "if=/dev/zero", f"of={path}", "bs=1M", f"count={VOLUME_SIZE // MIB}",
+                        "oflag=direct", "conv=fsync", "status=none"], check=True)
+    for job in jobs:
+        if job.request_size % (4 * KIB) != 0:
+            continue
+        engine = ["--ioengine=io_uring"] if job.queue_depth > 1 else ["--sync=dsync"]
+        print_samples(job, "file, one copy", [
+            run_fio(job, [f"--filename={path}" for path in paths], 2, "--direct=1", *engine)
+            for _ in range(options.repeat_count)])
+    shutil.rmtree(directory)
+
+
+def run_library_job(
+    cluster: Cluster, attachments: list[Any], job: Job, options: argparse.Namespace
+) -> Sample:
+    with TenantLoad(
+        cluster, attachments[:job.volume_count], threads=job.volume_count,
+        duration=f"{options.seconds}s", queue_depth=job.queue_depth, request_size=job.request_size,
+        write_fraction=int(job.is_write), sequential=not job.pattern.startswith("rand"),
+        block_skew=0.99 if job.is_skewed else 0, always_encrypt=options.encrypt,
+        prefill=VOLUME_SIZE, prefilled=True,
+    ) as load:
+        report = load.wait_for_report()
+    if not report["is_passed"]:
+        raise RuntimeError(f"{job.name} failed verification: {report['violations']}")
+    latency = report["summary"]["writes" if job.is_write else "reads"]
+    return Sample(report["summary"]["iops"],
+                  *(latency[f"{name}_seconds"] * 1e6 for name in ("mean", "p99", "p999")))
+
+
+def measure_with_cpu(run_job: Callable[[], Sample], pids: list[int], seconds: float) -> Sample:
+    start_seconds = get_cpu_seconds(pids)
+    sample = run_job()
+    cpu_us = (get_cpu_seconds(pids) - start_seconds) * 1e6 / (sample.iops * seconds)
+    return dataclasses.replace(sample, server_cpu_us=cpu_us)
+
+
+def measure_cluster(cluster: Cluster, jobs: list[Job], options: argparse.Namespace) -> None:
+    names = [f"volume-{index}" for index in range(VOLUME_COUNT)]
+    for name in names:
+        cluster.create_volume(name, VOLUME_SIZE)
+    uris = [cluster.attach_volume(name) for name in names]
+    pids = [process.pid for process in cluster.list_processes("server") if process.pid]
+    with TenantLoad(cluster, [{"nbd_uri": uri} for uri in uris], prefill=VOLUME_SIZE, iops=0,
+                    duration="1ms") as prefill:
+        prefill.wait_for_report()
+
+    resident_mib = 0.0
+    for job in jobs if "nbd" in options.interfaces else []:
+        run_job = partial(run_fio, job, [f"--uri={uri}" for uri in uris], options.seconds,
+                          "--ioengine=nbd")
+        print_samples(job, "NBD", [
+            measure_with_cpu(run_job, pids, options.seconds) for _ in range(options.repeat_count)])
+        resident_mib = max(resident_mib, *map(get_resident_mib, pids))
+    if resident_mib:
+        print(f"\nLargest server after any NBD job: {resident_mib:.0f} MiB resident", flush=True)
+
+
+def measure_healthy_io(options: argparse.Namespace) -> None:
+    jobs = [job for job in JOBS + EXTRA_JOBS if job.name in options.jobs]
+    print_header("Job", "Through", "IOPS", "MiB/s", "Mean, us", "p99, us", "p99.9, us",
+                 "Server CPU, us")
+    if "file" in options.interfaces:
+        measure_roofline(jobs, options)
+    capacity = round(2 * VOLUME_COUNT * VOLUME_SIZE / SERVER_COUNT / FILL_FRACTION / MIB) * MIB
+    with Cluster(
+        options.directory / "cluster", zones=1, servers_per_zone=SERVER_COUNT,
+        server_capacity=capacity, shards=options.shards, set=options.set,
+        encryption="always" if options.encrypt else "between-machines",
+    ) as cluster:
+        measure_cluster(cluster, jobs, options)

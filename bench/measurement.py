@@ -1,0 +1,78 @@
+import json
+import os
+import statistics
+import subprocess
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness import MIB
+
+
+@dataclass(frozen=True)
+class Job:
+    name: str
+    pattern: str  # As fio's `rw`.
+    request_size: int
+    volume_count: int
+    queue_depth: int
+    is_skewed: bool = False
+
+    @property
+    def is_write(self) -> bool:
+        return "write" in self.pattern
+
+
+@dataclass(frozen=True)
+class Sample:
+    iops: float
+    mean_us: float
+    p99_us: float
+    p999_us: float
+    server_cpu_us: float | None = None  # For each request, over all servers.
+
+
+def run_fio(job: Job, targets: Sequence[str], seconds: float, *options: str) -> Sample:
+    """`targets` has one fio option for each volume, which names its file or URI."""
+    command = [
+        "fio", "--output-format=json", "--thread", "--group_reporting", "--lat_percentiles=1",
+        "--randrepeat=0", "--norandommap", "--time_based", f"--runtime={round(seconds * 1000)}ms",
+        f"--rw={job.pattern}", f"--bs={job.request_size}", f"--iodepth={job.queue_depth}", *options]
+    if job.is_skewed:
+        command.append("--random_distribution=zipf:0.99")
+    for index, target in enumerate(targets[:job.volume_count]):
+        command += [f"--name=job{index}", target]
+    output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
+    report = json.loads(output[output.index("{"):])["jobs"][0]["write" if job.is_write else "read"]
+    latency = report["lat_ns"]
+    return Sample(report["iops"], latency["mean"] / 1000, latency["percentile"]["99.000000"] / 1000,
+                  latency["percentile"]["99.900000"] / 1000)
+
+
+def get_cpu_seconds(pids: Iterable[int]) -> float:
+    """Includes the io_uring worker threads."""
+    stats = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
+    return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
+
+
+def get_resident_mib(pid: int) -> float:
+    page_count = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+    return page_count * os.sysconf("SC_PAGE_SIZE") / MIB
+
+
+def format_range(values: Sequence[float]) -> str:
+    """The median, and the range in parentheses."""
+    def format_value(value: float) -> str:
+        return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
+
+    low, median, high = map(format_value, (min(values), statistics.median(values), max(values)))
+    return f"{median} ({low}-{high})" if len(values) > 1 else median
+
+
+def print_row(*cells: str) -> None:
+    print("| " + " | ".join(cells) + " |", flush=True)
+
+
+def print_header(*cells: str) -> None:
+    print_row(*cells)
+    print("|---" * len(cells) + "|")
