@@ -7,14 +7,13 @@ constexpr Duration kRoundInterval = std::chrono::milliseconds(500);
 
 }  // namespace
 
-MarkerHealer::MarkerHealer(Runtime& runtime, Store& store, ReplicaTable& replicas,
-                           Replicator& replicator, PeerLinks& links, InboundPeers& inbound,
-                           Pacer& pacer,
+MarkerHealer::MarkerHealer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
+                           InboundPeers& inbound, Pacer& pacer,
                            absl::AnyInvocable<void(const pb::Proposal&)> send_proposal)
     : runtime_(runtime),
       store_(store),
       replicas_(replicas),
-      replicator_(replicator),
+
       links_(links),
       inbound_(inbound),
       pacer_(pacer),
@@ -23,7 +22,7 @@ MarkerHealer::MarkerHealer(Runtime& runtime, Store& store, ReplicaTable& replica
 
 Replica* MarkerHealer::find_marked_replica(VolumeId id) {
   Replica* replica = replicas_.find_replica(id);
-  const bool is_marked = replica != nullptr && replica->is_primary() &&
+  const bool is_marked = replica != nullptr && replica->is_intact() &&
                          replica->record.has_markers() &&
                          replica->record.markers().removed_member().node_id() ==
                              replica->get_config().retained_node_id();
@@ -35,18 +34,23 @@ void MarkerHealer::update_replica(VolumeId id) {
     healings_.erase(id);
     return;
   }
-  healings_.try_emplace(id);
+  healings_[id].has_had_markers |= !replicas_.find_replica(id)->record.markers().offsets().empty();
   if (!timer_.is_pending()) timer_.start(kRoundInterval, [this] { run_round(); });
 }
 
 void MarkerHealer::run_round() {
   const Time now = runtime_.get_time();
   for (auto& [id, healing] : healings_) {
-    const Replica* replica = find_marked_replica(id);
-    if (replica == nullptr || !replica->is_paired()) continue;
+    Replica* replica = find_marked_replica(id);
+    if (replica == nullptr) continue;
     const pb::ErrorMarkers& markers = replica->record.markers();
     if (markers.offsets().empty()) {
-      propose_release(*replica, healing);
+      healing.link.reset();
+      // The next sync tells the primary that this mirror has no marker left.
+      if (std::exchange(healing.has_had_markers, false) && !replica->is_primary()) {
+        replicas_.unpair_replica(*replica);
+      }
+      propose_release(*replica);
       continue;
     }
     const pb::Member& member = markers.removed_member();
@@ -67,18 +71,18 @@ void MarkerHealer::run_round() {
   if (!healings_.empty()) timer_.start(kRoundInterval, [this] { run_round(); });
 }
 
-void MarkerHealer::propose_release(const Replica& replica, Healing& healing) {
-  healing.link.reset();
-  if (!healing.final_sequence) healing.final_sequence = replica.stored->last_sequence;
-  if (replica.record.markers().is_incomplete() ||
-      replica.stored->committed_sequence < *healing.final_sequence) {
+// A degraded volume does not wait for its peer: the retained node may be its only possible target.
+void MarkerHealer::propose_release(Replica& replica) {
+  if (!replica.is_primary() || !replicas_.is_trusted(replica) ||
+      replica.record.markers().is_incomplete()) {
     return;
   }
+  if (!replica.degraded_at && (!replica.is_paired() || replica.has_peer_markers)) return;
   pb::Proposal proposal;
   proposal.set_kind(pb::Proposal::RELEASE_RETAINED);
   proposal.set_volume_id(replica.id);
   proposal.set_epoch(replica.get_epoch());
-  send_proposal_(proposal);
+  store_.flush([this, proposal] { send_proposal_(proposal); });
 }
 
 void MarkerHealer::handle_request(NodeId sender, const pb::PeerMessage& message) {
@@ -114,8 +118,8 @@ void MarkerHealer::handle_reply(NodeId sender, const pb::PeerMessage& message, B
   const ByteRange block{message.retained_block_offset(), kBlockSize};
   if (payload.size() != kBlockSize) {
     replicas_.remove_markers(*replica, block);
-  } else if (Replicator::can_submit_write(*replica)) {
-    replicator_.submit_write(*replica, block, std::move(payload));
+  } else {
+    replicas_.replace_bad_block(*replica, block.offset, std::move(payload));
   }
 }
 

@@ -4,17 +4,17 @@
 
 #include "protocol/membership.pb.h"
 #include "recovery/pacer.h"
-#include "replication/replicator.h"
+#include "replication/inbound_peers.h"
+#include "replication/replica_table.h"
 
 namespace bulkhead {
 
 // Recovers the blocks that were bad on the source of a cutover from the member that it removed, and
-// then has that retained replica released. A recovered block goes through the ordinary write path,
-// so both members get it.
+// then has that retained replica released. Each member heals its own replica.
 class MarkerHealer {
  public:
-  MarkerHealer(Runtime& runtime, Store& store, ReplicaTable& replicas, Replicator& replicator,
-               PeerLinks& links, InboundPeers& inbound, Pacer& pacer,
+  MarkerHealer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
+               InboundPeers& inbound, Pacer& pacer,
                absl::AnyInvocable<void(const pb::Proposal&)> send_proposal);
 
   void update_replica(VolumeId id);
@@ -26,18 +26,17 @@ class MarkerHealer {
   struct Healing {
     std::shared_ptr<PeerLink> link;
     std::uint64_t request_id = 0;
-    // Once no marker is left: the sequence number that both members must hold.
-    std::optional<Sequence> final_sequence;
+    bool has_had_markers = false;
   };
 
   Replica* find_marked_replica(VolumeId id);
   void run_round();
-  void propose_release(const Replica& replica, Healing& healing);
+  void propose_release(Replica& replica);
 
   Runtime& runtime_;
   Store& store_;
   ReplicaTable& replicas_;
-  Replicator& replicator_;
+
   PeerLinks& links_;
   InboundPeers& inbound_;
   Pacer& pacer_;

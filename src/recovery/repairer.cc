@@ -120,7 +120,7 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   }
   const auto [id, offset] = address;
   if (message.fetched_block().outcome() == pb::FetchedBlock::BAD) {
-    // MarkerHealer will overwrite the block.
+    // MarkerHealer will replace the block.
     if (replica->is_block_retained(offset) &&
         runtime_.get_time() - found->second.started_at < kLastCopyTimeout) {
       return;

@@ -20,6 +20,7 @@ pb::SyncState describe_replica(const Replica& replica) {
   state.set_is_suspect(replica.record.is_suspect());
   state.set_is_unusable(!replica.is_intact());
   state.set_is_paired(replica.is_paired());
+  state.set_has_markers(!replica.record.markers().offsets().empty());
   return state;
 }
 
@@ -174,6 +175,7 @@ bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& pee
   const pb::SyncState local = describe_replica(replica);
   // The peer's state may be old, so it can prove only that this replica is stale, not itself.
   if (has_lost_writes(local, peer)) replicas_.mark_stale(replica);
+  replica.has_peer_markers = peer.has_markers();
   replica.is_peer_unusable = peer.is_unusable() || has_lost_writes(peer, local);
   if (is_bug_injected("naive_recovery") && replica.degraded_at) replica.is_peer_unusable = true;
   if (!replica.can_pair() || !peer.can_pair() || replica.is_peer_unusable ||

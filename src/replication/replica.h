@@ -56,6 +56,7 @@ struct Replica {
   bool has_paired = false;       // Since the process started.
   bool has_every_write = false;  // It has been the primary ever since it last paired.
   bool is_peer_unusable = false;
+  bool has_peer_markers = false;
   Time unpaired_at;
   Time sync_attempted_at;
   std::optional<Time> degraded_at;

@@ -151,6 +151,7 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
 void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
                                 std::vector<std::uint64_t> bad_blocks) {
   for (WriteObserver* observer : replica.write_observers) observer->observe_write(range);
+  // The record is logged first, so no crash leaves a written block in the list.
   if (replica.record.has_markers()) remove_markers(replica, range);
   ++replica.write_count;
   if (data.empty()) {
@@ -180,7 +181,6 @@ void ReplicaTable::record_markers(Replica& replica, const absl::btree_set<std::u
   save_record(replica);
 }
 
-// The record is logged before the write, so no crash leaves a written block in the list.
 void ReplicaTable::remove_markers(Replica& replica, ByteRange range) {
   auto& offsets = *replica.record.mutable_markers()->mutable_offsets();
   const auto removed =
@@ -204,6 +204,7 @@ void ReplicaTable::replace_bad_block(Replica& replica, std::uint64_t offset, Buf
     observer->observe_write({offset, kBlockSize});
   }
   store_.install_blocks(replica.id, offset, {.data = std::move(data)}, kUnknownVersion);
+  if (replica.record.has_markers()) remove_markers(replica, {offset, kBlockSize});
 }
 
 void ReplicaTable::commit_writes(Replica& replica, Sequence sequence) {

@@ -47,8 +47,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       replicator_(runtime, store, replicas_, inbound_peers_,
                   [this](Replica& replica) { clients_.advance_session(replica); }),
 
-      marker_healer_(runtime, store, replicas_, replicator_, recovery_links_, inbound_recovery_,
-                     rejoin_pacer_,
+      marker_healer_(runtime, store, replicas_, recovery_links_, inbound_recovery_, rejoin_pacer_,
                      [this](const auto& proposal) { controller_.send_proposal(proposal); }),
       scrubber_(runtime, store, replicas_, repairer_, options_.scrub),
       copies_(
