@@ -16,8 +16,8 @@ constexpr std::size_t kMaxQueueDepth = 32;
 }  // namespace
 
 Checkpointer::Checkpointer(FailStopDisk& disk, StoreState& state, ChecksumCache& checksums,
-                           Callback on_complete)
-    : disk_(disk), state_(state), checksums_(checksums), on_complete_(std::move(on_complete)) {}
+                           Callback on_progress)
+    : disk_(disk), state_(state), checksums_(checksums), on_progress_(std::move(on_progress)) {}
 
 void Checkpointer::try_start(std::uint64_t durable_batch) {
   ChunkTable& table = state_.table;
@@ -114,6 +114,9 @@ void Checkpointer::submit_queued_run() {
   disk_.write(offset, std::move(blocks), Disk::Durability::kCached, [this] {
     --in_flight_count_;
     advance();
+    state_.checkpoint_progress = 1 - static_cast<double>(remaining_rows_.size()) /
+                                         static_cast<double>(dirty_rows_.size() + 1);
+    on_progress_();
   });
 }
 
@@ -147,9 +150,10 @@ void Checkpointer::write_superblock(const Superblock& superblock) {
     state_.superblock = superblock;
     state_.table.drop_oldest_generation();
     checksums_.unpin_pages();
+    state_.checkpoint_progress = 0;
     generation_ = nullptr;
     dirty_rows_ = std::vector<RowIndex>();
-    on_complete_();
+    on_progress_();
   });
 }
 

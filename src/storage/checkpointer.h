@@ -16,9 +16,9 @@ namespace bulkhead::storage {
 // It works in small steps between disk completions, so that it never stalls the event loop.
 class Checkpointer {
  public:
-  // `on_complete` runs after each checkpoint.
+  // `on_progress` runs after each step of a checkpoint, including the last.
   Checkpointer(FailStopDisk& disk, StoreState& state, ChecksumCache& checksums,
-               Callback on_complete);
+               Callback on_progress);
 
   // Starts a checkpoint, unless one is running or the oldest generation is not ready.
   void try_start(std::uint64_t durable_batch);
@@ -41,7 +41,7 @@ class Checkpointer {
   FailStopDisk& disk_;
   StoreState& state_;
   ChecksumCache& checksums_;
-  Callback on_complete_;
+  Callback on_progress_;
 
   Generation* generation_ = nullptr;  // Null between checkpoints.
   std::vector<RowIndex> dirty_rows_;  // Sorted.

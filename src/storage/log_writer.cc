@@ -11,6 +11,9 @@ namespace {
 constexpr std::size_t kFullBatchBlockCount = 256;
 // A commit is written after at most two of these intervals.
 constexpr Duration kCommitInterval = std::chrono::milliseconds(50);
+// The share of a segment that the log may use at each end of a checkpoint, where it makes no
+// measurable progress.
+constexpr double kPacingSlack = 0.05;
 // An upper bound on an encoded record without its metadata.
 constexpr std::uint64_t kMaxRecordOverhead = 2 * kKiB;
 
@@ -87,7 +90,20 @@ void LogWriter::flush(Callback completion) {
 
 void LogWriter::schedule_write() {
   if (is_writing_ || batches_.empty() || write_timer_.is_pending()) return;
+  if (!batches_.front().is_urgent || !can_write_at(batches_.front().position)) return;
   write_timer_.start(Duration::zero(), [this] { write_next_batch(); });
+}
+
+// The last free segment fills only as fast as the checkpoint that frees the next one advances.
+// Writers then see many short delays rather than one long one (journal/storage-layout.md).
+bool LogWriter::can_write_at(const LogPosition& position) const {
+  const std::uint64_t last_free_generation = state_.superblock.generation + kSegmentCount;
+  if (position.generation != last_free_generation) {
+    return position.generation < last_free_generation || is_bug_injected("reuse_segment_early");
+  }
+  return static_cast<double>(position.segment_offset) <=
+         (kPacingSlack + state_.checkpoint_progress * (1 - 2 * kPacingSlack)) *
+             static_cast<double>(state_.get_geometry().segment_size);
 }
 
 // The timer is never cancelled, so a steady stream of writes costs no timer operations.
@@ -103,8 +119,6 @@ void LogWriter::start_commit_timer() {
 void LogWriter::write_next_batch() {
   Batch& batch = batches_.front();
   const LogPosition& position = batch.position;
-  const bool is_segment_free = position.generation <= state_.superblock.generation + kSegmentCount;
-  if (!batch.is_urgent || (!is_segment_free && !is_bug_injected("reuse_segment_early"))) return;
   // Closing it first keeps a stream of direct writes from postponing it forever.
   batch.is_closed = true;
   if (batch.direct_write_count > 0) return;

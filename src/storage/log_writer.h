@@ -27,7 +27,7 @@ class LogWriter {
   void begin_direct_write(std::uint64_t batch_number, std::uint64_t size);
   void end_direct_write(std::uint64_t batch_number);
   void flush(Callback completion);
-  // Call it after a checkpoint has freed a segment.
+  // Call it whenever a checkpoint has made progress.
   void schedule_write();
 
   [[nodiscard]] std::uint64_t get_durable_batch() const { return durable_batch_; }
@@ -51,6 +51,7 @@ class LogWriter {
   };
 
   Batch& get_batch(std::uint64_t number) { return batches_[number - durable_batch_ - 1]; }
+  [[nodiscard]] bool can_write_at(const LogPosition& position) const;
   void start_commit_timer();
   void write_next_batch();
   void finish_batch();

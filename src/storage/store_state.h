@@ -35,6 +35,8 @@ struct StoreState {
   ChunkTable table;
   Catalog catalog;
   LogPosition log_end;
+  // The share of its chunks that the running checkpoint has written; 0 between checkpoints.
+  double checkpoint_progress = 0;
 };
 
 }  // namespace bulkhead::storage
