@@ -10,6 +10,9 @@ namespace bulkhead::storage {
 namespace {
 
 constexpr Duration kIdleTimeout = std::chrono::seconds(10);
+// A checkpoint that cannot read a page replaces it with error markers, which a transient error
+// should not cause.
+constexpr int kMaxReadAttempts = 4;
 
 std::uint8_t* locate_checksum(const Buffer& page, RowIndex row, std::uint32_t block) {
   return page.data() + (row % kRowsPerChecksumPage * kBlocksPerChunk + block) * sizeof(Checksum);
@@ -47,10 +50,16 @@ const Buffer* ChecksumCache::find_page(std::uint32_t page) {
 void ChecksumCache::load_page(std::uint32_t page, Completion completion) {
   std::vector<Completion>& completions = loads_[page];
   completions.push_back(std::move(completion));
-  if (completions.size() > 1) return;
+  if (completions.size() == 1) read_page(page, 1);
+}
+
+void ChecksumCache::read_page(std::uint32_t page, int attempt) {
   const Buffer content = Buffer::allocate(kBlockSize);
   disk_.read(directory_.get_slot_offset(page, directory_.get_slot(page)), content,
-             [this, page, content](const Status& status) { finish_load(page, content, status); });
+             [this, page, attempt, content](const Status& status) {
+               if (!status.ok() && attempt < kMaxReadAttempts) return read_page(page, attempt + 1);
+               finish_load(page, content, status);
+             });
 }
 
 void ChecksumCache::finish_load(std::uint32_t page, const Buffer& content, const Status& status) {

@@ -41,6 +41,7 @@ class ChecksumCache {
   };
   using EntryList = std::list<Entry>;
 
+  void read_page(std::uint32_t page, int attempt);
   void finish_load(std::uint32_t page, const Buffer& content, const Status& status);
   void insert_page(std::uint32_t page, Buffer content, bool is_pinned);
   void evict_pages(std::size_t page_limit);

@@ -23,6 +23,11 @@ constexpr std::int64_t kMinDirectBlockCount = kBlocksPerChunk / 2;
 // The share of the snapshot area that admission assumes for one replica.
 constexpr std::uint64_t kSnapshotBytesPerReplica = kKiB;
 
+Buffer align_buffer(const Buffer& buffer) {
+  const bool is_aligned = reinterpret_cast<std::uintptr_t>(buffer.data()) % kBlockSize == 0;
+  return is_aligned ? buffer : Buffer::copy_from(buffer.as_span());
+}
+
 class DiskStore final : public Store {
  public:
   DiskStore(Runtime& runtime, Disk& disk, StoreOptions options, std::unique_ptr<StoreState> state)
@@ -108,7 +113,7 @@ class DiskStore final : public Store {
                    .volume_id = id,
                    .range = range,
                    .sequence = get_next_sequence(id)},
-                  std::move(data), bad_blocks);
+                  data, bad_blocks);
   }
 
   void write_zeros(VolumeId id, ByteRange range) override {
@@ -131,7 +136,7 @@ class DiskStore final : public Store {
     }
     submit_blocks(
         {.type = RecordType::kInstallBlocks, .volume_id = id, .range = range, .sequence = version},
-        std::move(content.data), content.bad_blocks);
+        content.data, content.bad_blocks);
   }
 
   void reset_sequence(VolumeId id, Sequence sequence) override {
@@ -199,11 +204,8 @@ class DiskStore final : public Store {
   }
 
   // Completes `record` with `data`. Whole chunks go straight to fresh extents, the rest to the log.
-  void submit_blocks(Record record, Buffer data, std::span<const std::uint64_t> bad_blocks) {
+  void submit_blocks(Record record, const Buffer& data, std::span<const std::uint64_t> bad_blocks) {
     BULKHEAD_CHECK(data.size() <= kMaxIoSize, "size={}", data.size());
-    if (reinterpret_cast<std::uintptr_t>(data.data()) % kBlockSize != 0) {
-      data = Buffer::copy_from(data.as_span());
-    }
     for (std::size_t offset = 0; offset < data.size(); offset += kBlockSize) {
       const std::string_view block = data.as_string_view().substr(offset, kBlockSize);
       record.checksums.push_back(is_all_zeros(block) ? kZeroBlock : compute_checksum(block));
@@ -223,12 +225,15 @@ class DiskStore final : public Store {
       const ExtentIndex extent = is_dense ? table_.allocate_direct_extent() : kNoExtent;
       record.extents.push_back(extent);
       if (extent != kNoExtent) {
-        direct_chunks.push_back({extent, data.slice(span.range_block * kBlockSize, kChunkSize)});
+        direct_chunks.push_back(
+            {extent, align_buffer(data.slice(span.range_block * kBlockSize, kChunkSize))});
         continue;
       }
       for (std::size_t i = 0; i < checksums.size(); ++i) {
         if (!has_data(checksums[i])) continue;
-        record.logged_blocks.push_back(data.slice((span.range_block + i) * kBlockSize, kBlockSize));
+        // A slice would keep all of the caller's allocation in memory until the checkpoint.
+        record.logged_blocks.push_back(Buffer::copy_from(
+            data.as_span().subspan((span.range_block + i) * kBlockSize, kBlockSize)));
       }
     }
     const std::uint64_t batch_number = append_record(std::move(record));

@@ -104,6 +104,29 @@ TEST_F(StoreTest, SparseChunksTouchFewBlocks) {
   EXPECT_EQ(store_->get_chunk_version(kVolume, 1), 4);
 }
 
+TEST_F(StoreTest, AcceptsAnUnalignedBufferAndDoesNotRetainIt) {
+  const Tags tags = make_tags(1, kBlocksPerChunk + 1);
+  const Buffer data = make_content(0, tags).data;
+  const Buffer frame = Buffer::allocate(data.size() + 1);
+  std::ranges::copy(data.as_span(), frame.data() + 1);
+  store_->write(kVolume, 0, frame.slice(1, data.size()), {});
+  EXPECT_TRUE(frame.is_unique());
+  store_.run_until_idle();
+  EXPECT_EQ(store_.read(kVolume, 0, tags.size()), tags);
+}
+
+TEST_F(StoreTest, CheckpointSurvivesATransientReadError) {
+  store_.write(kVolume, 0, {1});
+  store_.run_until_idle();
+  store_.medium.get_options().read_error_probability = 1;
+  take_counters();
+  store_.write(kVolume, kBlockSize, {2});
+  ASSERT_TRUE(store_.world.run_until([&] { return store_.medium.get_counters().read_count > 0; }));
+  store_.medium.get_options().read_error_probability = 0;
+  store_.run_until_idle();
+  EXPECT_EQ(store_.read(kVolume, 0, 2), (Tags{1, 2}));
+}
+
 TEST_F(StoreTest, IdleStoreHasNoTimer) {
   store_.write(kVolume, 0, {1});
   store_->commit(kVolume, 1);
