@@ -89,9 +89,12 @@ void MarkerHealer::handle_request(NodeId sender, const pb::PeerMessage& message)
   const pb::FetchBlock& request = message.fetch_retained_block();
   const ByteRange range{request.offset(), kBlockSize};
   const Replica* replica = replicas_.find_replica(message.volume_id());
-  // A retained replica never changes. It must have been the sender's peer in the cutover's pair.
+  // A retained replica never changes. It must have been in the pair that the cutover ended,
+  // though it may have missed the commit of the cutover that formed that pair.
   if (replica == nullptr || replica->role != ReplicaRole::kRetained || replica->record.is_stale() ||
-      replica->record.is_suspect() || replica->record.cutover_epoch() != request.epoch() ||
+      replica->record.is_suspect() ||
+      (replica->record.cutover_epoch() != request.epoch() &&
+       replica->record.sealed_epoch() != request.epoch()) ||
       !replica->contains(range) || replica->stored->last_sequence < request.committed_sequence()) {
     return;
   }

@@ -122,7 +122,7 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
   const bool is_new_epoch = config.epoch() > replica.get_epoch();
   // Both members of a new pair took part in its cutover. One that has no record of that has lost
   // it.
-  if (is_named_by(config) && record.is_candidate()) {
+  if ((is_named_by(config) || config.retained_node_id() == node_id_) && record.is_candidate()) {
     record.set_is_stale(record.completed_epoch() == 0 &&
                         !is_bug_injected("promote_incomplete_copy"));
     record.set_cutover_epoch(record.completed_epoch());
