@@ -2,10 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <thread>
+
 #include "api/audit_log.h"
 #include "api/names.h"
 #include "api/service.h"
 #include "daemon/daemon.h"
+#include "http/threaded_server.h"
 #include "io/address.h"
 
 namespace bulkhead {
@@ -13,6 +17,10 @@ namespace {
 
 constexpr std::size_t kMaxBodySize = 8 * kKiB;
 constexpr Duration kKeyReloadInterval = std::chrono::seconds(1);
+
+std::int64_t choose_thread_count() {
+  return std::clamp<std::int64_t>(std::thread::hardware_concurrency() / 2, 1, 8);
+}
 
 std::vector<std::string> read_addresses(ConfigReader& config, const std::string& key) {
   std::vector<std::string> addresses = config.get_strings(key);
@@ -77,6 +85,8 @@ Status run_api(const std::filesystem::path& config_path) {
   const std::size_t max_connection_count = config.get_integer(
       "max_connections", 16, 1'000'000, static_cast<std::int64_t>(options.max_connection_count));
   options.max_connection_count = max_connection_count;
+  const std::size_t thread_count =
+      config.get_integer("connection_threads", 1, 64, choose_thread_count());
 
   BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kApi));
   BULKHEAD_ASSIGN_OR_RETURN(keys, TokenKeys::load(key_path));
@@ -94,8 +104,8 @@ Status run_api(const std::filesystem::path& config_path) {
         return make_error_response(make_http_error(status, cause));
       }};
   BULKHEAD_ASSIGN_OR_RETURN(
-      server, HttpServer::listen(daemon->get_loop(), server_options,
-                                 std::bind_front(&ApiService::handle_request, &service)));
+      server, listen_on_threads(daemon->get_loop(), server_options, thread_count,
+                                std::bind_front(&ApiService::handle_request, &service)));
   spdlog::info("serving the API on {}", server->get_address());
   daemon->run();
   return {};

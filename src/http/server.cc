@@ -1,5 +1,6 @@
 #include "http/server.h"
 
+#include <atomic>
 #include <list>
 
 #include "http/codec.h"
@@ -7,8 +8,6 @@
 namespace bulkhead {
 namespace {
 
-// Streams that the listener may hold beyond max_connection_count, for handshakes.
-constexpr std::size_t kMaxHandshakeCount = 1024;
 // After refusing a request, input is discarded this long: closing a socket with unread input
 // resets it, and the client would lose the response.
 constexpr Duration kLingerTimeout = std::chrono::seconds(1);
@@ -25,6 +24,7 @@ struct ServerState {
   EventLoop& loop;
   HttpServerOptions options;
   HttpHandler handler;
+  std::atomic<std::size_t> connection_count = 0;
   // Connections that wait for their client, the longest wait first. They may be evicted.
   ConnectionList waiting_connections;
   // Connections that wait for the handler.
@@ -34,7 +34,12 @@ struct ServerState {
 class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
  public:
   ServerConnection(ServerState& server, std::unique_ptr<Stream> stream)
-      : server_(server), stream_(std::move(stream)), timer_(server.loop) {}
+      : server_(server), stream_(std::move(stream)), timer_(server.loop) {
+    ++server_.connection_count;
+  }
+  ServerConnection(const ServerConnection&) = delete;
+  ServerConnection& operator=(const ServerConnection&) = delete;
+  ~ServerConnection() { --server_.connection_count; }
 
   void start() {
     position_ = list_->insert(list_->end(), shared_from_this());
@@ -141,25 +146,28 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
 
 class StreamHttpServer final : public HttpServer {
  public:
-  explicit StreamHttpServer(ServerState state) : state_(std::move(state)) {}
+  StreamHttpServer(EventLoop& loop, HttpServerOptions options, HttpHandler handler)
+      : state_{loop, std::move(options), std::move(handler)} {}
 
   Status start_listening() {
     BULKHEAD_ASSIGN_OR_RETURN(
-        listener,
-        listen_for_streams(
-            state_.loop,
-            {.address = state_.options.address,
-             .tls = state_.options.tls,
-             .require_client_certificate = false,
-             .max_stream_count = state_.options.max_connection_count + kMaxHandshakeCount},
-            [this](std::unique_ptr<Stream> stream) { accept_stream(std::move(stream)); }));
+        listener, listen_for_streams(state_.loop,
+                                     {.address = state_.options.address,
+                                      .tls = state_.options.tls,
+                                      .require_client_certificate = false,
+                                      .max_stream_count = state_.options.max_connection_count +
+                                                          state_.options.max_handshake_count,
+                                      .is_port_shared = state_.options.is_port_shared},
+                                     [this](std::unique_ptr<Stream> stream) {
+                                       accept_stream(std::move(stream));
+                                     }));
     listener_ = std::move(listener);
     return {};
   }
 
   [[nodiscard]] const std::string& get_address() const override { return listener_->get_address(); }
   [[nodiscard]] std::size_t get_connection_count() const override {
-    return state_.waiting_connections.size() + state_.busy_connections.size();
+    return state_.connection_count;
   }
 
  private:
@@ -179,8 +187,7 @@ class StreamHttpServer final : public HttpServer {
 
 Result<std::unique_ptr<HttpServer>> HttpServer::listen(EventLoop& loop, HttpServerOptions options,
                                                        HttpHandler handler) {
-  auto server =
-      std::make_unique<StreamHttpServer>(ServerState{loop, std::move(options), std::move(handler)});
+  auto server = std::make_unique<StreamHttpServer>(loop, std::move(options), std::move(handler));
   BULKHEAD_RETURN_IF_ERROR(server->start_listening());
   return server;
 }

@@ -15,6 +15,7 @@ struct HttpServerOptions {
   std::shared_ptr<TlsContext> tls;  // Null for plaintext. Clients need no certificate.
   // At this count a new connection evicts the one that has kept the server waiting longest.
   std::size_t max_connection_count = 1024;
+  std::size_t max_handshake_count = 1024;  // Beyond max_connection_count.
   std::uint32_t max_header_size = 8 * kKiB;
   std::size_t max_body_size = 64 * kKiB;
   Duration idle_timeout = std::chrono::seconds(60);
@@ -22,6 +23,7 @@ struct HttpServerOptions {
   Duration transfer_timeout = std::chrono::seconds(10);
   // Builds the response to a request that is malformed or too large. The default is plain text.
   HttpResponse (*make_error_response)(int status, const std::string& cause) = nullptr;
+  bool is_port_shared = false;  // See StreamListenOptions.
 };
 
 // Call it once, at any time. It does nothing if the client or the server is gone.
@@ -38,6 +40,7 @@ class HttpServer {
 
   // The bound address, with the actual port.
   [[nodiscard]] virtual const std::string& get_address() const = 0;
+  // Thread-safe.
   [[nodiscard]] virtual std::size_t get_connection_count() const = 0;
 };
 

@@ -73,6 +73,8 @@ struct StreamListenOptions {
   // Further connections wait in the kernel's backlog while this many accepted streams exist.
   std::size_t max_stream_count = 16384;
   Duration handshake_timeout = std::chrono::seconds(10);
+  // Listeners that all set this divide one TCP port's connections among them.
+  bool is_port_shared = false;
 };
 
 // Destroying it stops accepting. Streams that on_accept received live on.

@@ -35,7 +35,7 @@ Result<SocketAddress> resolve_listen_address(const std::string& address) {
   return candidates.front();
 }
 
-Result<ListeningSocket> open_listening_socket(const std::string& text) {
+Result<ListeningSocket> open_listening_socket(const std::string& text, bool is_port_shared) {
   BULKHEAD_ASSIGN_OR_RETURN(address, resolve_listen_address(text));
   const std::optional<std::string> path = get_unix_path(text);
   FileDescriptor socket = create_socket(address);
@@ -44,6 +44,10 @@ Result<ListeningSocket> open_listening_socket(const std::string& text) {
     return make_system_error(errno, "cannot create a socket for {}", text);
   }
   if (!path) configure_tcp_socket(socket.get());
+  if (const int value = 1; is_port_shared && ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEPORT,
+                                                          &value, sizeof(value)) != 0) {
+    return make_system_error(errno, "cannot share the port of {}", text);
+  }
   int error = retry_until_released(EADDRINUSE, [&] {
     if (path && is_stale_unix_socket(*path, address)) ::unlink(path->c_str());
     return ::bind(socket.get(), address.get(), address.size);
@@ -187,7 +191,7 @@ class SocketListener final : public StreamListener {
 Result<std::unique_ptr<StreamListener>> listen_for_socket_streams(
     EventLoop& loop, const StreamListenOptions& options,
     absl::AnyInvocable<void(SocketStreamHandle)> on_accept) {
-  BULKHEAD_ASSIGN_OR_RETURN(socket, open_listening_socket(options.address));
+  BULKHEAD_ASSIGN_OR_RETURN(socket, open_listening_socket(options.address, options.is_port_shared));
   return std::make_unique<SocketListener>(
       std::make_shared<Acceptor>(loop, options, std::move(socket.descriptor), std::move(on_accept)),
       std::move(socket.address));

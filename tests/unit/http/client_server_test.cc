@@ -2,9 +2,11 @@
 
 #include <list>
 #include <set>
+#include <thread>
 
 #include "http/client.h"
 #include "http/server.h"
+#include "http/threaded_server.h"
 
 namespace bulkhead {
 namespace {
@@ -85,6 +87,23 @@ TEST_F(HttpTest, ManyRequestsShareThePoolsConnections) {
   }
   ASSERT_TRUE(run_until([&] { return response_count == 50; }));
   EXPECT_EQ(peer_addresses_.size(), 2);
+}
+
+TEST_F(HttpTest, ThreadedServerRunsTheHandlerOnItsLoopAndKeepsItsPort) {
+  const std::thread::id test_thread = std::this_thread::get_id();
+  const auto handle_request = [&](const HttpRequest&, HttpResponder respond) {
+    EXPECT_EQ(std::this_thread::get_id(), test_thread);
+    respond({.body = "done"});
+  };
+  server_ = *listen_on_threads(*loop_, {.address = "127.0.0.1:0"}, 4, handle_request);
+  for (int index = 0; index < 40; ++index) send_raw_bytes("GET / HTTP/1.1\r\n\r\n");
+  EXPECT_TRUE(run_until([&] {
+    return std::ranges::all_of(
+        raw_clients_, [](const RawClient& client) { return client.received.ends_with("done"); });
+  }));
+  EXPECT_EQ(server_->get_connection_count(), 40);
+  EXPECT_FALSE(
+      listen_on_threads(*loop_, {.address = server_->get_address()}, 4, handle_request).ok());
 }
 
 TEST_F(HttpTest, LateResponseIsNotTakenForTheNextRequest) {
