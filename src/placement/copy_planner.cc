@@ -19,6 +19,9 @@ constexpr std::uint64_t kEfficientRate = 256 * kKiB;
 // A copy that has sent everything keeps this part of its rate, for its last control messages.
 constexpr std::uint64_t kFinishingRateDivisor = 128;
 
+// Rebalancing and standbys get this part of the budget, and of each node's cap.
+constexpr std::uint64_t kBackgroundDivisor = 2;
+
 // After this many searches that found only busy targets, a pass skips volumes that are no smaller.
 constexpr std::size_t kMaxBusySelectionCount = 32;
 constexpr std::size_t kSelectionCost = 20;
@@ -57,8 +60,7 @@ std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, Time 
 
   std::vector<Task*> deferred_tasks;
   for (const auto& [rank, task] : queue_.get_ready_tasks()) {
-    if (task->priority != priority_) finish_class();
-    priority_ = task->priority;
+    if (task->priority != priority_) start_class(task->priority);
     if (get_rate_within(spare_peak_rate_) < kMinimumRate) break;
     ++pass_cost_;
     task->visited_pass_number = pass_number_;
@@ -98,6 +100,16 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   return std::nullopt;
 }
 
+void CopyPlanner::start_class(Priority priority) {
+  finish_class();
+  // Background copies leave part of the budget unused, so that the first copies after a failure
+  // need not wait for a revocation.
+  if (is_background(priority) && !is_background(priority_)) {
+    spare_peak_rate_ = std::min(spare_peak_rate_, limits_->zone_peak_rate / kBackgroundDivisor);
+  }
+  priority_ = priority;
+}
+
 // What a class leaves goes to its own copies, in order, before the next class is offered any.
 void CopyPlanner::finish_class() {
   for (const std::size_t index : expandable_grants_) raise_grant(plan_[index], kUnlimited);
@@ -133,8 +145,8 @@ std::uint64_t CopyPlanner::get_requested_rate(const Task& task) const {
 }
 
 std::uint64_t CopyPlanner::get_spare_rate(NodeIndex node, const Load& load) const {
-  // Copies that restore no redundancy disturb tenant I/O half as much.
-  const std::uint64_t cap = limits_->node_caps[node] / (priority_ > Priority::kDrain ? 2 : 1);
+  const std::uint64_t cap =
+      limits_->node_caps[node] / (is_background(priority_) ? kBackgroundDivisor : 1);
   return subtract_saturating(cap, load.rate);
 }
 
@@ -258,8 +270,7 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Source& s
       return std::nullopt;
     }
     if (priority_ == Priority::kRebalance &&
-        node.space.get_utilization(task.size_bytes) >
-            replaced.space.get_utilization() - policy_.rebalance_gap / 2) {
+        node.space.get_utilization() > replaced.space.get_utilization() - policy_.rebalance_gap) {
       return std::nullopt;
     }
     const Load& load = inbound_loads_[node.index];

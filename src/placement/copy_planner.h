@@ -59,6 +59,7 @@ class CopyPlanner {
   [[nodiscard]] std::uint64_t get_spare_rate(NodeIndex node, const Load& load) const;
   [[nodiscard]] bool is_saturated(NodeIndex node, const Load& load) const;
   void raise_grant(Grant& grant, std::uint64_t requested_rate);
+  void start_class(Priority priority);
   void finish_class();
 
   ZoneMap& zone_;

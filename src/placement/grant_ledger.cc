@@ -22,12 +22,17 @@ std::uint64_t get_peak_rate(std::uint64_t rate) {
 }
 
 std::uint64_t get_rate_within(std::uint64_t peak_rate) {
-  const std::uint64_t small_message_rate = subtract_saturating(peak_rate, kSmallestMessageSize) /
-                                           (kAllowanceDivisor + 1) * kAllowanceDivisor;
-  return std::min(small_message_rate, peak_rate / (kAllowanceDivisor + 2) * kAllowanceDivisor);
+  // Inverts rate + allowance_count * (rate / kAllowanceDivisor).
+  const auto remove_allowances = [](std::uint64_t total, std::uint64_t allowance_count) {
+    const std::uint64_t step = kAllowanceDivisor + allowance_count;
+    return total / step * kAllowanceDivisor + std::min(total % step, kAllowanceDivisor - 1);
+  };
+  return std::min(remove_allowances(subtract_saturating(peak_rate, kSmallestMessageSize), 1),
+                  remove_allowances(peak_rate, 2));
 }
 
-void GrantLedger::set_plan(std::vector<Grant> plan) {
+void GrantLedger::set_plan(std::vector<Grant> plan,
+                           absl::FunctionRef<bool(const Grant&)> should_pause) {
   ++plan_number_;
   std::erase_if(plan, [this](const Grant& planned) {
     add_accounts(std::max(planned.source, planned.target));
@@ -42,11 +47,14 @@ void GrantLedger::set_plan(std::vector<Grant> plan) {
     return planned.rate == entry->grant.rate;
   });
   for (Account& account : accounts_) {
-    if (account.entries.empty()) continue;
     for (Entry& entry : account.entries) {
-      if (entry.plan_number != plan_number_) lower_rate(entry, 0);
+      if (entry.plan_number != plan_number_ && entry.grant.rate > 0) lower_rate(entry, 0);
     }
-    std::erase_if(account.entries, [](const Entry& entry) { return entry.grant.rate == 0; });
+    std::erase_if(account.entries, [&](const Entry& entry) {
+      if (entry.plan_number == plan_number_ || should_pause(entry.grant)) return false;
+      mark_changed(entry.grant.source);
+      return true;
+    });
   }
   pending_raises_ = std::move(plan);
   can_raise_ = true;

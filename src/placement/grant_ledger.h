@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -45,8 +47,9 @@ class GrantLedger {
   // Message numbers start after `number_base`, which must be far from those of other leaders.
   explicit GrantLedger(std::uint64_t number_base) : number_base_(number_base) {}
 
-  // Lowers or removes the grants that exceed `plan`, which is in order of priority.
-  void set_plan(std::vector<Grant> plan);
+  // Lowers the grants that exceed `plan`, which is in order of priority. One that is not in the
+  // plan is removed, unless `should_pause` keeps it with a rate of 0.
+  void set_plan(std::vector<Grant> plan, absl::FunctionRef<bool(const Grant&)> should_pause);
   // Raises grants toward the plan as far as `limits` allow.
   void raise_rates(const BandwidthLimits& limits);
 

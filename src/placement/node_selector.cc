@@ -12,6 +12,10 @@ constexpr std::size_t kMaxIndexScanCount = 256;
 
 // In units of utilization: a pair past the peer limit is formed only to correct this imbalance.
 constexpr double kExcessPeerPenalty = 0.1;
+// Without these, equally full nodes form the same pairs again and again, and all volumes of a
+// failed node have the same source.
+constexpr double kNewPeerBonus = 0.02;
+constexpr double kMaxNoise = 0.005;
 constexpr double kConnectivityWeight = 4;
 
 }  // namespace
@@ -32,7 +36,8 @@ std::optional<NodeSelector::Choice> NodeSelector::select_node(std::uint64_t size
     }
     const std::optional<double> penalty = penalizer(node);
     if (!penalty) return;
-    const double score = *penalty + score_node(node, size_bytes, partner);
+    const double noise = kMaxNoise * std::ldexp(static_cast<double>(random_()), -64);
+    const double score = *penalty + score_node(node, size_bytes, partner) + noise;
     if (!best || score < best->score) best = {index, score};
   };
   const auto sample_zone = [&](std::size_t sample_count) {
@@ -71,11 +76,9 @@ double NodeSelector::score_node(const Node& node, std::uint64_t size_bytes,
   if (partner == nullptr) return score;
   // Not ruled out: the report may be old, and a failed attempt costs less than a stalled writer.
   if (!partner->can_reach(node)) score += kUnreachablePenalty;
-  if (std::max(node.peers.size(), partner->peers.size()) >= policy_.peer_limit &&
-      !partner->has_peer(node.index)) {
-    score += kExcessPeerPenalty;
-  }
-  return score;
+  if (partner->has_peer(node.index)) return score;
+  const bool is_at_limit = std::max(node.peers.size(), partner->peers.size()) >= policy_.peer_limit;
+  return score + (is_at_limit ? kExcessPeerPenalty : -kNewPeerBonus);
 }
 
 bool NodeSelector::has_other_rack(const Node& partner, NodeIndex ignored_node) const {

@@ -170,7 +170,13 @@ void Scheduler::plan_copies(Time now) {
     // Evictions would change tasks during the pass.
     if (target.space.get_standby_bytes() > 0) standbys_.evict_standbys(target, now);
   }
-  ledger_.set_plan(std::move(plan));
+  // The candidate of a copy without a grant expires, and with it what has been copied.
+  ledger_.set_plan(std::move(plan), [this](const Grant& grant) {
+    const Task* task = queue_.find_task(grant.volume_id);
+    return task != nullptr && task->is_assigned_to(grant.source, grant.target) &&
+           task->assignment->replaced == grant.replaced &&
+           task->assignment->remaining_bytes < task->stored_bytes;
+  });
   is_plan_outdated_ = false;
   next_plan_at_ = now + kPlanIntervalPerCostUnit * planner_.get_pass_cost();
 }

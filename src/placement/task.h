@@ -23,6 +23,9 @@ enum class Priority : std::uint8_t {
   kStandby,
 };
 
+// Whether nobody waits for copies of this class.
+constexpr bool is_background(Priority priority) { return priority > Priority::kDrain; }
+
 enum class WaitReason : std::uint8_t {
   // The task stays ready, because any copy's end may free the bandwidth.
   kBudget,
@@ -103,6 +106,9 @@ struct Task {
     return !is_degraded() && move && move->priority == Priority::kStandby;
   }
   [[nodiscard]] bool is_cutting_over() const { return assignment && assignment->is_cutting_over; }
+  [[nodiscard]] bool is_assigned_to(NodeIndex source, NodeIndex target) const {
+    return assignment && assignment->source == source && assignment->target == target;
+  }
   [[nodiscard]] std::uint64_t get_remaining_bytes() const {
     if (assignment) return assignment->remaining_bytes;
     return stored_bytes - std::min(stored_bytes, resumable_bytes);

@@ -119,8 +119,8 @@ void TaskTracker::remove_survivor(Task& task, NodeIndex node, Time now) {
 void TaskTracker::apply_copies(Node& node, const pb::NodeReport& report, Time now) {
   for (const GrantLedger::Entry& entry : ledger_.get_entries(node.index)) {
     Task* task = queue_.find_task(entry.grant.volume_id);
-    if (!ledger_.is_applied(entry) || task == nullptr || !task->assignment ||
-        task->assignment->source != node.index || task->assignment->target != entry.grant.target) {
+    if (!ledger_.is_applied(entry) || task == nullptr ||
+        !task->is_assigned_to(node.index, entry.grant.target)) {
       continue;
     }
     const NodeId target_id = zone_.get_node(entry.grant.target).id;
@@ -145,8 +145,12 @@ void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time no
     return handle_copy_failure(task, copy.state(), now);
   }
   Assignment& assignment = *task.assignment;
-  const std::uint64_t previous_bytes =
-      std::exchange(assignment.remaining_bytes, copy.remaining_bytes());
+  const std::uint64_t previous_bytes = assignment.remaining_bytes;
+  // Until the target has listed its chunks the source reports everything, even with a standby.
+  if (copy.remaining_bytes() < task.stored_bytes || previous_bytes >= task.stored_bytes) {
+    assignment.remaining_bytes = copy.remaining_bytes();
+    assignment.initial_bytes = std::max(assignment.initial_bytes, assignment.remaining_bytes);
+  }
   if (assignment.remaining_bytes < previous_bytes) {
     queue_.charge_tenant(task, previous_bytes - assignment.remaining_bytes);
     zone_.get_node(assignment.source).copy_failures.reset();
@@ -331,7 +335,7 @@ Duration TaskTracker::get_hold_down(const Task& task) const {
 }
 
 bool TaskTracker::can_peer_return(const Task& task, Time now) const {
-  if (!task.is_degraded()) return task.move->priority > Priority::kDrain;
+  if (!task.is_degraded()) return is_background(task.move->priority);
   if (std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) return false;
   const Node& peer = zone_.get_node(task.survivors.front().peer);
   return peer.is_reporting ||

@@ -1,0 +1,6 @@
+bulkhead_add_component(region DEPENDS bulkhead_placement)
+target_include_directories(bulkhead_region PUBLIC ${PROJECT_SOURCE_DIR})
+
+add_executable(bulkhead-region main.cc)
+target_link_libraries(bulkhead-region PRIVATE bulkhead_region bulkhead_bugs_enabled CLI11::CLI11
+                      nlohmann_json::nlohmann_json)

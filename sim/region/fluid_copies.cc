@@ -1,0 +1,209 @@
+#include <algorithm>
+
+#include "sim/region/fluid_zone.h"
+
+namespace bulkhead::region {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A copy sends nothing while it connects and compares chunks, nor from its seal to the commit.
+constexpr Duration kSetupTime = milliseconds(3);
+constexpr Duration kCutoverTime = milliseconds(10);
+// A write dirties a 256 KiB chunk. With skewed addresses, three of four find it dirty already.
+constexpr double kDirtyBytesPerWrite = 64 * kKiB;
+
+}  // namespace
+
+void FluidZone::apply_grants(std::size_t server, const pb::Grants& grants, Time expires_at) {
+  Server& state = servers_[server];
+  state.grants_expire_at = expires_at;
+  state.report.set_applied_grants_number(grants.number());
+  for (const VolumeId id : grants.evicted_volume_ids()) remove_candidate(server, id);
+  for (const VolumeId id : grants.handover_volume_ids()) {
+    FluidVolume& volume = volumes_[id - 1];
+    if (volume.members[0] != server || volume.degraded_at) continue;
+    std::swap(volume.members[0], volume.members[1]);
+    ++volume.epoch;
+    for (const std::size_t member : volume.members) mark_changed(member);
+  }
+
+  std::vector<VolumeId> revoked_ids;
+  for (const auto& [id, copy] : state.copies) {
+    const bool is_granted = std::ranges::any_of(grants.copies(), [&, id = id](const auto& grant) {
+      return grant.volume_id() == id && grant.target().node_id() == state.copies.at(id).target + 1;
+    });
+    if (!is_granted && copy.state != pb::CopyReport::CUTTING_OVER) revoked_ids.push_back(id);
+  }
+  for (const VolumeId id : revoked_ids) end_copy(server, id);
+  // Also confirms the removal of grants whose copies have already ended.
+  if (std::exchange(state.granted_count, grants.copies_size()) > grants.copies_size()) {
+    request_report(server);
+  }
+  for (const pb::CopyGrant& grant : grants.copies()) {
+    const VolumeId id = grant.volume_id();
+    const auto [entry, is_new] = state.copies.try_emplace(
+        id, Copy{.target = grant.target().node_id() - 1, .replaced = grant.replaced_node_id() - 1});
+    Copy& copy = entry->second;
+    if (grant.bytes_per_second() < copy.granted_rate) request_report(server);
+    const bool is_changed = copy.granted_rate != grant.bytes_per_second() ||
+                            copy.purpose != grant.purpose() || copy.wire_rate == 0;
+    copy.granted_rate = grant.bytes_per_second();
+    copy.purpose = grant.purpose();
+    if (is_new) schedule_copy_event(server, id, kSetupTime, &FluidZone::begin_copy);
+    if (is_new || is_changed) update_copy(server, id);
+  }
+  if (state.copies.empty()) return;
+  schedule_event(expires_at - now_, [this, server] {
+    if (now_ < servers_[server].grants_expire_at) return;
+    std::vector<VolumeId> ids;
+    for (const auto& [id, copy] : servers_[server].copies) ids.push_back(id);
+    for (const VolumeId id : ids) update_copy(server, id);
+  });
+}
+
+void FluidZone::begin_copy(std::size_t source, VolumeId id) {
+  Copy& copy = servers_[source].copies.at(id);
+  Server& target = servers_[copy.target];
+  const std::uint64_t size_bytes = get_volume(id).size_bytes;
+  if (!are_connected(source, copy.target)) {
+    return schedule_copy_event(source, id, kDetectionTime, &FluidZone::fail_copy);
+  }
+  if (target.volume_ids.contains(id)) {
+    copy.state = pb::CopyReport::TARGET_REFUSED;
+  } else if (!target.candidates.contains(id) &&
+             target.provisioned_bytes + size_bytes > options_.server_capacity) {
+    copy.state = pb::CopyReport::TARGET_FULL;
+  } else {
+    const auto [candidate, is_new] =
+        target.candidates.try_emplace(id, Candidate{static_cast<double>(size_bytes)});
+    if (is_new) target.provisioned_bytes += size_bytes;
+    candidate->second.abandoned_at.reset();
+    candidate->second.is_standby = copy.purpose == pb::CopyGrant::STANDBY;
+    copy.has_begun = true;
+    copy.updated_at = now_;
+    update_copy(source, id);
+  }
+  request_report(source);
+}
+
+void FluidZone::fail_copy(std::size_t source, VolumeId id) {
+  servers_[source].copies.at(id).state = pb::CopyReport::TARGET_UNREACHABLE;
+  request_report(source);
+}
+
+bool FluidZone::is_grant_void(std::size_t source, VolumeId id, const Copy& copy) const {
+  const FluidVolume& volume = get_volume(id);
+  return std::minmax(volume.members[0], volume.members[1]) != std::minmax(source, copy.replaced) ||
+         (copy.purpose == pb::CopyGrant::REMIRROR && !volume.degraded_at);
+}
+
+double FluidZone::get_dirty_rate(VolumeId id) const {
+  const FluidVolume& volume = get_volume(id);
+  return volume.degraded_at ? 0 : volume.writes_per_second * kDirtyBytesPerWrite;
+}
+
+void FluidZone::progress_copy(VolumeId id, Copy& copy) {
+  const double elapsed_seconds = to_seconds(now_ - std::exchange(copy.updated_at, now_));
+  const auto found = servers_[copy.target].candidates.find(id);
+  if (!copy.has_begun || found == servers_[copy.target].candidates.end() ||
+      copy.state == pb::CopyReport::CUTTING_OVER) {
+    return;
+  }
+  Candidate& candidate = found->second;
+  const auto size_bytes = static_cast<double>(get_volume(id).size_bytes);
+  const double sent_bytes = copy.wire_rate * kWireEfficiency * elapsed_seconds;
+  candidate.stored_bytes = std::min(size_bytes, candidate.stored_bytes + sent_bytes);
+  candidate.missing_bytes = std::clamp(
+      candidate.missing_bytes + get_dirty_rate(id) * elapsed_seconds - sent_bytes, 0.0, size_bytes);
+}
+
+void FluidZone::update_copy(std::size_t source, VolumeId id) {
+  Copy& copy = servers_[source].copies.at(id);
+  if (copy.state == pb::CopyReport::CUTTING_OVER) return;
+  if (is_grant_void(source, id, copy)) return end_copy(source, id);
+  if (!copy.has_begun) return;
+  progress_copy(id, copy);
+  meter_.add_rate(-std::exchange(copy.wire_rate, 0), now_);
+  copy.event_id = 0;
+  const auto found = servers_[copy.target].candidates.find(id);
+  if (!are_connected(source, copy.target) || found == servers_[copy.target].candidates.end()) {
+    copy.has_begun = false;
+    return schedule_copy_event(source, id, kSetupTime, &FluidZone::begin_copy);
+  }
+  if (now_ >= servers_[source].grants_expire_at || copy.granted_rate == 0) return;
+
+  Candidate& candidate = found->second;
+  const auto rate = static_cast<double>(copy.granted_rate);
+  const double net_rate = rate * kWireEfficiency - get_dirty_rate(id);
+  if (candidate.missing_bytes >= 1) {
+    copy.wire_rate = rate;
+    if (net_rate > 0) {
+      const double seconds = std::min(candidate.missing_bytes / net_rate, 1e6);
+      schedule_copy_event(source, id, from_seconds(seconds) + Duration(100),
+                          &FluidZone::update_copy);
+    }
+  } else if (copy.purpose == pb::CopyGrant::STANDBY) {
+    copy.wire_rate = std::min(rate, get_dirty_rate(id) / kWireEfficiency);
+  } else {
+    copy.state = pb::CopyReport::CUTTING_OVER;
+    request_report(source);
+    schedule_copy_event(source, id, kCutoverTime, &FluidZone::commit_cutover);
+  }
+  meter_.add_rate(copy.wire_rate, now_);
+}
+
+void FluidZone::commit_cutover(std::size_t source, VolumeId id) {
+  const Copy copy = servers_[source].copies.at(id);
+  const bool is_winner = !is_grant_void(source, id, copy);
+  end_copy(source, id);
+  if (!is_winner || !servers_[copy.target].candidates.contains(id)) return update_pair(id);
+
+  FluidVolume& volume = volumes_[id - 1];
+  end_degradation(id);
+  volume.members = {source, copy.target};
+  ++volume.epoch;
+  ++volume.cutover_count;
+  servers_[copy.target].candidates.erase(id);
+  servers_[copy.target].volume_ids.insert(id);
+  servers_[copy.replaced].volume_ids.erase(id);
+  servers_[copy.replaced].provisioned_bytes -= volume.size_bytes;
+  if (servers_[copy.replaced].copies.contains(id)) end_copy(copy.replaced, id);
+  for (const std::size_t server : {source, copy.target, copy.replaced}) mark_changed(server);
+  if (!are_connected(source, copy.target)) handle_fault(copy.target, kDetectionTime);
+}
+
+void FluidZone::end_copy(std::size_t source, VolumeId id) {
+  auto entry = servers_[source].copies.extract(id);
+  Copy& copy = entry.mapped();
+  progress_copy(id, copy);
+  meter_.add_rate(-copy.wire_rate, now_);
+  auto& candidates = servers_[copy.target].candidates;
+  const bool is_shared = std::ranges::any_of(get_volume(id).members, [&](std::size_t member) {
+    const auto other = servers_[member].copies.find(id);
+    return other != servers_[member].copies.end() && other->second.target == copy.target;
+  });
+  if (candidates.contains(id) && !is_shared) candidates.at(id).abandoned_at = now_;
+  request_report(source);
+}
+
+void FluidZone::remove_candidate(std::size_t server, VolumeId id) {
+  if (servers_[server].candidates.erase(id) == 0) return;
+  servers_[server].provisioned_bytes -= get_volume(id).size_bytes;
+  for (const std::size_t member : get_volume(id).members) {
+    if (servers_[member].copies.contains(id)) update_copy(member, id);
+  }
+}
+
+void FluidZone::schedule_copy_event(std::size_t source, VolumeId id, Duration delay,
+                                    void (FluidZone::*handler)(std::size_t, VolumeId)) {
+  const std::uint64_t event_id = last_event_id_ + 1;
+  servers_[source].copies.at(id).event_id = schedule_event(delay, [=, this] {
+    const auto copy = servers_[source].copies.find(id);
+    if (copy != servers_[source].copies.end() && copy->second.event_id == event_id) {
+      (this->*handler)(source, id);
+    }
+  });
+}
+
+}  // namespace bulkhead::region

@@ -1,0 +1,224 @@
+#include "sim/region/fluid_zone.h"
+
+#include "protocol/timing.h"
+
+namespace bulkhead::region {
+namespace {
+
+constexpr Duration kRejoinTime = std::chrono::milliseconds(200);
+
+}  // namespace
+
+FluidZone::FluidZone(ZoneOptions options) : options_(std::move(options)), random_(options_.seed) {
+  replace_leader();
+  for (std::size_t i = 0; i < options_.server_count; ++i) add_server();
+  run_for(2 * kGrantTerm);
+}
+
+std::string FluidZone::get_server_name(std::size_t server) {
+  return fmt::format("server-{}", server);
+}
+
+void FluidZone::add_server() {
+  const std::size_t server = servers_.size();
+  pb::NodeDescription& description = descriptions_.emplace_back();
+  description.mutable_member()->set_node_id(server + 1);
+  description.mutable_member()->set_server_name(get_server_name(server));
+  description.set_rack(fmt::format("rack-{}", server / options_.servers_per_rack));
+  description.set_capacity_bytes(options_.server_capacity);
+  description.set_bandwidth_bytes_per_second(options_.server_bandwidth);
+  servers_.emplace_back().index = scheduler_->add_node(description);
+  if (servers_.size() >= options_.server_count) scheduler_->set_registered_nodes(descriptions_);
+  schedule_event(Duration(random_() % kReportInterval.count()),
+                 [this, server] { report_periodically(server); });
+}
+
+void FluidZone::replace_leader() {
+  scheduler_ = std::make_unique<placement::Scheduler>(options_.policy, random_(), now_);
+  scheduler_->set_settings(options_.settings, now_);
+  scheduler_->set_registered_nodes(descriptions_);
+  scheduler_due_at_ = now_;
+  for (std::size_t server = 0; server < servers_.size(); ++server) {
+    servers_[server].index = scheduler_->add_node(descriptions_[server]);
+    servers_[server].confirmed_report_at.reset();
+    servers_[server].inventory_at = {};
+    mark_changed(server);
+  }
+}
+
+void FluidZone::set_settings(const placement::Settings& settings) {
+  options_.settings = settings;
+  scheduler_->set_settings(settings, now_);
+  scheduler_due_at_ = now_;
+}
+
+Result<VolumeId> FluidZone::create_volume(const FluidVolume& volume) {
+  pb::PlaceVolume request;
+  request.set_volume_id(volumes_.size() + 1);
+  request.set_size_bytes(volume.size_bytes);
+  BULKHEAD_ASSIGN_OR_RETURN(placed, scheduler_->place_volume(request, now_));
+  scheduler_due_at_ = now_;
+  volumes_.push_back(volume);
+  volumes_.back().members = {placed.primary_node_id() - 1, placed.mirror_node_id() - 1};
+  for (const std::size_t member : volumes_.back().members) {
+    servers_[member].volume_ids.insert(request.volume_id());
+    servers_[member].provisioned_bytes += volume.size_bytes;
+    servers_[member].is_inventory_outdated = true;
+  }
+  return request.volume_id();
+}
+
+void FluidZone::set_server_up(std::size_t server, bool is_up) {
+  servers_[server].is_up = is_up;
+  while (!is_up && !servers_[server].copies.empty()) {
+    end_copy(server, servers_[server].copies.begin()->first);
+  }
+  mark_changed(server);
+  handle_fault(server, is_up ? kRejoinTime : kDetectionTime);
+}
+
+void FluidZone::set_link_up(std::size_t server, bool is_up) {
+  servers_[server].is_link_up = is_up;
+  handle_fault(server, is_up ? kRejoinTime : kDetectionTime);
+}
+
+void FluidZone::set_server_slow(std::size_t server, bool is_slow) {
+  servers_[server].is_slow = is_slow;
+  for (std::size_t other = 0; other < servers_.size(); ++other) mark_changed(other);
+}
+
+// Writes stall and copies stop at once; the members notice after `detection_time`.
+void FluidZone::handle_fault(std::size_t server, Duration detection_time) {
+  for (const VolumeId id : servers_[server].volume_ids) {
+    FluidVolume& volume = volumes_[id - 1];
+    const auto [primary, mirror] = volume.members;
+    volume.was_unavailable |= !servers_[primary].is_up && !servers_[mirror].is_up;
+    if (volume.degraded_at || are_connected(primary, mirror)) continue;
+    for (const std::size_t member : volume.members) {
+      if (servers_[member].copies.contains(id)) update_copy(member, id);
+    }
+    volume.degraded_at = now_;
+    ++degraded_count_;
+    if (volume.writes_per_second == 0) continue;
+    const double delay = std::exponential_distribution(volume.writes_per_second)(random_);
+    volume.writer_at = now_ + from_seconds(delay);
+    if (*volume.writer_at <= now_ + detection_time) continue;
+    schedule_event(*volume.writer_at - now_, [this, id] {
+      for (const std::size_t member : get_volume(id).members) mark_changed(member);
+    });
+  }
+  std::vector<std::pair<std::size_t, VolumeId>> copies;
+  for (std::size_t source = 0; source < servers_.size(); ++source) {
+    for (const auto& [id, copy] : servers_[source].copies) {
+      if (source == server || copy.target == server) copies.emplace_back(source, id);
+    }
+  }
+  for (const auto& [source, id] : copies) update_copy(source, id);
+  schedule_event(detection_time, [this, server] {
+    for (const VolumeId id : servers_[server].volume_ids) update_pair(id);
+  });
+}
+
+void FluidZone::update_pair(VolumeId id) {
+  FluidVolume& volume = volumes_[id - 1];
+  if (!volume.degraded_at) return;
+  if (are_connected(volume.members[0], volume.members[1])) {
+    const bool is_sealed = std::ranges::any_of(volume.members, [&](std::size_t member) {
+      const auto copy = servers_[member].copies.find(id);
+      return copy != servers_[member].copies.end() &&
+             copy->second.state == pb::CopyReport::CUTTING_OVER;
+    });
+    if (is_sealed) return;
+    end_degradation(id);
+    for (const std::size_t member : volume.members) {
+      if (servers_[member].copies.contains(id)) update_copy(member, id);
+    }
+    return;
+  }
+  if (!servers_[volume.members[0]].is_up && servers_[volume.members[1]].is_up) {
+    std::swap(volume.members[0], volume.members[1]);
+    ++volume.epoch;
+  }
+  for (const std::size_t member : volume.members) {
+    servers_[member].degraded_volume_ids.insert(id);
+    mark_changed(member);
+  }
+}
+
+void FluidZone::end_degradation(VolumeId id) {
+  FluidVolume& volume = volumes_[id - 1];
+  if (!volume.degraded_at) return;
+  volume.longest_stall = get_longest_stall(volume);
+  volume.degraded_at.reset();
+  volume.writer_at.reset();
+  --degraded_count_;
+  for (const std::size_t member : volume.members) {
+    servers_[member].degraded_volume_ids.erase(id);
+    mark_changed(member);
+  }
+}
+
+std::optional<Duration> FluidZone::get_longest_stall(const FluidVolume& volume) const {
+  if (!volume.writer_at) return volume.longest_stall;
+  return std::max({volume.longest_stall.value_or(Duration()), now_ - *volume.writer_at});
+}
+
+void FluidZone::mark_changed(std::size_t server) {
+  servers_[server].is_degraded_list_outdated = true;
+  servers_[server].is_inventory_outdated = true;
+  request_report(server);
+}
+
+bool FluidZone::are_connected(std::size_t first, std::size_t second) const {
+  return servers_[first].is_up && servers_[first].is_link_up && servers_[second].is_up &&
+         servers_[second].is_link_up;
+}
+
+std::uint64_t FluidZone::schedule_event(Duration delay, std::function<void()> action) {
+  events_.push({now_ + delay, ++last_event_id_, std::move(action)});
+  return last_event_id_;
+}
+
+void FluidZone::run_for(Duration duration) {
+  const Time end = now_ + duration;
+  while (true) {
+    const Time event_time = events_.empty() ? Time::max() : events_.top().time;
+    if (std::min(event_time, scheduler_due_at_) > end) break;
+    if (scheduler_due_at_ < event_time) {
+      run_scheduler(scheduler_due_at_);
+      continue;
+    }
+    const Event event = events_.top();
+    events_.pop();
+    advance_clock(event.time);
+    event.action();
+  }
+  advance_clock(end);
+  meter_.advance(end);
+}
+
+bool FluidZone::run_until(const std::function<bool()>& condition, Duration timeout) {
+  const Time deadline = now_ + timeout;
+  while (!condition()) {
+    if (now_ >= deadline) return false;
+    run_for(std::chrono::milliseconds(10));
+  }
+  return true;
+}
+
+void FluidZone::advance_clock(Time time) {
+  exposure_seconds_ += static_cast<double>(degraded_count_) * to_seconds(time - now_);
+  now_ = time;
+}
+
+void FluidZone::run_scheduler(Time time) {
+  advance_clock(time);
+  const auto started_at = std::chrono::steady_clock::now();
+  scheduler_due_at_ = std::max(scheduler_->advance(now_), now_ + Duration(1000));
+  scheduler_time_ += std::chrono::steady_clock::now() - started_at;
+  for (const placement::NodeIndex index : scheduler_->take_changed_nodes()) {
+    send_grants(scheduler_->get_zone().get_node(index).id - 1);
+  }
+}
+
+}  // namespace bulkhead::region

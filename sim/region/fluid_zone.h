@@ -1,0 +1,186 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <queue>
+#include <random>
+#include <vector>
+
+#include "placement/scheduler.h"
+#include "sim/region/traffic_meter.h"
+
+namespace bulkhead::region {
+
+struct ZoneOptions {
+  std::size_t server_count = 12;
+  std::size_t servers_per_rack = 1;
+  std::uint64_t server_capacity = 64 * kGiB;
+  std::uint64_t server_bandwidth = 1'250'000'000;
+  std::uint64_t seed = 1;
+  placement::Policy policy;
+  placement::Settings settings;
+};
+
+struct FluidVolume {
+  std::uint64_t size_bytes = 0;  // All of it is stored.
+  std::uint32_t tenant = 0;
+  double writes_per_second = 0;
+
+  std::array<std::size_t, 2> members{};  // The primary, then the mirror.
+  Epoch epoch = 1;
+  std::optional<Time> degraded_at;
+  std::optional<Time> writer_at;  // When the first write after degraded_at arrives.
+  bool was_unavailable = false;   // Both members were down at once.
+  std::uint32_t cutover_count = 0;
+  std::optional<Duration> longest_stall;  // Of those that have ended.
+};
+
+// A zone of servers that move data as a fluid at their granted rates, under the production
+// Scheduler. It models what placement can affect: reports, grants, latencies, space, and the race
+// between rejoin and copy. It does not model disks, tenant traffic or the controller.
+class FluidZone {
+ public:
+  static constexpr Duration kDetectionTime = std::chrono::seconds(1);
+  // The data in a copy's wire bytes.
+  static constexpr double kWireEfficiency = 0.95;
+
+  struct Copy {
+    std::size_t target = 0;
+    std::size_t replaced = 0;
+    pb::CopyGrant::Purpose purpose = pb::CopyGrant::REMIRROR;
+    pb::CopyReport::State state = pb::CopyReport::COPYING;
+    bool has_begun = false;
+    std::uint64_t granted_rate = 0;
+    double wire_rate = 0;
+    Time updated_at;
+    std::uint64_t event_id = 0;  // Only the latest event of a copy is valid.
+  };
+  struct Candidate {
+    double missing_bytes = 0;  // Never copied, or written since.
+    double stored_bytes = 0;
+    bool is_standby = false;
+    std::optional<Time> abandoned_at;
+  };
+  struct Server {
+    bool is_up = true;
+    bool is_link_up = true;  // The link to other servers; placement stays reachable.
+    bool is_slow = false;
+    std::uint64_t provisioned_bytes = 0;
+    absl::btree_set<VolumeId> volume_ids;
+    absl::btree_set<VolumeId> degraded_volume_ids;
+    std::map<VolumeId, Copy> copies;
+    std::map<VolumeId, Candidate> candidates;
+
+    placement::NodeIndex index = 0;
+    pb::NodeReport report;
+    bool is_degraded_list_outdated = false;
+    bool is_inventory_outdated = true;
+    bool is_report_scheduled = false;
+    Time reported_at;
+    Time inventory_at;
+    std::optional<Time> confirmed_report_at;
+    Time grants_expire_at;
+    int granted_count = 0;
+  };
+
+  explicit FluidZone(ZoneOptions options);
+
+  void add_server();
+  Result<VolumeId> create_volume(const FluidVolume& volume);
+  void set_server_up(std::size_t server, bool is_up);
+  void set_link_up(std::size_t server, bool is_up);
+  // Its peers report a slow server, and it reports all of them.
+  void set_server_slow(std::size_t server, bool is_slow);
+  void set_settings(const placement::Settings& settings);
+  // A new leader, with no state, takes over at once. The old one's grants run until they expire.
+  void replace_leader();
+
+  void run_for(Duration duration);
+  // Returns whether `condition` held before `timeout` passed.
+  bool run_until(const std::function<bool()>& condition, Duration timeout);
+
+  [[nodiscard]] Time get_time() const { return now_; }
+  [[nodiscard]] const placement::Scheduler& get_scheduler() const { return *scheduler_; }
+  [[nodiscard]] const std::deque<Server>& get_servers() const { return servers_; }
+  [[nodiscard]] const std::vector<FluidVolume>& get_volumes() const { return volumes_; }
+  [[nodiscard]] const FluidVolume& get_volume(VolumeId id) const { return volumes_[id - 1]; }
+  [[nodiscard]] const TrafficMeter& get_meter() const { return meter_; }
+  [[nodiscard]] std::size_t get_degraded_count() const { return degraded_count_; }
+  // Volume-seconds without two live copies in sync.
+  [[nodiscard]] double get_exposure_seconds() const { return exposure_seconds_; }
+  // The real time that the scheduler has taken.
+  [[nodiscard]] Duration get_scheduler_time() const { return scheduler_time_; }
+  // The volume's longest write stall, counting one that has not ended.
+  [[nodiscard]] std::optional<Duration> get_longest_stall(const FluidVolume& volume) const;
+  [[nodiscard]] static std::string get_server_name(std::size_t server);
+
+ private:
+  struct Event {
+    Time time;
+    std::uint64_t id;
+    std::function<void()> action;
+    bool operator>(const Event& other) const {
+      return std::tie(time, id) > std::tie(other.time, other.id);
+    }
+  };
+
+  // fluid_zone.cc: the event loop, faults and pairs.
+  std::uint64_t schedule_event(Duration delay, std::function<void()> action);
+  void advance_clock(Time time);
+  void run_scheduler(Time time);
+  void handle_fault(std::size_t server, Duration detection_time);
+  void update_pair(VolumeId id);
+  void end_degradation(VolumeId id);
+  void mark_changed(std::size_t server);
+  [[nodiscard]] bool are_connected(std::size_t first, std::size_t second) const;
+
+  // fluid_reports.cc
+  void report_periodically(std::size_t server);
+  void request_report(std::size_t server);
+  void send_report(std::size_t server);
+  void describe_replica(std::size_t server, VolumeId id, pb::ReplicaReport& report) const;
+  void describe_peers(std::size_t server);
+  void send_grants(std::size_t server);
+
+  // fluid_copies.cc
+  void apply_grants(std::size_t server, const pb::Grants& grants, Time expires_at);
+  void begin_copy(std::size_t source, VolumeId id);
+  void fail_copy(std::size_t source, VolumeId id);
+  // Accounts for the time since the last update, then sets the rate and the next event.
+  void update_copy(std::size_t source, VolumeId id);
+  void progress_copy(VolumeId id, Copy& copy);
+  void end_copy(std::size_t source, VolumeId id);
+  void commit_cutover(std::size_t source, VolumeId id);
+  void remove_candidate(std::size_t server, VolumeId id);
+  void schedule_copy_event(std::size_t source, VolumeId id, Duration delay,
+                           void (FluidZone::*handler)(std::size_t, VolumeId));
+  [[nodiscard]] bool is_grant_void(std::size_t source, VolumeId id, const Copy& copy) const;
+  [[nodiscard]] double get_dirty_rate(VolumeId id) const;
+
+  ZoneOptions options_;
+  std::mt19937_64 random_;
+  Time now_;
+  std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
+  std::uint64_t last_event_id_ = 0;
+  std::unique_ptr<placement::Scheduler> scheduler_;
+  Time scheduler_due_at_;
+  Duration scheduler_time_{};
+
+  std::deque<Server> servers_;
+  std::vector<pb::NodeDescription> descriptions_;
+  std::vector<FluidVolume> volumes_;
+  TrafficMeter meter_;
+  std::size_t degraded_count_ = 0;
+  double exposure_seconds_ = 0;
+};
+
+// One way, between any two processes.
+inline constexpr Duration kMessageLatency = std::chrono::microseconds(500);
+
+}  // namespace bulkhead::region

@@ -1,0 +1,68 @@
+#include <CLI/CLI.hpp>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "sim/region/scenario.h"
+
+namespace bulkhead::region {
+namespace {
+
+void add_seconds_option(CLI::App& app, const std::string& name, Duration& value,
+                        const std::string& description) {
+  app.add_option_function<double>(
+         name, [&value](double seconds) { value = from_seconds(seconds); }, description)
+      ->check(CLI::Range(0.0, 1e6))
+      ->default_str(fmt::format("{}", to_seconds(value)));
+}
+
+int run_program(int argument_count, char** arguments) {
+  ScenarioOptions options;
+  placement::Policy& policy = options.zone.policy;
+  placement::Settings& settings = options.zone.settings;
+  CLI::App app("Runs the recovery scheduler against a fluid model of one zone, and prints JSON.");
+  app.footer("Example: bulkhead-region mass-loss --servers 6000 --volumes 1400000");
+  app.option_defaults()->always_capture_default();
+  const CLI::Range fraction(0.001, 1.0);
+  app.add_option("scenario", options.name, "server-failure, link-flap or mass-loss")->required();
+  app.add_option("--seed", options.zone.seed);
+  app.add_option("--servers", options.zone.server_count)->check(CLI::Range(41, 100'000));
+  app.add_option("--bandwidth", options.zone.server_bandwidth, "Per server, in bytes per second")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--volumes", options.volume_count)->check(CLI::Range(100, 100'000'000));
+  app.add_option("--mean-size", options.mean_volume_bytes, "In bytes")->check(CLI::PositiveNumber);
+  app.add_option("--size-sigma", options.size_sigma)->check(CLI::Range(0.001, 3.0));
+  app.add_option("--fill", options.fill_fraction)->check(fraction);
+  app.add_option("--writers", options.writer_fraction, "Fraction of volumes")->check(fraction);
+  app.add_option("--budget", settings.budget.value, "Fraction of bandwidth")->check(fraction);
+  app.add_option("--server-cap", settings.server_cap)->check(fraction);
+  app.add_option("--standby", settings.is_standby_enabled);
+  app.add_option("--shortest-first", policy.is_shortest_first);
+  app.add_option("--writer-first", policy.is_writer_first);
+  app.add_option("--tenant-weight", policy.tenant_weight)->check(CLI::Range(0.0, 1.0));
+  app.add_option("--peer-limit", policy.peer_limit);
+  add_seconds_option(app, "--aging-time", policy.aging_time, "In seconds");
+  add_seconds_option(app, "--isolated-hold-down", policy.isolated_hold_down, "In seconds");
+  add_seconds_option(app, "--correlated-hold-down", policy.correlated_hold_down, "In seconds");
+  add_seconds_option(app, "--standby-copy-time", policy.standby_minimum_copy_time, "In seconds");
+  add_seconds_option(app, "--warm-up", options.warm_up, "Seconds before the fault");
+  add_seconds_option(app, "--outage", options.outage, "Seconds until lost servers return");
+  CLI11_PARSE(app, argument_count, arguments);
+
+  const Result<ScenarioResult> result = run_scenario(options);
+  if (!result.ok()) {
+    std::cerr << get_message(result.status()) << '\n';
+    return 2;
+  }
+  nlohmann::json output = result->figures;
+  output["violations"] = result->violations;
+  std::cout << output.dump(2) << '\n';
+  return result->violations.empty() ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace bulkhead::region
+
+// NOLINTNEXTLINE(bugprone-exception-escape)
+int main(int argument_count, char** arguments) {
+  return bulkhead::region::run_program(argument_count, arguments);
+}

@@ -1,0 +1,155 @@
+#include <algorithm>
+
+#include "tests/unit/placement/zone_fixture.h"
+
+namespace bulkhead::placement {
+namespace {
+
+using region::FluidZone;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+class MovesTest : public ZoneFixture {
+ protected:
+  void set_mode(std::size_t server, ServerMode mode) {
+    options_.settings.server_modes[FluidZone::get_server_name(server)] = mode;
+    apply_settings();
+  }
+  [[nodiscard]] std::size_t get_replica_count(std::size_t server) const {
+    return zone_->get_servers()[server].volume_ids.size();
+  }
+  [[nodiscard]] std::ptrdiff_t get_primary_count(std::size_t server) const {
+    return std::ranges::count(zone_->get_volumes(), server,
+                              [](const auto& volume) { return volume.members[0]; });
+  }
+  [[nodiscard]] std::size_t get_candidate_count() const {
+    std::size_t count = 0;
+    for (const auto& server : zone_->get_servers()) count += server.candidates.size();
+    return count;
+  }
+  VolumeId create_volume_with_standby() {
+    const VolumeId id = create_volumes(1, 8 * kGiB, 100);
+    zone_->run_for(seconds(60));
+    EXPECT_EQ(get_status().standby_count(), 1);
+    return id;
+  }
+};
+
+TEST_F(MovesTest, DrainEmptiesServerAndShowsProgress) {
+  auto& zone = create_zone();
+  create_volumes(120, kGiB, 10);
+  set_mode(0, pb::SetServerMode::DRAINING);
+  zone.run_for(milliseconds(100));
+  EXPECT_EQ(get_status().servers(0).replica_count(), 20);
+  EXPECT_EQ(get_status().entries(0).purpose(), "drain");
+  zone.run_for(seconds(20));
+  EXPECT_EQ(get_replica_count(0), 0);
+  EXPECT_EQ(get_status().servers(0).replica_count(), 0);
+  EXPECT_LT(get_copied_bytes(), 22.0 * kGiB);
+  EXPECT_EQ(zone.get_exposure_seconds(), 0);
+}
+
+TEST_F(MovesTest, CancelledDrainLeavesNoCandidate) {
+  auto& zone = create_zone();
+  create_volumes(120, 2 * kGiB);
+  set_mode(0, pb::SetServerMode::DRAINING);
+  zone.run_for(seconds(1));
+  set_mode(0, pb::SetServerMode::IN_SERVICE);
+  zone.run_for(seconds(1));
+  EXPECT_EQ(get_replica_count(0), 20);
+  EXPECT_EQ(get_candidate_count(), 0);
+}
+
+TEST_F(MovesTest, MaintenanceHandsOverPrimariesAndDelaysIdleCopies) {
+  auto& zone = create_zone();
+  create_volumes(120, kGiB);
+  set_mode(0, pb::SetServerMode::MAINTENANCE);
+  zone.run_for(milliseconds(100));
+  EXPECT_EQ(get_primary_count(0), 0);
+  zone.set_server_up(0, false);
+  zone.run_for(seconds(300));
+  zone.set_server_up(0, true);
+  zone.run_for(seconds(1));
+  set_mode(0, pb::SetServerMode::IN_SERVICE);
+  zone.run_for(seconds(120));
+  EXPECT_EQ(get_copied_bytes(), 0);
+  EXPECT_GE(get_primary_count(0), 7);
+}
+
+TEST_F(MovesTest, OnlyTheSlowServerIsEvacuated) {
+  auto& zone = create_zone();
+  create_volumes(120, 64 * kMiB, 10);
+  const auto replica_count = static_cast<double>(get_replica_count(0));
+  zone.set_server_slow(0, true);
+  zone.run_for(seconds(3));
+  EXPECT_EQ(get_replica_count(0), 0);
+  ASSERT_EQ(get_status().servers_size(), 1);
+  EXPECT_TRUE(get_status().servers(0).is_slow());
+  EXPECT_LT(get_copied_bytes(), 1.06 * replica_count * 64 * kMiB);
+}
+
+TEST_F(MovesTest, RebalancingFillsNewServerAndThenStops) {
+  auto& zone = create_zone();
+  create_volumes(300, kGiB);
+  zone.add_server();
+  zone.run_for(seconds(300));
+  const double copied_bytes = get_copied_bytes();
+  for (std::size_t server = 0; server < 12; ++server) {
+    EXPECT_LE(get_replica_count(server), get_replica_count(12) + 10);
+  }
+  EXPECT_LT(copied_bytes, 1.1 * static_cast<double>(get_replica_count(12) * kGiB));
+  zone.run_for(seconds(400));
+  EXPECT_EQ(get_copied_bytes(), copied_bytes);
+}
+
+TEST_F(MovesTest, SmallVolumesMoveToMakeRoomForLargeOne) {
+  options_.server_count = 24;
+  auto& zone = create_zone();
+  const VolumeId id = create_volumes(1, 30 * kGiB, kBusyRate);
+  options_.settings.is_standby_enabled = false;
+  apply_settings();
+  create_volumes(1200, 512 * kMiB);
+  zone.set_server_up(get_mirror(id), false);
+  zone.run_for(seconds(3));
+  EXPECT_EQ(get_wait_reason(id), "making_room");
+  EXPECT_TRUE(wait_until_healthy(seconds(120)));
+}
+
+TEST_F(MovesTest, StandbyCutsTheStallWhicheverMemberFails) {
+  for (const int member : {0, 1}) {
+    auto& zone = create_zone();
+    const VolumeId id = create_volume_with_standby();
+    zone.set_server_up(zone.get_volume(id).members.at(member), false);
+    EXPECT_TRUE(wait_until_healthy(milliseconds(1100)));
+  }
+}
+
+TEST_F(MovesTest, StandbySurvivesLeaderChange) {
+  auto& zone = create_zone();
+  create_volume_with_standby();
+  const double copied_bytes = get_copied_bytes();
+  zone.replace_leader();
+  zone.run_for(seconds(40));
+  EXPECT_EQ(get_status().standby_count(), 1);
+  EXPECT_LT(get_copied_bytes() - copied_bytes, kGiB);
+}
+
+TEST_F(MovesTest, SmallOrIdleVolumeGetsNoStandby) {
+  auto& zone = create_zone();
+  create_volumes(1, 8 * kGiB);
+  create_volumes(1, kGiB, kBusyRate);
+  zone.run_for(seconds(60));
+  EXPECT_EQ(get_copied_bytes(), 0);
+}
+
+TEST_F(MovesTest, CreateEvictsStandby) {
+  options_.server_count = 4;
+  auto& zone = create_zone();
+  create_volume_with_standby();
+  ASSERT_TRUE(zone.create_volume({.size_bytes = 60 * kGiB}).ok());
+  zone.run_for(milliseconds(1));
+  EXPECT_EQ(get_candidate_count(), 0);
+}
+
+}  // namespace
+}  // namespace bulkhead::placement

@@ -1,0 +1,203 @@
+#include "tests/unit/placement/zone_fixture.h"
+
+namespace bulkhead::placement {
+namespace {
+
+using region::FluidZone;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+class RecoveryTest : public ZoneFixture {
+ protected:
+  // 30% of the servers fail under thousands of writers, whose copies take half a minute.
+  void start_storm() {
+    options_.server_count = 100;
+    options_.server_bandwidth = 10 * kMiB;
+    create_zone();
+    create_volumes(8000, 2 * kMiB, kBusyRate);
+    for (std::size_t server = 0; server < 30; ++server) zone_->set_server_up(server, false);
+    zone_->run_for(seconds(4));
+  }
+  [[nodiscard]] double get_budget() const {
+    return static_cast<double>(zone_->get_scheduler().get_budget());
+  }
+  [[nodiscard]] double get_peak_budget_use(Time start = {}) const {
+    return (zone_->get_meter().get_peak_bytes_per_second(start) +
+            static_cast<double>(zone_->get_scheduler().get_rejoin_share())) /
+           get_budget();
+  }
+  void replace_leader_repeatedly() {
+    for (int i = 0; i < 4; ++i) {
+      zone_->replace_leader();
+      zone_->run_for(milliseconds(2300));
+    }
+  }
+};
+
+TEST_F(RecoveryTest, WaitingWriterIsCopiedAtOnceAtTheServerCap) {
+  auto& zone = create_zone();
+  const VolumeId id = create_volumes(1, kGiB, kBusyRate);
+  zone.set_server_up(get_primary(id), false);
+  zone.run_for(FluidZone::kDetectionTime + milliseconds(2));
+  const pb::RecoveryEntry entry = get_status(id).entries(0);
+  EXPECT_EQ(entry.bytes_per_second(), options_.server_bandwidth / 2);
+  EXPECT_NEAR(entry.estimated_seconds(), 1.72, 0.01);
+  EXPECT_TRUE(wait_until_healthy(milliseconds(1850)));
+}
+
+TEST_F(RecoveryTest, IdleVolumeWaitsOutTheHoldDown) {
+  auto& zone = create_zone();
+  const VolumeId id = create_volumes(1, kMiB);
+  zone.set_server_up(get_mirror(id), false);
+  zone.run_for(options_.policy.isolated_hold_down - milliseconds(100));
+  EXPECT_EQ(get_wait_reason(id), "hold_down");
+  EXPECT_EQ(get_copied_bytes(), 0);
+  EXPECT_TRUE(wait_until_healthy(milliseconds(200)));
+}
+
+TEST_F(RecoveryTest, CorrelatedFailureThatHealsCopiesNoIdleVolume) {
+  auto& zone = create_zone();
+  create_volumes(200, kMiB);
+  for (std::size_t server = 0; server < 4; ++server) zone.set_link_up(server, false);
+  zone.run_for(seconds(30));
+  EXPECT_TRUE(get_status().is_failure_correlated());
+  for (std::size_t server = 0; server < 4; ++server) zone.set_link_up(server, true);
+  zone.run_for(seconds(1));
+  EXPECT_EQ(get_status().queued_count(), 0);
+  EXPECT_EQ(get_copied_bytes(), 0);
+}
+
+TEST_F(RecoveryTest, PrioritizedVolumeSkipsTheHoldDown) {
+  auto& zone = create_zone();
+  const VolumeId id = create_volumes(1, kMiB);
+  zone.set_server_up(get_mirror(id), false);
+  zone.run_for(seconds(2));
+  options_.settings.prioritized_volume_ids = {id};
+  apply_settings();
+  EXPECT_TRUE(wait_until_healthy(milliseconds(100)));
+}
+
+TEST_F(RecoveryTest, CutOffServerIsReplacedAndNeverTheSource) {
+  auto& zone = create_zone();
+  create_volumes(100, 16 * kMiB, kBusyRate);
+  zone.set_link_up(0, false);
+  EXPECT_TRUE(wait_until_healthy(milliseconds(1400)));
+  EXPECT_TRUE(zone.get_servers()[0].volume_ids.empty());
+}
+
+TEST_F(RecoveryTest, ZeroBudgetAndPauseStopAllCopyingWithoutLosingProgress) {
+  auto& zone = create_zone();
+  const VolumeId id = create_volumes(1, 2 * kGiB, kBusyRate);
+  zone.set_server_up(get_mirror(id), false);
+  zone.run_for(seconds(3));
+  options_.settings.budget = {.is_fraction = false, .value = 0};
+  apply_settings();
+  zone.run_for(milliseconds(5));
+  const double copied_bytes = get_copied_bytes();
+  zone.run_for(seconds(30));
+  EXPECT_EQ(get_wait_reason(id), "zero_budget");
+  EXPECT_EQ(get_status().budget_bytes_per_second(), get_status().rejoin_bytes_per_second());
+
+  options_.settings = {.is_paused = true};
+  apply_settings();
+  zone.run_for(seconds(30));
+  EXPECT_EQ(get_wait_reason(id), "paused");
+  EXPECT_EQ(get_copied_bytes(), copied_bytes);
+
+  options_.settings = {};
+  apply_settings();
+  EXPECT_TRUE(wait_until_healthy(seconds(5)));
+  EXPECT_NEAR(get_copied_bytes() * FluidZone::kWireEfficiency / kGiB, 2, 0.01);
+}
+
+TEST_F(RecoveryTest, SmallVolumeOfOneSourceDoesNotWaitForLargeOne) {
+  options_.server_count = 2;
+  options_.settings.is_standby_enabled = false;
+  auto& zone = create_zone();
+  const VolumeId large_id = create_volumes(1, 20 * kGiB, kBusyRate);
+  const VolumeId small_id = create_volumes(1, 256 * kMiB, kBusyRate);
+  zone.add_server();
+  zone.run_for(seconds(1));
+  zone.set_server_up(0, false);
+  EXPECT_TRUE(zone.run_until([&] { return zone.get_volume(small_id).cutover_count == 1; },
+                             milliseconds(1500)));
+  EXPECT_TRUE(zone.get_volume(large_id).degraded_at);
+}
+
+TEST_F(RecoveryTest, QueueWaitsWithReasonAndDrainsWhenSpaceAppears) {
+  options_.server_count = 3;
+  auto& zone = create_zone();
+  create_volumes(90, kGiB, kBusyRate);
+  zone.set_server_up(0, false);
+  zone.run_for(seconds(30));
+  const pb::RecoveryStatus status = get_status();
+  EXPECT_GT(status.queued_count(), 40);
+  EXPECT_EQ(status.queued_count_by_reason().at("no_space"), status.queued_count());
+  zone.add_server();
+  EXPECT_TRUE(wait_until_healthy(seconds(150)));
+}
+
+TEST_F(RecoveryTest, IdleVolumesLeaveSpaceForWriters) {
+  options_.server_count = 3;
+  auto& zone = create_zone();
+  create_volumes(360, 256 * kMiB);
+  zone.set_server_up(0, false);
+  zone.run_for(seconds(60));
+  const pb::RecoveryStatus status = get_status();
+  EXPECT_EQ(status.queued_count_by_reason().at("space_reserved"), status.queued_count());
+  EXPECT_NEAR(static_cast<double>(status.provisioned_bytes()) /
+                  static_cast<double>(status.capacity_bytes()),
+              1 - options_.policy.writer_reserve, 0.003);
+}
+
+TEST_F(RecoveryTest, StormOfSmallCopiesUsesNinetyPercentOfTheBudgetAndNoMore) {
+  start_storm();
+  const double copied_bytes = get_copied_bytes();
+  zone_->run_for(seconds(15));
+  ASSERT_GT(get_status().queued_count_by_reason().at("budget"), 0);
+  EXPECT_GE((get_copied_bytes() - copied_bytes) / 15 / get_budget(), 0.9);
+  EXPECT_LE(get_peak_budget_use(), 1);
+}
+
+TEST_F(RecoveryTest, LoweredBudgetHoldsWithinMilliseconds) {
+  start_storm();
+  options_.settings.budget.value = 0.05;
+  apply_settings();
+  const Time lowered_at = zone_->get_time();
+  zone_->run_for(seconds(5));
+  EXPECT_LE(get_peak_budget_use(lowered_at + milliseconds(30)), 1);
+}
+
+TEST_F(RecoveryTest, BudgetHoldsAcrossLeaderChanges) {
+  start_storm();
+  const double copied_bytes = get_copied_bytes();
+  replace_leader_repeatedly();
+  EXPECT_LE(get_peak_budget_use(), 1);
+  EXPECT_GT(get_copied_bytes() - copied_bytes, 2 * get_budget());
+}
+
+TEST_F(RecoveryTest, NaivePolicyExceedsTheBudget) {
+  set_injected_bugs("naive_recovery");
+  start_storm();
+  EXPECT_GT(get_peak_budget_use(), 2);
+}
+
+TEST_F(RecoveryTest, VolumeIsCopiedAtMostTwiceWhileItsMirrorsKeepFlapping) {
+  auto& zone = create_zone();
+  const VolumeId id = create_volumes(1, kMiB, kBusyRate);
+  create_volumes(100, kMiB);
+  for (int i = 0; i < 10; ++i) {
+    const std::size_t mirror = get_mirror(id);
+    zone.set_link_up(mirror, false);
+    zone.run_for(seconds(3));
+    if (i >= 2) {
+      EXPECT_EQ(get_wait_reason(id), "migration_limit");
+    }
+    zone.set_link_up(mirror, true);
+    zone.run_for(seconds(25));
+  }
+  EXPECT_EQ(zone.get_volume(id).cutover_count, 2);
+}
+
+}  // namespace
+}  // namespace bulkhead::placement

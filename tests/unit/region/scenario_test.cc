@@ -1,0 +1,50 @@
+#include "sim/region/scenario.h"
+
+#include <gmock/gmock.h>
+
+#include "common/injected_bug.h"
+#include "sim/region/stall_bound.h"
+
+namespace bulkhead::region {
+namespace {
+
+ScenarioResult run_small_scenario(const std::string& name) {
+  return run_scenario({.name = name,
+                       .zone = {.server_count = 60, .servers_per_rack = 4},
+                       .volume_count = 3000,
+                       .size_sigma = 1,
+                       .warm_up = std::chrono::seconds(20),
+                       .outage = std::chrono::seconds(120)})
+      .value();
+}
+
+TEST(ScenarioTest, EveryScenarioKeepsItsPromises) {
+  for (const std::string name : {"server-failure", "link-flap", "mass-loss"}) {
+    const ScenarioResult result = run_small_scenario(name);
+    EXPECT_THAT(result.violations, testing::IsEmpty()) << name;
+    EXPECT_GT(result.figures.at("copied_bytes"), 0) << name;
+  }
+}
+
+TEST(ScenarioTest, NaivePolicyViolatesTheBudget) {
+  set_injected_bugs("naive_recovery");
+  const ScenarioResult result = run_small_scenario("mass-loss");
+  set_injected_bugs("");
+  EXPECT_THAT(result.violations, testing::Contains(testing::StartsWith("P4")));
+}
+
+TEST(StallBoundTest, ShortJobPreemptsLongOne) {
+  std::vector<CopyJob> jobs{{.bytes = 100}, {.start_seconds = 2, .writer_seconds = 1, .bytes = 10}};
+  EXPECT_DOUBLE_EQ(get_optimal_stall_seconds(jobs, 10), 11 + 2);
+}
+
+TEST(TrafficMeterTest, FindsBusiestWindowAcrossSecondBoundary) {
+  TrafficMeter meter;
+  meter.add_rate(100, Time(std::chrono::milliseconds(700)));
+  meter.add_rate(-100, Time(std::chrono::milliseconds(1300)));
+  meter.advance(Time(std::chrono::seconds(3)));
+  EXPECT_NEAR(meter.get_peak_bytes_per_second(), 60, 1e-6);
+}
+
+}  // namespace
+}  // namespace bulkhead::region
