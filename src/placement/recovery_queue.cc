@@ -107,7 +107,9 @@ void RecoveryQueue::rank_tasks(Time now) {
 void RecoveryQueue::update_totals() {
   backlog_bytes_ = needed_space_ = degraded_count_ = 0;
   for (const auto& [volume_id, task] : tasks_) {
-    if (!task.blocked_until && !task.is_standby()) backlog_bytes_ += task.get_remaining_bytes();
+    if (!task.blocked_until && !task.is_standby()) {
+      backlog_bytes_ += std::min(task.get_remaining_bytes(), kGiB);
+    }
     if (!task.is_degraded()) continue;
     ++degraded_count_;
     if (!task.assignment) needed_space_ += task.size_bytes;

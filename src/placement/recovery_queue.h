@@ -41,8 +41,9 @@ class RecoveryQueue {
   [[nodiscard]] const BlockedTasks& get_blocked_tasks() const { return blocked_; }
   [[nodiscard]] std::size_t get_size() const { return tasks_.size(); }
 
-  // As of the last ranking: the bytes to copy for ready tasks, the space that degraded volumes
-  // without a target need, and the number of degraded volumes.
+  // As of the last ranking: the bytes to copy for ready tasks (at most 1 GiB of each, so that it
+  // measures the short copies), the space that degraded volumes without a target need, and the
+  // number of degraded volumes.
   [[nodiscard]] std::uint64_t get_backlog_bytes() const { return backlog_bytes_; }
   [[nodiscard]] std::uint64_t get_needed_space() const { return needed_space_; }
   [[nodiscard]] std::size_t get_degraded_count() const { return degraded_count_; }

@@ -34,23 +34,37 @@ void TaskTracker::remove_reports(Node& node, Time now) {
 }
 
 void TaskTracker::apply_degraded_replicas(Node& node, const pb::NodeReport& report, Time now) {
-  if (node.index >= degraded_volume_ids_.size()) degraded_volume_ids_.resize(node.index + 1);
-  std::vector<VolumeId> volume_ids;
-  volume_ids.reserve(report.degraded_replicas_size());
+  if (node.index >= last_reports_.size()) last_reports_.resize(node.index + 1);
+  LastReport& last = last_reports_[node.index];
+  // In a storm nearly every entry repeats the last report, and looking its task up is what costs.
+  // Only what other nodes have reported since can change its meaning.
+  const bool must_recheck = now >= last.recheck_at;
+  if (must_recheck) last.recheck_at = now + 4 * get_recheck_interval();
+
+  std::vector<ReportedReplica> replicas;
+  replicas.reserve(report.degraded_replicas_size());
   for (const pb::ReplicaReport& replica : report.degraded_replicas()) {
-    volume_ids.push_back(replica.volume_id());
-    apply_degraded_replica(node, replica, now);
+    replicas.push_back({replica.volume_id(), replica.epoch(), replica.has_waiting_writer(),
+                        replica.is_peer_unusable()});
   }
-  std::ranges::sort(volume_ids);
-  for (const VolumeId volume_id : degraded_volume_ids_[node.index]) {
-    if (std::ranges::binary_search(volume_ids, volume_id)) continue;
-    Task* task = queue_.find_task(volume_id);
+  if (!must_recheck && replicas == last.replicas) return;
+  for (std::size_t i = 0; i < replicas.size(); ++i) {
+    if (must_recheck || !std::ranges::binary_search(last.replicas, replicas[i])) {
+      apply_degraded_replica(node, report.degraded_replicas(static_cast<int>(i)), now);
+    }
+  }
+  if (!std::ranges::is_sorted(replicas)) std::ranges::sort(replicas);
+  std::vector<ReportedReplica> omitted_replicas;
+  std::ranges::set_difference(last.replicas, replicas, std::back_inserter(omitted_replicas), {},
+                              &ReportedReplica::volume_id, &ReportedReplica::volume_id);
+  last.replicas = std::move(replicas);
+  for (const ReportedReplica& replica : omitted_replicas) {
+    Task* task = queue_.find_task(replica.volume_id);
     if (task == nullptr || task->find_survivor(node.index) == nullptr) continue;
     remove_survivor(*task, node.index, now);
     if (node.is_reporting) task->retry_at = now + kStaleReportTime;
     update_task(*task, now);
   }
-  degraded_volume_ids_[node.index] = std::move(volume_ids);
 }
 
 void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& replica, Time now) {

@@ -43,6 +43,19 @@ class TaskTracker {
     Time until;
   };
 
+  // The fields of a degraded replica's report that the queue depends on.
+  struct ReportedReplica {
+    VolumeId volume_id = 0;
+    Epoch epoch = 0;
+    bool has_waiting_writer = false;
+    bool is_peer_unusable = false;
+    auto operator<=>(const ReportedReplica&) const = default;
+  };
+  struct LastReport {
+    std::vector<ReportedReplica> replicas;  // Sorted.
+    Time recheck_at;
+  };
+
   void apply_degraded_replicas(Node& node, const pb::NodeReport& report, Time now);
   void apply_degraded_replica(Node& node, const pb::ReplicaReport& replica, Time now);
   void remove_survivor(Task& task, NodeIndex node, Time now);
@@ -64,8 +77,7 @@ class TaskTracker {
   const Policy& policy_;
   const Settings& settings_;
   MigrationLimiter limiter_;
-  // By NodeIndex: the sorted ids of the degraded replicas in the node's last report.
-  std::vector<std::vector<VolumeId>> degraded_volume_ids_;
+  std::vector<LastReport> last_reports_;  // By NodeIndex.
   bool has_changed_ = false;
 };
 
