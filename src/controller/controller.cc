@@ -10,9 +10,9 @@ Controller::Controller(Runtime& runtime, Network& network, Etcd& etcd, Controlle
       etcd_(etcd),
       options_(std::move(options)),
       admin_server_(
-          runtime,
-          {.is_leader = [this] { return is_serving(); },
-           .on_call = [this](const AdminCallPointer& call) { term_->handle_call(call); }}) {}
+          runtime, {.is_leader = [this] { return is_serving(); },
+                    .on_call = [this](const AdminCallPointer& call) { term_->handle_call(call); }}),
+      node_listener_(runtime) {}
 
 Status Controller::start() {
   BULKHEAD_ASSIGN_OR_RETURN(
@@ -40,13 +40,14 @@ void Controller::accept(std::unique_ptr<Connection> connection) {
   const Identity& peer = connection->get_peer();
   if (peer.role == Role::kApi || peer.role == Role::kAgent) {
     admin_server_.accept(std::move(connection));
-  } else if (peer.role == Role::kServer && peer.zone == options_.zone && term_) {
-    term_->accept_node(std::move(connection));
+  } else if (peer.role == Role::kServer && peer.zone == options_.zone) {
+    node_listener_.accept(std::move(connection));
   }
 }
 
 void Controller::start_term() {
-  term_ = std::make_unique<LeaderTerm>(runtime_, network_, etcd_, *election_,
+  node_listener_.set_refusing(false);
+  term_ = std::make_unique<LeaderTerm>(runtime_, network_, etcd_, *election_, node_listener_,
                                        LeaderOptions{.addresses = options_.placement_addresses,
                                                      .role = Role::kPlacement,
                                                      .zone = options_.zone},
@@ -55,6 +56,7 @@ void Controller::start_term() {
 
 void Controller::end_term() {
   admin_server_.disconnect_clients();
+  node_listener_.stop();
   term_.reset();
   follower_ = std::make_unique<VolumeFollower>(runtime_, etcd_);
 }

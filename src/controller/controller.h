@@ -42,6 +42,7 @@ class Controller {
   Etcd& etcd_;
   const ControllerOptions options_;
   AdminServer admin_server_;
+  NodeListener node_listener_;
   std::unique_ptr<LeaderElection> election_;
   // A standby has a follower, and a leader a term.
   std::unique_ptr<VolumeFollower> follower_;

@@ -13,16 +13,26 @@ constexpr Duration kSuspicionTimeout = 2 * kHeartbeatInterval + 100ms;
 // After a pause this long, nodes may have given up on their connections.
 constexpr Duration kLongPause = 1s;
 constexpr Duration kReconnectionGrace = 2s;
+constexpr Duration kMaxGrace = 20s;
 
 }  // namespace
 
 FailureDetector::FailureDetector(Time now)
-    : ticked_at_(now), grace_ends_at_(now + kReconnectionGrace) {}
+    : ticked_at_(now), grace_starts_at_(now), grace_ends_at_(now + kReconnectionGrace) {}
 
 void FailureDetector::advance(Time now, bool is_etcd_responsive) {
   const Duration elapsed = now - std::exchange(ticked_at_, now);
   running_time_ += std::min(elapsed, 2 * kTickInterval);
-  if (elapsed >= kLongPause || !is_etcd_responsive) grace_ends_at_ = now + kReconnectionGrace;
+  if (elapsed >= kLongPause || !is_etcd_responsive) {
+    grace_starts_at_ = now;
+    grace_ends_at_ = now + kReconnectionGrace;
+  }
+}
+
+void FailureDetector::record_registration() {
+  if (ticked_at_ >= grace_ends_at_) return;
+  grace_ends_at_ =
+      std::clamp(ticked_at_ + kLeaseTerm, grace_ends_at_, grace_starts_at_ + kMaxGrace);
 }
 
 Liveness FailureDetector::classify_node(Liveness current, Duration heard_at,

@@ -22,6 +22,8 @@ class FailureDetector {
 
   // Call every kTickInterval. Without etcd the nodes get no replies and reconnect.
   void advance(Time now, bool is_etcd_responsive);
+  // Prolongs a grace period, within a limit: a large zone takes a while to register.
+  void record_registration();
 
   // A clock that stands still while the controller is not running. Silence is measured on it.
   [[nodiscard]] Duration get_running_time() const { return running_time_; }
@@ -31,6 +33,7 @@ class FailureDetector {
 
  private:
   Time ticked_at_;
+  Time grace_starts_at_;
   Time grace_ends_at_;
   Duration running_time_{};
 };

@@ -14,14 +14,15 @@ constexpr Duration kLoadRetryDelay = std::chrono::milliseconds(500);
 }  // namespace
 
 LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
-                       LeaderOptions placement, std::unique_ptr<VolumeFollower> follower)
+                       NodeListener& listener, LeaderOptions placement,
+                       std::unique_ptr<VolumeFollower> follower)
     : runtime_(runtime),
       network_(network),
       election_(election),
       placement_(std::move(placement)),
       started_at_(runtime.get_time()),
       zone_(runtime, etcd, election.get_fence(), [this] { end_term(); }),
-      listener_(runtime),
+      listener_(listener),
       loader_(etcd, std::move(follower), zone_,
               [this](const Status& status) { handle_loaded(status); }),
       timer_(runtime) {}

@@ -13,11 +13,9 @@ namespace bulkhead {
 class LeaderTerm {
  public:
   LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
-             LeaderOptions placement, std::unique_ptr<VolumeFollower> follower);
+             NodeListener& listener, LeaderOptions placement,
+             std::unique_ptr<VolumeFollower> follower);
 
-  void accept_node(std::unique_ptr<Connection> connection) {
-    listener_.accept(std::move(connection));
-  }
   [[nodiscard]] bool is_ready() const { return admin_ || rebuilder_; }
   // Only when it is ready.
   void handle_call(const AdminCallPointer& call);
@@ -41,7 +39,7 @@ class LeaderTerm {
   const LeaderOptions placement_;
   const Time started_at_;
   ZoneState zone_;
-  NodeListener listener_;
+  NodeListener& listener_;
   ZoneLoader loader_;
   std::optional<ZoneRebuilder> rebuilder_;
   std::optional<NodeService> nodes_;

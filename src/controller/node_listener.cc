@@ -5,7 +5,10 @@
 namespace bulkhead {
 namespace {
 
-constexpr Duration kRegistrationTimeout = std::chrono::seconds(10);
+// There is no keepalive, so this is what frees the spare connection of a server that has vanished.
+constexpr Duration kIdleTimeout = std::chrono::hours(1);
+// Longer than a new leader's wait, and shorter than a node's silence timeout.
+constexpr Duration kHoldTimeout = std::chrono::milliseconds(1500);
 constexpr std::size_t kMaxUnsentBytes = 4 * kMaxMessageSize;
 constexpr std::size_t kMaxDescriptionSize = 2 * kKiB;
 
@@ -24,7 +27,17 @@ void NodeListener::accept(std::unique_ptr<Connection> connection) {
   client.connection->set_handlers(
       {.on_frame = [this, id](const Frame& frame) { handle_frame(id, frame); },
        .on_closed = [this, id](const Status&) { close_client(id); }});
-  client.registration_timer.start(kRegistrationTimeout, [this, id] { close_client(id); });
+  start_idle_timer(id);
+}
+
+void NodeListener::set_refusing(bool is_refusing) {
+  is_refusing_ = is_refusing;
+  while (is_refusing_ && !client_ids_.empty()) refuse_client(client_ids_.begin()->second);
+}
+
+void NodeListener::stop() {
+  handlers_.reset();
+  set_refusing(true);
 }
 
 void NodeListener::start(Handlers handlers) {
@@ -33,6 +46,7 @@ void NodeListener::start(Handlers handlers) {
     const auto iterator = clients_.find(client_id);
     if (iterator == clients_.end()) continue;  // An earlier registration replaced the node.
     Client& client = iterator->second;
+    client.timer.stop();
     handlers_->on_register(*client.connection, *std::exchange(client.held_registration, {}));
   }
 }
@@ -53,8 +67,7 @@ void NodeListener::handle_frame(std::uint64_t client_id, const Frame& frame) {
   if (message.has_registration()) {
     return handle_register(client_id, std::move(*message.mutable_registration()));
   }
-  if (client.node_id == 0) return reject_client(client_id, "the first message is not Register");
-  if (handlers_) handlers_->on_message(client.node_id, message);
+  if (client.node_id != 0 && handlers_) handlers_->on_message(client.node_id, message);
 }
 
 void NodeListener::handle_register(std::uint64_t client_id, pb::Register registration) {
@@ -64,17 +77,28 @@ void NodeListener::handle_register(std::uint64_t client_id, pb::Register registr
       (client.node_id != 0 && client.node_id != node_id)) {
     return reject_client(client_id, "invalid node description");
   }
+  if (is_refusing_) return refuse_client(client_id);
   if (client.node_id == 0) {
     disconnect_node(node_id);
     client.node_id = node_id;
     client_ids_[node_id] = client_id;
-    client.registration_timer.stop();
+    client.timer.stop();
   }
   if (handlers_) {
     handlers_->on_register(*client.connection, std::move(registration));
   } else {
     client.held_registration = std::move(registration);
+    client.timer.start(kHoldTimeout, [this, client_id] { refuse_client(client_id); });
   }
+}
+
+void NodeListener::refuse_client(std::uint64_t client_id) {
+  Client& client = clients_.at(client_id);
+  end_session(client);
+  pb::ControllerToNode message;
+  message.mutable_not_leader();
+  client.connection->send(message);
+  start_idle_timer(client_id);
 }
 
 void NodeListener::reject_client(std::uint64_t client_id, std::string_view reason) {
@@ -84,8 +108,17 @@ void NodeListener::reject_client(std::uint64_t client_id, std::string_view reaso
 }
 
 void NodeListener::close_client(std::uint64_t client_id) {
-  const auto entry = clients_.extract(client_id);
-  const NodeId node_id = entry.mapped().node_id;
+  end_session(clients_.extract(client_id).mapped());
+}
+
+void NodeListener::start_idle_timer(std::uint64_t client_id) {
+  clients_.at(client_id).timer.start(kIdleTimeout + draw_jitter(runtime_, kIdleTimeout),
+                                     [this, client_id] { close_client(client_id); });
+}
+
+void NodeListener::end_session(Client& client) {
+  const NodeId node_id = std::exchange(client.node_id, 0);
+  client.held_registration.reset();
   if (client_ids_.erase(node_id) > 0 && handlers_) handlers_->on_closed(node_id);
 }
 

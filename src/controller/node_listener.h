@@ -10,8 +10,8 @@
 
 namespace bulkhead {
 
-// Owns the nodes' connections, at most one for each node. It holds registrations until start(), so
-// that a takeover costs each node one handshake.
+// Owns the nodes' connections, and allows each node one session. Connections outlast sessions and
+// terms, because a zone's TLS handshakes take one process far longer than a takeover may.
 class NodeListener {
  public:
   struct Handlers {
@@ -21,28 +21,39 @@ class NodeListener {
     absl::AnyInvocable<void(NodeId)> on_closed;
   };
 
+  // It starts by refusing sessions.
   explicit NodeListener(Runtime& runtime) : runtime_(runtime) {}
 
   void accept(std::unique_ptr<Connection> connection);
+
+  // Ends all sessions with NotLeader and refuses new ones, or allows them again. Until start(),
+  // registrations that are not refused are held for a short while.
+  void set_refusing(bool is_refusing);
   void start(Handlers handlers);
-  // Calls on_closed if the node has a connection.
+  // Drops the handlers and refuses sessions.
+  void stop();
+  // Calls on_closed if the node has a session.
   void disconnect_node(NodeId node_id);
 
  private:
   struct Client {
-    explicit Client(Runtime& runtime) : registration_timer(runtime) {}
+    explicit Client(Runtime& runtime) : timer(runtime) {}
     std::unique_ptr<Connection> connection;
-    NodeId node_id = 0;
+    NodeId node_id = 0;  // 0 without a session.
     std::optional<pb::Register> held_registration;
-    Timer registration_timer;
+    Timer timer;  // Limits the time without a session, and the time that a registration is held.
   };
 
   void handle_frame(std::uint64_t client_id, const Frame& frame);
   void handle_register(std::uint64_t client_id, pb::Register registration);
+  void refuse_client(std::uint64_t client_id);
   void reject_client(std::uint64_t client_id, std::string_view reason);
   void close_client(std::uint64_t client_id);
+  void start_idle_timer(std::uint64_t client_id);
+  void end_session(Client& client);
 
   Runtime& runtime_;
+  bool is_refusing_ = true;
   std::optional<Handlers> handlers_;
   std::map<std::uint64_t, Client> clients_;
   std::map<NodeId, std::uint64_t> client_ids_;

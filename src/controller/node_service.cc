@@ -14,6 +14,7 @@ constexpr std::uint32_t kMarkGroupCount = 10;
 // Renewals can wait, and every leadership check costs etcd processor time.
 constexpr Duration kRenewalBatchInterval = 200ms;
 constexpr Duration kUrgentLeaseRemainder = 450ms;
+constexpr Duration kRefusalThreshold = 1250ms;
 constexpr Duration kEtcdStallThreshold = 750ms;
 
 }  // namespace
@@ -91,6 +92,7 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
   node.record.set_issued_incarnation(node.record.issued_incarnation() + 1);
   session.incarnation = node.record.issued_incarnation();
   session.phase = Phase::kRegistering;
+  detector_.record_registration();
   registered.set_incarnation(session.incarnation);
   // The write also proves that the marks were compared by the current leader.
   zone_.nodes.store_record(id, [this, &session, &connection, registered = std::move(registered),
@@ -229,8 +231,11 @@ void NodeService::push_to_peers(NodeId id) {
 void NodeService::run_tick() {
   tick_timer_.start(FailureDetector::kTickInterval, [this] { run_tick(); });
   const Time now = runtime_.get_time();
-  const bool is_stalled = unconfirmed_since_ && now - *unconfirmed_since_ > kEtcdStallThreshold;
-  detector_.advance(now, !is_stalled && election_.is_active_leader());
+  const Duration stall = now - unconfirmed_since_.value_or(now);
+  const bool is_active = election_.is_active_leader() || is_bug_injected("skip_leadership_check");
+  detector_.advance(now, is_active && stall < kEtcdStallThreshold);
+  // The standby may lead by now. The nodes try it, and keep their connections to this process.
+  listener_.set_refusing(!is_active || stall >= kRefusalThreshold);
 
   bool is_lease_urgent = false;
   for (auto& [id, session] : sessions_) {

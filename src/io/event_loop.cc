@@ -230,7 +230,7 @@ void EventLoop::schedule_flush(Callback callback) {
 }
 
 void EventLoop::schedule_background(Callback callback) {
-  state_->background.push_back(std::move(callback));
+  state_->background.push_front(std::move(callback));
 }
 
 absl::AnyInvocable<void(Callback)> EventLoop::create_poster() {

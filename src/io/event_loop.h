@@ -42,6 +42,8 @@ class EventLoop final : public Runtime {
   void schedule_flush(Callback callback);
   // Queues processor-heavy work, such as a TLS handshake step. Each iteration spends about half a
   // millisecond on the queue, so a crowd of new connections does not delay the established ones.
+  // The newest work runs first: in order of arrival, a long queue would serve only peers that have
+  // already given up (journal/controller-scale.md).
   void schedule_background(Callback callback);
   // Returns a function that is like post(), but may outlive the loop and then does nothing.
   absl::AnyInvocable<void(Callback)> create_poster();

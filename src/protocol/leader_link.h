@@ -33,14 +33,20 @@ class LeaderLink {
 
   // Starts connecting, unless the link is connected or backing off.
   void start();
-  // Closes the connection without a callback, and stays closed until start().
+  // Closes the connections without a callback, and stays closed until start().
   void stop();
   // Drops the connection and tries the next address.
   void reconnect(const Status& reason);
+  // Like reconnect(), but keeps the connection for the next attempt at its address. The peer must
+  // have ended its session and send nothing more.
+  void redirect();
+  // From now on keeps idle connections to the other addresses, so that a change of leader does not
+  // make every link start a TLS handshake with one process at once.
+  void keep_spare_connections();
   // Call when the peer has shown that it leads, so that the next failure is retried promptly.
   void reset_backoff() { backoff_.reset(); }
 
-  [[nodiscard]] bool is_connected() const { return connection_ != nullptr; }
+  [[nodiscard]] bool is_connected() const { return is_connected_; }
   // Drops the message if the link is not connected.
   void send(const google::protobuf::MessageLite& message);
   // Starts the silence timeout, unless it is running. The next frame stops it.
@@ -48,6 +54,8 @@ class LeaderLink {
 
  private:
   void connect();
+  void open_connection(std::size_t address_index);
+  void try_next_address(const Status& reason);
 
   Runtime& runtime_;
   Network& network_;
@@ -55,7 +63,10 @@ class LeaderLink {
   Handlers handlers_;
   Backoff backoff_;
   std::size_t address_index_ = 0;
-  std::unique_ptr<Connection> connection_;
+  // One for each address. All but the current one are idle.
+  std::vector<std::unique_ptr<Connection>> connections_;
+  bool is_connected_ = false;
+  Timer spare_timer_;
   Timer retry_timer_;
   Timer silence_timer_;
 };

@@ -62,6 +62,7 @@ void ControllerSession::send_registration(bool includes_configs) {
 void ControllerSession::handle_frame(const Frame& frame) {
   pb::ControllerToNode message;
   if (!frame.parse_into(message)) return link_.reconnect(absl::InternalError("malformed message"));
+  if (message.has_not_leader()) return link_.redirect();
   if (message.has_registered()) handle_registered(message.registered());
   if (message.has_update()) handle_update(message.update());
   if (message.has_lease()) handle_lease(message.lease());
@@ -70,6 +71,7 @@ void ControllerSession::handle_frame(const Frame& frame) {
 void ControllerSession::handle_registered(const pb::Registered& registered) {
   if (registered.wants_configs()) return send_registration(true);
   link_.reset_backoff();
+  link_.keep_spare_connections();
   // A lease vouches only for the configs of its own connection.
   lease_ = {};
   if (registered.is_rolled_back()) {

@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 constexpr Duration kStageTimeout = 120s;
 constexpr Duration kCallTimeout = 30s;
 constexpr Duration kIdleDuration = 10s;
+// For a new standby to load the volumes, and for the servers to connect to it.
+constexpr Duration kStandbyStartDuration = 30s;
 constexpr int kConcurrentCreateCount = 2000;
 constexpr std::int64_t kTenantCount = 1000;
 
@@ -207,8 +209,7 @@ Result<Experiment::Json> Experiment::kill_leader() {
       run_program({options_.program, "dev", "start", "--dir", options_.directory, leader->name})
           .status());
   BULKHEAD_RETURN_IF_ERROR(wait_until_healthy());
-  // Lets the new standby finish starting.
-  std::this_thread::sleep_for(options_.volume_count * 20us);
+  std::this_thread::sleep_for(kStandbyStartDuration);
   return Json{{"first_lease_seconds", first_seconds}, {"seconds", seconds}};
 }
 

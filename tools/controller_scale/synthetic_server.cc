@@ -76,10 +76,12 @@ void SyntheticServer::send_registration() {
 void SyntheticServer::handle_controller_frame(const Frame& frame) {
   pb::ControllerToNode message;
   BULKHEAD_CHECK(frame.parse_into(message));
+  if (message.has_not_leader()) return controller_.redirect();
   if (message.has_lease()) return handle_lease(message.lease());
   if (message.has_registered()) {
     BULKHEAD_CHECK(!message.registered().wants_configs() && !message.registered().is_rolled_back());
     controller_.reset_backoff();
+    controller_.keep_spare_connections();
     heartbeat_.mutable_mark()->set_incarnation(message.registered().incarnation());
   }
   for (const pb::VolumeConfig& config : message.registered().configs()) apply_config(config);

@@ -243,6 +243,19 @@ TEST_F(FailoverTest, ControlPlaneTroubleFailsNoNode) {
   EXPECT_TRUE(primary_.has_lease());
 }
 
+TEST_F(FailoverTest, TakeoverAndEtcdOutageNeedNoNewConnection) {
+  world_.run_for(30s);
+  const std::uint64_t connect_count = world_.get_fabric().get_connect_count();
+  etcd_.get_options().is_available = false;
+  world_.run_for(10s);
+  etcd_.get_options().is_available = true;
+  wait_until([&] { return primary_.has_lease(); });
+  world_.get_fabric().block_link(get_leader().process.get_identity().name, "etcd");
+  wait_until([&] { return !primary_.has_lease(); });
+  wait_until([&] { return primary_.has_lease(); });
+  EXPECT_EQ(world_.get_fabric().get_connect_count(), connect_count);
+}
+
 TEST_F(FailoverTest, TakeoverResendsNoUnchangedConfig) {
   get_leader().process.crash();
   wait_until([&] { return !primary_.has_lease(); });

@@ -83,6 +83,7 @@ void FakeNode::set_condition(VolumeId id, pb::ReplicaCondition::State state) {
 void FakeNode::handle_frame(const Frame& frame) {
   pb::ControllerToNode message;
   ASSERT_TRUE(frame.parse_into(message));
+  if (message.has_not_leader()) return link_.redirect();
   link_.reset_backoff();
   if (message.has_lease()) {
     lease_expires_at_ = heartbeat_times_.at(message.lease().heartbeat_number()) + kLeaseTerm;
@@ -90,6 +91,7 @@ void FakeNode::handle_frame(const Frame& frame) {
   }
   if (message.registered().wants_configs()) return send_registration(true);
   if (message.has_registered()) {
+    link_.keep_spare_connections();
     last_registered = message.registered();
     mark.set_incarnation(last_registered.incarnation());
     down_node_ids = {last_registered.down_node_ids().begin(),
