@@ -12,6 +12,7 @@ from typing import Any
 from bench.measurement import (
     Job, Sample, format_range, get_cpu_seconds, get_resident_mib, print_header, print_row, run_fio)
 from harness import KIB, MIB, Cluster, TenantLoad
+from harness.api import Api
 
 SERVER_COUNT = 4
 VOLUME_COUNT = 8
@@ -107,6 +108,16 @@ def measure_cluster(cluster: Cluster, jobs: list[Job], options: argparse.Namespa
         print_samples(job, "NBD", [
             measure_with_cpu(run_job, pids, options.seconds) for _ in range(options.repeat_count)])
         resident_mib = max(resident_mib, *map(get_resident_mib, pids))
+    for name in names:
+        cluster.cli.run("volume", "detach", name)
+    api = Api.load(cluster.config_path)
+    attachments = [api.call("POST", f"/v1/zones/a/volumes/{name}/attach", {"host": "bench"})
+                   for name in names]
+    for job in jobs if "library" in options.interfaces else []:
+        if job.request_size % (4 * KIB) == 0:
+            print_samples(job, "library", [
+                run_library_job(cluster, attachments, job, options)
+                for _ in range(options.repeat_count)])
     if resident_mib:
         print(f"\nLargest server after any NBD job: {resident_mib:.0f} MiB resident", flush=True)
 

@@ -4,6 +4,7 @@ namespace bulkhead {
 namespace {
 
 constexpr Duration kRoundInterval = std::chrono::milliseconds(500);
+constexpr Duration kPeerTimeout = std::chrono::seconds(60);
 
 }  // namespace
 
@@ -71,13 +72,15 @@ void MarkerHealer::run_round() {
   if (!healings_.empty()) timer_.start(kRoundInterval, [this] { run_round(); });
 }
 
-// A degraded volume does not wait for its peer: the retained node may be its only possible target.
+// The wait for a lost peer is bounded, because the retained node may be the only possible target.
 void MarkerHealer::propose_release(Replica& replica) {
   if (!replica.is_primary() || !replicas_.is_trusted(replica) ||
       replica.record.markers().is_incomplete()) {
     return;
   }
-  if (!replica.degraded_at && (!replica.is_paired() || replica.has_peer_markers)) return;
+  const bool is_peer_lost =
+      replica.degraded_at && runtime_.get_time() - *replica.degraded_at >= kPeerTimeout;
+  if (!is_peer_lost && (!replica.is_paired() || replica.has_peer_markers)) return;
   pb::Proposal proposal;
   proposal.set_kind(pb::Proposal::RELEASE_RETAINED);
   proposal.set_volume_id(replica.id);
