@@ -19,6 +19,10 @@ constexpr std::uint64_t kEfficientRate = 256 * kKiB;
 // A copy that has sent everything keeps this part of its rate, for its last control messages.
 constexpr std::uint64_t kFinishingRateDivisor = 128;
 
+// A copy that will probably fail gets this part of the cap until it progresses. At full rate,
+// volumes with both members cut off would hold most of the budget while their connections time out.
+constexpr std::uint64_t kProbeRateDivisor = 512;
+
 // Rebalancing and standbys get this part of the budget, and of each node's cap.
 constexpr std::uint64_t kBackgroundDivisor = 2;
 
@@ -86,14 +90,17 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   }
   Grant grant{task.volume_id, assignment.source, assignment.target, assignment.replaced,
               get_purpose(task)};
-  raise_grant(grant, get_requested_rate(task));
+  const bool is_probe = is_likely_to_fail(assignment);
+  raise_grant(
+      grant, is_probe ? std::max(kMinimumRate, limits_->node_caps[grant.source] / kProbeRateDivisor)
+                      : get_requested_rate(task));
   if (grant.rate == 0) return WaitReason::kSourceBusy;
 
   const bool is_finishing = assignment.is_cutting_over && assignment.remaining_bytes == 0;
   if (!is_finishing && !task.is_standby()) {
     ++outbound.copy_count;
     ++inbound.copy_count;
-    expandable_grants_.push_back(plan_.size());
+    if (!is_probe) expandable_grants_.push_back(plan_.size());
   }
   plan_.push_back(grant);
   pass_cost_ += 2;
@@ -128,6 +135,12 @@ void CopyPlanner::raise_grant(Grant& grant, std::uint64_t requested_rate) {
   inbound.rate += rate - grant.rate;
   spare_peak_rate_ = available_peak_rate - get_peak_rate(rate);
   grant.rate = rate;
+}
+
+bool CopyPlanner::is_likely_to_fail(const Assignment& assignment) const {
+  return assignment.remaining_bytes >= assignment.initial_bytes && !assignment.is_cutting_over &&
+         (zone_.get_node(assignment.source).needs_probe ||
+          zone_.get_node(assignment.target).needs_probe);
 }
 
 std::uint64_t CopyPlanner::get_requested_rate(const Task& task) const {

@@ -55,6 +55,7 @@ class CopyPlanner {
   [[nodiscard]] double score_source(const Survivor& survivor) const;
   [[nodiscard]] const Node* find_prepared_target(const Task& task, const Source& source,
                                                  Time now) const;
+  [[nodiscard]] bool is_likely_to_fail(const Assignment& assignment) const;
   [[nodiscard]] std::uint64_t get_requested_rate(const Task& task) const;
   [[nodiscard]] std::uint64_t get_spare_rate(NodeIndex node, const Load& load) const;
   [[nodiscard]] bool is_saturated(NodeIndex node, const Load& load) const;

@@ -90,11 +90,13 @@ struct Node {
   std::size_t missed_replica_count = 0;
   DecayingCount outages{std::chrono::seconds(120)};
   DecayingCount copy_failures{std::chrono::seconds(10)};
+  std::optional<Time> copy_progressed_at;
 
   // Derived by ZoneMap.
   bool is_impaired = false;  // Silent, or unreachable for most of its peers.
   bool is_flapping = false;
   bool is_slow = false;
+  bool needs_probe = false;         // A copy from or to it will probably fail.
   double connectivity_penalty = 0;  // 0 for a node without recent trouble, about 1 per symptom.
 
   [[nodiscard]] const std::string& get_server_name() const {

@@ -167,8 +167,8 @@ void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time no
   }
   if (assignment.remaining_bytes < previous_bytes) {
     queue_.charge_tenant(task, previous_bytes - assignment.remaining_bytes);
-    zone_.get_node(assignment.source).copy_failures.reset();
-    zone_.get_node(assignment.target).copy_failures.reset();
+    ZoneMap::record_copy_progress(zone_.get_node(assignment.source), now);
+    ZoneMap::record_copy_progress(zone_.get_node(assignment.target), now);
   }
   if (std::exchange(assignment.is_cutting_over, is_cutting_over) != is_cutting_over ||
       (is_cutting_over && assignment.remaining_bytes != previous_bytes)) {
@@ -199,9 +199,12 @@ void TaskTracker::adopt_cutover(Node& node, const pb::CopyReport& copy, Time now
 void TaskTracker::handle_copy_failure(Task& task, pb::CopyReport::State state, Time now) {
   const Assignment assignment = *task.assignment;
   if (state == pb::CopyReport::TARGET_UNREACHABLE) {
-    // Either end may be at fault. The one that is fails with every partner.
-    zone_.record_copy_failure(zone_.get_node(assignment.source), now);
-    zone_.record_copy_failure(zone_.get_node(assignment.target), now);
+    // Blames both ends, unless just one is already known to be in trouble.
+    Node& source = zone_.get_node(assignment.source);
+    Node& target = zone_.get_node(assignment.target);
+    const bool is_source_blamed = source.needs_probe || !target.needs_probe;
+    if (target.needs_probe || !source.needs_probe) ZoneMap::record_copy_failure(target, now);
+    if (is_source_blamed) ZoneMap::record_copy_failure(source, now);
     if (Survivor* survivor = task.find_survivor(assignment.source)) ++survivor->failure_count;
   }
   if (task.exclusions.size() == kMaxExclusionCount) task.exclusions.erase(task.exclusions.begin());

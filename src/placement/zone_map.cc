@@ -10,6 +10,7 @@ using std::chrono::seconds;
 
 // Two outages within one half-life of Node::outages.
 constexpr double kFlappingOutageCount = 1.5;
+constexpr double kProbeFailureCount = 2;
 constexpr std::size_t kMinimumCorrelatedServerCount = 3;
 constexpr double kCorrelatedServerFraction = 0.01;
 
@@ -163,6 +164,12 @@ void ZoneMap::record_copy_failure(Node& node, Time now) {
   derive_health(node, now);
 }
 
+void ZoneMap::record_copy_progress(Node& node, Time now) {
+  node.copy_failures.reset();
+  node.copy_progressed_at = now;
+  derive_health(node, now);
+}
+
 void ZoneMap::derive_health(Node& node, Time now) {
   const auto peer_count = static_cast<double>(std::max<std::size_t>(node.peers.size(), 2));
   const double unreachable_fraction =
@@ -173,8 +180,12 @@ void ZoneMap::derive_health(Node& node, Time now) {
 
   const double outage_count = node.outages.get_value(now);
   node.is_flapping = outage_count >= kFlappingOutageCount;
-  node.connectivity_penalty = unreachable_fraction + std::min(1.0, outage_count / 4) +
-                              std::min(1.0, node.copy_failures.get_value(now) / 4);
+  const double failure_count = node.copy_failures.get_value(now);
+  node.connectivity_penalty =
+      unreachable_fraction + std::min(1.0, outage_count / 4) + std::min(1.0, failure_count / 4);
+  const bool has_progressed =
+      node.copy_progressed_at && now - *node.copy_progressed_at < seconds(1);
+  node.needs_probe = failure_count > kProbeFailureCount || (is_impaired && !has_progressed);
 }
 
 void ZoneMap::refresh_health(Time now) {

@@ -44,7 +44,8 @@ class ZoneMap {
 
   void apply_report(Node& node, const pb::NodeReport& report, Time now);
   void mark_silent(Node& node, Time now);
-  void record_copy_failure(Node& node, Time now);
+  static void record_copy_failure(Node& node, Time now);
+  static void record_copy_progress(Node& node, Time now);
   // Call a few times a second: health decays, and depends on the reports of other nodes.
   void refresh_health(Time now);
 

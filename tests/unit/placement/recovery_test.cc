@@ -10,12 +10,12 @@ using std::chrono::seconds;
 class RecoveryTest : public ZoneFixture {
  protected:
   // 30% of the servers fail under thousands of writers, whose copies take half a minute.
-  void start_storm() {
+  void start_storm(void (FluidZone::*set_up)(std::size_t, bool) = &FluidZone::set_server_up) {
     options_.server_count = 100;
     options_.server_bandwidth = 10 * kMiB;
     create_zone();
     create_volumes(8000, 2 * kMiB, kBusyRate);
-    for (std::size_t server = 0; server < 30; ++server) zone_->set_server_up(server, false);
+    for (std::size_t server = 0; server < 30; ++server) (*zone_.*set_up)(server, false);
     zone_->run_for(seconds(4));
   }
   [[nodiscard]] double get_budget() const {
@@ -157,6 +157,13 @@ TEST_F(RecoveryTest, StormOfSmallCopiesUsesNinetyPercentOfTheBudgetAndNoMore) {
   ASSERT_GT(get_status().queued_count_by_reason().at("budget"), 0);
   EXPECT_GE((get_copied_bytes() - copied_bytes) / 15 / get_budget(), 0.9);
   EXPECT_LE(get_peak_budget_use(), 1);
+}
+
+TEST_F(RecoveryTest, VolumesWithBothMembersCutOffDoNotHoldTheBudget) {
+  start_storm(&FluidZone::set_link_up);
+  const double copied_bytes = get_copied_bytes();
+  zone_->run_for(seconds(15));
+  EXPECT_GE((get_copied_bytes() - copied_bytes) / 15 / get_budget(), 0.9);
 }
 
 TEST_F(RecoveryTest, LoweredBudgetHoldsWithinMilliseconds) {
