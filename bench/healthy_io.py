@@ -91,15 +91,18 @@ def measure_with_cpu(run_job: Callable[[], Sample], pids: list[int], seconds: fl
     return dataclasses.replace(sample, server_cpu_us=cpu_us)
 
 
+def prefill_volumes(cluster: Cluster, volumes: list[Any]) -> None:
+    with TenantLoad(cluster, volumes, prefill=VOLUME_SIZE, iops=0, duration="1ms") as prefill:
+        prefill.wait_for_report()
+
+
 def measure_cluster(cluster: Cluster, jobs: list[Job], options: argparse.Namespace) -> None:
     names = [f"volume-{index}" for index in range(VOLUME_COUNT)]
     for name in names:
         cluster.create_volume(name, VOLUME_SIZE)
     uris = [cluster.attach_volume(name) for name in names]
     pids = [process.pid for process in cluster.list_processes("server") if process.pid]
-    with TenantLoad(cluster, [{"nbd_uri": uri} for uri in uris], prefill=VOLUME_SIZE, iops=0,
-                    duration="1ms") as prefill:
-        prefill.wait_for_report()
+    prefill_volumes(cluster, [{"nbd_uri": uri} for uri in uris])
 
     resident_mib = 0.0
     for job in jobs if "nbd" in options.interfaces else []:
@@ -115,6 +118,8 @@ def measure_cluster(cluster: Cluster, jobs: list[Job], options: argparse.Namespa
                    for name in names]
     for job in jobs if "library" in options.interfaces else []:
         if job.request_size % (4 * KIB) == 0:
+            # The load generator verifies every block, and accepts only those of its own run.
+            prefill_volumes(cluster, attachments[:job.volume_count])
             print_samples(job, "library", [
                 run_library_job(cluster, attachments, job, options)
                 for _ in range(options.repeat_count)])
