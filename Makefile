@@ -13,7 +13,7 @@ TYPED_PYTHON_SOURCES = $(filter-out tests/integration/% %/conftest.py,\
                          $(filter-out $(call list_files,test_*.py),$(call list_files,*.py)))
 
 .NOTPARALLEL:
-.PHONY: build build-all demo test lint lint-python lint-format lint-tidy format package \
+.PHONY: bench build build-all demo test lint lint-python lint-format lint-tidy format package \
         build-sanitize test-sanitize install-build-packages install-test-packages clean
 
 build: install-build-packages
@@ -30,6 +30,9 @@ demo: build
 test: build-all
 	ctest --test-dir build -j $(JOBS) --output-on-failure
 	$(PYTEST)
+
+bench: build-all
+	PYTHONPATH=tests $(PYTHON) -m bench $(BENCH_OPTIONS)
 
 build-sanitize: install-test-packages
 	cmake --preset sanitize --log-level=WARNING
