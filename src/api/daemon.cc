@@ -7,6 +7,7 @@
 
 #include "api/audit_log.h"
 #include "api/names.h"
+#include "api/request_scheduler.h"
 #include "api/service.h"
 #include "daemon/daemon.h"
 #include "http/threaded_server.h"
@@ -95,6 +96,8 @@ Status run_api(const std::filesystem::path& config_path) {
 
   ApiService service(daemon->get_loop(), daemon->get_network(), keys, std::move(options));
   const KeyReloader key_reloader(daemon->get_loop(), key_path, service);
+  RequestScheduler scheduler(daemon->get_loop(), service.get_zones(),
+                             std::bind_front(&ApiService::handle_request, &service));
   const HttpServerOptions server_options = {
       .address = address,
       .tls = daemon->get_tls(),
@@ -105,7 +108,7 @@ Status run_api(const std::filesystem::path& config_path) {
       }};
   BULKHEAD_ASSIGN_OR_RETURN(
       server, listen_on_threads(daemon->get_loop(), server_options, thread_count,
-                                std::bind_front(&ApiService::handle_request, &service)));
+                                std::bind_front(&RequestScheduler::submit_request, &scheduler)));
   spdlog::info("serving the API on {}", server->get_address());
   daemon->run();
   return {};

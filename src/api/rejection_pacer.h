@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
-#include <map>
+#include <deque>
+#include <vector>
 
 #include "common/token_bucket.h"
 #include "io/runtime.h"
@@ -20,7 +22,7 @@ class RejectionPacer {
 
   // A delayed rejection holds a connection, so `max_delayed_count` must be below their limit.
   RejectionPacer(Runtime& runtime, std::size_t max_delayed_count)
-      : runtime_(runtime), max_delayed_count_(max_delayed_count) {
+      : runtime_(runtime), max_delayed_count_(max_delayed_count), timer_(runtime) {
     bucket_.set_rate(kImmediateRatePerSecond, kImmediateBurst, runtime.get_time());
   }
 
@@ -31,22 +33,35 @@ class RejectionPacer {
       bucket_.consume(1, now);
       return send();
     }
-    if (timers_.size() >= max_delayed_count_) return send();
-    const std::uint64_t id = ++last_id_;
-    Timer& timer = timers_.try_emplace(timers_.end(), id, runtime_)->second;
-    timer.start(kMinDelay + draw_jitter(runtime_, kMaxDelay - kMinDelay),
-                [this, id, send = std::move(send)]() mutable {
-                  timers_.erase(id);
-                  send();
-                });
+    if (delayed_count_ >= max_delayed_count_) return send();
+    const auto tick_count = static_cast<std::size_t>(
+        (kMinDelay + draw_jitter(runtime_, kMaxDelay - kMinDelay)) / kTick);
+    batches_.resize(std::max(batches_.size(), tick_count));
+    batches_[tick_count - 1].push_back(std::move(send));
+    ++delayed_count_;
+    if (!timer_.is_pending()) schedule_batch(now + kTick);
   }
 
  private:
+  // Rejections leave in batches, which wake the connections' threads far less often.
+  static constexpr Duration kTick = std::chrono::milliseconds(4);
+
+  void schedule_batch(Time due_at) {
+    timer_.start(std::max(Duration::zero(), due_at - runtime_.get_time()), [this, due_at] {
+      std::vector<Callback> batch = std::move(batches_.front());
+      batches_.pop_front();
+      delayed_count_ -= batch.size();
+      if (!batches_.empty()) schedule_batch(due_at + kTick);
+      for (Callback& send : batch) send();
+    });
+  }
+
   Runtime& runtime_;
   std::size_t max_delayed_count_;
   TokenBucket bucket_;
-  std::uint64_t last_id_ = 0;
-  std::map<std::uint64_t, Timer> timers_;
+  std::deque<std::vector<Callback>> batches_;  // One per tick.
+  std::size_t delayed_count_ = 0;
+  Timer timer_;
 };
 
 }  // namespace bulkhead

@@ -1,0 +1,43 @@
+#include "api/request_scheduler.h"
+
+#include "api/names.h"
+
+namespace bulkhead {
+namespace {
+
+// Cheaper than routing, and a wrong result only selects another queue.
+std::string guess_zone(std::string_view target) {
+  const auto get_segment_after = [target](std::string_view prefix) {
+    if (!target.starts_with(prefix)) return std::string_view();
+    return target.substr(prefix.size(), target.find('/', prefix.size()) - prefix.size());
+  };
+  if (const std::string_view id = get_segment_after("/v1/volumes/"); !id.empty()) {
+    return parse_volume_id(id).value_or(RegionalVolumeId()).zone;
+  }
+  return std::string(get_segment_after("/v1/zones/"));
+}
+
+}  // namespace
+
+RequestScheduler::RequestScheduler(EventLoop& loop, const ZoneClients& zones, HttpHandler handler)
+    : loop_(loop), handler_(std::move(handler)) {
+  for (const auto& [name, client] : zones) queue_by_zone_.try_emplace(name);
+}
+
+void RequestScheduler::submit_request(HttpRequest request, HttpResponder responder) {
+  const auto entry = queue_by_zone_.find(guess_zone(request.target));
+  Queue& queue = entry == queue_by_zone_.end() ? regional_queue_ : entry->second;
+  queue.emplace_back(std::move(request), std::move(responder));
+  if (queue.size() == 1) schedule_turn(queue);
+}
+
+void RequestScheduler::schedule_turn(Queue& queue) {
+  loop_.schedule_background([this, &queue] {
+    auto [request, responder] = std::move(queue.front());
+    queue.pop_front();
+    if (!queue.empty()) schedule_turn(queue);
+    handler_(std::move(request), std::move(responder));
+  });
+}
+
+}  // namespace bulkhead
