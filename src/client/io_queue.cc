@@ -130,7 +130,9 @@ std::optional<IoQueue::Request> IoQueue::start_next(std::uint64_t request_id) {
     in_flight_by_id_.emplace(request_id, operation);
 
     operation->apply_patches();
-    if (operation->needs_base_read()) return Request{pb::IoRequest::READ, operation->range};
+    if (operation->needs_base_read()) {
+      return Request{.kind = pb::IoRequest::READ, .range = operation->range, .is_base_read = true};
+    }
     operation->is_content_sent = true;
     return Request{operation->kind, operation->range, operation->data};
   }

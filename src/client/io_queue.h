@@ -29,6 +29,7 @@ class IoQueue {
     pb::IoRequest::Kind kind = pb::IoRequest::READ;
     ByteRange range;
     Buffer payload;
+    bool is_base_read = false;
   };
 
   // Ranges are whole blocks, and at most kMaxIoSize for reads and writes.

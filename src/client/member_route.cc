@@ -52,17 +52,17 @@ void MemberRoute::send_watch(pb::Open open, bool has_waiting_writer) {
   link_->send(message);
 }
 
-void MemberRoute::send_io(std::uint64_t request_id, pb::IoRequest::Kind kind, ByteRange range,
-                          Buffer payload) {
+void MemberRoute::send_io(std::uint64_t request_id, IoQueue::Request io) {
   pb::ClientMessage& message = context_.io_message;
   message.set_volume_id(volume_id_);
   message.set_request_id(request_id);
   message.set_session_id(exchange_id_);
   pb::IoRequest& request = *message.mutable_io();
-  request.set_kind(kind);
-  request.set_offset(range.offset);
-  request.set_length(range.length);
-  link_->send(message, std::move(payload));
+  request.set_kind(io.kind);
+  request.set_offset(io.range.offset);
+  request.set_length(io.range.length);
+  request.set_is_base_read(io.is_base_read);
+  link_->send(message, std::move(io.payload));
 }
 
 void MemberRoute::release() {

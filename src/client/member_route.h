@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "client/client_context.h"
+#include "client/io_queue.h"
 
 namespace bulkhead {
 
@@ -24,7 +25,7 @@ class MemberRoute {
   [[nodiscard]] bool can_send() const { return link_->is_ready() && !retry_timer_.is_pending(); }
   void send_open(pb::Open open);
   void send_watch(pb::Open open, bool has_waiting_writer);
-  void send_io(std::uint64_t request_id, pb::IoRequest::Kind kind, ByteRange range, Buffer payload);
+  void send_io(std::uint64_t request_id, IoQueue::Request io);
   // Ends the session or the watch, and tells the node.
   void release();
 

@@ -63,8 +63,7 @@ void VolumeSession::advance_primary() {
   primary_->set_waiting(true);
   if (primary_->get_state() == State::kOpen) {
     while (auto request = queue_.start_next(context_.last_request_id + 1)) {
-      primary_->send_io(++context_.last_request_id, request->kind, request->range,
-                        std::move(request->payload));
+      primary_->send_io(++context_.last_request_id, *std::move(request));
     }
   } else if (is_primary_refusing_) {
     send_watch(*primary_);

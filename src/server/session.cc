@@ -68,7 +68,8 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
                   .kind = io.kind(),
                   .range = {io.offset(), io.length()},
                   .data = std::move(payload),
-                  .arrived_at = context_.runtime.get_time()};
+                  .arrived_at = context_.runtime.get_time(),
+                  .is_base_read = io.is_base_read()};
   if (!pb::IoRequest::Kind_IsValid(io.kind()) || !replica.contains(request.range) ||
       request.get_transfer_size() > kMaxIoSize ||
       request.data.size() != (io.kind() == pb::IoRequest::WRITE ? io.length() : 0)) {
@@ -119,11 +120,11 @@ void Session::admit_requests(Replica& replica) {
 
 void Session::advance(Replica& replica) {
   admit_requests(replica);
-  if (!replica.may_lack_fenced_writes()) {
-    for (Request& request : std::exchange(deferred_reads_, {})) {
-      start_read(replica, std::move(request));
-    }
-  }
+  deferred_reads_.remove_if([&](Request& read) {
+    if (!can_start_read(replica, read)) return false;
+    start_read(replica, std::move(read));
+    return true;
+  });
   while (!sequenced_writes_.empty() &&
          sequenced_writes_.front().sequence <= replica.stored->committed_sequence) {
     Request& write = sequenced_writes_.front();
@@ -144,8 +145,12 @@ void Session::advance(Replica& replica) {
   unproven_reads_.remove_if([&](Request& read) { return try_reply_to_read(replica, read, now); });
 }
 
+bool Session::can_start_read(const Replica& replica, const Request& request) {
+  return !replica.may_lack_fenced_writes() && (!request.is_base_read || replica.has_every_write);
+}
+
 void Session::start_read(Replica& replica, Request request) {
-  if (replica.may_lack_fenced_writes()) {
+  if (!can_start_read(replica, request)) {
     deferred_reads_.push_back(std::move(request));
     return context_.replicas.notify_change(volume_id_);
   }

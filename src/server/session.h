@@ -54,6 +54,7 @@ class Session {
     ByteRange range;
     Buffer data;
     Time arrived_at;
+    bool is_base_read = false;
     // The write's own sequence number, or the last uncommitted write that a read may have seen.
     Sequence sequence = 0;
     // Proves the primary's role for this request, if the lease does not.
@@ -69,6 +70,7 @@ class Session {
   };
 
   void admit_requests(Replica& replica);
+  static bool can_start_read(const Replica& replica, const Request& request);
   void start_read(Replica& replica, Request request);
   void repair_and_reread(Replica& replica, Request request,
                          const std::vector<std::uint64_t>& bad_blocks);
