@@ -3,3 +3,38 @@ bulkhead_add_component(simulator DEPENDS
 
 add_executable(bulkhead-sim main.cc)
 target_link_libraries(bulkhead-sim PRIVATE bulkhead_simulator bulkhead_bugs_enabled CLI11::CLI11)
+
+add_test(NAME simulator_seeds COMMAND bulkhead-sim --seeds 4000 --jobs 4)
+set_tests_properties(simulator_seeds PROPERTIES LABELS simulator PROCESSORS 4)
+
+# Passes if some seed makes `bug` fail `check`.
+function(add_bug_test bug check)
+  add_test(NAME simulator_catches_${bug}
+           COMMAND bulkhead-sim --bugs ${bug} --only-check ${check} --max-failures 1 --seeds 10000
+                   --jobs 2)
+  set_tests_properties(simulator_catches_${bug} PROPERTIES
+                       LABELS simulator PROCESSORS 2 PASS_REGULAR_EXPRESSION "seed [0-9]+: ${check}:")
+endfunction()
+
+add_bug_test(accept_delayed_write stale_read)
+add_bug_test(acknowledge_before_mirror_flush early_acknowledgement)
+add_bug_test(acknowledge_without_mirror early_acknowledgement)
+add_bug_test(catch_up_without_data stale_read)
+add_bug_test(copy_ignores_writes lost_write)
+add_bug_test(forget_seal lost_write)
+add_bug_test(ignore_checksum corrupt_read)
+add_bug_test(ignore_grant_rate budget_exceeded)
+add_bug_test(keep_fenced_session fenced_write)
+add_bug_test(naive_recovery budget_exceeded)
+add_bug_test(overlapping_writes stale_read)
+add_bug_test(promote_incomplete_copy lost_write)
+add_bug_test(read_uncommitted stale_read)
+add_bug_test(rebase_proposal lost_write)
+add_bug_test(skip_checkpoint_flush unrecoverable_disk)
+add_bug_test(skip_detach_fencing fenced_io)
+add_bug_test(skip_leadership_check two_primaries)
+add_bug_test(skip_lease_wait two_primaries)
+add_bug_test(skip_log_flush early_acknowledgement)
+add_bug_test(skip_primary_proof superseded_read)
+add_bug_test(skip_rollback_check lost_write)
+add_bug_test(skip_seal stuck_tenant)

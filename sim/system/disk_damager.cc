@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "protocol/node_state.pb.h"
+#include "protocol/peer.pb.h"
 #include "storage/format.h"
 
 namespace bulkhead::sim {
@@ -11,7 +12,33 @@ DiskDamager::DiskDamager(World& world, Zone& zone)
       zone_(zone),
       victim_(*random_.draw_element(zone.get_servers())),
       log_end_offset_(
-          storage::Geometry::compute(zone.get_options().server_capacity).get_snapshot_offset(0)) {}
+          storage::Geometry::compute(zone.get_options().server_capacity).get_snapshot_offset(0)) {
+  zone.add_frame_observer([this](const SentFrame& frame) {
+    pb::PeerMessage message;
+    const bool involves_victim =
+        frame.sender.name == victim_.get_name() || frame.receiver.name == victim_.get_name();
+    if (involves_victim && is_recovery_frame(frame) && frame.frame.parse_into(message) &&
+        message.has_finish_copy()) {
+      Epoch& epoch = sealed_epochs_[message.volume_id()];
+      epoch = std::max(epoch, message.finish_copy().config().epoch());
+    }
+  });
+}
+
+bool DiskDamager::are_cutovers_witnessed() const {
+  for (const auto& [id, epoch] : sealed_epochs_) {
+    for (const auto& server : zone_.get_servers()) {
+      if (server.get() == &victim_) continue;
+      if (server->get_node() == nullptr) return false;
+      const Replica* replica = server->get_node()->get_replicas().find_replica(id);
+      const bool is_outdated = replica != nullptr
+                                   ? replica->is_member() && replica->durable_epoch <= epoch
+                                   : server->get_store()->get_pending_bytes() > 0;
+      if (is_outdated) return false;
+    }
+  }
+  return true;
+}
 
 void DiskDamager::take_snapshot() {
   const Store* store = victim_.get_store();
@@ -33,7 +60,7 @@ void DiskDamager::install_empty_disk() {
 void DiskDamager::install_old_disk() {
   victim_.power_off();
   const Snapshot* snapshot = draw_witnessed_snapshot();
-  if (snapshot == nullptr) return;
+  if (snapshot == nullptr || !are_cutovers_witnessed()) return;
   spdlog::debug("OLD DISK of node {} at {}", snapshot->node_id, snapshot->mark.ShortDebugString());
   victim_.mark_damaged();
   victim_.get_medium().restore(snapshot->blocks);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "sim/system/zone.h"
@@ -32,12 +33,16 @@ class DiskDamager {
   // The latest or a random snapshot that etcd knows to be out of date, or null.
   const Snapshot* draw_witnessed_snapshot();
 
+  // Whether every other server has stored the outcome of each cutover that the victim took part in.
+  [[nodiscard]] bool are_cutovers_witnessed() const;
+
   Random random_;
   Zone& zone_;
   ServerHost& victim_;
   // Damage to the end of the log looks like a torn write, so it is a rollback.
   std::uint64_t log_end_offset_;
   std::vector<Snapshot> snapshots_;
+  std::map<VolumeId, Epoch> sealed_epochs_;
 };
 
 }  // namespace bulkhead::sim

@@ -36,24 +36,24 @@ void PrimaryChecker::handle_request(const SentFrame& frame) {
   const auto primaries = list_primaries(request.volume_id());
   if (request.io().kind() == pb::IoRequest::READ && !primaries.empty() &&
       primaries.rbegin()->second->get_name() != frame.receiver.name) {
-    superseded_reads_.insert(key);
+    superseded_reads_[key] = primaries.rbegin()->first;
   }
 }
 
 void PrimaryChecker::handle_reply(const SentFrame& frame) {
   pb::ServerMessage reply;
   if (!frame.frame.parse_into(reply)) return;
-  if (reply.has_opened()) {
-    check_leases(reply.volume_id());
-    // A restarted client uses the same ids again.
-    std::erase_if(superseded_reads_, [&](const RequestKey& key) {
-      return std::get<0>(key) == frame.sender.name && std::get<1>(key) == reply.volume_id();
-    });
-  }
-  if (reply.has_io() && superseded_reads_.contains({frame.sender.name, reply.volume_id(),
-                                                    reply.session_id(), reply.request_id()})) {
-    verdict_.report("superseded_read", "volume {}: {} has answered after it was replaced",
-                    reply.volume_id(), frame.sender.name);
+  if (reply.has_opened()) check_leases(reply.volume_id());
+  const auto read = superseded_reads_.extract(
+      {frame.sender.name, reply.volume_id(), reply.session_id(), reply.request_id()});
+  if (!read || !reply.has_io()) return;
+  // The role may have returned to this server since.
+  const auto primaries = list_primaries(reply.volume_id());
+  for (const auto& [epoch, server] : primaries) {
+    if (epoch < read.mapped() && server->get_name() == frame.sender.name) {
+      verdict_.report("superseded_read", "volume {}: {} has answered in epoch {} after epoch {}",
+                      reply.volume_id(), frame.sender.name, epoch, read.mapped());
+    }
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <tuple>
 
@@ -27,8 +26,8 @@ class PrimaryChecker {
 
   Verdict& verdict_;
   Zone& zone_;
-  // Reads that reached a primary when a later one existed.
-  std::set<RequestKey> superseded_reads_;
+  // Reads that reached a server when another was the primary of a later epoch, and that epoch.
+  std::map<RequestKey, Epoch> superseded_reads_;
 };
 
 }  // namespace bulkhead::sim
