@@ -86,11 +86,15 @@ std::optional<Violation> VolumeModel::complete_read(const Read& read,
     const Order order = matches[index]->order;
     Sector& sector = sectors_[offset / kSectorSize];
     sector.newest_visible = std::max(sector.newest_visible, order);
-    if (order.attachment_number >= attachment_number) continue;
+    // Zeros may be the attachment's own although an earlier write explains them too.
+    if (order.attachment_number >= attachment_number ||
+        (word == 0 && find_write(offset, 0, {attachment_number, 0}) != nullptr)) {
+      continue;
+    }
     if (attachment_number > sector.settled_attachment_number) {
       sector.settled_attachment_number = attachment_number;
       sector.settled_word = word;
-    } else if (attachment_number == sector.settled_attachment_number && word != 0 &&
+    } else if (attachment_number == sector.settled_attachment_number &&
                word != sector.settled_word) {
       return make_violation("unstable_read", offset, word, read.oldest_allowed[index]);
     }
