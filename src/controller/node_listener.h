@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -55,7 +57,7 @@ class NodeListener {
   Runtime& runtime_;
   bool is_refusing_ = true;
   std::optional<Handlers> handlers_;
-  std::map<std::uint64_t, Client> clients_;
+  absl::node_hash_map<std::uint64_t, Client> clients_;
   std::map<NodeId, std::uint64_t> client_ids_;
   std::uint64_t last_client_id_ = 0;
 };

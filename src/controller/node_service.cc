@@ -14,6 +14,11 @@ constexpr std::uint32_t kMarkGroupCount = 10;
 // Renewals can wait, and every leadership check costs etcd processor time.
 constexpr Duration kRenewalBatchInterval = 200ms;
 constexpr Duration kUrgentLeaseRemainder = 450ms;
+// In a large zone, sending leases is most of the leader's work. It renews at every second
+// heartbeat, and sooner after it.
+constexpr std::size_t kLargeZoneNodeCount = 2000;
+constexpr Duration kLargeZoneLeaseRemainder = 625ms;
+constexpr Duration kLargeZoneBatchInterval = 50ms;
 constexpr Duration kRefusalThreshold = 1250ms;
 constexpr Duration kEtcdStallThreshold = 750ms;
 
@@ -40,8 +45,12 @@ void NodeService::start() {
 }
 
 NodeService::Session& NodeService::get_session(NodeId id) {
-  return sessions_.try_emplace(id, runtime_, zone_, id).first->second;
+  Session*& session = sessions_by_id_[id];
+  if (session == nullptr) session = &sessions_.emplace_back(runtime_, zone_, id);
+  return *session;
 }
+
+bool NodeService::is_large_zone() const { return sessions_.size() >= kLargeZoneNodeCount; }
 
 void NodeService::retire_node(NodeId id, Callback on_stored) {
   listener_.disconnect_node(id);
@@ -53,8 +62,8 @@ void NodeService::retire_node(NodeId id, Callback on_stored) {
 
 Time NodeService::get_synchronized_at() const {
   Time earliest = runtime_.get_time();
-  for (const auto& [id, session] : sessions_) {
-    if (zone_.nodes.is_in_service(id)) {
+  for (const Session& session : sessions_) {
+    if (zone_.nodes.is_in_service(session.node.get_id())) {
       earliest = std::min(earliest, session.channel.get_synchronized_at());
     }
   }
@@ -146,9 +155,11 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
     return session.channel.release_lease();
   }
 
-  session.lease_request = {node.get_id(), session.incarnation, heartbeat.number(), now};
-  session.needs_lease_soon =
-      is_first || session.channel.get_lease_expiry() < now + kUrgentLeaseRemainder;
+  const Time lease_expiry = is_first ? now : session.channel.get_lease_expiry();
+  if (!is_large_zone() || lease_expiry < now + kLargeZoneLeaseRemainder) {
+    session.lease_request = {node.get_id(), session.incarnation, heartbeat.number(), now};
+  }
+  session.needs_lease_soon = lease_expiry < now + kUrgentLeaseRemainder;
   if (is_first) node.conditions.clear();
   const bool was_resigning = std::exchange(node.is_resigning, heartbeat.is_resigning());
   update_conditions(node, heartbeat);
@@ -191,8 +202,8 @@ void NodeService::store_mark(const NodeState& node) {
 void NodeService::store_some_marks() {
   mark_timer_.start(kMarkWriteInterval / kMarkGroupCount, [this] { store_some_marks(); });
   mark_group_ = (mark_group_ + 1) % kMarkGroupCount;
-  for (const auto& [id, session] : sessions_) {
-    if (id % kMarkGroupCount == mark_group_) store_mark(session.node);
+  for (const Session& session : sessions_) {
+    if (session.node.get_id() % kMarkGroupCount == mark_group_) store_mark(session.node);
   }
 }
 
@@ -210,7 +221,7 @@ void NodeService::set_liveness(Session& session, Liveness liveness) {
     }
   } else if (was_presumed_down && node.is_up()) {
     // Former peers may have been told too.
-    for (auto& [id, other] : sessions_) other.channel.push_liveness(node);
+    for (Session& other : sessions_) other.channel.push_liveness(node);
   }
   if (liveness != Liveness::kSuspected) report_node_changed(node.get_id());
 }
@@ -238,7 +249,10 @@ void NodeService::run_tick() {
   listener_.set_refusing(!is_active || stall >= kRefusalThreshold);
 
   bool is_lease_urgent = false;
-  for (auto& [id, session] : sessions_) {
+  // By index, because a change of liveness may add the session of a peer.
+  for (std::size_t index = 0; index < sessions_.size();
+       ++index) {  // NOLINT(modernize-loop-convert)
+    Session& session = sessions_[index];
     // A node that waits for the controller is not silent.
     if (session.phase == Phase::kRegistering) session.heard_at = detector_.get_running_time();
     const Liveness liveness = detector_.classify_node(session.node.liveness, session.heard_at,
@@ -247,12 +261,13 @@ void NodeService::run_tick() {
     is_lease_urgent |= session.can_get_lease() && session.needs_lease_soon;
   }
   if (zone_.needs_rebuild) return;
-  if (is_lease_urgent || now - leases_requested_at_ >= kRenewalBatchInterval) request_leases(now);
+  const Duration interval = is_large_zone() ? kLargeZoneBatchInterval : kRenewalBatchInterval;
+  if (is_lease_urgent || now - leases_requested_at_ >= interval) request_leases(now);
 }
 
 void NodeService::request_leases(Time now) {
   std::vector<LeaseRequest> requests;
-  for (auto& [id, session] : sessions_) {
+  for (Session& session : sessions_) {
     if (session.can_get_lease()) requests.push_back(*std::exchange(session.lease_request, {}));
   }
   if (requests.empty() && !unconfirmed_since_) return;

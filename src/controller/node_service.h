@@ -1,6 +1,8 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -65,6 +67,7 @@ class NodeService {
   };
 
   Session& get_session(NodeId id);
+  [[nodiscard]] bool is_large_zone() const;
   void handle_register(Connection& connection, pb::Register registration);
   [[nodiscard]] bool is_ahead_of_etcd(const NodeState& node,
                                       const pb::Register& registration) const;
@@ -87,7 +90,8 @@ class NodeService {
   NodeListener& listener_;
   Handlers handlers_;
   FailureDetector detector_;
-  std::map<NodeId, Session> sessions_;
+  std::deque<Session> sessions_;
+  absl::flat_hash_map<NodeId, Session*> sessions_by_id_;
   // Since when leadership checks have been under way without a success.
   std::optional<Time> unconfirmed_since_;
   Time leases_requested_at_;

@@ -27,7 +27,8 @@ namespace {
 
 // A chain of zero-delay timers yields to I/O after this many links.
 constexpr int kMaxImmediateRounds = 8;
-constexpr Duration kBackgroundBudget = std::chrono::microseconds(500);
+constexpr Duration kMinBackgroundBudget = std::chrono::microseconds(500);
+constexpr Duration kMaxBackgroundBudget = std::chrono::milliseconds(25);
 constexpr Duration kTrimInterval = std::chrono::seconds(2);
 
 Time read_clock() {
@@ -106,9 +107,12 @@ struct EventLoop::State {
     running_flushes.clear();
   }
 
-  void run_background_work() {
+  // The budget grows with the loop's other work, or a saturated loop would finish no handshake.
+  void run_background_work(Time iteration_start) {
     if (background.empty()) return;
-    const Time deadline = read_clock() + kBackgroundBudget;
+    const Time now = read_clock();
+    const Time deadline = now + std::clamp((now - std::min(now, iteration_start)) / 2,
+                                           kMinBackgroundBudget, kMaxBackgroundBudget);
     do {
       Callback callback = std::move(background.front());
       background.pop_front();
@@ -189,10 +193,11 @@ void EventLoop::run() {
     // the wait fires in the next iteration, which does not block.
     const Time cutoff = read_clock();
     if (cutoff >= state.next_trim) state.trim_memory(cutoff);
+    const bool had_background_work = !state.background.empty();  // Then the wait does not block.
     state.wait_for_events(cutoff);
     state.ring->dispatch_completions();
     state.timers.run_expired(cutoff);
-    state.run_background_work();
+    state.run_background_work(had_background_work ? cutoff : Time::max());
     state.run_deferred_work();
   }
   state.ring->submit_and_wait(Duration::zero());

@@ -40,10 +40,10 @@ class EventLoop final : public Runtime {
   Ring& get_ring();
   // Runs `callback` after the zero-delay timers of this iteration, just before submission.
   void schedule_flush(Callback callback);
-  // Queues processor-heavy work, such as a TLS handshake step. Each iteration spends about half a
-  // millisecond on the queue, so a crowd of new connections does not delay the established ones.
-  // The newest work runs first: in order of arrival, a long queue would serve only peers that have
-  // already given up (journal/controller-scale.md).
+  // Queues processor-heavy work, such as a TLS handshake step. Each iteration spends half a
+  // millisecond on the queue, or a third of its time if that is more, so a crowd of new connections
+  // does not delay the established ones. The newest work runs first: in order of arrival, a long
+  // queue would serve only peers that have already given up (journal/controller-scale.md).
   void schedule_background(Callback callback);
   // Returns a function that is like post(), but may outlive the loop and then does nothing.
   absl::AnyInvocable<void(Callback)> create_poster();
