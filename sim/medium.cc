@@ -60,7 +60,11 @@ bool Medium::read(std::uint64_t offset, std::span<std::uint8_t> bytes) const {
   const auto unreadable = unreadable_offsets_.lower_bound(offset);
   if (unreadable != unreadable_offsets_.end() && *unreadable < offset + bytes.size()) return false;
   for (std::size_t position = 0; position < bytes.size(); position += kBlockSize) {
-    std::memcpy(&bytes[position], get_content(get_block(offset + position)).data(), kBlockSize);
+    if (const BlockPointer block = get_block(offset + position)) {
+      std::ranges::copy(*block, &bytes[position]);
+    } else {
+      std::fill_n(&bytes[position], kBlockSize, 0);
+    }
   }
   return true;
 }

@@ -57,7 +57,8 @@ void MarkerHealer::run_round() {
     const pb::Member& member = markers.removed_member();
     healing.link = links_.acquire_link(member.node_id(), member.recovery_address());
     healing.request_id = runtime_.get_random();
-    if (!healing.link->is_connected() || pacer_.get_delay(now) > Duration::zero()) continue;
+    // The repairs that wait for these blocks keep the pacer in debt, and must not starve them.
+    if (!healing.link->is_connected() || pacer_.get_delay(now) > kRoundInterval) continue;
     for (const std::uint64_t offset : markers.offsets()) {
       pb::PeerMessage message = make_peer_message(id, healing.request_id);
       pb::FetchBlock& request = *message.mutable_fetch_retained_block();

@@ -8,6 +8,12 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 
+pb::FetchedBlock::Outcome derive_outcome(const Replica& replica, const ReadResult& content,
+                                         std::uint64_t offset) {
+  if (content.bad_blocks.empty()) return pb::FetchedBlock::FOUND;
+  return replica.is_block_retained(offset) ? pb::FetchedBlock::RETAINED : pb::FetchedBlock::BAD;
+}
+
 }  // namespace
 
 Repairer::Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
@@ -100,8 +106,8 @@ void Repairer::handle_request(NodeId sender, const pb::PeerMessage& message) {
   if (!can_vouch()) return inbound_.send(sender, reply);
   store_.read(id, range, [this, sender, can_vouch, reply](ReadResult content) mutable {
     if (can_vouch()) {
-      reply.mutable_fetched_block()->set_outcome(
-          content.bad_blocks.empty() ? pb::FetchedBlock::FOUND : pb::FetchedBlock::BAD);
+      reply.mutable_fetched_block()->set_outcome(derive_outcome(
+          *replicas_.find_replica(reply.volume_id()), content, reply.fetched_block().offset()));
     }
     const bool is_found = reply.fetched_block().outcome() == pb::FetchedBlock::FOUND;
     store_.flush([this, sender, reply, data = is_found ? std::move(content.data) : Buffer()] {
@@ -119,9 +125,10 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
     return finish_repair(address, true);
   }
   const auto [id, offset] = address;
-  if (message.fetched_block().outcome() == pb::FetchedBlock::BAD) {
-    // MarkerHealer will replace the block.
-    if (replica->is_block_retained(offset) &&
+  const bool is_retained_for_peer = message.fetched_block().outcome() == pb::FetchedBlock::RETAINED;
+  if (message.fetched_block().outcome() == pb::FetchedBlock::BAD || is_retained_for_peer) {
+    // MarkerHealer will replace the block, here or on the peer.
+    if ((replica->is_block_retained(offset) || is_retained_for_peer) &&
         runtime_.get_time() - found->second.started_at < kLastCopyTimeout) {
       return;
     }
