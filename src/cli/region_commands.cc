@@ -35,6 +35,15 @@ Status write_missing_client_config(const Provisioner& provisioner, const fs::pat
       {.agent_socket = agents.empty() ? "" : agents.front()->get_control_socket_path()});
 }
 
+// The regional roles must trust a new zone's certificate authorities.
+bool has_new_zone(const fs::path& directory, const RegionSpec& region) {
+  return std::ranges::any_of(region.list_zones(), [&](const std::string& zone) {
+    return std::ranges::none_of(
+        region.list_processes(Role::kEtcd, zone),
+        [&](const ProcessSpec* member) { return fs::exists(get_config_path(directory, *member)); });
+  });
+}
+
 template <CertificatePolicy kPolicy>
 Status generate_files(const Arguments& arguments) {
   const fs::path directory = fs::absolute(arguments.get_text("--dir")).lexically_normal();
@@ -50,6 +59,12 @@ Status generate_files(const Arguments& arguments) {
                       directory.string());
   }
   BULKHEAD_ASSIGN_OR_RETURN(provisioner, Provisioner::open(directory, region));
+  if (has_new_zone(directory, region)) {
+    for (const Role role : {Role::kApi, Role::kAgent}) {
+      BULKHEAD_RETURN_IF_ERROR(provisioner.provision_processes(region.list_processes(role),
+                                                               CertificatePolicy::kReissue));
+    }
+  }
   BULKHEAD_RETURN_IF_ERROR(provisioner.provision_processes(processes, kPolicy));
   BULKHEAD_RETURN_IF_ERROR(write_missing_client_config(provisioner, directory, region));
 

@@ -20,6 +20,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLayoutFileName = "cluster.json";
+constexpr std::array kGeneratedNames{"client.toml", "config", "data",     "logs",
+                                     "pki",         "run",    "token.key"};
 constexpr Duration kGracePeriod = std::chrono::seconds(10);
 
 // Waits for the lock. `operation` is LOCK_EX or LOCK_SH.
@@ -46,7 +48,7 @@ Result<ClusterLayout> load_layout(const fs::path& directory) {
 }
 
 Status check_no_file_is_overwritten(const fs::path& directory) {
-  for (const char* name : {"client.toml", "config", "data", "logs", "pki", "run", "token.key"}) {
+  for (const char* name : kGeneratedNames) {
     if (!fs::exists(directory / name)) continue;
     return make_error(StatusCode::kAlreadyExists,
                       "{} contains {} but is not a cluster's directory\nUse a new or empty --dir.",
@@ -188,16 +190,17 @@ Status stop_in_order(const Supervisor& supervisor, const ProcessList& processes)
   return status;
 }
 
-}  // namespace
+Status release_host_resources(const ClusterLayout& layout) {
+  for (const ProcessSpec* agent : layout.region.list_processes(Role::kAgent)) {
+    std::error_code ignored;
+    fs::remove_all(agent->socket_directory, ignored);
+  }
+  return delete_namespaces(layout);
+}
 
-Result<Supervisor> start_cluster(const fs::path& directory, const OptionsEditor& edit_options) {
-  BULKHEAD_RETURN_IF_ERROR(create_private_directory(directory));
-  const auto lock = lock_path(directory, LOCK_EX);
-  BULKHEAD_RETURN_IF_ERROR(lock.status());
-  BULKHEAD_ASSIGN_OR_RETURN(layout, update_layout(directory, edit_options));
-  BULKHEAD_RETURN_IF_ERROR(create_missing_files(directory, layout));
-
-  Supervisor supervisor(directory, layout);
+Status start_stopped_processes(const Supervisor& supervisor) {
+  const ClusterLayout& layout = supervisor.get_layout();
+  BULKHEAD_RETURN_IF_ERROR(create_missing_files(supervisor.get_directory(), layout));
   const ProcessList stopped =
       select_stopped(supervisor, supervisor.get_layout().region.list_all_processes());
   const bool was_down = stopped.size() == layout.region.processes.size();
@@ -206,9 +209,29 @@ Result<Supervisor> start_cluster(const fs::path& directory, const OptionsEditor&
   if (status.ok()) status = create_namespaces(layout);
   if (status.ok()) status = launch_processes(supervisor, stopped);
   if (status.ok()) status = wait_until_ready(supervisor);
-  if (status.ok()) return supervisor;
+  if (status.ok()) return {};
   status.Update(stop_in_order(supervisor, stopped));
-  if (was_down) status.Update(delete_namespaces(layout));
+  if (was_down) status.Update(release_host_resources(layout));
+  return status;
+}
+
+}  // namespace
+
+Result<Supervisor> start_cluster(const fs::path& directory, const OptionsEditor& edit_options) {
+  BULKHEAD_RETURN_IF_ERROR(create_private_directory(directory));
+  const auto lock = lock_path(directory, LOCK_EX);
+  BULKHEAD_RETURN_IF_ERROR(lock.status());
+  const bool is_new = !fs::exists(directory / kLayoutFileName);
+  BULKHEAD_ASSIGN_OR_RETURN(layout, update_layout(directory, edit_options));
+  Supervisor supervisor(directory, layout);
+  Status status = start_stopped_processes(supervisor);
+  if (status.ok()) return supervisor;
+  // A cluster that never ran has no data, and would refuse the corrected options. After a timeout
+  // its logs are the only evidence, so it stays.
+  if (is_new && status.code() != StatusCode::kDeadlineExceeded) {
+    for (const char* name : kGeneratedNames) fs::remove_all(directory / name);
+    fs::remove(directory / kLayoutFileName);
+  }
   return status;
 }
 
@@ -217,11 +240,7 @@ Status stop_cluster(const Supervisor& supervisor) {
   BULKHEAD_RETURN_IF_ERROR(lock.status());
   BULKHEAD_RETURN_IF_ERROR(
       stop_in_order(supervisor, supervisor.get_layout().region.list_all_processes()));
-  for (const ProcessSpec* agent : supervisor.get_layout().region.list_processes(Role::kAgent)) {
-    std::error_code ignored;
-    fs::remove_all(agent->socket_directory, ignored);
-  }
-  return delete_namespaces(supervisor.get_layout());
+  return release_host_resources(supervisor.get_layout());
 }
 
 Result<Supervisor> open_cluster(const fs::path& directory) {

@@ -139,9 +139,8 @@ std::optional<pid_t> Supervisor::find_pid(const ProcessSpec& process) const {
 
 Status Supervisor::check_running(const ProcessSpec& process) const {
   if (find_pid(process)) return {};
-  const fs::path log_path = get_log_path(process);
-  return make_error(StatusCode::kAborted, "{} has exited. The end of {}:\n{}", process.name,
-                    log_path.string(), read_log_tail(log_path));
+  return make_error(StatusCode::kAborted, "{} has exited. The end of its log:\n{}", process.name,
+                    read_log_tail(get_log_path(process)));
 }
 
 fs::path Supervisor::get_data_directory(const ProcessSpec& process) const {
