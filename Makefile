@@ -13,8 +13,9 @@ TYPED_PYTHON_SOURCES = $(filter-out tests/integration/% %/conftest.py,\
                          $(filter-out $(call list_files,test_*.py),$(call list_files,*.py)))
 
 .NOTPARALLEL:
-.PHONY: bench build build-all demo test lint lint-python lint-format lint-tidy format package \
-        build-sanitize test-sanitize install-build-packages install-test-packages clean
+.PHONY: bench build build-all demo test lint lint-python lint-format lint-tidy lint-type-names \
+        format package build-sanitize test-sanitize \
+        install-build-packages install-test-packages clean
 
 build: install-build-packages
 	cmake --preset release --log-level=WARNING
@@ -42,7 +43,10 @@ test-sanitize: build-sanitize
 	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --label-exclude 'model|slow'
 	BULKHEAD_BUILD_DIRECTORY=build-sanitize $(PYTEST) -m sanitize
 
-lint: lint-format lint-python lint-tidy
+lint: lint-format lint-python lint-type-names lint-tidy
+
+lint-type-names:
+	@$(PYTHON) tools/check_type_names.py $(filter src/% sim/%,$(CXX_SOURCES) $(call list_files,*.h))
 
 lint-format: install-test-packages
 	@clang-format --dry-run --Werror $(CXX_SOURCES) $(call list_files,*.h)
