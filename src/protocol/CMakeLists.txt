@@ -14,4 +14,4 @@ endforeach()
 
 bulkhead_add_component(protocol DEPENDS bulkhead_io)
 target_sources(bulkhead_protocol PRIVATE ${generated_sources})
-target_include_directories(bulkhead_protocol SYSTEM PUBLIC ${generated_directory})
+target_include_directories(bulkhead_protocol SYSTEM PUBLIC $<BUILD_INTERFACE:${generated_directory}>)

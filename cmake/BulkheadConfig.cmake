@@ -1,0 +1,18 @@
+# find_package(Bulkhead) defines the target Bulkhead::client.
+include(CMakeFindDependencyMacro)
+find_dependency(absl)
+find_dependency(Boost 1.81)
+find_dependency(fmt)
+find_dependency(OpenSSL 3)
+find_dependency(PkgConfig)
+find_dependency(Protobuf)
+find_dependency(spdlog)
+find_dependency(Threads)
+find_dependency(tomlplusplus)
+pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
+
+if(NOT TARGET Bulkhead::client)
+  include(${CMAKE_CURRENT_LIST_DIR}/BulkheadTargets.cmake)
+  target_compile_features(Bulkhead::client INTERFACE cxx_std_20)
+  target_link_libraries(Bulkhead::client INTERFACE $<TARGET_OBJECTS:Bulkhead::bugs_disabled>)
+endif()

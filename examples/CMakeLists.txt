@@ -1,0 +1,8 @@
+# A project of its own, which builds against an installed libbulkhead-dev.
+cmake_minimum_required(VERSION 3.25)
+project(bulkhead_examples LANGUAGES CXX)
+
+find_package(Bulkhead 0.1 REQUIRED)
+
+add_executable(increment_counter increment_counter.cc)
+target_link_libraries(increment_counter PRIVATE Bulkhead::client)
