@@ -15,6 +15,15 @@ CRASH_PATTERN = re.compile(
     re.MULTILINE | re.IGNORECASE)
 
 
+def is_paused(pid: int) -> bool:
+    """The kernel's io_uring workers are left out, since they may wait for the disk."""
+    try:
+        stats = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except (FileNotFoundError, ProcessLookupError):  # A thread has just exited.
+        return False
+    return all(") T " in stat or "(iou-" in stat for stat in stats)
+
+
 @dataclass(frozen=True)
 class Process:
     """One entry of `dev status --json`."""
@@ -98,19 +107,24 @@ class Cluster:
     def get_process(self, name: str) -> Process:
         return {process.name: process for process in self.list_processes()}[name]
 
-    def send_signal(self, signal_number: int, *names: str) -> None:
+    def send_signal(self, signal_number: int, *names: str) -> list[int]:
+        """Returns the pids."""
+        signaled_pids = []
         pids = {process.name: process.pid for process in self.list_processes()}
         for name in names:
             if (pid := pids[name]) is None:
                 raise ProcessLookupError(f"{name} is not running")
             os.kill(pid, signal_number)
+            signaled_pids.append(pid)
+        return signaled_pids
 
     def kill_processes(self, *names: str) -> None:
         self.send_signal(signal.SIGKILL, *names)
         self.stop_processes(*names)  # Waits for the exit.
 
     def pause_processes(self, *names: str) -> None:
-        self.send_signal(signal.SIGSTOP, *names)
+        pids = self.send_signal(signal.SIGSTOP, *names)
+        wait_until(lambda: all(map(is_paused, pids)), f"{names} are paused", interval_seconds=0.001)
 
     def resume_processes(self, *names: str) -> None:
         self.send_signal(signal.SIGCONT, *names)

@@ -40,9 +40,10 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
 
     def start(directory: Path | None = None, **options: Any) -> Cluster:
         directory = directory or tmp_path / f"cluster-{next(numbers)}"
-        clusters.append(Cluster(directory, **({"zones": 1} | options)))
-        clusters[-1].start()
-        return clusters[-1]
+        cluster = Cluster(directory, **({"zones": 1} | options))
+        clusters.append(cluster)
+        cluster.start()
+        return cluster
 
     yield start
     destroy_clusters(clusters)

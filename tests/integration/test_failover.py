@@ -81,8 +81,8 @@ def test_qemu_img_compares_equal_after_the_primary_is_killed(cluster, tmp_path):
     image = tmp_path / "image.raw"
     image.write_bytes(generate_data(VOLUME_SIZE))
     # The rate limit keeps the conversion running during the kill.
-    with subprocess.Popen(
-            ["qemu-img", "convert", "-n", "-r", "32M", "-f", "raw", "-O", "raw", image, uri]) as job:
+    command = ["qemu-img", "convert", "-n", "-r", "32M", "-f", "raw", "-O", "raw", image, uri]
+    with subprocess.Popen(command) as job:
         handle = connect_nbd(uri)
         wait_until(lambda: any(read_range(handle, 4 * KIB)), "qemu-img has written")
         cluster.kill_processes(volume["primary"])
@@ -116,13 +116,13 @@ def test_paused_former_primary_serves_nothing_after_it_resumes(start_cluster):
     """A request from the former attachment waits in the socket of the paused former primary."""
     cluster = start_cluster(agents=2)
     volume, _, old_handle, data = create_full_volume(cluster)
-    cluster.pause_processes(volume["primary"])
-    stale_buffer = nbd.Buffer(4 * KIB)
-    stale_read = old_handle.aio_pread(stale_buffer, 0)
+    # With the mirror paused too, no failover can answer the requests before the agent is paused.
+    cluster.pause_processes(volume["primary"], volume["mirror"])
+    stale_read = old_handle.aio_pread(nbd.Buffer(4 * KIB), 0)
     stale_write = start_write(old_handle, b"\xee" * 4 * KIB, MIB)
-    # Long enough for the agent to send both, and shorter than the failover.
     assert not poll_command(old_handle, stale_read, timeout_seconds=0.1)
     cluster.pause_processes("agent-1")
+    cluster.resume_processes(volume["mirror"])
 
     cluster.cli.run("volume", "detach", "volume", "--force")
     new_cli = cluster.create_cli_for_agent("agent-2")

@@ -1,0 +1,146 @@
+"""A region configured from an inventory, and the Debian packages."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import ssl
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import (BINARY_DIRECTORY, MIB, REPOSITORY_ROOT, Cli, connect_nbd, generate_data,
+                     read_range, wait_until, write_range)
+from harness.api import Api
+
+NOBODY = 65534
+
+
+def write_inventory(path, network, zones="a"):
+    """Every machine is a loopback address, and keeps its state beside its configuration."""
+    path.write_text(f"""
+        api = ["{network}.1"]
+        agents = ["compute-1"]
+        state_directory = "state"
+        socket_directory = "{path.parent}/run"
+        server = {{data_path = "disk", capacity = "128MiB", bandwidth = "1Gbit"}}
+    """ + "".join(f"""
+        [zones.{zone}]
+        control = ["{network}.{tens}1", "{network}.{tens}2", "{network}.{tens}3"]
+        racks = {{first = ["{network}.{tens}1"], second = ["{network}.{tens}4"]}}
+    """ for tens, zone in enumerate(zones, start=1)))
+
+
+@contextlib.contextmanager
+def run_daemon(process):
+    """Uses the command line of the systemd unit."""
+    config_path = Path(process["config_path"])
+    command = [Cli().executable, process["role"], "--config", config_path]
+    if process["role"] == "etcd":
+        command = ["etcd", "--config-file", config_path.name]
+    with subprocess.Popen(command, cwd=config_path.parent) as daemon:
+        try:
+            yield daemon
+        finally:
+            daemon.kill()
+
+
+def read_certificates(directory):
+    return {path: path.read_text() for path in directory.glob("hosts/*/*/certificate.pem")}
+
+
+def test_generated_region_serves_volumes_and_reloads_certificates():
+    network = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="bulkhead-")))
+        write_inventory(directory / "inventory.toml", network)
+        options = ("--inventory", directory / "inventory.toml", "--dir", directory / "region")
+        region = Cli().run("region", "generate", *options)
+        daemons = {
+            process["role"]: stack.enter_context(run_daemon(process))
+            for process in region["processes"]}
+        cli = Cli(Path(region["client_config"]))
+        create = ("volume", "create", "db", "--zone", "a", "--size", "1M")
+        wait_until(lambda: cli.try_run(*create).returncode == 0, "the zone is ready", 60)
+        handle = connect_nbd(cli.run("volume", "attach", "db")["nbd_uri"])
+        write_range(handle, generate_data(MIB))
+        assert read_range(handle, MIB) == generate_data(MIB)
+
+        before = read_certificates(directory / "region")
+        Cli().run("region", "reissue", *options, "--host", f"{network}.1")
+        after = read_certificates(directory / "region")
+        [changed_path] = [path for path in before if before[path] != after[path]]
+        daemons["api"].send_signal(signal.SIGHUP)
+        wait_until(
+            lambda: ssl.get_server_certificate((f"{network}.1", 7443)) == after[changed_path],
+            "the API presents its new certificate")
+        assert cli.run("volume", "show", "db")["health"] == "healthy"
+
+
+def test_adding_a_zone_changes_only_the_regional_credentials(tmp_path):
+    options = ("--inventory", tmp_path / "inventory.toml", "--dir", tmp_path / "region")
+    write_inventory(tmp_path / "inventory.toml", "127.1.1")
+    assert "no certificate authorities" in Cli().run_failing("region", "reissue", *options)
+    Cli().run("region", "generate", *options)
+    before = read_certificates(tmp_path / "region")
+    Cli().run("region", "generate", *options)
+    assert read_certificates(tmp_path / "region") == before
+
+    write_inventory(tmp_path / "inventory.toml", "127.1.1", zones="ab")
+    Cli().run("region", "generate", *options)
+    after = read_certificates(tmp_path / "region")
+    assert {path.parent.name for path in before if before[path] != after[path]} == {"api", "agent"}
+    new_authority = (tmp_path / "region/pki/b.servers.crt").read_text()
+    assert new_authority in (tmp_path / "region/hosts/compute-1/agent/ca.pem").read_text()
+
+
+@pytest.mark.parametrize("old, new, cause", [
+    ('"198.51.100.12"', '"198.51.100.11"', "listed twice"),
+    ('"198.51.100.12"', '"../escape"', "not an IPv4 address or a DNS name"),
+    (', "198.51.100.3"', "", "3 IPv4 addresses"),
+    ("zones.b", "zones.B", "lowercase"),
+    ("shard_count", "shards", "unknown"),
+    ('"20%"', '"20"', "percentage or a rate"),
+])
+def test_bad_inventory_is_refused_before_any_file_is_written(tmp_path, old, new, cause):
+    example_path = REPOSITORY_ROOT / "deploy/inventory.toml"
+    Cli().run("region", "generate", "--inventory", example_path, "--dir", tmp_path / "example")
+    (tmp_path / "inventory.toml").write_text(example_path.read_text().replace(old, new))
+    assert cause in Cli().run_failing(
+        "region", "generate", "--inventory", tmp_path / "inventory.toml", "--dir", tmp_path / "new")
+    assert not (tmp_path / "new").exists()
+
+
+def test_packages_run_the_demo_without_root_and_build_the_example(shared_cluster, volume_name):
+    with tempfile.TemporaryDirectory(prefix="bulkhead-") as name:
+        root = Path(name)
+        root.chmod(0o755)
+        subprocess.run(
+            ["cpack", "--config", BINARY_DIRECTORY.parent / "CPackConfig.cmake", "-B", root],
+            check=True)
+        for package in root.glob("*.deb"):
+            subprocess.run(["dpkg", "--extract", package, root], check=True)
+        for path in ("lib/systemd/system/bulkhead@.service", "share/doc/bulkhead/docs/cli.md",
+                     "share/bash-completion/completions/bulkhead"):
+            assert (root / "usr" / path).stat().st_size > 0
+
+        user = {"user": NOBODY, "group": NOBODY, "extra_groups": []} if os.geteuid() == 0 else {}
+        output = subprocess.check_output(
+            [root / "usr/bin/bulkhead-demo"], cwd="/", text=True,
+            env={"PATH": f"{root}/usr/bin:/usr/bin:/bin"}, **user)
+        assert "match what was written" in output
+
+        subprocess.run(
+            ["cmake", "-G", "Ninja", "-S", root / "usr/share/doc/libbulkhead-dev/examples",
+             "-B", root / "build", f"-DCMAKE_PREFIX_PATH={root}/usr"], check=True)
+        subprocess.run(["cmake", "--build", root / "build"], check=True)
+        shared_cluster.create_volume(volume_name, MIB)
+        attachment = Api.load(shared_cluster.config_path).call(
+            "POST", f"/v1/zones/a/volumes/{volume_name}/attach", {"host": "example"})
+        (root / "attachment.json").write_text(json.dumps(attachment))
+        command = [root / "build/increment_counter", root / "attachment.json",
+                   shared_cluster.get_process("agent-1").config_path.parent]
+        assert [subprocess.check_output(command) for _ in range(2)] == [b"1\n", b"2\n"]
