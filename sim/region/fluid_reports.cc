@@ -8,7 +8,9 @@ namespace {
 
 using std::chrono::seconds;
 
-constexpr Duration kMinimumReportGap = std::chrono::milliseconds(5);
+// As in PeriodicSender, the gap between reports grows with the number of recent ones.
+constexpr Duration kGapPerRecentReport = std::chrono::microseconds(500);
+constexpr Duration kReportHistory = seconds(2);
 constexpr Duration kChangedInventoryInterval = seconds(1);
 // Less often than on real servers, and enough for write rates that never change.
 constexpr Duration kWrittenInventoryInterval = seconds(20);
@@ -33,8 +35,9 @@ void FluidZone::report_periodically(std::size_t server) {
 
 void FluidZone::request_report(std::size_t server) {
   if (std::exchange(servers_[server].is_report_scheduled, true)) return;
-  const Duration delay =
-      std::max(kMessageLatency, servers_[server].reported_at + kMinimumReportGap - now_);
+  const std::deque<Time>& times = servers_[server].report_times;
+  const Time due_at = times.empty() ? now_ : times.back() + kGapPerRecentReport * std::ssize(times);
+  const Duration delay = std::max(kMessageLatency, due_at - now_);
   schedule_event(delay, [this, server] {
     servers_[server].is_report_scheduled = false;
     if (servers_[server].is_up) send_report(server);
@@ -44,7 +47,8 @@ void FluidZone::request_report(std::size_t server) {
 void FluidZone::send_report(std::size_t server) {
   Server& state = servers_[server];
   pb::NodeReport& report = state.report;
-  state.reported_at = now_;
+  state.report_times.push_back(now_);
+  while (now_ - state.report_times.front() > kReportHistory) state.report_times.pop_front();
   report.set_provisioned_bytes(state.provisioned_bytes);
   if (std::exchange(state.is_degraded_list_outdated, false)) {
     report.clear_degraded_replicas();

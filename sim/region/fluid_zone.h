@@ -82,7 +82,7 @@ class FluidZone {
     bool is_degraded_list_outdated = false;
     bool is_inventory_outdated = true;
     bool is_report_scheduled = false;
-    Time reported_at;
+    std::deque<Time> report_times;
     Time inventory_at;
     std::optional<Time> confirmed_report_at;
     Time grants_expire_at;

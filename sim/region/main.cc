@@ -21,7 +21,7 @@ int run_program(int argument_count, char** arguments) {
   placement::Settings& settings = options.zone.settings;
   CLI::App app("Runs the recovery scheduler against a fluid model of one zone, and prints JSON.");
   app.footer("Example: bulkhead-region mass-loss --servers 6000 --volumes 1400000");
-  app.option_defaults()->always_capture_default();
+  app.option_defaults()->always_capture_default()->take_last();
   const CLI::Range fraction(0.001, 1.0);
   app.add_option("scenario", options.name, "server-failure, link-flap or mass-loss")->required();
   app.add_option("--seed", options.zone.seed);

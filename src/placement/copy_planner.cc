@@ -11,7 +11,9 @@ namespace bulkhead::placement {
 namespace {
 
 constexpr std::uint64_t kUnlimited = std::numeric_limits<std::uint64_t>::max();
-constexpr std::uint32_t kMaxCopiesPerNode = 16;
+constexpr std::uint32_t kMaxCopiesPerNode = 64;
+// A busy node reports about this often, so the rate of a shorter copy would be held unused.
+constexpr std::uint64_t kMaxCopiesPerSecond = 32;
 // A node with less than this part of its cap left starts no further copy.
 constexpr std::uint64_t kSaturationDivisor = 32;
 // At lower rates the allowance for one block per copy wastes more than 2% of the budget.
@@ -95,12 +97,15 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
       grant, is_probe ? std::max(kMinimumRate, limits_->node_caps[grant.source] / kProbeRateDivisor)
                       : get_requested_rate(task));
   if (grant.rate == 0) return WaitReason::kSourceBusy;
+  grant.base_rate = grant.rate;
 
   const bool is_finishing = assignment.is_cutting_over && assignment.remaining_bytes == 0;
   if (!is_finishing && !task.is_standby()) {
     ++outbound.copy_count;
     ++inbound.copy_count;
-    if (!is_probe) expandable_grants_.push_back(plan_.size());
+    const std::uint64_t useful_rate =
+        std::min(assignment.initial_bytes, kTiB) * kMaxCopiesPerSecond;
+    if (!is_probe) expandable_grants_.emplace_back(plan_.size(), useful_rate);
   }
   plan_.push_back(grant);
   pass_cost_ += 2;
@@ -119,7 +124,8 @@ void CopyPlanner::start_class(Priority priority) {
 
 // What a class leaves goes to its own copies, in order, before the next class is offered any.
 void CopyPlanner::finish_class() {
-  for (const std::size_t index : expandable_grants_) raise_grant(plan_[index], kUnlimited);
+  for (const auto& [index, useful_rate] : expandable_grants_)
+    raise_grant(plan_[index], useful_rate);
   expandable_grants_.clear();
 }
 

@@ -80,7 +80,8 @@ class CopyPlanner {
   std::vector<Load> outbound_loads_;
   std::vector<Load> inbound_loads_;
   std::vector<Grant> plan_;
-  std::vector<std::size_t> expandable_grants_;  // Of the current class, as indexes into plan_.
+  // Of the current class: an index into plan_, and the highest rate that the copy can use.
+  std::vector<std::pair<std::size_t, std::uint64_t>> expandable_grants_;
   std::size_t busy_selection_count_ = 0;
   std::uint64_t smallest_busy_size_ = 0;
 };

@@ -76,6 +76,12 @@ void GrantLedger::lower_rate(Entry& entry, std::uint64_t rate) {
 
 void GrantLedger::raise_rates(const BandwidthLimits& limits) {
   if (!std::exchange(can_raise_, false)) return;
+  // While lowered rates are still held, the first grant would otherwise take all that is free.
+  for (Grant base : pending_raises_) {
+    if (base.base_rate == 0) continue;
+    base.rate = base.base_rate;
+    raise_rate(base, limits);
+  }
   std::erase_if(pending_raises_, [&](const Grant& planned) { return raise_rate(planned, limits); });
 }
 
@@ -84,6 +90,7 @@ bool GrantLedger::raise_rate(const Grant& planned, const BandwidthLimits& limits
   Account& target = accounts_[planned.target];
   Entry* entry = find_entry(planned);
   const std::uint64_t old_rate = entry == nullptr ? 0 : entry->grant.rate;
+  if (old_rate >= planned.rate) return true;
   const std::uint64_t other_peak_rate = held_peak_rate_ - get_peak_rate(old_rate);
   const std::uint64_t rate = std::min(
       {planned.rate, get_rate_within(subtract_saturating(limits.zone_peak_rate, other_peak_rate)),

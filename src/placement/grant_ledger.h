@@ -31,6 +31,8 @@ struct Grant {
   NodeIndex replaced = 0;
   pb::CopyGrant::Purpose purpose = pb::CopyGrant::REMIRROR;
   std::uint64_t rate = 0;
+  // In a plan: the part of `rate` that comes before any other grant's remainder.
+  std::uint64_t base_rate = 0;
 };
 
 // Enforces the budget (P4), whatever the plan says. It accounts for every rate that a node may be

@@ -99,6 +99,7 @@ RC_GTEST_PROP(GrantLedgerProperty, NodesNeverSendFasterThanTheLimits, ()) {
                           .source = static_cast<NodeIndex>(id % kNodeCount),
                           .target = draw(kNodeCount),
                           .rate = kMinimumRate + draw(2 * kRate)});
+          plan.back().base_rate = draw(plan.back().rate);
         }
         ledger.set_plan(plan, [&](const Grant&) { return draw(2) == 0; });
         break;

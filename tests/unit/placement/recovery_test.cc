@@ -124,6 +124,14 @@ TEST_F(RecoveryTest, SmallVolumeOfOneSourceDoesNotWaitForLargeOne) {
   EXPECT_TRUE(zone.get_volume(large_id).degraded_at);
 }
 
+TEST_F(RecoveryTest, HundredsOfTinyCopiesPerSourceTakeUnderOneSecond) {
+  options_.server_count = 4;
+  auto& zone = create_zone();
+  create_volumes(1000, 256 * kKiB, kBusyRate);
+  zone.set_server_up(0, false);
+  EXPECT_TRUE(wait_until_healthy(FluidZone::kDetectionTime + seconds(1)));
+}
+
 TEST_F(RecoveryTest, QueueWaitsWithReasonAndDrainsWhenSpaceAppears) {
   options_.server_count = 3;
   auto& zone = create_zone();

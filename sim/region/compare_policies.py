@@ -1,0 +1,85 @@
+#!/usr/bin/python3
+"""Runs bulkhead-region over policy variants and prints the tables of journal/recovery-policy.md."""
+
+import argparse
+import json
+import statistics
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+NO_STANDBY = "--standby 0 --warm-up 5"
+STALLS = "stall_mean stall_p50 stall_p99 stall_max share_over_30s"
+
+
+@dataclass(frozen=True)
+class Comparison:
+    arguments: str
+    variants: list[str]
+    figures: str
+    seed_count: int = 1
+
+
+COMPARISONS = {
+    "order": Comparison(
+        f"mass-loss {NO_STANDBY}",
+        ["", "--shortest-first 0", "--writer-first 0", "--tenant-weight 0", "--tenant-weight 1",
+         "--aging-time 1000000"],
+        f"{STALLS} stall_over_optimal writers_queued_at_return budget_use_while_waiting"),
+    "hold-down": Comparison(
+        f"link-flap {NO_STANDBY}",
+        ["--correlated-hold-down 4", "--correlated-hold-down 15", ""],
+        "copied_bytes exposure_volume_seconds stall_mean max_copies_per_volume "
+        "budget_use_while_waiting"),
+    "peers": Comparison(
+        f"server-failure {NO_STANDBY}",
+        [f"--peer-limit {limit}" for limit in (4, 16, 32, 64, 128, 600)],
+        f"mean_peer_count {STALLS} stall_over_optimal exposure_volume_seconds", seed_count=8),
+    "standby": Comparison(
+        "server-failure --warm-up 1500",
+        [NO_STANDBY, "", "--standby-copy-time 20"],
+        f"standby_count quiet_budget_use {STALLS} write_share_over_30s", seed_count=4),
+    "standby-mass-loss": Comparison(
+        "mass-loss --warm-up 1500", ["", "--standby-copy-time 20"],
+        f"standby_count {STALLS} write_share_over_30s peak_budget_use"),
+    "scale": Comparison(
+        f"--servers 6000 --volumes 1400000 {NO_STANDBY}",
+        ["server-failure", "link-flap", "mass-loss --outage 200"],
+        f"writer_count {STALLS} peak_budget_use budget_use_while_waiting scheduler_cores"),
+}
+
+
+def run_variant(program: Path, arguments: str, seed: int) -> dict[str, float]:
+    """Raises CalledProcessError if the scenario violates a promise."""
+    output = subprocess.run([str(program), *arguments.split(), f"--seed={seed}"],
+                            stdout=subprocess.PIPE, check=True).stdout
+    figures: dict[str, float] = json.loads(output)
+    return figures
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("comparison", choices=COMPARISONS)
+    parser.add_argument("--program", type=Path, default=Path("build/bin/bulkhead-region"))
+    parser.add_argument("--jobs", type=int, default=4)
+    options = parser.parse_args()
+    comparison = COMPARISONS[options.comparison]
+    names = comparison.figures.split()
+    with ThreadPoolExecutor(options.jobs) as pool:
+        futures = {
+            variant: [
+                pool.submit(run_variant, options.program, f"{comparison.arguments} {variant}", seed)
+                for seed in range(1, comparison.seed_count + 1)]
+            for variant in comparison.variants}
+        print(f"`{comparison.arguments}`, mean of {comparison.seed_count} seeds\n")
+        print("| variant |", " | ".join(names), "|\n|---" + "|---" * len(names) + "|")
+        for variant, runs in futures.items():
+            means = [statistics.mean(run.result().get(name, float("nan")) for run in runs)
+                     for name in names]
+            print(f"| {variant or 'default'} |", " | ".join(f"{mean:.4g}" for mean in means), "|",
+                  flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,104 @@
+"""The placement service on a running cluster: the queue, drains, maintenance and standbys."""
+
+import time
+
+import pytest
+
+from harness import GIB, KIB, MIB, TenantLoad, connect_nbd, generate_data, wait_until, write_range
+from harness.api import Api
+
+
+def create_attached_volumes(cluster, count, size_bytes):
+    """Returns the attach replies."""
+    api = Api.load(cluster.config_path)
+    replies = []
+    for index in range(count):
+        body = {"name": f"volume-{index}", "size_bytes": size_bytes}
+        volume_id = api.call("POST", "/v1/zones/a/volumes", body)["id"]
+        replies.append(api.call("POST", f"/v1/volumes/{volume_id}/attach", {"host": "load"}))
+    return replies
+
+
+def get_members(cluster, index):
+    volume = cluster.get_volume(f"volume-{index}")
+    return volume["primary"], volume["mirror"]
+
+
+def stop_load(load):
+    """Returns the longest write stall in seconds."""
+    report = load.stop()
+    assert report["is_passed"]
+    print("longest write stall:", report["summary"]["max_write_stall_seconds"])
+    return report["summary"]["max_write_stall_seconds"]
+
+
+def test_small_copies_run_side_by_side(cluster):
+    volumes = create_attached_volumes(cluster, 400, MIB)
+    with TenantLoad(cluster, volumes, iops=2000, prefill="256KiB") as load:
+        cluster.kill_processes(get_members(cluster, 0)[0])
+        peak_count = 0
+
+        def is_recovered():
+            nonlocal peak_count
+            status = cluster.get_recovery_status()
+            peak_count = max(peak_count, status["active_count"])
+            return peak_count > 0 and status["active_count"] + status["queued_count"] == 0
+
+        wait_until(is_recovered, "the queue is empty", 60)
+        stop_load(load)
+    assert peak_count >= 16
+
+
+def test_drain_moves_every_replica_of_volumes_that_are_written(cluster):
+    volumes = create_attached_volumes(cluster, 12, 16 * MIB)
+    server = get_members(cluster, 0)[0]
+    with TenantLoad(cluster, volumes, iops=1000, prefill="16MiB") as load:
+        cluster.cli.run("server", "drain", server, "--zone", "a")
+        for index in range(len(volumes)):
+            cluster.wait_for_health(f"volume-{index}", excluded_server=server)
+        stop_load(load)
+
+
+def test_maintenance_hands_over_primaries_without_copying(cluster):
+    volumes = create_attached_volumes(cluster, 12, 16 * MIB)
+    server = get_members(cluster, 0)[0]
+    with TenantLoad(cluster, volumes, iops=1000, prefill="1MiB") as load:
+        cluster.cli.run("server", "maintenance", server, "--zone", "a")
+        wait_until(
+            lambda: all(get_members(cluster, index)[0] != server for index in range(len(volumes))),
+            f"{server} is the primary of no volume")
+        stop_load(load)
+    assert cluster.get_recovery_status()["copied_bytes_total"] == 0
+
+
+def test_budget_survives_the_loss_of_both_placement_processes(cluster):
+    cluster.set_budget("50MiB/s")
+    names = [process.name for process in cluster.list_processes("placement")]
+    cluster.kill_processes(*names)
+    cluster.start_processes(*names)
+    assert cluster.get_recovery_status()["budget_bytes_per_second"] == 50 * MIB
+
+
+@pytest.mark.parametrize("role", ["primary", "mirror"])
+def test_only_the_delta_moves_when_a_volume_has_a_standby(start_cluster, role):
+    # At this bandwidth a full copy takes longer than the threshold for a standby.
+    cluster = start_cluster(server_bandwidth="400MiB/s", recovery_budget="50%")
+    volume = cluster.create_volume("volume", GIB)
+    handle = connect_nbd(cluster.attach_volume("volume"))
+    data = generate_data(32 * MIB)
+    for offset in range(0, GIB, len(data)):
+        write_range(handle, data, offset)
+
+    def has_standby():
+        write_range(handle, data[:4 * KIB])
+        return cluster.get_recovery_status()["copied_bytes_total"] >= GIB
+
+    wait_until(has_standby, "the standby is complete", 90)
+    copied_bytes = cluster.get_recovery_status()["copied_bytes_total"]
+    started_at = time.monotonic()
+    cluster.kill_processes(volume[role])
+    write_range(handle, data[:4 * KIB])
+    print("write stall:", time.monotonic() - started_at)
+    cluster.wait_for_health("volume", excluded_server=volume[role])
+    wait_until(lambda: cluster.get_recovery_status()["active_count"] == 0, "the copy has ended")
+    assert cluster.get_recovery_status()["copied_bytes_total"] - copied_bytes < 64 * MIB
