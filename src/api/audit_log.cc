@@ -3,6 +3,7 @@
 #include <spdlog/async.h>
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "common/types.h"
@@ -41,7 +42,13 @@ Result<AuditLog> AuditLog::open(const std::optional<std::filesystem::path>& path
   return log;
 }
 
-void AuditLog::write_record(const std::string& record) { logger_->info("{}", record); }
+void AuditLog::write_record(const std::string& record) {
+  logger_->info("{}", record);
+  if (const std::uint64_t count = get_dropped_count(); count >= next_reported_dropped_count_) {
+    spdlog::error("the audit log has dropped {} records because its output is too slow", count);
+    next_reported_dropped_count_ = 2 * count;
+  }
+}
 
 std::uint64_t AuditLog::get_dropped_count() const { return writer_->overrun_counter(); }
 

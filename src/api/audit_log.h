@@ -31,6 +31,7 @@ class AuditLog {
  private:
   std::shared_ptr<spdlog::details::thread_pool> writer_;
   std::shared_ptr<spdlog::logger> logger_;
+  std::uint64_t next_reported_dropped_count_ = 1;
 };
 
 }  // namespace bulkhead

@@ -64,7 +64,8 @@ class Api:
     @classmethod
     def load(cls, config_path: Path, instance_index: int = 0) -> "Api":
         config = tomllib.loads(config_path.read_text())
-        return cls(config["api"][instance_index], config_path.parent / config["ca"], config["token"])
+        ca_path = config_path.parent / config["ca"]
+        return cls(config["api"][instance_index], ca_path, config["token"])
 
     def send(
         self, method: str, path: str, body: Any = None, headers: Mapping[str, str] | None = None

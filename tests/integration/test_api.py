@@ -1,5 +1,6 @@
 """The API's contract. `Api` validates every response against docs/openapi.yaml."""
 
+import json
 import os
 import re
 import subprocess
@@ -9,7 +10,7 @@ from typing import Any
 
 import pytest
 
-from harness import MIB, REPOSITORY_ROOT, Cluster
+from harness import BINARY_DIRECTORY, MIB, REPOSITORY_ROOT, Cluster, connect_nbd
 from harness.api import Api, load_openapi_document
 
 VOLUMES = "/v1/zones/a/volumes"
@@ -92,6 +93,32 @@ def test_second_tenant_cannot_reach_a_volume(operator: Api, tenant: Api, volume_
     assert create_volume(other, "private")["id"] != volume["id"]
     unchanged = tenant.call("GET", f"{VOLUMES}/private")
     assert (unchanged["size_bytes"], unchanged["attached_host"]) == (MIB, None)
+
+
+def test_server_refuses_another_tenants_attachment_secret(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.create_volume("private", MIB)
+    handle = connect_nbd(cluster.attach_volume("private"))
+    handle.pwrite(b"p" * MIB, 0)
+    operator = Api.load(cluster.config_path)
+    host = cluster.get_volume("private")["attached_host"]
+    private = operator.call("POST", f"{VOLUMES}/private/attach", {"host": host})
+    other = operator.create_tenant("other")
+    create_volume(other, "own")
+    own = other.call("POST", f"{VOLUMES}/own/attach", {"host": "h"})
+
+    def write_directly(attachment: Any) -> "subprocess.CompletedProcess[str]":
+        (tmp_path / "attachment.json").write_text(json.dumps(attachment))
+        return subprocess.run(
+            [BINARY_DIRECTORY / "bulkhead-load", "--volumes", tmp_path / "attachment.json",
+             "--tls-directory", cluster.get_process("agent-1").config_path.parent,
+             "--prefill", "1MiB", "--duration", "100ms", "--progress-timeout", "10s"],
+            capture_output=True, text=True, timeout=60)
+
+    assert write_directly(own).returncode == 0
+    private["config"]["attachment_secret"] = own["config"]["attachment_secret"]
+    refused = write_directly(private)
+    assert refused.returncode != 0 and "attachment" in refused.stdout + refused.stderr
+    assert handle.pread(MIB, 0) == b"p" * MIB
 
 
 def test_every_documented_operation_checks_the_token(tenant: Api) -> None:
