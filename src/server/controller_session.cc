@@ -5,6 +5,12 @@
 #include "protocol/timing.h"
 
 namespace bulkhead {
+namespace {
+
+// Every detach and handover waits for a heartbeat.
+constexpr double kHeartbeatStormRate = 150;
+
+}  // namespace
 
 ControllerSession::ControllerSession(Runtime& runtime, Network& network, LeaderOptions leader,
                                      Store& store, ReplicaTable& replicas, PeerLinks& peers,
@@ -17,7 +23,7 @@ ControllerSession::ControllerSession(Runtime& runtime, Network& network, LeaderO
       lease_(lease),
       description_(std::move(description)),
       handlers_(std::move(handlers)),
-      heartbeats_(runtime, kHeartbeatInterval,
+      heartbeats_(runtime, kHeartbeatInterval, kHeartbeatStormRate,
                   [this](std::uint64_t number) { send_heartbeat(number); }),
       link_(runtime, network, std::move(leader),
             {.on_connecting = [this] { send_registration(false); },

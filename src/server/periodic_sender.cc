@@ -6,9 +6,6 @@ namespace bulkhead {
 namespace {
 
 constexpr Duration kHistoryDuration = std::chrono::seconds(2);
-// The gap grows with the number of recent messages, so that a burst of news goes out at once and a
-// storm settles at about 30 messages a second.
-constexpr Duration kGapPerRecentMessage = std::chrono::microseconds(500);
 
 }  // namespace
 
@@ -21,7 +18,12 @@ void PeriodicSender::stop() {
 
 void PeriodicSender::send_soon() {
   if (!timer_.is_pending() || sending_times_.empty()) return;
-  const Time due_at = sending_times_.back() + kGapPerRecentMessage * std::ssize(sending_times_);
+  // The gap grows with the recent rate, so that a burst of news goes out at once and a storm
+  // settles at `storm_rate_`.
+  const double recent_rate =
+      static_cast<double>(sending_times_.size()) / to_seconds(kHistoryDuration);
+  const Time due_at =
+      sending_times_.back() + from_seconds(recent_rate / (storm_rate_ * storm_rate_));
   if (due_at < due_at_) schedule_message(due_at);
 }
 

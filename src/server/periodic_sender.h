@@ -11,10 +11,12 @@ namespace bulkhead {
 // news. It remembers the sending times, from which leases and grants are measured.
 class PeriodicSender {
  public:
-  PeriodicSender(Runtime& runtime, Duration interval,
+  // `storm_rate` is in messages per second.
+  PeriodicSender(Runtime& runtime, Duration interval, double storm_rate,
                  absl::AnyInvocable<void(std::uint64_t)> send_message)
       : runtime_(runtime),
         interval_(interval),
+        storm_rate_(storm_rate),
         send_message_(std::move(send_message)),
         timer_(runtime) {}
 
@@ -32,6 +34,7 @@ class PeriodicSender {
 
   Runtime& runtime_;
   Duration interval_;
+  double storm_rate_;
   absl::AnyInvocable<void(std::uint64_t)> send_message_;
   std::uint64_t last_number_ = 0;
   std::deque<Time> sending_times_;  // The last is that of last_number_.

@@ -5,6 +5,8 @@
 namespace bulkhead {
 namespace {
 
+constexpr double kReportStormRate = 32;
+
 // How often an inventory is sent if replicas have changed, and if they have only been written.
 constexpr Duration kChangedInventoryInterval = std::chrono::seconds(1);
 constexpr Duration kWrittenInventoryInterval = std::chrono::seconds(5);
@@ -22,7 +24,8 @@ PlacementSession::PlacementSession(Runtime& runtime, Network& network, LeaderOpt
       description_(std::move(description)),
       handlers_(std::move(handlers)),
       started_at_(runtime.get_time()),
-      reports_(runtime, kReportInterval, [this](std::uint64_t number) { send_report(number); }),
+      reports_(runtime, kReportInterval, kReportStormRate,
+               [this](std::uint64_t number) { send_report(number); }),
       link_(runtime, network, std::move(leader),
             {.on_connecting =
                  [this] {
