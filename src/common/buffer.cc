@@ -14,11 +14,11 @@ namespace {
 
 // malloc is fast for small unaligned sizes. For aligned or large ones it splits chunks or returns
 // pages to the kernel, so those are pooled, in four size classes per power of two.
-constexpr std::size_t kMaxPooledSize = 2 * kMiB;
+constexpr std::size_t kMaxPooledSize = 32 * kMiB;
 #ifdef __SANITIZE_ADDRESS__
 constexpr std::size_t kMaxPoolBytes = 0;  // Reuse would hide a use after free.
 #else
-constexpr std::size_t kMaxPoolBytes = 64 * kMiB;
+constexpr std::size_t kMaxPoolBytes = 128 * kMiB;
 #endif
 
 constexpr std::size_t get_class_shift(std::size_t block_count) {
