@@ -58,6 +58,7 @@ void play_script(FieldReader script) {
 }  // namespace
 }  // namespace bulkhead::nbd
 
+// NOLINTNEXTLINE(readability-identifier-naming): libFuzzer sets the name.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   spdlog::set_level(spdlog::level::off);
   bulkhead::nbd::play_script(

@@ -16,8 +16,7 @@ VOLUME_SIZE = 128 * MIB
 
 
 def run_tool(*arguments):
-    return subprocess.run(
-        list(map(str, arguments)), check=True, stdout=subprocess.PIPE, text=True, timeout=120).stdout
+    return subprocess.check_output(list(map(str, arguments)), text=True, timeout=120)
 
 
 @pytest.fixture

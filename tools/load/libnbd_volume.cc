@@ -72,7 +72,7 @@ class LibnbdVolume final : public AttachedVolume {
                                            : make_system_error(error_number, "NBD request failed"));
       });
     };
-    return {record_result, std::make_unique<Command>(loop_, std::move(on_done)).release(),
+    return {record_result, std::make_unique<Command>(Command{loop_, std::move(on_done)}).release(),
             post_result};
   }
 
