@@ -33,7 +33,8 @@ class FailStopDisk {
   void write(std::uint64_t offset, std::vector<Buffer> buffers, Disk::Durability durability,
              Function on_success) {
     if (has_failed_) return;
-    disk_.write(offset, std::move(buffers), durability, require_success(std::move(on_success)));
+    Disk::Completion completion = require_success(std::move(on_success));
+    disk_.write(offset, std::move(buffers), durability, std::move(completion));
   }
 
   template <typename Function>
