@@ -15,8 +15,8 @@
 #include <vector>
 
 #include "common/check.h"
-#include "engine.h"
 #include "io/file_disk.h"
+#include "storage/store.h"
 
 namespace bulkhead {
 namespace {
@@ -51,7 +51,6 @@ struct Options {
   int store_count = 4;
   std::uint64_t volume_mib = 2048;
   double seconds = 5;
-  bool is_copy_on_write = false;
 };
 
 struct Measurement {
@@ -59,39 +58,6 @@ struct Measurement {
   Duration elapsed{};
   Duration user_time{};
   Duration system_time{};
-};
-
-class StoreEngine final : public Engine {
- public:
-  StoreEngine(EventLoop& loop, Disk& disk, std::uint64_t capacity, std::uint64_t size) {
-    const auto on_failure = [](const Status& status) {
-      BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
-    };
-    Store::open(loop, disk, {.capacity = capacity, .on_failure = on_failure}, [&](auto store) {
-      store_ = std::move(store).value();
-      loop.stop();
-    });
-    loop.run();
-    if (store_->find_replica(kVolume) == nullptr) {
-      BULKHEAD_CHECK(store_->create_replica(kVolume, size, "").ok());
-    }
-  }
-
-  void write_durably(std::uint64_t offset, Buffer data, Callback completion) override {
-    store_->write(kVolume, offset, std::move(data), {});
-    store_->flush([this, sequence = store_->find_replica(kVolume)->last_sequence,
-                   completion = std::move(completion)]() mutable {
-      store_->commit(kVolume, sequence);
-      completion();
-    });
-  }
-
-  void read(ByteRange range, absl::AnyInvocable<void(ReadResult)> completion) override {
-    store_->read(kVolume, range, std::move(completion));
-  }
-
- private:
-  std::unique_ptr<Store> store_;
 };
 
 std::pair<Duration, Duration> get_thread_times() {
@@ -117,9 +83,8 @@ class Client {
     disk_ = open_file_disk(*loop_, {path, Store::compute_disk_size(capacity_)}).value();
     std::filesystem::remove(path);
     overwrite_disk();
-    engine_ = options.is_copy_on_write
-                  ? create_copy_on_write_engine(*loop_, *disk_, capacity_, size_)
-                  : std::make_unique<StoreEngine>(*loop_, *disk_, capacity_, size_);
+    open_store();
+    BULKHEAD_CHECK(store_->create_replica(kVolume, size_, "").ok());
     run_job(kJobs.at("write-1m"), std::chrono::hours(1), size_ / kMiB);
   }
 
@@ -143,14 +108,25 @@ class Client {
   }
 
   Duration measure_restart() {
-    engine_.reset();
+    store_.reset();
     pause(std::chrono::milliseconds(100));
     const Time start = loop_->get_time();
-    engine_ = std::make_unique<StoreEngine>(*loop_, *disk_, capacity_, size_);
+    open_store();
     return loop_->get_time() - start;
   }
 
  private:
+  void open_store() {
+    const auto on_failure = [](const Status& status) {
+      BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
+    };
+    Store::open(*loop_, *disk_, {.capacity = capacity_, .on_failure = on_failure}, [&](auto store) {
+      store_ = std::move(store).value();
+      loop_->stop();
+    });
+    loop_->run();
+  }
+
   // A file system's first write to a block is slower than in the steady state.
   void overwrite_disk() {
     const Buffer zeros = Buffer::allocate_zeroed(8 * kMiB);
@@ -181,10 +157,14 @@ class Client {
       for (std::uint64_t block = offset; block < offset + job_.io_size; block += kBlockSize) {
         std::memcpy(data.data() + (block - offset), &block, sizeof(block));
       }
-      engine_->write_durably(offset, std::move(data), [this, now] { finish_request(now); });
+      store_->write(kVolume, offset, std::move(data), {});
+      store_->flush([this, now, sequence = store_->find_replica(kVolume)->last_sequence] {
+        store_->commit(kVolume, sequence);
+        finish_request(now);
+      });
       return;
     }
-    engine_->read({offset, job_.io_size}, [this, now, offset](const ReadResult& result) {
+    store_->read(kVolume, {offset, job_.io_size}, [this, now, offset](const ReadResult& result) {
       BULKHEAD_CHECK(result.bad_blocks.empty() &&
                          std::memcmp(result.data.data(), &offset, sizeof(offset)) == 0,
                      "wrong data at offset {}", offset);
@@ -205,7 +185,7 @@ class Client {
   Buffer content_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Disk> disk_;
-  std::unique_ptr<Engine> engine_;
+  std::unique_ptr<Store> store_;
   Job job_;
   Time deadline_;
   std::uint64_t remaining_count_ = 0;
@@ -251,8 +231,8 @@ void run_benchmark(const Options& options) {
       barrier.arrive_and_wait();
       if (index == 0) print_row(name, measurements);
     }
-    if (options.is_copy_on_write) return client.pause(std::chrono::milliseconds(500));
     if (index == 0) fmt::print("restart: {} ms\n", to_milliseconds(client.measure_restart()));
+    barrier.arrive_and_wait();  // Deleting the files keeps the disk busy.
   };
   std::vector<std::jthread> threads;
   threads.reserve(options.store_count);
@@ -273,7 +253,6 @@ int main(int argc, char** argv) try {
   app.add_option("--stores", options.store_count)->check(CLI::Range(1, 64));
   app.add_option("--volume-mib", options.volume_mib)->check(CLI::Range(16, 1 << 24));
   app.add_option("--seconds", options.seconds, "For each job")->check(CLI::PositiveNumber);
-  app.add_flag("--copy-on-write", options.is_copy_on_write, "Measure the prototype layout");
   CLI11_PARSE(app, argc, argv);
   bulkhead::run_benchmark(options);
   return 0;
