@@ -83,7 +83,8 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   if (!task.assignment) {
     if (const auto reason = assign_task(task, now)) return reason;
   }
-  const Assignment& assignment = *task.assignment;
+  Assignment& assignment = *task.assignment;
+  assignment.purpose = get_purpose(task);
   Load& outbound = outbound_loads_[assignment.source];
   Load& inbound = inbound_loads_[assignment.target];
   if (!assignment.is_cutting_over) {
@@ -91,7 +92,7 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
     if (is_saturated(assignment.target, inbound)) return WaitReason::kTargetBusy;
   }
   Grant grant{task.volume_id, assignment.source, assignment.target, assignment.replaced,
-              get_purpose(task)};
+              assignment.purpose};
   const bool is_probe = is_likely_to_fail(assignment);
   raise_grant(
       grant, is_probe ? std::max(kMinimumRate, limits_->node_caps[grant.source] / kProbeRateDivisor)
@@ -103,8 +104,10 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   if (!is_finishing && !task.is_standby()) {
     ++outbound.copy_count;
     ++inbound.copy_count;
+    // A move must also outrun the volume's writers.
     const std::uint64_t useful_rate =
-        std::min(assignment.initial_bytes, kTiB) * kMaxCopiesPerSecond;
+        task.is_degraded() ? std::min(assignment.initial_bytes, kTiB) * kMaxCopiesPerSecond
+                           : kUnlimited;
     if (!is_probe) expandable_grants_.emplace_back(plan_.size(), useful_rate);
   }
   plan_.push_back(grant);

@@ -6,30 +6,6 @@
 #include "placement/saturating.h"
 
 namespace bulkhead::placement {
-namespace {
-
-// A node's bucket holds 10 ms of its rate, and its clock may be 1% fast: 1/50 in all. It also
-// holds the price of one message, which is 20 ms of the rate or one block with its framing.
-constexpr std::uint64_t kAllowanceDivisor = 50;
-constexpr std::uint64_t kSmallestMessageSize = kBlockSize + 512;
-
-}  // namespace
-
-std::uint64_t get_peak_rate(std::uint64_t rate) {
-  if (rate == 0) return 0;
-  const std::uint64_t allowance = rate / kAllowanceDivisor;
-  return rate + allowance + std::max(allowance, kSmallestMessageSize);
-}
-
-std::uint64_t get_rate_within(std::uint64_t peak_rate) {
-  // Inverts rate + allowance_count * (rate / kAllowanceDivisor).
-  const auto remove_allowances = [](std::uint64_t total, std::uint64_t allowance_count) {
-    const std::uint64_t step = kAllowanceDivisor + allowance_count;
-    return total / step * kAllowanceDivisor + std::min(total % step, kAllowanceDivisor - 1);
-  };
-  return std::min(remove_allowances(subtract_saturating(peak_rate, kSmallestMessageSize), 1),
-                  remove_allowances(peak_rate, 2));
-}
 
 void GrantLedger::set_plan(std::vector<Grant> plan,
                            absl::FunctionRef<bool(const Grant&)> should_pause) {

@@ -7,17 +7,10 @@
 #include <vector>
 
 #include "placement/policy.h"
+#include "placement/rates.h"
 #include "protocol/recovery.pb.h"
 
 namespace bulkhead::placement {
-
-// The most that a copy at `rate` puts on the wire in any second, bursts and clock drift included.
-std::uint64_t get_peak_rate(std::uint64_t rate);
-// The highest rate whose peak rate is at most `peak_rate`.
-std::uint64_t get_rate_within(std::uint64_t peak_rate);
-
-// No copy is granted less: it would take longer than a grant's term to send one block.
-inline constexpr std::uint64_t kMinimumRate = 4 * kKiB;
 
 struct BandwidthLimits {
   std::uint64_t zone_peak_rate = 0;      // For the sum of all peak rates.

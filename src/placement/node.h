@@ -69,6 +69,7 @@ struct Node {
   bool is_registered = false;  // It has a current record in etcd.
 
   bool is_reporting = false;
+  bool has_exited = false;  // It closed its connection, which a link failure does not do.
   std::optional<Time> reported_at;
   std::optional<Time> started_at;
   std::optional<Time> resigned_at;

@@ -33,10 +33,6 @@ Policy make_naive(Policy policy) {
   return policy;
 }
 
-std::uint64_t scale_rate(std::uint64_t rate, double factor) {
-  return static_cast<std::uint64_t>(static_cast<double>(rate) * factor);
-}
-
 }  // namespace
 
 Scheduler::Scheduler(const Policy& policy, std::uint64_t seed, Time elected_at)
@@ -105,6 +101,11 @@ void Scheduler::count_bytes(NodeIndex index, const pb::NodeReport& report) {
 void Scheduler::handle_disconnect(NodeIndex index, Time now) {
   Node& node = zone_.get_node(index);
   if (!node.is_reporting) return;
+  node.has_exited = true;
+  forget_reports(node, now);
+}
+
+void Scheduler::forget_reports(Node& node, Time now) {
   zone_.mark_silent(node, now);
   tracker_.remove_reports(node, now);
 }
@@ -156,7 +157,7 @@ void Scheduler::check_nodes(Time now) {
   next_check_at_ = now + kCheckInterval;
   for (const Node& node : zone_.get_nodes()) {
     if (node.is_reporting && now - *node.reported_at > kSilenceTimeout) {
-      handle_disconnect(node.index, now);
+      forget_reports(zone_.get_node(node.index), now);
     }
   }
   zone_.refresh_health(now);
@@ -206,9 +207,8 @@ void Scheduler::plan_background_moves(Time now) {
 void Scheduler::update_limits() {
   are_limits_outdated_ = false;
   is_plan_outdated_ = true;
-  // Each node's rejoin bucket has its own burst, and a node that is down may yet be sending.
-  const std::uint64_t rejoin_peak_rate = get_peak_rate(get_rejoin_share());
-  limits_.zone_peak_rate = get_budget() - std::min(get_budget(), rejoin_peak_rate);
+  // A node that seems down keeps its rejoin share: it may yet be sending.
+  limits_.zone_peak_rate = get_budget() - get_rejoin_share();
   if (settings_.is_paused) limits_.zone_peak_rate = 0;
   if (is_naive_) limits_.zone_peak_rate = kNaiveBudget;
   if (grants_start_at_) limits_.zone_peak_rate = 0;
@@ -218,10 +218,6 @@ void Scheduler::update_limits() {
     limits_.node_caps.push_back(scale_rate(node.description.bandwidth_bytes_per_second(),
                                            is_naive_ ? 1 : settings_.server_cap));
   }
-}
-
-std::uint64_t Scheduler::get_rejoin_share() const {
-  return scale_rate(zone_.get_bandwidth(), kRejoinShare);
 }
 
 std::uint64_t Scheduler::get_budget() const {

@@ -53,12 +53,13 @@ class Scheduler {
   [[nodiscard]] const BandwidthLimits& get_limits() const { return limits_; }
   // In bytes per second. The budget is never below the rejoin share, which it includes.
   [[nodiscard]] std::uint64_t get_budget() const;
-  [[nodiscard]] std::uint64_t get_rejoin_share() const;
+  [[nodiscard]] std::uint64_t get_rejoin_share() const { return zone_.get_rejoin_peak_rate(); }
   [[nodiscard]] bool is_waiting_for_old_grants() const { return grants_start_at_.has_value(); }
 
  private:
   void update_limits();
   void count_bytes(NodeIndex index, const pb::NodeReport& report);
+  void forget_reports(Node& node, Time now);
   void check_nodes(Time now);
   void plan_moves(Time now);
   void plan_background_moves(Time now);

@@ -66,6 +66,7 @@ struct Assignment {
   std::uint64_t initial_bytes = 0;
   std::uint64_t remaining_bytes = 0;
   bool is_cutting_over = false;
+  pb::CopyGrant::Purpose purpose = pb::CopyGrant::REMIRROR;  // Of the last planned grant.
 };
 
 // A pair of nodes between which a copy has just failed.

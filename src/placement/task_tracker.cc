@@ -103,7 +103,7 @@ void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& re
     task.retry_at = now;
     survivor = &task.survivors.emplace_back(Survivor{.node = node.index, .peer = peer.index});
     ++peer.missed_replica_count;
-    limiter_.observe_members(task.volume_id, node.index, peer.index);
+    observe_members(task.volume_id, node.index, peer.index);
     has_changed = true;
   }
   survivor->epoch = replica.epoch();
@@ -237,7 +237,7 @@ bool TaskTracker::add_move(const Replica& replica, const Move& move, Time now) {
   task.stored_bytes = replica.stored_bytes;
   task.degraded_at = now;
   task.move = move;
-  limiter_.observe_members(task.volume_id, move.source, move.replaced);
+  observe_members(task.volume_id, move.source, move.replaced);
   update_task(task, now);
   return true;
 }
@@ -253,7 +253,6 @@ void TaskTracker::assign_copy(Task& task, const Assignment& assignment, Time now
   if (target.find_candidate(task.volume_id) == nullptr) {
     zone_.reserve_space(target, task.volume_id, task.size_bytes, now);
   }
-  if (!task.is_standby()) limiter_.record_attempt(task.volume_id, target.index, false, now);
 }
 
 void TaskTracker::clear_assignment(Task& task, Time now) {
@@ -264,9 +263,24 @@ void TaskTracker::clear_assignment(Task& task, Time now) {
   if (task.is_excluded(assignment.source, assignment.target, now)) {
     zone_.release_space(zone_.get_node(assignment.target), task.volume_id);
   }
-  if (task.is_standby()) return;
-  limiter_.record_attempt(task.volume_id, assignment.target,
-                          assignment.remaining_bytes < assignment.initial_bytes / 2, now);
+  record_attempt(task, assignment, now);
+}
+
+void TaskTracker::record_attempt(const Task& task, const Assignment& assignment, Time now) {
+  if (assignment.purpose == pb::CopyGrant::STANDBY) return;
+  (assignment.purpose == pb::CopyGrant::MOVE ? move_limiter_ : remirror_limiter_)
+      .record_attempt(task.volume_id, assignment.target,
+                      assignment.remaining_bytes < assignment.initial_bytes / 2, now);
+}
+
+void TaskTracker::observe_members(VolumeId volume_id, NodeIndex member, NodeIndex other_member) {
+  remirror_limiter_.observe_members(volume_id, member, other_member);
+  move_limiter_.observe_members(volume_id, member, other_member);
+}
+
+void TaskTracker::remove_expired_history(Time now) {
+  remirror_limiter_.remove_expired(now);
+  move_limiter_.remove_expired(now);
 }
 
 void TaskTracker::update_task(Task& task, Time now) {
@@ -324,8 +338,9 @@ TaskTracker::Delay TaskTracker::get_delay(const Task& task, Priority priority, T
   if (priority == Priority::kPrioritized) return delay;
 
   if (policy_.is_migration_limited) {
+    const MigrationLimiter& limiter = task.is_degraded() ? remirror_limiter_ : move_limiter_;
     extend_delay(WaitReason::kMigrationLimit,
-                 limiter_.get_earliest_start(task.volume_id, can_peer_return(task, now), now));
+                 limiter.get_earliest_start(task.volume_id, can_peer_return(task, now), now));
   }
   if (!task.is_degraded() || std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) {
     return delay;
@@ -355,8 +370,8 @@ bool TaskTracker::can_peer_return(const Task& task, Time now) const {
   if (!task.is_degraded()) return is_background(task.move->priority);
   if (std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) return false;
   const Node& peer = zone_.get_node(task.survivors.front().peer);
-  return peer.is_reporting ||
-         (peer.is_flapping && peer.reported_at && now - *peer.reported_at < kLongestFlap);
+  return peer.is_reporting || (peer.is_flapping && !peer.has_exited && peer.reported_at &&
+                               now - *peer.reported_at < kLongestFlap);
 }
 
 // Grows with the queue, so that rechecks take a bounded share of the processor.

@@ -32,7 +32,7 @@ class TaskTracker {
   // Blocks a ready task that cannot start for `reason`, and tries it again later.
   void defer_task(Task& task, WaitReason reason, Time now);
   void wake_tasks(Time now);
-  void remove_expired_history(Time now) { limiter_.remove_expired(now); }
+  void remove_expired_history(Time now);
 
   // Whether anything that the plan depends on has changed since the previous call.
   bool take_change() { return std::exchange(has_changed_, false); }
@@ -65,6 +65,9 @@ class TaskTracker {
   void handle_copy_failure(Task& task, pb::CopyReport::State state, Time now);
   void handle_copy_end(Task& task, Time now);
 
+  void record_attempt(const Task& task, const Assignment& assignment, Time now);
+  void observe_members(VolumeId volume_id, NodeIndex member, NodeIndex other_member);
+
   [[nodiscard]] Priority get_priority(const Task& task) const;
   [[nodiscard]] Delay get_delay(const Task& task, Priority priority, Time now) const;
   [[nodiscard]] Duration get_hold_down(const Task& task) const;
@@ -76,7 +79,9 @@ class TaskTracker {
   const GrantLedger& ledger_;
   const Policy& policy_;
   const Settings& settings_;
-  MigrationLimiter limiter_;
+  // Separate, so that a drain or a rebalancing never delays a later recovery.
+  MigrationLimiter remirror_limiter_;
+  MigrationLimiter move_limiter_;
   std::vector<LastReport> last_reports_;  // By NodeIndex.
   bool has_changed_ = false;
 };

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "placement/rates.h"
+#include "protocol/timing.h"
+
 namespace bulkhead::placement {
 namespace {
 
@@ -56,12 +59,14 @@ Node& ZoneMap::describe_node(const pb::NodeDescription& description) {
 
 void ZoneMap::set_registered_nodes(std::span<const pb::NodeDescription> descriptions) {
   for (Node& node : nodes_) node.is_registered = false;
-  bandwidth_ = 0;
+  bandwidth_ = rejoin_peak_rate_ = 0;
   for (const pb::NodeDescription& description : descriptions) {
     Node& node = intern_node(description.member().node_id());
     if (!node.is_reporting) describe_node(description);
     node.is_registered = true;
     bandwidth_ += description.bandwidth_bytes_per_second();
+    rejoin_peak_rate_ +=
+        get_peak_rate(scale_rate(description.bandwidth_bytes_per_second(), kRejoinShare));
   }
   for (const Node& node : nodes_) index_space(node);
 }
@@ -76,6 +81,7 @@ void ZoneMap::set_server_modes(const std::map<std::string, ServerMode>& modes) {
 
 void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
   node.is_reporting = true;
+  node.has_exited = false;
   if (report.has_uptime_ms()) node.started_at = now - to_duration(report.uptime_ms());
   if (!report.is_resigning()) {
     node.resigned_at.reset();
@@ -154,6 +160,8 @@ void ZoneMap::mark_silent(Node& node, Time now) {
   node.is_reporting = false;
   node.resigned_at.reset();
   node.slow_nodes.clear();
+  node.is_slow = false;
+  slow_until_.erase(node.index);
   set_unreachable_nodes(node, {}, now);
   derive_health(node, now);
   index_space(node);

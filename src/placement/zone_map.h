@@ -76,6 +76,8 @@ class ZoneMap {
 
   // Of all registered nodes, up or not.
   [[nodiscard]] std::uint64_t get_bandwidth() const { return bandwidth_; }
+  // The most that rejoins and repairs, which need no grant, send in any second.
+  [[nodiscard]] std::uint64_t get_rejoin_peak_rate() const { return rejoin_peak_rate_; }
   [[nodiscard]] bool are_all_nodes_reporting() const;
   // Whether volumes miss replicas on so many servers that the cause is probably shared.
   [[nodiscard]] bool is_failure_correlated() const { return is_failure_correlated_; }
@@ -110,6 +112,7 @@ class ZoneMap {
   std::uint64_t free_bytes_ = 0;
   std::uint64_t capacity_bytes_ = 0;
   std::uint64_t bandwidth_ = 0;
+  std::uint64_t rejoin_peak_rate_ = 0;
   bool is_failure_correlated_ = false;
 };
 

@@ -49,6 +49,18 @@ TEST_F(MovesTest, DrainEmptiesServerAndShowsProgress) {
   EXPECT_EQ(zone.get_exposure_seconds(), 0);
 }
 
+TEST_F(MovesTest, EarlierMovesDoNotDelayRecovery) {
+  auto& zone = create_zone();
+  const VolumeId id = create_volumes(1, kMiB, kBusyRate);
+  for (int i = 0; i < 2; ++i) {
+    set_mode(get_mirror(id), pb::SetServerMode::DRAINING);
+    zone.run_for(seconds(10));
+  }
+  ASSERT_EQ(zone.get_volume(id).cutover_count, 2);
+  zone.set_link_up(get_mirror(id), false);
+  EXPECT_TRUE(wait_until_healthy(seconds(3)));
+}
+
 TEST_F(MovesTest, CancelledDrainLeavesNoCandidate) {
   auto& zone = create_zone();
   create_volumes(120, 2 * kGiB);
