@@ -27,6 +27,7 @@ struct NodeOptions {
   std::string recovery_address;
   std::uint64_t bandwidth_bytes_per_second = 0;
   std::uint64_t mtu = 1500;
+  std::uint64_t log_size_limit = kMaxLogSize;  // Used only if the disk is blank.
   std::vector<std::string> controllers;
   std::vector<std::string> placements;
   Scrubber::Options scrub;

@@ -12,7 +12,6 @@ namespace {
 
 // A segment holds at least the largest mutation and the record that ends a generation.
 constexpr std::uint64_t kMinSegmentSize = kMaxIoSize + 4 * kBlockSize;
-constexpr std::uint64_t kMaxSegmentSize = 16 * kMiB;
 
 constexpr std::uint64_t divide_rounding_up(std::uint64_t value, std::uint64_t divisor) {
   return round_up(value, divisor) / divisor;
@@ -38,13 +37,16 @@ bool is_all_zeros(std::string_view bytes) {
          (bytes[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
 }
 
-Geometry Geometry::compute(std::uint64_t capacity) {
+Geometry Geometry::compute(std::uint64_t capacity, std::uint64_t log_size_limit) {
+  const std::uint64_t max_segment_size =
+      std::max(kMinSegmentSize,
+               round_down(std::min(log_size_limit, kMaxLogSize) / kSegmentCount, kBlockSize));
   const std::uint64_t catalog_size = std::clamp(capacity / 256, kMiB, 64 * kMiB);
   const std::uint64_t page_directories_size = capacity / (512 * kKiB);
   return {
       .capacity = capacity,
       .segment_size =
-          std::clamp(round_up(capacity / 128, kBlockSize), kMinSegmentSize, kMaxSegmentSize),
+          std::clamp(round_up(capacity / 128, kBlockSize), kMinSegmentSize, max_segment_size),
       .snapshot_area_size = round_up(catalog_size + page_directories_size, kBlockSize),
       .spare_extent_count = std::clamp(capacity / 16, 2 * kMiB, 512 * kMiB) / kChunkSize,
   };

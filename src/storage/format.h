@@ -57,7 +57,7 @@ struct Geometry {
   std::uint64_t snapshot_area_size = 0;
   std::uint64_t spare_extent_count = 0;
 
-  static Geometry compute(std::uint64_t capacity);
+  static Geometry compute(std::uint64_t capacity, std::uint64_t log_size_limit = kMaxLogSize);
 
   [[nodiscard]] bool is_valid() const;
   [[nodiscard]] std::uint64_t get_row_count() const;

@@ -23,6 +23,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       : runtime_(runtime),
         disk_(disk),
         capacity_(options.capacity),
+        log_size_limit_(options.log_size_limit),
         is_read_only_(options.is_read_only),
         completion_(std::move(completion)) {}
 
@@ -89,7 +90,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     }
     const Superblock superblock{.node_id = std::max<NodeId>(runtime_.get_random(), 1),
                                 .log_salt = runtime_.get_random(),
-                                .geometry = Geometry::compute(capacity_)};
+                                .geometry = Geometry::compute(capacity_, log_size_limit_)};
     BULKHEAD_RETURN_IF_ERROR(check_disk_size(superblock.geometry.get_disk_size()));
     state_ = std::make_unique<StoreState>(superblock);
     return write_then(0, encode_superblock(superblock), &Recovery::finish);
@@ -180,6 +181,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Runtime& runtime_;
   Disk& disk_;
   std::uint64_t capacity_;
+  std::uint64_t log_size_limit_;
   bool is_read_only_;
   RecoveryCompletion completion_;
   std::unique_ptr<StoreState> state_;

@@ -304,7 +304,8 @@ std::uint64_t Store::compute_disk_size(std::uint64_t capacity) {
 void Store::open(Runtime& runtime, Disk& disk, StoreOptions options,
                  absl::AnyInvocable<void(Result<std::unique_ptr<Store>>)> completion) {
   const StoreOptions recovery_options{.capacity = options.capacity,
-                                      .is_read_only = options.is_read_only};
+                                      .is_read_only = options.is_read_only,
+                                      .log_size_limit = options.log_size_limit};
   storage::recover_state(
       runtime, disk, recovery_options,
       [&runtime, &disk, options = std::move(options), completion = std::move(completion)](

@@ -18,6 +18,8 @@ namespace bulkhead {
 inline constexpr std::uint64_t kChunkSize = 256 * kKiB;
 // The version of a chunk whose content corresponds to no known sequence number.
 inline constexpr Sequence kUnknownVersion = ~Sequence{0};
+// The write-ahead log of a large shard.
+inline constexpr std::uint64_t kMaxLogSize = 48 * kMiB;
 
 struct UncommittedWrite {
   Sequence sequence = 0;
@@ -56,6 +58,8 @@ struct StoreOptions {
   bool is_read_only = false;
   // The limit of the checksum cache, which covers 1,024 times as much data.
   std::uint64_t checksum_cache_size = 32 * kMiB;
+  // Used only when formatting. A smaller log saves space and costs more checkpoints.
+  std::uint64_t log_size_limit = kMaxLogSize;
 };
 
 // The replicas of one shard on one disk.
