@@ -14,7 +14,7 @@ TYPED_PYTHON_SOURCES = $(filter-out tests/integration/% %/conftest.py,\
 
 .NOTPARALLEL:
 .PHONY: bench build build-all demo test lint lint-python lint-format lint-tidy lint-type-names \
-        format package build-sanitize test-sanitize \
+        format package scenario build-sanitize test-sanitize \
         install-build-packages install-test-packages clean
 
 build: install-build-packages
@@ -27,6 +27,11 @@ build-all: install-test-packages
 
 demo: build
 	$(PYTHON) tools/demo/demo.py --bulkhead build/bin/bulkhead
+
+# For example: make scenario NAME=link-flap SIZE=stand-in OPTIONS='--seed 2'
+SIZE ?= small
+scenario: build-all
+	$(PYTHON) -m scenarios $(NAME) --size $(SIZE) $(OPTIONS)
 
 test: build-all
 	ctest --test-dir build -j $(JOBS) --output-on-failure

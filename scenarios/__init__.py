@@ -1,0 +1,7 @@
+"""Failure scenarios on real processes, checked from outside the daemons (docs/scenarios.md)."""
+
+import sys
+from pathlib import Path
+
+# The scenarios share the package `harness` with the integration tests.
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))

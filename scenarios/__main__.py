@@ -1,0 +1,71 @@
+"""Runs one scenario. Exits with 1 if a check is violated."""
+
+import argparse
+import logging
+import os
+import signal
+import sys
+import tempfile
+from dataclasses import replace
+from pathlib import Path
+
+from harness import REPOSITORY_ROOT
+from scenarios.faults import SCENARIOS
+from scenarios.faults.random_faults import RANDOM_FAULTS_SECONDS
+from scenarios.parameters import SIZES
+from scenarios.report import format_summary, write_result
+from scenarios.runner import run_scenario
+
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m scenarios", description=__doc__)
+    parser.add_argument("name", choices=SCENARIOS)
+    parser.add_argument("--size", choices=SIZES, default="small")
+    parser.add_argument("--seed", type=int, default=1, help="of the victims, faults and load")
+    parser.add_argument("--inject-bug", action="append", default=[], metavar="BUG",
+                        help="run the daemons of bulkhead-test with this bug, as a control")
+    parser.add_argument("--iops", type=int, help="replaces the size's tenant load")
+    duration = parser.add_mutually_exclusive_group()
+    duration.add_argument("--time-scale", type=float, help="multiplies the faults' full durations")
+    duration.add_argument("--seconds", type=float, help="the duration of random-faults")
+    parser.add_argument("--data-directory", type=Path, default=Path(tempfile.gettempdir()),
+                        help="holds the cluster during the run (default: %(default)s)")
+    parser.add_argument("--output-directory", type=Path, help="default: results/NAME-SIZE")
+    arguments = parser.parse_args()
+    if arguments.seconds is not None:
+        if arguments.name != "random-faults":
+            parser.error("--seconds applies only to random-faults; use --time-scale")
+        arguments.time_scale = arguments.seconds / RANDOM_FAULTS_SECONDS
+    if os.geteuid() != 0:
+        parser.error("network namespaces and nftables need root; run the command with sudo")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%H:%M:%S")
+    # Both unwind the stack, which removes the cluster.
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, signal.default_int_handler)
+
+    parameters = SCENARIOS[arguments.name].adjust_parameters(SIZES[arguments.size], arguments.size)
+    overrides = {name: getattr(arguments, name) for name in ("iops", "time_scale")}
+    parameters = replace(
+        parameters, **{name: value for name, value in overrides.items() if value is not None})
+    output_directory = arguments.output_directory or REPOSITORY_ROOT / "results" / "-".join(
+        [arguments.name, arguments.size, *arguments.inject_bug])
+    output_directory.mkdir(parents=True, exist_ok=True)
+    for name in ("result.json", "report.html"):
+        (output_directory / name).unlink(missing_ok=True)
+
+    result = run_scenario(arguments.name, arguments.size, parameters, arguments.seed,
+                          arguments.inject_bug, arguments.data_directory, output_directory)
+    write_result(result, output_directory)
+    print(format_summary(result))
+    print(f"{'Passed' if result.is_passed else 'FAILED'}: {output_directory / 'report.html'}")
+    return 0 if result.is_passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,22 @@
+from scenarios.faults.base import Scenario
+from scenarios.faults.gray_failure import GrayFailure
+from scenarios.faults.link_flap import LinkCut, LinkFlap
+from scenarios.faults.mass_loss import MassLoss
+from scenarios.faults.outages import ControlPlaneOutage, PowerBlip
+from scenarios.faults.placement_outage import PlacementOutage
+from scenarios.faults.random_faults import RandomFaults
+from scenarios.faults.server_failure import ServerFailure
+from scenarios.faults.sick_zone import SickZone
+
+SCENARIOS: dict[str, type[Scenario]] = {
+    "server-failure": ServerFailure,
+    "link-flap": LinkFlap,
+    "link-cut": LinkCut,
+    "mass-loss": MassLoss,
+    "placement-outage": PlacementOutage,
+    "sick-zone": SickZone,
+    "control-plane-outage": ControlPlaneOutage,
+    "power-blip": PowerBlip,
+    "gray-failure": GrayFailure,
+    "random-faults": RandomFaults,
+}

@@ -1,0 +1,62 @@
+import random
+from abc import ABC, abstractmethod
+from dataclasses import replace
+
+from harness import Process
+from scenarios.measures import compute_quantile
+from scenarios.parameters import MEGABYTE, REJOIN_SHARE, Parameters
+from scenarios.run import Run
+from scenarios.testbed import Testbed
+
+STORM_FRACTION = 0.3
+
+
+class Scenario(ABC):
+    """The runner calls the methods in the order of their definition."""
+
+    # Whether volumes with both members on `victims` are reported apart, as unavailable.
+    are_victims_unreadable = True
+    # Whether zones b and c take API calls throughout, for the check of P5.
+    has_api_probe = True
+
+    @classmethod
+    def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
+        return parameters
+
+    def __init__(self, testbed: Testbed, generator: random.Random) -> None:
+        """Volumes with a member on one of `victims` are the affected ones."""
+        self.victims = self.choose_victims(testbed.servers, generator)
+
+    def choose_victims(self, servers: list[Process], generator: random.Random) -> list[Process]:
+        return generator.sample(servers, round(STORM_FRACTION * len(servers)))
+
+    @abstractmethod
+    def inject_faults(self, run: Run) -> None:
+        """Runs under load, and ends every fault before it returns."""
+
+    @abstractmethod
+    def evaluate(self, run: Run) -> None:
+        """Adds the scenario's own checks, targets and measures, after the load has stopped."""
+
+
+def limit_bandwidth(parameters: Parameters, size: str) -> Parameters:
+    """Scales the bandwidth down with the stored bytes, so that the 20% budget limits the copies."""
+    if size == "full":
+        return parameters
+    return replace(parameters, server_bandwidth=MEGABYTE // 2 if size == "stand-in" else MEGABYTE)
+
+
+def limit_copy_rate(parameters: Parameters, size: str) -> Parameters:
+    """Scales down the copies' part of the budget, and leaves rejoin its share of 1 Gbit/s.
+
+    The stored bytes are a small fraction of real ones, but the writes in flight are not.
+    """
+    if size == "full":
+        return parameters
+    copy_share = 0.0001 if size == "stand-in" else 0.0005
+    return replace(
+        parameters, server_bandwidth=125 * MEGABYTE, budget_fraction=REJOIN_SHARE + copy_share)
+
+
+def find_maximum(values: list[float]) -> float | None:
+    return compute_quantile(values, 1)

@@ -1,0 +1,124 @@
+"""A server's link or disk is slow, lossy or hung, while the server still sends heartbeats."""
+
+import random
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+
+from harness import Process
+from scenarios.faults.base import Scenario
+from scenarios.measures import summarize_stalls
+from scenarios.run import Run
+from scenarios.testbed import Testbed
+
+IMPAIRMENT_KINDS = ("lossy link", "slow link", "hung disk")
+DETECTION_SECONDS = 10
+
+
+def run_command(*arguments: object) -> None:
+    subprocess.run([str(argument) for argument in arguments], check=True)
+
+
+@contextmanager
+def mount_own_file_system(testbed: Testbed, server: Process) -> Iterator[None]:
+    """Runs the server on a loop device, so that a freeze affects no other process."""
+    directory = server.data_directory
+    image_path, saved_directory = directory.with_suffix(".image"), directory.with_suffix(".saved")
+
+    def copy_disk(source: object, target: object) -> None:
+        run_command("cp", "--sparse=always", f"{source}/disk", f"{target}/disk")
+
+    testbed.cluster.stop_processes(server.name)
+    run_command("truncate", "--size", 2 * testbed.parameters.server_capacity, image_path)
+    run_command("mkfs.ext4", "-q", "-E", "lazy_itable_init=1,lazy_journal_init=1", image_path)
+    directory.rename(saved_directory)
+    directory.mkdir()
+    run_command("mount", "-o", "loop,noinit_itable", image_path, directory)
+    try:
+        copy_disk(saved_directory, directory)
+        testbed.start_processes([server])
+        yield
+        testbed.cluster.stop_processes(server.name)
+        copy_disk(directory, saved_directory)
+    finally:
+        run_command("umount", "--lazy", directory)
+    saved_directory.replace(directory)
+    testbed.start_processes([server])
+
+
+@contextmanager
+def impair_server(testbed: Testbed, server: Process, kind: str) -> Iterator[None]:
+    with ExitStack() as cleanup:
+        if kind == "lossy link":
+            testbed.firewall.set_lossy([server])
+            cleanup.callback(testbed.firewall.set_lossy, [])
+        elif kind == "slow link":
+            cleanup.enter_context(testbed.firewall.throttle_links([server], "1mbit", "300ms"))
+        else:
+            run_command("fsfreeze", "--freeze", server.data_directory)
+            cleanup.callback(run_command, "fsfreeze", "--unfreeze", server.data_directory)
+        yield
+
+
+@dataclass(frozen=True)
+class Impairment:
+    kind: str
+    server: Process
+    start: float
+    end: float
+    affected_ids: set[str]
+    # Those that still had a member on the server at the end.
+    remaining_ids: set[str]
+    limit_seconds: float
+
+
+class GrayFailure(Scenario):
+    are_victims_unreadable = False
+
+    def choose_victims(self, servers: list[Process], generator: random.Random) -> list[Process]:
+        return generator.sample(servers, len(IMPAIRMENT_KINDS))
+
+    def inject_faults(self, run: Run) -> None:
+        self.impairments = []
+        for server, kind in zip(self.victims, IMPAIRMENT_KINDS):
+            with ExitStack() as preparation:
+                if kind == "hung disk":
+                    preparation.enter_context(mount_own_file_system(run.testbed, server))
+                    run.wait_for_redundancy()
+                    time.sleep(1)
+                self.impairments.append(self._impair_server(run, server, kind))
+            run.wait_for_redundancy()
+
+    def _impair_server(self, run: Run, server: Process, kind: str) -> Impairment:
+        listing = run.testbed.list_volumes()
+        limit_seconds = DETECTION_SECONDS + 1.25 * run.compute_copy_floor(listing, server)
+        start = run.record_event(f"{server.name}: {kind}")
+        with impair_server(run.testbed, server, kind):
+            mark_index = run.add_mark()
+            time.sleep(limit_seconds + run.scale_duration(20, minimum_seconds=1))
+            last_listing = (run.record_write_gate(mark_index, [server]) if kind == "hung disk"
+                            else run.testbed.list_volumes())
+            end = time.monotonic()
+        return Impairment(kind, server, start, end, listing.find_volumes_on([server.name]),
+                          last_listing.find_volumes_on([server.name]), limit_seconds)
+
+    def evaluate(self, run: Run) -> None:
+        for impairment in self.impairments:
+            start, end = impairment.start, impairment.end
+            writer_ids = impairment.affected_ids & run.writer_ids
+            # The server is out of the write path once it delays no further write.
+            stall_ends = [
+                min(last, end) - start for volume_id in writer_ids
+                for first, last in run.volume_reports[volume_id]["write_stall"]["intervals"]
+                if start <= first < end]
+            run.result.add_target(f"{impairment.kind}: end of the last write stall, s",
+                                  max(stall_ends, default=0), "<=", impairment.limit_seconds)
+            down_names = {name for sample in run.monitor.zone if start <= sample.time <= end
+                          for name in sample.down_server_names}
+            run.result.add_target(f"{impairment.kind}: healthy servers declared failed",
+                                  len(down_names - {impairment.server.name}), "<=", 0)
+            run.result.measures[impairment.kind] = {
+                "write_stall": summarize_stalls(run.list_stalls(writer_ids, start, end)),
+                "writer_count_still_on_the_server": len(impairment.remaining_ids & writer_ids)}

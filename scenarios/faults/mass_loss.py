@@ -1,0 +1,100 @@
+"""30% of a zone's servers stay away until its spare space is used up. Then space appears."""
+
+import time
+from dataclasses import replace
+from itertools import pairwise
+
+from scenarios.faults.base import STORM_FRACTION, Scenario, limit_bandwidth
+from scenarios.measures import compute_counter_increase, compute_quantile
+from scenarios.parameters import Parameters
+from scenarios.run import RECOVERY_TIMEOUT_SECONDS, Run
+from scenarios.testbed import get_names, wait_for_api
+
+
+class MassLoss(Scenario):
+    @classmethod
+    def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
+        return replace(limit_bandwidth(parameters, size), writer_fraction=0.5,
+                       added_server_count=round(STORM_FRACTION * parameters.server_counts[0]))
+
+    def inject_faults(self, run: Run) -> None:
+        testbed = run.testbed
+        run.record_event(f"{len(self.victims)} servers killed")
+        testbed.kill_processes(self.victims)
+        mark_index = run.add_mark()
+        time.sleep(run.scale_duration(10, minimum_seconds=3))
+        self._replace_leader(run)
+
+        self._wait_for_no_copy(run, "no copy has space")
+        self.exhausted_at = run.record_event("no copy has space")
+        time.sleep(run.scale_duration(30, minimum_seconds=4))
+        run.record_write_gate(mark_index, self.victims)
+
+        self.added_at = run.record_event(f"{len(testbed.added_servers)} servers added")
+        testbed.start_processes(testbed.added_servers)
+        wait_for_api(lambda: testbed.api.get_recovery_status()["waiting_writer_count"] == 0,
+                     "no writer waits", RECOVERY_TIMEOUT_SECONDS)
+        self.drained_at = run.record_event("no writer waits")
+        # At the small size, the other volumes would wait out their hold-down of 60 s.
+        if run.parameters.time_scale >= 1:
+            self._wait_for_no_copy(run, "the queue is empty")
+        run.record_write_gate(mark_index, self.victims)
+        self.returned_at = run.record_event("the killed servers return")
+        testbed.start_processes(self.victims)
+
+    def _replace_leader(self, run: Run) -> None:
+        """The old leader wakes up unaware of its successor, and P4 must hold throughout."""
+        leader = run.testbed.find_leader("placement")
+        run.record_event("placement leader paused")
+        run.testbed.pause_processes([leader])
+        wait_for_api(lambda: run.testbed.api.get_recovery_status()["active_count"] > 0,
+                     "the standby grants copies")
+        run.testbed.resume_processes([leader])
+
+    def _wait_for_no_copy(self, run: Run, description: str) -> None:
+        def is_idle() -> bool:
+            status = run.testbed.api.get_recovery_status()
+            return (status["degraded_count"] == 0 or status["active_count"] == 0
+                    and "budget" not in status["queued_count_by_reason"])
+
+        wait_for_api(is_idle, description, RECOVERY_TIMEOUT_SECONDS)
+
+    def evaluate(self, run: Run) -> None:
+        self._evaluate_utilization(run)
+        self._evaluate_order(run)
+        middle = (self.exhausted_at + self.added_at) / 2
+        first_count, second_count = (
+            compute_counter_increase(run.monitor.counters, start, end, "placement_packet_count")
+            for start, end in ((self.exhausted_at, middle), (middle, self.added_at)))
+        run.result.add_target("packets to placement without space: second half over first half",
+                              second_count / first_count, "<=", 1.1)
+        run.result.measures["seconds_from_new_space_to_no_waiting_writer"] = (
+            self.drained_at - self.added_at)
+
+    def _evaluate_utilization(self, run: Run) -> None:
+        """Admissible work waits while placement gives the budget as some volume's reason."""
+        intervals = [
+            (start, end) for (start, first), (end, second) in pairwise(run.monitor.recovery)
+            if end - start < 1 and end < self.returned_at
+            and all(status["queued_count_by_reason"].get("budget") for status in (first, second))]
+        seconds = sum(end - start for start, end in intervals)
+        sent_bytes = sum(
+            compute_counter_increase(run.monitor.counters, start, end) for start, end in intervals)
+        run.result.measures["seconds_with_admissible_work_waiting"] = seconds
+        run.result.add_target(
+            "budget used while admissible work waits, %",
+            100 * sent_bytes / seconds / run.parameters.budget_bytes_per_second if seconds else None,
+            ">=", 90)
+
+    def _evaluate_order(self, run: Run) -> None:
+        move_times = {volume_id: run.monitor.move_times[volume_id][0]
+                      for volume_id in run.initial_listing.find_volumes_on(get_names(self.victims))
+                      if run.monitor.move_times[volume_id]}
+        # A writer that seldom writes joins the queue late, hence the median.
+        median = compute_quantile(
+            (moved_at for volume_id, moved_at in move_times.items()
+             if volume_id in run.writer_ids and moved_at > self.added_at), 0.5)
+        run.result.add_target(
+            "idle volumes copied before the median writer that had waited for space",
+            median and sum(moved_at < median for volume_id, moved_at in move_times.items()
+                           if volume_id not in run.writer_ids), "<=", 0)

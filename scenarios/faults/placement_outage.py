@@ -1,0 +1,107 @@
+"""Recoveries race for the same volumes. Then placement is down in a storm, and meets a backlog."""
+
+import json
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from typing import Any
+
+from harness import BINARY_DIRECTORY, MIB, Process
+from harness.api import ApiLoad
+from scenarios.faults.base import Scenario
+from scenarios.parameters import MEGABYTE, Parameters
+from scenarios.run import Run
+
+DRIVER_TIMEOUT_SECONDS = 600
+
+
+def run_driver(namespace: str | None, *arguments: object) -> Any:
+    command = ["ip", "netns", "exec", namespace, BINARY_DIRECTORY / "bulkhead-placement-driver"]
+    return json.loads(subprocess.run(
+        [str(argument) for argument in (*command, *arguments)], check=True, text=True,
+        stdout=subprocess.PIPE, timeout=DRIVER_TIMEOUT_SECONDS).stdout)
+
+
+class PlacementOutage(Scenario):
+    @classmethod
+    def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
+        # Only a volume that is being written can diverge in a race.
+        return replace(parameters, writer_fraction=0.5, server_bandwidth=(
+            5 * MEGABYTE if size == "stand-in" else parameters.server_bandwidth))
+
+    def inject_faults(self, run: Run) -> None:
+        testbed = run.testbed
+        placements = testbed.select_processes("placement")
+        testbed.kill_processes(placements)
+        self._race_recoveries(run, placements[0])
+        testbed.start_processes(placements)
+        run.wait_for_redundancy()
+
+        run.record_event(f"{len(self.victims)} servers killed")
+        testbed.kill_processes(self.victims)
+        mark_index = run.add_mark()
+        run.record_event("placement killed")
+        testbed.kill_processes(placements)
+        with ApiLoad(testbed.cluster.config_path, "retry", "--zone", "a", "--seconds", 3600,
+                     "--callers", self._get_caller_count(run)) as callers:
+            time.sleep(run.scale_duration(90))
+            run.record_write_gate(mark_index, self.victims)
+            self._send_backlog(run, placements)
+            time.sleep(run.scale_duration(10, minimum_seconds=2))
+            run.record_event("the killed servers return")
+            testbed.start_processes(self.victims)
+            run.wait_for_redundancy()
+            time.sleep(run.scale_duration(10, minimum_seconds=4))
+            run.result.measures["create_retries"] = callers.stop()
+        self.final_names = [volume["name"] for volume in testbed.list_volumes().volumes.values()]
+
+    def _get_caller_count(self, run: Run) -> int:
+        return run.parameters.caller_count // 50
+
+    def _race_recoveries(self, run: Run, placement: Process) -> None:
+        """The driver takes placement's address, and grants each member a different copy."""
+        run.record_event("recoveries race")
+        self.races = run_driver(
+            placement.namespace, "race", "--tls-directory", placement.config_path.parent,
+            "--address", placement.address, "--servers", len(run.testbed.servers),
+            "--count", run.parameters.race_count,
+            "--bytes-per-second", int(0.8 * run.parameters.copy_bytes_per_second))
+
+    def _send_backlog(self, run: Run, placements: list[Process]) -> None:
+        testbed = run.testbed
+        controller = testbed.select_processes("controller")[0]
+        with ThreadPoolExecutor() as executor:
+            backlog = executor.submit(
+                run_driver, controller.namespace, "backlog",
+                "--tls-directory", controller.config_path.parent,
+                "--server-tls-directory", self.victims[0].config_path.parent,
+                "--count", run.parameters.backlog_request_count, "--zone", "a",
+                "--addresses", ",".join(str(process.address) for process in placements))
+            time.sleep(1)
+            self.restarted_at = run.record_event("placement restarted")
+            testbed.start_processes(placements)
+            self.peak_resident_bytes = 0
+            while not backlog.done():
+                self.peak_resident_bytes = max(self.peak_resident_bytes, *(
+                    testbed.read_usage(process).resident_bytes for process in placements))
+                time.sleep(0.02)
+            self.backlog = backlog.result()
+
+    def evaluate(self, run: Run) -> None:
+        result = run.result
+        result.measures |= {"races": self.races, "backlog": self.backlog}
+        result.add_check("races that overlapped", self.races["overlapped_count"], ">=",
+                         run.parameters.race_count)
+        result.add_check("races with two winners", self.races["double_winner_count"])
+        result.add_check("duplicate creates that got different servers",
+                         self.backlog["inconsistent_reply_count"])
+        result.add_check("duplicate volumes", len(self.final_names) - len(set(self.final_names)))
+        result.add_check("backlog requests without an answer", self.backlog["unanswered_count"])
+        result.add_target("backlog answered or shed, s after the restart",
+                          self.backlog["finished_at"] - self.restarted_at, "<=", 5)
+        grant_times = [sampled_at - self.restarted_at for sampled_at, status in run.monitor.recovery
+                       if sampled_at > self.restarted_at and status["granted_bytes_per_second"] > 0]
+        result.add_target("first grant, s after the restart", min(grant_times, default=None),
+                          "<=", 3)
+        result.add_target("placement's peak memory, MiB", self.peak_resident_bytes / MIB, "<=", 512)

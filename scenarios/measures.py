@@ -1,0 +1,79 @@
+"""Pure functions from samples and from the load generator's report to figures."""
+
+import math
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import pairwise
+from typing import Any
+
+from scenarios.monitor import CounterSample, ZoneSample
+
+GUEST_TIMEOUT_SECONDS = 30
+
+
+def compute_quantile(values: Iterable[float], fraction: float) -> float | None:
+    ordered = sorted(values)
+    return ordered[max(math.ceil(fraction * len(ordered)) - 1, 0)] if ordered else None
+
+
+def summarize_stalls(stalls: Sequence[float]) -> dict[str, float | None]:
+    timeout_count = sum(stall > GUEST_TIMEOUT_SECONDS for stall in stalls)
+    return {
+        "volume_count": len(stalls),
+        "p50_seconds": compute_quantile(stalls, 0.5),
+        "p99_seconds": compute_quantile(stalls, 0.99),
+        "max_seconds": compute_quantile(stalls, 1),
+        "share_over_30_seconds": timeout_count / len(stalls) if stalls else None,
+    }
+
+
+def compute_longest_stall(stall: Mapping[str, Any], start: float, end: float = math.inf) -> float:
+    """The longest part of one wait between `start` and `end`. Unlisted short waits count as 0."""
+    return max([0.0] + [min(last, end) - max(first, start) for first, last in stall["intervals"]])
+
+
+def compute_window_rates(samples: Sequence[CounterSample]) -> list[tuple[float, float]]:
+    """Returns (end time, recovery bytes per second) for the 1 s window from each sample.
+
+    A window ends at the first sample that is at least 1 s later, so the rate is never overstated.
+    """
+    finish_times = [sample.finished_at for sample in samples]
+    rates = []
+    for first in samples:
+        if (index := bisect_left(finish_times, first.started_at + 1)) < len(samples):
+            last = samples[index]
+            rates.append((last.finished_at, (last.recovery_bytes - first.recovery_bytes)
+                          / (last.finished_at - first.started_at)))
+    return rates
+
+
+def compute_counter_increase(
+    samples: Sequence[CounterSample], start: float, end: float, name: str = "recovery_bytes"
+) -> int:
+    def read_at(time: float) -> int:
+        index = bisect_left(samples, time, key=lambda sample: sample.finished_at)
+        return int(getattr(samples[min(index, len(samples) - 1)], name))
+
+    return read_at(end) - read_at(start)
+
+
+def compute_exposure(samples: Sequence[ZoneSample]) -> float:
+    """Returns the volume-seconds with one live copy."""
+    return sum(first.degraded_count * (second.time - first.time)
+               for first, second in pairwise(samples))
+
+
+def compute_write_p99(report: Any, group: str, start: float, end: float) -> float | None:
+    """Returns seconds, over the writes of `group` that were acknowledged in the interval."""
+    counts: Counter[float] = Counter()
+    for interval in report["timeline"]:
+        if start <= interval["start"] <= end - report["interval_seconds"]:
+            if group in interval["groups"]:
+                counts.update(dict(interval["groups"][group]["writes"]["histogram"]))
+    remaining_count = 0.99 * counts.total()
+    for upper_bound_microseconds in sorted(counts):
+        remaining_count -= counts[upper_bound_microseconds]
+        if remaining_count <= 0:
+            return upper_bound_microseconds / 1e6
+    return None

@@ -1,0 +1,72 @@
+"""The cluster, the data and the load of each size."""
+
+from dataclasses import dataclass
+
+from harness import GIB, KIB, MIB
+
+MEGABYTE = 1_000_000
+# kRejoinShare in src/protocol/timing.h. The budget includes it.
+REJOIN_SHARE = 0.005
+ZONES = ("a", "b", "c")
+
+
+@dataclass(frozen=True)
+class Parameters:
+    """Faults happen in zone a. Tuples have one value for each zone. Sizes are in bytes."""
+
+    server_counts: tuple[int, int, int]
+    volume_counts: tuple[int, int, int]
+    volume_size: int
+    fill_sizes: tuple[int, int, int]
+    server_capacity: int
+    server_bandwidth: int
+    iops: int
+    load_thread_count: int
+    api_calls_per_second: int
+    # Multiplies the durations of the faults.
+    time_scale: float
+    quiet_seconds: float
+    writer_fraction: float = 0.25
+    # The budget of each zone, as a fraction of the sum of its servers' bandwidths.
+    budget_fraction: float = 0.2
+    # Servers of zone a that are stopped while the volumes are created, for a scenario to add.
+    added_server_count: int = 0
+    # Fully written volumes in zone a, each with a writer.
+    large_volume_sizes: tuple[int, ...] = ()
+    log_size_limit: int = 48 * MIB
+    caller_count: int = 10_000
+    backlog_request_count: int = 200_000
+    race_count: int = 10_000
+
+    @property
+    def budget_bytes_per_second(self) -> float:
+        server_count = self.server_counts[0] + self.added_server_count
+        return self.budget_fraction * server_count * self.server_bandwidth
+
+    @property
+    def copy_bytes_per_second(self) -> float:
+        """The part of the budget that is not set aside for rejoin."""
+        return self.budget_bytes_per_second * (1 - REJOIN_SHARE / self.budget_fraction)
+
+
+SIZES = {
+    # 23 replicas on servers that hold 25.
+    "small": Parameters(
+        server_counts=(14, 5, 5), volume_counts=(161, 30, 30), volume_size=4 * MIB,
+        fill_sizes=(512 * KIB, 64 * KIB, 64 * KIB), server_capacity=100 * MIB,
+        server_bandwidth=10 * MEGABYTE, iops=300, load_thread_count=1, api_calls_per_second=25,
+        time_scale=0.05, quiet_seconds=2, writer_fraction=0.5, caller_count=500,
+        backlog_request_count=20_000, race_count=100),
+    "full": Parameters(
+        server_counts=(20, 3, 3), volume_counts=(200, 4, 4), volume_size=64 * MIB,
+        fill_sizes=(64 * MIB, MIB, MIB), server_capacity=8 * GIB, server_bandwidth=125 * MEGABYTE,
+        iops=5000, load_thread_count=4, api_calls_per_second=200, time_scale=1, quiet_seconds=10,
+        large_volume_sizes=(4 * GIB, 4 * GIB), race_count=200),
+    # 80 replicas on servers that hold 87. A full-size log would take 48 GB in all.
+    "stand-in": Parameters(
+        server_counts=(334, 333, 333), volume_counts=(13_360, 13_320, 13_320),
+        volume_size=64 * MIB, fill_sizes=(512 * KIB, 64 * KIB, 64 * KIB),
+        server_capacity=87 * 64 * MIB, server_bandwidth=125 * MEGABYTE, iops=15_000,
+        load_thread_count=8, api_calls_per_second=200, time_scale=1, quiet_seconds=15,
+        log_size_limit=6 * MIB),
+}

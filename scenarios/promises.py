@@ -1,0 +1,144 @@
+"""The checks and measures that every scenario has."""
+
+import time
+from collections import defaultdict
+from itertools import pairwise
+from typing import Any
+
+from harness.api import ApiLoad
+from scenarios import measures
+from scenarios.operator_api import Listing
+from scenarios.parameters import ZONES
+from scenarios.run import RECOVERY_TIMEOUT_SECONDS, Run
+from scenarios.testbed import Testbed, wait_for_api
+
+API_P99_LIMIT_MS = 200
+
+
+def start_api_probe(testbed: Testbed, seconds: float = 1e7) -> ApiLoad:
+    return ApiLoad(testbed.cluster.config_path, "rate", "--zones", "b,c", "--size", 4096,
+                   "--rate", testbed.parameters.api_calls_per_second, "--seconds", seconds)
+
+
+def check_api_latency(run: Run, probe_result: Any, suffix: str = "") -> None:
+    """The p99 is None if more than 1% of the calls failed."""
+    run.result.add_check(
+        f"P5: healthy zones' API p99, ms{suffix}", probe_result["p99_ms"], "<=", API_P99_LIMIT_MS)
+    start = probe_result["start_unix_seconds"] - time.time() + time.monotonic() - run.started_at
+    series = run.result.timelines.setdefault("API latency in healthy zones, ms", {})
+    series[f"p99{suffix}"] = [(start + entry["second"], entry["p99_ms"])
+                              for entry in probe_result.pop("timeline") if entry["p99_ms"]]
+    del probe_result["operations"]
+    run.result.measures[f"calls to the healthy zones{suffix}"] = probe_result
+
+
+def check_reads(run: Run, report: Any) -> None:
+    summary = report["summary"]
+    run.result.add_check("P1, P2: wrong reads and I/O errors", summary["violation_count"])
+    run.result.add_check("P1: volumes not read back", summary["unverified_volume_count"])
+    run.result.measures["load"] = summary | {"violations": report["violations"][:10]}
+
+
+def check_write_gates(run: Run) -> None:
+    acknowledged_count = 0
+    for gate in run.write_gates:
+        for volume_id in gate.volume_ids:
+            acknowledged_at = run.volume_reports[volume_id]["first_ack_after_mark"][gate.mark_index]
+            acknowledged_count += acknowledged_at is not None and acknowledged_at < gate.until
+    run.result.add_check("P3: volumes that acknowledged a write with one copy", acknowledged_count)
+    run.result.measures["written_volume_count_checked_for_p3"] = sum(
+        len(gate.volume_ids) for gate in run.write_gates)
+
+
+def check_budget(run: Run) -> None:
+    samples = run.monitor.counters
+    peak_rate = max(rate for _, rate in measures.compute_window_rates(samples))
+    run.result.add_check("P4: recovery traffic in the busiest 1 s window, % of the budget",
+                         100 * peak_rate / run.parameters.budget_bytes_per_second, "<=", 100)
+    gaps = [second.finished_at - first.started_at for first, second in pairwise(samples)]
+    run.result.measures["recovery_traffic"] = {
+        "total_bytes": samples[-1].recovery_bytes - samples[0].recovery_bytes,
+        "peak_bytes_per_second": peak_rate,
+        "sample_gap_p99_seconds": measures.compute_quantile(gaps, 0.99),
+        "sample_gap_max_seconds": max(gaps)}
+
+
+def check_recovery(run: Run) -> None:
+    """Waits, with no operator action, for full redundancy and for abandoned copies to expire."""
+    api = run.testbed.api
+    started_at = time.monotonic()
+
+    def has_no_surplus() -> bool:
+        # placement's figure comes from the servers' disks, the controller's from the records.
+        status = api.get_recovery_status()
+        recorded_bytes = api.list_servers()["summary"]["provisioned_bytes"]
+        return bool(status["standby_count"] or status["provisioned_bytes"] == recorded_bytes)
+
+    try:
+        redundant_at = run.wait_for_redundancy()
+        run.record_event("full redundancy")
+        run.result.measures["seconds_to_full_redundancy"] = redundant_at - started_at
+        wait_for_api(has_no_surplus, "abandoned copies are deleted", RECOVERY_TIMEOUT_SECONDS)
+    except TimeoutError as error:
+        run.record_event(str(error))
+    summary = wait_for_api(api.list_servers, "zone a lists its servers")["summary"]
+    run.result.add_check("volumes without full redundancy at the end",
+                         summary["degraded_count"] + summary["unavailable_count"])
+    run.result.add_check("fullest server, % of its capacity", 100 * max(
+        sample.max_server_utilization for sample in run.monitor.zone), "<=", 100)
+
+
+def check_disks(run: Run) -> None:
+    """Stops the cluster, and compares the replicas on its disks with each other and the records."""
+    testbed = run.testbed
+    # Standby copies and moves under way are not leaks, and end with these settings.
+    testbed.update_recovery_settings(is_standby_enabled=False, is_rebalancing_enabled=False)
+    try:
+        wait_for_api(lambda: testbed.api.get_recovery_status()["provisioned_bytes"]
+                     == testbed.api.list_servers()["summary"]["provisioned_bytes"],
+                     "standby copies are deleted")
+    except TimeoutError as error:
+        run.record_event(str(error))
+    listing = Listing(time.monotonic(), {})
+    for zone in ZONES:
+        listing.volumes.update(testbed.list_volumes(zone).volumes)
+    failures = testbed.find_unexpected_exits()
+    testbed.cluster.stop()
+    failures += testbed.cluster.find_crashes()
+    run.result.add_check("daemons that crashed", len(failures))
+    run.result.measures["crashes"] = failures[:10]
+
+    digests: dict[str, list[str]] = defaultdict(list)
+    leaked_count = 0
+    for replica in testbed.read_replica_digests():
+        server = replica["server"]
+        volume_id = f"vol-{server.zone}-0-{replica['volume_id']:016x}"
+        if volume_id in listing.volumes and server.name in listing.get_members(volume_id):
+            digests[volume_id].append(replica["digest"])
+        else:
+            leaked_count += 1
+    run.result.add_check("replicas on disk that no volume names", leaked_count)
+    run.result.add_check("P1: volumes without two identical replicas on disk", sum(
+        len(digests[volume_id]) != 2 or len(set(digests[volume_id])) != 1
+        for volume_id in run.volume_reports))
+
+
+def evaluate_stalls(run: Run, report: Any, fault_started_at: float) -> None:
+    by_group = defaultdict(list)
+    for volume in report["volumes"]:
+        if volume["write_count"] > 0 or volume["write_stall"]["is_open"]:
+            by_group[volume["group"]].append(volume)
+    for group, volumes in sorted(by_group.items()):
+        run.result.measures[f"{group} volumes"] = {
+            kind: measures.summarize_stalls([volume[kind]["seconds"] for volume in volumes])
+            for kind in ("write_stall", "read_stall")}
+    run.result.measures["exposure_volume_seconds"] = measures.compute_exposure(run.monitor.zone)
+
+    run.result.add_target("unaffected volumes: stall max, s", max(
+        volume[kind]["seconds"] for volume in by_group["unaffected"]
+        for kind in ("write_stall", "read_stall")), "<=", 1)
+    quiet = measures.compute_write_p99(report, "unaffected", report["start"], fault_started_at)
+    faulty = measures.compute_write_p99(report, "unaffected", fault_started_at, report["stop"])
+    run.result.measures["unaffected_write_p99_seconds"] = {"quiet": quiet, "with_faults": faulty}
+    run.result.add_target("unaffected volumes: write p99 over the quiet figure",
+                          quiet and faulty and faulty / quiet, "<=", 1.5)

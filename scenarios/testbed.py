@@ -1,0 +1,153 @@
+"""A cluster in network namespaces, with its volumes and the means to break it."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, TypeVar
+
+from harness import BINARY_DIRECTORY, Cluster, Process, wait_until
+from harness.api import ApiLoad
+from scenarios.network import Firewall
+from scenarios.operator_api import ApiUnavailableError, Listing, OperatorApi
+from scenarios.parameters import ZONES, Parameters
+from scenarios.resources import Usage, read_usage
+
+Value = TypeVar("Value")
+
+
+def get_cluster_options(parameters: Parameters) -> dict[str, Any]:
+    first_count, *other_counts = parameters.server_counts
+    counts = [first_count + parameters.added_server_count, *other_counts]
+    return {
+        "netns": True,
+        "servers_per_zone": ",".join(map(str, counts)),
+        "server_capacity": f"{parameters.server_capacity}B",
+        "server_bandwidth": f"{parameters.server_bandwidth}B/s",
+        "recovery_budget": f"{100 * parameters.budget_fraction:g}%",
+        "set": [f"server.log_size_limit={parameters.log_size_limit}B"],
+    }
+
+
+def wait_for_api(
+    get_value: Callable[[], Value | None], description: str, timeout_seconds: float = 60
+) -> Value:
+    """Like wait_until, and an unavailable API counts as a false result."""
+    def try_get_value() -> Value | None:
+        try:
+            return get_value()
+        except ApiUnavailableError:
+            return None
+
+    return wait_until(try_get_value, description, timeout_seconds, interval_seconds=0.25)
+
+
+def get_names(processes: Iterable[Process]) -> list[str]:
+    return [process.name for process in processes]
+
+
+class Testbed:
+    """Caches the process ids, so that a fault hits hundreds of processes within a millisecond."""
+
+    def __init__(self, cluster: Cluster, parameters: Parameters) -> None:
+        self.cluster = cluster
+        self.parameters = parameters
+        self.api = OperatorApi(cluster.config_path)
+        self.router_namespace = str(cluster.get_router_namespace())
+        self.firewall = Firewall(self.router_namespace)
+        self._processes = {process.name: process for process in cluster.list_processes()}
+        self._killed_names: set[str] = set()
+        servers = self.select_processes("server")
+        self.firewall.install_rules(servers, self.select_processes("placement"))
+        self.servers = servers[:parameters.server_counts[0]]
+        self.added_servers = servers[parameters.server_counts[0]:]
+        if self.added_servers:
+            cluster.stop_processes(*get_names(self.added_servers))
+            self._killed_names.update(get_names(self.added_servers))
+
+    def select_processes(self, *roles: str, zone: str | None = "a") -> list[Process]:
+        """`zone` None selects all zones and the regional roles."""
+        return [process for process in self._processes.values()
+                if process.role in roles and zone in (None, process.zone)]
+
+    def create_volumes(self) -> list[Any]:
+        """Returns the attachments, each with the `prefill_bytes` that the load generator reads."""
+        parameters = self.parameters
+        attachments = []
+        for index, size in enumerate(parameters.large_volume_sizes):
+            attachments += self._create_batch("a", f"large{index}-", 1, size, size)
+        for zone, count, fill_size in zip(ZONES, parameters.volume_counts, parameters.fill_sizes):
+            attachments += self._create_batch(zone, "v", count, parameters.volume_size, fill_size)
+        return attachments
+
+    def _create_batch(
+        self, zone: str, prefix: str, count: int, size: int, fill_size: int
+    ) -> list[Any]:
+        path = self.cluster.directory / "attachments.jsonl"
+        with ApiLoad(self.cluster.config_path, "bulk", "--zone", zone, "--count", count, "--size",
+                     size, "--prefix", prefix, "--attachments", path) as creation:
+            creation.wait_for_result()
+        return [json.loads(line) | {"prefill_bytes": fill_size}
+                for line in path.read_text().splitlines()]
+
+    def list_volumes(self, zone: str = "a") -> Listing:
+        return wait_for_api(lambda: self.api.list_volumes(zone), f"zone {zone} lists its volumes")
+
+    def update_recovery_settings(self, **settings: object) -> None:
+        wait_for_api(lambda: self.api.call("PATCH", "/v1/zones/a/recovery", settings),
+                     f"placement accepts {settings}")
+
+    def find_leader(self, role: str) -> Process:
+        """Returns the process of zone a that the servers are connected to."""
+        return max(self.select_processes(role),
+                   key=lambda process: self.read_usage(process).descriptor_count)
+
+    def read_usage(self, process: Process) -> Usage:
+        return read_usage(self._processes[process.name].pid)
+
+    def pause_processes(self, processes: Iterable[Process]) -> None:
+        self._send_signal(processes, signal.SIGSTOP)
+
+    def resume_processes(self, processes: Iterable[Process]) -> None:
+        self._send_signal(processes, signal.SIGCONT)
+
+    def kill_processes(self, processes: Sequence[Process]) -> None:
+        """Returns once they have exited."""
+        self._send_signal(processes, signal.SIGKILL)
+        self._killed_names.update(get_names(processes))
+        self.cluster.stop_processes(*get_names(processes))
+
+    def erase_disk(self, server: Process) -> None:
+        shutil.rmtree(server.data_directory)
+
+    def start_processes(self, processes: Sequence[Process]) -> None:
+        self.cluster.start_processes(*get_names(processes))
+        self._killed_names.difference_update(get_names(processes))
+        self._processes = {process.name: process for process in self.cluster.list_processes()}
+
+    def end_faults(self) -> None:
+        for clear_set in (self.firewall.set_partitioned, self.firewall.set_isolated):
+            clear_set([])
+        self.start_processes(list(self._processes.values()))
+        self.resume_processes(self._processes.values())
+
+    def find_unexpected_exits(self) -> list[str]:
+        return [process.name for process in self.cluster.list_processes()
+                if process.pid is None and process.name not in self._killed_names]
+
+    def read_replica_digests(self) -> list[Any]:
+        """Returns one entry for each replica on the disks. The cluster must be stopped."""
+        servers = self.select_processes("server", zone=None)
+        by_path = {str(server.data_directory / "disk"): server for server in servers}
+        output = subprocess.run([BINARY_DIRECTORY / "bulkhead-replica-digest", *by_path],
+                                check=True, stdout=subprocess.PIPE, text=True).stdout
+        entries = map(json.loads, output.splitlines())
+        return [entry | {"server": by_path[entry["path"]]} for entry in entries]
+
+    def _send_signal(self, processes: Iterable[Process], signal_number: int) -> None:
+        for name in get_names(processes):
+            if (pid := self._processes[name].pid) is None or name in self._killed_names:
+                raise ProcessLookupError(f"{name} is not running")
+            os.kill(pid, signal_number)

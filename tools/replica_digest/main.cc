@@ -1,0 +1,94 @@
+// Prints one JSON line for each replica on the disks of stopped servers, with a digest of its
+// content. Replicas that read the same have the same digest.
+
+#include <absl/strings/escaping.h>
+
+#include <atomic>
+#include <future>
+#include <iostream>
+#include <limits>
+#include <nlohmann/json.hpp>
+#include <syncstream>
+#include <thread>
+
+#include "security/crypto.h"
+#include "server/disk_label.h"
+#include "storage/format.h"
+
+namespace bulkhead {
+namespace {
+
+std::string compute_digest(EventLoop& loop, Store& store, VolumeId volume_id) {
+  const std::uint64_t size = store.find_replica(volume_id)->size;
+  std::string summary = std::to_string(size);
+  for (const ChunkVersion& chunk :
+       store.list_chunks(volume_id, 0, std::numeric_limits<std::size_t>::max())) {
+    const std::uint64_t offset = chunk.index * kChunkSize;
+    store.read(
+        volume_id, {offset, std::min(kChunkSize, size - offset)}, [&](const ReadResult& content) {
+          const std::string_view bytes = content.data.as_string_view();
+          if (!storage::is_all_zeros(bytes) || !content.bad_blocks.empty()) {
+            summary +=
+                fmt::format(" {} {} {}", offset, content.bad_blocks.size(), compute_sha256(bytes));
+          }
+          loop.stop();
+        });
+    loop.run();
+  }
+  return absl::BytesToHexString(compute_sha256(summary));
+}
+
+Status print_digests(const std::string& path) {
+  BULKHEAD_ASSIGN_OR_RETURN(file, open_disk_file({.path = path}));
+  BULKHEAD_ASSIGN_OR_RETURN(regions, read_shard_regions(*file));
+  BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
+  for (const ByteRange& region : regions) {
+    const std::unique_ptr<Disk> disk = create_file_disk(*loop, file, region);
+    Result<std::unique_ptr<Store>> store;
+    Store::open(*loop, *disk, {.is_read_only = true}, [&store, &loop = *loop](auto opened) {
+      store = std::move(opened);
+      loop.stop();
+    });
+    loop->run();
+    BULKHEAD_RETURN_IF_ERROR(store.status());
+    std::osyncstream output(std::cout);
+    for (const VolumeId volume_id : (*store)->list_replicas()) {
+      output << nlohmann::json{{"path", path},
+                               {"volume_id", volume_id},
+                               {"digest", compute_digest(*loop, **store, volume_id)}}
+             << '\n';
+    }
+  }
+  return {};
+}
+
+Status print_all_digests(const std::vector<std::string>& paths) {
+  std::atomic<std::size_t> next_index = 0;
+  const auto process_paths = [&]() -> Status {
+    for (std::size_t index = next_index++; index < paths.size(); index = next_index++) {
+      if (const Status status = print_digests(paths[index]); !status.ok()) {
+        return make_error(status.code(), "{}: {}", paths[index], get_message(status));
+      }
+    }
+    return {};
+  };
+  std::vector<std::future<Status>> workers(std::max(1U, std::thread::hardware_concurrency()));
+  for (auto& worker : workers) worker = std::async(std::launch::async, process_paths);
+  Status status;
+  for (auto& worker : workers) status.Update(worker.get());
+  return status;
+}
+
+}  // namespace
+}  // namespace bulkhead
+
+int main(int argument_count, char** arguments) {
+  if (argument_count < 2) {
+    std::cerr << "usage: bulkhead-replica-digest DISK...\n";
+    return 2;
+  }
+  const bulkhead::Status status =
+      bulkhead::print_all_digests({arguments + 1, arguments + argument_count});
+  if (!status.ok()) std::cerr << "error: " << status.message() << '\n';
+  return status.ok() ? 0 : 1;
+}
