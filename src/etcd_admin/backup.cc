@@ -8,7 +8,6 @@ namespace {
 
 constexpr std::string_view kMagic = "bulkhead-backup ";
 constexpr char kPlacementPrefix[] = "placement/";
-constexpr std::size_t kConcurrentTransactionCount = 16;
 
 std::string make_header(std::string_view body) {
   return fmt::format("{}{} {:016x}\n", kMagic, kFormatVersion, compute_fingerprint(body));
@@ -28,7 +27,7 @@ Result<std::int64_t> claim_etcd(BlockingEtcd& etcd, const std::string& marker) {
                       "services, and start etcd with empty data directories.",
                       etcd.get_zone());
   }
-  return etcd.commit({{.conditions = {{kFormatKey, 0}}, .operations = {{kFormatKey, marker}}}});
+  return etcd.commit({.conditions = {{kFormatKey, 0}}, .operations = {{kFormatKey, marker}}});
 }
 
 }  // namespace
@@ -69,21 +68,13 @@ Status restore_backup(BlockingEtcd& etcd, const pb::ZoneBackup& backup) {
       fmt::format("{}{:016x}", kRestoringFormat, compute_fingerprint(backup.SerializeAsString()));
   BULKHEAD_ASSIGN_OR_RETURN(revision, claim_etcd(etcd, marker));
   // No delayed transaction can commit after the last one.
-  const Etcd::Transaction guarded{.conditions = {{kFormatKey, revision}}};
-  std::vector<Etcd::Transaction> batch{guarded};
+  const std::vector<Etcd::Condition> conditions{{kFormatKey, revision}};
+  std::vector<Etcd::Operation> operations;
   for (const pb::EtcdEntry& entry : backup.entries()) {
-    if (batch.back().operations.size() == Etcd::kMaxOperationCount) {
-      if (batch.size() == kConcurrentTransactionCount) {
-        BULKHEAD_RETURN_IF_ERROR(etcd.commit(std::exchange(batch, {})).status());
-      }
-      batch.push_back(guarded);
-    }
-    batch.back().operations.push_back({entry.key(), entry.value()});
+    operations.push_back({entry.key(), entry.value()});
   }
-  BULKHEAD_RETURN_IF_ERROR(etcd.commit(std::move(batch)).status());
-  Etcd::Transaction last = guarded;
-  last.operations = {{kFormatKey, kFormatVersion}, {kRebuildKey, ""}};
-  return etcd.commit({last}).status();
+  BULKHEAD_RETURN_IF_ERROR(etcd.commit_in_batches(conditions, std::move(operations)));
+  return etcd.commit({conditions, {{kFormatKey, kFormatVersion}, {kRebuildKey, ""}}}).status();
 }
 
 std::string encode_backup(const pb::ZoneBackup& backup) {

@@ -4,6 +4,16 @@ namespace bulkhead {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
+constexpr Duration kCommitTimeout = std::chrono::seconds(30);
+constexpr int kCommitAttemptCount = 10;
+constexpr Duration kCommitRetryDelay = std::chrono::milliseconds(500);
+constexpr std::size_t kConcurrentCommitCount = 16;
+
+Result<std::int64_t> get_revision(const Result<Etcd::TransactionReply>& reply) {
+  BULKHEAD_RETURN_IF_ERROR(reply.status());
+  if (!reply->succeeded) return absl::AbortedError("another process is writing to etcd");
+  return reply->revision;
+}
 
 }  // namespace
 
@@ -41,24 +51,46 @@ Status BlockingEtcd::read_prefix(const std::string& prefix, PrefixReader::EntryH
       [&](auto complete) { reader.emplace(*client_, prefix, std::move(on_entry), complete); });
 }
 
-Result<std::int64_t> BlockingEtcd::commit(std::vector<Etcd::Transaction> transactions) {
+Result<std::int64_t> BlockingEtcd::commit(Etcd::Transaction transaction) {
+  return get_revision(wait_for<Result<Etcd::TransactionReply>>(
+      [&](auto complete) { client_->commit(std::move(transaction), kCommitTimeout, complete); }));
+}
+
+Status BlockingEtcd::commit_in_batches(const std::vector<Etcd::Condition>& conditions,
+                                       std::vector<Etcd::Operation> operations) {
   Status status;
-  std::int64_t revision = 0;
-  std::size_t pending_count = transactions.size();
-  for (Etcd::Transaction& transaction : transactions) {
-    client_->commit(std::move(transaction), kRequestTimeout,
-                    [&](const Result<Etcd::TransactionReply>& reply) {
-                      status.Update(reply.status());
-                      if (reply.ok()) revision = std::max(revision, reply->revision);
-                      if (reply.ok() && !reply->succeeded) {
-                        status.Update(absl::AbortedError("another process is writing to etcd"));
-                      }
-                      if (--pending_count == 0) loop_->stop();
-                    });
+  std::size_t pending_count = 0;
+  auto next = operations.begin();
+  while (pending_count > 0 || (status.ok() && next != operations.end())) {
+    if (!status.ok() || next == operations.end() || pending_count == kConcurrentCommitCount) {
+      loop_->run();
+      continue;
+    }
+    Etcd::Transaction transaction{.conditions = conditions};
+    while (next != operations.end() && transaction.operations.size() < Etcd::kMaxOperationCount) {
+      transaction.operations.push_back(std::move(*next++));
+    }
+    ++pending_count;
+    commit_with_retries(std::move(transaction), kCommitAttemptCount, [&](const Status& result) {
+      status.Update(result);
+      --pending_count;
+      loop_->stop();
+    });
   }
-  if (!transactions.empty()) loop_->run();
-  BULKHEAD_RETURN_IF_ERROR(status);
-  return revision;
+  return status;
+}
+
+void BlockingEtcd::commit_with_retries(Etcd::Transaction transaction, int attempt_count,
+                                       absl::AnyInvocable<void(Status)> completion) {
+  auto handle_reply = [this, transaction, attempt_count, completion = std::move(completion)](
+                          const Result<Etcd::TransactionReply>& reply) mutable {
+    if (reply.ok() || attempt_count == 1) return completion(get_revision(reply).status());
+    loop_->schedule(kCommitRetryDelay, [this, transaction = std::move(transaction), attempt_count,
+                                        completion = std::move(completion)]() mutable {
+      commit_with_retries(std::move(transaction), attempt_count - 1, std::move(completion));
+    });
+  };
+  client_->commit(std::move(transaction), kCommitTimeout, std::move(handle_reply));
 }
 
 Result<nlohmann::json> BlockingEtcd::call(const std::string& path, const nlohmann::json& body) {

@@ -17,9 +17,12 @@ class BlockingEtcd {
 
   Result<Etcd::RangeReply> read_range(Etcd::RangeRequest request);
   Status read_prefix(const std::string& prefix, PrefixReader::EntryHandler on_entry);
-  // Commits the transactions concurrently, and returns the highest revision. Fails with kAborted if
-  // a condition does not hold.
-  Result<std::int64_t> commit(std::vector<Etcd::Transaction> transactions);
+  // Returns the revision. Fails with kAborted if a condition does not hold.
+  Result<std::int64_t> commit(Etcd::Transaction transaction);
+  // Splits `operations` into concurrent transactions, each under `conditions`. It repeats those
+  // that fail, so a duplicate may commit later unless the caller then invalidates the conditions.
+  Status commit_in_batches(const std::vector<Etcd::Condition>& conditions,
+                           std::vector<Etcd::Operation> operations);
   // Posts `body` to a path of the JSON gateway, once.
   Result<nlohmann::json> call(const std::string& path, const nlohmann::json& body);
 
@@ -27,6 +30,9 @@ class BlockingEtcd {
   // Runs the loop until `start` has passed a Value to its argument.
   template <typename Value, typename Function>
   Value wait_for(Function start);
+
+  void commit_with_retries(Etcd::Transaction transaction, int attempt_count,
+                           absl::AnyInvocable<void(Status)> completion);
 
   std::string zone_;
   std::unique_ptr<EventLoop> loop_;

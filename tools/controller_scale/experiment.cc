@@ -8,6 +8,7 @@
 #include <iostream>
 
 #include "dev/polling.h"
+#include "tools/controller_scale/seeding.h"
 
 namespace bulkhead {
 namespace {
@@ -20,7 +21,6 @@ constexpr Duration kIdleDuration = 10s;
 // For a new standby to load the volumes, and for the servers to connect to it.
 constexpr Duration kStandbyStartDuration = 30s;
 constexpr int kConcurrentCreateCount = 2000;
-constexpr std::int64_t kTenantCount = 1000;
 
 template <typename Predicate>
 Status wait_for(const char* condition, Predicate predicate) {
@@ -56,7 +56,7 @@ pb::ControllerRequest make_create_request(std::int64_t index) {
   request.set_tenant(fmt::format("tenant-{}", index % kTenantCount));
   request.set_idempotency_key(std::to_string(index));
   request.mutable_create_volume()->set_name(fmt::format("database-volume-{}", index));
-  request.mutable_create_volume()->set_size_bytes(5 * kGiB);
+  request.mutable_create_volume()->set_size_bytes(kVolumeSize);
   return request;
 }
 
@@ -73,7 +73,9 @@ Experiment::Experiment(ExperimentOptions options, const Supervisor& cluster, Fle
 
 Status Experiment::run() {
   using Stage = std::pair<const char*, Result<Json> (Experiment::*)()>;
-  std::vector<Stage> stages{{"connect", &Experiment::connect_servers},
+  std::vector<Stage> stages{{"seed", &Experiment::seed_volumes},
+                            {"cold_start", &Experiment::start_controllers},
+                            {"connect", &Experiment::connect_servers},
                             {"create", &Experiment::create_volumes},
                             {"idle", &Experiment::measure_idle_load}};
   for (int index = 0; index < options_.repeat_count; ++index) {
@@ -97,6 +99,34 @@ double Experiment::get_seconds_since(Time start) const {
   return round_to_thousandths(to_seconds(api_.loop->get_time() - start));
 }
 
+Status Experiment::start_process(const ProcessSpec& process) {
+  return run_program({options_.program, "dev", "start", "--dir", options_.directory, process.name})
+      .status();
+}
+
+Result<Experiment::Json> Experiment::seed_volumes() {
+  const ProcessList controllers = cluster_.get_layout().region.list_processes(Role::kController);
+  BULKHEAD_RETURN_IF_ERROR(cluster_.stop_processes(controllers, 5s));
+  const Time start = api_.loop->get_time();
+  BULKHEAD_RETURN_IF_ERROR(
+      seed_zone(cluster_, fleet_, options_.server_count, options_.volume_count));
+  return Json{{"volume_count", options_.volume_count}, {"seconds", get_seconds_since(start)}};
+}
+
+// Until the leader answers, which takes a load of all records.
+Result<Experiment::Json> Experiment::start_controllers() {
+  const Time start = api_.loop->get_time();
+  for (const ProcessSpec* process :
+       cluster_.get_layout().region.list_processes(Role::kController)) {
+    BULKHEAD_RETURN_IF_ERROR(start_process(*process));
+  }
+  pb::ControllerRequest request;
+  request.mutable_list_volumes();
+  BULKHEAD_RETURN_IF_ERROR(
+      wait_for("a controller answers", [&] { return call_leader(request).ok(); }));
+  return Json{{"seconds", get_seconds_since(start)}};
+}
+
 Result<Experiment::Json> Experiment::connect_servers() {
   const Time start = api_.loop->get_time();
   fleet_.visit_servers(options_.server_count, &SyntheticServer::start);
@@ -118,8 +148,8 @@ Result<Experiment::Json> Experiment::create_volumes() {
     client_.call(make_create_request(index), kCallTimeout, [&, index](const auto& reply) {
       if (reply.ok()) {
         progressed_at = api_.loop->get_time();
-        if (++created_count == options_.volume_count) api_.loop->stop();
-        if (started_count < options_.volume_count) create_volume(started_count++);
+        if (++created_count == options_.create_count) api_.loop->stop();
+        if (started_count < options_.create_count) create_volume(started_count++);
       } else if (api_.loop->get_time() - progressed_at < kStageTimeout) {
         ++retry_count;
         create_volume(index);
@@ -129,13 +159,14 @@ Result<Experiment::Json> Experiment::create_volumes() {
       }
     });
   };
-  while (started_count < std::min<std::int64_t>(kConcurrentCreateCount, options_.volume_count)) {
+  while (started_count < std::min<std::int64_t>(kConcurrentCreateCount, options_.create_count)) {
     create_volume(started_count++);
   }
   api_.loop->run();
   BULKHEAD_RETURN_IF_ERROR(status);
-  BULKHEAD_RETURN_IF_ERROR(wait_for(
-      "all replicas exist", [&] { return counters_.replica_count == 2 * options_.volume_count; }));
+  BULKHEAD_RETURN_IF_ERROR(wait_for("all replicas exist", [&] {
+    return counters_.replica_count == 2 * (options_.volume_count + options_.create_count);
+  }));
   return Json{{"volume_count", created_count},
               {"seconds", get_seconds_since(start)},
               {"retry_count", retry_count}};
@@ -205,31 +236,28 @@ Result<Experiment::Json> Experiment::kill_leader() {
   BULKHEAD_RETURN_IF_ERROR(wait_for(
       "all servers have a lease", [&] { return counters_.leased_count == options_.server_count; }));
   const double seconds = get_seconds_since(start);
-  BULKHEAD_RETURN_IF_ERROR(
-      run_program({options_.program, "dev", "start", "--dir", options_.directory, leader->name})
-          .status());
+  BULKHEAD_RETURN_IF_ERROR(start_process(*leader));
   BULKHEAD_RETURN_IF_ERROR(wait_until_healthy());
   std::this_thread::sleep_for(kStandbyStartDuration);
   return Json{{"first_lease_seconds", first_seconds}, {"seconds", seconds}};
 }
 
-Result<pb::ZoneStatus> Experiment::get_zone_status() {
+Result<pb::ControllerReply> Experiment::call_leader(const pb::ControllerRequest& request) {
   Result<pb::ControllerReply> result;
-  client_.call(make_status_request(), kCallTimeout, [&](Result<pb::ControllerReply> reply) {
+  client_.call(request, kCallTimeout, [&](Result<pb::ControllerReply> reply) {
     result = std::move(reply);
     api_.loop->stop();
   });
   api_.loop->run();
-  BULKHEAD_RETURN_IF_ERROR(result.status());
-  return result->zone_status();
+  return result;
 }
 
 Status Experiment::wait_until_healthy() {
   return wait_for("all volumes are healthy", [&] {
     std::this_thread::sleep_for(500ms);
-    const Result<pb::ZoneStatus> status = get_zone_status();
-    return status.ok() &&
-           static_cast<std::int64_t>(status->healthy_count()) == options_.volume_count;
+    const Result<pb::ControllerReply> status = call_leader(make_status_request());
+    return status.ok() && static_cast<std::int64_t>(status->zone_status().healthy_count()) ==
+                              options_.volume_count + options_.create_count;
   });
 }
 

@@ -13,6 +13,7 @@ struct ExperimentOptions {
   std::filesystem::path directory;
   std::int64_t server_count = 6000;
   std::int64_t volume_count = 1'400'000;
+  std::int64_t create_count = 40'000;
   std::int64_t failover_count = 40'000;
   std::size_t thread_count = 8;
   int repeat_count = 3;
@@ -30,14 +31,17 @@ class Experiment {
  private:
   using Json = nlohmann::ordered_json;
 
+  Result<Json> seed_volumes();
+  Result<Json> start_controllers();
   Result<Json> connect_servers();
   Result<Json> create_volumes();
   Result<Json> measure_idle_load();
   Result<Json> fail_servers();
   Result<Json> kill_leader();
 
-  Result<pb::ZoneStatus> get_zone_status();
+  Result<pb::ControllerReply> call_leader(const pb::ControllerRequest& request);
   Status wait_until_healthy();
+  Status start_process(const ProcessSpec& process);
   [[nodiscard]] Result<const ProcessSpec*> find_leader();
   [[nodiscard]] double get_seconds_since(Time start) const;
 

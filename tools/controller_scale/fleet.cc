@@ -6,12 +6,14 @@
 
 namespace bulkhead {
 
+TlsFiles get_tls_files(const Supervisor& cluster, const ProcessSpec& process) {
+  const auto directory = get_config_path(cluster.get_directory(), process).parent_path();
+  return {directory / "ca.pem", directory / "certificate.pem", directory / "key.pem"};
+}
+
 Result<BorrowedIdentity> BorrowedIdentity::open(const Supervisor& cluster,
                                                 const ProcessSpec& process) {
-  const auto directory = get_config_path(cluster.get_directory(), process).parent_path();
-  BULKHEAD_ASSIGN_OR_RETURN(
-      tls, TlsContext::load(
-               {directory / "ca.pem", directory / "certificate.pem", directory / "key.pem"}));
+  BULKHEAD_ASSIGN_OR_RETURN(tls, TlsContext::load(get_tls_files(cluster, process)));
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create({.busy_poll_limit = Duration::zero()}));
   auto network = create_tcp_network(*loop, tls, Encryption::kAlways);
   return BorrowedIdentity{std::move(loop), std::move(network)};

@@ -10,6 +10,8 @@
 
 namespace bulkhead {
 
+TlsFiles get_tls_files(const Supervisor& cluster, const ProcessSpec& process);
+
 // An event loop and a network with the credentials of one of a local cluster's processes.
 struct BorrowedIdentity {
   static Result<BorrowedIdentity> open(const Supervisor& cluster, const ProcessSpec& process);

@@ -49,6 +49,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       ->check(CLI::NonexistentPath);
   app.add_option("--servers", options.server_count)->check(CLI::Range(40, 9000));
   app.add_option("--volumes", options.volume_count)->check(CLI::PositiveNumber);
+  app.add_option("--creates", options.create_count)->check(CLI::PositiveNumber);
   app.add_option("--failovers", options.failover_count)->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count)->check(CLI::Range(1, 32));
   app.add_option("--repeats", options.repeat_count)->check(CLI::NonNegativeNumber);

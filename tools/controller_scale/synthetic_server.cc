@@ -8,10 +8,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr NodeId kFirstNodeId = 1;
-constexpr std::size_t kServersPerRack = 20;
 constexpr Duration kNewsDelay = 5ms;
-// The volumes are created far faster than in a real zone, so inventories are spaced out.
+// The creates come far faster than in a real zone, so inventories are spaced out.
 constexpr Duration kMaxInventoryDelay = 30s;
 
 }  // namespace

@@ -11,6 +11,10 @@
 
 namespace bulkhead {
 
+// The servers have consecutive node ids.
+inline constexpr NodeId kFirstNodeId = 1;
+inline constexpr std::size_t kServersPerRack = 20;
+
 // Totals over all synthetic servers, which run on several threads.
 struct FleetCounters {
   std::atomic<std::int64_t> leased_count;  // Servers with a lease on their current connection.
@@ -27,6 +31,9 @@ class SyntheticServer {
  public:
   SyntheticServer(Runtime& runtime, Network& network, const LeaderOptions& controller,
                   const LeaderOptions& placement, std::size_t index, FleetCounters& counters);
+
+  void apply_config(const pb::VolumeConfig& config);
+  [[nodiscard]] const pb::NodeDescription& get_description() const { return description_; }
 
   void start();
   // Closes the connections, like a killed process.
@@ -47,7 +54,6 @@ class SyntheticServer {
   void handle_controller_frame(const Frame& frame);
   void handle_lease(const pb::Lease& lease);
   void end_controller_session();
-  void apply_config(const pb::VolumeConfig& config);
   void send_heartbeat();
   void send_report();
   void handle_placement_frame(const Frame& frame);
