@@ -5,8 +5,9 @@ from dataclasses import dataclass
 from harness import GIB, KIB, MIB
 
 MEGABYTE = 1_000_000
-# kRejoinShare in src/protocol/timing.h. The budget includes it.
-REJOIN_SHARE = 0.005
+# The part of a server's bandwidth that the budget sets aside for rejoin: kRejoinShare in
+# src/protocol/timing.h, and 4% more for bursts.
+REJOIN_SHARE = 0.0052
 ZONES = ("a", "b", "c")
 
 

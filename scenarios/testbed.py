@@ -59,6 +59,8 @@ class Testbed:
         self.firewall = Firewall(self.router_namespace)
         self._processes = {process.name: process for process in cluster.list_processes()}
         self._killed_names: set[str] = set()
+        # The Member message of each server with a volume, by name.
+        self.members: dict[str, Any] = {}
         servers = self.select_processes("server")
         self.firewall.install_rules(servers, self.select_processes("placement"))
         self.servers = servers[:parameters.server_counts[0]]
@@ -80,6 +82,8 @@ class Testbed:
             attachments += self._create_batch("a", f"large{index}-", 1, size, size)
         for zone, count, fill_size in zip(ZONES, parameters.volume_counts, parameters.fill_sizes):
             attachments += self._create_batch(zone, "v", count, parameters.volume_size, fill_size)
+        self.members = {member["server_name"]: member for volume in attachments
+                        for member in (volume["config"]["primary"], volume["config"]["mirror"])}
         return attachments
 
     def _create_batch(

@@ -53,7 +53,8 @@ def limit_copy_rate(parameters: Parameters, size: str) -> Parameters:
     """
     if size == "full":
         return parameters
-    copy_share = 0.0001 if size == "stand-in" else 0.0005
+    # The stand-in's 2.9 MB/s would copy the affected volumes in 21 minutes, like a real zone.
+    copy_share = 0.00007 if size == "stand-in" else 0.0003
     return replace(
         parameters, server_bandwidth=125 * MEGABYTE, budget_fraction=REJOIN_SHARE + copy_share)
 

@@ -10,8 +10,10 @@ from typing import Any
 from harness import BINARY_DIRECTORY, MIB, Process
 from harness.api import ApiLoad
 from scenarios.faults.base import Scenario
+from scenarios.operator_api import Listing
 from scenarios.parameters import MEGABYTE, Parameters
 from scenarios.run import Run
+from scenarios.testbed import get_names
 
 DRIVER_TIMEOUT_SECONDS = 600
 
@@ -46,8 +48,7 @@ class PlacementOutage(Scenario):
         with ApiLoad(testbed.cluster.config_path, "retry", "--zone", "a", "--seconds", 3600,
                      "--callers", self._get_caller_count(run)) as callers:
             time.sleep(run.scale_duration(90))
-            run.record_write_gate(mark_index, self.victims)
-            self._send_backlog(run, placements)
+            self._send_backlog(run, placements, run.record_write_gate(mark_index, self.victims))
             time.sleep(run.scale_duration(10, minimum_seconds=2))
             run.record_event("the killed servers return")
             testbed.start_processes(self.victims)
@@ -68,14 +69,19 @@ class PlacementOutage(Scenario):
             "--count", run.parameters.race_count,
             "--bytes-per-second", int(0.8 * run.parameters.copy_bytes_per_second))
 
-    def _send_backlog(self, run: Run, placements: list[Process]) -> None:
+    def _send_backlog(self, run: Run, placements: list[Process], listing: Listing) -> None:
         testbed = run.testbed
+        report_path = testbed.cluster.directory / "reports.jsonl"
+        report_path.write_text("".join(
+            json.dumps({"tls_directory": str(server.config_path.parent),
+                        "report": self._make_report(run, server, listing)}) + "\n"
+            for server in self.victims))
         controller = testbed.select_processes("controller")[0]
         with ThreadPoolExecutor() as executor:
             backlog = executor.submit(
                 run_driver, controller.namespace, "backlog",
                 "--tls-directory", controller.config_path.parent,
-                "--server-tls-directory", self.victims[0].config_path.parent,
+                "--reports", report_path,
                 "--count", run.parameters.backlog_request_count, "--zone", "a",
                 "--addresses", ",".join(str(process.address) for process in placements))
             time.sleep(1)
@@ -87,6 +93,27 @@ class PlacementOutage(Scenario):
                     testbed.read_usage(process).resident_bytes for process in placements))
                 time.sleep(0.02)
             self.backlog = backlog.result()
+
+    def _make_report(self, run: Run, server: Process, listing: Listing) -> Any:
+        """Returns the NodeReport that a victim would have queued as the others failed."""
+        members = run.testbed.members
+        replicas = []
+        for volume_id in listing.find_volumes_on([server.name]):
+            (peer_name,) = listing.get_members(volume_id) - {server.name}
+            volume = listing.volumes[volume_id]
+            if peer_name in get_names(self.victims):
+                replicas.append({
+                    "volume_id": int(volume_id[-16:], 16), "epoch": volume["epoch"],
+                    "tenant": volume["tenant"], "size_bytes": volume["size_bytes"],
+                    "stored_bytes": run.fill_sizes[volume_id],
+                    "peer_node_id": members[peer_name]["node_id"],
+                    "has_waiting_writer": volume_id in run.writer_ids})
+        return {
+            "description": {
+                "member": members[server.name], "rack": server.rack,
+                "capacity_bytes": run.parameters.server_capacity,
+                "bandwidth_bytes_per_second": run.parameters.server_bandwidth},
+            "provisioned_bytes": run.parameters.server_capacity, "degraded_replicas": replicas}
 
     def evaluate(self, run: Run) -> None:
         result = run.result
