@@ -153,7 +153,7 @@ void Tenant::reopen_volume() {
   guest_->reopen(agent);
 }
 
-void Tenant::call_controller(pb::ControllerRequest request, Continuation continuation) {
+void Tenant::call_controller(pb::ControllerRequest request, const Continuation& continuation) {
   request.set_tenant(name_);
   request.set_idempotency_key(std::to_string(++request_count_));
   request.mutable_volume()->set_volume_id(volume_id_);

@@ -64,7 +64,7 @@ class Tenant {
   void reopen_volume();
 
   // Repeats the request, with one idempotency key, until it has a definite result.
-  void call_controller(pb::ControllerRequest request, Continuation continuation);
+  void call_controller(pb::ControllerRequest request, const Continuation& continuation);
   void send_request(const pb::ControllerRequest& request, const Continuation& continuation);
   [[nodiscard]] const Zone::RecordHistory& get_history() const;
 
