@@ -32,7 +32,8 @@ class LeaseMonitor {
   [[nodiscard]] bool has_held_lease_since(const ServerHost& server, Duration start_time) const {
     const auto entry = periods_.find(server.get_name());
     return entry != periods_.end() && entry->second.start_time <= start_time &&
-           world_.get_time() < entry->second.end_time && server.get_process() != nullptr;
+           world_.get_time() < entry->second.end_time && server.get_node() != nullptr &&
+           server.get_node()->get_lease().is_valid(server.get_process()->get_time());
   }
 
  private:

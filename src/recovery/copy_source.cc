@@ -34,7 +34,8 @@ CopySource::CopySource(CopyContext& context, const Replica& replica, const pb::C
       step_timer_(context.runtime) {}
 
 CopySource::~CopySource() {
-  if (state_ != State::kIdle) {
+  // Between two attempts, the earlier one still owns the candidate.
+  if (copy_id_ != 0) {
     pb::PeerMessage message = make_peer_message(volume_id_, copy_id_);
     message.set_end_copy(true);
     link_->send(message);
