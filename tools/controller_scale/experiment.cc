@@ -51,6 +51,12 @@ pb::ControllerRequest make_status_request() {
   return request;
 }
 
+pb::ControllerRequest make_list_request() {
+  pb::ControllerRequest request;
+  request.mutable_list_volumes();
+  return request;
+}
+
 pb::ControllerRequest make_create_request(std::int64_t index) {
   pb::ControllerRequest request;
   request.set_tenant(fmt::format("tenant-{}", index % kTenantCount));
@@ -120,10 +126,8 @@ Result<Experiment::Json> Experiment::start_controllers() {
        cluster_.get_layout().region.list_processes(Role::kController)) {
     BULKHEAD_RETURN_IF_ERROR(start_process(*process));
   }
-  pb::ControllerRequest request;
-  request.mutable_list_volumes();
   BULKHEAD_RETURN_IF_ERROR(
-      wait_for("a controller answers", [&] { return call_leader(request).ok(); }));
+      wait_for("a controller answers", [&] { return call_leader(make_list_request()).ok(); }));
   return Json{{"seconds", get_seconds_since(start)}};
 }
 
@@ -267,7 +271,7 @@ Result<const ProcessSpec*> Experiment::find_leader() {
     decltype(client_) client(*api_.loop, *api_.network,
                              {{process->get_address()}, Role::kController, "a"});
     bool is_leader = false;
-    client.call(make_status_request(), 1s, [&](const auto& reply) {
+    client.call(make_list_request(), 5s, [&](const auto& reply) {
       is_leader = reply.ok();
       api_.loop->stop();
     });

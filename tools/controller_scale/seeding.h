@@ -1,0 +1,15 @@
+#pragma once
+
+#include "tools/controller_scale/fleet.h"
+
+namespace bulkhead {
+
+inline constexpr std::int64_t kTenantCount = 1000;
+inline constexpr std::uint64_t kVolumeSize = 5 * kGiB;
+
+// Writes the records of the fleet's servers and of `volume_count` attached volumes straight to
+// etcd, and gives the servers the same configs. The controllers must be stopped.
+Status seed_zone(const Supervisor& cluster, Fleet& fleet, std::size_t server_count,
+                 std::int64_t volume_count);
+
+}  // namespace bulkhead
