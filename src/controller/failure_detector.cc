@@ -10,6 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSuspicionTimeout = 2 * kHeartbeatInterval + 100ms;
+// A busy loop ticks late but still reads heartbeats. The rest of a longer tick is a pause.
+constexpr Duration kMaxCountedTick = 200ms;
 // After a pause this long, nodes may have given up on their connections.
 constexpr Duration kLongPause = 1s;
 constexpr Duration kReconnectionGrace = 2s;
@@ -22,7 +24,7 @@ FailureDetector::FailureDetector(Time now)
 
 void FailureDetector::advance(Time now, bool is_etcd_responsive) {
   const Duration elapsed = now - std::exchange(ticked_at_, now);
-  running_time_ += std::min(elapsed, 2 * kTickInterval);
+  running_time_ += std::min(elapsed, kMaxCountedTick);
   if (elapsed >= kLongPause || !is_etcd_responsive) {
     grace_starts_at_ = now;
     grace_ends_at_ = now + kReconnectionGrace;

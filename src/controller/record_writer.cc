@@ -15,8 +15,9 @@ constexpr Duration kTransactionTimeout = 2s;
 constexpr std::size_t kBatchSize = Etcd::kMaxOperationCount - 2;
 // A priority's other slots take only full batches.
 constexpr std::size_t kPartialBatchSlotCount = 2;
+// More would not commit faster, and leadership checks wait behind them in etcd.
 constexpr std::pair<Priority, int> kSlotCounts[] = {
-    {Priority::kReconfiguration, 16}, {Priority::kRequest, 3}, {Priority::kBulk, 3}};
+    {Priority::kReconfiguration, 6}, {Priority::kRequest, 3}, {Priority::kBulk, 3}};
 
 }  // namespace
 

@@ -116,6 +116,7 @@ struct EventLoop::State {
     do {
       Callback callback = std::move(background.front());
       background.pop_front();
+      if (urgent_background_count > 0) --urgent_background_count;
       callback();
     } while (!background.empty() && read_clock() < deadline);
   }
@@ -157,6 +158,7 @@ struct EventLoop::State {
   std::vector<Callback> flushes;
   std::vector<Callback> running_flushes;
   std::deque<Callback> background;
+  std::ptrdiff_t urgent_background_count = 0;  // They are at the front.
   BusyPollPolicy poll_policy{has_idle_processors};
   Time next_trim;
   std::size_t peak_pooled_bytes = 0;
@@ -179,6 +181,7 @@ EventLoop::EventLoop(std::unique_ptr<State> state) : state_(std::move(state)) {}
 EventLoop::~EventLoop() {
   // Pending callbacks may own objects whose destructors use the loop.
   state_->mailbox->take_callbacks(true);
+  state_->urgent_background_count = 0;
   std::exchange(state_->background, {});
   std::exchange(state_->flushes, {});
   state_->timers.clear();
@@ -234,8 +237,10 @@ void EventLoop::schedule_flush(Callback callback) {
   state_->flushes.push_back(std::move(callback));
 }
 
-void EventLoop::schedule_background(Callback callback) {
-  state_->background.push_front(std::move(callback));
+void EventLoop::schedule_background(Callback callback, bool is_urgent) {
+  std::deque<Callback>& queue = state_->background;
+  queue.insert(queue.begin() + state_->urgent_background_count, std::move(callback));
+  if (is_urgent) ++state_->urgent_background_count;
 }
 
 absl::AnyInvocable<void(Callback)> EventLoop::create_poster() {

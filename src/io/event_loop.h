@@ -44,7 +44,8 @@ class EventLoop final : public Runtime {
   // millisecond on the queue, or a third of its time if that is more, so a crowd of new connections
   // does not delay the established ones. The newest work runs first: in order of arrival, a long
   // queue would serve only peers that have already given up (journal/controller-scale.md).
-  void schedule_background(Callback callback);
+  // Urgent work runs before all other.
+  void schedule_background(Callback callback, bool is_urgent = false);
   // Returns a function that is like post(), but may outlive the loop and then does nothing.
   absl::AnyInvocable<void(Callback)> create_poster();
 

@@ -96,10 +96,15 @@ void SocketStream::adopt_socket(ConnectedSocket socket, Duration handshake_timeo
 }
 
 void SocketStream::schedule_handshake_step() {
-  loop_.schedule_background([weak = weak_from_this()] {
-    const auto self = weak.lock();
-    if (self && self->state_ == State::kHandshaking) self->continue_handshake();
-  });
+  // A crowd of accepted connections must not cut this process off from its own servers, such as
+  // etcd.
+  const bool is_urgent = admission_ == nullptr;
+  loop_.schedule_background(
+      [weak = weak_from_this()] {
+        const auto self = weak.lock();
+        if (self && self->state_ == State::kHandshaking) self->continue_handshake();
+      },
+      is_urgent);
 }
 
 void SocketStream::continue_handshake() {

@@ -70,6 +70,16 @@ TEST_F(EventLoopTest, BackgroundWorkYieldsToTimers) {
   EXPECT_THAT(done_count, testing::AllOf(testing::Ge(1), testing::Le(5)));
 }
 
+TEST_F(EventLoopTest, BackgroundWorkRunsUrgentFirstAndThenNewestFirst) {
+  std::string order;
+  loop_->schedule_background([&] { order += 'a'; });
+  loop_->schedule_background([&] { order += 'U'; }, /*is_urgent=*/true);
+  loop_->schedule_background([&] { order += 'b'; });
+  loop_->schedule_background([&] { order += 'V'; }, /*is_urgent=*/true);
+  while (order.size() < 4) run_for(1ms);
+  EXPECT_EQ(order, "UVba");
+}
+
 // The fraction of the waits during one second at which the policy polls.
 double measure_poll_share(Duration interval, bool has_idle_processors, bool do_polls_succeed) {
   BusyPollPolicy policy([=] { return has_idle_processors; });
