@@ -1,18 +1,22 @@
 """The checks and measures that every scenario has."""
 
+import math
 import time
 from collections import defaultdict
 from itertools import pairwise
 from typing import Any
 
+from harness import KIB
 from harness.api import ApiLoad
 from scenarios import measures
 from scenarios.operator_api import Listing
 from scenarios.parameters import ZONES
-from scenarios.run import RECOVERY_TIMEOUT_SECONDS, Run
+from scenarios.run import Run
 from scenarios.testbed import Testbed, wait_for_api
 
 API_P99_LIMIT_MS = 200
+# A server rounds a replica's size up to this.
+CHUNK_SIZE = 256 * KIB
 
 
 def start_api_probe(testbed: Testbed, seconds: float = 1e7) -> ApiLoad:
@@ -63,22 +67,24 @@ def check_budget(run: Run) -> None:
         "sample_gap_max_seconds": max(gaps)}
 
 
-def check_recovery(run: Run) -> None:
-    """Waits, with no operator action, for full redundancy and for abandoned copies to expire."""
-    api = run.testbed.api
-    started_at = time.monotonic()
-
-    def has_no_surplus() -> bool:
-        # placement's figure comes from the servers' disks, the controller's from the records.
-        status = api.get_recovery_status()
-        recorded_bytes = api.list_servers()["summary"]["provisioned_bytes"]
-        return bool(status["standby_count"] or status["provisioned_bytes"] == recorded_bytes)
-
+def wait_for_no_surplus(run: Run) -> None:
+    """Waits until the servers of zone a report no space beyond two replicas of each volume."""
+    expected_bytes = sum(2 * math.ceil(volume["size_bytes"] / CHUNK_SIZE) * CHUNK_SIZE
+                         for volume in run.testbed.list_volumes().volumes.values())
     try:
-        redundant_at = run.wait_for_redundancy()
+        wait_for_api(
+            lambda: run.testbed.api.get_recovery_status()["provisioned_bytes"] == expected_bytes,
+            "abandoned copies are deleted")
+    except TimeoutError as error:
+        run.record_event(str(error))
+
+
+def check_recovery(run: Run) -> None:
+    """Waits, with no operator action, for full redundancy."""
+    api = run.testbed.api
+    try:
+        run.wait_for_redundancy()
         run.record_event("full redundancy")
-        run.result.measures["seconds_to_full_redundancy"] = redundant_at - started_at
-        wait_for_api(has_no_surplus, "abandoned copies are deleted", RECOVERY_TIMEOUT_SECONDS)
     except TimeoutError as error:
         run.record_event(str(error))
     summary = wait_for_api(api.list_servers, "zone a lists its servers")["summary"]
@@ -93,12 +99,7 @@ def check_disks(run: Run) -> None:
     testbed = run.testbed
     # Standby copies and moves under way are not leaks, and end with these settings.
     testbed.update_recovery_settings(is_standby_enabled=False, is_rebalancing_enabled=False)
-    try:
-        wait_for_api(lambda: testbed.api.get_recovery_status()["provisioned_bytes"]
-                     == testbed.api.list_servers()["summary"]["provisioned_bytes"],
-                     "standby copies are deleted")
-    except TimeoutError as error:
-        run.record_event(str(error))
+    wait_for_no_surplus(run)
     listing = Listing(time.monotonic(), {})
     for zone in ZONES:
         listing.volumes.update(testbed.list_volumes(zone).volumes)

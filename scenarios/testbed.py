@@ -6,6 +6,8 @@ import shutil
 import signal
 import subprocess
 from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import repeat
 from typing import Any, TypeVar
 
 from harness import BINARY_DIRECTORY, Cluster, Process, wait_until
@@ -80,8 +82,12 @@ class Testbed:
         attachments = []
         for index, size in enumerate(parameters.large_volume_sizes):
             attachments += self._create_batch("a", f"large{index}-", 1, size, size)
-        for zone, count, fill_size in zip(ZONES, parameters.volume_counts, parameters.fill_sizes):
-            attachments += self._create_batch(zone, "v", count, parameters.volume_size, fill_size)
+        with ThreadPoolExecutor() as executor:
+            for batch in executor.map(
+                self._create_batch, ZONES, repeat("v"), parameters.volume_counts,
+                repeat(parameters.volume_size), parameters.fill_sizes,
+            ):
+                attachments += batch
         self.members = {member["server_name"]: member for volume in attachments
                         for member in (volume["config"]["primary"], volume["config"]["mirror"])}
         return attachments
@@ -89,7 +95,7 @@ class Testbed:
     def _create_batch(
         self, zone: str, prefix: str, count: int, size: int, fill_size: int
     ) -> list[Any]:
-        path = self.cluster.directory / "attachments.jsonl"
+        path = self.cluster.directory / f"attachments-{zone}.jsonl"
         with ApiLoad(self.cluster.config_path, "bulk", "--zone", zone, "--count", count, "--size",
                      size, "--prefix", prefix, "--attachments", path) as creation:
             creation.wait_for_result()

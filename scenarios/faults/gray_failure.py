@@ -55,7 +55,7 @@ def impair_server(testbed: Testbed, server: Process, kind: str) -> Iterator[None
             testbed.firewall.set_lossy([server])
             cleanup.callback(testbed.firewall.set_lossy, [])
         elif kind == "slow link":
-            cleanup.enter_context(testbed.firewall.throttle_links([server], "1mbit", "300ms"))
+            cleanup.enter_context(testbed.firewall.throttle_links([server], "256kbit", "300ms"))
         else:
             run_command("fsfreeze", "--freeze", server.data_directory)
             cleanup.callback(run_command, "fsfreeze", "--unfreeze", server.data_directory)
@@ -108,17 +108,18 @@ class GrayFailure(Scenario):
         for impairment in self.impairments:
             start, end = impairment.start, impairment.end
             writer_ids = impairment.affected_ids & run.writer_ids
-            # The server is out of the write path once it delays no further write.
-            stall_ends = [
-                min(last, end) - start for volume_id in writer_ids
-                for first, last in run.volume_reports[volume_id]["write_stall"]["intervals"]
-                if start <= first < end]
-            run.result.add_target(f"{impairment.kind}: end of the last write stall, s",
-                                  max(stall_ends, default=0), "<=", impairment.limit_seconds)
+            remaining_ids = impairment.remaining_ids & writer_ids
+            move_times = [moved_at - start for volume_id in writer_ids
+                          for moved_at in run.monitor.move_times[volume_id]
+                          if start <= moved_at <= end]
+            run.result.add_target(
+                f"{impairment.kind}: no written volume has a member on the server, s",
+                None if remaining_ids else max(move_times, default=0), "<=",
+                impairment.limit_seconds)
             down_names = {name for sample in run.monitor.zone if start <= sample.time <= end
                           for name in sample.down_server_names}
             run.result.add_target(f"{impairment.kind}: healthy servers declared failed",
                                   len(down_names - {impairment.server.name}), "<=", 0)
             run.result.measures[impairment.kind] = {
                 "write_stall": summarize_stalls(run.list_stalls(writer_ids, start, end)),
-                "writer_count_still_on_the_server": len(impairment.remaining_ids & writer_ids)}
+                "writer_count_still_on_the_server": len(remaining_ids)}

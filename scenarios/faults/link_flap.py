@@ -14,7 +14,7 @@ from scenarios.testbed import get_names
 # The bounds of the log-uniform length of each period, at full time.
 PERIOD_SECONDS = (1.0, 30.0)
 # The traffic after the heal is counted until full redundancy, and for at least this long.
-OBSERVATION_SECONDS = 5
+OBSERVATION_SECONDS = 45
 
 
 class LinkFlap(Scenario):
@@ -58,7 +58,8 @@ class LinkFlap(Scenario):
         self.healed_at = run.record_event("links healed")
         run.testbed.firewall.set_partitioned([])
         self.redundant_at = run.wait_for_redundancy()
-        time.sleep(max(0, self.healed_at + OBSERVATION_SECONDS - time.monotonic()))
+        end = self.healed_at + run.scale_duration(OBSERVATION_SECONDS, minimum_seconds=5)
+        time.sleep(max(0, end - time.monotonic()))
         self.observed_until = time.monotonic()
 
     def evaluate(self, run: Run) -> None:
@@ -86,6 +87,7 @@ class LinkFlap(Scenario):
             "affected_stored_bytes": stored_bytes,
             "affected_volume_count": len(affected_ids),
             "affected_writer_count": len(affected_ids & run.writer_ids),
+            "copy_count": sum(map(len, run.monitor.move_times.values())),
             "writer_count_still_on_bad_links": len(stuck_ids & run.writer_ids),
         }
 
