@@ -1,9 +1,6 @@
 #include "api/call.h"
 
 #include <absl/strings/numbers.h>
-#include <fmt/ranges.h>
-
-#include <ranges>
 
 namespace bulkhead {
 namespace {
@@ -16,7 +13,7 @@ Result<ZoneClient*> ApiContext::find_zone(std::string_view name) {
   const auto zone = zones.find(name);
   if (zone == zones.end()) {
     return make_error(StatusCode::kNotFound, "zone '{}' does not exist; the zones are {}", name,
-                      fmt::join(std::views::keys(zones), ", "));
+                      fmt::join(list_zone_names(), ", "));
   }
   if (!revocations->has_read_zone(zone->first)) {
     return make_shed_error(
@@ -25,6 +22,13 @@ Result<ZoneClient*> ApiContext::find_zone(std::string_view name) {
                     name));
   }
   return &zone->second;
+}
+
+std::vector<std::string> ApiContext::list_zone_names() const {
+  std::vector<std::string> names;
+  names.reserve(zones.size());
+  for (const auto& [name, client] : zones) names.push_back(name);
+  return names;
 }
 
 Result<ZoneClient*> RoutedCall::find_path_zone() const {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "api/json_views.h"
 #include "api/revocation_list.h"
@@ -23,6 +24,7 @@ struct ApiContext {
 
   // Fails for an unknown zone, and for one whose revocations this instance has not read yet.
   Result<ZoneClient*> find_zone(std::string_view name);
+  [[nodiscard]] std::vector<std::string> list_zone_names() const;
 };
 
 // A routed and authorized request.

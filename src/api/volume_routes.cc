@@ -35,7 +35,7 @@ Result<VolumeRequest> make_volume_request(const RoutedCall& call) {
 
 // Passes the volume of the reply to `on_volume`.
 template <typename Function>
-Status send_volume_request(const CallPointer& call, VolumeRequest target, Function on_volume) {
+Status send_volume_request(const CallPointer& call, VolumeRequest&& target, Function on_volume) {
   const bool frees_resources =
       target.request.has_detach_volume() || target.request.has_delete_volume();
   target.zone->call_controller(

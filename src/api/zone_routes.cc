@@ -20,9 +20,7 @@ Status check_health(const CallPointer& call) {
 }
 
 Status list_zones(const CallPointer& call) {
-  JsonView body;
-  for (const auto& [name, zone] : call->context.zones) body["zones"].push_back(name);
-  call->respond(body);
+  call->respond(JsonView::object({{"zones", call->context.list_zone_names()}}));
   return {};
 }
 
