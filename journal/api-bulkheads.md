@@ -61,7 +61,7 @@ server's next heartbeat: p99 38 ms, where the other four calls took 4 to 8 ms.
 
 ## What remains
 
-- A new connection queues behind the flood's handshakes, which took about 5 s for 10,000.
+- A new connection competes with the flood's handshakes, which took about 5 s for 10,000.
 - The calls that are in flight when a zone hangs wait for their deadline, and the queued ones for
   1 s. Rejections are immediate only once the queue is full or the circuit is open.
 - Bulk work is bound by the main thread, at about 110 µs a call: 40,000 creates and attaches took 7.5

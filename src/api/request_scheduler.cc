@@ -28,14 +28,19 @@ void RequestScheduler::submit_request(HttpRequest request, HttpResponder respond
   const auto entry = queue_by_zone_.find(guess_zone(request.target));
   Queue& queue = entry == queue_by_zone_.end() ? regional_queue_ : entry->second;
   queue.emplace_back(std::move(request), std::move(responder));
-  if (queue.size() == 1) schedule_turn(queue);
+  if (queue.size() > 1) return;
+  turn_order_.push_back(&queue);
+  if (turn_order_.size() == 1) schedule_turn();
 }
 
-void RequestScheduler::schedule_turn(Queue& queue) {
-  loop_.schedule_background([this, &queue] {
+void RequestScheduler::schedule_turn() {
+  loop_.schedule_background([this] {
+    Queue& queue = *turn_order_.front();
+    turn_order_.pop_front();
     auto [request, responder] = std::move(queue.front());
     queue.pop_front();
-    if (!queue.empty()) schedule_turn(queue);
+    if (!queue.empty()) turn_order_.push_back(&queue);
+    if (!turn_order_.empty()) schedule_turn();
     handler_(std::move(request), std::move(responder));
   });
 }

@@ -22,12 +22,13 @@ class RequestScheduler {
  private:
   using Queue = std::deque<std::pair<HttpRequest, HttpResponder>>;
 
-  void schedule_turn(Queue& queue);
+  void schedule_turn();
 
   EventLoop& loop_;
   HttpHandler handler_;
   std::map<std::string, Queue, std::less<>> queue_by_zone_;
   Queue regional_queue_;
+  std::deque<Queue*> turn_order_;  // The queues that are not empty.
 };
 
 }  // namespace bulkhead
