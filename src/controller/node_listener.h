@@ -36,6 +36,8 @@ class NodeListener {
   void stop();
   // Calls on_closed if the node has a session.
   void disconnect_node(NodeId node_id);
+  // Ends the session, which the node must have, with NotLeader.
+  void refuse_node(NodeId node_id) { refuse_client(client_ids_.at(node_id)); }
 
  private:
   struct Client {

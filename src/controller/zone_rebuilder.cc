@@ -38,7 +38,7 @@ void copy_config(const pb::VolumeConfig& config, pb::VolumeRecord& record) {
 
 ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& listener,
                              Callback on_done)
-    : zone_(zone), on_done_(std::move(on_done)), timer_(runtime) {
+    : zone_(zone), listener_(listener), on_done_(std::move(on_done)), timer_(runtime) {
   spdlog::warn("rebuilding the zone's records from the servers' reports");
   for (const VolumeId id : zone_.volumes.get_tombstone_ids()) {
     volumes_[id].record = *zone_.volumes.find(id);
@@ -51,18 +51,19 @@ ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& li
   timer_.start(kQuietPeriod, [this] { check_progress(); });
   listener.start({.on_register = std::bind_front(&ZoneRebuilder::handle_register, this),
                   .on_message = [](NodeId, const pb::NodeToController&) {},
-                  .on_closed = [this](NodeId id) { asked_node_ids_.erase(id); }});
+                  .on_closed = [](NodeId) {}});
 }
 
 void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& registration) {
   const NodeId id = registration.description().member().node_id();
-  if (is_storing_ || reported_node_ids_.contains(id)) return;
-  if (asked_node_ids_.insert(id).second) {
+  if (is_storing_ || reported_node_ids_.contains(id)) return listener_.refuse_node(id);
+  if (registration.configs_size() < registration.volume_ids_size()) {
     pb::ControllerToNode message;
     message.mutable_registered()->set_wants_configs(true);
     return connection.send(message);
   }
   reported_node_ids_.insert(id);
+  listener_.refuse_node(id);
   for (const NodeId replaced_id : zone_.nodes.update_description(registration.description())) {
     zone_.nodes.get_node(replaced_id).record.set_is_replaced(true);
   }

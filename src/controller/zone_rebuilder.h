@@ -43,9 +43,9 @@ class ZoneRebuilder {
   void store_volumes();
 
   ZoneState& zone_;
+  NodeListener& listener_;
   Callback on_done_;
   std::map<VolumeId, Volume> volumes_;
-  std::set<NodeId> asked_node_ids_;
   std::set<NodeId> reported_node_ids_;
   bool is_storing_ = false;
   Timer timer_;
