@@ -29,7 +29,6 @@ Status Controller::start() {
 void Controller::stop(Callback on_stopped) {
   listener_.reset();
   election_->stop(std::move(on_stopped));
-  follower_.reset();
 }
 
 bool Controller::is_serving() const {
@@ -57,8 +56,9 @@ void Controller::start_term() {
 void Controller::end_term() {
   admin_server_.disconnect_clients();
   node_listener_.stop();
-  term_.reset();
   follower_ = std::make_unique<VolumeFollower>(runtime_, etcd_);
+  term_->pass_volumes_to(*follower_);
+  term_.reset();
 }
 
 }  // namespace bulkhead

@@ -31,11 +31,17 @@ void LeaderTerm::handle_call(const AdminCallPointer& call) {
   admin_ ? admin_->handle_call(call) : rebuilder_->handle_call(call);
 }
 
+void LeaderTerm::pass_volumes_to(VolumeFollower& follower) {
+  if (!is_loaded_ || zone_.needs_rebuild) return;
+  follower.resume_from(std::move(zone_.volumes), zone_.writer.list_slots(), zone_.format_revision);
+}
+
 void LeaderTerm::handle_loaded(const Status& status) {
   if (!status.ok()) {
     spdlog::error("cannot load the zone from etcd: {}", get_message(status));
     return end_term(kLoadRetryDelay);
   }
+  is_loaded_ = true;
   const Duration elapsed = runtime_.get_time() - started_at_;
   spdlog::info("loaded {} nodes and {} volumes in {} ms", zone_.nodes.get_nodes().size(),
                zone_.volumes.get_volume_count(), to_milliseconds(elapsed));

@@ -19,6 +19,8 @@ class LeaderTerm {
   [[nodiscard]] bool is_ready() const { return admin_ || rebuilder_; }
   // Only when it is ready.
   void handle_call(const AdminCallPointer& call);
+  // Spares the follower a load of all records, if it can. Only destruction may follow.
+  void pass_volumes_to(VolumeFollower& follower);
 
   [[nodiscard]] const ZoneState& get_zone() const { return zone_; }
   [[nodiscard]] ConfigManager::Counters get_counters() const {
@@ -41,6 +43,7 @@ class LeaderTerm {
   ZoneState zone_;
   NodeListener& listener_;
   ZoneLoader loader_;
+  bool is_loaded_ = false;
   std::optional<ZoneRebuilder> rebuilder_;
   std::optional<NodeService> nodes_;
   std::optional<ConfigManager> configs_;

@@ -31,22 +31,29 @@ void NodeChannel::open(Connection& connection, const pb::Register& registration,
 
 void NodeChannel::add_missing_configs(const pb::Register& registration,
                                       pb::Registered& registered) {
-  absl::btree_map<VolumeId, std::uint64_t> known_versions;
-  for (const VolumeId id : zone_.volumes.get_node_usage(node_id_).volume_ids) {
-    known_versions.emplace_hint(known_versions.end(), id, 0);
+  const VolumeTable::NodeUsage& usage = zone_.volumes.get_node_usage(node_id_);
+  const bool has_moved = zone_.nodes.get_node(node_id_).record.has_moved();
+  bool has_any_peer_moved = false;
+  for (const auto& [peer_id, count] : usage.volume_counts_by_peer) {
+    const NodeState& peer = zone_.nodes.get_node(peer_id);
+    if (peer.is_presumed_down()) down_peer_ids_.insert(peer_id);
+    has_any_peer_moved |= peer.record.has_moved();
   }
+  if (!has_moved && !has_any_peer_moved && zone_.volumes.has_current_versions(registration)) return;
+
+  absl::btree_map<VolumeId, std::uint64_t> known_versions;
+  for (const VolumeId id : usage.volume_ids)
+    known_versions.emplace_hint(known_versions.end(), id, 0);
   for (int index = 0; index < registration.volume_ids_size(); ++index) {
     known_versions[registration.volume_ids(index)] =
         index < registration.versions_size() ? registration.versions(index) : 0;
   }
-  const bool has_moved = zone_.nodes.get_node(node_id_).record.has_moved();
   for (const auto& [id, known_version] : known_versions) {
     const pb::VolumeRecord* record = zone_.volumes.find_for_node(id, node_id_);
     if (record == nullptr) continue;
-    if (is_member(*record, node_id_)) {
-      const NodeState& peer = zone_.nodes.get_node(get_peer_id(*record, node_id_));
-      if (peer.is_presumed_down()) down_peer_ids_.insert(peer.get_id());
-      if (known_version == record->version() && !has_moved && !peer.record.has_moved()) continue;
+    if (is_member(*record, node_id_) && known_version == record->version() && !has_moved &&
+        !zone_.nodes.get_node(get_peer_id(*record, node_id_)).record.has_moved()) {
+      continue;
     }
     zone_.nodes.fill_config(*record, *registered.add_configs());
   }

@@ -30,7 +30,6 @@ class NodeChannel {
   void push_config(VolumeId id);
   // Tells the node that `peer` is presumed down or is up again, unless it has been told.
   void push_liveness(const NodeState& peer);
-  [[nodiscard]] const absl::btree_set<NodeId>& get_down_peer_ids() const { return down_peer_ids_; }
 
   // The caller has confirmed its leadership since `received_at`. The stream must be open.
   void send_lease(std::uint64_t heartbeat_number, Time received_at);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/injected_bug.h"
+#include "controller/volume_policy.h"
 
 namespace bulkhead {
 namespace {
@@ -117,6 +118,7 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
 
 bool NodeService::is_ahead_of_etcd(const NodeState& node, const pb::Register& registration) const {
   if (registration.mark().incarnation() > node.record.issued_incarnation()) return true;
+  if (zone_.volumes.has_current_versions(registration)) return false;
   const int count = std::min(registration.volume_ids_size(), registration.versions_size());
   for (int index = 0; index < count; ++index) {
     const auto version = zone_.volumes.find_committed_version(registration.volume_ids(index));
@@ -216,9 +218,8 @@ void NodeService::set_liveness(Session& session, Liveness liveness) {
     spdlog::info("server {} is {}", node.get_member().server_name(), node.is_up() ? "up" : "down");
   }
   if (!was_presumed_down && node.is_presumed_down()) {
-    for (const VolumeId id : zone_.volumes.get_node_usage(node.get_id()).volume_ids) {
-      get_channel(get_peer_id(*zone_.volumes.find(id), node.get_id())).push_liveness(node);
-    }
+    const VolumeTable::NodeUsage& usage = zone_.volumes.get_node_usage(node.get_id());
+    for (const auto& [id, count] : usage.volume_counts_by_peer) get_channel(id).push_liveness(node);
   } else if (was_presumed_down && node.is_up()) {
     // Former peers may have been told too.
     for (Session& other : sessions_) other.channel.push_liveness(node);
@@ -227,10 +228,17 @@ void NodeService::set_liveness(Session& session, Liveness liveness) {
 }
 
 void NodeService::report_node_changed(NodeId id) {
-  // The handler only starts commits, so the set does not change.
-  for (const VolumeId volume_id : zone_.volumes.get_node_usage(id).volume_ids) {
-    handlers_.on_member_changed(volume_id);
+  const VolumeTable::NodeUsage& usage = zone_.volumes.get_node_usage(id);
+  const auto may_fail_over = [this](NodeId node_id) {
+    return may_lose_primaries(zone_.nodes.get_node(node_id));
+  };
+  if (!may_fail_over(id) &&
+      std::ranges::none_of(usage.volume_counts_by_peer,
+                           [&](const auto& peer) { return may_fail_over(peer.first); })) {
+    return;
   }
+  // The handler only starts commits, so the set does not change.
+  for (const VolumeId volume_id : usage.volume_ids) handlers_.on_member_changed(volume_id);
 }
 
 void NodeService::push_to_peers(NodeId id) {

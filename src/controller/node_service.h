@@ -16,7 +16,7 @@ namespace bulkhead {
 class NodeService {
  public:
   struct Handlers {
-    // What is known about a member of the volume has changed.
+    // News of a member may call for a failover of the volume.
     absl::AnyInvocable<void(VolumeId)> on_member_changed;
     absl::AnyInvocable<void(NodeId, const pb::Proposal&)> on_proposal;
     // A node has proved that etcd lost committed changes.

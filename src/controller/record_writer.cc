@@ -59,6 +59,15 @@ std::size_t RecordWriter::get_queued_count() const {
   return count;
 }
 
+std::vector<Etcd::Entry> RecordWriter::list_slots() const {
+  std::vector<Etcd::Entry> entries;
+  for (const Slot& slot : slots_) {
+    if (slot.mod_revision != 0)
+      entries.push_back({slot.key, slot.transaction_id, slot.mod_revision});
+  }
+  return entries;
+}
+
 std::deque<RecordWriter::Write>& RecordWriter::get_queue(Priority priority) {
   return queues_.at(static_cast<std::size_t>(priority));
 }

@@ -23,6 +23,15 @@ VolumeFollower::VolumeFollower(Runtime& runtime, Etcd& etcd) : etcd_(etcd), time
   timer_.start(Duration::zero(), [this] { poll_slots(); });
 }
 
+void VolumeFollower::resume_from(VolumeTable table, const std::vector<Etcd::Entry>& slots,
+                                 std::int64_t format_revision) {
+  table_ = std::move(table);
+  table_.release_withheld_records();
+  slots_.emplace();
+  for (const Etcd::Entry& slot : slots) (*slots_)[slot.key] = slot;
+  format_revision_ = format_revision;
+}
+
 void VolumeFollower::take_table(TableCallback callback) {
   on_table_ = std::move(callback);
   if (timer_.is_pending()) timer_.start(Duration::zero(), [this] { poll_slots(); });

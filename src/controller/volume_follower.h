@@ -25,6 +25,10 @@ class VolumeFollower {
 
   VolumeFollower(Runtime& runtime, Etcd& etcd);
 
+  // Continues from a table that has every change up to `slots`, instead of loading one. Call it
+  // before the event loop runs.
+  void resume_from(VolumeTable table, const std::vector<Etcd::Entry>& slots,
+                   std::int64_t format_revision);
   // Hands over the table once it has all changes committed before this call, and stops following.
   void take_table(TableCallback callback);
 

@@ -39,6 +39,10 @@ bool should_fail_over(VolumeId id, const NodeState& primary, const NodeState& mi
          (primary.is_resigning && is_paired(id, primary, mirror));
 }
 
+bool may_lose_primaries(const NodeState& node) {
+  return node.liveness == Liveness::kDown || node.is_resigning || !node.conditions.empty();
+}
+
 pb::Volume::Health get_health(VolumeId id, const NodeState& primary, const NodeState& mirror) {
   const bool is_primary_usable = is_usable(id, primary);
   const bool is_mirror_usable = is_usable(id, mirror);

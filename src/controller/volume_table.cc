@@ -3,6 +3,17 @@
 namespace bulkhead {
 namespace {
 
+// The finalizer of SplitMix64, so that changes of several versions do not cancel in a sum.
+std::uint64_t mix_bits(std::uint64_t value) {
+  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
+  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
+  return value ^ (value >> 31);
+}
+
+std::uint64_t hash_version(VolumeId id, std::uint64_t version) {
+  return mix_bits(mix_bits(id) + version);
+}
+
 template <typename Map, typename Key>
 const typename Map::mapped_type* find_value(const Map& map, const Key& key) {
   const auto iterator = map.find(key);
@@ -34,6 +45,23 @@ void VolumeTable::withhold(pb::VolumeRecord record) {
 
 void VolumeTable::erase(VolumeId id) {
   if (const auto node = records_.extract(id)) remove_from_indexes(node.mapped());
+}
+
+void VolumeTable::release_withheld_records() {
+  for (auto& [id, record] : std::exchange(withheld_records_, {})) publish(std::move(record));
+}
+
+bool VolumeTable::has_current_versions(const pb::Register& registration) const {
+  const NodeUsage& usage = get_node_usage(registration.description().member().node_id());
+  if (!withheld_records_.empty() || registration.versions_size() != std::ssize(usage.volume_ids) ||
+      registration.versions_size() != registration.volume_ids_size()) {
+    return false;
+  }
+  std::uint64_t digest = 0;
+  for (int index = 0; index < registration.versions_size(); ++index) {
+    digest += hash_version(registration.volume_ids(index), registration.versions(index));
+  }
+  return digest == usage.version_digest;
 }
 
 const pb::VolumeRecord* VolumeTable::find(VolumeId id) const { return find_value(records_, id); }
@@ -84,6 +112,8 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
   for (const NodeId node_id : {record.primary_node_id(), record.mirror_node_id()}) {
     NodeUsage& node = nodes_[node_id];
     node.volume_ids.insert(id);
+    ++node.volume_counts_by_peer[get_peer_id(record, node_id)];
+    node.version_digest += hash_version(id, record.version());
     node.primary_count += node_id == record.primary_node_id() ? 1 : 0;
     node.size_bytes += record.size_bytes();
   }
@@ -104,6 +134,9 @@ void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
   for (const NodeId node_id : {record.primary_node_id(), record.mirror_node_id()}) {
     NodeUsage& node = nodes_[node_id];
     node.volume_ids.erase(record.volume_id());
+    const auto peer = node.volume_counts_by_peer.find(get_peer_id(record, node_id));
+    if (--peer->second == 0) node.volume_counts_by_peer.erase(peer);
+    node.version_digest -= hash_version(record.volume_id(), record.version());
     node.primary_count -= node_id == record.primary_node_id() ? 1 : 0;
     node.size_bytes -= record.size_bytes();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
@@ -10,6 +11,7 @@
 
 #include "common/types.h"
 #include "protocol/controller_record.pb.h"
+#include "protocol/membership.pb.h"
 
 namespace bulkhead {
 
@@ -29,6 +31,8 @@ class VolumeTable {
   // Neither counts tombstones.
   struct NodeUsage {
     absl::btree_set<VolumeId> volume_ids;
+    absl::btree_map<NodeId, std::uint32_t> volume_counts_by_peer;
+    std::uint64_t version_digest = 0;  // A sum of hashes of the ids and versions.
     std::uint64_t primary_count = 0;
     std::uint64_t size_bytes = 0;
   };
@@ -43,6 +47,8 @@ class VolumeTable {
   // Shows `record` to the published record's primary only.
   void withhold(pb::VolumeRecord record);
   void erase(VolumeId id);
+  // For a follower, which publishes nothing to anyone.
+  void release_withheld_records();
 
   // These return null if there is no such record. Only find_by_name() skips tombstones.
   [[nodiscard]] const pb::VolumeRecord* find(VolumeId id) const;
@@ -54,6 +60,9 @@ class VolumeTable {
   [[nodiscard]] const pb::VolumeRecord* find_by_fingerprint(std::uint64_t fingerprint) const;
   // Counts a withheld record.
   [[nodiscard]] std::optional<std::uint64_t> find_committed_version(VolumeId id) const;
+  // True only if the node lists exactly its volumes, at their committed versions. It reads no
+  // record, which is what lets a whole zone register at once.
+  [[nodiscard]] bool has_current_versions(const pb::Register& registration) const;
 
   [[nodiscard]] const NodeUsage& get_node_usage(NodeId id) const;
   [[nodiscard]] const TenantUsage& get_tenant_usage(const std::string& tenant) const;

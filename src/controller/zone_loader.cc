@@ -31,7 +31,7 @@ void ZoneLoader::read_prefix(const std::string& prefix, EntryLoader load_entry, 
 }
 
 void ZoneLoader::store_format() {
-  if (has_format_) return finish(Status());
+  if (zone_.format_revision != 0) return finish(Status());
   zone_.writer.write(RecordWriter::Priority::kReconfiguration, {kFormatKey, kFormatVersion},
                      [this] { finish(Status()); });
 }
@@ -43,7 +43,7 @@ void ZoneLoader::finish(Status status) {
 
 Status ZoneLoader::load_controller_entry(const Etcd::Entry& entry) {
   if (entry.key == kFormatKey) {
-    has_format_ = true;
+    zone_.format_revision = entry.mod_revision;
     return check_format(entry.value);
   }
   if (entry.key == kRebuildKey) zone_.needs_rebuild = true;

@@ -31,7 +31,6 @@ class ZoneLoader {
   ZoneState& zone_;
   absl::AnyInvocable<void(Status)> on_done_;
   std::vector<std::unique_ptr<PrefixReader>> readers_;
-  bool has_format_ = false;
 };
 
 }  // namespace bulkhead

@@ -18,6 +18,7 @@ struct ZoneState {
   NodeTable nodes;
   VolumeTable volumes;
   RevocationSet revocations;
+  std::int64_t format_revision = 0;  // Of kFormatKey when it was loaded; 0 if it was absent.
   bool needs_rebuild = false;
 };
 

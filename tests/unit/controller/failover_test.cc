@@ -256,6 +256,33 @@ TEST_F(FailoverTest, TakeoverAndEtcdOutageNeedNoNewConnection) {
   EXPECT_EQ(world_.get_fabric().get_connect_count(), connect_count);
 }
 
+TEST_F(FailoverTest, LeaderThatReturnsKnowsEveryCommittedChange) {
+  const auto depose_leader = [&](const char* created_name) {
+    sim::Process& process = get_leader().process;
+    process.pause();
+    world_.run_for(8s);
+    create_volume(created_name);
+    process.resume();
+    world_.run_for(3s);
+  };
+  depose_leader("first");
+  // The second leader is deposed while it withholds a cutover.
+  primary_.process.pause();
+  mirror_.propose(pb::Proposal::CUTOVER, id_, 1, 3);
+  world_.run_for(20ms);
+  sim::Process& second = get_leader().process;
+  second.pause();
+  primary_.process.resume();
+  world_.run_for(8s);
+  create_volume("second");
+  second.resume();
+  world_.run_for(3s);
+  depose_leader("third");
+  EXPECT_EQ(&get_leader().process, &second);
+  EXPECT_EQ(get_volume("v").config().epoch(), 2);
+  EXPECT_EQ(call("list_volumes {}")->page().volumes_size(), 4);
+}
+
 TEST_F(FailoverTest, TakeoverResendsNoUnchangedConfig) {
   get_leader().process.crash();
   wait_until([&] { return !primary_.has_lease(); });
