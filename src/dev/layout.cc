@@ -143,7 +143,7 @@ class LayoutBuilder {
   }
 
   [[nodiscard]] std::string get_socket_directory(const std::string& name) const {
-    const std::string path = directory_ / "run" / name;
+    std::string path = directory_ / "run" / name;
     if (path.size() <= kMaxSocketDirectoryLength) return path;
     return fmt::format("/tmp/bulkhead-{:08x}-{}", layout_.id, name);
   }
