@@ -45,7 +45,7 @@ build-sanitize: install-test-packages
 	cmake --build build-sanitize -j $(JOBS)
 
 test-sanitize: build-sanitize
-	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --label-exclude 'model|slow'
+	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --label-exclude 'model|simulator'
 	BULKHEAD_BUILD_DIRECTORY=build-sanitize $(PYTEST) -m sanitize
 
 lint: lint-format lint-python lint-type-names lint-tidy
