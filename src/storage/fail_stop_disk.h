@@ -30,6 +30,7 @@ class FailStopDisk {
   }
 
   template <typename Function>
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): it misses the move in a template.
   void write(std::uint64_t offset, std::vector<Buffer> buffers, Disk::Durability durability,
              Function on_success) {
     if (has_failed_) return;
