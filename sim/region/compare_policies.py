@@ -28,8 +28,9 @@ COMPARISONS = {
          "--aging-time 1000000"],
         f"{STALLS} stall_over_optimal writers_queued_at_return budget_use_while_waiting"),
     "hold-down": Comparison(
-        f"link-flap {NO_STANDBY}",
-        ["--correlated-hold-down 4", "--correlated-hold-down 15", ""],
+        f"link-flap --writers 0.01 {NO_STANDBY}",
+        ["--correlated-hold-down 4", "--correlated-hold-down 15", "",
+         "--correlated-hold-down 300"],
         "copied_bytes exposure_volume_seconds stall_mean max_copies_per_volume "
         "budget_use_while_waiting"),
     "peers": Comparison(

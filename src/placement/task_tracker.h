@@ -49,7 +49,7 @@ class TaskTracker {
     Epoch epoch = 0;
     bool has_waiting_writer = false;
     bool is_peer_unusable = false;
-    auto operator<=>(const ReportedReplica&) const = default;
+    auto operator<=>(const ReportedReplica&) const = default;  // NOLINT(modernize-use-nullptr)
   };
   struct LastReport {
     std::vector<ReportedReplica> replicas;  // Sorted.
