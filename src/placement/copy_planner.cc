@@ -24,6 +24,8 @@ constexpr std::uint64_t kFinishingRateDivisor = 128;
 // A copy that will probably fail gets this part of the cap until it progresses. At full rate,
 // volumes with both members cut off would hold most of the budget while their connections time out.
 constexpr std::uint64_t kProbeRateDivisor = 512;
+// All such copies together get this part of the budget.
+constexpr std::uint64_t kProbeBudgetDivisor = 50;
 
 // Rebalancing and standbys get this part of the budget, and of each node's cap.
 constexpr std::uint64_t kBackgroundDivisor = 2;
@@ -61,6 +63,7 @@ std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, Time 
   outbound_loads_.assign(limits.node_caps.size(), {});
   inbound_loads_.assign(limits.node_caps.size(), {});
   pass_cost_ = limits.node_caps.size() / 16;
+  probe_peak_rate_ = 0;
   busy_selection_count_ = 0;
   smallest_busy_size_ = kUnlimited;
 
@@ -94,11 +97,13 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   Grant grant{task.volume_id, assignment.source, assignment.target, assignment.replaced,
               assignment.purpose};
   const bool is_probe = is_likely_to_fail(assignment);
-  raise_grant(
-      grant, is_probe ? std::max(kMinimumRate, limits_->node_caps[grant.source] / kProbeRateDivisor)
-                      : get_requested_rate(task));
+  if (is_probe && probe_peak_rate_ > limits_->zone_peak_rate / kProbeBudgetDivisor) {
+    return WaitReason::kTargetBusy;
+  }
+  raise_grant(grant, is_probe ? get_probe_rate(grant.source) : get_requested_rate(task));
   if (grant.rate == 0) return WaitReason::kSourceBusy;
   grant.base_rate = grant.rate;
+  if (is_probe) probe_peak_rate_ += get_peak_rate(grant.rate);
 
   const bool is_finishing = assignment.is_cutting_over && assignment.remaining_bytes == 0;
   if (!is_finishing && !task.is_standby()) {
@@ -150,6 +155,11 @@ bool CopyPlanner::is_likely_to_fail(const Assignment& assignment) const {
   return assignment.remaining_bytes >= assignment.initial_bytes && !assignment.is_cutting_over &&
          (zone_.get_node(assignment.source).needs_probe ||
           zone_.get_node(assignment.target).needs_probe);
+}
+
+std::uint64_t CopyPlanner::get_probe_rate(NodeIndex source) const {
+  return std::max(kMinimumRate, std::min(limits_->node_caps[source], limits_->zone_peak_rate) /
+                                    kProbeRateDivisor);
 }
 
 std::uint64_t CopyPlanner::get_requested_rate(const Task& task) const {

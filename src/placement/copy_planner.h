@@ -56,6 +56,7 @@ class CopyPlanner {
   [[nodiscard]] const Node* find_prepared_target(const Task& task, const Source& source,
                                                  Time now) const;
   [[nodiscard]] bool is_likely_to_fail(const Assignment& assignment) const;
+  [[nodiscard]] std::uint64_t get_probe_rate(NodeIndex source) const;
   [[nodiscard]] std::uint64_t get_requested_rate(const Task& task) const;
   [[nodiscard]] std::uint64_t get_spare_rate(NodeIndex node, const Load& load) const;
   [[nodiscard]] bool is_saturated(NodeIndex node, const Load& load) const;
@@ -75,6 +76,7 @@ class CopyPlanner {
   std::size_t pass_cost_ = 0;
   const BandwidthLimits* limits_ = nullptr;
   std::uint64_t spare_peak_rate_ = 0;
+  std::uint64_t probe_peak_rate_ = 0;
   double minimum_copy_seconds_ = 0;
   Priority priority_ = Priority::kCuttingOver;
   std::vector<Load> outbound_loads_;

@@ -94,7 +94,9 @@ struct Node {
   std::optional<Time> copy_progressed_at;
 
   // Derived by ZoneMap.
-  bool is_impaired = false;  // Silent, or unreachable for most of its peers.
+  bool is_blamed = false;           // The cause of most of the link failures that involve it.
+  bool is_impaired = false;         // Silent, blamed, or unreachable for most of its peers.
+  std::optional<Time> impaired_at;  // When it last was.
   bool is_flapping = false;
   bool is_slow = false;
   bool needs_probe = false;         // A copy from or to it will probably fail.

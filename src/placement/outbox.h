@@ -12,6 +12,7 @@ namespace bulkhead::placement {
 struct NodeCommands {
   std::set<VolumeId> evicted_volume_ids;
   std::set<VolumeId> handover_volume_ids;
+  std::set<NodeId> suspected_node_ids;
   bool is_announced = false;  // By Scheduler::take_changed_nodes().
 };
 using Outbox = std::map<NodeIndex, NodeCommands>;

@@ -79,7 +79,14 @@ NodeIndex Scheduler::add_node(const pb::NodeDescription& description) {
 
 void Scheduler::handle_report(NodeIndex index, const pb::NodeReport& report, Time now) {
   Node& node = zone_.get_node(index);
+  const std::vector<NodeIndex> previously_unreachable = node.unreachable_nodes;
   zone_.apply_report(node, report, now);
+  for (const NodeIndex other : node.unreachable_nodes) {
+    if (!std::ranges::binary_search(previously_unreachable, other) &&
+        zone_.get_node(other).is_reporting) {
+      outbox_[other].suspected_node_ids.insert(node.id);
+    }
+  }
   ledger_.confirm_grants(index, report.applied_grants_number());
   tracker_.apply_report(node, report, now);
   if (node.space.get_standby_bytes() > 0) standbys_.evict_standbys(node, now);
@@ -260,6 +267,8 @@ pb::Grants Scheduler::issue_grants(NodeIndex index, std::uint64_t report_number,
                                              commands.evicted_volume_ids.end());
     grants.mutable_handover_volume_ids()->Add(commands.handover_volume_ids.begin(),
                                               commands.handover_volume_ids.end());
+    grants.mutable_suspected_node_ids()->Add(commands.suspected_node_ids.begin(),
+                                             commands.suspected_node_ids.end());
   }
   return grants;
 }

@@ -208,8 +208,14 @@ void TaskTracker::handle_copy_failure(Task& task, pb::CopyReport::State state, T
     if (Survivor* survivor = task.find_survivor(assignment.source)) ++survivor->failure_count;
   }
   if (task.exclusions.size() == kMaxExclusionCount) task.exclusions.erase(task.exclusions.begin());
-  task.exclusions.push_back({assignment.source, assignment.target,
-                             now + get_backoff(milliseconds(250), task.failure_count++)});
+  const Time retry_at = now + get_backoff(milliseconds(250), task.failure_count++);
+  task.exclusions.push_back({assignment.source, assignment.target, retry_at});
+  // Another target would not help, and other volumes get their turn to probe.
+  if (std::ranges::all_of(task.survivors, [&](const Survivor& survivor) {
+        return zone_.get_node(survivor.node).needs_probe;
+      })) {
+    task.retry_at = retry_at;
+  }
   clear_assignment(task, now);
   update_task(task, now);
 }

@@ -13,6 +13,9 @@ using std::chrono::seconds;
 
 // Two outages within one half-life of Node::outages.
 constexpr double kFlappingOutageCount = 1.5;
+// Reports of one outage arrive over this time.
+constexpr Duration kOutageGap = std::chrono::milliseconds(500);
+constexpr std::size_t kMinimumBlameCount = 3;
 constexpr double kProbeFailureCount = 2;
 constexpr std::size_t kMinimumCorrelatedServerCount = 3;
 constexpr double kCorrelatedServerFraction = 0.01;
@@ -23,6 +26,10 @@ constexpr Duration kSlowResignationTime = seconds(3);
 constexpr Duration kSlowVerdictTime = seconds(30);
 // If more nodes than this look slow, the zone is overloaded and copying would add to the load.
 constexpr double kMaxSlowNodeFraction = 0.1;
+
+bool is_recent(const std::optional<Time>& time, Duration limit, Time now) {
+  return time && now - *time < limit;
+}
 
 void sort_unique(std::vector<NodeIndex>& indexes) {
   std::ranges::sort(indexes);
@@ -182,21 +189,48 @@ void ZoneMap::derive_health(Node& node, Time now) {
   const auto peer_count = static_cast<double>(std::max<std::size_t>(node.peers.size(), 2));
   const double unreachable_fraction =
       std::min(1.0, static_cast<double>(node.unreachable_from_count) / peer_count);
-  const bool is_impaired = !node.is_reporting || unreachable_fraction > 0.6;
-  if (is_impaired && !node.is_impaired) node.outages.increment(now);
+  const bool is_impaired = !node.is_reporting || node.is_blamed || unreachable_fraction > 0.6;
+  if (is_impaired && !node.is_impaired && !is_recent(node.impaired_at, kOutageGap, now)) {
+    node.outages.increment(now);
+  }
   node.is_impaired = is_impaired;
+  if (is_impaired && node.reported_at) node.impaired_at = now;
 
   const double outage_count = node.outages.get_value(now);
   node.is_flapping = outage_count >= kFlappingOutageCount;
   const double failure_count = node.copy_failures.get_value(now);
-  node.connectivity_penalty =
-      unreachable_fraction + std::min(1.0, outage_count / 4) + std::min(1.0, failure_count / 4);
-  const bool has_progressed =
-      node.copy_progressed_at && now - *node.copy_progressed_at < seconds(1);
+  node.connectivity_penalty = (is_impaired ? 1 : unreachable_fraction) +
+                              std::min(1.0, outage_count / 4) + std::min(1.0, failure_count / 4);
+  const bool has_progressed = is_recent(node.copy_progressed_at, seconds(1), now);
   node.needs_probe = failure_count > kProbeFailureCount || (is_impaired && !has_progressed);
 }
 
+// Only links with traffic fail promptly, so the share of a node's peers that miss it says little at
+// first. But of a failed link's two ends, the one with far more failed links is the cause.
+void ZoneMap::blame_link_failures() {
+  std::vector<std::pair<NodeIndex, NodeIndex>> links;
+  std::vector<std::size_t> failure_counts(nodes_.size());
+  for (const Node& node : nodes_) {
+    for (const NodeIndex other : node.unreachable_nodes) {
+      if (!nodes_[other].is_reporting) continue;
+      links.emplace_back(node.index, other);
+      ++failure_counts[node.index];
+      ++failure_counts[other];
+    }
+  }
+  std::vector<std::size_t> blame_counts(nodes_.size());
+  for (auto [worse, better] : links) {
+    if (failure_counts[worse] < failure_counts[better]) std::swap(worse, better);
+    if (2 * failure_counts[worse] >= 3 * failure_counts[better]) ++blame_counts[worse];
+  }
+  for (Node& node : nodes_) {
+    node.is_blamed = blame_counts[node.index] >= kMinimumBlameCount &&
+                     2 * blame_counts[node.index] > failure_counts[node.index];
+  }
+}
+
 void ZoneMap::refresh_health(Time now) {
+  blame_link_failures();
   std::set<std::uint32_t> failed_servers;
   for (Node& node : nodes_) {
     derive_health(node, now);
@@ -205,13 +239,28 @@ void ZoneMap::refresh_health(Time now) {
   is_failure_correlated_ = failed_servers.size() >= kMinimumCorrelatedServerCount &&
                            static_cast<double>(failed_servers.size()) >=
                                kCorrelatedServerFraction * static_cast<double>(servers_.get_size());
+  if (is_failure_correlated_) correlated_at_ = now;
   detect_slow_nodes(now);
 }
 
 void ZoneMap::detect_slow_nodes(Time now) {
+  // Waits during short outages look like slowness. In a storm, moving every volume off the nodes
+  // concerned would take the budget from the writers, and go on after the links have healed.
+  const bool is_storm = is_recent(correlated_at_, kSlowVerdictTime, now);
+  const auto is_explained = [&](const Node& node) {
+    return is_storm &&
+           (node.unreachable_from_count > 0 || is_recent(node.impaired_at, kSlowVerdictTime, now));
+  };
   std::map<NodeIndex, std::vector<const Node*>> reporters;
-  for (const Node& node : nodes_) {
-    for (const NodeIndex slow_node : node.slow_nodes) reporters[slow_node].push_back(&node);
+  for (Node& node : nodes_) {
+    if (is_explained(node)) {
+      node.is_slow = false;
+      slow_until_.erase(node.index);
+    } else {
+      for (const NodeIndex index : node.slow_nodes) {
+        if (!is_explained(nodes_[index])) reporters[index].push_back(&node);
+      }
+    }
     if (node.resigned_at && now - *node.resigned_at >= kSlowResignationTime) {
       slow_until_[node.index] = now + kSlowVerdictTime;
     }

@@ -95,6 +95,7 @@ class ZoneMap {
   void set_unreachable_nodes(Node& node, std::vector<NodeIndex> indexes, Time now);
   std::vector<NodeIndex> intern_nodes(const google::protobuf::RepeatedField<NodeId>& ids);
   static void derive_health(Node& node, Time now);
+  void blame_link_failures();
   void detect_slow_nodes(Time now);
   void index_space(const Node& node);
 
@@ -114,6 +115,7 @@ class ZoneMap {
   std::uint64_t bandwidth_ = 0;
   std::uint64_t rejoin_peak_rate_ = 0;
   bool is_failure_correlated_ = false;
+  std::optional<Time> correlated_at_;  // When it last was.
 };
 
 }  // namespace bulkhead::placement

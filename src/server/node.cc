@@ -186,6 +186,7 @@ void Node::fill_report(pb::NodeReport& report) {
 
 void Node::apply_grants(const pb::Grants& grants, Time expires_at) {
   copies_.apply_grants(grants, expires_at);
+  for (const NodeId id : grants.suspected_node_ids()) peer_links_.suspect_peer(id);
   for (const VolumeId id : grants.evicted_volume_ids()) replicas_.evict_candidate(id);
   if (!grants.evicted_volume_ids().empty()) placement_.send_report_soon();
   for (const VolumeId id : grants.handover_volume_ids()) {

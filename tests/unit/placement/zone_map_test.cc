@@ -1,0 +1,80 @@
+#include "placement/zone_map.h"
+
+#include <gtest/gtest.h>
+
+namespace bulkhead::placement {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr NodeId kNodeCount = 40;
+
+// Every node is a peer of every other.
+class ZoneMapTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (NodeId id = 1; id <= kNodeCount; ++id) {
+      pb::NodeDescription description;
+      description.mutable_member()->set_node_id(id);
+      description.mutable_member()->set_server_name(std::to_string(id));
+      Node& node = zone_.describe_node(description);
+      for (NodeIndex peer = 0; peer < kNodeCount; ++peer) ZoneMap::add_peer(node, peer);
+      send_report(id, {});
+    }
+  }
+
+  void send_report(NodeId id, const std::vector<NodeId>& unreachable_ids,
+                   const std::vector<NodeId>& slow_ids = {}) {
+    pb::NodeReport report;
+    report.mutable_unreachable_node_ids()->Add(unreachable_ids.begin(), unreachable_ids.end());
+    report.mutable_slow_node_ids()->Add(slow_ids.begin(), slow_ids.end());
+    zone_.apply_report(get_node(id), report, now_);
+  }
+  void refresh_after(Duration delay) { zone_.refresh_health(now_ += delay); }
+  Node& get_node(NodeId id) { return *zone_.find_node(id); }
+
+  ZoneMap zone_;
+  Time now_;
+};
+
+TEST_F(ZoneMapTest, BlamesTheEndWithMoreFailedLinksAndRemembersThatItFlaps) {
+  for (int i = 0; i < 2; ++i) {
+    send_report(1, {2, 3, 4});
+    refresh_after(seconds(1));
+    EXPECT_TRUE(get_node(1).is_impaired);
+    EXPECT_TRUE(get_node(2).is_healthy());
+    send_report(1, {});
+    refresh_after(seconds(1));
+  }
+  EXPECT_FALSE(get_node(1).is_impaired);
+  EXPECT_TRUE(get_node(1).is_flapping);
+  refresh_after(seconds(120));
+  EXPECT_TRUE(get_node(1).is_healthy());
+}
+
+TEST_F(ZoneMapTest, OneReporterDoesNotMakeNodeSlow) {
+  send_report(10, {}, {1});
+  refresh_after(seconds(1));
+  EXPECT_FALSE(get_node(1).is_slow);
+  send_report(11, {}, {1});
+  refresh_after(seconds(1));
+  EXPECT_TRUE(get_node(1).is_slow);
+}
+
+TEST_F(ZoneMapTest, OutagesOfStormDoNotCountAsSlowness) {
+  for (const NodeId reporter : {10, 11}) send_report(reporter, {}, {1});
+  for (const NodeId reporter : {12, 13}) send_report(reporter, {}, {4});
+  for (const NodeId id : {1, 2, 3}) {
+    get_node(id).missed_replica_count = 1;
+    send_report(id, {20 + id, 25 + id, 30 + id});
+  }
+  refresh_after(seconds(1));
+  ASSERT_TRUE(zone_.is_failure_correlated());
+  for (const NodeId id : {1, 2, 3}) send_report(id, {});
+  refresh_after(seconds(10));
+  EXPECT_FALSE(get_node(1).is_slow);
+  EXPECT_TRUE(get_node(4).is_slow);
+}
+
+}  // namespace
+}  // namespace bulkhead::placement
