@@ -61,6 +61,11 @@ server's next heartbeat: p99 38 ms, where the other four calls took 4 to 8 ms.
 
 ## What remains
 
+- The API needs 1 to 2 cores during such a flood. In runs at load averages of 116 to 243, where it got
+  about 0.6 of a core, healthy p99 was 0.8 s or worse. Nothing bounds the handshakes' share of
+  the whole process.
+- The figures above predate the event loop's change to newest-first handshakes with a larger budget.
+  Two alternating runs of both versions on the overloaded machine could not tell them apart.
 - A new connection competes with the flood's handshakes, which took about 5 s for 10,000.
 - The calls that are in flight when a zone hangs wait for their deadline, and the queued ones for
   1 s. Rejections are immediate only once the queue is full or the circuit is open.
