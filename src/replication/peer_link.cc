@@ -1,5 +1,7 @@
 #include "replication/peer_link.h"
 
+#include <algorithm>
+
 namespace bulkhead {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr Duration kCloseTimeout = milliseconds(1500);
 constexpr Duration kConnectTimeout = milliseconds(250);
 constexpr Duration kHelloTimeout = milliseconds(4000);
 constexpr Duration kSweepInterval = std::chrono::seconds(10);
+// Probing all links took half of an idle server's processor time (journal/thousand-servers.md).
+constexpr std::size_t kProbeCountPerSweep = 8;
 
 }  // namespace
 
@@ -172,13 +176,22 @@ std::vector<NodeId> PeerLinks::list_slow_peers() const {
   return node_ids;
 }
 
-// Drops unused links and probes the others, which finds a cut link that carries no writes.
+// Drops unused links and probes the others, which finds a cut link that carries no writes. Links
+// seldom fail alone, so a few take turns until one has failed.
 void PeerLinks::sweep_links() {
   std::erase_if(links_, [](const auto& entry) { return entry.second.use_count() == 1; });
-  for (const auto& [node_id, link] : links_) {
-    if (link->state_ != PeerLink::State::kUp) continue;
-    link->send_ping();
-    link->expect_reply();
+  const bool is_any_failing =
+      std::ranges::any_of(links_, [](const auto& entry) { return entry.second->is_failing(); });
+  const std::size_t probe_count =
+      is_any_failing ? links_.size() : std::min(links_.size(), kProbeCountPerSweep);
+  for (std::size_t index = 0; index < probe_count; ++index) {
+    auto next = links_.upper_bound(last_probed_id_);
+    if (next == links_.end()) next = links_.begin();
+    last_probed_id_ = next->first;
+    PeerLink& link = *next->second;
+    if (link.state_ != PeerLink::State::kUp) continue;
+    link.send_ping();
+    link.expect_reply();
   }
   if (!links_.empty()) sweep_timer_.start(kSweepInterval, [this] { sweep_links(); });
 }

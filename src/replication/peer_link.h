@@ -108,6 +108,7 @@ class PeerLinks {
   std::string zone_;
   Handlers handlers_;
   std::map<NodeId, std::shared_ptr<PeerLink>> links_;
+  NodeId last_probed_id_ = 0;
   Timer sweep_timer_;
 };
 
