@@ -17,7 +17,6 @@ from scenarios.report import format_summary, write_result
 from scenarios.runner import run_scenario
 
 
-
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m scenarios", description=__doc__)
     parser.add_argument("name", choices=SCENARIOS)

@@ -30,7 +30,8 @@ def summarize_stalls(stalls: Sequence[float]) -> dict[str, float | None]:
 
 def compute_longest_stall(stall: Mapping[str, Any], start: float, end: float = math.inf) -> float:
     """The longest part of one wait between `start` and `end`. Unlisted short waits count as 0."""
-    return max([0.0] + [min(last, end) - max(first, start) for first, last in stall["intervals"]])
+    intervals: list[list[float]] = stall["intervals"]
+    return max([0.0] + [min(last, end) - max(first, start) for first, last in intervals])
 
 
 def compute_window_rates(samples: Sequence[CounterSample]) -> list[tuple[float, float]]:

@@ -32,6 +32,8 @@ class Parameters:
     budget_fraction: float = 0.2
     # Servers of zone a that are stopped while the volumes are created, for a scenario to add.
     added_server_count: int = 0
+    # If not 0, replaces the fill size of the affected volumes that have a writer.
+    affected_fill_size: int = 0
     # Fully written volumes in zone a, each with a writer.
     large_volume_sizes: tuple[int, ...] = ()
     log_size_limit: int = 48 * MIB

@@ -11,12 +11,14 @@ from typing import Any
 from matplotlib.figure import Figure
 
 from scenarios.result import Criterion, Result, format_number
+from scenarios.timelines import RECOVERY_TRAFFIC
 
-MAX_LABELED_EVENT_COUNT = 16
+MAX_MARKED_EVENT_COUNT = 16
 STYLE = """
 body { font: 14px system-ui, sans-serif; max-width: 1200px; margin: 2em auto; color: #222 }
 td { padding: 2px 12px 2px 0; border-bottom: 1px solid #eee }
-.met { color: #17702e } .unmet { color: #b3261e; font-weight: bold } svg { width: 100%; height: auto }
+.met { color: #17702e } .unmet { color: #b3261e; font-weight: bold }
+svg { width: 100%; height: auto }
 """
 
 
@@ -69,10 +71,11 @@ def render_table(values: Mapping[str, Any]) -> str:
 
 def draw_plot(axes: Any, title: str, series: Mapping[str, Any], events: Sequence[Any]) -> None:
     for name, points in series.items():
-        style = {"color": "black", "linestyle": "--"} if name == "budget" and len(points) == 2 else {}
+        is_limit = (title, name) == (RECOVERY_TRAFFIC, "budget")
+        style = {"color": "black", "linestyle": "--"} if is_limit else {}
         axes.plot([time for time, _ in points], [value for _, value in points], label=name,
                   linewidth=1.2, **style)
-    if len(events) <= MAX_LABELED_EVENT_COUNT:
+    if len(events) <= MAX_MARKED_EVENT_COUNT:
         for time, _ in events:
             axes.axvline(time, color="gray", linewidth=0.5, linestyle=":")
     axes.set_title(title, loc="left", fontsize=11)

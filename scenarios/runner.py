@@ -14,7 +14,8 @@ from typing import Any
 
 from harness import MIB, Cluster, TenantLoad
 from scenarios import promises
-from scenarios.faults import SCENARIOS, Scenario
+from scenarios.faults import SCENARIOS
+from scenarios.faults.base import Scenario
 from scenarios.monitor import Monitor, sample_resources
 from scenarios.operator_api import Listing
 from scenarios.parameters import Parameters
@@ -75,7 +76,7 @@ def assign_load(
     attachments: list[Any], scenario: Scenario, listing: Listing, parameters: Parameters,
     generator: random.Random,
 ) -> None:
-    """Sets each volume's `group`, and a `weight` of 0 unless it has a writer."""
+    """Sets each volume's `group` and fill, and a `weight` of 0 unless it has a writer."""
     affected_ids = listing.find_volumes_on(get_names(scenario.victims))
     unavailable_ids = listing.find_volumes_on(get_names(scenario.victims), member_count=2)
     for volume in attachments:
@@ -85,8 +86,12 @@ def assign_load(
     for zone in sorted({volume["zone"] for volume in attachments}):
         volumes = [volume for volume in attachments
                    if volume["zone"] == zone and volume["size_bytes"] == parameters.volume_size]
-        for volume in generator.sample(volumes, int((1 - parameters.writer_fraction) * len(volumes))):
+        idle_count = int((1 - parameters.writer_fraction) * len(volumes))
+        for volume in generator.sample(volumes, idle_count):
             volume["weight"] = 0
+    for volume in attachments:
+        if volume["group"] == "affected" and "weight" not in volume:
+            volume["prefill_bytes"] = parameters.affected_fill_size or volume["prefill_bytes"]
 
 
 def run_under_load(
@@ -108,9 +113,10 @@ def run_under_load(
 
     logging.info("filling the volumes")
     with ExitStack() as cleanup:
-        load = TenantLoad(testbed.cluster, attachments, iops=parameters.iops, seed=result.seed,
-                          threads=parameters.load_thread_count, stall_threshold="100ms")
-        cleanup.push(load)
+        load = cleanup.push(TenantLoad(
+            testbed.cluster, attachments, iops=parameters.iops, seed=result.seed,
+            threads=parameters.load_thread_count, stall_threshold="100ms"))
+        # Not in a `with` statement, which would leave the process behind if the prefill failed.
         load.__enter__()
         monitor = Monitor(testbed, listing)
         run = Run(testbed, result, generator, listing, fill_sizes, writer_ids & fill_sizes.keys(),

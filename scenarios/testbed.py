@@ -8,7 +8,7 @@ import subprocess
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import repeat
-from typing import Any, TypeVar
+from typing import Any
 
 from harness import BINARY_DIRECTORY, Cluster, Process, wait_until
 from harness.api import ApiLoad
@@ -16,8 +16,6 @@ from scenarios.network import Firewall
 from scenarios.operator_api import ApiUnavailableError, Listing, OperatorApi
 from scenarios.parameters import ZONES, Parameters
 from scenarios.resources import Usage, read_usage
-
-Value = TypeVar("Value")
 
 
 def get_cluster_options(parameters: Parameters) -> dict[str, Any]:
@@ -34,10 +32,10 @@ def get_cluster_options(parameters: Parameters) -> dict[str, Any]:
 
 
 def wait_for_api(
-    get_value: Callable[[], Value | None], description: str, timeout_seconds: float = 60
-) -> Value:
+    get_value: Callable[[], Any], description: str, timeout_seconds: float = 60
+) -> Any:
     """Like wait_until, and an unavailable API counts as a false result."""
-    def try_get_value() -> Value | None:
+    def try_get_value() -> Any:
         try:
             return get_value()
         except ApiUnavailableError:
@@ -103,7 +101,9 @@ class Testbed:
                 for line in path.read_text().splitlines()]
 
     def list_volumes(self, zone: str = "a") -> Listing:
-        return wait_for_api(lambda: self.api.list_volumes(zone), f"zone {zone} lists its volumes")
+        listing: Listing = wait_for_api(
+            lambda: self.api.list_volumes(zone), f"zone {zone} lists its volumes")
+        return listing
 
     def update_recovery_settings(self, **settings: object) -> None:
         wait_for_api(lambda: self.api.call("PATCH", "/v1/zones/a/recovery", settings),

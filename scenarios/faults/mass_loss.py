@@ -4,9 +4,10 @@ import time
 from dataclasses import replace
 from itertools import pairwise
 
+from harness import KIB, MIB
 from scenarios.faults.base import STORM_FRACTION, Scenario, limit_bandwidth
 from scenarios.measures import compute_counter_increase, compute_quantile
-from scenarios.parameters import Parameters
+from scenarios.parameters import MEGABYTE, Parameters
 from scenarios.run import RECOVERY_TIMEOUT_SECONDS, Run
 from scenarios.testbed import get_names, wait_for_api
 
@@ -14,15 +15,22 @@ from scenarios.testbed import get_names, wait_for_api
 class MassLoss(Scenario):
     @classmethod
     def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
-        return replace(limit_bandwidth(parameters, size), writer_fraction=0.5,
-                       added_server_count=round(STORM_FRACTION * parameters.server_counts[0]))
+        parameters = replace(
+            limit_bandwidth(parameters, size), writer_fraction=0.5,
+            added_server_count=round(STORM_FRACTION * parameters.server_counts[0]))
+        if size != "stand-in":
+            return parameters
+        # The memory goes to the volumes that are copied first. At a lower bandwidth, the one block
+        # that each server may send for rejoin would take a noticeable part of the budget.
+        return replace(parameters, server_bandwidth=2 * MEGABYTE, affected_fill_size=2 * MIB,
+                       fill_sizes=(256 * KIB, 64 * KIB, 64 * KIB))
 
     def inject_faults(self, run: Run) -> None:
         testbed = run.testbed
         run.record_event(f"{len(self.victims)} servers killed")
         testbed.kill_processes(self.victims)
         mark_index = run.add_mark()
-        time.sleep(run.scale_duration(10, minimum_seconds=3))
+        time.sleep(run.scale_duration(6, minimum_seconds=3))
         self._replace_leader(run)
 
         self._wait_for_no_copy(run, "no copy has space")
@@ -72,19 +80,24 @@ class MassLoss(Scenario):
             self.drained_at - self.added_at)
 
     def _evaluate_utilization(self, run: Run) -> None:
-        """Admissible work waits while placement gives the budget as some volume's reason."""
+        """Admissible work waits while the volumes that wait for the budget could use 1 s of it.
+
+        A few volumes always have that reason for a moment, until placement next examines them.
+        """
+        parameters = run.parameters
+        minimum_count = parameters.budget_bytes_per_second / max(run.fill_sizes.values())
         intervals = [
             (start, end) for (start, first), (end, second) in pairwise(run.monitor.recovery)
             if end - start < 1 and end < self.returned_at
-            and all(status["queued_count_by_reason"].get("budget") for status in (first, second))]
+            and all(status["queued_count_by_reason"].get("budget", 0) >= minimum_count
+                    for status in (first, second))]
         seconds = sum(end - start for start, end in intervals)
         sent_bytes = sum(
             compute_counter_increase(run.monitor.counters, start, end) for start, end in intervals)
         run.result.measures["seconds_with_admissible_work_waiting"] = seconds
-        run.result.add_target(
-            "budget used while admissible work waits, %",
-            100 * sent_bytes / seconds / run.parameters.budget_bytes_per_second if seconds else None,
-            ">=", 90)
+        allowed_bytes = seconds * parameters.budget_bytes_per_second
+        run.result.add_target("budget used while admissible work waits, %",
+                              100 * sent_bytes / allowed_bytes if intervals else None, ">=", 90)
 
     def _evaluate_order(self, run: Run) -> None:
         move_times = {volume_id: run.monitor.move_times[volume_id][0]

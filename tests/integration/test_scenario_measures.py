@@ -1,0 +1,44 @@
+import pytest
+
+from scenarios import measures
+from scenarios.monitor import CounterSample, ZoneSample
+from scenarios.result import Criterion
+
+
+def sample_counter(get_bytes, seconds):
+    times = [index / 50 for index in range(50 * seconds)]
+    return [CounterSample(time, time, get_bytes(time), 0) for time in times]
+
+
+def test_window_rates_find_a_burst_that_straddles_two_whole_seconds():
+    samples = sample_counter(lambda time: 600 * (time > 1.9) + 600 * (time > 2.1), seconds=4)
+    peak_rate = max(rate for _, rate in measures.compute_window_rates(samples))
+    assert peak_rate == pytest.approx(1200)
+
+
+def test_window_rates_do_not_overstate_a_steady_rate_when_a_sample_is_slow():
+    samples = [CounterSample(0, 0.4, 0, 0), CounterSample(1, 1.5, 1500, 0)]
+    assert measures.compute_window_rates(samples) == [(1.5, 1000)]
+
+
+def test_longest_stall_counts_only_the_part_in_the_interval():
+    stall = {"intervals": [[0, 10.5], [12, 13]]}
+    assert measures.compute_longest_stall(stall, 10) == 1
+    assert measures.compute_longest_stall(stall, 10, 12.25) == 0.5
+    assert measures.compute_longest_stall(stall, 14) == 0
+
+
+def test_quantile_is_the_nearest_rank():
+    assert measures.compute_quantile(range(1, 201), 0.99) == 198
+    assert measures.compute_quantile([3, 1, 2], 1) == 3
+    assert measures.compute_quantile([], 0.5) is None
+
+
+def test_exposure_integrates_the_degraded_count():
+    counts = {0: 4, 2: 1, 3: 0}
+    samples = [ZoneSample(time, count, 0, frozenset(), 0) for time, count in counts.items()]
+    assert measures.compute_exposure(samples) == 9
+
+
+def test_unmeasured_criterion_is_not_met():
+    assert not Criterion.evaluate("p99", None, "<=", 200).is_met

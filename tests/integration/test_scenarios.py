@@ -1,0 +1,47 @@
+"""Every scenario at the small size, and the controls that show that its checks can fail."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+from harness import REPOSITORY_ROOT
+from scenarios.faults import SCENARIOS
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+
+def run_scenario(name, output_directory, *options):
+    """Returns the exit code, and the names of the violated checks and the missed targets."""
+    process = subprocess.run(
+        [sys.executable, "-m", "scenarios", name, "--output-directory", output_directory, *options],
+        cwd=REPOSITORY_ROOT, timeout=900)
+    result = json.loads((output_directory / "result.json").read_text())
+    assert "<svg" in (output_directory / "report.html").read_text()
+    violated, missed = (
+        [criterion["name"] for criterion in result[kind] if not criterion["is_met"]]
+        for kind in ("checks", "targets"))
+    return process.returncode, violated, missed
+
+
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_scenario_violates_no_promise(name):
+    exit_code, violated, _ = run_scenario(name, REPOSITORY_ROOT / "results" / f"{name}-small")
+    assert (exit_code, violated) == (0, [])
+
+
+@pytest.mark.parametrize("name, bug, expected_prefixes", [
+    ("link-flap", "naive_recovery", ["P4", "recovery traffic after the heal"]),
+    ("mass-loss", "ignore_grant_rate", ["P4"]),
+    ("sick-zone", "shared_worker_pool", ["P5"]),
+    ("server-failure", "acknowledge_without_mirror", ["P3"]),
+    ("placement-outage", "promote_incomplete_copy", ["P1"]),
+    ("link-cut", "catch_up_without_data", ["P1"]),
+])
+def test_injected_bug_fails_its_check(tmp_path, name, bug, expected_prefixes):
+    exit_code, violated, missed = run_scenario(name, tmp_path, "--inject-bug", bug)
+    assert exit_code == 1
+    for prefix in expected_prefixes:
+        assert any(criterion.startswith(prefix) for criterion in violated + missed)
