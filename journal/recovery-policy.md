@@ -1,0 +1,86 @@
+# Recovery policy
+
+A write to a degraded volume waits for a whole copy, and copies share a budget. So the order of the
+queue and the use of the budget are the write stall. Unless stated, figures are from
+`bulkhead-region`: 600 servers at 10 Gbit/s, 140,000 log-normal volumes (mean 4.8 GB), 92% full, 20%
+written, budget 20%, no standbys, one seed. `sim/region/compare_policies.py NAME` reruns a table.
+They date from the commit "Run small copies side by side". The model is not calibrated against real
+servers.
+
+## Planning from nothing in every pass
+
+An incremental scheduler needs separate code for admission, preemption, lending and budget changes.
+Here every pass offers the budget in queue order and stops when it is spent, and `GrantLedger` alone
+enforces P4, whatever the plan says. Blocked tasks are not scanned, and passes are spaced in
+proportion to their cost. In `mass-loss` the scheduler took 0.10 cores, protobuf parsing excluded.
+
+Looking up the task of every degraded replica in every report was 60% of the time in `link-flap`.
+Reports are now compared with the previous one first. That gain was not measured by itself.
+
+## Queue order (`order`, mass-loss for 600 s)
+
+| Order | Mean stall, s | p50 | p99 | Over 30 s | Mean over the bound | Writers still queued |
+|---|---|---|---|---|---|---|
+| Writers first, shortest first, tenant weight 0.01 (chosen) | 72.0 | 32.8 | 415 | 51.8% | 1.20 | 21 |
+| Arrival order | 199.5 | 193.4 | 504 | 90.4% | 3.34 | 15 |
+| Writers not first | 193.2 | 32.8 | 600 | 51.8% | 3.67 | 1,117 |
+| Tenant weight 0 | 69.1 | 31.2 | 413 | 50.9% | 1.15 | 22 |
+| Tenant weight 1 (fair queuing) | 120.2 | 74.8 | 473 | 65.3% | 2.01 | 22 |
+| No aging | 72.0 | 32.8 | 415 | 51.9% | 1.20 | 23 |
+
+The bound is shortest-remaining-first on one link with the whole budget, or on each source by itself
+if that is higher, over the writers that got a new replica. All variants used 93.5% of the budget.
+Strict fairness costs 74%; a weight of 0.01 costs 4% and still lets another tenant's volume of twice
+the size pass after 100 volumes. Aging is free here because all writers arrive together.
+
+## Peers per server (`peers`, server-failure, mean of 8 seeds)
+
+| Limit | Peers | Mean stall, s | p50 | Over 30 s | Exposure, volume-seconds |
+|---|---|---|---|---|---|
+| 4 | 4 | 30.9 | 13.5 | 29.9% | 101,800 |
+| 16 | 16 | 15.3 | 6.3 | 15.3% | 32,600 |
+| 32 | 32 | 11.9 | 4.8 | 9.2% | 18,400 |
+| 64 (chosen) | 64 | 8.8 | 3.8 | 5.9% | 12,100 |
+| 128 | 128 | 9.0 | 3.8 | 5.3% | 8,200 |
+| 600 | 447 | 8.9 | 3.4 | 4.6% | 5,600 |
+
+Past 64 the stall is each volume's own copy time. Connections keep growing, and so does the chance
+that two dead servers share a volume: about peers / 599.
+
+## Hold-down (`hold-down`)
+
+With 20% writers, correlated hold-downs of 4, 15 and 60 s gave the same result in `link-flap` (18.9
+TB copied, mean stall 21.1 s): writers take the whole budget, so idle volumes never start. The value
+matters only with few writers. That comparison (1% writers) is written but has not been run, so 4 s
+and 60 s are reasoned values: longer than a restart, and twice the longest modeled flap.
+
+## Standbys (`standby`, `standby-mass-loss`)
+
+On real processes, a 1 GiB volume whose full copy takes over 5 s stalled 0.76 s when its primary was
+killed and 0.05 s when its mirror was (one run each, `test_recovery_plane.py`). At region size about
+7,600 volumes were given a standby. Without standbys 6.4% of the writers of a failed server stall
+over 30 s (4 seeds). The matching figure with complete standbys has not been measured.
+
+## What went wrong
+
+- **Equal nodes formed equal pairs.** Ties went to the lowest index, so in a small zone a server had
+  one peer and its volumes one source. New peers now get a small bonus, and scores some noise.
+- **Standbys took 93% of the budget** of a quiet zone, so a writer's copy first had to revoke one.
+  Background copies now get half.
+- **Volumes with both members cut off held the budget** while their connections timed out: 30% of it
+  carried data in `link-flap`. With a low probing rate for copies that will probably fail, 92%.
+- **A flapping server was not recognized on real processes.** The rule was "unreachable for most
+  peers", but only links with writers fail promptly. The healthy mirror did not report for up to 10
+  s either. The model hid both, because there both members notice at once. The end with more failed
+  links is now blamed, and the other member is told to probe. The small `link-flap` scenario went
+  from 2 copies to 7 (one run each).
+- **A preempted copy lost its candidate** after 15 s. It now keeps a grant with a rate of 0.
+- **A copy that pays after sending overdraws** by one message, which thousands of short copies
+  multiply. Nodes pay first, so only concurrent copies need an allowance.
+- **A rejoin share of 1%** left copies at most 91.3% of a 20% budget. At 0.5% it is 93.6%.
+
+## Ten times the region (`scale`)
+
+`server-failure` with 6,000 servers and 1.4 million volumes: mean stall 8.0 s, no violation, 0.10
+scheduler cores on a loaded machine. `link-flap` and `mass-loss` at that size have not been run to
+the end; both were under 1 GB of memory when stopped.
