@@ -77,7 +77,8 @@ def assign_load(
     generator: random.Random,
 ) -> None:
     """Sets each volume's `group` and fill, and a `weight` of 0 unless it has a writer."""
-    affected_ids = listing.find_volumes_on(get_names(scenario.victims))
+    affected_ids = (set(listing.volumes) if scenario.is_whole_zone_affected
+                    else listing.find_volumes_on(get_names(scenario.victims)))
     unavailable_ids = listing.find_volumes_on(get_names(scenario.victims), member_count=2)
     for volume in attachments:
         volume["group"] = "affected" if volume["id"] in affected_ids else "unaffected"

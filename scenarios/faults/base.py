@@ -16,6 +16,8 @@ class Scenario(ABC):
 
     # Whether volumes with both members on `victims` are reported apart, as unavailable.
     are_victims_unreadable = True
+    # Whether all volumes of zone a count as affected, and not only those on `victims`.
+    is_whole_zone_affected = False
     # Whether zones b and c take API calls throughout, for the check of P5.
     has_api_probe = True
 

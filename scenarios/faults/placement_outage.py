@@ -26,6 +26,10 @@ def run_driver(namespace: str | None, *arguments: object) -> Any:
 
 
 class PlacementOutage(Scenario):
+    # The races move the volumes, so the members at the start say nothing about the storm.
+    is_whole_zone_affected = True
+    are_victims_unreadable = False
+
     @classmethod
     def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
         # Only a volume that is being written can diverge in a race.
