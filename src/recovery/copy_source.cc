@@ -14,7 +14,7 @@ constexpr std::uint64_t kMinWindowSize = 16 * kKiB;
 constexpr std::uint64_t kMaxWindowSize = 4 * kMiB;
 // A volume that is being written is sealed when the rest takes no longer than this.
 constexpr Duration kFinalPassDuration = milliseconds(10);
-// A writer that outruns the grant is sealed anyway, after this many times the volume's size.
+// A writer that outruns the grant is sealed anyway, after this many times the stored bytes.
 constexpr std::uint64_t kMaxPassCount = 4;
 constexpr Duration kRepairTimeout = std::chrono::seconds(3);
 constexpr std::size_t kMaxRepairCount = 1024;
@@ -216,7 +216,7 @@ bool CopySource::should_seal(const Replica& replica) const {
     return replica.degraded_at && has_sent_everything();
   }
   return sender_->get_remaining_bytes() <= pacer_.get_bytes_per(kFinalPassDuration) ||
-         sent_bytes_ > kMaxPassCount * replica.stored->size;
+         sent_bytes_ > kMaxPassCount * context_.store.get_stored_bytes(volume_id_);
 }
 
 // A repaired block is sent again, which is better than an error marker.
