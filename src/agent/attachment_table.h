@@ -30,6 +30,9 @@ class AttachmentTable {
   [[nodiscard]] std::vector<ExportedVolume> list() const;
   // Stores the configs that changed recently, at once instead of in the background.
   void save_changed_configs();
+  void register_metrics(MetricsEndpoint& endpoint) {
+    for (const auto& thread : threads_) thread->register_metrics(endpoint);
+  }
 
  private:
   struct Entry {

@@ -45,6 +45,7 @@ Status run_agent(const std::filesystem::path& config_path) {
   AttachmentTable table(daemon->get_loop(), std::move(store), socket_directory,
                         std::move(contexts));
   BULKHEAD_RETURN_IF_ERROR(table.restore());
+  table.register_metrics(daemon->get_metrics());
   BULKHEAD_ASSIGN_OR_RETURN(
       server, HttpServer::listen(daemon->get_loop(),
                                  {.address = make_unix_address(socket_directory / "control.sock"),

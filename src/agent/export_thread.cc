@@ -43,4 +43,15 @@ void ExportThread::remove_export(ExportId id, Duration drain_timeout, Callback o
   });
 }
 
+void ExportThread::register_metrics(MetricsEndpoint& endpoint) {
+  endpoint.add_source(*context_.loop, [this](MetricSet& metrics) {
+    const StallSummary stalls = client_.summarize_stalls();
+    metrics.add_gauge("agent_attachments", "Attached volumes.", exports_.size());
+    metrics.add_gauge("agent_stalled_volumes", "Volumes whose oldest request stays unanswered.",
+                      stalls.volume_count);
+    metrics.raise_gauge("agent_longest_stall_seconds", "The wait of the oldest such request.",
+                        to_seconds(stalls.longest_stall));
+  });
+}
+
 }  // namespace bulkhead

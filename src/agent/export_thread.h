@@ -25,6 +25,7 @@ class ExportThread {
                     const std::filesystem::path& socket_path, VolumeHandlers handlers);
   // Returns when the socket is gone. `on_removed` runs after the export has drained.
   void remove_export(ExportId id, Duration drain_timeout, Callback on_removed);
+  void register_metrics(MetricsEndpoint& endpoint);
 
  private:
   template <typename Function>

@@ -12,18 +12,25 @@ constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 
 void CallGate::submit_call(const CallTicket& ticket, DecisionCallback on_decision) {
   const CallId id = ++last_call_id_;
-  pending_calls_.emplace(id, PendingCall{ticket.deadline, std::move(on_decision)});
-  apply_decisions(bulkhead_.submit_call(id, ticket, runtime_.get_time()));
+  const Time now = runtime_.get_time();
+  pending_calls_.emplace(id, PendingCall{now, ticket.deadline, std::move(on_decision)});
+  apply_decisions(bulkhead_.submit_call(id, ticket, now));
 }
 
 void CallGate::finish_call(CallId id, bool is_answered) {
-  apply_decisions(bulkhead_.finish_call(id, is_answered, runtime_.get_time()));
+  const Time now = runtime_.get_time();
+  durations_.record_duration(now - submission_times_.extract(id).mapped());
+  apply_decisions(bulkhead_.finish_call(id, is_answered, now));
 }
 
 void CallGate::apply_decisions(const Bulkhead::Decisions& decisions) {
   for (const Decision& decision : decisions) {
     PendingCall call = std::move(pending_calls_.extract(decision.id).mapped());
-    if (!decision.is_started()) ++shed_count_;
+    if (decision.is_started()) {
+      submission_times_.emplace(decision.id, call.submitted_at);
+    } else {
+      ++shed_count_;
+    }
     call.on_decision(make_permit(decision, call.deadline));
   }
   const std::optional<Time> expiry = bulkhead_.get_next_expiry();

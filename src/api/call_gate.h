@@ -5,6 +5,7 @@
 #include <string>
 
 #include "api/bulkhead.h"
+#include "common/duration_histogram.h"
 #include "common/status.h"
 #include "io/runtime.h"
 
@@ -32,9 +33,12 @@ class CallGate {
 
   [[nodiscard]] const Bulkhead& get_bulkhead() const { return bulkhead_; }
   [[nodiscard]] std::uint64_t get_shed_count() const { return shed_count_; }
+  // Of the calls that were started, from their submission.
+  [[nodiscard]] const DurationHistogram& get_durations() const { return durations_; }
 
  private:
   struct PendingCall {
+    Time submitted_at;
     Time deadline;
     DecisionCallback on_decision;
   };
@@ -47,6 +51,8 @@ class CallGate {
   Bulkhead bulkhead_;
   CallId last_call_id_ = 0;
   std::map<CallId, PendingCall> pending_calls_;
+  std::map<CallId, Time> submission_times_;  // Of the calls in flight.
+  DurationHistogram durations_;
   Timer timer_;
   Time timer_deadline_;
   std::uint64_t shed_count_ = 0;

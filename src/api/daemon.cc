@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "api/audit_log.h"
+#include "api/metrics.h"
 #include "api/names.h"
 #include "api/request_scheduler.h"
 #include "api/service.h"
@@ -109,6 +110,11 @@ Status run_api(const std::filesystem::path& config_path) {
   BULKHEAD_ASSIGN_OR_RETURN(
       server, listen_on_threads(daemon->get_loop(), server_options, thread_count,
                                 std::bind_front(&RequestScheduler::submit_request, &scheduler)));
+  daemon->get_metrics().add_source(daemon->get_loop(), [&](MetricSet& metrics) {
+    collect_api_metrics(service, metrics);
+    metrics.add_gauge("api_connections", "Open client connections.",
+                      server->get_connection_count());
+  });
   spdlog::info("serving the API on {}", server->get_address());
   daemon->run();
   return {};

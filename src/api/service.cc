@@ -127,10 +127,12 @@ Result<TokenClaims> ApiService::authenticate_request(const HttpRequest& request)
 void ApiService::finish_call(const RoutedCall& call, Result<HttpResponse> result,
                              HttpResponder responder) {
   if (result.ok()) {
+    ++response_counts_[result->status];
     audit_call(call, result->status);
     return responder(*std::move(result));
   }
   const ApiError error = to_api_error(result.status());
+  ++response_counts_[error.http_status];
   const bool is_shed = is_shed_error(result.status());
   const bool is_unauthenticated = result.status().code() == StatusCode::kUnauthenticated;
   HttpResponse response = make_error_response(error);

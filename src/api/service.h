@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,8 @@ class ApiService {
 
   [[nodiscard]] const TokenKeys& get_keys() const { return context_.keys; }
   [[nodiscard]] const ZoneClients& get_zones() const { return context_.zones; }
+  // By HTTP status.
+  [[nodiscard]] const auto& get_response_counts() const { return response_counts_; }
 
  private:
   Status start_call(const Route& route, const CallPointer& call);
@@ -41,6 +44,7 @@ class ApiService {
   ApiContext context_;
   Router router_;
   RejectionPacer pacer_;
+  std::map<int, std::uint64_t> response_counts_;
   absl::AnyInvocable<void(std::string)> write_audit_record_;
 };
 

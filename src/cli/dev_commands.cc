@@ -54,7 +54,7 @@ Status edit_settings(const Arguments& arguments, std::map<std::string, std::stri
     const std::size_t equals = setting.find('=');
     const std::string role = setting.substr(0, setting.find('.'));
     if (equals == std::string::npos || role.size() + 1 >= equals || role == "etcd" ||
-        (role != "all" && !find_role(role))) {
+        role == "monitor" || (role != "all" && !find_role(role))) {
       return make_error(StatusCode::kInvalidArgument,
                         "--set: {:?} is not ROLE.KEY=VALUE\nROLE is server, controller, placement, "
                         "api, agent or all.",

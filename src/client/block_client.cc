@@ -204,6 +204,18 @@ BlockClient::BlockClient(Runtime& runtime, Network& network)
 
 BlockClient::~BlockClient() = default;
 
+StallSummary BlockClient::summarize_stalls() const {
+  const Time now = context_->runtime.get_time();
+  StallSummary summary;
+  for (const auto& [key, session] : context_->sessions) {
+    if (const std::optional<Time> stalled_at = session->get_stall_start()) {
+      ++summary.volume_count;
+      summary.longest_stall = std::max(summary.longest_stall, now - *stalled_at);
+    }
+  }
+  return summary;
+}
+
 std::unique_ptr<AttachedVolume> BlockClient::open_volume(VolumeAttachment attachment,
                                                          VolumeHandlers handlers) {
   return std::make_unique<SplittingVolume>(*context_, std::move(attachment), std::move(handlers));

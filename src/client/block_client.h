@@ -68,6 +68,12 @@ struct VolumeHandlers {
   absl::AnyInvocable<void(const Status&)> on_ended;
 };
 
+// The volumes whose oldest request has stayed unanswered for at least 0.2 s.
+struct StallSummary {
+  std::size_t volume_count = 0;
+  Duration longest_stall{};  // Too short by up to 0.8 s.
+};
+
 struct ClientContext;
 
 // The volumes of one thread, which share one connection per node. It must outlive them.
@@ -80,6 +86,9 @@ class BlockClient {
   // time, because a partial block is written by read-modify-write.
   std::unique_ptr<AttachedVolume> open_volume(VolumeAttachment attachment,
                                               VolumeHandlers handlers = {});
+
+  // Visits each open volume.
+  [[nodiscard]] StallSummary summarize_stalls() const;
 
  private:
   std::unique_ptr<ClientContext> context_;

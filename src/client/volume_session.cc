@@ -97,7 +97,7 @@ void VolumeSession::send_watch(MemberRoute& route) {
 
 void VolumeSession::check_progress(std::uint64_t previous_oldest_request_id) {
   if (!queue_.is_empty() && queue_.get_oldest_request_id() == previous_oldest_request_id) {
-    ++stalled_interval_count_;
+    if (stalled_interval_count_++ == 0) stalled_at_ = context_.runtime.get_time();
     locate_if_due();
   } else {
     stalled_interval_count_ = locate_count_ = last_locate_interval_ = 0;

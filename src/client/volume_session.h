@@ -24,6 +24,9 @@ class VolumeSession final : private NodeLink::Subscriber {
   void advance();
 
   [[nodiscard]] std::uint64_t get_size() const { return attachment_.config.size_bytes(); }
+  [[nodiscard]] std::optional<Time> get_stall_start() const {
+    return stalled_interval_count_ > 0 ? std::optional(stalled_at_) : std::nullopt;
+  }
 
  private:
   void handle_message(NodeLink& link, const pb::ServerMessage& message,
@@ -65,6 +68,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   // unanswered is also a reason to look for a later config.
   Timer progress_timer_;
   std::uint64_t stalled_interval_count_ = 0;
+  Time stalled_at_;
   std::uint64_t locate_count_ = 0;  // During this stall.
   std::uint64_t last_locate_interval_ = 0;
   std::shared_ptr<VolumeLocator::Query> query_;

@@ -28,6 +28,7 @@ class Controller {
 
   // Whether it answers calls.
   [[nodiscard]] bool is_serving() const;
+  [[nodiscard]] bool has_etcd_contact() const { return election_->has_etcd_contact(); }
   // Null on a standby.
   [[nodiscard]] const LeaderTerm* get_term() const { return term_.get(); }
   [[nodiscard]] std::uint64_t get_shed_count() const { return admin_server_.get_shed_count(); }

@@ -1,6 +1,6 @@
 #include "controller/daemon.h"
 
-#include "controller/controller.h"
+#include "controller/metrics.h"
 #include "daemon/daemon.h"
 #include "etcd/etcd_client.h"
 
@@ -22,6 +22,8 @@ Status run_controller(const std::filesystem::path& config_path) {
   EtcdClient etcd(loop, etcd_options);
   Controller controller(loop, daemon->get_network(), etcd, std::move(options));
   BULKHEAD_RETURN_IF_ERROR(controller.start());
+  daemon->get_metrics().add_source(
+      loop, std::bind_front(collect_controller_metrics, std::cref(controller)));
   daemon->run([&] { controller.stop([&] { loop.stop(); }); });
   return {};
 }

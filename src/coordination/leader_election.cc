@@ -35,6 +35,11 @@ bool LeaderElection::is_active_leader() const {
   return is_leader() && runtime_.get_time() - confirmed_at_ < kActivityTimeout;
 }
 
+bool LeaderElection::has_etcd_contact() const {
+  if (is_leader()) return is_active_leader();
+  return has_polled_ && runtime_.get_time() - polled_at_ < kTakeoverDelay;
+}
+
 const Etcd::Condition& LeaderElection::get_fence() const {
   BULKHEAD_CHECK(is_leader());
   return *fence_;

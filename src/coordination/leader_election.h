@@ -36,6 +36,8 @@ class LeaderElection {
   [[nodiscard]] bool is_leader() const { return fence_.has_value(); }
   // Whether this process leads and etcd said so recently. If not, callers should try the standby.
   [[nodiscard]] bool is_active_leader() const;
+  // Whether etcd has answered recently, as leader or as standby.
+  [[nodiscard]] bool has_etcd_contact() const;
   // Holds exactly as long as this term lasts. Add it to every transaction. Leader only.
   [[nodiscard]] const Etcd::Condition& get_fence() const;
 

@@ -1,1 +1,1 @@
-bulkhead_add_component(daemon DEPENDS bulkhead_io)
+bulkhead_add_component(daemon DEPENDS bulkhead_io bulkhead_metrics)

@@ -84,9 +84,9 @@ Result<std::unique_ptr<Daemon>> Daemon::create(ConfigReader& config, Role role,
                        config.get_path("tls.key")};
   daemon->encryption_ = read_encryption(config);
   const spdlog::level::level_enum log_level = read_log_level(config);
-  daemon->metrics_address_ = config.get_string("metrics_address", "");
-  if (const auto address = parse_host_port(daemon->metrics_address_);
-      !daemon->metrics_address_.empty() && !address.ok()) {
+  const std::string metrics_address = config.get_string("metrics_address", "");
+  if (const auto address = parse_host_port(metrics_address);
+      !metrics_address.empty() && !address.ok()) {
     config.reject_value("metrics_address", get_message(address.status()));
   }
   Duration& busy_poll_limit = daemon->loop_options_.busy_poll_limit;
@@ -106,6 +106,7 @@ Result<std::unique_ptr<Daemon>> Daemon::create(ConfigReader& config, Role role,
   daemon->signals_ = std::move(signals);
   BULKHEAD_ASSIGN_OR_RETURN(context, daemon->create_io_context());
   daemon->main_ = std::move(context);
+  BULKHEAD_RETURN_IF_ERROR(daemon->start_metrics(metrics_address));
   daemon->watch_signals();
   return daemon;
 }
@@ -119,6 +120,19 @@ Result<IoContext> Daemon::create_io_context() const {
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create(loop_options_));
   std::unique_ptr<Network> network = create_tcp_network(*loop, tls_, encryption_);
   return IoContext{std::move(loop), std::move(network)};
+}
+
+Status Daemon::start_metrics(const std::string& address) {
+  metrics_ = std::make_unique<MetricsEndpoint>(*main_.loop);
+  metrics_->add_source(
+      *main_.loop, [this, started_at = main_.loop->get_wall_time()](MetricSet& metrics) {
+        metrics.add_gauge("start_timestamp_seconds", "When the process started.",
+                          to_seconds(started_at.time_since_epoch()));
+        metrics.add_gauge("certificate_expiry_timestamp_seconds",
+                          "When the certificate that the process has loaded expires.",
+                          to_seconds(tls_->get_expiry().time_since_epoch()));
+      });
+  return address.empty() ? Status() : metrics_->listen(address, tls_);
 }
 
 void Daemon::watch_signals() {

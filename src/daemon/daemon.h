@@ -10,6 +10,7 @@
 #include "io/event_loop.h"
 #include "io/network.h"
 #include "io/tcp_network.h"
+#include "metrics/metrics_endpoint.h"
 #include "security/tls_context.h"
 
 namespace bulkhead {
@@ -47,20 +48,21 @@ class Daemon {
   [[nodiscard]] Network& get_network() { return *main_.network; }
   [[nodiscard]] const std::shared_ptr<TlsContext>& get_tls() const { return tls_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
-  // Empty if none is configured.
-  [[nodiscard]] const std::string& get_metrics_address() const { return metrics_address_; }
+  // It listens only if metrics_address is configured.
+  [[nodiscard]] MetricsEndpoint& get_metrics() { return *metrics_; }
 
  private:
+  Status start_metrics(const std::string& address);
   void watch_signals();
   void handle_signal(int signal_number);
 
   std::string name_;
-  std::string metrics_address_;
   Encryption encryption_ = Encryption::kBetweenMachines;
   EventLoopOptions loop_options_;
   std::shared_ptr<TlsContext> tls_;
   FileDescriptor signals_;
   IoContext main_;
+  std::unique_ptr<MetricsEndpoint> metrics_;
   Callback on_stop_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "common/file_descriptor.h"
 #include "deployment/config_files.h"
+#include "deployment/prometheus_config.h"
 #include "security/files.h"
 
 namespace bulkhead {
@@ -57,7 +58,18 @@ Status Provisioner::provision_processes(const ProcessList& processes,
   }
   Status status;
   for (auto& result : results) status.Update(result.get());
-  return status;
+  return status.ok() ? provision_monitoring(policy) : status;
+}
+
+Status Provisioner::provision_monitoring(CertificatePolicy policy) const {
+  if (std::ranges::none_of(region_.processes, &ProcessSpec::metrics_port)) return {};
+  const fs::path path = directory_ / "monitoring" / "prometheus.yml";
+  if (policy == CertificatePolicy::kReissue || !fs::exists(path)) {
+    BULKHEAD_RETURN_IF_ERROR(
+        pki_.issue_credentials({Role::kMonitor, "", "prometheus"}, {}, path.parent_path())
+            .status());
+  }
+  return write_file_atomically(path, render_prometheus_config(region_), FileAccess::kWorldReadable);
 }
 
 Status Provisioner::issue_certificate(const ProcessSpec& process) const {

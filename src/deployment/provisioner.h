@@ -21,6 +21,7 @@ enum class CertificatePolicy { kIssueMissing, kReissue };
 //   pki/          the certificate authorities
 //   token.key     signs API tokens
 //   client.toml   an operator's client configuration
+//   monitoring/   Prometheus's credentials and configuration, if metrics are on
 //
 // and, in the config_directory of each process, all that the process reads at its start.
 class Provisioner {
@@ -42,6 +43,7 @@ class Provisioner {
         token_keys_(std::move(keys)) {}
 
   [[nodiscard]] Status issue_certificate(const ProcessSpec& process) const;
+  [[nodiscard]] Status provision_monitoring(CertificatePolicy policy) const;
   [[nodiscard]] Status write_config(const ProcessSpec& process) const;
 
   std::filesystem::path directory_;

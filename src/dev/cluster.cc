@@ -20,8 +20,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLayoutFileName = "cluster.json";
-constexpr std::array kGeneratedNames{"client.toml", "config", "data",     "logs",
-                                     "pki",         "run",    "token.key"};
+constexpr std::array kGeneratedNames{"client.toml", "config", "data", "logs",
+                                     "monitoring",  "pki",    "run",  "token.key"};
 constexpr Duration kGracePeriod = std::chrono::seconds(10);
 
 // Waits for the lock. `operation` is LOCK_EX or LOCK_SH.

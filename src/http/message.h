@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "security/identity.h"
 
 namespace bulkhead {
 
@@ -19,7 +20,9 @@ struct HttpRequest {
   std::string target;  // The path and the query, percent-encoded.
   HttpHeaders headers;
   std::string body;
-  std::string peer_address;  // Set by the server.
+  // Set by the server.
+  std::string peer_address;
+  std::optional<Role> peer_role;  // Empty without a client certificate.
 };
 
 struct HttpResponse {

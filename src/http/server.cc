@@ -105,12 +105,14 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     state_ = State::kHandling;
     timer_.stop();
     move_to_end_of(server_.busy_connections);
-    server_.handler(
-        {std::move(message.method), std::move(message.target), std::move(message.headers),
-         std::move(message.body), stream_->get_peer_address()},
-        [weak_self = weak_from_this()](HttpResponse response) {
-          if (const auto self = weak_self.lock()) self->send_response(std::move(response));
-        });
+    const std::optional<Identity>& peer = stream_->get_peer_identity();
+    server_.handler({std::move(message.method), std::move(message.target),
+                     std::move(message.headers), std::move(message.body),
+                     stream_->get_peer_address(), peer ? std::optional(peer->role) : std::nullopt},
+                    [weak_self = weak_from_this()](HttpResponse response) {
+                      if (const auto self = weak_self.lock())
+                        self->send_response(std::move(response));
+                    });
   }
 
   void send_response(HttpResponse response) {
@@ -151,16 +153,16 @@ class StreamHttpServer final : public HttpServer {
 
   Status start_listening() {
     BULKHEAD_ASSIGN_OR_RETURN(
-        listener, listen_for_streams(state_.loop,
-                                     {.address = state_.options.address,
-                                      .tls = state_.options.tls,
-                                      .require_client_certificate = false,
-                                      .max_stream_count = state_.options.max_connection_count +
-                                                          state_.options.max_handshake_count,
-                                      .is_port_shared = state_.options.is_port_shared},
-                                     [this](std::unique_ptr<Stream> stream) {
-                                       accept_stream(std::move(stream));
-                                     }));
+        listener,
+        listen_for_streams(
+            state_.loop,
+            {.address = state_.options.address,
+             .tls = state_.options.tls,
+             .require_client_certificate = state_.options.require_client_certificate,
+             .max_stream_count =
+                 state_.options.max_connection_count + state_.options.max_handshake_count,
+             .is_port_shared = state_.options.is_port_shared},
+            [this](std::unique_ptr<Stream> stream) { accept_stream(std::move(stream)); }));
     listener_ = std::move(listener);
     return {};
   }

@@ -12,7 +12,7 @@ namespace bulkhead {
 
 struct HttpServerOptions {
   std::string address;              // "host:port" or "unix:PATH".
-  std::shared_ptr<TlsContext> tls;  // Null for plaintext. Clients need no certificate.
+  std::shared_ptr<TlsContext> tls;  // Null for plaintext.
   // At this count a new connection evicts the one that has kept the server waiting longest.
   std::size_t max_connection_count = 1024;
   std::size_t max_handshake_count = 1024;  // Beyond max_connection_count.
@@ -24,6 +24,7 @@ struct HttpServerOptions {
   // Builds the response to a request that is malformed or too large. The default is plain text.
   HttpResponse (*make_error_response)(int status, const std::string& cause) = nullptr;
   bool is_port_shared = false;  // See StreamListenOptions.
+  bool require_client_certificate = false;
 };
 
 // Call it once, at any time. It does nothing if the client or the server is gone.

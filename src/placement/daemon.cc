@@ -2,7 +2,7 @@
 
 #include "daemon/daemon.h"
 #include "etcd/etcd_client.h"
-#include "placement/placement_service.h"
+#include "placement/metrics.h"
 
 namespace bulkhead {
 
@@ -24,6 +24,8 @@ Status run_placement(const std::filesystem::path& config_path) {
   EtcdClient etcd(loop, etcd_options);
   PlacementService service(loop, daemon->get_network(), etcd, std::move(options));
   BULKHEAD_RETURN_IF_ERROR(service.start());
+  daemon->get_metrics().add_source(loop,
+                                   std::bind_front(collect_placement_metrics, std::ref(service)));
   daemon->run([&] { service.stop([&] { loop.stop(); }); });
   return {};
 }

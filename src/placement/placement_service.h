@@ -35,6 +35,7 @@ class PlacementService {
   void stop(Callback on_done);
 
   [[nodiscard]] bool is_leader() const;
+  [[nodiscard]] bool has_etcd_contact() const { return election_ && election_->has_etcd_contact(); }
   // Empty on a standby.
   std::optional<pb::RecoveryStatus> get_status(const pb::GetRecoveryStatus& request = {});
 

@@ -115,18 +115,19 @@ Result<CertifiedKey> issue_certificate(const CertifiedKey& authority, const Iden
                       "name {:?} must be 1 to {} letters, digits, '-', '.' or '_'", identity.name,
                       kMaxNameLength);
   }
-  BULKHEAD_ASSIGN_OR_RETURN(alternative_names, format_alternative_names(hosts));
+  const std::vector<std::string> names =
+      identity.role == Role::kAgent ? std::vector{std::string(kAgentHostName)} : hosts;
+  BULKHEAD_ASSIGN_OR_RETURN(alternative_names, format_alternative_names(names));
   CertifiedKey result =
       create_unsigned(get_role_name(identity.role), identity.zone, identity.name, validity);
   X509* certificate = result.certificate.get();
   X509* issuer = authority.certificate.get();
   add_extension(certificate, issuer, NID_basic_constraints, "critical,CA:FALSE");
   add_extension(certificate, issuer, NID_key_usage, "critical,digitalSignature");
-  // An agent shares its CA with the API, and must not be able to pose as it.
   add_extension(certificate, issuer, NID_ext_key_usage,
-                identity.role == Role::kAgent ? "clientAuth" : "clientAuth,serverAuth");
+                identity.role == Role::kMonitor ? "clientAuth" : "clientAuth,serverAuth");
   add_extension(certificate, issuer, NID_authority_key_identifier, "keyid");
-  if (!hosts.empty()) add_extension(certificate, issuer, NID_subject_alt_name, alternative_names);
+  if (!names.empty()) add_extension(certificate, issuer, NID_subject_alt_name, alternative_names);
   sign_certificate(certificate, authority);
   return result;
 }

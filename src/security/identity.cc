@@ -9,8 +9,8 @@
 namespace bulkhead {
 namespace {
 
-constexpr std::array<std::string_view, 6> kRoleNames = {"server", "controller", "placement",
-                                                        "api",    "agent",      "etcd"};
+constexpr std::array<std::string_view, 7> kRoleNames = {"server", "controller", "placement", "api",
+                                                        "agent",  "etcd",       "monitor"};
 
 }  // namespace
 

@@ -6,9 +6,13 @@
 
 namespace bulkhead {
 
-enum class Role { kServer, kController, kPlacement, kApi, kAgent, kEtcd };
+enum class Role { kServer, kController, kPlacement, kApi, kAgent, kEtcd, kMonitor };
 
-// What a peer's certificate proves. `zone` is empty for the regional roles, kApi and kAgent.
+// The only host name in an agent's certificate. An agent shares its CA with the API, and perhaps a
+// machine, so with the name of that machine it could pose as the API.
+inline constexpr std::string_view kAgentHostName = "agent.bulkhead.invalid";
+
+// What a peer's certificate proves. `zone` is empty for the regional roles.
 struct Identity {
   Role role = Role::kServer;
   std::string zone;
@@ -17,9 +21,11 @@ struct Identity {
   bool operator==(const Identity&) const = default;
 };
 
-constexpr bool is_regional(Role role) { return role == Role::kApi || role == Role::kAgent; }
+constexpr bool is_regional(Role role) {
+  return role == Role::kApi || role == Role::kAgent || role == Role::kMonitor;
+}
 
-// "server", "controller", "placement", "api", "agent" or "etcd".
+// "server", "controller", "placement", "api", "agent", "etcd" or "monitor".
 std::string_view get_role_name(Role role);
 std::optional<Role> find_role(std::string_view name);
 // Whether `name` is one or more letters, digits, '-', '.' and '_'.

@@ -21,7 +21,7 @@ struct TlsFiles {
 
 // The certificate authorities (CAs) of a region, stored in one directory:
 //
-//   region          issues to api and agent
+//   region          issues to api, agent and monitor
 //   ZONE.control    issues to the zone's controller, placement and etcd
 //   ZONE.servers    issues to the zone's servers
 //
@@ -38,7 +38,7 @@ class Pki {
 
   // Writes ca.pem (the CAs that `identity` trusts), certificate.pem and key.pem (ECDSA P-256,
   // owner-only) into `output_directory`, which it creates. `hosts` are the DNS names and IP
-  // addresses that clients verify; only api and etcd need them. Thread-safe.
+  // addresses that clients verify; an agent gets kAgentHostName instead. Thread-safe.
   Result<TlsFiles> issue_credentials(const Identity& identity,
                                      const std::vector<std::string>& hosts,
                                      const std::filesystem::path& output_directory,

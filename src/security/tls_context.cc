@@ -13,11 +13,14 @@ Status load_own_certificate(const TlsFiles& files, TlsCredentials& credentials) 
                       files.certificate.string(), take_openssl_error());
   }
   const X509* certificate = SSL_CTX_get0_certificate(context);
-  if (X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0) {
+  std::tm expiry{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) != 1 ||
+      X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the certificate {} has expired; issue a new one",
                       files.certificate.string());
   }
+  credentials.expires_at = std::chrono::system_clock::from_time_t(::timegm(&expiry));
   credentials.identity = read_identity(*certificate);
   BULKHEAD_ASSIGN_OR_RETURN(key, load_private_key(files.key));
   if (SSL_CTX_use_PrivateKey(context, key.get()) != 1 || SSL_CTX_check_private_key(context) != 1) {
@@ -65,6 +68,8 @@ Status TlsContext::reload() {
 }
 
 std::optional<Identity> TlsContext::get_identity() const { return get_credentials()->identity; }
+
+WallTime TlsContext::get_expiry() const { return get_credentials()->expires_at; }
 
 std::shared_ptr<TlsCredentials> TlsContext::get_credentials() const {
   const std::lock_guard lock(mutex_);

@@ -23,6 +23,8 @@ class TlsContext {
 
   // Empty without a certificate, or with one that carries no Bulkhead identity.
   [[nodiscard]] std::optional<Identity> get_identity() const;
+  // Of the process's own certificate.
+  [[nodiscard]] WallTime get_expiry() const;
   [[nodiscard]] std::shared_ptr<TlsCredentials> get_credentials() const;
 
  private:

@@ -6,6 +6,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "common/types.h"
 #include "security/identity.h"
 #include "security/openssl.h"
 
@@ -33,6 +34,7 @@ class SessionCache {
 struct TlsCredentials {
   OpenSslPtr<SSL_CTX> context;
   std::optional<Identity> identity;
+  WallTime expires_at;
   SessionCache client_sessions;  // By peer address.
   SessionCache server_sessions;  // By session id.
 };

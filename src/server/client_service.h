@@ -12,7 +12,7 @@ namespace bulkhead {
 // Serves data.proto: authorizes clients, and opens and ends their sessions and watches.
 class ClientService {
  public:
-  explicit ClientService(SessionContext context) : context_(context) {}
+  explicit ClientService(const SessionContext& context) : context_(context) {}
 
   void add_connection(std::unique_ptr<Connection> connection);
   void update_replica(VolumeId id);
@@ -24,6 +24,8 @@ class ClientService {
 
   // When the oldest request arrived that waits for the volume to have two replicas, if any.
   [[nodiscard]] std::optional<Time> get_writer_arrival(const Replica& replica) const;
+  [[nodiscard]] const RequestStatistics& get_read_statistics() const { return context_.reads; }
+  [[nodiscard]] const RequestStatistics& get_write_statistics() const { return context_.writes; }
 
  private:
   using ClientId = std::uint64_t;

@@ -8,7 +8,7 @@
 #include "daemon/daemon.h"
 #include "io/address.h"
 #include "server/disk_label.h"
-#include "server/shard.h"
+#include "server/metrics.h"
 
 namespace bulkhead {
 namespace {
@@ -85,6 +85,12 @@ class ShardThread {
           on_exit(run_shard(create_file_disk(*io_.loop, file, region), capacity, options));
         }) {}
 
+  void register_metrics(MetricsEndpoint& endpoint) {
+    endpoint.add_source(*io_.loop, [this](MetricSet& metrics) {
+      collect_shard_metrics(*shard_, io_.loop->get_time(), metrics);
+    });
+  }
+
   void request_stop() {
     io_.loop->post([this] { shard_->stop([this] { io_.loop->stop(); }); });
   }
@@ -147,6 +153,7 @@ Status run_server(const std::filesystem::path& config_path) {
         std::move(io), file, regions[node.shard_index], shard_capacity, node, [&](Status status) {
           daemon->get_loop().post([&, status = std::move(status)] { handle_exit(status); });
         }));
+    threads.back()->register_metrics(daemon->get_metrics());
   }
   daemon->run(stop_shards);
   return result;

@@ -26,7 +26,9 @@ Disk::Completion MonitoredDisk::start_operation(Completion completion) {
   Operation& operation =
       operations_.emplace_back(Operation{runtime_.get_time(), std::move(completion)});
   return [this, &operation](Status status) {
-    slowness_.record_wait(operation.started_at, runtime_.get_time());
+    const Time now = runtime_.get_time();
+    slowness_.record_wait(operation.started_at, now);
+    durations_.record_duration(now - operation.started_at);
     Completion original = std::exchange(operation.completion, nullptr);
     while (!operations_.empty() && !operations_.front().completion) operations_.pop_front();
     original(std::move(status));

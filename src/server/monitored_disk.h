@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/duration_histogram.h"
 #include "io/disk.h"
 #include "io/runtime.h"
 #include "replication/slowness_detector.h"
@@ -15,6 +16,8 @@ class MonitoredDisk final : public Disk {
 
   // Call a few times a second: a hung operation is noticed only here.
   bool check_slowness();
+  [[nodiscard]] bool is_slow(Time now) const { return slowness_.is_slow(now); }
+  [[nodiscard]] const DurationHistogram& get_durations() const { return durations_; }
 
   [[nodiscard]] std::uint64_t get_size() const override { return disk_.get_size(); }
   void read(std::uint64_t offset, Buffer buffer, Completion completion) override;
@@ -34,6 +37,7 @@ class MonitoredDisk final : public Disk {
   Disk& disk_;
   std::deque<Operation> operations_;  // From the oldest one that is outstanding.
   SlownessDetector slowness_;
+  DurationHistogram durations_;
 };
 
 }  // namespace bulkhead

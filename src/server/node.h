@@ -47,6 +47,8 @@ class Node {
 
   [[nodiscard]] ReplicaTable& get_replicas() { return replicas_; }
   [[nodiscard]] const Lease& get_lease() const { return lease_; }
+  [[nodiscard]] const ClientService& get_clients() const { return clients_; }
+  [[nodiscard]] const Repairer& get_repairer() const { return repairer_; }
 
  private:
   [[nodiscard]] pb::NodeDescription describe_node() const;

@@ -242,6 +242,8 @@ bool Session::try_reply_to_read(Replica& replica, Request& request, Time now) {
 }
 
 void Session::send_reply(Request& request) {
+  (request.is_write() ? context_.writes : context_.reads)
+      .record_reply(context_.runtime, request.arrived_at, request.get_transfer_size());
   --outstanding_count_;
   outstanding_bytes_ -= request.get_transfer_size();
   pb::ServerMessage message = make_message(request.id);

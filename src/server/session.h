@@ -11,6 +11,7 @@
 #include "replication/lease.h"
 #include "replication/replica_table.h"
 #include "replication/replicator.h"
+#include "server/request_statistics.h"
 
 namespace bulkhead {
 
@@ -22,6 +23,8 @@ struct SessionContext {
   Replicator& replicator;
   Repairer& repairer;
   const Lease& lease;
+  RequestStatistics reads;
+  RequestStatistics writes;
 };
 
 // One client's I/O on one primary replica ("Writes" and "Reads" in docs/replication.md). Destroying

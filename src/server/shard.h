@@ -18,6 +18,7 @@ class Shard {
 
   void stop(Callback on_stopped);
 
+  [[nodiscard]] const MonitoredDisk& get_disk() const { return disk_; }
   // Both are null until the store is open.
   [[nodiscard]] Store* get_store() const { return store_.get(); }
   [[nodiscard]] Node* get_node() const { return node_.get(); }

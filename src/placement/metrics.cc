@@ -1,0 +1,70 @@
+#include "placement/metrics.h"
+
+#include <map>
+
+namespace bulkhead {
+namespace {
+
+void collect_queue_metrics(const pb::RecoveryStatus& status, MetricSet& metrics) {
+  const auto& counts = status.queued_count_by_reason();
+  for (const auto& [reason, count] :
+       std::map<std::string, std::uint64_t>(counts.begin(), counts.end())) {
+    metrics.add_gauge("recovery_queued_volumes", "Copies that wait. Absent for a count of 0.",
+                      count, {{"reason", reason}});
+  }
+  metrics.add_gauge("recovery_active_copies", "Copies with a grant.", status.active_count());
+  metrics.add_gauge("recovery_standby_copies", "Volumes with a standby.", status.standby_count());
+  metrics.add_gauge("recovery_remaining_bytes", "What the active and queued copies have to send.",
+                    status.remaining_bytes());
+  metrics.add_gauge("recovery_stalled_volumes", "Degraded volumes with a waiting writer.",
+                    status.waiting_writer_count());
+  metrics.add_gauge("recovery_longest_write_stall_seconds", "The wait of the oldest such writer.",
+                    status.longest_writer_wait_seconds());
+}
+
+void collect_budget_metrics(const pb::RecoveryStatus& status, MetricSet& metrics) {
+  metrics.add_gauge("recovery_paused", "Whether an operator has paused recovery.",
+                    status.settings().is_paused());
+  metrics.add_gauge("recovery_budget_bytes_per_second", "The effective budget.",
+                    status.budget_bytes_per_second());
+  metrics.add_gauge("recovery_granted_bytes_per_second", "The sum of the grants in force.",
+                    status.granted_bytes_per_second());
+  metrics.add_counter("recovery_copied_bytes_total", "Data bytes of copies.",
+                      status.copied_bytes_total());
+  metrics.add_counter("recovery_rejoin_bytes_total", "Data bytes of rejoins and repairs.",
+                      status.rejoin_bytes_total());
+}
+
+void collect_server_metrics(const pb::RecoveryStatus& status, MetricSet& metrics) {
+  metrics.add_gauge("zone_capacity_bytes", "Of the servers that report.", status.capacity_bytes());
+  metrics.add_gauge(
+      "zone_spare_bytes", "The part of that capacity that is not provisioned.",
+      status.capacity_bytes() - std::min(status.capacity_bytes(), status.provisioned_bytes()));
+  const auto count_servers = [&](const char* condition, auto has_condition) {
+    metrics.add_gauge("zone_server_conditions", "Servers that are not plainly in service.",
+                      std::ranges::count_if(status.servers(), has_condition),
+                      {{"condition", condition}});
+  };
+  count_servers("slow", &pb::ServerCondition::is_slow);
+  count_servers("flapping", &pb::ServerCondition::is_flapping);
+  count_servers("maintenance",
+                [](const auto& server) { return server.mode() == pb::SetServerMode::MAINTENANCE; });
+  count_servers("draining",
+                [](const auto& server) { return server.mode() == pb::SetServerMode::DRAINING; });
+}
+
+}  // namespace
+
+void collect_placement_metrics(PlacementService& service, MetricSet& metrics) {
+  const bool has_etcd_contact = service.has_etcd_contact();
+  if (!has_etcd_contact) metrics.add_problem("etcd does not answer");
+  const auto status = has_etcd_contact ? service.get_status() : std::nullopt;
+  metrics.add_gauge("placement_leader", "Whether this placement service leads.",
+                    status.has_value());
+  if (!status) return;
+  collect_queue_metrics(*status, metrics);
+  collect_budget_metrics(*status, metrics);
+  collect_server_metrics(*status, metrics);
+}
+
+}  // namespace bulkhead

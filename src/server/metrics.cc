@@ -1,0 +1,77 @@
+#include "server/metrics.h"
+
+namespace bulkhead {
+namespace {
+
+void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
+  std::array<std::size_t, 4> counts_by_role{};
+  std::size_t degraded_count = 0;
+  Time first_degraded_at = now;
+  Time first_writer_arrival = now;
+  for (const auto& [id, replica] : node.get_replicas().get_replicas()) {
+    ++counts_by_role.at(static_cast<std::size_t>(replica.role));
+    if (!replica.degraded_at) continue;
+    ++degraded_count;
+    first_degraded_at = std::min(first_degraded_at, *replica.degraded_at);
+    first_writer_arrival = std::min(first_writer_arrival,
+                                    node.get_clients().get_writer_arrival(replica).value_or(now));
+  }
+  for (const auto& [role, name] : {std::pair{ReplicaRole::kPrimary, "primary"},
+                                   {ReplicaRole::kMirror, "mirror"},
+                                   {ReplicaRole::kCandidate, "candidate"},
+                                   {ReplicaRole::kRetained, "retained"}}) {
+    metrics.add_gauge("server_replicas", "Replicas on this server.",
+                      counts_by_role.at(static_cast<std::size_t>(role)), {{"role", name}});
+  }
+  metrics.add_gauge("server_degraded_replicas", "Replicas that are out of sync with their peer.",
+                    degraded_count);
+  metrics.raise_gauge("server_longest_exposure_seconds",
+                      "The longest time for which a replica has been out of sync with its peer.",
+                      to_seconds(now - first_degraded_at));
+  metrics.raise_gauge("server_longest_write_stall_seconds",
+                      "The age of the oldest write that waits for a second replica.",
+                      to_seconds(now - first_writer_arrival));
+}
+
+void collect_request_metrics(const RequestStatistics& statistics, const char* operation,
+                             MetricSet& metrics) {
+  const MetricSet::Labels labels{{"operation", operation}};
+  metrics.add_counter("server_requests_total", "Tenant requests answered.", statistics.count,
+                      labels);
+  metrics.add_counter("server_request_bytes_total", "Data bytes of the tenant requests answered.",
+                      statistics.bytes, labels);
+  metrics.add_histogram("server_request_duration_seconds",
+                        "From arrival to reply, for a sample of the tenant requests.",
+                        statistics.sampled_durations, labels);
+}
+
+void collect_repair_metrics(const Repairer& repairer, MetricSet& metrics) {
+  metrics.add_counter("server_repaired_blocks_total", "Bad blocks replaced with the peer's.",
+                      repairer.get_repaired_count());
+  metrics.add_counter("server_lost_blocks_total", "Repairs that found both replicas' blocks bad.",
+                      repairer.get_lost_count());
+  metrics.add_gauge("server_pending_repairs", "Bad blocks that wait for the peer.",
+                    repairer.get_pending_count());
+}
+
+}  // namespace
+
+void collect_shard_metrics(Shard& shard, Time now, MetricSet& metrics) {
+  metrics.add_histogram("server_disk_duration_seconds", "Of disk reads, writes and flushes.",
+                        shard.get_disk().get_durations());
+  if (shard.get_disk().is_slow(now)) metrics.add_problem("the disk is slow");
+  Node* node = shard.get_node();
+  if (node == nullptr) return metrics.add_problem("the store is being opened");
+  if (!node->get_lease().is_valid(now)) metrics.add_problem("no lease from the controller");
+
+  metrics.add_gauge("server_capacity_bytes", "Space for replicas.",
+                    shard.get_store()->get_capacity());
+  metrics.add_gauge("server_provisioned_bytes", "The sum of the sizes of all replicas.",
+                    shard.get_store()->get_provisioned_bytes());
+  collect_replica_metrics(*node, now, metrics);
+  collect_request_metrics(node->get_clients().get_read_statistics(), "read", metrics);
+  collect_request_metrics(node->get_clients().get_write_statistics(), "write", metrics);
+  collect_repair_metrics(node->get_repairer(), metrics);
+}
+
+}  // namespace bulkhead
