@@ -3,6 +3,8 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/session.h"
+#include "dev/subprocess.h"
+#include "io/address.h"
 
 namespace bulkhead {
 namespace {
@@ -18,9 +20,13 @@ const json* find_by_name(const json& objects, const std::string& name) {
   return match == objects.end() ? nullptr : &*match;
 }
 
-std::string get_server_target(const CliSession& session) {
-  return session.get_zone_target("/servers/" +
-                                 encode_url_component(session.arguments.get_text("SERVER")));
+std::string get_server_target(const CliSession& session, const std::string& name) {
+  return session.get_zone_target("/servers/" + encode_url_component(name));
+}
+
+Status set_mode(const CliSession& session, const std::string& name, const std::string& mode) {
+  return session.api.call({"PUT", get_server_target(session, name) + "/mode", {{"mode", mode}}})
+      .status();
 }
 
 std::string format_server_list(const json& list) {
@@ -51,9 +57,8 @@ Status list_servers(const CliSession& session) {
 }
 
 // As the controller sees it, so its replica counts are those of committed configurations.
-Result<json> fetch_server(const CliSession& session) {
+Result<json> fetch_server(const CliSession& session, const std::string& name) {
   BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
-  const std::string name = session.arguments.get_text("SERVER");
   if (const json* server = find_by_name(list.at("servers"), name)) return *server;
   return make_error(
       StatusCode::kNotFound,
@@ -72,9 +77,10 @@ std::string describe_queue(const CliSession& session) {
 }
 
 // Reports progress until the server has no primary, and with `includes_mirrors` no replica.
-Result<json> wait_for_evacuation(const CliSession& session, bool includes_mirrors) {
+Result<json> wait_for_evacuation(const CliSession& session, const std::string& name,
+                                 bool includes_mirrors) {
   for (std::string last_progress;; std::this_thread::sleep_for(kPollInterval)) {
-    BULKHEAD_ASSIGN_OR_RETURN(server, fetch_server(session));
+    BULKHEAD_ASSIGN_OR_RETURN(server, fetch_server(session, name));
     std::size_t count = server.at("primary_count");
     if (includes_mirrors) count += server.at("mirror_count").get<std::size_t>();
     if (count == 0) return server;
@@ -86,12 +92,12 @@ Result<json> wait_for_evacuation(const CliSession& session, bool includes_mirror
 }
 
 Status change_mode(const CliSession& session, const std::string& mode, const std::string& outcome) {
-  BULKHEAD_ASSIGN_OR_RETURN(server, fetch_server(session));
-  BULKHEAD_RETURN_IF_ERROR(
-      session.api.call({"PUT", get_server_target(session) + "/mode", {{"mode", mode}}}).status());
+  const std::string name = session.arguments.get_text("SERVER");
+  BULKHEAD_ASSIGN_OR_RETURN(server, fetch_server(session, name));
+  BULKHEAD_RETURN_IF_ERROR(set_mode(session, name, mode));
   const bool should_wait = !session.arguments.has("--no-wait");
   if (mode != "in_service" && should_wait) {
-    BULKHEAD_ASSIGN_OR_RETURN(evacuated, wait_for_evacuation(session, mode == "draining"));
+    BULKHEAD_ASSIGN_OR_RETURN(evacuated, wait_for_evacuation(session, name, mode == "draining"));
     server = evacuated;
   }
   server["mode"] = mode;
@@ -117,10 +123,65 @@ Status resume_server(const CliSession& session) {
 
 Status remove_server(const CliSession& session) {
   const std::string query = session.arguments.has("--force") ? "?force=true" : "";
-  BULKHEAD_RETURN_IF_ERROR(
-      session.api.call({"DELETE", get_server_target(session) + query}).status());
   const std::string name = session.arguments.get_text("SERVER");
+  BULKHEAD_RETURN_IF_ERROR(
+      session.api.call({"DELETE", get_server_target(session, name) + query}).status());
   return print_result(session.arguments, {{"name", name}}, fmt::format("Removed {}.", name));
+}
+
+// Reports progress until the server `name` is up and every volume of the zone has two replicas.
+Status wait_for_redundancy(const CliSession& session, const std::string& name) {
+  for (std::string last_progress;; std::this_thread::sleep_for(kPollInterval)) {
+    BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
+    const json* server = find_by_name(list.at("servers"), name);
+    const bool is_up = server != nullptr && server->at("is_up");
+    const std::size_t count = list.at("summary").at("degraded_count").get<std::size_t>() +
+                              list.at("summary").at("unavailable_count").get<std::size_t>();
+    if (is_up && count == 0) return {};
+    const std::string progress =
+        is_up ? fmt::format("waiting for {} to be healthy{}", format_count(count, "volume"),
+                            describe_queue(session))
+              : fmt::format("waiting for {} to be up", name);
+    if (std::exchange(last_progress, progress) != progress) print_note(progress);
+  }
+}
+
+// Leaves a mode that an operator has set as it is.
+Status restart_server(const CliSession& session, const json& server) {
+  const std::string name = server.at("name");
+  BULKHEAD_ASSIGN_OR_RETURN(address, parse_host_port(server.at("address").get<std::string>()));
+  BULKHEAD_RETURN_IF_ERROR(wait_for_redundancy(session, name));
+  BULKHEAD_ASSIGN_OR_RETURN(recovery,
+                            session.api.call({"GET", session.get_zone_target("/recovery")}));
+  const json* condition = find_by_name(recovery.at("servers"), name);
+  const bool is_in_service = condition == nullptr || condition->at("mode") == "in_service";
+  print_note("restarting " + name);
+  if (is_in_service) BULKHEAD_RETURN_IF_ERROR(set_mode(session, name, "maintenance"));
+  const auto output = run_program({"env", "SERVER=" + name, "HOST=" + address.host, "sh", "-c",
+                                   session.arguments.get_text("--command")});
+  if (!output.ok()) {
+    return make_error(output.status().code(),
+                      "cannot restart {0}: {1}\nStart it, run `bulkhead server resume {0} --zone "
+                      "{2}`, and repeat this command.",
+                      name, get_message(output.status()), session.get_zone());
+  }
+  BULKHEAD_RETURN_IF_ERROR(wait_for_redundancy(session, name));
+  return is_in_service ? set_mode(session, name, "in_service") : Status();
+}
+
+Status restart_servers(const CliSession& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
+  json restarted_names = json::array();
+  for (const json& server : list.at("servers")) {
+    if (!server.at("is_up")) {
+      print_note(fmt::format("warning: skipping {}, which is down", format_field(server, "name")));
+      continue;
+    }
+    BULKHEAD_RETURN_IF_ERROR(restart_server(session, server));
+    restarted_names.push_back(server.at("name"));
+  }
+  return print_result(session.arguments, {{"restarted", restarted_names}},
+                      fmt::format("Restarted {}.", format_count(restarted_names.size(), "server")));
 }
 
 }  // namespace
@@ -147,6 +208,15 @@ CommandList list_server_commands() {
                         "server resume a-server-1 --zone a",
                         {server, zone}},
                        resume_server),
+      make_api_command(
+          {"server restart-all",
+           "Restart a zone's servers one at a time, each only while all volumes are healthy",
+           "server restart-all --zone a --command 'ssh root@$HOST systemctl restart "
+           "bulkhead@server'",
+           {zone,
+            {"--command", kRequired, "SHELL",
+             "Restarts $SERVER on $HOST; returns once the old process has exited"}}},
+          restart_servers),
       make_api_command(
           {"server remove",
            "Forget a server that is drained and stopped",

@@ -35,6 +35,7 @@ RolePorts get_ports(Role role) {
       return {7379, 7380};
     case Role::kApi:
       return {7443};
+    case Role::kMonitor:
     case Role::kAgent:
       break;
   }

@@ -14,6 +14,8 @@ Status run_placement(const std::filesystem::path& config_path) {
   if (const Result<Budget> budget = parse_budget(options.recovery_budget); !budget.ok()) {
     config.reject_value("recovery_budget", get_message(budget.status()));
   }
+  Duration& rebalance_delay = options.policy.rebalance_delay;
+  rebalance_delay = config.get_duration("rebalance_delay", rebalance_delay);
   EtcdClientOptions etcd_options{.endpoints = config.get_strings("etcd"), .zone = options.zone};
   if (etcd_options.endpoints.empty()) config.reject_value("etcd", "list an address");
   BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kPlacement, options.zone));

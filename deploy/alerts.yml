@@ -1,0 +1,116 @@
+# Each alert has a section of the same name in docs/runbooks.md, and a test in alerts_test.yml.
+groups:
+  - name: bulkhead-volumes
+    rules:
+      - alert: BulkheadWritesStalled
+        expr: max by (zone) (bulkhead_server_longest_write_stall_seconds) > 10
+        labels: {severity: page}
+        annotations:
+          summary: A write in zone {{ $labels.zone }} has waited over 10 s for a second replica.
+      - alert: BulkheadVolumesUnavailable
+        expr: max by (zone) (bulkhead_zone_volumes{health="unavailable"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Zone {{ $labels.zone }} has volumes without a usable replica.
+      - alert: BulkheadAgentStalled
+        # A stall that a server reports is covered by BulkheadWritesStalled.
+        expr: >-
+          bulkhead_agent_longest_stall_seconds > 30
+          unless on () bulkhead_server_longest_write_stall_seconds > 10
+        labels: {severity: page}
+        annotations:
+          summary: A request on {{ $labels.instance }} has waited over 30 s.
+      - alert: BulkheadVolumesExposed
+        expr: max by (zone) (bulkhead_server_longest_exposure_seconds) > 1200
+        labels: {severity: page}
+        annotations:
+          summary: A volume in zone {{ $labels.zone }} has had one copy for over 20 minutes.
+      - alert: BulkheadBlocksLost
+        expr: sum by (zone) (increase(bulkhead_server_lost_blocks_total[1h])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A block in zone {{ $labels.zone }} is bad on both replicas.
+
+  - name: bulkhead-recovery
+    rules:
+      - alert: BulkheadRecoveryBlocked
+        expr: >-
+          max by (zone, reason) (bulkhead_recovery_queued_volumes{
+            reason=~"paused|zero_budget|no_space|space_reserved|no_target"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Copies in zone {{ $labels.zone }} cannot start ({{ $labels.reason }}).
+      - alert: BulkheadRecoveryBudgetExhausted
+        expr: >-
+          max by (zone) (bulkhead_recovery_queued_volumes{reason="budget"}) > 0
+          and max by (zone) (bulkhead_recovery_stalled_volumes) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: Writers in zone {{ $labels.zone }} wait while copies use the whole budget.
+      - alert: BulkheadSpareSpaceLow
+        expr: min by (zone) (bulkhead_zone_spare_bytes / bulkhead_zone_capacity_bytes) < 0.1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Zone {{ $labels.zone }} has less than 10% spare space.
+
+  - name: bulkhead-processes
+    rules:
+      - alert: BulkheadNoController
+        expr: >-
+          group by (zone) (up{job="bulkhead-controller"})
+          unless on (zone) bulkhead_controller_leader == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Zone {{ $labels.zone }} has no controller leader, so it cannot fail over.
+      - alert: BulkheadNoPlacement
+        expr: >-
+          group by (zone) (up{job="bulkhead-placement"})
+          unless on (zone) bulkhead_placement_leader == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Zone {{ $labels.zone }} has no placement leader, so no copy can start.
+      - alert: BulkheadProcessesUnhealthy
+        expr: count by (zone, job) (up{job=~"bulkhead-.*"} == 0 or bulkhead_healthy == 0)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} processes of {{ $labels.job }} are down or unhealthy."
+      - alert: BulkheadServersImpaired
+        expr: max by (zone, condition) (bulkhead_zone_server_conditions{condition=~"slow|flapping"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Zone {{ $labels.zone }} has {{ $labels.condition }} servers.
+      - alert: BulkheadDiskCorrupting
+        expr: increase(bulkhead_server_repaired_blocks_total[1h]) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has repaired over 10 blocks in an hour."
+      - alert: BulkheadCertificatesExpiring
+        expr: count by (job) (bulkhead_certificate_expiry_timestamp_seconds - time() < 30 * 86400)
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} certificates of {{ $labels.job }} expire within 30 days."
+
+  - name: bulkhead-api
+    rules:
+      - alert: BulkheadApiShedding
+        expr: sum by (zone) (rate(bulkhead_api_shed_calls_total[2m])) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The API refuses calls to zone {{ $labels.zone }}.
+      - alert: BulkheadApiSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (zone, le) (
+            rate(bulkhead_api_call_duration_seconds_bucket{bulkhead!="listing"}[5m]))) > 0.2
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The p99 latency of calls to zone {{ $labels.zone }} is over 200 ms.

@@ -1,0 +1,101 @@
+# promtool test rules alerts_test.yml
+#
+# Zone a has each fault. Zone b comes close to it, and must raise no alert.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  - name: volumes
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_server_longest_write_stall_seconds{zone="a"}', values: 0 15 75 0x9}
+      - {series: 'bulkhead_server_longest_write_stall_seconds{zone="b"}', values: 9x12}
+      - {series: 'bulkhead_agent_longest_stall_seconds{instance="agent"}', values: 0 15+60x11}
+      - {series: 'bulkhead_zone_volumes{zone="a",health="unavailable"}', values: 0 1x11}
+      - {series: 'bulkhead_zone_volumes{zone="b",health="degraded"}', values: 5x12}
+      - {series: 'bulkhead_server_longest_exposure_seconds{zone="a"}', values: 1000+60x12}
+      - {series: 'bulkhead_server_longest_exposure_seconds{zone="b"}', values: 900x12}
+      - {series: 'bulkhead_server_lost_blocks_total{zone="a"}', values: 0x5 1x6}
+      - {series: 'bulkhead_server_lost_blocks_total{zone="b"}', values: 3x12}
+    promql_expr_test:
+      - expr: group by (alertname, zone, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="BulkheadWritesStalled",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadVolumesUnavailable",zone="a"}', value: 1}
+      - expr: group by (alertname, zone, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="BulkheadAgentStalled",instance="agent"}', value: 1}
+          - {labels: '{alertname="BulkheadVolumesUnavailable",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadVolumesExposed",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadBlocksLost",zone="a"}', value: 1}
+
+  - name: recovery
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_recovery_queued_volumes{zone="a",reason="no_space"}', values: 3x20}
+      - {series: 'bulkhead_recovery_queued_volumes{zone="a",reason="budget"}', values: 3x20}
+      - {series: 'bulkhead_recovery_stalled_volumes{zone="a"}', values: 1x20}
+      - {series: 'bulkhead_recovery_queued_volumes{zone="b",reason="hold_down"}', values: 3x20}
+      - {series: 'bulkhead_recovery_queued_volumes{zone="b",reason="budget"}', values: 3x20}
+      - {series: 'bulkhead_recovery_stalled_volumes{zone="b"}', values: 0x20}
+      - {series: 'bulkhead_zone_capacity_bytes{zone="a"}', values: 100x20}
+      - {series: 'bulkhead_zone_spare_bytes{zone="a"}', values: 9x20}
+      - {series: 'bulkhead_zone_capacity_bytes{zone="b"}', values: 100x20}
+      - {series: 'bulkhead_zone_spare_bytes{zone="b"}', values: 9x5 11x15}
+    promql_expr_test:
+      - expr: group by (alertname, zone, reason) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="BulkheadRecoveryBlocked",zone="a",reason="no_space"}', value: 1}
+          - {labels: '{alertname="BulkheadRecoveryBudgetExhausted",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadSpareSpaceLow",zone="a"}', value: 1}
+
+  - name: processes
+    interval: 1m
+    input_series:
+      - {series: 'up{job="bulkhead-controller",zone="a"}', values: 0x10}
+      - {series: 'up{job="bulkhead-placement",zone="a"}', values: 1x10}
+      - {series: 'bulkhead_placement_leader{zone="a"}', values: 0x10}
+      - {series: 'bulkhead_healthy{job="bulkhead-placement",zone="a"}', values: 0x10}
+      - {series: 'up{job="bulkhead-controller",zone="b"}', values: 1x10}
+      - {series: 'bulkhead_controller_leader{zone="b",instance="1"}', values: 1x4 0x5}
+      - {series: 'bulkhead_controller_leader{zone="b",instance="2"}', values: 0x4 1x5}
+      - {series: 'up{job="bulkhead-placement",zone="b"}', values: 1x10}
+      - {series: 'bulkhead_placement_leader{zone="b"}', values: 1x10}
+      - {series: 'up{job="bulkhead-server",zone="b"}', values: 1x7 0x2}
+      - {series: 'bulkhead_zone_server_conditions{zone="a",condition="slow"}', values: 1x10}
+      - {series: 'bulkhead_zone_server_conditions{zone="b",condition="draining"}', values: 1x10}
+      - {series: 'bulkhead_server_repaired_blocks_total{zone="a"}', values: 0+2x10}
+      - {series: 'bulkhead_server_repaired_blocks_total{zone="b"}', values: 0x5 1x4}
+      - {series: 'bulkhead_certificate_expiry_timestamp_seconds{job="a"}', values: 2500000x10}
+      - {series: 'bulkhead_certificate_expiry_timestamp_seconds{job="b"}', values: 2700000x10}
+    promql_expr_test:
+      - expr: count by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="BulkheadNoController",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadNoPlacement",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadProcessesUnhealthy",zone="a"}', value: 2}
+          - {labels: '{alertname="BulkheadServersImpaired",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadDiskCorrupting",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadCertificatesExpiring"}', value: 1}
+
+  - name: api
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_api_shed_calls_total{zone="a"}', values: 0+600x15}
+      - {series: 'bulkhead_api_shed_calls_total{zone="b"}', values: 0+6x15}
+      - {series: 'bulkhead_api_call_duration_seconds_bucket{zone="a",le="0.1"}', values: 0+90x15}
+      - {series: 'bulkhead_api_call_duration_seconds_bucket{zone="a",le="1"}', values: 0+100x15}
+      - {series: 'bulkhead_api_call_duration_seconds_bucket{zone="a",le="+Inf"}', values: 0+100x15}
+      - {series: 'bulkhead_api_call_duration_seconds_bucket{zone="b",le="0.1"}', values: 0+995x15}
+      - {series: 'bulkhead_api_call_duration_seconds_bucket{zone="b",le="1"}', values: 0+1000x15}
+      - {series: 'bulkhead_api_call_duration_seconds_bucket{zone="b",le="+Inf"}', values: 0+1000x15}
+    promql_expr_test:
+      - expr: group by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="BulkheadApiShedding",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadApiSlow",zone="a"}', value: 1}
