@@ -1,0 +1,135 @@
+"""Bad blocks, corrupt metadata and a full file system under a running server."""
+
+import contextlib
+import errno
+import mmap
+import os
+import shutil
+import subprocess
+
+import nbd
+import pytest
+
+from harness import KIB, MIB, connect_nbd, generate_data, read_range, wait_until, write_range
+from harness.metrics import read_metrics
+from harness.zone_load import attach_volumes, list_servers, start_load, verify_load
+
+BLOCK_SIZE = 4 * KIB
+BAD_OFFSET = 70 * BLOCK_SIZE
+SUPERBLOCK_OFFSET = MIB
+DATA = generate_data(MIB)
+BAD_BLOCK = DATA[BAD_OFFSET:BAD_OFFSET + BLOCK_SIZE]
+
+
+def get_disk_path(cluster, server):
+    return cluster.get_process(server).data_directory / "disk"
+
+
+def overwrite_disk(cluster, server, offset, data):
+    with get_disk_path(cluster, server).open("r+b", buffering=0) as disk:
+        os.pwrite(disk.fileno(), data, offset)
+        os.fsync(disk.fileno())
+
+
+def corrupt_block(cluster, server):
+    """Flips one bit of BAD_BLOCK. Whole chunks skip the log, so the disk has it once."""
+    with get_disk_path(cluster, server).open("rb") as disk:
+        with mmap.mmap(disk.fileno(), 0, access=mmap.ACCESS_READ) as content:
+            offset = content.find(BAD_BLOCK)
+    assert offset >= 0
+    overwrite_disk(cluster, server, offset, bytes([BAD_BLOCK[0] ^ 1]))
+
+
+def start_cluster_with_data(start_cluster, **options):
+    cluster = start_cluster(metrics=True, servers_per_zone=2, server_capacity="32MiB", **options)
+    volume = cluster.create_volume("volume", MIB)
+    handle = connect_nbd(cluster.attach_volume("volume"))
+    write_range(handle, DATA)
+    return cluster, volume, handle
+
+
+def wait_for_exit(cluster, server):
+    """Returns the end of the server's log."""
+    wait_until(lambda: cluster.get_process(server).pid is None, f"{server} has exited", 60)
+    return cluster.read_logs()[server][-1000:]
+
+
+def test_read_repairs_a_bad_block_instead_of_returning_it(start_cluster):
+    cluster, volume, handle = start_cluster_with_data(start_cluster)
+    corrupt_block(cluster, volume["primary"])
+    assert read_range(handle, MIB) == DATA
+    assert read_metrics(cluster, volume["primary"])["server_repaired_blocks_total"] == 1
+    cluster.kill_processes(volume["mirror"])
+    assert read_range(handle, MIB) == DATA
+
+
+def test_scrub_repairs_a_bad_block_that_nobody_reads(start_cluster):
+    cluster, volume, handle = start_cluster_with_data(
+        start_cluster, set=["server.scrub_interval=500ms"])
+    corrupt_block(cluster, volume["mirror"])
+    wait_until(lambda: read_metrics(cluster, volume["mirror"])["server_repaired_blocks_total"],
+               "the scrub has repaired the block")
+    cluster.kill_processes(volume["primary"])
+    assert read_range(handle, MIB) == DATA
+
+
+def test_block_that_is_bad_on_both_replicas_fails_until_it_is_overwritten(start_cluster):
+    cluster, volume, handle = start_cluster_with_data(start_cluster)
+    corrupt_block(cluster, volume["primary"])
+    corrupt_block(cluster, volume["mirror"])
+    with pytest.raises(nbd.Error) as failure:
+        read_range(handle, BLOCK_SIZE, BAD_OFFSET)
+    assert failure.value.errnum == errno.EIO
+    assert read_metrics(cluster, volume["primary"])["server_lost_blocks_total"] == 1
+    assert read_range(handle, BAD_OFFSET) == DATA[:BAD_OFFSET]
+    write_range(handle, BAD_BLOCK, BAD_OFFSET)
+    assert read_range(handle, MIB) == DATA
+
+
+def test_server_with_a_corrupt_disk_stays_out_until_the_disk_is_replaced(cluster):
+    with start_load(cluster, attach_volumes(cluster, 6)) as load:
+        server = cluster.get_volume("volume-0")["primary"]
+        cluster.kill_processes(server)
+        overwrite_disk(cluster, server, SUPERBLOCK_OFFSET, generate_data(2 * BLOCK_SIZE))
+        cluster.cli.try_run("dev", "start", "--dir", cluster.directory, server)
+        assert "superblock" in wait_for_exit(cluster, server)
+        for index in range(6):
+            cluster.wait_for_health(f"volume-{index}", excluded_server=server)
+
+        get_disk_path(cluster, server).unlink()
+        cluster.start_processes(server)
+        wait_until(lambda: list_servers(cluster)[server]["is_up"], f"{server} is up")
+        verify_load(load)
+
+
+@contextlib.contextmanager
+def mount_small_file_system(directory):
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", directory], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+def test_server_with_a_full_file_system_stays_out_until_space_is_freed(start_cluster):
+    cluster = start_cluster(servers_per_zone=3)
+    server = "a-server-1"
+    directory = cluster.get_process(server).data_directory
+    cluster.stop_processes(server)
+    with mount_small_file_system(directory):
+        cluster.start_processes(server)
+        wait_until(lambda: list_servers(cluster)[server]["is_up"], f"{server} is up")
+        volumes = attach_volumes(cluster, 6)
+        assert list_servers(cluster)[server]["provisioned_bytes"] > 0
+        with start_load(cluster, volumes) as load:
+            with (directory / "filler").open("wb", buffering=0) as filler:
+                filler.write(bytes(shutil.disk_usage(directory).total))
+            assert os.strerror(errno.ENOSPC) in wait_for_exit(cluster, server)
+            for index in range(6):
+                cluster.wait_for_health(f"volume-{index}", excluded_server=server)
+
+            (directory / "filler").unlink()
+            cluster.start_processes(server)
+            wait_until(lambda: list_servers(cluster)[server]["is_up"], f"{server} is up")
+            verify_load(load)
