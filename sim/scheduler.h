@@ -60,7 +60,6 @@ class Scheduler {
   struct QueueEntry {
     Duration time;
     EventId id;
-    // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
     auto operator<=>(const QueueEntry&) const = default;
   };
 

@@ -24,7 +24,6 @@ class VolumeModel {
   struct Order {
     std::uint64_t attachment_number = 0;
     std::uint32_t write_number = 0;
-    // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
     auto operator<=>(const Order&) const = default;
   };
   struct Write {
