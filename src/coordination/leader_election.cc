@@ -10,6 +10,9 @@ namespace bulkhead {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(1);
+// A request that times out closes its connection, and a saturated event loop needs longer than
+// kRequestTimeout for the handshake of the next one. No renewal would then reach etcd.
+constexpr Duration kLeaderRequestTimeout = std::chrono::seconds(3);
 constexpr Duration kActivityTimeout = std::chrono::seconds(2);
 
 std::string draw_term_id(Runtime& runtime, const std::string& name) {
@@ -111,7 +114,8 @@ void LeaderElection::start_term(std::int64_t revision) {
 // etcd's log, and makes that campaign's condition fail.
 void LeaderElection::renew_term() {
   timer_.start(kRenewalInterval, [this] { renew_term(); });
-  etcd_.commit({.conditions = {*fence_}, .operations = {{leader_key_, term_id_}}}, kRequestTimeout,
+  etcd_.commit({.conditions = {*fence_}, .operations = {{leader_key_, term_id_}}},
+               kLeaderRequestTimeout,
                scope_.wrap([this](const Result<Etcd::TransactionReply>& reply) {
                  if (!reply.ok()) return;
                  if (!reply->succeeded) return step_down();
@@ -140,7 +144,7 @@ void LeaderElection::start_confirmation() {
     is_confirming_ = false;
     if (!waiting_confirmations_.empty()) start_confirmation();
   };
-  etcd_.read_range({.start_key = fence_->key}, kRequestTimeout, scope_.wrap(complete));
+  etcd_.read_range({.start_key = fence_->key}, kLeaderRequestTimeout, scope_.wrap(complete));
 }
 
 void LeaderElection::end_term() {
