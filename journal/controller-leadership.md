@@ -1,0 +1,41 @@
+# Leadership and commits on etcd
+
+## Election
+
+The controller and placement need a standby that takes over in about 2 s, and safety that depends
+on no clock.
+
+| Option | Outcome |
+|---|---|
+| An etcd lease on the leader key | Not built. It needs a keep-alive stream and a watch through the JSON gateway, and a model of both in the simulator |
+| One key, rewritten by the leader, whose revision is also the fence | Rejected on paper: each renewal would invalidate the transactions in flight |
+| A rewritten key, and one fixed fence key | Rejected on paper: after a restore, a new term can get the revision that an old leader still holds |
+| A rewritten key, and a fence key named after the term | Chosen |
+
+A standby counts only successful polls toward the 1.6 s delay, and renewals do not wait for each
+other. In the simulator, a 30 s outage followed by 60 s at 0.2 to 1.8 s per request changes no leader.
+On real processes with 1,000 synthetic servers, all had a lease again 2.8 s after the leader was
+killed (one run): the delay, a poll, and the new leader's 1 s wait.
+
+## Transactions that time out
+
+A timed-out transaction may commit later, after a newer write of the same record.
+
+| Option | Outcome |
+|---|---|
+| End the term at each timeout | Safe, but a slow etcd then causes takeovers |
+| A revision condition on every record | Needs each record's revision in memory, and a read of up to 128 keys to learn an outcome |
+| One condition on a key per transaction slot | Chosen: two conditions per transaction, and one read to learn an outcome |
+
+`RecordWriterTest` runs 300 writes of one key with half of the requests lost or late, and checks that
+each commits once and in order.
+
+## Rebuild after a restore
+
+The design verified each volume separately, as its members reported. But a lease covers a whole node:
+a former primary with one unverified volume would get a lease, and could serve stale reads of it.
+The rebuild is therefore a separate mode in which the whole zone waits for all known servers. The
+cost is that one dead server holds up the control plane until an operator removes it; paired volumes
+serve meanwhile. Because the servers correct the records, a backup need not be of one revision.
+
+Volume ids are random because any counter would go back with the restore.
