@@ -2,8 +2,8 @@
 
 import argparse
 import os
+import shutil
 import signal
-import socket
 import subprocess
 import tempfile
 import time
@@ -12,25 +12,24 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from bench.measurement import format_range, get_resident_mib, print_header, print_row
-from harness import GIB, MIB, Cluster, Process, TenantLoad, connect_nbd, generate_data, wait_until
-from harness.zone_load import attach_volumes, wait_until_healthy
-
-VOLUME_COUNT = 20
+from harness import GIB, MIB, Cluster, Process, connect_nbd, generate_data, wait_until
+from harness.zone_load import attach_volumes, start_load, verify_load, wait_until_healthy
 
 
-def is_listening(server: Process) -> bool:
-    """A server opens its port once its store has replayed the log."""
-    with socket.socket() as probe:
-        return probe.connect_ex((server.host, server.port)) == 0
+def count_registrations(server: Process) -> int:
+    """An open port would prove nothing: the kernel closes a killed process's ports with a delay."""
+    return server.log_path.read_text().count("registered with the controller")
 
 
 @contextmanager
 def run_server(cluster: Cluster, server: Process) -> Iterator[subprocess.Popen[bytes]]:
     """Bypasses `dev start`, whose polling would be measured too."""
-    with server.log_path.open("a") as log, subprocess.Popen(
-            [cluster.cli.executable, "server", "--config", server.config_path], stderr=log) as child:
+    old_count = count_registrations(server)
+    command = [str(cluster.cli.executable), "server", "--config", str(server.config_path)]
+    with server.log_path.open("a") as log, subprocess.Popen(command, stderr=log) as child:
         try:
-            wait_until(lambda: is_listening(server), "the server listens", interval_seconds=0.001)
+            wait_until(lambda: count_registrations(server) > old_count, "the server has registered",
+                       interval_seconds=0.001)
             yield child
         finally:
             child.kill()
@@ -42,7 +41,7 @@ def measure_restart(
     """Returns the stop time, the start time and the longest write stall in ms, and the MiB used."""
     with run_server(cluster, server) as old_process:
         wait_until_healthy(cluster)
-        with TenantLoad(cluster, volumes, iops=4000, prefill="1MiB") as load:
+        with start_load(cluster, volumes) as load:
             time.sleep(2)
             signaled_at = time.monotonic()
             old_process.send_signal(signal_number)
@@ -51,12 +50,10 @@ def measure_restart(
             with run_server(cluster, server) as new_process:
                 started_at = time.monotonic()
                 time.sleep(2)
-                report = load.stop()
+                stall_seconds = verify_load(load)
                 resident_mib = get_resident_mib(new_process.pid)
-    if not report["is_passed"]:
-        raise RuntimeError(f"the load failed: {report['violations']}")
     return (1000 * (exited_at - signaled_at), 1000 * (started_at - exited_at),
-            1000 * report["summary"]["max_write_stall_seconds"], resident_mib)
+            1000 * stall_seconds, resident_mib)
 
 
 def fill_volume(uri: str) -> None:
@@ -69,30 +66,28 @@ def fill_volume(uri: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m bench.restart", description=__doc__)
     parser.add_argument("--directories", type=Path, nargs=2, default=[Path("/dev/shm"), None],
-                        help="where the two servers keep their data")
+                        help="for the cluster, and for the second server's data")
     parser.add_argument("--gib", type=int, default=20, help="stored on each server")
     parser.add_argument("--repeat-count", type=int, default=5)
     options = parser.parse_args()
     with (tempfile.TemporaryDirectory(dir=options.directories[0]) as first_directory,
           tempfile.TemporaryDirectory(dir=options.directories[1]) as second_directory,
-          Cluster(Path(second_directory), zones=1, servers_per_zone=2,
+          Cluster(Path(first_directory) / "cluster", zones=1, servers_per_zone=2,
                   server_capacity=options.gib * 2 * GIB) as cluster):
         first, second = cluster.list_processes("server")
-        cluster.stop_processes(first.name)
-        (first.data_directory / "disk").unlink()
-        first.data_directory.rmdir()
-        first.data_directory.symlink_to(first_directory)
+        cluster.stop_processes(second.name)
+        shutil.rmtree(second.data_directory)
+        second.data_directory.symlink_to(second_directory)
         cluster.start()
-        attachments = attach_volumes(cluster, VOLUME_COUNT, options.gib * GIB // VOLUME_COUNT)
+        attachments = attach_volumes(cluster, options.gib, GIB)
         for attachment in attachments:
             fill_volume(attachment["nbd_uri"])
-        volumes = [{"id": one["id"], "nbd_uri": one["nbd_uri"], "weight": 1} for one in attachments]
 
         print_header("Data in", "Signal", "Stop, ms", "Start, ms", "Write stall, ms", "Memory, MiB")
         for server, directory in ((first, first_directory), (second, second_directory)):
             cluster.stop_processes(server.name)
             for signal_number in (signal.SIGTERM, signal.SIGKILL):
-                samples = [measure_restart(cluster, server, volumes, signal_number)
+                samples = [measure_restart(cluster, server, attachments, signal_number)
                            for _ in range(options.repeat_count)]
                 print_row(str(Path(directory).parent), signal_number.name,
                           *map(format_range, zip(*samples)))

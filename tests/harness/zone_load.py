@@ -1,5 +1,6 @@
 """An even, verified load on zone a through the agent, so that every volume's stall is seen."""
 
+import sys
 from collections.abc import Sequence
 from typing import Any
 
@@ -17,18 +18,18 @@ def attach_volumes(cluster: Cluster, count: int, size: int | str = "8MiB") -> li
     return [cluster.cli.run("volume", "attach", f"a/volume-{index}") for index in range(count)]
 
 
-def start_load(cluster: Cluster, volumes: Sequence[Any]) -> TenantLoad:
+def start_load(cluster: Cluster, volumes: Sequence[Any], prefill: str = "4MiB") -> TenantLoad:
     entries = [{"id": entry["id"], "nbd_uri": entry["nbd_uri"], "weight": 1} for entry in volumes]
-    return TenantLoad(cluster, entries, iops=IOPS_PER_VOLUME * len(volumes), prefill="4MiB")
+    return TenantLoad(cluster, entries, iops=IOPS_PER_VOLUME * len(volumes), prefill=prefill)
 
 
 def verify_load(load: TenantLoad) -> float:
-    """Stops the load. Prints and returns its longest write stall in seconds."""
+    """Stops the load. Logs and returns its longest write stall in seconds."""
     report = load.stop()
     assert report["is_passed"], report["violations"]
     assert report["summary"]["writes"]["count"] > 0
     seconds = float(report["summary"]["max_write_stall_seconds"])
-    print(f"longest write stall: {seconds * 1000:.0f} ms")
+    print(f"longest write stall: {seconds * 1000:.0f} ms", file=sys.stderr)
     return seconds
 
 

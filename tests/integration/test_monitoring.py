@@ -118,7 +118,8 @@ def test_health_checks_name_the_loss_of_etcd(start_cluster):
     processes = [process for process in list_daemons(cluster) if process.role in causes]
     cluster.pause_processes(*members)
     for process in processes:
-        wait_until(lambda: causes[process.role] in request_endpoint(cluster, process, "/healthz")[1],
+        cause = causes[process.role]
+        wait_until(lambda: cause in request_endpoint(cluster, process, "/healthz")[1],
                    f"{process.name} names the cause")
         assert request_endpoint(cluster, process, "/healthz")[0] == 503
     cluster.resume_processes(*members)

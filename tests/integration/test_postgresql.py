@@ -19,8 +19,8 @@ PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 COMMAND_TIMEOUT_SECONDS = 120
 DEVICE_TIMEOUT_SECONDS = 400
 BALANCE_QUERY = """
-    SELECT (SELECT sum(abalance) FROM pgbench_accounts), (SELECT sum(tbalance) FROM pgbench_tellers),
-           (SELECT sum(bbalance) FROM pgbench_branches), (SELECT sum(delta) FROM pgbench_history)"""
+    SELECT (SELECT sum(abalance) FROM pgbench_accounts), (SELECT sum(delta) FROM pgbench_history),
+        (SELECT sum(tbalance) FROM pgbench_tellers), (SELECT sum(bbalance) FROM pgbench_branches)"""
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounts and loop devices need root")
 
@@ -39,7 +39,7 @@ def open_block_device(uri, directory):
         fuse = stack.enter_context(subprocess.Popen(["nbdfuse", directory / "disk", uri]))
         stack.callback(subprocess.run, ["umount", "--lazy", "--quiet", directory])
         stack.callback(fuse.kill)
-        # A process that waits for a stalled volume cannot be killed, so it would ignore its timeout.
+        # A process that waits for a stalled volume cannot be killed at its own timeout.
         watchdog = threading.Timer(DEVICE_TIMEOUT_SECONDS, fuse.kill)
         watchdog.start()
         stack.callback(watchdog.cancel)
@@ -145,7 +145,7 @@ def test_no_commit_is_lost_through_server_and_placement_failures(start_cluster, 
         with mount_device(device, fuse, work_directory / "first"):
             shutil.chown(work_directory / "first", "postgres")
             database = Database(work_directory / "first" / "data", work_directory)
-            database.run("initdb", "--data-checksums", "--auth=peer", "--wal-segsize=1", "--no-sync")
+            database.run("initdb", "--data-checksums", "--auth=peer", "--wal-segsize=1", "-N")
             run_command("sync", "--file-system", work_directory / "first")
             with database.serve():
                 database.run("pgbench", "--initialize", "--quiet")
@@ -155,8 +155,9 @@ def test_no_commit_is_lost_through_server_and_placement_failures(start_cluster, 
         with mount_device(device, fuse, work_directory / "second"):
             database = Database(work_directory / "second" / "data", work_directory)
             with database.serve() as server:
-                print(f"{acknowledged_count} commits acknowledged, {database.count_commits()} found")
-                assert database.count_commits() >= acknowledged_count >= 400
+                found_count = database.count_commits()
+                print(f"{acknowledged_count} commits acknowledged, {found_count} found")
+                assert found_count >= acknowledged_count >= 400
                 assert len(set(database.query(BALANCE_QUERY))) == 1
                 database.run("pg_amcheck", "--install-missing", "--heapallindexed", "postgres")
                 server.send_signal(signal.SIGINT)
