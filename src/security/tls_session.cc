@@ -183,6 +183,9 @@ int TlsSession::store_session(SSL* ssl, SSL_SESSION* session) {
   const auto& self = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
   OpenSslPtr<SSL_SESSION> owned_session(session);
   if (SSL_is_server(ssl) == 1) {
+    // Health checks connect often and never resume, and each session takes 11 KiB.
+    const std::optional<Identity> peer = self.get_peer_identity();
+    if (peer && peer->role == Role::kMonitor) return 1;
     unsigned int id_size = 0;
     const unsigned char* id = SSL_SESSION_get_id(session, &id_size);
     self.credentials_->server_sessions.insert_session(make_session_key(id, id_size),

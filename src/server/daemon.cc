@@ -79,8 +79,9 @@ Result<NodeOptions> derive_node_options(const ServerOptions& server, std::uint32
 // Runs one shard on its own thread, which creates and destroys everything that uses the loop.
 class ShardThread {
  public:
-  ShardThread(IoContext io, std::shared_ptr<const DiskFile> file, ByteRange region,
-              std::uint64_t capacity, NodeOptions options, absl::AnyInvocable<void(Status)> on_exit)
+  ShardThread(IoContext io, const std::shared_ptr<const DiskFile>& file, ByteRange region,
+              std::uint64_t capacity, const NodeOptions& options,
+              absl::AnyInvocable<void(Status)> on_exit)
       : io_(std::move(io)), thread_([=, this, on_exit = std::move(on_exit)]() mutable {
           on_exit(run_shard(create_file_disk(*io_.loop, file, region), capacity, options));
         }) {}

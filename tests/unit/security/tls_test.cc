@@ -56,6 +56,13 @@ TEST_F(TlsTest, ResumedSessionKeepsIdentityUntilReload) {
   EXPECT_FALSE(run_handshake(*server_, *controller_).value().is_resumed);
 }
 
+TEST_F(TlsTest, MonitorLeavesNoSessionAndCannotServe) {
+  const auto monitor = create_context({Role::kMonitor, "", "monitor"});
+  ASSERT_TRUE(run_handshake(*monitor, *server_).ok());
+  EXPECT_FALSE(run_handshake(*monitor, *server_).value().is_resumed);
+  EXPECT_FALSE(run_handshake(*server_, *monitor).ok());
+}
+
 TEST_F(TlsTest, CredentialsOfOneZoneAreWorthlessInAnother) {
   TlsFiles files = issue_files({Role::kController, "b", "b-control"});
   files.ca = directory / "a-1/ca.pem";  // So that the refusal is the server's.
