@@ -3,6 +3,7 @@
 import html
 import io
 import json
+import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import asdict
 from pathlib import Path
@@ -69,12 +70,24 @@ def render_table(values: Mapping[str, Any]) -> str:
                                for name, text in flatten_values(values)) + "</table>"
 
 
+def split_at_gaps(points: Sequence[Sequence[float]]) -> tuple[list[float], list[float]]:
+    """Returns the times and the values, with a NaN to break the line where samples are missing."""
+    times: list[float] = []
+    values: list[float] = []
+    for time, value in points:
+        if times and time - times[-1] > max(2, 10 * (points[-1][0] - points[0][0]) / len(points)):
+            times.append(time)
+            values.append(math.nan)
+        times.append(time)
+        values.append(value)
+    return times, values
+
+
 def draw_plot(axes: Any, title: str, series: Mapping[str, Any], events: Sequence[Any]) -> None:
     for name, points in series.items():
         is_limit = (title, name) == (RECOVERY_TRAFFIC, "budget")
         style = {"color": "black", "linestyle": "--"} if is_limit else {}
-        axes.plot([time for time, _ in points], [value for _, value in points], label=name,
-                  linewidth=1.2, **style)
+        axes.plot(*split_at_gaps(points), label=name, linewidth=1.2, **style)
     if len(events) <= MAX_MARKED_EVENT_COUNT:
         for time, _ in events:
             axes.axvline(time, color="gray", linewidth=0.5, linestyle=":")

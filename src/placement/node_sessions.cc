@@ -6,7 +6,7 @@ namespace bulkhead::placement {
 namespace {
 
 // Reports of this long share one leadership check. A node's first report waits less.
-constexpr Duration kConfirmationDelay = std::chrono::milliseconds(100);
+constexpr Duration kConfirmationDelay = std::chrono::milliseconds(200);
 constexpr Duration kFirstConfirmationDelay = std::chrono::milliseconds(5);
 // Connections have no keepalive.
 constexpr Duration kSessionTimeout = std::chrono::seconds(10);

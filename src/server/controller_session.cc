@@ -23,7 +23,7 @@ ControllerSession::ControllerSession(Runtime& runtime, Network& network, LeaderO
       lease_(lease),
       description_(std::move(description)),
       handlers_(std::move(handlers)),
-      heartbeats_(runtime, kHeartbeatInterval, kHeartbeatStormRate,
+      heartbeats_(runtime, store.get_node_id(), kHeartbeatInterval, kHeartbeatStormRate,
                   [this](std::uint64_t number) { send_heartbeat(number); }),
       link_(runtime, network, std::move(leader),
             {.on_connecting = [this] { send_registration(false); },

@@ -35,7 +35,7 @@ void PeriodicSender::schedule_message(Time due_at) {
       sending_times_.pop_front();
     }
     sending_times_.push_back(now);
-    schedule_message(now + interval_);
+    schedule_message(now + interval_ - (now.time_since_epoch() + phase_) % interval_);
     send_message_(++last_number_);
   });
 }

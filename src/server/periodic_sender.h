@@ -11,11 +11,13 @@ namespace bulkhead {
 // news. It remembers the sending times, from which leases and grants are measured.
 class PeriodicSender {
  public:
-  // `storm_rate` is in messages per second.
-  PeriodicSender(Runtime& runtime, Duration interval, double storm_rate,
+  // `storm_rate` is in messages per second. The senders of one `node_id` tick together, which saves
+  // an idle server wakeups, and those of different nodes are spread over the interval.
+  PeriodicSender(Runtime& runtime, NodeId node_id, Duration interval, double storm_rate,
                  absl::AnyInvocable<void(std::uint64_t)> send_message)
       : runtime_(runtime),
         interval_(interval),
+        phase_(node_id % interval.count()),
         storm_rate_(storm_rate),
         send_message_(std::move(send_message)),
         timer_(runtime) {}
@@ -34,6 +36,7 @@ class PeriodicSender {
 
   Runtime& runtime_;
   Duration interval_;
+  Duration phase_;
   double storm_rate_;
   absl::AnyInvocable<void(std::uint64_t)> send_message_;
   std::uint64_t last_number_ = 0;

@@ -24,7 +24,7 @@ PlacementSession::PlacementSession(Runtime& runtime, Network& network, LeaderOpt
       description_(std::move(description)),
       handlers_(std::move(handlers)),
       started_at_(runtime.get_time()),
-      reports_(runtime, kReportInterval, kReportStormRate,
+      reports_(runtime, store.get_node_id(), kReportInterval, kReportStormRate,
                [this](std::uint64_t number) { send_report(number); }),
       link_(runtime, network, std::move(leader),
             {.on_connecting =
