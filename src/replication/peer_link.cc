@@ -13,6 +13,9 @@ constexpr Duration kSuspectTimeout = milliseconds(500);
 constexpr Duration kCloseTimeout = milliseconds(1500);
 constexpr Duration kConnectTimeout = milliseconds(250);
 constexpr Duration kHelloTimeout = milliseconds(4000);
+// Beyond this many failing links, those that no writer waits for back off longer in proportion, so
+// that a node's connection attempts stay bounded and a healed network serves the writers first.
+constexpr std::int64_t kPromptRetryLinkCount = 8;
 constexpr Duration kSweepInterval = std::chrono::seconds(10);
 // Probing all links took half of an idle server's processor time (journal/thousand-servers.md).
 constexpr std::size_t kProbeCountPerSweep = 8;
@@ -46,6 +49,10 @@ void PeerLink::expect_reply() {
   }
 }
 
+void PeerLink::mark_awaited() {
+  if (state_ != State::kUp && !std::exchange(is_awaited_, true) && !connection_) connect();
+}
+
 void PeerLink::connect() {
   retry_timer_.stop();
   connection_ = owner_.network_.connect({.address = address_,
@@ -66,7 +73,10 @@ void PeerLink::disconnect() {
   connection_.reset();
   silent_since_.reset();
   silence_timer_.stop();
-  retry_timer_.start(backoff_.draw_delay(owner_.runtime_), [this] { connect(); });
+  const std::int64_t multiplier =
+      is_awaited_ ? 1
+                  : std::max<std::int64_t>(1, owner_.count_failing_links() / kPromptRetryLinkCount);
+  retry_timer_.start(multiplier * backoff_.draw_delay(owner_.runtime_), [this] { connect(); });
   set_state(State::kDown);
 }
 
@@ -77,6 +87,7 @@ void PeerLink::handle_frame(Frame frame) {
   if (state_ != State::kUp) {
     silence_timer_.stop();
     backoff_.reset();
+    is_awaited_ = false;
     set_state(State::kUp);
   }
   if (!message.has_pong()) owner_.handlers_.on_message(node_id_, message, std::move(frame.payload));
@@ -159,6 +170,11 @@ void PeerLinks::retry_peer(NodeId node_id) {
   if (found != links_.end() && !found->second->connection_) found->second->connect();
 }
 
+std::int64_t PeerLinks::count_failing_links() const {
+  return std::ranges::count_if(links_,
+                               [](const auto& entry) { return entry.second->is_failing(); });
+}
+
 std::vector<NodeId> PeerLinks::list_failing_peers() const {
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, link] : links_) {
@@ -180,10 +196,8 @@ std::vector<NodeId> PeerLinks::list_slow_peers() const {
 // seldom fail alone, so a few take turns until one has failed.
 void PeerLinks::sweep_links() {
   std::erase_if(links_, [](const auto& entry) { return entry.second.use_count() == 1; });
-  const bool is_any_failing =
-      std::ranges::any_of(links_, [](const auto& entry) { return entry.second->is_failing(); });
   const std::size_t probe_count =
-      is_any_failing ? links_.size() : std::min(links_.size(), kProbeCountPerSweep);
+      count_failing_links() > 0 ? links_.size() : std::min(links_.size(), kProbeCountPerSweep);
   for (std::size_t index = 0; index < probe_count; ++index) {
     auto next = links_.upper_bound(last_probed_id_);
     if (next == links_.end()) next = links_.begin();

@@ -54,6 +54,8 @@ class PeerLink {
   void send(const pb::PeerMessage& message, Buffer payload = {});
   // Starts the failure detector, which pings the peer if nothing arrives soon.
   void expect_reply();
+  // A writer waits for this link, which therefore reconnects promptly until it is up.
+  void mark_awaited();
 
  private:
   friend class PeerLinks;
@@ -69,6 +71,7 @@ class PeerLink {
   NodeId node_id_;
   std::string address_;
   State state_ = State::kConnecting;
+  bool is_awaited_ = false;
   std::unique_ptr<Connection> connection_;
   std::optional<Time> silent_since_;
   SlownessDetector slowness_;
@@ -100,6 +103,7 @@ class PeerLinks {
  private:
   friend class PeerLink;
 
+  [[nodiscard]] std::int64_t count_failing_links() const;
   void sweep_links();
 
   Runtime& runtime_;

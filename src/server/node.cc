@@ -126,6 +126,10 @@ void Node::update_replica(VolumeId id) {
   clients_.update_replica(id);
   controller_.update_replica(id);
   placement_.update_replica(id);
+  const Replica* replica = replicas_.find_replica(id);
+  if (replica != nullptr && replica->link && clients_.get_writer_arrival(*replica)) {
+    replica->link->mark_awaited();
+  }
 }
 
 void Node::accept_connection(std::unique_ptr<Connection> connection) {
