@@ -24,8 +24,8 @@ inline std::string get_message(const Status& status) { return std::string(status
 
 }  // namespace bulkhead
 
-#define BULKHEAD_RETURN_IF_ERROR(expression)                                  \
-  do {                                                                        \
+#define BULKHEAD_RETURN_IF_ERROR(expression)                                      \
+  do {                                                                            \
     if (::bulkhead::Status status_ = (expression); !status_.ok()) return status_; \
   } while (false)
 
