@@ -275,12 +275,20 @@ void ZoneMap::detect_slow_nodes(Time now) {
     if (servers.size() >= 2) slow_until_[index] = now + kSlowVerdictTime;
   }
 
-  const bool is_zone_slow = static_cast<double>(slow_until_.size()) >
-                            std::max(static_cast<double>(nodes_.size()) * kMaxSlowNodeFraction,
-                                     static_cast<double>(nodes_.size()) /
-                                         static_cast<double>(std::max(servers_.get_size(), 1UL)));
-  for (const auto& [index, until] : slow_until_) {
-    nodes_[index].is_slow = now < until && !is_zone_slow && nodes_[index].is_reporting;
+  const auto node_count = static_cast<double>(nodes_.size());
+  const auto slow_node_limit = static_cast<std::int64_t>(
+      std::max(node_count * kMaxSlowNodeFraction,
+               node_count / static_cast<double>(std::max(servers_.get_size(), 1UL))));
+  const auto has_evidence = [&](const auto& verdict) {
+    return verdict.second == now + kSlowVerdictTime;
+  };
+  // Verdicts on nodes that have recovered must not shield one that is slow now.
+  const bool is_zone_slow = std::ranges::count_if(slow_until_, has_evidence) > slow_node_limit;
+  const bool are_old_verdicts_valid = std::ssize(slow_until_) <= slow_node_limit;
+  for (const auto& verdict : slow_until_) {
+    Node& node = nodes_[verdict.first];
+    node.is_slow = now < verdict.second && node.is_reporting && !is_zone_slow &&
+                   (are_old_verdicts_valid || has_evidence(verdict));
   }
   std::erase_if(slow_until_, [&](const auto& verdict) { return !(now < verdict.second); });
 }

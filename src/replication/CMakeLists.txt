@@ -1,1 +1,2 @@
-bulkhead_add_component(replication DEPENDS bulkhead_protocol bulkhead_storage)
+bulkhead_add_component(replication DEPENDS bulkhead_protocol bulkhead_storage
+                       TEST_DEPENDS bulkhead_sim)

@@ -19,6 +19,10 @@ constexpr std::int64_t kPromptRetryLinkCount = 8;
 constexpr Duration kSweepInterval = std::chrono::seconds(10);
 // Probing all links took half of an idle server's processor time (journal/thousand-servers.md).
 constexpr std::size_t kProbeCountPerSweep = 8;
+// In a large zone a link carries a write or two a second, too few to show that it is slow. After a
+// late reply it therefore sends pings the size of a write, until this many in a row are prompt.
+constexpr int kPromptSampleCount = 10;
+constexpr Duration kSampleGap = milliseconds(20);
 
 }  // namespace
 
@@ -28,7 +32,8 @@ PeerLink::PeerLink(PeerLinks& owner, NodeId node_id, std::string address)
       address_(std::move(address)),
       backoff_(milliseconds(20), milliseconds(500)),
       retry_timer_(owner.runtime_),
-      silence_timer_(owner.runtime_) {
+      silence_timer_(owner.runtime_),
+      sample_timer_(owner.runtime_) {
   connect();
 }
 
@@ -65,6 +70,7 @@ void PeerLink::connect() {
   message.mutable_hello()->set_from_node_id(owner_.node_id_);
   message.mutable_hello()->set_to_node_id(node_id_);
   connection_->send(message);
+  unanswered_ping_count_ = 1;
   silent_since_ = owner_.runtime_.get_time();
   silence_timer_.start(kSuspectTimeout, [this] { check_silence(); });
 }
@@ -73,6 +79,8 @@ void PeerLink::disconnect() {
   connection_.reset();
   silent_since_.reset();
   silence_timer_.stop();
+  sample_timer_.stop();
+  sample_sent_at_.reset();
   const std::int64_t multiplier =
       is_awaited_ ? 1
                   : std::max<std::int64_t>(1, owner_.count_failing_links() / kPromptRetryLinkCount);
@@ -85,12 +93,29 @@ void PeerLink::handle_frame(Frame frame) {
   if (!frame.parse_into(message)) return disconnect();
   silent_since_.reset();
   if (state_ != State::kUp) {
+    if (is_connected() && owner_.measures_latency_) remaining_sample_count_ = kPromptSampleCount;
     silence_timer_.stop();
     backoff_.reset();
     is_awaited_ = false;
     set_state(State::kUp);
   }
-  if (!message.has_pong()) owner_.handlers_.on_message(node_id_, message, std::move(frame.payload));
+  if (message.has_pong()) return handle_pong();
+  owner_.handlers_.on_message(node_id_, message, std::move(frame.payload));
+}
+
+void PeerLink::handle_pong() {
+  if (--unanswered_ping_count_ > 0) return;
+  if (const std::optional<Time> sent_at = std::exchange(sample_sent_at_, std::nullopt)) {
+    const Time now = owner_.runtime_.get_time();
+    slowness_.record_wait(*sent_at, now);
+    if (now - *sent_at < kOverdueTimeout) --remaining_sample_count_;
+  }
+  if (remaining_sample_count_ == 0) return;
+  sample_timer_.start(kSampleGap, [this] {
+    sample_sent_at_ = owner_.runtime_.get_time();
+    send_ping(Buffer::allocate_zeroed(kBlockSize));
+    expect_reply();
+  });
 }
 
 void PeerLink::check_silence() {
@@ -120,10 +145,11 @@ void PeerLink::check_silence() {
   }
 }
 
-void PeerLink::send_ping() {
+void PeerLink::send_ping(Buffer padding) {
   pb::PeerMessage message;
   message.mutable_ping();
-  send(message);
+  ++unanswered_ping_count_;
+  send(message, std::move(padding));
 }
 
 void PeerLink::set_state(State state) {

@@ -64,7 +64,8 @@ class PeerLink {
   void disconnect();
   void handle_frame(Frame frame);
   void check_silence();
-  void send_ping();
+  void handle_pong();
+  void send_ping(Buffer padding = {});
   void set_state(State state);
 
   PeerLinks& owner_;
@@ -75,9 +76,13 @@ class PeerLink {
   std::unique_ptr<Connection> connection_;
   std::optional<Time> silent_since_;
   SlownessDetector slowness_;
+  int unanswered_ping_count_ = 0;
+  int remaining_sample_count_ = 0;
+  std::optional<Time> sample_sent_at_;
   Backoff backoff_;
   Timer retry_timer_;
   Timer silence_timer_;
+  Timer sample_timer_;
 };
 
 // A node's links to one kind of port of its peers. A link closes some seconds after its last user
@@ -93,6 +98,8 @@ class PeerLinks {
             Handlers handlers);
 
   std::shared_ptr<PeerLink> acquire_link(NodeId node_id, const std::string& address);
+  // Makes a link test itself after a late reply. Not for recovery links, whose bytes are metered.
+  void enable_latency_measurement() { measures_latency_ = true; }
   // Hints from the controller or from an incoming connection.
   void suspect_peer(NodeId node_id);
   void retry_peer(NodeId node_id);
@@ -112,6 +119,7 @@ class PeerLinks {
   std::string zone_;
   Handlers handlers_;
   std::map<NodeId, std::shared_ptr<PeerLink>> links_;
+  bool measures_latency_ = false;
   NodeId last_probed_id_ = 0;
   Timer sweep_timer_;
 };

@@ -94,6 +94,7 @@ Status Node::start() {
   listener_ = std::move(listener);
   recovery_listener_ = std::move(recovery_listener);
   // The end of the last incarnation must be logged before anything else.
+  peer_links_.enable_latency_measurement();
   BULKHEAD_RETURN_IF_ERROR(controller_.start());
   BULKHEAD_RETURN_IF_ERROR(replicas_.load_replicas());
   placement_.start();

@@ -61,6 +61,21 @@ TEST_F(ZoneMapTest, OneReporterDoesNotMakeNodeSlow) {
   EXPECT_TRUE(get_node(1).is_slow);
 }
 
+TEST_F(ZoneMapTest, OldVerdictsDoNotShieldNodeThatIsSlowNow) {
+  const auto report_slow_nodes = [this](NodeId slow_count) {
+    for (NodeId id = 1; id <= 5; ++id) {
+      const auto slow_ids = id <= slow_count ? std::vector{id} : std::vector<NodeId>();
+      for (const NodeId reporter : {10 + id, 20 + id}) send_report(reporter, {}, slow_ids);
+    }
+    refresh_after(seconds(1));
+  };
+  report_slow_nodes(5);
+  EXPECT_FALSE(get_node(1).is_slow);
+  report_slow_nodes(1);
+  EXPECT_TRUE(get_node(1).is_slow);
+  EXPECT_FALSE(get_node(2).is_slow);
+}
+
 TEST_F(ZoneMapTest, OutagesOfStormDoNotCountAsSlowness) {
   for (const NodeId reporter : {10, 11}) send_report(reporter, {}, {1});
   for (const NodeId reporter : {12, 13}) send_report(reporter, {}, {4});

@@ -1,0 +1,99 @@
+#include "replication/peer_link.h"
+
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "replication/inbound_peers.h"
+#include "sim/process.h"
+
+namespace bulkhead {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr NodeId kLocalId = 1000;
+constexpr NodeId kPeerCount = 64;
+
+// Answers pings.
+struct Peer {
+  Peer(sim::World& world, NodeId id)
+      : process(world, {Role::kServer, "a", fmt::format("peer-{}", id)}),
+        inbound(id, {.on_connected = [](NodeId) {}, .on_disconnected = [](NodeId) {}}),
+        listener(
+            process
+                .listen(fmt::format("peer-{}:1", id),
+                        [this](auto connection) { inbound.add_connection(std::move(connection)); })
+                .value()) {}
+
+  sim::Process process;
+  InboundPeers inbound;
+  std::unique_ptr<Listener> listener;
+};
+
+class PeerLinkTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    owner_.enable_latency_measurement();
+    for (NodeId id = 1; id <= kPeerCount; ++id) {
+      peers_.emplace_back(world_, id);
+      links_.push_back(owner_.acquire_link(id, fmt::format("peer-{}:1", id)));
+    }
+    world_.run_for(seconds(1));
+  }
+
+  sim::World world_;
+  sim::Fabric& fabric_ = world_.get_fabric();
+  sim::Process process_{world_, {Role::kServer, "a", "local"}};
+  std::list<Peer> peers_;
+  PeerLinks owner_{process_, process_, kLocalId, "a", {.on_state_change = [](PeerLink&) {}}};
+  std::vector<std::shared_ptr<PeerLink>> links_;
+};
+
+TEST_F(PeerLinkTest, IdleLinksSendFewFramesAndStillFindOneCutLink) {
+  const std::uint64_t frame_count = fabric_.get_frame_count();
+  world_.run_for(seconds(100));
+  EXPECT_LE(fabric_.get_frame_count() - frame_count, 3 * kPeerCount);
+  fabric_.block_link("local", "peer-7");
+  world_.run_for(seconds(82));
+  EXPECT_EQ(owner_.list_failing_peers(), std::vector<NodeId>{7});
+}
+
+TEST_F(PeerLinkTest, IsolatedNodeRetriesSlowlyExceptWhereWriterWaits) {
+  fabric_.set_isolated("local", true);
+  world_.run_for(seconds(40));
+  ASSERT_EQ(owner_.list_failing_peers().size(), kPeerCount);
+  links_.front()->mark_awaited();
+  const std::uint64_t connect_count = fabric_.get_connect_count();
+  world_.run_for(seconds(10));
+  EXPECT_LE(fabric_.get_connect_count() - connect_count, 400);
+
+  fabric_.heal();
+  world_.run_for(milliseconds(800));
+  EXPECT_EQ(links_.front()->get_state(), PeerLink::State::kUp);
+  world_.run_for(seconds(4));
+  EXPECT_TRUE(owner_.list_failing_peers().empty());
+}
+
+TEST_F(PeerLinkTest, OneLateReplyExposesSlowLinkWithoutWrites) {
+  fabric_.get_options().latency = {milliseconds(80), milliseconds(90)};
+  links_.front()->expect_reply();
+  world_.run_for(seconds(6));
+  EXPECT_EQ(owner_.list_slow_peers(), std::vector<NodeId>{1});
+}
+
+TEST_F(PeerLinkTest, OnePauseOfPeerDoesNotMakeItSlow) {
+  peers_.front().process.pause();
+  links_.front()->expect_reply();
+  world_.run_for(seconds(1));
+  peers_.front().process.resume();
+  world_.run_for(seconds(1));
+  const std::uint64_t frame_count = fabric_.get_frame_count();
+  world_.run_for(seconds(2));
+  EXPECT_EQ(fabric_.get_frame_count(), frame_count);
+  EXPECT_TRUE(owner_.list_slow_peers().empty());
+}
+
+}  // namespace
+}  // namespace bulkhead
