@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/token_bucket.h"
 #include "protocol/node_state.pb.h"
 #include "replication/peer_link.h"
 #include "storage/store.h"
@@ -67,6 +68,10 @@ struct Replica {
 
   // Raising it ends the session, so that the client sends its unacknowledged writes again.
   std::uint64_t session_generation = 0;
+  // These outlast a session, so that a client gains nothing by opening another.
+  std::uint64_t reading_bytes = 0;  // Of the sessions' reads that the store has not completed.
+  TokenBucket operation_bucket;
+  TokenBucket byte_bucket;
   bool is_in_flush_batch = false;
   bool is_replicating = false;
   std::uint64_t write_count = 0;

@@ -93,7 +93,10 @@ void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& req
     return refuse_request(client_id, request, replica, access);
   }
   end_session(id, pb::Closed::REPLACED, "a later session has opened the volume");
-  context_.replicas.commit_writes(*replica, request.open().acknowledged_sequence());
+  // In a pair, every acknowledged write is committed already.
+  if (!replica->is_paired()) {
+    context_.replicas.commit_writes(*replica, request.open().acknowledged_sequence());
+  }
   Connection& connection = *connections_.at(client_id);
   sessions_[id] = {client_id,
                    std::make_unique<Session>(context_, *replica, connection, request.request_id())};

@@ -27,7 +27,7 @@ void charge_limit(TokenBucket& bucket, std::uint64_t amount, Time now) {
 
 }  // namespace
 
-Session::Session(SessionContext& context, const Replica& replica, Connection& connection,
+Session::Session(SessionContext& context, Replica& replica, Connection& connection,
                  std::uint64_t session_id)
     : context_(context),
       connection_(connection),
@@ -37,6 +37,7 @@ Session::Session(SessionContext& context, const Replica& replica, Connection& co
       generation_(replica.session_generation),
       attachment_number_(replica.get_config().attachment_number()),
       config_version_(replica.get_config().version()),
+      inherited_sequence_(replica.stored->last_sequence),
       throttle_timer_(context.runtime) {
   update_config(replica);
 }
@@ -51,11 +52,11 @@ Replica* Session::find_replica() const {
   return is_current ? replica : nullptr;
 }
 
-void Session::update_config(const Replica& replica) {
+void Session::update_config(Replica& replica) {
   const pb::VolumeConfig& config = replica.get_config();
   const Time now = context_.runtime.get_time();
-  set_limit(operation_bucket_, config.limits().iops(), now);
-  set_limit(byte_bucket_, config.limits().bytes_per_second(), now);
+  set_limit(replica.operation_bucket, config.limits().iops(), now);
+  set_limit(replica.byte_bucket, config.limits().bytes_per_second(), now);
   if (std::exchange(config_version_, config.version()) == config.version()) return;
   pb::ServerMessage message = make_message(0);
   *message.mutable_config_changed()->mutable_config() = config;
@@ -96,17 +97,20 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
 void Session::admit_requests(Replica& replica) {
   while (!throttled_requests_.empty()) {
     Request& next = throttled_requests_.front();
-    if (operation_bucket_.get_rate() > 0 || byte_bucket_.get_rate() > 0) {
+    // Only the reads of ended sessions can cause this.
+    if (!next.is_write() && replica.reading_bytes + next.get_transfer_size() > kMaxOutstandingBytes)
+      return;
+    if (replica.operation_bucket.get_rate() > 0 || replica.byte_bucket.get_rate() > 0) {
       const Time now = context_.runtime.get_time();
-      const Duration delay =
-          std::max(get_limit_delay(operation_bucket_, now), get_limit_delay(byte_bucket_, now));
+      const Duration delay = std::max(get_limit_delay(replica.operation_bucket, now),
+                                      get_limit_delay(replica.byte_bucket, now));
       if (delay > Duration::zero()) {
         return throttle_timer_.start(delay, [this] {
           if (Replica* current = find_replica()) advance(*current);
         });
       }
-      charge_limit(operation_bucket_, 1, now);
-      charge_limit(byte_bucket_, next.get_transfer_size(), now);
+      charge_limit(replica.operation_bucket, 1, now);
+      charge_limit(replica.byte_bucket, next.get_transfer_size(), now);
     }
     if (next.is_write()) {
       next.confirmation_number = replica.requested_confirmation + 1;
@@ -135,7 +139,9 @@ void Session::advance(Replica& replica) {
   if (unsequenced_writes_.empty() && unproven_reads_.empty()) return;
   const Time now = context_.runtime.get_time();
   // A write needs proof too: once it is logged, a rejoin applies it even if its client is fenced.
+  // It follows the commit of earlier sessions' writes, so that those cannot pile up in memory.
   while (!unsequenced_writes_.empty() && Replicator::can_submit_write(replica) &&
+         replica.stored->committed_sequence >= inherited_sequence_ &&
          check_proof(replica, unsequenced_writes_.front(), now)) {
     Request& write = sequenced_writes_.emplace_back(std::move(unsequenced_writes_.front()));
     unsequenced_writes_.pop_front();
@@ -159,11 +165,17 @@ void Session::start_read(Replica& replica, Request request) {
     return finish_read(replica, std::move(request));
   }
   const ByteRange range = request.range;
+  replica.reading_bytes += range.length;
   context_.store.read(volume_id_, range,
-                      [this, lifetime = std::weak_ptr(lifetime_),
+                      [this, &replicas = context_.replicas, id = volume_id_, instance = instance_,
+                       lifetime = std::weak_ptr(lifetime_),
                        request = std::move(request)](ReadResult content) mutable {
-                        Replica* current = lifetime.expired() ? nullptr : find_replica();
-                        if (current == nullptr) return;
+                        Replica* current = replicas.find_replica(id);
+                        if (current == nullptr || current->instance != instance) return;
+                        current->reading_bytes -= request.range.length;
+                        // A later session may be waiting for these bytes.
+                        if (lifetime.expired() || find_replica() == nullptr)
+                          return replicas.notify_change(id);
                         if (!content.bad_blocks.empty()) {
                           return repair_and_reread(*current, std::move(request),
                                                    content.bad_blocks);

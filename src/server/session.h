@@ -5,7 +5,6 @@
 #include <memory>
 #include <optional>
 
-#include "common/token_bucket.h"
 #include "protocol/data.pb.h"
 #include "recovery/repairer.h"
 #include "replication/lease.h"
@@ -31,7 +30,7 @@ struct SessionContext {
 // it drops every request that has no reply yet.
 class Session {
  public:
-  Session(SessionContext& context, const Replica& replica, Connection& connection,
+  Session(SessionContext& context, Replica& replica, Connection& connection,
           std::uint64_t session_id);
 
   // The replica, if it is still the primary and the attachment that opened the session is current.
@@ -42,7 +41,7 @@ class Session {
   // Does all that the replica's present state allows.
   void advance(Replica& replica);
   // Tells the client of a new config, and applies its limits.
-  void update_config(const Replica& replica);
+  void update_config(Replica& replica);
 
   // When the oldest request arrived that needs both replicas, if there is one.
   [[nodiscard]] std::optional<Time> get_writer_arrival(const Replica& replica) const;
@@ -92,6 +91,7 @@ class Session {
   std::uint64_t generation_;
   std::uint64_t attachment_number_;
   std::uint64_t config_version_;
+  Sequence inherited_sequence_;  // The last write of the earlier sessions.
 
   std::deque<Request> throttled_requests_;
   std::deque<Request> unsequenced_writes_;
@@ -101,8 +101,6 @@ class Session {
   std::size_t outstanding_count_ = 0;
   std::uint64_t outstanding_bytes_ = 0;
 
-  TokenBucket operation_bucket_;
-  TokenBucket byte_bucket_;
   Timer throttle_timer_;
   // Expires with the session, for completions that may outlive it.
   std::shared_ptr<const bool> lifetime_ = std::make_shared<const bool>();
