@@ -21,6 +21,7 @@ ControllerSession::ControllerSession(Runtime& runtime, Network& network, LeaderO
       replicas_(replicas),
       peers_(peers),
       lease_(lease),
+      zone_(leader.zone),
       description_(std::move(description)),
       handlers_(std::move(handlers)),
       heartbeats_(runtime, store.get_node_id(), kHeartbeatInterval, kHeartbeatStormRate,
@@ -33,6 +34,13 @@ ControllerSession::ControllerSession(Runtime& runtime, Network& network, LeaderO
 Status ControllerSession::start() {
   if (!durable_state_.ParseFromString(store_.get_node_metadata())) {
     return make_error(StatusCode::kDataLoss, "the node's state record is malformed");
+  }
+  // The controller would conclude that etcd has lost records, and adopt the other zone's volumes.
+  if (!durable_state_.zone().empty() && durable_state_.zone() != zone_) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the disk belongs to zone {}, not {}; check data_path and zone, or erase the disk",
+        durable_state_.zone(), zone_);
   }
   if (!durable_state_.has_end_position()) {
     durable_state_.set_end_position(store_.get_durable_position());
@@ -92,6 +100,7 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
   // The log orders this after the suspect marks, so a crash cannot keep one without the other.
   pb::NodeState state;
   state.set_incarnation(registered.incarnation());
+  state.set_zone(zone_);
   store_.set_node_metadata(state.SerializeAsString());
   store_.flush([this, state] { durable_state_ = state; });
   run_after_flush([this] {

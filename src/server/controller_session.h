@@ -53,6 +53,7 @@ class ControllerSession {
   ReplicaTable& replicas_;
   PeerLinks& peers_;
   Lease& lease_;
+  std::string zone_;
   pb::NodeDescription description_;
   Handlers handlers_;
 

@@ -45,6 +45,22 @@ class NodeTest : public testing::Test, public ScriptedZone {
   AttachedVolume& volume_ = open_client();
 };
 
+TEST_F(NodeTest, RefusesTheDiskOfAnotherZone) {
+  kill_server(1);
+  sim::Process process(world, {Role::kServer, "b", "server-b"});
+  sim::SimDisk disk(process, *servers[1].medium);
+  Status failure;
+  const Shard shard(process, process, disk, 0,
+                    {.zone = "b",
+                     .address = "server-b:1",
+                     .recovery_address = "server-b:2",
+                     .controllers = {"controller-b:1"},
+                     .placements = {"placement-b:1"}},
+                    [&](const Status& status) { failure = status; });
+  ASSERT_TRUE(world.run_until([&] { return !failure.ok(); }, 1s));
+  EXPECT_TRUE(get_message(failure).starts_with("the disk belongs to zone a, not b")) << failure;
+}
+
 TEST_F(NodeTest, LonePrimaryServesReadsAndAcknowledgesOnlyAfterRejoin) {
   kill_server(1);
   world.run_for(10ms);
