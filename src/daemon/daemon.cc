@@ -96,6 +96,14 @@ Result<std::unique_ptr<Daemon>> Daemon::create(ConfigReader& config, Role role,
 
   BULKHEAD_ASSIGN_OR_RETURN(tls, TlsContext::load(files));
   BULKHEAD_RETURN_IF_ERROR(check_identity(*tls, files, role, zone));
+  // The controller takes a second disk under one name for a replacement, and retires the first.
+  if (const std::string name = tls->get_identity()->name;
+      role == Role::kServer && name != daemon->name_) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "name is {}, but the certificate {} is that of server {}; give each server "
+                      "its own name and certificate",
+                      daemon->name_, files.certificate.string(), name);
+  }
   daemon->tls_ = std::move(tls);
 
   spdlog::set_default_logger(

@@ -37,6 +37,14 @@ TEST_F(DaemonTest, RefusesBadConfiguration) {
   EXPECT_THAT(get_message(create_daemon("", "b").status()), HasSubstr("role server in zone b"));
 }
 
+TEST_F(DaemonTest, RefusesTheCertificateOfAnotherServer) {
+  ASSERT_TRUE(create_daemon("").ok());
+  ASSERT_TRUE(pki.issue_credentials({Role::kServer, "a", "a-2"}, {}, directory / "a-1").ok());
+  ConfigReader config = ConfigReader::open(directory / "a-1/config.toml").value();
+  EXPECT_THAT(get_message(Daemon::create(config, Role::kServer, "a").status()),
+              HasSubstr("is that of server a-2"));
+}
+
 TEST_F(DaemonTest, ReloadsOnSighupAndStopsOnSecondSigterm) {
   const auto daemon = create_daemon("tls.encryption = 'Always'").value();
   ASSERT_TRUE(pki.issue_credentials({Role::kServer, "a", "rotated"}, {}, directory / "a-1").ok());
