@@ -61,7 +61,7 @@ void AdminServer::accept(std::unique_ptr<Connection> connection) {
   watch_idleness(id);
 }
 
-// There is no keepalive, so this is what frees the connection of a host that has vanished.
+// Bounds the idle connections, of which every agent in the region could otherwise keep one.
 void AdminServer::watch_idleness(std::uint64_t client_id) {
   clients_.at(client_id).idle_timer.start(kIdleTimeout, [this, client_id] {
     if (std::exchange(clients_.at(client_id).is_recently_used, false)) {
@@ -76,7 +76,11 @@ void AdminServer::handle_frame(std::uint64_t client_id, const Frame& frame) {
   Client& client = clients_.at(client_id);
   client.is_recently_used = true;
   pb::ControllerRequest request;
-  if (!frame.parse_into(request) || client.connection->get_unsent_bytes() > kMaxUnsentBytes) {
+  // Parsing a frame of the largest size would delay the zone's leases.
+  const bool is_oversized =
+      client.connection->get_peer().role == Role::kAgent && frame.message.size() > kMaxRequestSize;
+  if (is_oversized || !frame.parse_into(request) ||
+      client.connection->get_unsent_bytes() > kMaxUnsentBytes) {
     clients_.erase(client_id);
     return;
   }

@@ -114,6 +114,19 @@ TEST_F(AdminTest, OtherTenantsVolumeIsNotFound) {
       fmt::format("tenant: 'bob' is_operator: true volume {{volume_id: {}}} get_volume {{}}", id));
 }
 
+TEST_F(AdminTest, OversizedRequestOfAnAgentClosesItsConnection) {
+  sim::Process process(world_, {Role::kAgent, "", "agent"});
+  const auto connection =
+      process.connect({.address = "controller-1:1", .role = Role::kController, .zone = "a"});
+  bool is_closed = false;
+  connection->set_handlers({.on_frame = [](const Frame&) { ADD_FAILURE() << "it was parsed"; },
+                            .on_closed = [&](const Status&) { is_closed = true; }});
+  pb::ControllerRequest request;
+  for (int index = 0; index < 10'000; ++index) request.mutable_sync_revocations()->add_added();
+  connection->send(request);
+  wait_until([&] { return is_closed; });
+}
+
 TEST_F(AdminTest, AgentCanOnlyLocateItsCurrentAttachment) {
   create_volume("v");
   const pb::VolumeConfig config = call_for_volume(kAttach).config();
