@@ -29,11 +29,11 @@ HttpRequest make_post_request(std::string path, std::string body) {
   return {"POST", std::move(path), {{"Content-Type", "application/json"}}, std::move(body)};
 }
 
-// Whether any member would give the same answer.
+// Whether any member would give the same answer. kResourceExhausted is not such an error: a member
+// that lags in applying its log returns it too.
 bool is_request_error(const Status& status) {
   return absl::IsInvalidArgument(status) || absl::IsOutOfRange(status) ||
-         absl::IsResourceExhausted(status) || absl::IsFailedPrecondition(status) ||
-         absl::IsNotFound(status);
+         absl::IsFailedPrecondition(status) || absl::IsNotFound(status);
 }
 
 }  // namespace

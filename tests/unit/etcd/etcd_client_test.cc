@@ -49,6 +49,23 @@ TEST(EtcdClientTest, OnlyTheZonesControlPlaneIsAdmitted) {
   EXPECT_TRUE(read_key(etcd, etcd.get_client(), 30s).value().entries.empty());
 }
 
+// The gateway is a gRPC client, and gRPC's default limit for a received message is 4 MiB.
+TEST(EtcdClientTest, ReadsAReplyOfEightMebibytes) {
+  RealEtcd etcd(1);
+  for (char suffix = '1'; suffix <= '8'; ++suffix) {
+    const auto reply = etcd.wait_for_result<Etcd::TransactionReply>([&](auto completion) {
+      etcd.get_client().commit({{}, {{std::string("key") + suffix, std::string(kMiB, 'x')}}}, 60s,
+                               std::move(completion));
+    });
+    ASSERT_EQ(reply.status(), absl::OkStatus());
+  }
+  const auto reply = etcd.wait_for_result<Etcd::RangeReply>([&](auto completion) {
+    etcd.get_client().read_range({"key1", "key9"}, 60s, std::move(completion));
+  });
+  ASSERT_EQ(reply.status(), absl::OkStatus());
+  EXPECT_EQ(reply->entries.size(), 8);
+}
+
 TEST(EtcdClientTest, ExactlyOneOfConcurrentCreatesSucceeds) {
   RealEtcd etcd(1);
   int pending_count = 100;
