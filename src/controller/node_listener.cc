@@ -5,7 +5,7 @@
 namespace bulkhead {
 namespace {
 
-// There is no keepalive, so this is what frees the spare connection of a server that has vanished.
+// Frees a spare connection that its server keeps open and never uses.
 constexpr Duration kIdleTimeout = std::chrono::hours(1);
 // Longer than a new leader's wait, and shorter than a node's silence timeout.
 constexpr Duration kHoldTimeout = std::chrono::milliseconds(1500);

@@ -36,8 +36,8 @@ struct ConnectionHandlers {
 };
 
 // A mutually authenticated stream of frames: the peer receives a prefix of what was sent, in
-// order. There is no keepalive. Destroying it, which its own callbacks may do, stops the callbacks
-// and discards unsent frames.
+// order. Noticing a silent peer takes over a minute. Destroying it, which its own callbacks may do,
+// stops the callbacks and discards unsent frames.
 class Connection {
  public:
   virtual ~Connection() = default;

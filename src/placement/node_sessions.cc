@@ -8,7 +8,7 @@ namespace {
 // Reports of this long share one leadership check. A node's first report waits less.
 constexpr Duration kConfirmationDelay = std::chrono::milliseconds(200);
 constexpr Duration kFirstConfirmationDelay = std::chrono::milliseconds(5);
-// Connections have no keepalive.
+// Much shorter than the timeout of TCP keepalive.
 constexpr Duration kSessionTimeout = std::chrono::seconds(10);
 constexpr std::size_t kMaxUnsentBytes = kMiB;
 
