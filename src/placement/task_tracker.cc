@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "placement/saturating.h"
 #include "protocol/timing.h"
 
 namespace bulkhead::placement {
@@ -16,6 +17,9 @@ constexpr Duration kStaleReportTime = kReportInterval + milliseconds(100);
 // A flapping node that stays silent for this long is taken for dead.
 constexpr Duration kLongestFlap = seconds(60);
 constexpr std::size_t kMaxExclusionCount = 8;
+// A resumed copy sends some of its candidate again: the chunk that was under way, and what was
+// written since. Without this allowance it would look finished, and preempt every running copy.
+constexpr std::uint64_t kResentBytes = 512 * kKiB;
 
 Duration get_backoff(Duration first_delay, std::uint32_t failure_count) {
   return first_delay * (1 << std::min<std::uint32_t>(failure_count, 4));
@@ -304,8 +308,9 @@ void TaskTracker::update_task(Task& task, Time now) {
   for (const NodeIndex index : zone_.find_candidate_holders(task.volume_id)) {
     const Node& holder = zone_.get_node(index);
     if (!holder.is_reporting) continue;
+    const std::uint64_t stored_bytes = holder.find_candidate(task.volume_id)->stored_bytes;
     task.resumable_bytes =
-        std::max(task.resumable_bytes, holder.find_candidate(task.volume_id)->stored_bytes);
+        std::max(task.resumable_bytes, subtract_saturating(stored_bytes, kResentBytes));
   }
   queue_.make_ready(task, priority);
   has_changed_ = true;
