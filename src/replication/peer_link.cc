@@ -16,6 +16,8 @@ constexpr Duration kHelloTimeout = milliseconds(4000);
 // Beyond this many failing links, those that no writer waits for back off longer in proportion, so
 // that a node's connection attempts stay bounded and a healed network serves the writers first.
 constexpr std::int64_t kPromptRetryLinkCount = 8;
+// The backoff of a link that a writer waits for is most of the write stall after a heal.
+constexpr std::int64_t kAwaitedBackoffDivisor = 4;
 constexpr Duration kSweepInterval = std::chrono::seconds(10);
 // Probing all links took half of an idle server's processor time (journal/thousand-servers.md).
 constexpr std::size_t kProbeCountPerSweep = 8;
@@ -81,10 +83,11 @@ void PeerLink::disconnect() {
   silence_timer_.stop();
   sample_timer_.stop();
   sample_sent_at_.reset();
+  const Duration delay = backoff_.draw_delay(owner_.runtime_);
   const std::int64_t multiplier =
-      is_awaited_ ? 1
-                  : std::max<std::int64_t>(1, owner_.count_failing_links() / kPromptRetryLinkCount);
-  retry_timer_.start(multiplier * backoff_.draw_delay(owner_.runtime_), [this] { connect(); });
+      std::max<std::int64_t>(1, owner_.count_failing_links() / kPromptRetryLinkCount);
+  retry_timer_.start(is_awaited_ ? delay / kAwaitedBackoffDivisor : delay * multiplier,
+                     [this] { connect(); });
   set_state(State::kDown);
 }
 

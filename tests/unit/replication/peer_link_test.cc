@@ -70,7 +70,7 @@ TEST_F(PeerLinkTest, IsolatedNodeRetriesSlowlyExceptWhereWriterWaits) {
   EXPECT_LE(fabric_.get_connect_count() - connect_count, 400);
 
   fabric_.heal();
-  world_.run_for(milliseconds(800));
+  world_.run_for(milliseconds(400));
   EXPECT_EQ(links_.front()->get_state(), PeerLink::State::kUp);
   world_.run_for(seconds(4));
   EXPECT_TRUE(owner_.list_failing_peers().empty());
