@@ -15,10 +15,10 @@ ZONES = ("a", "b", "c")
 class Parameters:
     """Faults happen in zone a. Tuples have one value for each zone. Sizes are in bytes."""
 
-    server_counts: tuple[int, int, int]
-    volume_counts: tuple[int, int, int]
+    server_counts: tuple[int, ...]
+    volume_counts: tuple[int, ...]
     volume_size: int
-    fill_sizes: tuple[int, int, int]
+    fill_sizes: tuple[int, ...]
     server_capacity: int
     server_bandwidth: int
     iops: int

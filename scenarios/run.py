@@ -21,6 +21,19 @@ SERVER_CAP = 0.5
 RECOVERY_TIMEOUT_SECONDS = 240
 
 
+def compute_copy_floor(
+    parameters: Parameters, listing: Listing, lost_server: Process, written_sizes: dict[str, int]
+) -> float:
+    """Returns the seconds that copying the server's written volumes takes at the least."""
+    bytes_by_source: dict[frozenset[str], int] = {}
+    for volume_id in listing.find_volumes_on([lost_server.name]) & written_sizes.keys():
+        members = listing.get_members(volume_id)
+        bytes_by_source[members] = bytes_by_source.get(members, 0) + written_sizes[volume_id]
+    source_bytes = bytes_by_source.values()
+    return max(sum(source_bytes) / parameters.copy_bytes_per_second,
+               max(source_bytes, default=0) / (SERVER_CAP * parameters.server_bandwidth))
+
+
 @dataclass(frozen=True)
 class WriteGate:
     """From the load's mark `mark_index` until `until`, these volumes had one live copy at most."""
@@ -96,14 +109,8 @@ class Run:
         return sum(self.fill_sizes[volume_id] for volume_id in volume_ids)
 
     def compute_copy_floor(self, listing: Listing, lost_server: Process) -> float:
-        """Returns the seconds that copying the server's written volumes takes at the least."""
-        bytes_by_source: dict[frozenset[str], int] = {}
-        for volume_id in listing.find_volumes_on([lost_server.name]) & self.writer_ids:
-            members = listing.get_members(volume_id)
-            bytes_by_source[members] = bytes_by_source.get(members, 0) + self.fill_sizes[volume_id]
-        source_bytes = bytes_by_source.values()
-        return max(sum(source_bytes) / self.parameters.copy_bytes_per_second,
-                   max(source_bytes, default=0) / (SERVER_CAP * self.parameters.server_bandwidth))
+        written_sizes = {volume_id: self.fill_sizes[volume_id] for volume_id in self.writer_ids}
+        return compute_copy_floor(self.parameters, listing, lost_server, written_sizes)
 
     def list_stalls(
         self, volume_ids: Collection[str], start: float, end: float = math.inf,

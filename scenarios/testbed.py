@@ -79,10 +79,10 @@ class Testbed:
         parameters = self.parameters
         attachments = []
         for index, size in enumerate(parameters.large_volume_sizes):
-            attachments += self._create_batch("a", f"large{index}-", 1, size, size)
+            attachments += self.create_batch("a", f"large{index}-", 1, size, size)
         with ThreadPoolExecutor() as executor:
             for batch in executor.map(
-                self._create_batch, ZONES, repeat("v"), parameters.volume_counts,
+                self.create_batch, ZONES, repeat("v"), parameters.volume_counts,
                 repeat(parameters.volume_size), parameters.fill_sizes,
             ):
                 attachments += batch
@@ -90,7 +90,7 @@ class Testbed:
                         for member in (volume["config"]["primary"], volume["config"]["mirror"])}
         return attachments
 
-    def _create_batch(
+    def create_batch(
         self, zone: str, prefix: str, count: int, size: int, fill_size: int
     ) -> list[Any]:
         path = self.cluster.directory / f"attachments-{zone}.jsonl"

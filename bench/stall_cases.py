@@ -1,0 +1,59 @@
+"""The clusters, volumes and failures that bench.stall measures."""
+
+from dataclasses import dataclass, replace
+
+from harness import GIB, MIB
+from scenarios.parameters import MEGABYTE, SIZES, Parameters
+
+
+@dataclass(frozen=True)
+class Failure:
+    role: str  # "primary" or "mirror".
+    kind: str  # One of the kinds of `fail_server`.
+    volume_index: int = 0  # Whose member fails. The large volumes come first.
+
+
+@dataclass(frozen=True)
+class Case:
+    parameters: Parameters
+    # Each trial has new volumes and one run of the load, because placement limits how often a
+    # volume is copied.
+    trials: tuple[tuple[Failure, ...], ...]
+    has_standby: bool = False
+    # If set, the small volumes only witness the first volume's copy: those on the failed server
+    # are idle, and the others share its source and its target.
+    has_witnesses: bool = False
+
+
+SINGLE = replace(
+    SIZES["full"], server_counts=(4,), volume_counts=(0,), large_volume_sizes=(64 * MIB,),
+    server_capacity=16 * GIB, server_bandwidth=1250 * MEGABYTE, budget_fraction=1, iops=1000,
+    load_thread_count=1, quiet_seconds=1, writer_fraction=1)
+LARGE = replace(SINGLE, server_counts=(3,), large_volume_sizes=(8 * GIB,), iops=5000,
+                quiet_seconds=20)
+FULL = replace(SIZES["full"], server_counts=SIZES["full"].server_counts[:1], quiet_seconds=5)
+
+PRIMARY_KILLED = Failure("primary", "killed")
+
+
+def create_copy_case(megabytes_per_second: int, size: int) -> Case:
+    """The granted rate is half of a server's bandwidth."""
+    parameters = replace(
+        SINGLE, server_counts=(3,), volume_counts=(9,), volume_size=16 * MIB,
+        large_volume_sizes=(size,), server_bandwidth=2 * megabytes_per_second * MEGABYTE,
+        iops=2000, quiet_seconds=4)
+    return Case(parameters, ((Failure("mirror", "killed"),),), has_witnesses=True)
+
+
+CASES = {
+    "single": Case(SINGLE, tuple(
+        (Failure(role, kind),)
+        for kind in ("paused", "cut off", "killed") for role in ("primary", "mirror"))),
+    "copy-60": create_copy_case(60, 256 * MIB),
+    "copy-625": create_copy_case(625, 2 * GIB),
+    "copy-5000": create_copy_case(5000, 2 * GIB),
+    "large": Case(replace(LARGE, quiet_seconds=2), ((PRIMARY_KILLED,),)),
+    "large-standby": Case(LARGE, ((PRIMARY_KILLED,),), has_standby=True),
+    "full": Case(FULL, ((Failure("primary", "paused", 2), Failure("mirror", "cut off", 3),
+                         PRIMARY_KILLED),)),
+}
