@@ -27,6 +27,10 @@ constexpr std::uint64_t kProbeRateDivisor = 512;
 // All such copies together get this part of the budget.
 constexpr std::uint64_t kProbeBudgetDivisor = 50;
 
+// Until the source has compared the chunk lists, this part of a candidate is taken to be outdated.
+// Rates follow the remaining bytes, and the list itself is paced (journal/write-stall.md).
+constexpr std::uint64_t kAssumedDeltaDivisor = 64;
+
 // Rebalancing and standbys get this part of the budget, and of each node's cap.
 constexpr std::uint64_t kBackgroundDivisor = 2;
 
@@ -242,8 +246,9 @@ std::optional<WaitReason> CopyPlanner::assign_target(Task& task, const Source& s
   const Node* target = find_prepared_target(task, source, now);
   if (target == nullptr) return select_target(task, source, now);
   const Candidate* candidate = target->find_candidate(task.volume_id);
-  const std::uint64_t remaining_bytes =
-      subtract_saturating(task.stored_bytes, candidate == nullptr ? 0 : candidate->stored_bytes);
+  const std::uint64_t remaining_bytes = std::max(
+      subtract_saturating(task.stored_bytes, candidate == nullptr ? 0 : candidate->stored_bytes),
+      task.stored_bytes / kAssumedDeltaDivisor);
   tracker_.assign_copy(
       task, {source.node, target->index, source.replaced, remaining_bytes, remaining_bytes}, now);
   return std::nullopt;
