@@ -141,6 +141,11 @@ std::optional<ChunkSender::Piece> ChunkSender::take_piece(std::uint64_t size_lim
   return piece;
 }
 
+bool ChunkSender::is_next_piece_uncommitted() const {
+  return !reads_.empty() &&
+         reads_.front()->version > store_.find_replica(volume_id_)->committed_sequence;
+}
+
 // A chunk with error markers gets no version, so that a resumed copy finds the markers again.
 bool ChunkSender::is_version_reliable(const ChunkRead& read) const {
   const auto bad_block = bad_blocks_.lower_bound(read.index * kChunkSize);

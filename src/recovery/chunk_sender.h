@@ -36,6 +36,8 @@ class ChunkSender final : public WriteObserver {
   // The next message, in the order in which the candidate must apply them.
   std::optional<Piece> take_piece(std::uint64_t size_limit);
 
+  // Whether the next piece holds a write that is not committed, and so would carry no version.
+  [[nodiscard]] bool is_next_piece_uncommitted() const;
   [[nodiscard]] bool is_finished() const { return dirty_.is_empty() && reads_.empty(); }
   [[nodiscard]] std::uint64_t get_remaining_bytes() const {
     return dirty_.get_byte_count() + read_ahead_bytes_;

@@ -20,6 +20,7 @@ constexpr Duration kRepairTimeout = std::chrono::seconds(3);
 constexpr std::size_t kMaxRepairCount = 1024;
 constexpr Duration kRetryDelay = milliseconds(200);
 constexpr Duration kPollInterval = milliseconds(100);
+constexpr Duration kCommitPollInterval = milliseconds(2);
 
 }  // namespace
 
@@ -182,6 +183,7 @@ void CopySource::send_data() {
     // Data waits for the whole list, which must describe the candidate as the copy found it.
     if (state_ != State::kListing) sender_->read_ahead(window_size);
     if (!next_piece_) {
+      if (should_wait_for_commit()) return schedule_step(kCommitPollInterval);
       next_piece_ = sender_->take_piece(pacer_.get_piece_size());
       if (next_piece_) pacer_.charge_message(next_piece_->get_size(), now);
     }
@@ -202,6 +204,12 @@ void CopySource::send_data() {
     *message.mutable_copy_data() = std::move(piece.header);
     send_message(message, std::move(piece.payload));
   }
+}
+
+// The other member would have to copy every chunk that a standby holds without a version.
+bool CopySource::should_wait_for_commit() const {
+  return grant_.purpose() == pb::CopyGrant::STANDBY && find_replica()->is_paired() &&
+         sender_->is_next_piece_uncommitted();
 }
 
 bool CopySource::should_seal(const Replica& replica) const {

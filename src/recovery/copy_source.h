@@ -61,6 +61,7 @@ class CopySource {
   void run_step();
   void begin_copy(Replica& replica);
   void send_data();
+  [[nodiscard]] bool should_wait_for_commit() const;
   [[nodiscard]] bool should_seal(const Replica& replica) const;
   bool wait_for_repairs(Replica& replica);
   void seal_epoch(Replica& replica);
