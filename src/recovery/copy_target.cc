@@ -22,9 +22,16 @@ CopyTarget::CopyTarget(Runtime& runtime, Store& store, ReplicaTable& replicas,
       inbound_(inbound),
       query_configs_(std::move(query_configs)),
       send_proposal_(std::move(send_proposal)),
+      inbox_(store, [this](CopyInbox::Entry& entry) { apply_message(entry); }),
       reclaim_timer_(runtime) {}
 
 void CopyTarget::handle_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
+  inbox_.add_message(sender, message, std::move(payload));
+}
+
+void CopyTarget::apply_message(CopyInbox::Entry& entry) {
+  const NodeId sender = entry.sender;
+  const pb::PeerMessage& message = entry.message;
   if (message.has_begin_copy()) return begin_copy(sender, message);
   Replica* replica = find_copy_replica(message.volume_id(), sender, message.exchange_id());
   if (message.has_end_copy()) {
@@ -35,7 +42,7 @@ void CopyTarget::handle_message(NodeId sender, const pb::PeerMessage& message, B
   if (is_accepted && message.has_list_chunks_from()) {
     send_chunk_list(*replica, message.list_chunks_from());
   } else if (is_accepted && message.has_copy_data()) {
-    is_accepted = install_data(*replica, message.copy_data(), std::move(payload));
+    is_accepted = install_data(*replica, entry);
   } else if (is_accepted) {
     is_accepted = finish_copy(*replica, message.finish_copy());
   }
@@ -89,7 +96,9 @@ void CopyTarget::send_chunk_list(const Replica& replica, std::uint64_t first_ind
   inbound_.send(candidate.source, message);
 }
 
-bool CopyTarget::install_data(const Replica& replica, const pb::CopyData& data, Buffer payload) {
+bool CopyTarget::install_data(const Replica& replica, CopyInbox::Entry& entry) {
+  const pb::CopyData& data = entry.message.copy_data();
+  Buffer payload = std::move(entry.payload);
   const ByteRange range{data.offset(), std::max<std::uint64_t>(payload.size(), kBlockSize)};
   if (!replica.contains(range) || payload.size() % kBlockSize != 0 ||
       range.offset / kChunkSize != (range.get_end() - 1) / kChunkSize ||
@@ -100,18 +109,20 @@ bool CopyTarget::install_data(const Replica& replica, const pb::CopyData& data, 
   if (data.clears_chunk() && store_.get_chunk_version(replica.id, index) != 0) {
     store_.install_blocks(replica.id, index * kChunkSize, {}, 0);
   }
-  if (!payload.empty()) {
+  const Sequence version = data.has_version() ? data.version() : kUnknownVersion;
+  if (const auto chunk = std::exchange(entry.staged_chunk, std::nullopt)) {
+    store_.install_chunk(replica.id, index, *chunk, version);
+  } else if (!payload.empty()) {
     store_.install_blocks(
         replica.id, range.offset,
-        {std::move(payload), {data.bad_blocks().begin(), data.bad_blocks().end()}},
-        data.has_version() ? data.version() : kUnknownVersion);
+        {std::move(payload), {data.bad_blocks().begin(), data.bad_blocks().end()}}, version);
   }
   ++candidates_.at(replica.id).received_count;
   acknowledge_data(replica.id);
   return true;
 }
 
-// Acknowledging only what is durable makes the source's window bound this disk's queue.
+// Acknowledging only what is durable makes the source's window bound this node's backlog.
 void CopyTarget::acknowledge_data(VolumeId id) {
   Candidate& candidate = candidates_.at(id);
   if (std::exchange(candidate.is_flush_pending, true)) return;
@@ -157,6 +168,7 @@ void CopyTarget::abandon_candidate(Candidate& candidate) {
 }
 
 void CopyTarget::handle_inbound_closed(NodeId node_id) {
+  inbox_.drop_messages(node_id);
   for (auto& [id, candidate] : candidates_) {
     if (candidate.source == node_id) abandon_candidate(candidate);
   }

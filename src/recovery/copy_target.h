@@ -5,6 +5,7 @@
 
 #include "protocol/membership.pb.h"
 #include "protocol/recovery.pb.h"
+#include "recovery/copy_inbox.h"
 #include "replication/inbound_peers.h"
 #include "replication/replica_table.h"
 
@@ -35,11 +36,12 @@ class CopyTarget {
     Time abandoned_at;
   };
 
+  void apply_message(CopyInbox::Entry& entry);
   void begin_copy(NodeId sender, const pb::PeerMessage& message);
   // Null unless the copy owns a candidate that is incomplete.
   Replica* find_copy_replica(VolumeId id, NodeId source, std::uint64_t copy_id);
   void send_chunk_list(const Replica& replica, std::uint64_t first_index);
-  bool install_data(const Replica& replica, const pb::CopyData& data, Buffer payload);
+  bool install_data(const Replica& replica, CopyInbox::Entry& entry);
   void acknowledge_data(VolumeId id);
   bool finish_copy(Replica& replica, const pb::FinishCopy& finish);
   void send_failure(NodeId source, const pb::PeerMessage& request, pb::CopyFailure failure);
@@ -54,6 +56,7 @@ class CopyTarget {
   absl::AnyInvocable<void(const std::vector<VolumeId>&)> query_configs_;
   absl::AnyInvocable<void(const pb::Proposal&)> send_proposal_;
   std::map<VolumeId, Candidate> candidates_;
+  CopyInbox inbox_;
   Timer reclaim_timer_;
 };
 

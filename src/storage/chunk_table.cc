@@ -95,7 +95,7 @@ void ChunkTable::set_extent(RowIndex index, ExtentIndex extent,
 }
 
 bool ChunkTable::has_free_spare_extent() const {
-  std::uint64_t held_count = 0;
+  std::uint64_t held_count = reserved_extent_count_;
   for (const Generation& generation : generations_) held_count += generation.direct_extent_count;
   return held_count < spare_extent_count_ && !extents_.is_full();
 }
@@ -104,6 +104,22 @@ ExtentIndex ChunkTable::allocate_direct_extent() {
   if (!has_free_spare_extent()) return kNoExtent;
   ++get_open_generation().direct_extent_count;
   return extents_.allocate();
+}
+
+ExtentIndex ChunkTable::reserve_extent() {
+  if (!has_free_spare_extent()) return kNoExtent;
+  ++reserved_extent_count_;
+  return extents_.allocate();
+}
+
+void ChunkTable::adopt_reserved_extent() {
+  --reserved_extent_count_;
+  ++get_open_generation().direct_extent_count;
+}
+
+void ChunkTable::release_reserved_extent(ExtentIndex extent) {
+  --reserved_extent_count_;
+  extents_.release(extent);
 }
 
 bool ChunkTable::claim_direct_extent(ExtentIndex extent) {

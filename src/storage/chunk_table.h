@@ -59,7 +59,7 @@ struct BlockLocation {
 // A row's `extent` is the one as of the current checkpoint, and its other fields are up to date.
 // Only checkpoints release extents and allocate them for logged blocks, so a mutation never waits
 // for space. A checkpoint always finds enough: it needs at most one extent for each row, and later
-// generations hold at most the spare extents.
+// generations and reservations hold at most the spare extents.
 class ChunkTable {
  public:
   ChunkTable(const Geometry& geometry, std::uint64_t first_generation);
@@ -83,6 +83,11 @@ class ChunkTable {
 
   // Returns kNoExtent if no extent is available for a direct write.
   ExtentIndex allocate_direct_extent();
+  // Like allocate_direct_extent(), but the extent belongs to no generation until the open one
+  // adopts it.
+  ExtentIndex reserve_extent();
+  void adopt_reserved_extent();
+  void release_reserved_extent(ExtentIndex extent);
   // For replay. Returns false if `extent` is not available.
   [[nodiscard]] bool claim_direct_extent(ExtentIndex extent);
   [[nodiscard]] bool has_free_spare_extent() const;
@@ -107,6 +112,7 @@ class ChunkTable {
   void replace_extent(Row& row, ExtentIndex extent);
 
   std::uint64_t spare_extent_count_;
+  std::uint64_t reserved_extent_count_ = 0;
   std::vector<std::unique_ptr<TablePage>> pages_;
   IndexAllocator rows_;
   IndexAllocator extents_;

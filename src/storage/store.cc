@@ -28,6 +28,21 @@ Buffer align_buffer(const Buffer& buffer) {
   return is_aligned ? buffer : Buffer::copy_from(buffer.as_span());
 }
 
+template <typename Checksums>
+Checksums compute_block_checksums(const Buffer& data) {
+  Checksums checksums;
+  for (std::size_t offset = 0; offset < data.size(); offset += kBlockSize) {
+    const std::string_view block = data.as_string_view().substr(offset, kBlockSize);
+    checksums.push_back(is_all_zeros(block) ? kZeroBlock : compute_checksum(block));
+  }
+  return checksums;
+}
+
+bool is_dense_chunk(std::span<const Checksum> checksums) {
+  return checksums.size() == kBlocksPerChunk &&
+         std::ranges::count_if(checksums, has_data) >= kMinDirectBlockCount;
+}
+
 class DiskStore final : public Store {
  public:
   DiskStore(Runtime& runtime, Disk& disk, StoreOptions options, std::unique_ptr<StoreState> state)
@@ -139,6 +154,36 @@ class DiskStore final : public Store {
         content.data, content.bad_blocks);
   }
 
+  bool stage_chunk(const Buffer& data, absl::AnyInvocable<void(StagedChunk)> completion) override {
+    BULKHEAD_CHECK(!is_read_only_ && data.size() == kChunkSize, "size={}", data.size());
+    auto checksums = compute_block_checksums<std::vector<Checksum>>(data);
+    const ExtentIndex extent = is_dense_chunk(checksums) ? table_.reserve_extent() : kNoExtent;
+    if (extent == kNoExtent) return false;
+    disk_.write(state_->get_geometry().get_extent_offset(extent), {align_buffer(data)},
+                Disk::Durability::kDurable,
+                [chunk = StagedChunk{extent, std::move(checksums)},
+                 completion = std::move(completion)]() mutable { completion(std::move(chunk)); });
+    return true;
+  }
+
+  // To the log, this is a direct write that has completed at once.
+  void install_chunk(VolumeId id, std::uint64_t index, const StagedChunk& chunk,
+                     Sequence version) override {
+    if (!log_.has_room_for(0, kBlocksPerChunk)) end_generation();
+    table_.adopt_reserved_extent();
+    append_record({.type = RecordType::kInstallBlocks,
+                   .volume_id = id,
+                   .range = {index * kChunkSize, kChunkSize},
+                   .sequence = version,
+                   .checksums = {chunk.checksums.begin(), chunk.checksums.end()},
+                   .extents = {chunk.extent}});
+    reclaim_spare_extents();
+  }
+
+  void discard_chunk(const StagedChunk& chunk) override {
+    table_.release_reserved_extent(chunk.extent);
+  }
+
   void reset_sequence(VolumeId id, Sequence sequence) override {
     submit_record({.type = RecordType::kResetSequence, .volume_id = id, .sequence = sequence});
   }
@@ -206,10 +251,7 @@ class DiskStore final : public Store {
   // Completes `record` with `data`. Whole chunks go straight to fresh extents, the rest to the log.
   void submit_blocks(Record record, const Buffer& data, std::span<const std::uint64_t> bad_blocks) {
     BULKHEAD_CHECK(data.size() <= kMaxIoSize, "size={}", data.size());
-    for (std::size_t offset = 0; offset < data.size(); offset += kBlockSize) {
-      const std::string_view block = data.as_string_view().substr(offset, kBlockSize);
-      record.checksums.push_back(is_all_zeros(block) ? kZeroBlock : compute_checksum(block));
-    }
+    record.checksums = compute_block_checksums<decltype(record.checksums)>(data);
     for (const std::uint64_t offset : bad_blocks) {
       record.checksums.at((offset - record.range.offset) / kBlockSize) = kErrorMarker;
     }
@@ -220,9 +262,8 @@ class DiskStore final : public Store {
     for (const ChunkSpan& span : split_into_chunks(record.range)) {
       const auto checksums =
           std::span(record.checksums).subspan(span.range_block, span.block_count);
-      const bool is_dense = span.block_count == kBlocksPerChunk &&
-                            std::ranges::count_if(checksums, has_data) >= kMinDirectBlockCount;
-      const ExtentIndex extent = is_dense ? table_.allocate_direct_extent() : kNoExtent;
+      const ExtentIndex extent =
+          is_dense_chunk(checksums) ? table_.allocate_direct_extent() : kNoExtent;
       record.extents.push_back(extent);
       if (extent != kNoExtent) {
         direct_chunks.push_back(
@@ -239,7 +280,11 @@ class DiskStore final : public Store {
     const std::uint64_t batch_number = append_record(std::move(record));
     if (direct_chunks.empty()) return;
     write_directly(batch_number, direct_chunks);
-    // Checkpoints return the spare extents, so one must start well before they run out.
+    reclaim_spare_extents();
+  }
+
+  // Checkpoints return the spare extents, so one must start well before they run out.
+  void reclaim_spare_extents() {
     const std::uint64_t spare_count = state_->get_geometry().spare_extent_count;
     if (table_.get_open_generation().direct_extent_count >= spare_count / 4) end_generation();
   }

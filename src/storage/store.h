@@ -49,6 +49,12 @@ struct ReadResult {
   std::vector<std::uint64_t> bad_blocks;
 };
 
+// A whole chunk that is durable and belongs to no replica yet. Only the store uses the fields.
+struct StagedChunk {
+  std::uint32_t extent = 0;
+  std::vector<std::uint32_t> checksums;
+};
+
 struct StoreOptions {
   // The provisioned bytes that the store accepts. Used only when it formats an empty disk.
   std::uint64_t capacity = 0;
@@ -113,6 +119,15 @@ class Store {
   // empty, and sets the chunk's version. Bad blocks are stored as error markers.
   virtual void install_blocks(VolumeId id, std::uint64_t offset, ReadResult content,
                               Sequence version) = 0;
+  // For copies. Writes kChunkSize bytes outside the order of mutations, so that no flush waits for
+  // them. Returns false, and never completes, if they must go through install_blocks() instead.
+  // The chunk holds space until it is installed or discarded, or the store is reopened.
+  [[nodiscard]] virtual bool stage_chunk(const Buffer& data,
+                                         absl::AnyInvocable<void(StagedChunk)> completion) = 0;
+  // Like install_blocks() with the staged data.
+  virtual void install_chunk(VolumeId id, std::uint64_t index, const StagedChunk& chunk,
+                             Sequence version) = 0;
+  virtual void discard_chunk(const StagedChunk& chunk) = 0;
   // For copies. Sets last_sequence and committed_sequence, and clears uncommitted_writes.
   virtual void reset_sequence(VolumeId id, Sequence sequence) = 0;
 

@@ -159,6 +159,7 @@ class Workload {
   }
 
   bool recover() {
+    staged_chunks_.clear();
     const Status status = store_.open({.checksum_cache_size = random_.draw_below(4) * kBlockSize});
     if (!require(status.ok(), get_message(status))) return false;
     require(store_->get_durable_position() >= durable_position_, "the durable position fell");
@@ -203,6 +204,7 @@ class Workload {
       history_.push_back(std::move(model));
       if (random_.draw_chance(0.3)) start_flush();
       if (random_.draw_chance(0.3)) start_read();
+      if (random_.draw_chance(0.05)) start_staging(history_.back());
       if (random_.draw_chance(pause_probability_)) {
         store_.world.run_for(random_.draw_duration({}, microseconds(1000)));
       }
@@ -237,6 +239,18 @@ class Workload {
                  });
   }
 
+  void start_staging(const Model& model) {
+    if (model.replicas.empty()) return;
+    const std::uint64_t size = random_.draw_element(model.replicas).second.get_size();
+    const ByteRange range{round_down(random_.draw_below(size), kChunkSize), kChunkSize};
+    Tags tags = draw_tags(range);
+    std::ranges::replace(tags, kBadBlock, Tag{0});
+    std::ignore = store_->stage_chunk(make_content(range.offset, tags).data,
+                                      [this, range, tags](StagedChunk chunk) {
+                                        staged_chunks_.emplace_back(range, tags, std::move(chunk));
+                                      });
+  }
+
   ByteRange draw_range(std::uint64_t size, std::uint64_t max_length) {
     const bool is_large = random_.draw_chance(large_write_probability_);
     const std::uint64_t unit = is_large && random_.draw_chance(0.6) ? kChunkSize : kBlockSize;
@@ -262,7 +276,9 @@ class Workload {
     if (model.replicas.empty() || random_.draw_chance(0.1)) return provision(model);
     auto& [id, replica] = random_.draw_element(model.replicas);
     const std::uint64_t choice = random_.draw_below(100);
-    if (choice < 60) {
+    if (!staged_chunks_.empty() && random_.draw_chance(0.1)) {
+      install_staged_chunk(id, replica);
+    } else if (choice < 60) {
       const ByteRange range = draw_range(replica.get_size(), kMaxIoSize);
       const Tags tags = draw_tags(range);
       replica.uncommitted_ranges.push_back(range);
@@ -308,6 +324,17 @@ class Workload {
     store_->install_blocks(id, range.offset, make_content(range.offset, tags), version);
   }
 
+  void install_staged_chunk(VolumeId id, ModelReplica& replica) {
+    auto [range, tags, chunk] = std::move(staged_chunks_.back());
+    staged_chunks_.pop_back();
+    if (range.get_end() > replica.get_size() || random_.draw_chance(0.2)) {
+      return store_->discard_chunk(chunk);
+    }
+    const Sequence version = ++last_tag_;
+    replica.set_blocks(range.offset, tags, version);
+    store_->install_chunk(id, range.offset / kChunkSize, chunk, version);
+  }
+
   // Creates or grows a replica, often to exactly the capacity.
   void provision(Model& model) {
     const VolumeId id = random_.draw_between(1, 4);
@@ -332,6 +359,7 @@ class Workload {
   std::vector<Model> history_{1};  // The state after each mutation since the last recovery.
   std::size_t flushed_index_ = 0;
   std::uint64_t durable_position_ = 0;
+  std::vector<std::tuple<ByteRange, Tags, StagedChunk>> staged_chunks_;
   Tag last_tag_ = 0;
   std::string violation_;
   SimulatedStore store_;
