@@ -190,6 +190,22 @@ TEST_F(NodeTest, StandbyLeavesOnlyTheDeltaForTheOtherMember) {
   EXPECT_EQ(read_value(open_client(), kFirstBlock), 'b');
 }
 
+TEST_F(NodeTest, StandbyKeepsTheVersionsOfChunksThatItFollows) {
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(2s);
+  for (std::uint64_t offset = 0; offset < kVolumeSize; offset += kChunkSize) {
+    ASSERT_TRUE(write_value(volume_, {offset, kBlockSize}, 'b'));
+  }
+  world.run_for(1s);
+  kill_server(0);
+  const std::uint64_t bytes_before = get_recovery_bytes(2);
+  grant_copy(1, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  EXPECT_LT(get_recovery_bytes(2) - bytes_before, kChunkSize);
+  commit_epoch(2, 1, {1, 2});
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), 'b');
+}
+
 TEST_F(NodeTest, MoveFollowsWrites) {
   grant_copy(0, 2, pb::CopyGrant::MOVE, 4 * kMiB);
   char value = 0;
