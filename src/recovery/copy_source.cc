@@ -7,11 +7,12 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Bounds the burst of a healed link, and what tenant writes find ahead of them on the target's
-// disk.
+// Bounds the burst of a healed link, and the target's memory.
 constexpr Duration kWindowDuration = milliseconds(50);
 constexpr std::uint64_t kMinWindowSize = 16 * kKiB;
-constexpr std::uint64_t kMaxWindowSize = 4 * kMiB;
+constexpr std::uint64_t kMaxWindowSize = 16 * kMiB;
+// Bounds what a tenant's request finds ahead of it in the disk's queue.
+constexpr std::uint64_t kMaxReadAheadSize = 4 * kMiB;
 // A volume that is being written is sealed when the rest takes no longer than this.
 constexpr Duration kFinalPassDuration = milliseconds(10);
 // A writer that outruns the grant is sealed anyway, after this many times the stored bytes.
@@ -181,7 +182,7 @@ void CopySource::send_data() {
   while (has_grant() && unacknowledged_bytes_ < window_size) {
     const Time now = context_.runtime.get_time();
     // Data waits for the whole list, which must describe the candidate as the copy found it.
-    if (state_ != State::kListing) sender_->read_ahead(window_size);
+    if (state_ != State::kListing) sender_->read_ahead(std::min(window_size, kMaxReadAheadSize));
     if (!next_piece_) {
       if (should_wait_for_commit()) return schedule_step(kCommitPollInterval);
       next_piece_ = sender_->take_piece(pacer_.get_piece_size());
