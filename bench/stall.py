@@ -19,15 +19,14 @@ from harness import BINARY_DIRECTORY, Cluster, Process, TenantLoad
 from scenarios.faults.server_failure import fail_server
 from scenarios.measures import compute_longest_stall, compute_write_p99
 from scenarios.operator_api import Listing
+from scenarios.parameters import MEGABYTE
 from scenarios.run import RECOVERY_TIMEOUT_SECONDS, compute_copy_floor
 from scenarios.testbed import Testbed, get_cluster_options, wait_for_api
 
-# A server is no source for this long after its start: Policy::startup_hold_down.
-STARTUP_SECONDS = 5
 # A cutover is listed before it is published, by one lease term at most.
 PUBLICATION_SECONDS = 1.5
-COLUMNS = ("Write stall, s", "Read stall, s", "Copy floor, s", "Unaffected write p99, quiet, ms",
-           "during the stall, ms", "Load average")
+COLUMNS = ("Write stall, s", "Read stall, s", "Copy floor, s", "Recovery traffic, MB",
+           "Unaffected write p99, quiet, ms", "during the stall, ms", "Load average")
 
 
 @dataclass(frozen=True)
@@ -36,6 +35,7 @@ class Outage:
     end: float
     affected_ids: set[str]
     copy_floor_seconds: float
+    recovery_bytes: int
 
 
 @dataclass(frozen=True)
@@ -45,6 +45,7 @@ class Sample:
     write_stall_seconds: float
     read_stall_seconds: float
     copy_floor_seconds: float
+    recovery_megabytes: float
     quiet_p99_ms: float | None
     stalled_p99_ms: float | None
     load_average: float
@@ -58,7 +59,9 @@ def create_volumes(testbed: Testbed, prefix: str) -> list[Any]:
             for volume in testbed.create_batch("a", f"{prefix}-{index}-", count, size, size)]
 
 
-def find_victim(testbed: Testbed, listing: Listing, volumes: list[Any], failure: Failure) -> Process:
+def find_victim(
+    testbed: Testbed, listing: Listing, volumes: list[Any], failure: Failure
+) -> Process:
     name = listing.volumes[volumes[failure.volume_index]["id"]][failure.role]
     return next(server for server in testbed.servers if server.name == name)
 
@@ -82,23 +85,26 @@ def wait_for_standby(testbed: Testbed) -> None:
 
 
 def inject_failure(testbed: Testbed, volumes: list[Any], failure: Failure) -> Outage:
+    """Begins with a quiet period, whose random part varies the phase of the heartbeats."""
+    time.sleep(testbed.parameters.quiet_seconds + random.random())
     listing = testbed.list_volumes()
     victim = find_victim(testbed, listing, volumes, failure)
     written_sizes = {one["id"]: one["prefill_bytes"] for one in volumes if "weight" not in one}
     affected_ids = listing.find_volumes_on([victim.name]) & written_sizes.keys()
+    initial_bytes, _ = testbed.firewall.read_counters()
     start = time.monotonic()
     with fail_server(testbed, victim, failure.kind):
         wait_for_api(
             lambda: affected_ids.isdisjoint(testbed.list_volumes().find_volumes_on([victim.name])),
             f"all written volumes have left {victim.name}", RECOVERY_TIMEOUT_SECONDS)
+        final_bytes, _ = testbed.firewall.read_counters()
         time.sleep(PUBLICATION_SECONDS)
         end = time.monotonic()
-    time.sleep(STARTUP_SECONDS if failure.kind == "killed" else PUBLICATION_SECONDS)
-    return Outage(start, end, affected_ids,
-                  compute_copy_floor(testbed.parameters, listing, victim, written_sizes))
+    floor_seconds = compute_copy_floor(testbed.parameters, listing, victim, written_sizes)
+    return Outage(start, end, affected_ids, floor_seconds, final_bytes - initial_bytes)
 
 
-def evaluate_outage(report: Any, outage: Outage, quiet_start: float, quiet_end: float) -> Sample:
+def evaluate_outage(report: Any, outage: Outage, quiet_seconds: float) -> Sample:
     def find_stall(kind: str) -> float:
         return max((compute_longest_stall(volume[kind], outage.start, outage.end)
                     for volume in report["volumes"] if volume["id"] in outage.affected_ids),
@@ -110,7 +116,8 @@ def evaluate_outage(report: Any, outage: Outage, quiet_start: float, quiet_end: 
 
     write_stall = find_stall("write_stall")
     return Sample(write_stall, find_stall("read_stall"), outage.copy_floor_seconds,
-                  compute_p99_ms(quiet_start, quiet_end),
+                  outage.recovery_bytes / MEGABYTE,
+                  compute_p99_ms(outage.start - quiet_seconds, outage.start),
                   compute_p99_ms(outage.start, outage.start + write_stall), os.getloadavg()[0])
 
 
@@ -121,17 +128,14 @@ def run_trial(testbed: Testbed, case: Case, trial_index: int, seed: int) -> dict
     victim_names = [find_victim(testbed, listing, volumes, failure).name for failure in failures]
     assign_load(case, volumes, listing.find_volumes_on(victim_names), seed)
     with TenantLoad(testbed.cluster, volumes, iops=parameters.iops, seed=seed, interval="100ms",
-                    threads=parameters.load_thread_count, stall_threshold="20ms") as load:
+                    threads=parameters.load_thread_count, stall_threshold="10ms") as load:
         if case.has_standby:
             wait_for_standby(testbed)
-        # The random part varies the failure's phase against the heartbeats.
-        time.sleep(parameters.quiet_seconds + random.random())
-        quiet_end = time.monotonic()
         outages = [inject_failure(testbed, volumes, failure) for failure in failures]
         report = load.stop()
     if not report["is_passed"]:
         raise RuntimeError(f"the load failed: {report['violations']}")
-    return {failure: evaluate_outage(report, outage, quiet_end - parameters.quiet_seconds, quiet_end)
+    return {failure: evaluate_outage(report, outage, parameters.quiet_seconds)
             for failure, outage in zip(failures, outages)}
 
 
@@ -143,7 +147,6 @@ def run_case(case: Case, data_directory: Path, seed: int) -> dict[Failure, Sampl
           Cluster(Path(directory, "cluster"), **options) as cluster):
         testbed = Testbed(cluster, case.parameters)
         testbed.update_recovery_settings(is_standby_enabled=case.has_standby)
-        time.sleep(STARTUP_SECONDS)
         for trial_index in range(len(case.trials)):
             samples |= run_trial(testbed, case, trial_index, seed)
     return samples

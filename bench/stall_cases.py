@@ -25,15 +25,19 @@ class Case:
     has_witnesses: bool = False
 
 
+# A quiet period precedes each failure. It outlasts the 5 s after its start in which a server is no
+# source.
 SINGLE = replace(
     SIZES["full"], server_counts=(4,), volume_counts=(0,), large_volume_sizes=(64 * MIB,),
     server_capacity=16 * GIB, server_bandwidth=1250 * MEGABYTE, budget_fraction=1, iops=1000,
-    load_thread_count=1, quiet_seconds=1, writer_fraction=1)
+    load_thread_count=1, quiet_seconds=5, writer_fraction=1)
 LARGE = replace(SINGLE, server_counts=(3,), large_volume_sizes=(8 * GIB,), iops=5000,
                 quiet_seconds=20)
 FULL = replace(SIZES["full"], server_counts=SIZES["full"].server_counts[:1], quiet_seconds=5)
 
 PRIMARY_KILLED = Failure("primary", "killed")
+EACH_FAILURE = tuple((Failure(role, kind),)
+                     for kind in ("paused", "cut off", "killed") for role in ("primary", "mirror"))
 
 
 def create_copy_case(megabytes_per_second: int, size: int) -> Case:
@@ -41,18 +45,19 @@ def create_copy_case(megabytes_per_second: int, size: int) -> Case:
     parameters = replace(
         SINGLE, server_counts=(3,), volume_counts=(9,), volume_size=16 * MIB,
         large_volume_sizes=(size,), server_bandwidth=2 * megabytes_per_second * MEGABYTE,
-        iops=2000, quiet_seconds=4)
+        iops=2000)
     return Case(parameters, ((Failure("mirror", "killed"),),), has_witnesses=True)
 
 
 CASES = {
-    "single": Case(SINGLE, tuple(
-        (Failure(role, kind),)
-        for kind in ("paused", "cut off", "killed") for role in ("primary", "mirror"))),
+    "single": Case(SINGLE, EACH_FAILURE),
+    # With almost nothing to copy, the stall is the sum of its other parts.
+    "tiny": Case(replace(SINGLE, large_volume_sizes=(MIB,)), EACH_FAILURE),
     "copy-60": create_copy_case(60, 256 * MIB),
+    "copy-250": create_copy_case(250, GIB),
     "copy-625": create_copy_case(625, 2 * GIB),
     "copy-5000": create_copy_case(5000, 2 * GIB),
-    "large": Case(replace(LARGE, quiet_seconds=2), ((PRIMARY_KILLED,),)),
+    "large": Case(replace(LARGE, quiet_seconds=5), ((PRIMARY_KILLED,),)),
     "large-standby": Case(LARGE, ((PRIMARY_KILLED,),), has_standby=True),
     "full": Case(FULL, ((Failure("primary", "paused", 2), Failure("mirror", "cut off", 3),
                          PRIMARY_KILLED),)),
