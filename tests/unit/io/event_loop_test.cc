@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "io/busy_poll_policy.h"
+#include "io/ring.h"
 #include "tests/unit/io/loop_test_base.h"
 
 namespace bulkhead {
@@ -46,6 +47,19 @@ TEST_F(EventLoopTest, RunsPostsInOrderAndMovesBetweenThreads) {
   thread.join();
   loop_->post([&] { ++next_index; });
   EXPECT_TRUE(run_until([&] { return next_index == kPostCount + 1; }));
+}
+
+// Each completion submits again, so the submission queue fills while completions have overflowed.
+TEST_F(EventLoopTest, CompletionQueueOverflowLosesNoCompletion) {
+  constexpr int kOperationCount = 5000;
+  Ring& ring = loop_->get_ring();
+  int completion_count = 0;
+  for (int index = 0; index < kOperationCount; ++index) {
+    ring.start_operation(io_uring_prep_nop, [&](int, std::uint32_t) {
+      ring.start_operation(io_uring_prep_nop, [&](int, std::uint32_t) { ++completion_count; });
+    });
+  }
+  EXPECT_TRUE(run_until([&] { return completion_count == kOperationCount; }));
 }
 
 TEST_F(EventLoopTest, PosterOutlivesLoop) {
