@@ -16,6 +16,17 @@ using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
 using namespace std::chrono_literals;
 
+// The bodies that one direction of a port expects. Any other ends the pairing or the copy.
+using BodyNames = std::vector<std::string>;
+const BodyNames kClientRequests = {"open", "io", "watch", "release"};
+const BodyNames kPairRequests = {"write", "confirm", "committed_sequence", "config",
+                                 "sync_request"};
+const BodyNames kPairReplies = {"sync_reply", "durable_sequence", "confirmed_number", "unpaired"};
+const BodyNames kRecoveryRequests = {"copy_data",        "catch_up",    "fetch_block",
+                                     "list_chunks_from", "finish_copy", "begin_copy"};
+const BodyNames kRecoveryReplies = {"chunk_list", "copied_count", "copy_completed",
+                                    "fetched_block"};
+
 // In the input, a zero byte selects the value that a correct sender would most likely use.
 class ScriptedSender {
  public:
@@ -31,7 +42,7 @@ class ScriptedSender {
     for (const pb::Member& member : {get_member(0), get_member(1), get_member(2)}) {
       open_port(member, member.address());
       open_port(member, member.recovery_address());
-      add_channel(agent_.connect({.address = member.address(), .zone = "a"}), true);
+      add_channel(agent_.connect({.address = member.address(), .zone = "a"}), kClientRequests);
     }
     zone_.world.run_for(600ms);
     while (!script_.empty()) {
@@ -48,7 +59,7 @@ class ScriptedSender {
  private:
   struct Channel {
     std::unique_ptr<Connection> connection;
-    bool is_client = false;
+    const BodyNames* bodies = nullptr;
     std::uint64_t exchange_id = 0;  // Of the last message received.
   };
 
@@ -61,22 +72,37 @@ class ScriptedSender {
 
   void open_port(const pb::Member& member, const std::string& address) {
     const NodeId node_id = get_member(index_).node_id();
+    const bool is_pair_port = address == member.address();
     if (member.node_id() == node_id) {
-      listeners_.push_back(*process_->listen(
-          address, [this](auto connection) { add_channel(std::move(connection), false); }));
+      listeners_.push_back(*process_->listen(address, [this, is_pair_port](auto connection) {
+        add_channel(std::move(connection), is_pair_port ? kPairReplies : kRecoveryReplies);
+      }));
       return;
     }
     pb::PeerMessage message;
     message.mutable_hello()->set_from_node_id(node_id);
     message.mutable_hello()->set_to_node_id(member.node_id());
-    add_channel(process_->connect({.address = address, .zone = "a"}), false).send(message);
+    Connection& connection = add_channel(process_->connect({.address = address, .zone = "a"}),
+                                         is_pair_port ? kPairRequests : kRecoveryRequests);
+    connection.send(message);
+    if (read_byte() % 4 == 3) return;
+    // Arbitrary messages seldom start a pairing or a copy, and most handlers need one.
+    message = make_peer_message(ScriptedZone::kVolumeId, 1);
+    if (is_pair_port) {
+      *message.mutable_sync_request()->mutable_config() = zone_.config;
+      message.mutable_sync_request()->set_last_sequence(1);
+      message.mutable_sync_request()->set_can_pair(true);
+    } else {
+      *message.mutable_begin_copy()->mutable_config() = zone_.config;
+    }
+    connection.send(message);
   }
 
-  Connection& add_channel(std::unique_ptr<Connection> connection, bool is_client) {
-    Channel& channel = channels_.emplace_back(Channel{std::move(connection), is_client});
+  Connection& add_channel(std::unique_ptr<Connection> connection, const BodyNames& bodies) {
+    Channel& channel = channels_.emplace_back(Channel{std::move(connection), &bodies});
     const auto handle_frame = [&channel](const Frame& frame) {
       pb::PeerMessage message;
-      if (channel.is_client || !frame.parse_into(message)) return;
+      if (channel.bodies == &kClientRequests || !frame.parse_into(message)) return;
       if (message.exchange_id() != 0) channel.exchange_id = message.exchange_id();
       if (!message.has_hello() && !message.has_ping()) return;
       message.mutable_pong();
@@ -95,6 +121,7 @@ class ScriptedSender {
     if (name.ends_with("node_id")) return get_member(byte).node_id();
     if (name.ends_with("_id") || name == "attachment_number") return 1 + byte / 128;
     if (name == "epoch" || name == "version") return 1 + byte % 3;
+    if (name == "sequence") return 2 + byte % 3;
     if (name == "length") return (1 + byte % 2) * kBlockSize;
     if (name.ends_with("offset") || name.ends_with("blocks")) return byte * 8 * kBlockSize;
     if (name == "size_bytes") return ScriptedZone::kVolumeSize + byte * kBlockSize;
@@ -142,13 +169,19 @@ class ScriptedSender {
     }
     if (type.real_oneof_decl_count() == 0) return;
     const auto& body = *type.oneof_decl(0);
-    fill_field(message, body.field(read_byte() % body.field_count()), channel);
+    const std::uint8_t byte = read_byte();
+    const BodyNames& names = *channel.bodies;
+    fill_field(message,
+               byte < 224 ? type.FindFieldByName(names[byte % names.size()])
+                          : body.field(byte % body.field_count()),
+               channel);
   }
 
   void send_message(const Channel& channel) {
     pb::ClientMessage client_message;
     pb::PeerMessage peer_message;
-    Message& message = channel.is_client ? static_cast<Message&>(client_message) : peer_message;
+    Message& message =
+        channel.bodies == &kClientRequests ? static_cast<Message&>(client_message) : peer_message;
     fill_message(message, channel);
     // A node closes the connection after a second Hello.
     if (peer_message.has_hello()) return;
