@@ -3,6 +3,9 @@
 # A compiler process takes up to 1.5 GiB.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { limit = int($$2 / 1572864); \
           print (limit < 1 ? 1 : limit < cores ? limit : cores) }' /proc/meminfo)
+# Compiles each component's files in batches: faster from scratch, slower after an edit.
+UNITY_BUILD ?= OFF
+CONFIGURE := cmake --log-level=WARNING -DCMAKE_UNITY_BUILD=$(UNITY_BUILD) --preset
 # Debian's interpreter is the one that sees Debian's python3-* packages.
 PYTHON := /usr/bin/python3
 PYTEST := $(PYTHON) -m pytest -n auto -q
@@ -18,11 +21,11 @@ TYPED_PYTHON_SOURCES = $(filter-out tests/integration/% %/conftest.py,\
         install-build-packages install-test-packages clean
 
 build: install-build-packages
-	cmake --preset release --log-level=WARNING
+	$(CONFIGURE) release
 	cmake --build build -j $(JOBS) --target bulkhead
 
 build-all: install-test-packages
-	cmake --preset release --log-level=WARNING
+	$(CONFIGURE) release
 	cmake --build build -j $(JOBS)
 
 demo: build
@@ -41,7 +44,7 @@ bench: build-all
 	PYTHONPATH=tests $(PYTHON) -m bench $(BENCH_OPTIONS)
 
 build-sanitize: install-test-packages
-	cmake --preset sanitize --log-level=WARNING
+	$(CONFIGURE) sanitize
 	cmake --build build-sanitize -j $(JOBS)
 
 test-sanitize: build-sanitize
@@ -61,9 +64,10 @@ lint-python: install-test-packages
 	$(PYTHON) -m mypy $(TYPED_PYTHON_SOURCES)
 
 # Needs the compilation database and the generated protobuf headers.
-lint-tidy: build
-	@printf '%s\n' $(CXX_SOURCES) | xargs -n 1 -P $(JOBS) clang-tidy -p build --quiet \
-	  --extra-arg=-fno-caret-diagnostics
+lint-tidy: install-test-packages build
+	@jq -r '[.[].file | select(endswith(".pb.cc") | not)] | unique[]' build/compile_commands.json | \
+	  xargs -d '\n' -n 1 -P $(JOBS) clang-tidy -p build --quiet \
+	  --extra-arg=-fno-caret-diagnostics --extra-arg=-Wno-unknown-warning-option
 
 format:
 	@clang-format -i $(CXX_SOURCES) $(call list_files,*.h)

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kCallTimeout = 5s;
-constexpr Duration kPollInterval = 50ms;
+constexpr Duration kTenantPollInterval = 50ms;
 
 bool is_transient(const Status& status) {
   return absl::IsDeadlineExceeded(status) || absl::IsUnavailable(status) ||
@@ -92,7 +92,8 @@ void Tenant::drain_and_detach(bool is_deleting) {
   if (guest_->get_pending_count() == 0) {
     return detach_volume(guest_->has_abandoned_operations(), is_deleting);
   }
-  workload_.world.schedule(kPollInterval, [this, is_deleting] { drain_and_detach(is_deleting); });
+  workload_.world.schedule(kTenantPollInterval,
+                           [this, is_deleting] { drain_and_detach(is_deleting); });
 }
 
 void Tenant::detach_volume(bool is_forced, bool is_deleting) {

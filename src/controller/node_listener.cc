@@ -6,10 +6,10 @@ namespace bulkhead {
 namespace {
 
 // Frees a spare connection that its server keeps open and never uses.
-constexpr Duration kIdleTimeout = std::chrono::hours(1);
+constexpr Duration kNodeIdleTimeout = std::chrono::hours(1);
 // Longer than a new leader's wait, and shorter than a node's silence timeout.
 constexpr Duration kHoldTimeout = std::chrono::milliseconds(1500);
-constexpr std::size_t kMaxUnsentBytes = 4 * kMaxMessageSize;
+constexpr std::size_t kMaxUnsentBytesPerNode = 4 * kMaxMessageSize;
 constexpr std::size_t kMaxDescriptionSize = 2 * kKiB;
 
 bool is_valid_description(const pb::NodeDescription& description) {
@@ -61,7 +61,7 @@ void NodeListener::handle_frame(std::uint64_t client_id, const Frame& frame) {
   const Client& client = clients_.at(client_id);
   pb::NodeToController message;
   if (!frame.parse_into(message)) return reject_client(client_id, "malformed message");
-  if (client.connection->get_unsent_bytes() > kMaxUnsentBytes) {
+  if (client.connection->get_unsent_bytes() > kMaxUnsentBytesPerNode) {
     return reject_client(client_id, "it does not read its messages");
   }
   if (message.has_registration()) {
@@ -112,7 +112,7 @@ void NodeListener::close_client(std::uint64_t client_id) {
 }
 
 void NodeListener::start_idle_timer(std::uint64_t client_id) {
-  clients_.at(client_id).timer.start(kIdleTimeout + draw_jitter(runtime_, kIdleTimeout),
+  clients_.at(client_id).timer.start(kNodeIdleTimeout + draw_jitter(runtime_, kNodeIdleTimeout),
                                      [this, client_id] { close_client(client_id); });
 }
 

@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kReplacementTimeout = std::chrono::seconds(30);
 constexpr Duration kLeaderContactTimeout = std::chrono::seconds(3);
-constexpr Duration kPollInterval = std::chrono::milliseconds(200);
+constexpr Duration kMembershipRetryInterval = std::chrono::milliseconds(200);
 
 // Each launch writes the same random marker inside and outside the data directory.
 fs::path get_inner_marker_path(const Supervisor& supervisor, const ProcessSpec& member) {
@@ -60,12 +60,12 @@ Status replace_member(const Supervisor& supervisor, const ProcessSpec& member,
   // The peers may have just started, and have no leader yet.
   wait_until(
       kReplacementTimeout, [&] { return (status = replacement.add_learner()).ok(); },
-      kPollInterval);
+      kMembershipRetryInterval);
   BULKHEAD_RETURN_IF_ERROR(status);
   BULKHEAD_RETURN_IF_ERROR(launch_member(supervisor, member));
   wait_until(
       kReplacementTimeout, [&] { return (status = replacement.promote_learner()).ok(); },
-      kPollInterval);
+      kMembershipRetryInterval);
   BULKHEAD_RETURN_IF_ERROR(supervisor.check_running(member));
   return status;
 }

@@ -10,7 +10,7 @@ constexpr Duration kConfirmationDelay = std::chrono::milliseconds(200);
 constexpr Duration kFirstConfirmationDelay = std::chrono::milliseconds(5);
 // Much shorter than the timeout of TCP keepalive.
 constexpr Duration kSessionTimeout = std::chrono::seconds(10);
-constexpr std::size_t kMaxUnsentBytes = kMiB;
+constexpr std::size_t kMaxUnsentBytesPerNode = kMiB;
 
 }  // namespace
 
@@ -135,7 +135,7 @@ void NodeSessions::confirm_reports() {
 
 // What is not sent now goes out with the answer to the next report.
 void NodeSessions::send_grants(Session& session) {
-  if (!session.confirmed_receipt || session.connection->get_unsent_bytes() > kMaxUnsentBytes)
+  if (!session.confirmed_receipt || session.connection->get_unsent_bytes() > kMaxUnsentBytesPerNode)
     return;
   pb::PlacementToNode message;
   *message.mutable_grants() =

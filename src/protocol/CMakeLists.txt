@@ -14,4 +14,6 @@ endforeach()
 
 bulkhead_add_component(protocol DEPENDS bulkhead_io)
 target_sources(bulkhead_protocol PRIVATE ${generated_sources})
+# Each generated file defines the same file-local names.
+set_source_files_properties(${generated_sources} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 target_include_directories(bulkhead_protocol SYSTEM PUBLIC $<BUILD_INTERFACE:${generated_directory}>)

@@ -5,7 +5,7 @@
 namespace bulkhead {
 namespace {
 
-constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kRepairPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 
 pb::FetchedBlock::Outcome derive_outcome(const Replica& replica, const ReadResult& content,
@@ -73,7 +73,7 @@ void Repairer::send_requests() {
     // In a pair, an uncommitted write is about to reach both members.
     if (!repair.link->is_connected() || pacer_.get_delay(now) > Duration::zero() ||
         (replica->is_paired() && replica->find_uncommitted_write(repair.range) != 0)) {
-      delay = kPollInterval;
+      delay = kRepairPollInterval;
       continue;
     }
     replicas_.disown_uncommitted_writes(*replica, repair.range);

@@ -8,6 +8,7 @@
 #include "protocol/admin.pb.h"
 #include "protocol/error.h"
 #include "tests/unit/client/fake_node.h"
+#include "tests/unit/client/filled_buffer.h"
 
 namespace bulkhead {
 namespace {
@@ -16,12 +17,6 @@ using namespace std::chrono_literals;
 using Body = pb::ClientMessage;
 
 constexpr std::uint64_t kVolumeSize = 8 * kMiB;
-
-Buffer make_data(std::size_t size, std::uint8_t value) {
-  Buffer data = Buffer::allocate(size);
-  std::ranges::fill(data.as_span(), value);
-  return data;
-}
 
 class BlockClientTest : public testing::Test {
  protected:

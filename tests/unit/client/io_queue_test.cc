@@ -6,15 +6,10 @@
 #include <map>
 
 #include "protocol/error.h"
+#include "tests/unit/client/filled_buffer.h"
 
 namespace bulkhead {
 namespace {
-
-Buffer make_data(std::size_t size, std::uint8_t value) {
-  Buffer data = Buffer::allocate(size);
-  std::ranges::fill(data.as_span(), value);
-  return data;
-}
 
 // A queue and a server that executes and answers its requests in any order.
 struct QueueDriver {

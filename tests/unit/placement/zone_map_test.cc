@@ -7,18 +7,18 @@ namespace {
 
 using std::chrono::seconds;
 
-constexpr NodeId kNodeCount = 40;
+constexpr NodeId kMappedNodeCount = 40;
 
 // Every node is a peer of every other.
 class ZoneMapTest : public testing::Test {
  protected:
   void SetUp() override {
-    for (NodeId id = 1; id <= kNodeCount; ++id) {
+    for (NodeId id = 1; id <= kMappedNodeCount; ++id) {
       pb::NodeDescription description;
       description.mutable_member()->set_node_id(id);
       description.mutable_member()->set_server_name(std::to_string(id));
       Node& node = zone_.describe_node(description);
-      for (NodeIndex peer = 0; peer < kNodeCount; ++peer) ZoneMap::add_peer(node, peer);
+      for (NodeIndex peer = 0; peer < kMappedNodeCount; ++peer) ZoneMap::add_peer(node, peer);
       send_report(id, {});
     }
   }
