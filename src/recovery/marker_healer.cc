@@ -14,7 +14,6 @@ MarkerHealer::MarkerHealer(Runtime& runtime, Store& store, ReplicaTable& replica
     : runtime_(runtime),
       store_(store),
       replicas_(replicas),
-
       links_(links),
       inbound_(inbound),
       pacer_(pacer),

@@ -36,7 +36,6 @@ class MarkerHealer {
   Runtime& runtime_;
   Store& store_;
   ReplicaTable& replicas_;
-
   PeerLinks& links_;
   InboundPeers& inbound_;
   Pacer& pacer_;
