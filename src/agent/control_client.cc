@@ -52,8 +52,4 @@ Status AgentClient::remove_attachment(std::string_view volume_id) {
       .status();
 }
 
-Result<std::vector<ExportedVolume>> AgentClient::list_attachments() {
-  return call<std::vector<ExportedVolume>>({.target = "/v1/attachments"}, "attachments");
-}
-
 }  // namespace bulkhead

@@ -4,7 +4,6 @@
 #include <memory>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "http/client.h"
 #include "io/event_loop.h"
@@ -30,7 +29,6 @@ class AgentClient {
   Result<ExportedVolume> add_attachment(std::string attachment_json);
   // Waits a few seconds for requests in progress. Succeeds if the volume is not attached.
   Status remove_attachment(std::string_view volume_id);
-  Result<std::vector<ExportedVolume>> list_attachments();
 
  private:
   template <typename Value>

@@ -53,12 +53,6 @@ void RecordWriter::write(Priority priority, Etcd::Operation operation, Callback 
   schedule_flush();
 }
 
-std::size_t RecordWriter::get_queued_count() const {
-  std::size_t count = 0;
-  for (const auto& queue : queues_) count += queue.size();
-  return count;
-}
-
 std::vector<Etcd::Entry> RecordWriter::list_slots() const {
   std::vector<Etcd::Entry> entries;
   for (const Slot& slot : slots_) {

@@ -30,7 +30,6 @@ class RecordWriter {
   // Writes are not ordered: wait for `on_committed` before writing the same key again.
   void write(Priority priority, Etcd::Operation operation, Callback on_committed);
 
-  [[nodiscard]] std::size_t get_queued_count() const;
   // Each used slot's key as of the last transaction whose callbacks have run.
   [[nodiscard]] std::vector<Etcd::Entry> list_slots() const;
 

@@ -19,11 +19,9 @@ class HttpClient::Pool : public std::enable_shared_from_this<Pool> {
         host_(options_.connect.address.starts_with("unix:") ? "localhost"
                                                             : options_.connect.address) {}
 
-  RequestId send(HttpRequest request, Duration timeout, BodyCallback on_body,
-                 Completion completion) {
+  RequestId send(HttpRequest request, Duration timeout, Completion completion) {
     const RequestId id = ++last_request_id_;
     const auto call = std::make_shared<Call>(loop_, id);
-    call->on_body = std::move(on_body);
     call->completion = std::move(completion);
     calls_.emplace(id, call);
 
@@ -76,7 +74,6 @@ class HttpClient::Pool : public std::enable_shared_from_this<Pool> {
     Call(Runtime& runtime, RequestId request_id) : id(request_id), timer(runtime) {}
     RequestId id;
     Timer timer;
-    BodyCallback on_body;
     Completion completion;
     std::optional<ConnectionIterator> connection;
     std::unique_ptr<HttpParser> parser = HttpParser::create_for_response();
@@ -127,11 +124,6 @@ class HttpClient::Pool : public std::enable_shared_from_this<Pool> {
     }
 
     ParsedMessage& message = call->parser->get_message();
-    if (call->on_body && call->parser->has_header() && message.status == 200) {
-      call->timer.stop();
-      if (!message.body.empty()) call->on_body(std::exchange(message.body, {}));
-      if (!calls_.contains(call->id)) return;
-    }
     if (message.body.size() > options_.max_body_size) {
       return fail_call(call->id, make_error(StatusCode::kResourceExhausted,
                                             "the response of {} exceeds {} bytes",
@@ -186,12 +178,7 @@ HttpClient::~HttpClient() { pool_->close(); }
 
 HttpClient::RequestId HttpClient::send(HttpRequest request, Duration timeout,
                                        Completion completion) {
-  return pool_->send(std::move(request), timeout, nullptr, std::move(completion));
-}
-
-HttpClient::RequestId HttpClient::send_streaming(HttpRequest request, Duration timeout,
-                                                 BodyCallback on_body, Completion completion) {
-  return pool_->send(std::move(request), timeout, std::move(on_body), std::move(completion));
+  return pool_->send(std::move(request), timeout, std::move(completion));
 }
 
 void HttpClient::cancel(RequestId id) { pool_->remove_call(id); }

@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <string_view>
 
 #include "http/message.h"
 #include "io/stream.h"
@@ -14,7 +13,6 @@ struct HttpClientOptions {
   StreamConnectOptions connect;
   // Each connection carries one request at a time. Further requests wait in order.
   std::size_t max_connection_count = 16;
-  // Of a response that is not streamed.
   std::size_t max_body_size = 64 * kMiB;
   // Below the servers' idle timeout, so that a request rarely meets a closing connection.
   Duration idle_timeout = std::chrono::seconds(30);
@@ -29,7 +27,6 @@ class HttpClient {
   // Receives a response of any status, kDeadlineExceeded, or the connection's error. After an
   // error the server may or may not have processed the request.
   using Completion = absl::AnyInvocable<void(Result<HttpResponse>)>;
-  using BodyCallback = absl::AnyInvocable<void(std::string_view)>;
 
   HttpClient(EventLoop& loop, HttpClientOptions options);
   HttpClient(const HttpClient&) = delete;
@@ -38,10 +35,6 @@ class HttpClient {
 
   // `timeout` includes waiting for a connection and connecting.
   RequestId send(HttpRequest request, Duration timeout, Completion completion);
-  // Passes the body of a 200 response to `on_body` as it arrives, in pieces of any size. `timeout`
-  // ends at the response's header.
-  RequestId send_streaming(HttpRequest request, Duration timeout, BodyCallback on_body,
-                           Completion completion);
   // Drops the request without a callback. Does nothing if it has completed.
   void cancel(RequestId id);
 

@@ -49,7 +49,6 @@ class BeastParser final : public HttpParser, private http::basic_parser<kIsReque
     if (this->is_header_done() && this->need_eof()) this->put_eof(ignored);
   }
 
-  [[nodiscard]] bool has_header() const override { return this->is_header_done(); }
   [[nodiscard]] bool is_complete() const override { return this->is_done(); }
   [[nodiscard]] bool is_keep_alive() const override { return this->keep_alive(); }
 

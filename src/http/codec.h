@@ -34,7 +34,6 @@ class HttpParser {
   // Completes a message whose body ends with the connection.
   virtual void handle_end_of_input() = 0;
 
-  [[nodiscard]] virtual bool has_header() const = 0;
   [[nodiscard]] virtual bool is_complete() const = 0;
   [[nodiscard]] virtual bool is_keep_alive() const = 0;
   [[nodiscard]] ParsedMessage& get_message() { return message_; }

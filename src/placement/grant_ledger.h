@@ -66,7 +66,6 @@ class GrantLedger {
   [[nodiscard]] std::uint64_t get_inbound_rate(NodeIndex node) const {
     return node < accounts_.size() ? accounts_[node].inbound_rate : 0;
   }
-  [[nodiscard]] bool has_pending_releases() const { return release_count_ > 0; }
 
  private:
   // A lowering that the source may not have applied.

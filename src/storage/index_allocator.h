@@ -15,7 +15,6 @@ class IndexAllocator {
   explicit IndexAllocator(std::uint64_t limit) : limit_(limit) {}
 
   [[nodiscard]] bool is_full() const { return used_count_ == limit_; }
-  [[nodiscard]] std::uint64_t get_used_count() const { return used_count_; }
 
   std::uint32_t allocate() {
     while (first_free_word_ < words_.size() && ~words_[first_free_word_] == 0) ++first_free_word_;

@@ -120,26 +120,19 @@ TEST_F(HttpTest, CompletionMayDestroyTheClient) {
   EXPECT_TRUE(run_until([&] { return !client_ && server_->get_connection_count() == 0; }));
 }
 
-TEST_F(HttpTest, StreamsChunksBeforeTheResponseEnds) {
+TEST_F(HttpTest, JoinsTheChunksOfAResponse) {
   std::unique_ptr<Stream> peer;
   const auto listener = *listen_for_streams(*loop_, {.address = "127.0.0.1:0"}, [&](auto stream) {
     peer = std::move(stream);
     peer->set_handlers({.on_data = [](const Buffer&) {}});
     peer->write(
         Buffer::copy_from("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n"));
+    peer->write(Buffer::copy_from("1\r\nc\r\n0\r\n\r\n"));
   });
   client_ = create_client(listener->get_address());
-  std::string body;
-  std::optional<Status> status;
-  client_->send_streaming(
-      {"GET", "/"}, kTestTimeout, [&](std::string_view piece) { body += piece; },
-      [&](const Result<HttpResponse>& response) { status = response.status(); });
-  ASSERT_TRUE(run_until([&] { return body == "ab"; }));
-  EXPECT_FALSE(status);
-  peer->write(Buffer::copy_from("1\r\nc\r\n0\r\n\r\n"));
-  ASSERT_TRUE(run_until([&] { return status.has_value(); }));
-  EXPECT_EQ(status, Status());
-  EXPECT_EQ(body, "abc");
+  const Result<HttpResponse> response = send_request({"GET", "/"});
+  ASSERT_TRUE(response.ok());
+  EXPECT_EQ(response->body, "abc");
 }
 
 TEST_F(HttpTest, RefusesOversizedAndMalformedRequests) {
