@@ -4,6 +4,7 @@
 
 #include "client/attachment_document.h"
 #include "io/tcp_network.h"
+#include "io/wait_for_value.h"
 
 namespace bulkhead {
 
@@ -27,19 +28,8 @@ Result<std::unique_ptr<BlockingVolume>> BlockingVolume::open(std::string_view at
 
 BlockingVolume::~BlockingVolume() = default;
 
-template <typename Value, typename Start>
-Value BlockingVolume::run_request(const Start& start) {
-  Value result;
-  start([&](Value value) {
-    result = std::move(value);
-    loop_->stop();
-  });
-  loop_->run();
-  return result;
-}
-
 Status BlockingVolume::read(std::uint64_t offset, std::span<std::uint8_t> data) {
-  BULKHEAD_ASSIGN_OR_RETURN(buffer, run_request<Result<Buffer>>([&](auto on_done) {
+  BULKHEAD_ASSIGN_OR_RETURN(buffer, wait_for_value<Result<Buffer>>(*loop_, [&](auto on_done) {
                               volume_->read({offset, data.size()}, on_done);
                             }));
   std::ranges::copy(buffer.as_span(), data.begin());
@@ -47,17 +37,18 @@ Status BlockingVolume::read(std::uint64_t offset, std::span<std::uint8_t> data) 
 }
 
 Status BlockingVolume::write(std::uint64_t offset, std::span<const std::uint8_t> data) {
-  return run_request<Status>(
-      [&](auto on_done) { volume_->write(offset, Buffer::copy_from(data), on_done); });
+  return wait_for_value<Status>(
+      *loop_, [&](auto on_done) { volume_->write(offset, Buffer::copy_from(data), on_done); });
 }
 
 Status BlockingVolume::write_zeros(ByteRange range) {
-  return run_request<Status>([&](auto on_done) { volume_->write_zeros(range, on_done); });
+  return wait_for_value<Status>(*loop_,
+                                [&](auto on_done) { volume_->write_zeros(range, on_done); });
 }
 
 Result<BlockStatus> BlockingVolume::get_block_status(ByteRange range) {
-  return run_request<Result<BlockStatus>>(
-      [&](auto on_done) { volume_->get_block_status(range, on_done); });
+  return wait_for_value<Result<BlockStatus>>(
+      *loop_, [&](auto on_done) { volume_->get_block_status(range, on_done); });
 }
 
 }  // namespace bulkhead

@@ -29,9 +29,6 @@ class BlockingVolume {
   [[nodiscard]] std::uint64_t get_size() const { return volume_->get_size(); }
 
  private:
-  template <typename Value, typename Start>
-  Value run_request(const Start& start);
-
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<BlockClient> client_;

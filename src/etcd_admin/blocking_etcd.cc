@@ -1,5 +1,7 @@
 #include "etcd_admin/blocking_etcd.h"
 
+#include "io/wait_for_value.h"
+
 namespace bulkhead {
 namespace {
 
@@ -29,31 +31,23 @@ Result<BlockingEtcd> BlockingEtcd::open(std::vector<std::string> endpoints, cons
   return etcd;
 }
 
-template <typename Value, typename Function>
-Value BlockingEtcd::wait_for(Function start) {
-  Value result;
-  start([&](Value value) {
-    result = std::move(value);
-    loop_->stop();
-  });
-  loop_->run();
-  return result;
-}
-
 Result<Etcd::RangeReply> BlockingEtcd::read_range(Etcd::RangeRequest request) {
-  return wait_for<Result<Etcd::RangeReply>>(
-      [&](auto complete) { client_->read_range(std::move(request), kRequestTimeout, complete); });
+  return wait_for_value<Result<Etcd::RangeReply>>(*loop_, [&](auto complete) {
+    client_->read_range(std::move(request), kRequestTimeout, complete);
+  });
 }
 
 Status BlockingEtcd::read_prefix(const std::string& prefix, PrefixReader::EntryHandler on_entry) {
   std::optional<PrefixReader> reader;
-  return wait_for<Status>(
-      [&](auto complete) { reader.emplace(*client_, prefix, std::move(on_entry), complete); });
+  return wait_for_value<Status>(*loop_, [&](auto complete) {
+    reader.emplace(*client_, prefix, std::move(on_entry), complete);
+  });
 }
 
 Result<std::int64_t> BlockingEtcd::commit(Etcd::Transaction transaction) {
-  return get_revision(wait_for<Result<Etcd::TransactionReply>>(
-      [&](auto complete) { client_->commit(std::move(transaction), kCommitTimeout, complete); }));
+  return get_revision(wait_for_value<Result<Etcd::TransactionReply>>(*loop_, [&](auto complete) {
+    client_->commit(std::move(transaction), kCommitTimeout, complete);
+  }));
 }
 
 Status BlockingEtcd::commit_in_batches(const std::vector<Etcd::Condition>& conditions,
@@ -94,7 +88,7 @@ void BlockingEtcd::commit_with_retries(Etcd::Transaction transaction, int attemp
 }
 
 Result<nlohmann::json> BlockingEtcd::call(const std::string& path, const nlohmann::json& body) {
-  const auto reply = wait_for<Result<std::string>>([&](auto complete) {
+  const auto reply = wait_for_value<Result<std::string>>(*loop_, [&](auto complete) {
     client_->call(path, body.dump(), EtcdClient::Retry::kNever, kRequestTimeout, complete);
   });
   BULKHEAD_RETURN_IF_ERROR(reply.status());

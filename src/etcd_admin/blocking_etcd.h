@@ -27,10 +27,6 @@ class BlockingEtcd {
   Result<nlohmann::json> call(const std::string& path, const nlohmann::json& body);
 
  private:
-  // Runs the loop until `start` has passed a Value to its argument.
-  template <typename Value, typename Function>
-  Value wait_for(Function start);
-
   void commit_with_retries(Etcd::Transaction transaction, int attempt_count,
                            absl::AnyInvocable<void(Status)> completion);
 

@@ -10,24 +10,13 @@
 #include "common/file_descriptor.h"
 #include "io/event_loop.h"
 #include "io/file_disk.h"
+#include "io/wait_for_value.h"
 #include "protocol/node_state.pb.h"
 #include "server/disk_label.h"
 #include "storage/store.h"
 
 namespace bulkhead {
 namespace {
-
-// Calls `start` with a completion, and runs `loop` until the completion has its value.
-template <typename Value, typename Function>
-Value wait_for_value(EventLoop& loop, Function start) {
-  Value result;
-  start([&](Value value) {
-    result = std::move(value);
-    loop.stop();
-  });
-  loop.run();
-  return result;
-}
 
 Status write_fully(const FileDescriptor& file, std::uint64_t offset, Buffer data) {
   while (!data.empty()) {

@@ -11,6 +11,7 @@
 #include <syncstream>
 #include <thread>
 
+#include "io/wait_for_value.h"
 #include "security/crypto.h"
 #include "server/disk_label.h"
 #include "storage/format.h"
@@ -24,16 +25,13 @@ std::string compute_digest(EventLoop& loop, Store& store, VolumeId volume_id) {
   for (const ChunkVersion& chunk :
        store.list_chunks(volume_id, 0, std::numeric_limits<std::size_t>::max())) {
     const std::uint64_t offset = chunk.index * kChunkSize;
-    store.read(
-        volume_id, {offset, std::min(kChunkSize, size - offset)}, [&](const ReadResult& content) {
-          const std::string_view bytes = content.data.as_string_view();
-          if (!storage::is_all_zeros(bytes) || !content.bad_blocks.empty()) {
-            summary +=
-                fmt::format(" {} {} {}", offset, content.bad_blocks.size(), compute_sha256(bytes));
-          }
-          loop.stop();
-        });
-    loop.run();
+    const auto content = wait_for_value<ReadResult>(loop, [&](auto on_done) {
+      store.read(volume_id, {offset, std::min(kChunkSize, size - offset)}, on_done);
+    });
+    const std::string_view bytes = content.data.as_string_view();
+    if (!storage::is_all_zeros(bytes) || !content.bad_blocks.empty()) {
+      summary += fmt::format(" {} {} {}", offset, content.bad_blocks.size(), compute_sha256(bytes));
+    }
   }
   return absl::BytesToHexString(compute_sha256(summary));
 }
@@ -44,12 +42,10 @@ Status print_digests(const std::string& path) {
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
   for (const ByteRange& region : regions) {
     const std::unique_ptr<Disk> disk = create_file_disk(*loop, file, region);
-    Result<std::unique_ptr<Store>> store;
-    Store::open(*loop, *disk, {.is_read_only = true}, [&store, &loop = *loop](auto opened) {
-      store = std::move(opened);
-      loop.stop();
-    });
-    loop->run();
+    const auto store =
+        wait_for_value<Result<std::unique_ptr<Store>>>(*loop, [&, &loop = *loop](auto on_done) {
+          Store::open(loop, *disk, {.is_read_only = true}, on_done);
+        });
     BULKHEAD_RETURN_IF_ERROR(store.status());
     std::osyncstream output(std::cout);
     for (const VolumeId volume_id : (*store)->list_replicas()) {
