@@ -19,16 +19,20 @@ DiskDamager::DiskDamager(World& world, Zone& zone)
         frame.sender.name == victim_.get_name() || frame.receiver.name == victim_.get_name();
     if (involves_victim && is_recovery_frame(frame) && frame.frame.parse_into(message) &&
         message.has_finish_copy()) {
-      Epoch& epoch = sealed_epochs_[message.volume_id()];
-      epoch = std::max(epoch, message.finish_copy().config().epoch());
+      const pb::VolumeConfig& config = message.finish_copy().config();
+      for (const pb::Member* member : {&config.primary(), &config.mirror()}) {
+        Epoch& epoch = sealed_epochs_[{message.volume_id(), member->server_name()}];
+        epoch = std::max(epoch, config.epoch());
+      }
     }
   });
 }
 
 bool DiskDamager::are_cutovers_witnessed() const {
-  for (const auto& [id, epoch] : sealed_epochs_) {
+  for (const auto& [member, epoch] : sealed_epochs_) {
+    const auto& [id, server_name] = member;
     for (const auto& server : zone_.get_servers()) {
-      if (server.get() == &victim_) continue;
+      if (server.get() == &victim_ || server->get_name() != server_name) continue;
       if (server->get_node() == nullptr) return false;
       const Replica* replica = server->get_node()->get_replicas().find_replica(id);
       const bool is_outdated = replica != nullptr

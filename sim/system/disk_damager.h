@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "sim/system/zone.h"
@@ -33,7 +35,8 @@ class DiskDamager {
   // The latest or a random snapshot that etcd knows to be out of date, or null.
   const Snapshot* draw_witnessed_snapshot();
 
-  // Whether every other server has stored the outcome of each cutover that the victim took part in.
+  // Whether the former members have stored the outcome of each cutover that the victim took part
+  // in.
   [[nodiscard]] bool are_cutovers_witnessed() const;
 
   Random random_;
@@ -42,7 +45,8 @@ class DiskDamager {
   // Damage to the end of the log looks like a torn write, so it is a rollback.
   std::uint64_t log_end_offset_;
   std::vector<Snapshot> snapshots_;
-  std::map<VolumeId, Epoch> sealed_epochs_;
+  // By volume and by the server name of each member of the sealed config.
+  std::map<std::pair<VolumeId, std::string>, Epoch> sealed_epochs_;
 };
 
 }  // namespace bulkhead::sim

@@ -24,6 +24,20 @@ ReadResult read_chunk(World& world, Store* store, VolumeId id, ByteRange range) 
   return result;
 }
 
+std::optional<Violation> check_readable_blocks(const VolumeModel& model, ByteRange range,
+                                               const ReadResult& content) {
+  const auto data = content.data.as_span();
+  if (content.bad_blocks.empty()) return model.check_content(range, data);
+  for (std::uint64_t offset = range.offset; offset < range.get_end(); offset += kBlockSize) {
+    if (std::ranges::count(content.bad_blocks, offset) > 0) continue;
+    if (auto violation = model.check_content({offset, kBlockSize},
+                                             data.subspan(offset - range.offset, kBlockSize))) {
+      return violation;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 DurabilityChecker::DurabilityChecker(World& world, Verdict& verdict, Zone& zone)
@@ -108,9 +122,8 @@ void DurabilityChecker::audit_replica(World& world, const ServerHost& server, St
   for (std::uint64_t offset = 0; offset < record.size_bytes(); offset += kChunkSize) {
     const ByteRange range{offset, std::min(kChunkSize, record.size_bytes() - offset)};
     const ReadResult content = read_chunk(world, store, record.volume_id(), range);
-    if (!content.bad_blocks.empty() && may_have_markers) continue;
-    std::optional<Violation> violation = model.check_content(range, content.data.as_span());
-    if (!content.bad_blocks.empty()) {
+    std::optional<Violation> violation = check_readable_blocks(model, range, content);
+    if (!content.bad_blocks.empty() && !may_have_markers) {
       violation = {"bad_block", fmt::format("volume {} offset {}", record.volume_id(),
                                             content.bad_blocks.front())};
     }

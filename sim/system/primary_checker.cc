@@ -48,13 +48,11 @@ void PrimaryChecker::handle_reply(const SentFrame& frame) {
       {frame.sender.name, reply.volume_id(), reply.session_id(), reply.request_id()});
   if (!read || !reply.has_io()) return;
   // The role may have returned to this server since.
-  const auto primaries = list_primaries(reply.volume_id());
-  for (const auto& [epoch, server] : primaries) {
-    if (epoch < read.mapped() && server->get_name() == frame.sender.name) {
-      verdict_.report("superseded_read", "volume {}: {} has answered in epoch {} after epoch {}",
-                      reply.volume_id(), frame.sender.name, epoch, read.mapped());
-    }
+  for (const auto& [epoch, server] : list_primaries(reply.volume_id())) {
+    if (epoch >= read.mapped() && server->get_name() == frame.sender.name) return;
   }
+  verdict_.report("superseded_read", "volume {}: {} has answered after epoch {} replaced it",
+                  reply.volume_id(), frame.sender.name, read.mapped());
 }
 
 void PrimaryChecker::check_leases(VolumeId id) {

@@ -62,7 +62,8 @@ bool VolumeModel::is_write_stored(const Write& write, std::uint64_t offset,
                                   absl::FunctionRef<bool(std::uint64_t)> is_stored) const {
   return std::any_of(
       writes_.begin() + write.order.write_number, writes_.end(), [&](const Write& later) {
-        return covers(later, offset) && (later.is_zeros || is_stored(get_word(later, offset)));
+        return later.order.attachment_number == write.order.attachment_number &&
+               covers(later, offset) && (later.is_zeros || is_stored(get_word(later, offset)));
       });
 }
 

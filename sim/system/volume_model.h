@@ -46,8 +46,8 @@ class VolumeModel {
   [[nodiscard]] Buffer make_data(const Write& write) const;
   [[nodiscard]] std::uint64_t get_word(const Write& write, std::uint64_t offset) const;
 
-  // Whether `is_stored` accepts the word of `write` at `offset`, or of a later write that replaces
-  // it. The client library merges queued writes to one block.
+  // Whether `is_stored` accepts the word of `write` at `offset`, or of a later write of its
+  // attachment that replaces it. The client library merges queued writes to one block.
   [[nodiscard]] bool is_write_stored(const Write& write, std::uint64_t offset,
                                      absl::FunctionRef<bool(std::uint64_t)> is_stored) const;
 
