@@ -8,7 +8,7 @@ UNITY_BUILD ?= OFF
 CONFIGURE := cmake --log-level=WARNING -DCMAKE_UNITY_BUILD=$(UNITY_BUILD) --preset
 # Debian's interpreter is the one that sees Debian's python3-* packages.
 PYTHON := /usr/bin/python3
-PYTEST := $(PYTHON) -m pytest -n auto -q
+PYTEST := $(PYTHON) -m pytest -q --durations 10
 
 list_files = $(shell find $(wildcard src sim tools tests bench scenarios examples) -name '$(1)')
 CXX_SOURCES = $(call list_files,*.cc)
@@ -38,7 +38,8 @@ scenario: build-all
 
 test: build-all
 	ctest --test-dir build -j $(JOBS) --output-on-failure
-	$(PYTEST)
+	$(PYTEST) -n auto -m 'not exclusive'
+	$(PYTEST) -m exclusive
 
 bench: build-all
 	PYTHONPATH=tests $(PYTHON) -m bench $(BENCH_OPTIONS)
@@ -49,7 +50,7 @@ build-sanitize: install-test-packages
 
 test-sanitize: build-sanitize
 	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --label-exclude 'model|simulator'
-	BULKHEAD_BUILD_DIRECTORY=build-sanitize $(PYTEST) -m sanitize
+	BULKHEAD_BUILD_DIRECTORY=build-sanitize $(PYTEST) -n auto -m sanitize
 
 lint: lint-format lint-python lint-type-names lint-tidy
 

@@ -15,7 +15,7 @@ QUOTED_LOG_LINE_COUNT = 15
 
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers() -> int:
-    return max(2, min(MAX_WORKER_COUNT, len(os.sched_getaffinity(0)) // CORES_PER_WORKER))
+    return max(1, min(MAX_WORKER_COUNT, len(os.sched_getaffinity(0)) // CORES_PER_WORKER))
 
 
 def destroy_clusters(clusters: list[Cluster]) -> None:

@@ -10,7 +10,10 @@ import pytest
 from harness import REPOSITORY_ROOT
 from scenarios.faults import SCENARIOS
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+pytestmark = [
+    pytest.mark.exclusive,  # Every scenario checks P5.
+    pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root"),
+]
 
 
 def run_scenario(name, output_directory, *options):
