@@ -1,0 +1,1 @@
+"""A black-box checker, written from the documentation alone. See README.md."""

@@ -1,0 +1,70 @@
+"""Injects random faults into a local cluster under load, and checks what its clients saw."""
+
+import argparse
+import json
+import logging
+import pickle
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from independent.checks import (
+    API_LATENCY_LIMIT_SECONDS, check_record, get_api_p99_seconds, get_undisrupted_calls)
+from independent.faults import EPISODES
+from independent.record import Record
+from independent.runner import RunOptions, draw_episodes, run_episodes
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m independent", description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=300)
+    parser.add_argument("--bulkhead", type=Path, default=Path("build/bin/bulkhead"))
+    parser.add_argument("--parent-directory", type=Path,
+                        help="where the cluster is created; it is kept only after a violation")
+    parser.add_argument("--zones", type=int, choices=(1, 2), default=2,
+                        help="1 omits the healthy zone and its latency check")
+    parser.add_argument("--servers", type=int, choices=range(3, 17), default=4, metavar="3..16")
+    parser.add_argument("--shards", type=int, default=1)
+    parser.add_argument("--rate", type=float, default=300, help="requests per second and volume")
+    parser.add_argument("--api-limit-seconds", type=float, default=API_LATENCY_LIMIT_SECONDS)
+    parser.add_argument("--episodes", nargs="+", choices=EPISODES, default=list(EPISODES))
+    return parser.parse_args()
+
+
+def summarize_record(record: Record) -> dict[str, object]:
+    return {
+        "operation_counts": Counter(
+            operation.error or operation.kind.value
+            for history in record.volumes.values() for operation in history.operations),
+        "fault_counts": Counter(record.fault_names),
+        "longest_recovery_seconds": round(max(record.recovery_seconds, default=0), 2),
+        "healthy_zone_call_count": len(get_undisrupted_calls(record)),
+        "healthy_zone_p99_seconds": round(get_api_p99_seconds(record), 4),
+    }
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    directory = Path(
+        tempfile.mkdtemp(prefix=f"check-{arguments.seed}-", dir=arguments.parent_directory))
+    options = RunOptions(arguments.bulkhead.resolve(), directory, arguments.seed, arguments.zones,
+                         arguments.servers, arguments.shards, arguments.rate)
+    record = run_episodes(
+        options, draw_episodes(arguments.seed, arguments.episodes, arguments.seconds))
+    violations = check_record(record, arguments.api_limit_seconds)
+    summary = {"seed": arguments.seed, **summarize_record(record), "violations": violations}
+    print(json.dumps(summary))
+    if not violations:
+        shutil.rmtree(directory)
+        return 0
+    (directory / "record.pickle").write_bytes(pickle.dumps(record))
+    print(f"The logs and record.pickle are in {directory}", file=sys.stderr)
+    return 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,152 @@
+"""One function per promise. Each yields a description of every violation in a record."""
+
+import bisect
+import itertools
+import math
+from collections.abc import Iterator
+
+from independent.linearizability import find_register_violations, find_torn_blocks
+from independent.record import (
+    DISCONNECTED, ApiCall, Interval, Kind, Membership, Operation, Record, VolumeHistory)
+
+API_LATENCY_LIMIT_SECONDS = 0.2
+RECOVERY_TIMEOUT_SECONDS = 90.0
+# `copied_bytes_total` trails the traffic by the servers' reporting interval.
+COUNTER_DELAY_SECONDS = 1.0
+REPORTED_VIOLATION_LIMIT = 5
+
+
+def check_linearizability(record: Record) -> Iterator[str]:
+    for volume_id, history in record.volumes.items():
+        for violation in find_register_violations(history):
+            yield f"{volume_id} {violation}"
+
+
+def check_block_atomicity(record: Record) -> Iterator[str]:
+    for volume_id, history in record.volumes.items():
+        for violation in find_torn_blocks(history):
+            yield f"{volume_id}: {violation}"
+
+
+def is_member_throughout(downtime: Interval, update: Operation,
+                         memberships: list[Membership]) -> bool:
+    """Whether the samples prove that the stopped server was a member during `update`."""
+    after_index = bisect.bisect_right(memberships, update.end, key=lambda sample: sample.start)
+    if after_index == len(memberships):
+        return False
+    after = memberships[after_index]
+    if downtime.process not in after.members:
+        return False
+    if after.end < downtime.end:
+        return True  # A server that does not run cannot receive the update in a copy.
+    before_count = bisect.bisect_left(memberships, update.start, key=lambda sample: sample.end)
+    if before_count == 0:
+        return False
+    before = memberships[before_count - 1]
+    return downtime.process in before.members and after.epoch - before.epoch <= 1
+
+
+def check_two_live_copies(record: Record) -> Iterator[str]:
+    for volume_id, history in record.volumes.items():
+        updates = sorted((update for update in history.operations if update.is_acknowledged_update),
+                         key=lambda update: update.start)
+        starts = [update.start for update in updates]
+        for downtime in record.downtimes:
+            first_index = bisect.bisect(starts, downtime.start)
+            for update in updates[first_index:bisect.bisect(starts, downtime.end)]:
+                if update.end < downtime.end and is_member_throughout(
+                        downtime, update, history.memberships):
+                    yield (f"{volume_id}: the {update.kind.value} at {update.start:.4f} was "
+                           f"acknowledged during {downtime}")
+
+
+def check_fencing(record: Record) -> Iterator[str]:
+    for volume_id, history in record.volumes.items():
+        successes = [operation for operation in history.operations
+                     if operation.error is None and operation.kind != Kind.FLUSH]
+        for fence in history.fences:
+            deadline = fence.end if fence.is_controller_reachable else min(
+                (operation.end for operation in successes
+                 if operation.attachment > fence.attachment), default=math.inf)
+            for operation in successes:
+                if operation.attachment == fence.attachment and operation.start > deadline:
+                    yield (f"{volume_id}: the {operation.kind.value} at {operation.start:.4f} "
+                           f"succeeded after {fence}")
+
+
+def overlaps_disruption(record: Record, role: str, start: float, end: float) -> bool:
+    return any(disruption.process.startswith(role)
+               and disruption.start < end and start < disruption.end
+               for disruption in record.disruptions)
+
+
+def is_error_documented(record: Record, history: VolumeHistory, operation: Operation) -> bool:
+    if any(fence.attachment == operation.attachment and fence.start < operation.end
+           for fence in history.fences):
+        return operation.error in ("EPERM", DISCONNECTED)
+    # A client notices a closed connection only when it is next scheduled.
+    return operation.error == DISCONNECTED and overlaps_disruption(
+        record, "agent", operation.start - 1.0, operation.end)
+
+
+def check_io_errors(record: Record) -> Iterator[str]:
+    for volume_id, history in record.volumes.items():
+        for operation in history.operations:
+            if operation.error and not is_error_documented(record, history, operation):
+                yield (f"{volume_id}: the {operation.kind.value} of cell {operation.first_cell} at "
+                       f"{operation.start:.4f} ended with {operation.error} at {operation.end:.4f}")
+
+
+def check_copy_rate(record: Record) -> Iterator[str]:
+    for period in record.budget_periods:
+        for first, last in itertools.combinations(period.samples, 2):
+            seconds = last.end - first.start
+            copied_bytes = last.copied_bytes - first.copied_bytes
+            if copied_bytes > period.bytes_per_second * (seconds + COUNTER_DELAY_SECONDS):
+                yield (f"{copied_bytes} bytes were copied in the {seconds:.2f} s from "
+                       f"{first.start:.4f}, at a limit of {period.bytes_per_second} bytes/s")
+                break
+
+
+def get_undisrupted_calls(record: Record) -> list[ApiCall]:
+    return [call for call in record.healthy_zone_calls
+            if not overlaps_disruption(record, "api", call.start, call.end)]
+
+
+def get_api_p99_seconds(record: Record) -> float:
+    latencies = sorted(call.end - call.start if call.is_successful else math.inf
+                       for call in get_undisrupted_calls(record))
+    return latencies[math.ceil(len(latencies) * 0.99) - 1] if latencies else 0.0
+
+
+def check_api_latency(record: Record, limit_seconds: float) -> Iterator[str]:
+    p99_seconds = get_api_p99_seconds(record)
+    if p99_seconds > limit_seconds:
+        yield f"the healthy zone's p99 is {p99_seconds:.3f} s, above {limit_seconds} s"
+
+
+def check_recovery(record: Record) -> Iterator[str]:
+    if record.abort_reason:
+        yield f"the run was aborted: {record.abort_reason}"
+    if record.leaked_bytes:
+        yield f"provisioned space differs from two replicas by {record.leaked_bytes} bytes"
+    for name in record.unexpected_exits:
+        yield f"{name} exited without a fault"
+
+
+def check_record(record: Record,
+                 api_limit_seconds: float = API_LATENCY_LIMIT_SECONDS) -> dict[str, list[str]]:
+    """Returns the first violations of each check that fails."""
+    checks = {
+        "linearizability": check_linearizability(record),
+        "block_atomicity": check_block_atomicity(record),
+        "two_live_copies": check_two_live_copies(record),
+        "fencing": check_fencing(record),
+        "io_errors": check_io_errors(record),
+        "copy_rate": check_copy_rate(record),
+        "api_latency": check_api_latency(record, api_limit_seconds),
+        "recovery": check_recovery(record),
+    }
+    results = {name: list(itertools.islice(violations, REPORTED_VIOLATION_LIMIT))
+               for name, violations in checks.items()}
+    return {name: violations for name, violations in results.items() if violations}

@@ -1,0 +1,219 @@
+"""An NBD client process that sends random overlapping requests and records the replies."""
+
+import errno
+import itertools
+import multiprocessing
+import pickle
+import random
+import select
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import nbd
+
+from independent.layout import Layout
+from independent.record import DISCONNECTED, UPDATE_KINDS, ZERO_VALUE, Kind, Operation
+
+CONTEXT = multiprocessing.get_context("spawn")
+CONNECTION_COUNT = 2
+QUEUE_DEPTH = 6
+# A full queue still takes a request at this interval, so that some are sent during every fault.
+OVERFLOW_INTERVAL_SECONDS = 0.2
+DRAIN_TIMEOUT_SECONDS = 120
+HOT_BLOCK_COUNT = 12
+SCAN_BLOCK_COUNT = 64
+WRITE_COUNTER_BITS = 22
+KIND_WEIGHTS = {Kind.READ: 45, Kind.WRITE: 47, Kind.ZERO: 3, Kind.TRIM: 3, Kind.FLUSH: 2}
+
+
+@dataclass
+class ClientOptions:
+    index: int
+    seed: int
+    uri: str
+    attachment: int
+    layout: Layout
+    size_bytes: int
+    requests_per_second: float
+    should_fill: bool
+    output_path: Path
+
+
+class Client:
+    """Controls one client process."""
+
+    def __init__(self, options: ClientOptions) -> None:
+        self.options = options
+        self._should_stop = CONTEXT.RawValue("b", 0)
+        self._acknowledged_start = CONTEXT.RawValue("d", 0.0)
+        self._scan_count = CONTEXT.RawValue("i", 0)
+        self._process = CONTEXT.Process(
+            target=run_workload, daemon=True,
+            args=(options, self._should_stop, self._acknowledged_start, self._scan_count))
+        self._process.start()
+
+    def has_written_since(self, start: float) -> bool:
+        return bool(self._acknowledged_start.value > start)
+
+    def request_scan(self) -> None:
+        """Makes the client read the whole volume, among its other requests."""
+        self._scan_count.value += 1
+
+    def stop(self) -> list[Operation]:
+        self._should_stop.value = 1
+        self._process.join(DRAIN_TIMEOUT_SECONDS + 10)
+        self._process.kill()
+        if self._process.exitcode != 0:
+            raise RuntimeError(f"client {self.options.index} exited with {self._process.exitcode}")
+        operations: list[Operation] = pickle.loads(self.options.output_path.read_bytes())
+        return operations
+
+
+class Workload:
+    def __init__(self, options: ClientOptions, acknowledged_start: Any) -> None:
+        self.options = options
+        self.layout = options.layout
+        self.acknowledged_start = acknowledged_start
+        self.random = random.Random(options.seed)
+        self.cell_count = self.layout.get_cell_count(options.size_bytes)
+        self.write_ids = itertools.count((options.index << WRITE_COUNTER_BITS) + 1)
+        self.operations: list[Operation] = []
+        self.connections: list[Any] = []
+        self.pending: dict[int, Operation] = {}
+        self.last_send_times = {False: 0.0, True: 0.0}
+        self.scan_requests: list[tuple[Kind, int, int]] = []
+
+    def queue_scan(self, kind: Kind) -> None:
+        step = SCAN_BLOCK_COUNT * self.layout.cells_per_block
+        self.scan_requests += [(kind, cell, min(step, self.cell_count - cell))
+                               for cell in range(0, self.cell_count, step)]
+
+    def choose_request(self) -> tuple[Kind, int, int]:
+        kind = self.random.choices(list(KIND_WEIGHTS), list(KIND_WEIGHTS.values()))[0]
+        cells_per_block = self.layout.cells_per_block
+        is_hot = self.random.random() < 0.5
+        first_cell = self.random.randrange(
+            HOT_BLOCK_COUNT * cells_per_block if is_hot else self.cell_count)
+        block_limit = self.random.choices((1, 4, 20, 160), (60, 36, 3.5, 0.5))[0]
+        cell_count = self.random.randint(1, block_limit * cells_per_block)
+        if self.random.random() < 0.3:
+            first_cell -= first_cell % cells_per_block
+            cell_count += -cell_count % cells_per_block
+        if kind == Kind.FLUSH:
+            cell_count = 0
+        return kind, first_cell, min(cell_count, self.cell_count - first_cell)
+
+    def has_capacity(self, kind: Kind) -> bool:
+        """Reads and updates have separate queues, so that reads go on while updates wait."""
+        is_update = kind in UPDATE_KINDS
+        depth = sum((operation.kind in UPDATE_KINDS) == is_update
+                    for operation in self.pending.values())
+        return (depth < QUEUE_DEPTH or
+                time.monotonic() > self.last_send_times[is_update] + OVERFLOW_INTERVAL_SECONDS)
+
+    def send_next_request(self) -> None:
+        if self.scan_requests and self.has_capacity(self.scan_requests[0][0]):
+            self.send_request(*self.scan_requests.pop(0))
+            return
+        request = self.choose_request()
+        if self.has_capacity(request[0]):
+            self.send_request(*request)
+
+    def send_request(self, kind: Kind, first_cell: int, cell_count: int) -> None:
+        offset = self.layout.get_offset(first_cell)
+        length = self.layout.get_offset(first_cell + cell_count) - offset
+        values = [next(self.write_ids) if kind == Kind.WRITE else ZERO_VALUE] * cell_count
+        data = bytearray(
+            self.layout.encode_cells(first_cell, values) if kind == Kind.WRITE else bytes(length))
+        operation = Operation(kind, self.options.attachment, first_cell, values, time.monotonic())
+        self.operations.append(operation)
+        self.pending[id(operation)] = operation
+        self.last_send_times[kind in UPDATE_KINDS] = operation.start
+
+        def handle_reply(error: Any) -> int:
+            self.complete_operation(operation, error.value, data)
+            return 1
+
+        connection = self.random.choice(self.connections)
+        flags = self.random.choice((0, 0, nbd.CMD_FLAG_FUA))
+        if kind == Kind.READ:
+            connection.aio_pread(data, offset, handle_reply)
+        elif kind == Kind.WRITE:
+            connection.aio_pwrite(data, offset, handle_reply, flags)
+        elif kind == Kind.ZERO:
+            connection.aio_zero(length, offset, handle_reply, flags)
+        elif kind == Kind.TRIM:
+            connection.aio_trim(length, offset, handle_reply, flags)
+        else:
+            connection.aio_flush(handle_reply)
+
+    def complete_operation(self, operation: Operation, error_number: int, data: bytearray) -> None:
+        if self.pending.pop(id(operation), None) is None:
+            return
+        operation.end = time.monotonic()
+        if error_number == errno.ENOTCONN:
+            operation.error = DISCONNECTED
+        elif error_number:
+            operation.error = errno.errorcode[error_number]
+        elif operation.kind == Kind.READ:
+            operation.values = self.layout.decode_cells(
+                operation.first_cell, len(operation.values), bytes(data))
+        elif operation.kind == Kind.WRITE:
+            self.acknowledged_start.value = max(self.acknowledged_start.value, operation.start)
+
+    def open_connections(self) -> None:
+        while len(self.connections) < CONNECTION_COUNT:
+            connection = nbd.NBD()
+            connection.connect_uri(self.options.uri)
+            if connection.get_size() < self.options.size_bytes:
+                raise RuntimeError(
+                    f"export size {connection.get_size()} is below {self.options.size_bytes}")
+            self.connections.append(connection)
+
+    def abandon_connections(self) -> None:
+        for operation in list(self.pending.values()):
+            self.complete_operation(operation, errno.ENOTCONN, bytearray())
+        self.connections.clear()
+
+    def poll_connections(self, timeout_seconds: float) -> None:
+        by_descriptor = {connection.aio_get_fd(): connection for connection in self.connections}
+        writers = [descriptor for descriptor, connection in by_descriptor.items()
+                   if connection.aio_get_direction() & nbd.AIO_DIRECTION_WRITE]
+        readable, writable, _ = select.select(list(by_descriptor), writers, [], timeout_seconds)
+        for descriptor in {*readable, *writable}:
+            by_descriptor[descriptor].poll(0)
+
+
+def run_workload(options: ClientOptions, should_stop: Any, acknowledged_start: Any,
+                 scan_count: Any) -> None:
+    workload = Workload(options, acknowledged_start)
+    workload.queue_scan(Kind.READ)
+    if options.should_fill:
+        workload.queue_scan(Kind.WRITE)
+    started_scan_count = 0
+    next_burst_time = 0.0
+    while not should_stop.value:
+        if started_scan_count < scan_count.value and not workload.scan_requests:
+            started_scan_count = scan_count.value
+            workload.queue_scan(Kind.READ)
+        try:
+            workload.open_connections()
+            if time.monotonic() >= next_burst_time:
+                burst_size = workload.random.randint(1, 2 * QUEUE_DEPTH)
+                next_burst_time = time.monotonic() + burst_size / options.requests_per_second
+                for _ in range(burst_size):
+                    workload.send_next_request()
+            workload.poll_connections(max(0.0, next_burst_time - time.monotonic()))
+        except nbd.Error:
+            workload.abandon_connections()
+            time.sleep(0.05)
+    deadline = time.monotonic() + DRAIN_TIMEOUT_SECONDS
+    try:
+        while workload.pending and time.monotonic() < deadline:
+            workload.poll_connections(0.1)
+    except nbd.Error:
+        pass  # The pending operations are recorded as disconnected, and judged by the checks.
+    workload.abandon_connections()
+    options.output_path.write_bytes(pickle.dumps(workload.operations))

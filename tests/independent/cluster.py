@@ -1,0 +1,103 @@
+"""Drives a local cluster through the command line, the HTTPS API and signals."""
+
+import http.client
+import json
+import os
+import signal
+import ssl
+import subprocess
+import time
+import tomllib
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+COMMAND_TIMEOUT_SECONDS = 180
+AGENTS = ("agent-1", "agent-2")
+
+
+class CommandError(Exception):
+    pass
+
+
+def wait_until(condition: Callable[[], bool], timeout_seconds: float, description: str) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timeout of {timeout_seconds} s while waiting for {description}")
+        time.sleep(0.05)
+
+
+def get_thread_states(pid: int) -> set[str]:
+    states = set()
+    try:
+        for thread_id in os.listdir(f"/proc/{pid}/task"):
+            states.add(Path(f"/proc/{pid}/task/{thread_id}/stat").read_text().split(") ")[-1][0])
+    except (FileNotFoundError, ProcessLookupError):
+        return {"R"} if Path(f"/proc/{pid}").exists() else set()
+    return states
+
+
+def halt_process(pid: int, signal_number: signal.Signals) -> None:
+    """Sends SIGKILL or SIGSTOP, and returns when no thread of the process runs."""
+    os.kill(pid, signal_number)
+    halted_states = {"T"} if signal_number == signal.SIGSTOP else {"Z", "X"}
+    wait_until(lambda: get_thread_states(pid) <= halted_states, 60,
+               f"{signal_number.name} to halt process {pid}")
+
+
+class Cluster:
+    def __init__(self, program: Path, directory: Path) -> None:
+        self.program = program
+        self.directory = directory
+
+    def run_program(self, *arguments: str) -> Any:
+        result = subprocess.run([self.program, *arguments, "--json"], capture_output=True,
+                                text=True, timeout=COMMAND_TIMEOUT_SECONDS, check=False)
+        if result.returncode != 0:
+            raise CommandError(f"bulkhead {' '.join(arguments)}: {result.stderr.strip()}")
+        return json.loads(result.stdout)
+
+    def run_dev(self, command: str, *arguments: str) -> Any:
+        return self.run_program("dev", command, "--dir", str(self.directory), *arguments)
+
+    def run_client(self, *arguments: str, agent: str = AGENTS[0]) -> Any:
+        """Runs a client command, whose own retries must outlast any injected fault."""
+        return self.run_program(*arguments, "--config", str(self.directory / f"{agent}.toml"),
+                                "--retries", "60", "--timeout", "90s")
+
+    def create(self, zone_count: int, server_count: int, shard_count: int) -> None:
+        self.run_dev("up", "--zones", str(zone_count), "--agents", str(len(AGENTS)),
+                     "--servers-per-zone", ",".join([str(server_count)] + ["2"] * (zone_count - 1)),
+                     "--shards", str(shard_count), "--server-capacity", "1GiB",
+                     "--server-bandwidth", "1Gbit")
+        config = tomllib.loads((self.directory / "client.toml").read_text())
+        for agent in AGENTS:
+            config["agent_socket"] = self.get_processes()[agent]["control_socket"]
+            (self.directory / f"{agent}.toml").write_text(
+                "".join(f"{key} = {json.dumps(value)}\n" for key, value in config.items()))
+
+    def get_processes(self) -> dict[str, Any]:
+        return {process["name"]: process for process in self.run_dev("status")["processes"]}
+
+
+class ApiConnection:
+    """A persistent connection, without the CLI's start-up time and retries."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        config = tomllib.loads((cluster.directory / "client.toml").read_text())
+        self.headers = {"Authorization": f"Bearer {config['token']}"}
+        self.connection = http.client.HTTPSConnection(
+            config["api"][0], timeout=15, context=ssl.create_default_context(cafile=config["ca"]))
+
+    def call(self, method: str, path: str, body: object = None) -> Any:
+        """Returns the reply's JSON document, or None if the call failed."""
+        try:
+            self.connection.request(
+                method, path, None if body is None else json.dumps(body), self.headers)
+            response = self.connection.getresponse()
+            content = response.read()
+        except (OSError, http.client.HTTPException):
+            self.connection.close()
+            return None
+        return json.loads(content or "{}") if response.status < 300 else None

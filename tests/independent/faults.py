@@ -1,0 +1,332 @@
+"""Episodes of faults within the documented fault model. Each leaves all processes running."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from independent.cluster import AGENTS, ApiConnection, CommandError, halt_process
+from independent.layout import BLOCK_SIZE
+from independent.record import BudgetPeriod, CounterSample, Fence, Interval
+from independent.testbed import MIB, ZONE, Testbed, Volume, log_event
+
+DEFAULT_BUDGET = "20%"
+# Around the heartbeat timeout of 0.6 s, the lease of 1 s and the leader timeout of 1.6 s.
+HOLD_SECONDS = (0.0, 0.2, 0.6, 0.9, 1.1, 1.7, 2.5, 4.0)
+METHODS = ("kill", "kill", "pause", "pause", "pause_and_kill", "stop")
+GRANT_SECONDS = 1.5
+
+Fault = Callable[[random.Random], None]
+
+
+def get_names(testbed: Testbed, role: str) -> list[str]:
+    return [name for name, process in testbed.cluster.get_processes().items()
+            if process["role"] == role and process["zone"] in (ZONE, None)]
+
+
+def get_data_directory(testbed: Testbed, name: str) -> Path:
+    return Path(testbed.cluster.get_processes()[name]["data_directory"])
+
+
+def choose_member(testbed: Testbed, generator: random.Random, volume: Volume) -> str:
+    role = generator.choice(("primary", "mirror"))
+    return str(testbed.cluster.run_client("volume", "show", volume.id)[role])
+
+
+@contextlib.contextmanager
+def interrupt_process(testbed: Testbed, name: str, method: str) -> Iterator[None]:
+    """Keeps the process from running for the duration of the context."""
+    pid = testbed.cluster.get_processes()[name]["pid"]
+    if pid is None:
+        raise RuntimeError(f"{name} exited without a fault")
+    testbed.record.fault_names.append(method)
+    log_event(f"{method} {name}")
+    signal_time = time.monotonic()
+    if method == "stop":
+        testbed.cluster.run_dev("stop", name)
+    else:
+        halt_process(pid, signal.SIGKILL if method == "kill" else signal.SIGSTOP)
+    halt_time = time.monotonic()
+    try:
+        yield
+    finally:
+        testbed.record.downtimes.append(Interval(name, halt_time, time.monotonic()))
+        log_event(f"resume {name}")
+        if method == "pause":
+            os.kill(pid, signal.SIGCONT)
+        else:
+            if method == "pause_and_kill":
+                halt_process(pid, signal.SIGKILL)
+            testbed.cluster.run_dev("start", name)
+        testbed.record.disruptions.append(Interval(name, signal_time, time.monotonic()))
+
+
+def flap_process(testbed: Testbed, name: str, generator: random.Random) -> None:
+    for _ in range(generator.choice((1, 1, 2, 3))):
+        with interrupt_process(testbed, name, generator.choice(METHODS)):
+            time.sleep(generator.choice(HOLD_SECONDS))
+        time.sleep(generator.uniform(0, 0.8))
+
+
+def copy_directory(source: Path, target: Path) -> None:
+    shutil.rmtree(target, ignore_errors=True)
+    subprocess.run(["cp", "--archive", "--sparse=always", source, target], check=True)
+
+
+def erase_directory(testbed: Testbed, name: str) -> None:
+    testbed.record.fault_names.append("erase")
+    log_event(f"erase {name}")
+    directory = get_data_directory(testbed, name)
+    shutil.rmtree(directory)
+    directory.mkdir(mode=0o700)
+    testbed.disk_images.pop(name, None)
+
+
+def erase_data(testbed: Testbed, name: str, generator: random.Random) -> None:
+    with interrupt_process(testbed, name, "kill"):
+        erase_directory(testbed, name)
+        time.sleep(generator.choice(HOLD_SECONDS))
+
+
+def save_disk_image(testbed: Testbed, name: str, generator: random.Random) -> None:
+    with interrupt_process(testbed, name, generator.choice(("kill", "stop"))):
+        testbed.disk_images[name] = testbed.cluster.directory / f"image-{name}"
+        copy_directory(get_data_directory(testbed, name), testbed.disk_images[name])
+
+
+def restore_disk_image(testbed: Testbed, name: str, generator: random.Random) -> None:
+    with interrupt_process(testbed, name, "kill"):
+        testbed.record.fault_names.append("roll_back")
+        log_event(f"roll back {name}")
+        copy_directory(testbed.disk_images[name], get_data_directory(testbed, name))
+        time.sleep(generator.choice(HOLD_SECONDS))
+
+
+def corrupt_disk(testbed: Testbed, name: str, generator: random.Random) -> None:
+    """Inverts a byte in each of some random allocated blocks."""
+    with interrupt_process(testbed, name, generator.choice(("kill", "stop"))):
+        testbed.record.fault_names.append("corrupt")
+        log_event(f"corrupt {name}")
+        with open(get_data_directory(testbed, name) / "disk", "r+b", buffering=0) as disk:
+            offsets: list[int] = []
+            with contextlib.suppress(OSError):  # SEEK_DATA fails after the last extent.
+                while True:
+                    start = disk.seek(disk.tell(), os.SEEK_DATA)
+                    offsets += range(start, disk.seek(start, os.SEEK_HOLE), BLOCK_SIZE)
+            for block_offset in generator.sample(offsets, generator.choice((1, 10, 100))):
+                offset = block_offset + generator.randrange(BLOCK_SIZE)
+                os.pwrite(disk.fileno(), bytes([os.pread(disk.fileno(), 1, offset)[0] ^ 0xFF]),
+                          offset)
+
+
+def change_budget(testbed: Testbed, generator: random.Random) -> None:
+    testbed.record.fault_names.append("budget")
+    testbed.set_budget(generator.choice(("0", "0", "5MiB/s", "100%")))
+    time.sleep(generator.uniform(1, 5))
+    testbed.set_budget(DEFAULT_BUDGET)
+
+
+def move_attachment(testbed: Testbed, volume: Volume, is_controller_reachable: bool,
+                    generator: random.Random) -> None:
+    """Detaches by force and attaches on the other agent, while the former client keeps sending."""
+    testbed.record.fault_names.append("force_detach")
+    history = testbed.record.volumes[volume.id]
+    former_client = volume.client
+    assert former_client
+    with contextlib.ExitStack() as stack:
+        if generator.random() < 0.6:
+            stack.enter_context(interrupt_process(testbed, volume.agent, "pause"))
+        volume.agent = AGENTS[1 - AGENTS.index(volume.agent)]
+        log_event(f"force detach {volume.id}")
+        start = time.monotonic()
+        testbed.cluster.run_client("volume", "detach", volume.id, "--force", agent=volume.agent)
+        history.fences.append(
+            Fence(volume.attachment, start, time.monotonic(), is_controller_reachable))
+        time.sleep(generator.choice((0, 0.5)))
+        testbed.attach_volume(volume)
+        testbed.start_client(volume)
+        time.sleep(generator.uniform(0.3, 2))
+    time.sleep(0.5)
+    history.operations.extend(former_client.stop())
+
+
+def resize_volume(testbed: Testbed, volume: Volume, generator: random.Random) -> None:
+    testbed.record.fault_names.append("resize")
+    size_bytes = volume.size_bytes + BLOCK_SIZE * generator.randint(1, 100)
+    log_event(f"resize {volume.id} to {size_bytes}")
+    testbed.cluster.run_client("volume", "resize", volume.id, "--size", str(size_bytes))
+    testbed.stop_client(volume)
+    volume.size_bytes = size_bytes
+    testbed.start_client(volume)
+
+
+def recreate_volume(testbed: Testbed, volume: Volume, generator: random.Random) -> None:
+    testbed.record.fault_names.append("recreate")
+    testbed.stop_client(volume)
+    log_event(f"delete {volume.id}")
+    testbed.cluster.run_client("volume", "detach", volume.id, agent=volume.agent)
+    testbed.cluster.run_client("volume", "delete", volume.id)
+    volume.agent = generator.choice(AGENTS)
+    testbed.create_volume(volume)
+
+
+def run_concurrently(faults: list[Fault], generator: random.Random) -> None:
+    def run_fault(fault: Fault, fault_generator: random.Random) -> None:
+        time.sleep(fault_generator.choice((0, fault_generator.uniform(0, 2))))
+        fault(fault_generator)
+
+    with ThreadPoolExecutor(max(1, len(faults))) as executor:
+        futures = [executor.submit(run_fault, fault, random.Random(generator.random()))
+                   for fault in faults]
+    for future in futures:
+        future.result()
+
+
+def choose_flaps(testbed: Testbed, generator: random.Random, roles: list[str],
+                 excluded_name: str = "") -> list[Fault]:
+    faults: list[Fault] = []
+    for role in roles:
+        names = [name for name in get_names(testbed, role) if name != excluded_name]
+        count = generator.randint(1, min(3, len(names)))
+        faults += [partial(flap_process, testbed, name) for name in generator.sample(names, count)]
+    return faults
+
+
+def choose_roles(generator: random.Random, *further_roles: str) -> list[str]:
+    return ["server"] * (generator.random() < 0.85) + [
+        role for role in ("controller", "placement", "etcd", "api", *further_roles)
+        if generator.random() < 0.25]
+
+
+def run_crash_episode(testbed: Testbed, generator: random.Random) -> None:
+    faults = choose_flaps(testbed, generator, choose_roles(generator, "agent"))
+    if generator.random() < 0.3:
+        faults.append(partial(change_budget, testbed))
+    run_concurrently(faults, generator)
+
+
+def run_fencing_episode(testbed: Testbed, generator: random.Random) -> None:
+    roles = choose_roles(generator) if generator.random() < 0.7 else []
+    volume = generator.choice(testbed.volumes)
+    run_concurrently([partial(move_attachment, testbed, volume, not roles),
+                      *choose_flaps(testbed, generator, roles)], generator)
+
+
+def run_life_cycle_episode(testbed: Testbed, generator: random.Random) -> None:
+    resized, recreated = generator.sample(testbed.volumes, 2)
+    run_concurrently([partial(resize_volume, testbed, resized),
+                      partial(recreate_volume, testbed, recreated),
+                      *choose_flaps(testbed, generator, choose_roles(generator))], generator)
+
+
+def run_empty_disk_episode(testbed: Testbed, generator: random.Random) -> None:
+    name = choose_member(testbed, generator, generator.choice(testbed.volumes))
+    flaps = choose_flaps(testbed, generator, choose_roles(generator, "agent"), name)
+    run_concurrently([partial(erase_data, testbed, name), *flaps], generator)
+
+
+def run_old_disk_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Keeps a witness: the agents run, and so do either the peers or the control plane."""
+    name = choose_member(testbed, generator, generator.choice(testbed.volumes))
+    if name not in testbed.disk_images or generator.random() < 0.5:
+        save_disk_image(testbed, name, generator)
+        testbed.wait_for_recovery()
+    role_sets: list[list[str]] = [["server"], ["server"], ["controller", "placement"], ["etcd"], []]
+    roles = generator.choice(role_sets)
+    flaps = choose_flaps(testbed, generator, roles, name)
+    run_concurrently([partial(restore_disk_image, testbed, name), *flaps], generator)
+
+
+def run_bit_rot_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Ends by erasing the disk, so that no later episode meets a second damaged copy."""
+    name = choose_member(testbed, generator, generator.choice(testbed.volumes))
+    try:
+        corrupt_disk(testbed, name, generator)
+    except CommandError as error:
+        if "erase the disk" not in str(error):
+            raise
+        log_event(f"{name} refuses its corrupt disk")
+        erase_directory(testbed, name)
+        testbed.cluster.run_dev("start", name)
+        return
+    for volume in testbed.volumes:
+        if volume.client:
+            volume.client.request_scan()
+    time.sleep(2)
+    with interrupt_process(testbed, generator.choice(
+            [other for other in get_names(testbed, "server") if other != name]), "pause"):
+        time.sleep(generator.choice(HOLD_SECONDS))
+    testbed.wait_for_recovery()
+    erase_data(testbed, name, generator)
+
+
+def run_etcd_disk_episode(testbed: Testbed, generator: random.Random) -> None:
+    name = generator.choice(get_names(testbed, "etcd"))
+    flaps = choose_flaps(testbed, generator, ["server"])
+    if name in testbed.disk_images:
+        run_concurrently([partial(restore_disk_image, testbed, name), *flaps], generator)
+        del testbed.disk_images[name]
+    else:
+        run_concurrently([partial(erase_data, testbed, name), *flaps], generator)
+        save_disk_image(testbed, name, generator)
+
+
+def run_budget_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Stops a member of the largest volume at budget 0, and then allows a slow copy."""
+    api = ApiConnection(testbed.cluster)
+    testbed.record.fault_names.append("budget")
+
+    def sample_counter(bytes_per_second: int, seconds: float) -> None:
+        period = BudgetPeriod(bytes_per_second)
+        testbed.record.budget_periods.append(period)
+        deadline = time.monotonic() + seconds
+        while (start := time.monotonic()) < deadline:
+            if status := api.call("GET", f"/v1/zones/{ZONE}/recovery"):
+                period.samples.append(
+                    CounterSample(start, time.monotonic(), status["copied_bytes_total"]))
+            time.sleep(0.1)
+
+    testbed.set_budget("0")
+    time.sleep(GRANT_SECONDS + 0.5)
+    name = choose_member(testbed, generator, testbed.volumes[0])
+    with interrupt_process(testbed, name, generator.choice(METHODS)):
+        sample_counter(0, 3)
+        status = testbed.set_budget(f"{generator.choice((5, 6)) * MIB}B/s")
+        sample_counter(status["budget_bytes_per_second"] - status["rejoin_bytes_per_second"], 4)
+    testbed.set_budget(DEFAULT_BUDGET)
+
+
+def run_outage_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Ends all processes, by SIGKILL in random order or by `dev down`."""
+    start = time.monotonic()
+    processes = testbed.cluster.get_processes()
+    method = generator.choice(("kill_all", "dev_down"))
+    testbed.record.fault_names.append(method)
+    log_event(method)
+    if method == "kill_all":
+        for name in generator.sample(list(processes), len(processes)):
+            os.kill(processes[name]["pid"], signal.SIGKILL)
+    testbed.cluster.run_dev("down")
+    testbed.cluster.run_dev("up")
+    testbed.record.disruptions += [Interval(name, start, time.monotonic()) for name in processes]
+
+
+# Each episode with its weight in a random schedule.
+EPISODES: dict[str, tuple[Callable[[Testbed, random.Random], None], int]] = {
+    "crash": (run_crash_episode, 6),
+    "fencing": (run_fencing_episode, 4),
+    "life_cycle": (run_life_cycle_episode, 3),
+    "empty_disk": (run_empty_disk_episode, 3),
+    "old_disk": (run_old_disk_episode, 4),
+    "bit_rot": (run_bit_rot_episode, 1),
+    "etcd_disk": (run_etcd_disk_episode, 1),
+    "budget": (run_budget_episode, 1),
+    "outage": (run_outage_episode, 1),
+}

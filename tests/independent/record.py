@@ -1,0 +1,116 @@
+"""What a run observed. Times are seconds of the system-wide monotonic clock."""
+
+from dataclasses import dataclass, field
+from enum import Enum
+
+ZERO_VALUE = 0
+CORRUPT_VALUE = -1
+DISCONNECTED = "disconnected"
+
+
+class Kind(Enum):
+    READ = "read"
+    WRITE = "write"
+    ZERO = "zero"
+    TRIM = "trim"
+    FLUSH = "flush"
+
+
+UPDATE_KINDS = (Kind.WRITE, Kind.ZERO, Kind.TRIM)
+
+
+@dataclass(slots=True)
+class Operation:
+    """An NBD request and its reply.
+
+    `values` has one entry per cell: the id of the write whose data was sent or returned.
+    `error` is None, an errno name, or DISCONNECTED if no reply arrived.
+    """
+
+    kind: Kind
+    attachment: int
+    first_cell: int
+    values: list[int]
+    start: float
+    end: float = 0.0
+    error: str | None = None
+
+    @property
+    def is_acknowledged_update(self) -> bool:
+        return self.kind in UPDATE_KINDS and self.error is None
+
+
+@dataclass
+class Membership:
+    """A volume's configuration, as the API reported it between `start` and `end`."""
+
+    start: float
+    end: float
+    epoch: int
+    members: frozenset[str]
+
+
+@dataclass
+class Fence:
+    """A forced detach, called at `start`, that returned at `end`."""
+
+    attachment: int
+    start: float
+    end: float
+    is_controller_reachable: bool
+
+
+@dataclass
+class VolumeHistory:
+    cells_per_block: int
+    operations: list[Operation] = field(default_factory=list)
+    memberships: list[Membership] = field(default_factory=list)
+    fences: list[Fence] = field(default_factory=list)
+
+
+@dataclass
+class Interval:
+    """A period that concerns the process named `process`."""
+
+    process: str
+    start: float
+    end: float
+
+
+@dataclass
+class CounterSample:
+    start: float
+    end: float
+    copied_bytes: int
+
+
+@dataclass
+class BudgetPeriod:
+    """Samples of `copied_bytes_total` while the budget left copies `bytes_per_second`."""
+
+    bytes_per_second: int
+    samples: list[CounterSample] = field(default_factory=list)
+
+
+@dataclass
+class ApiCall:
+    name: str
+    start: float
+    end: float
+    is_successful: bool
+
+
+@dataclass
+class Record:
+    volumes: dict[str, VolumeHistory] = field(default_factory=dict)
+    # The process certainly did not run during these.
+    downtimes: list[Interval] = field(default_factory=list)
+    # The process may have been stopped, paused or starting during these.
+    disruptions: list[Interval] = field(default_factory=list)
+    budget_periods: list[BudgetPeriod] = field(default_factory=list)
+    healthy_zone_calls: list[ApiCall] = field(default_factory=list)
+    recovery_seconds: list[float] = field(default_factory=list)
+    unexpected_exits: list[str] = field(default_factory=list)
+    leaked_bytes: int = 0
+    fault_names: list[str] = field(default_factory=list)
+    abort_reason: str | None = None

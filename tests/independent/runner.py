@@ -1,0 +1,86 @@
+"""Runs episodes of faults against a new cluster, and returns the record."""
+
+import math
+import random
+import signal
+import threading
+import time
+import traceback
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from independent.cluster import Cluster, halt_process
+from independent.faults import EPISODES
+from independent.record import Interval, Record
+from independent.testbed import Testbed, log_event
+
+
+@dataclass
+class RunOptions:
+    program: Path
+    directory: Path
+    seed: int
+    zone_count: int = 2
+    server_count: int = 4
+    shard_count: int = 1
+    requests_per_second: float = 300
+
+
+def draw_episodes(seed: int, names: list[str], duration_seconds: float) -> Iterator[str]:
+    generator = random.Random(seed)
+    deadline = time.monotonic() + duration_seconds
+    while time.monotonic() < deadline:
+        yield generator.choices(names, [EPISODES[name][1] for name in names])[0]
+
+
+def read_both_replicas(testbed: Testbed) -> None:
+    """Kills the servers, and reads each volume from each of its members' disks alone."""
+    cluster = testbed.cluster
+    configurations = [cluster.run_client("volume", "show", volume.id) for volume in testbed.volumes]
+    processes = cluster.get_processes()
+    for process in processes.values():
+        if process["role"] == "server":
+            halt_process(process["pid"], signal.SIGKILL)
+    for volume, configuration in zip(testbed.volumes, configurations):
+        for role in ("primary", "mirror"):
+            testbed.read_replica(volume, Path(processes[configuration[role]]["data_directory"]))
+
+
+def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
+    cluster = Cluster(options.program, options.directory)
+    testbed = Testbed(cluster, options.seed, options.requests_per_second)
+    observers = [threading.Thread(target=testbed.observe_memberships, daemon=True)]
+    if options.zone_count > 1:
+        observers.append(threading.Thread(target=testbed.probe_healthy_zone, daemon=True))
+    try:
+        cluster.create(options.zone_count, options.server_count, options.shard_count)
+        for volume in testbed.volumes:
+            testbed.create_volume(volume)
+        for observer in observers:
+            observer.start()
+        testbed.wait_for_recovery()
+        for index, name in enumerate(episode_names):
+            log_event(f"episode {index}: {name}")
+            EPISODES[name][0](testbed, random.Random(f"{options.seed}/{index}"))
+            testbed.wait_for_recovery()
+            for volume in testbed.volumes:
+                if volume.client:
+                    volume.client.request_scan()
+        testbed.measure_leaked_space()
+        for volume in testbed.volumes:
+            testbed.stop_client(volume)
+        testbed.is_finished.set()
+        for observer in observers:
+            observer.join()
+        read_both_replicas(testbed)
+    except Exception:  # What was recorded until then is still checked.
+        testbed.record.abort_reason = traceback.format_exc(limit=-3)
+    finally:
+        testbed.is_finished.set()
+        testbed.record.disruptions += [
+            Interval(name, time.monotonic(), math.inf) for name in ("api", "agent")]
+        cluster.run_dev("down")
+    for volume in testbed.volumes:
+        testbed.stop_client(volume)
+    return testbed.record

@@ -1,0 +1,191 @@
+"""A short run of the checker, and controls that show that each of its checks can fail."""
+
+import dataclasses
+import itertools
+import os
+import pickle
+import random
+from pathlib import Path
+
+import pytest
+
+from independent.checks import (
+    check_copy_rate, check_fencing, check_io_errors, check_linearizability, check_record,
+    check_two_live_copies)
+from independent.layout import UNALIGNED_LAYOUT
+from independent.linearizability import find_cell_violation
+from independent.record import (
+    CORRUPT_VALUE, DISCONNECTED, ZERO_VALUE, ApiCall, Fence, Interval, Kind, Membership, Operation,
+    Record, VolumeHistory)
+from independent.runner import RunOptions, run_episodes
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+PROGRAM = REPOSITORY / os.environ.get("BULKHEAD_BUILD_DIRECTORY", "build") / "bin" / "bulkhead"
+EPISODE_NAMES = ["budget", "crash", "fencing", "empty_disk", "life_cycle", "old_disk", "outage"]
+# Tests share their processors, so this limit detects only calls that fail or wait for the other
+# zone. The long run applies the promised 200 ms.
+SHARED_MACHINE_API_LIMIT_SECONDS = 2.0
+
+
+def get_successes(history, kind):
+    return [operation for operation in history.operations
+            if operation.kind == kind and operation.error is None]
+
+
+def find_overwritten_read(record):
+    """Returns a read of cell 0, and a write to it that ended before the returned one began."""
+    history = next(iter(record.volumes.values()))
+    writes = {write.values[0]: write for write in get_successes(history, Kind.WRITE)
+              if write.first_cell == 0}
+    oldest = min(writes.values(), key=lambda write: write.end)
+    return next((read, oldest) for read in get_successes(history, Kind.READ)
+                if read.first_cell == 0 and read.values[0] in writes
+                and oldest.end < writes[read.values[0]].start
+                and writes[read.values[0]].end < read.start)
+
+
+def make_read_stale(record):
+    read, oldest_write = find_overwritten_read(record)
+    read.values[0] = oldest_write.values[0]
+
+
+def make_read_corrupt(record):
+    find_overwritten_read(record)[0].values[0] = CORRUPT_VALUE
+
+
+def fail_read(record):
+    find_overwritten_read(record)[0].error = "EIO"
+
+
+def acknowledge_stalled_write(record):
+    """Acknowledges a write of the first episode, in which the budget was 0 and a member down."""
+    downtime = record.downtimes[0]
+    write = next(write for write in get_successes(next(iter(record.volumes.values())), Kind.WRITE)
+                 if write.start > downtime.start)
+    write.end = write.start + 0.001
+
+
+def answer_fenced_client(record):
+    history = next(history for history in record.volumes.values() if history.fences)
+    last_read = max(get_successes(history, Kind.READ), key=lambda read: read.start)
+    last_read.attachment = history.fences[0].attachment
+
+
+def copy_at_zero_budget(record):
+    record.budget_periods[0].samples[-1].copied_bytes += 1
+
+
+def exceed_budget(record):
+    period = record.budget_periods[1]
+    for sample in period.samples:
+        sample.copied_bytes = int(1.5 * period.bytes_per_second * sample.end)
+
+
+def test_promises_hold_under_faults(tmp_path):
+    options = RunOptions(PROGRAM, tmp_path / "cluster", seed=1, requests_per_second=150)
+    record = run_episodes(options, EPISODE_NAMES)
+    assert check_record(record, SHARED_MACHINE_API_LIMIT_SECONDS) == {}
+    assert record.healthy_zone_calls
+
+    serialized_record = pickle.dumps(record)
+    for falsify, check in (
+            (make_read_stale, check_linearizability), (make_read_corrupt, check_linearizability),
+            (fail_read, check_io_errors), (acknowledge_stalled_write, check_two_live_copies),
+            (answer_fenced_client, check_fencing), (copy_at_zero_budget, check_copy_rate),
+            (exceed_budget, check_copy_rate)):
+        falsified_record = pickle.loads(serialized_record)
+        falsify(falsified_record)
+        assert any(check(falsified_record)), falsify.__name__
+
+
+def make_write(value, start, end, error=None, attachment=1):
+    kind = Kind.ZERO if value == ZERO_VALUE else Kind.WRITE
+    return Operation(kind, attachment, 0, [value], start, end, error)
+
+
+def make_read(value, start, end, error=None, attachment=1):
+    return Operation(Kind.READ, attachment, 0, [value], start, end, error)
+
+
+def make_record(*operations, memberships=(), fences=(), **fields):
+    history = VolumeHistory(8, list(operations), list(memberships), list(fences))
+    return Record(volumes={"volume": history}, **fields)
+
+
+AGENT_RESTART = [Interval("agent-1", 0, 2)]
+MEMBERS = frozenset(("a-server-1", "a-server-2"))
+CONTROLS = {
+    "lost_write": ("linearizability", make_record(make_write(1, 0, 1), make_read(0, 2, 3))),
+    "lost_zeroing": ("linearizability", make_record(
+        make_write(1, 0, 1), make_write(0, 2, 3), make_read(1, 4, 5))),
+    "read_goes_back": ("linearizability", make_record(
+        make_write(1, 0, 1), make_write(2, 2, 9), make_read(2, 3, 4), make_read(1, 5, 6))),
+    "late_write": (None, make_record(
+        make_write(1, 0, 1, DISCONNECTED), make_read(0, 2, 3), make_read(1, 4, 5),
+        disruptions=AGENT_RESTART)),
+    "late_write_after_overwrite": ("linearizability", make_record(
+        make_write(1, 0, 1, DISCONNECTED), make_write(2, 2, 3), make_read(1, 4, 5),
+        disruptions=AGENT_RESTART)),
+    "late_write_after_next_attachment": ("linearizability", make_record(
+        make_write(1, 0, 9, "EPERM"), make_read(0, 2, 3, attachment=2),
+        make_read(1, 4, 5, attachment=2), fences=[Fence(1, 1, 1.5, True)])),
+    "torn_block": ("block_atomicity", make_record(*(
+        dataclasses.replace(operation, values=values) for operation, values in (
+            (make_write(1, 0, 1), [1, 1]), (make_write(2, 0, 1), [2, 2]),
+            (make_read(1, 2, 3), [1, 2]))))),
+    "one_copy_without_control_plane": ("two_live_copies", make_record(
+        make_write(1, 3, 4), downtimes=[Interval("a-server-1", 2, 5)],
+        memberships=[Membership(0, 1, 1, MEMBERS), Membership(6, 7, 2, MEMBERS)])),
+    "read_after_detach": ("fencing", make_record(
+        make_read(0, 2, 3), fences=[Fence(1, 0, 1, True)])),
+    "unexplained_disconnection": ("io_errors", make_record(make_read(0, 0, 1, DISCONNECTED))),
+    "slow_call": ("api_latency", make_record(healthy_zone_calls=[ApiCall("show", 0, 0.3, True)])),
+    "failed_call": ("api_latency", make_record(healthy_zone_calls=[ApiCall("show", 0, 0, False)])),
+    "leaked_space": ("recovery", make_record(leaked_bytes=4096)),
+    "crashed_process": ("recovery", make_record(unexpected_exits=["a-server-1"])),
+    "timeout": ("recovery", make_record(abort_reason="timeout")),
+}
+
+
+@pytest.mark.parametrize("name", CONTROLS)
+def test_control_fails_only_its_check(name):
+    expected_check, record = CONTROLS[name]
+    assert list(check_record(record)) == ([expected_check] if expected_check else [])
+
+
+def test_any_changed_byte_is_detected():
+    values = [5, ZERO_VALUE, 6]
+    data = UNALIGNED_LAYOUT.encode_cells(5, values)
+    assert UNALIGNED_LAYOUT.decode_cells(5, 3, data) == values
+    for index in range(len(data)):
+        changed_data = data[:index] + bytes([data[index] ^ 1]) + data[index + 1:]
+        assert CORRUPT_VALUE in UNALIGNED_LAYOUT.decode_cells(5, 3, changed_data)
+
+
+def is_legal_order(operations):
+    value = ZERO_VALUE
+    for operation in operations:
+        if operation.kind == Kind.READ and operation.values[0] != value:
+            return False
+        value = operation.values[0]
+    return all(first.start < last.end for first, last in itertools.combinations(operations, 2))
+
+
+def test_register_check_agrees_with_exhaustive_search():
+    """It is exact without zeroing, and never rejects a linearizable history with it."""
+    generator = random.Random(1)
+    for _ in range(2000):
+        written_values = generator.choice(([1, 2], [1, 2, 3], [1, 2, ZERO_VALUE]))
+        operations = []
+        for index in range(5):
+            start = generator.random()
+            end = start + generator.random() / 2
+            operations.append(
+                make_write(written_values[index], start, end) if index < len(written_values)
+                else make_read(generator.choice([ZERO_VALUE, *written_values]), start, end))
+        operations.sort(key=lambda operation: operation.start)
+        is_accepted = find_cell_violation(0, operations) is None
+        if any(map(is_legal_order, itertools.permutations(operations))):
+            assert is_accepted, operations
+        elif ZERO_VALUE not in written_values:
+            assert not is_accepted, operations

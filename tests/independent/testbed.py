@@ -1,0 +1,163 @@
+"""A cluster with volumes under load, and the observers that fill the record."""
+
+import itertools
+import logging
+import math
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from independent.checks import RECOVERY_TIMEOUT_SECONDS
+from independent.client import Client, ClientOptions
+from independent.cluster import AGENTS, ApiConnection, Cluster, wait_until
+from independent.layout import BLOCK_LAYOUT, SECTOR_LAYOUT, UNALIGNED_LAYOUT, Layout
+from independent.record import ApiCall, Kind, Membership, Operation, Record, VolumeHistory
+
+MIB = 1 << 20
+CHUNK_SIZE = 256 << 10
+VOLUME_SHAPES = ((BLOCK_LAYOUT, 16 * MIB), (SECTOR_LAYOUT, MIB), (UNALIGNED_LAYOUT, MIB),
+                 (BLOCK_LAYOUT, 4 * MIB))
+ZONE = "a"
+HEALTHY_ZONE = "b"
+PROBE_INTERVAL_SECONDS = 0.05
+
+
+def log_event(message: str) -> None:
+    logging.getLogger(__name__).info("%.4f %s", time.monotonic(), message)
+
+
+@dataclass
+class Volume:
+    name: str
+    layout: Layout
+    size_bytes: int
+    agent: str
+    id: str = ""
+    attachment: int = 0
+    uri: str = ""
+    client: Client | None = None
+
+
+class Testbed:
+    def __init__(self, cluster: Cluster, seed: int, requests_per_second: float) -> None:
+        self.cluster = cluster
+        self.seed = seed
+        self.requests_per_second = requests_per_second
+        self.record = Record()
+        self.volumes = [Volume(f"volume-{index}", layout, size_bytes, AGENTS[index % len(AGENTS)])
+                        for index, (layout, size_bytes) in enumerate(VOLUME_SHAPES)]
+        self.client_indexes = itertools.count(1)
+        self.is_finished = threading.Event()
+        self.disk_images: dict[str, Path] = {}
+
+    def create_volume(self, volume: Volume) -> None:
+        volume_id = self.cluster.run_client(
+            "volume", "create", volume.name, "--zone", ZONE, "--size", str(volume.size_bytes))["id"]
+        log_event(f"created {volume.name} as {volume_id}")
+        self.record.volumes[volume_id] = VolumeHistory(volume.layout.cells_per_block)
+        volume.id = volume_id
+        self.attach_volume(volume)
+        self.start_client(volume, should_fill=True)
+
+    def attach_volume(self, volume: Volume) -> None:
+        volume.uri = self.cluster.run_client(
+            "volume", "attach", volume.id, agent=volume.agent)["nbd_uri"]
+        volume.attachment += 1
+
+    def start_client(self, volume: Volume, should_fill: bool = False) -> None:
+        index = next(self.client_indexes)
+        volume.client = Client(ClientOptions(
+            index, self.seed * 1000 + index, volume.uri, volume.attachment, volume.layout,
+            volume.size_bytes, self.requests_per_second, should_fill,
+            self.cluster.directory / f"client-{index}.pickle"))
+
+    def stop_client(self, volume: Volume) -> None:
+        client, volume.client = volume.client, None
+        if client:
+            self.record.volumes[volume.id].operations += client.stop()
+
+    def set_budget(self, budget: str) -> Any:
+        log_event(f"budget {budget}")
+        return self.cluster.run_client("recovery", "set-budget", "--zone", ZONE, budget)
+
+    def observe_memberships(self) -> None:
+        api = ApiConnection(self.cluster)
+        while not self.is_finished.wait(0.1):
+            for volume_id in [volume.id for volume in self.volumes]:
+                start = time.monotonic()
+                if reply := api.call("GET", f"/v1/volumes/{volume_id}"):
+                    self.record.volumes[volume_id].memberships.append(Membership(
+                        start, time.monotonic(), reply["epoch"],
+                        frozenset((reply["primary"], reply["mirror"]))))
+
+    def probe_healthy_zone(self) -> None:
+        """Takes volumes through their life cycle. A failed call skips the rest of its cycle."""
+        api = ApiConnection(self.cluster)
+        collection = f"/v1/zones/{HEALTHY_ZONE}/volumes"
+        for index in itertools.count():
+            path = f"{collection}/probe-{index}"
+            for name, method, target, body in (
+                    ("create", "POST", collection, {"name": f"probe-{index}", "size_bytes": MIB}),
+                    ("attach", "POST", f"{path}/attach", {"host": "probe"}),
+                    ("show", "GET", path, None),
+                    ("detach", "POST", f"{path}/detach", {"host": "probe"}),
+                    ("delete", "DELETE", path, None)):
+                if self.is_finished.wait(PROBE_INTERVAL_SECONDS):
+                    return
+                start = time.monotonic()
+                is_successful = api.call(method, target, body) is not None
+                self.record.healthy_zone_calls.append(
+                    ApiCall(name, start, time.monotonic(), is_successful))
+                if not is_successful:
+                    break
+
+    def wait_for_recovery(self) -> None:
+        """Waits until every volume acknowledges a new write and is then reported healthy."""
+        start = time.monotonic()
+        api = ApiConnection(self.cluster)
+
+        def is_recovered(volume: Volume) -> bool:
+            if volume.client and not volume.client.has_written_since(start):
+                return False
+            reply = api.call("GET", f"/v1/volumes/{volume.id}")
+            return bool(reply and reply["health"] == "healthy")
+
+        try:
+            wait_until(lambda: all(map(is_recovered, self.volumes)), RECOVERY_TIMEOUT_SECONDS,
+                       "all volumes to be healthy and writable")
+        except TimeoutError:
+            for volume in self.volumes:
+                explanation = api.call("GET", f"/v1/volumes/{volume.id}/explanation")
+                log_event(f"{volume.id} is_recovered={is_recovered(volume)}: {explanation}")
+            raise
+        finally:
+            self.record.unexpected_exits += [
+                name for name, process in self.cluster.get_processes().items()
+                if process["pid"] is None]
+        self.record.recovery_seconds.append(time.monotonic() - start)
+        log_event(f"recovered in {time.monotonic() - start:.2f} s")
+
+    def measure_leaked_space(self) -> None:
+        expected_bytes = 2 * CHUNK_SIZE * sum(
+            math.ceil(volume.size_bytes / CHUNK_SIZE) for volume in self.volumes)
+
+        def is_space_released() -> bool:
+            status = self.cluster.run_client("recovery", "status", "--zone", ZONE)
+            self.record.leaked_bytes = status["provisioned_bytes"] - expected_bytes
+            return self.record.leaked_bytes == 0
+
+        wait_until(is_space_released, RECOVERY_TIMEOUT_SECONDS, "the release of unused replicas")
+
+    def read_replica(self, volume: Volume, data_directory: Path) -> None:
+        """Records the image on a stopped server's disk as a read of the whole volume."""
+        image_path = self.cluster.directory / "export.raw"
+        start = time.monotonic()
+        self.cluster.run_program("volume", "export", volume.id, "--output", str(image_path),
+                                 "--disk", str(data_directory / "disk"))
+        values = volume.layout.decode_cells(
+            0, volume.layout.get_cell_count(volume.size_bytes), image_path.read_bytes())
+        image_path.unlink()
+        self.record.volumes[volume.id].operations.append(
+            Operation(Kind.READ, volume.attachment, 0, values, start, time.monotonic()))
