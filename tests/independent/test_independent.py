@@ -81,6 +81,7 @@ def exceed_budget(record):
         sample.copied_bytes = int(1.5 * period.bytes_per_second * sample.end)
 
 
+@pytest.mark.exclusive
 def test_promises_hold_under_faults(tmp_path):
     options = RunOptions(PROGRAM, tmp_path / "cluster", seed=1, requests_per_second=150)
     record = run_episodes(options, EPISODE_NAMES)
