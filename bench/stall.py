@@ -142,7 +142,8 @@ def run_trial(testbed: Testbed, case: Case, trial_index: int, seed: int) -> dict
 def run_case(case: Case, data_directory: Path, seed: int) -> dict[Failure, Sample]:
     samples: dict[Failure, Sample] = {}
     # Without further configuration keys, which an older build would refuse.
-    options = get_cluster_options(case.parameters) | {"zones": 1, "set": []}
+    options = get_cluster_options(case.parameters)
+    options.update(zones=1, set=[])
     with (tempfile.TemporaryDirectory(prefix="stall-", dir=data_directory) as directory,
           Cluster(Path(directory, "cluster"), **options) as cluster):
         testbed = Testbed(cluster, case.parameters)

@@ -96,7 +96,7 @@ void SocketStream::adopt_socket(ConnectedSocket socket, Duration handshake_timeo
 }
 
 void SocketStream::schedule_handshake_step() {
-  // A crowd of accepted connections must not cut this process off from its own servers, such as
+  // A burst of accepted connections must not cut this process off from its own servers, such as
   // etcd.
   const bool is_urgent = admission_ == nullptr;
   loop_.schedule_background(

@@ -15,7 +15,7 @@ using std::chrono::milliseconds;
 constexpr Duration kParkingTime = kReportInterval + milliseconds(150);
 constexpr Duration kParkedRetryInterval = milliseconds(50);
 constexpr std::size_t kMaxParkedRequestCount = 4096;
-// Until most nodes have found a new leader, new volumes would crowd onto the first few.
+// Until most nodes have found a new leader, new volumes would concentrate on the first few.
 constexpr Duration kWarmUpTime = milliseconds(1000);
 constexpr Duration kTotalsInterval = std::chrono::seconds(1);
 

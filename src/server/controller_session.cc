@@ -86,7 +86,7 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
   if (registered.wants_configs()) return send_registration(true);
   link_.reset_backoff();
   link_.keep_spare_connections();
-  // A lease vouches only for the configs of its own connection.
+  // A lease is valid only for the configs of its own connection.
   lease_ = {};
   if (registered.is_rolled_back()) {
     spdlog::warn("this disk is older than the controller has seen it; its replicas are suspect");
