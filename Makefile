@@ -17,7 +17,7 @@ TYPED_PYTHON_SOURCES = $(filter-out tests/integration/% %/conftest.py,\
 
 .NOTPARALLEL:
 .PHONY: bench build build-all demo test lint lint-python lint-format lint-tidy lint-type-names \
-        format package scenario build-sanitize test-sanitize \
+        format package scenario test-concurrent test-exclusive build-sanitize test-sanitize \
         install-build-packages install-test-packages clean
 
 build: install-build-packages
@@ -36,9 +36,14 @@ SIZE ?= small
 scenario: build-all
 	$(PYTHON) -m scenarios $(NAME) --size $(SIZE) $(OPTIONS)
 
-test: build-all
+test: test-concurrent test-exclusive
+
+test-concurrent: build-all
 	ctest --test-dir build -j $(JOBS) --output-on-failure
 	$(PYTEST) -n auto -m 'not exclusive'
+
+# These assert latencies, so they run one at a time and need an otherwise idle machine.
+test-exclusive: build-all
 	$(PYTEST) -m exclusive
 
 bench: build-all
