@@ -54,6 +54,23 @@ These are not fixed. They are limits in `docs/guarantees.md`, and the simulator 
 - The primary's role can leave a server and return while a read waits.
 - The network lacked TCP's keepalive, so a half-open connection held a candidate for good.
 
+## Review of these changes
+
+An independent review compared each correction with the promises. The attribution of zeros and the
+lease monitor's change exempt no more than the guarantees do. Four exemptions were wider than their
+reasons, and are now narrower:
+
+| Exemption | Now |
+|---|---|
+| An audit skipped a whole chunk that had an error marker | It checks the chunk's readable blocks |
+| Any later write could stand in for a merged one | Only one of the same attachment can |
+| A superseded read passed if its server had no role at the reply | It passes only if the role has returned |
+| After a cutover, any stopped or unflushed server prevented an old disk | Only a member of the sealed config does |
+
+The narrowing of the old-disk fault is no correction of a false alarm: it excludes a real loss, which
+`docs/guarantees.md` states as a limit. `early_acknowledgement` cannot judge a write of zeros, or a
+write that a pending one replaces with zeros; the audits and reads cover those.
+
 ## Not caught
 
 `reuse_segment_early`, `treat_corruption_as_torn_tail` and `skip_grant_wait` each passed 1,000 seeds,
