@@ -154,6 +154,11 @@ void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
   // The record is logged first, so no crash leaves a written block in the list.
   if (replica.record.has_markers()) remove_markers(replica, range);
   ++replica.write_count;
+  // A primary sequences a write only once the one that many before it is committed. The receiver of
+  // a catch-up may not have been told.
+  if (replica.stored->uncommitted_writes.size() >= kMaxUncommittedWriteCount) {
+    commit_writes(replica, replica.stored->last_sequence + 1 - kMaxUncommittedWriteCount);
+  }
   if (data.empty()) {
     store_.write_zeros(replica.id, range);
   } else {

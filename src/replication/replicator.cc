@@ -5,8 +5,6 @@
 namespace bulkhead {
 namespace {
 
-// Bounds what a rejoin sends and what a read must scan.
-constexpr std::size_t kMaxUncommittedWriteCount = 1024;
 // How far the mirror's committed sequence trails when no write follows to carry it.
 constexpr Duration kActivityInterval = std::chrono::milliseconds(50);
 

@@ -17,6 +17,15 @@ constexpr std::uint64_t divide_rounding_up(std::uint64_t value, std::uint64_t di
   return round_up(value, divisor) / divisor;
 }
 
+constexpr std::uint64_t kMaxReplicaCount = 65536;
+constexpr std::uint64_t kSnapshotBytesPerReplica =
+    8 * kKiB + kMaxUncommittedWriteCount * sizeof(ByteRange);
+
+// An upper bound on the node's metadata and the page directories.
+constexpr std::uint64_t compute_fixed_snapshot_size(std::uint64_t capacity) {
+  return kMaxMetadataSize + kBlockSize + capacity / (512 * kKiB);
+}
+
 template <typename Header>
 Checksum compute_header_checksum(Header header) {
   header.checksum = 0;
@@ -41,21 +50,29 @@ Geometry Geometry::compute(std::uint64_t capacity, std::uint64_t log_size_limit)
   const std::uint64_t max_segment_size =
       std::max(kMinSegmentSize,
                round_down(std::min(log_size_limit, kMaxLogSize) / kSegmentCount, kBlockSize));
-  const std::uint64_t catalog_size = std::clamp(capacity / 256, kMiB, 64 * kMiB);
-  const std::uint64_t page_directories_size = capacity / (512 * kKiB);
+  const std::uint64_t replica_limit =
+      std::min(divide_rounding_up(capacity, kChunkSize), kMaxReplicaCount);
   return {
       .capacity = capacity,
       .segment_size =
           std::clamp(round_up(capacity / 128, kBlockSize), kMinSegmentSize, max_segment_size),
-      .snapshot_area_size = round_up(catalog_size + page_directories_size, kBlockSize),
+      .snapshot_area_size =
+          round_up(compute_fixed_snapshot_size(capacity) + replica_limit * kSnapshotBytesPerReplica,
+                   kBlockSize),
       .spare_extent_count = std::clamp(capacity / 16, 2 * kMiB, 512 * kMiB) / kChunkSize,
   };
 }
 
 bool Geometry::is_valid() const {
   return capacity > 0 && capacity <= kMaxCapacity && segment_size >= kMinSegmentSize &&
-         segment_size <= kGiB && segment_size % kBlockSize == 0 && snapshot_area_size < 2 * kGiB &&
+         segment_size <= kGiB && segment_size % kBlockSize == 0 && snapshot_area_size < 4 * kGiB &&
          snapshot_area_size % kBlockSize == 0 && spare_extent_count <= kTiB / kChunkSize;
+}
+
+std::uint64_t Geometry::get_replica_limit() const {
+  const std::uint64_t fixed_size =
+      std::min(compute_fixed_snapshot_size(capacity), snapshot_area_size);
+  return (snapshot_area_size - fixed_size) / kSnapshotBytesPerReplica;
 }
 
 std::uint64_t Geometry::get_row_count() const { return divide_rounding_up(capacity, kChunkSize); }

@@ -20,8 +20,6 @@ namespace {
 constexpr Duration kMaxGenerationAge = std::chrono::seconds(3);
 // A whole chunk with fewer nonzero blocks goes through the log, which keeps it sparse.
 constexpr std::int64_t kMinDirectBlockCount = kBlocksPerChunk / 2;
-// The share of the snapshot area that admission assumes for one replica.
-constexpr std::uint64_t kSnapshotBytesPerReplica = kKiB;
 
 Buffer align_buffer(const Buffer& buffer) {
   const bool is_aligned = reinterpret_cast<std::uintptr_t>(buffer.data()) % kBlockSize == 0;
@@ -94,8 +92,7 @@ class DiskStore final : public Store {
   }
 
   Status create_replica(VolumeId id, std::uint64_t size, std::string metadata) override {
-    const std::uint64_t limit =
-        state_->get_geometry().snapshot_area_size / kSnapshotBytesPerReplica;
+    const std::uint64_t limit = state_->get_geometry().get_replica_limit();
     if (catalog_.get_replicas().size() >= limit) {
       return make_error(StatusCode::kResourceExhausted, "the store holds its limit of {} replicas",
                         limit);

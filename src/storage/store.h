@@ -21,6 +21,10 @@ inline constexpr Sequence kUnknownVersion = ~Sequence{0};
 // The write-ahead log of a large shard.
 inline constexpr std::uint64_t kMaxLogSize = 48 * kMiB;
 
+// Callers keep each replica within this, and its metadata below 8,000 bytes. A snapshot then always
+// fits its slot.
+inline constexpr std::size_t kMaxUncommittedWriteCount = 1024;
+
 struct UncommittedWrite {
   Sequence sequence = 0;
   ByteRange range;

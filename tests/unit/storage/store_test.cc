@@ -240,6 +240,26 @@ TEST_F(StoreTest, SurvivesTheLossOfOneSuperblockCopy) {
   EXPECT_EQ(store_->get_node_id(), node_id);
 }
 
+TEST(StoreLimitTest, CheckpointsTheLargestPossibleCatalog) {
+  SimulatedStore store(kCapacity);
+  ASSERT_TRUE(store.open().ok());
+  VolumeId replica_count = 0;
+  while (store->create_replica(replica_count + 1, kBlockSize, std::string(8000, 'm')).ok()) {
+    ++replica_count;
+    for (std::size_t count = 0; count < kMaxUncommittedWriteCount; ++count) {
+      store->write_zeros(replica_count, {0, kBlockSize});
+    }
+  }
+  EXPECT_EQ(replica_count, kCapacity / kChunkSize);
+  store->set_node_metadata(std::string(kMaxMetadataSize, 'n'));
+  store.run_until_idle();
+  store->set_node_metadata("written after the checkpoint");
+  ASSERT_TRUE(store.flush());
+  ASSERT_TRUE(store.restart().ok());
+  EXPECT_EQ(store->find_replica(replica_count)->uncommitted_writes.size(),
+            kMaxUncommittedWriteCount);
+}
+
 TEST(StoreOpenTest, RefusesAnUnknownFormatVersion) {
   SimulatedStore store(kCapacity);
   store.medium.write(0, encode_superblock({.format_version = 2}).as_span());
