@@ -12,7 +12,7 @@ namespace bulkhead {
 class BusyPollPolicy {
  public:
   static constexpr Duration kWindow = std::chrono::milliseconds(10);
-  static constexpr double kMinWaitsPerSecond = 8000;
+  static constexpr double kMinWaitsPerSecond = 2000;
   // How long polling stays off after a window in which fewer than a quarter of the polls succeeded.
   static constexpr Duration kBackoff = std::chrono::milliseconds(200);
 

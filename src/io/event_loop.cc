@@ -29,6 +29,8 @@ namespace {
 constexpr int kMaxImmediateRounds = 8;
 constexpr Duration kMinBackgroundBudget = std::chrono::microseconds(500);
 constexpr Duration kMaxBackgroundBudget = std::chrono::milliseconds(25);
+// Behind a longer disk queue, a wakeup is a negligible part of the latency.
+constexpr int kMaxPolledDiskOperationCount = 8;
 constexpr Duration kTrimInterval = std::chrono::seconds(2);
 
 Time read_clock() {
@@ -127,13 +129,16 @@ struct EventLoop::State {
     if (has_work || timeout <= Duration::zero() || ring->has_pending_completions()) {
       return ring->submit_and_wait(Duration::zero());
     }
-    if (options.busy_poll_limit <= Duration::zero() || !poll_policy.should_poll(now)) {
+    if (options.busy_poll_limit <= Duration::zero() ||
+        disk_operation_count > kMaxPolledDiskOperationCount || !poll_policy.should_poll(now)) {
       return ring->submit_and_wait(timeout);
     }
     ring->submit_and_wait(Duration::zero());
     if (ring->has_pending_completions()) return;
     const Time poll_end = std::min(read_clock() + options.busy_poll_limit, now + timeout);
     while (!ring->has_pending_completions() && read_clock() < poll_end) {
+      // The kernel finishes a durable write on a worker that is bound to this processor.
+      ::sched_yield();
     }
     const bool found_event = ring->has_pending_completions();
     poll_policy.record_poll(found_event);
@@ -160,6 +165,7 @@ struct EventLoop::State {
   std::deque<Callback> background;
   std::ptrdiff_t urgent_background_count = 0;  // They are at the front.
   BusyPollPolicy poll_policy{has_idle_processors};
+  int disk_operation_count = 0;
   Time next_trim;
   std::size_t peak_pooled_bytes = 0;
   std::array<std::uint64_t, 32> random_values{};
@@ -232,6 +238,8 @@ Runtime::TimerId EventLoop::schedule(Duration delay, Callback callback) {
 void EventLoop::cancel(TimerId id) { state_->timers.cancel(id); }
 
 Ring& EventLoop::get_ring() { return *state_->ring; }
+
+void EventLoop::add_disk_operations(int count) { state_->disk_operation_count += count; }
 
 void EventLoop::schedule_flush(Callback callback) {
   state_->flushes.push_back(std::move(callback));

@@ -12,7 +12,7 @@ class Ring;
 
 struct EventLoopOptions {
   // How long to poll before blocking, while events are frequent and processors are idle.
-  Duration busy_poll_limit = std::chrono::microseconds(50);
+  Duration busy_poll_limit = std::chrono::microseconds(400);
 };
 
 // The production Runtime, on io_uring and CLOCK_BOOTTIME. It must outlive everything that uses it.
@@ -38,6 +38,8 @@ class EventLoop final : public Runtime {
 
   // For the implementations of streams and disks.
   Ring& get_ring();
+  // Counts disk operations in flight: +1 at submission, -1 at completion.
+  void add_disk_operations(int count);
   // Runs `callback` after the zero-delay timers of this iteration, just before submission.
   void schedule_flush(Callback callback);
   // Queues processor-heavy work, such as a TLS handshake step. Each iteration spends half a

@@ -104,9 +104,11 @@ void start_operation(std::unique_ptr<Operation> operation) {
     });
     return;
   }
+  loop.add_disk_operations(1);
   loop.get_ring().start_operation(
       [&](io_uring_sqe* entry) { prepare_entry(request, entry); },
-      [operation = std::move(operation)](int result, std::uint32_t) mutable {
+      [&loop, operation = std::move(operation)](int result, std::uint32_t) mutable {
+        loop.add_disk_operations(-1);
         handle_result(std::move(operation), result);
       });
 }
