@@ -22,6 +22,8 @@ class SimConnection final : public Connection {
   void send(const google::protobuf::MessageLite& message, Buffer payload) override {
     socket_->send(message, std::move(payload));
   }
+  void pause_reading() override { socket_->pause_reading(); }
+  void resume_reading() override { socket_->resume_reading(); }
   [[nodiscard]] std::size_t get_unsent_bytes() const override {
     return socket_->get_unsent_bytes();
   }
@@ -135,6 +137,11 @@ void Socket::send(const google::protobuf::MessageLite& message, Buffer payload) 
   unsent_bytes_ += packet.get_size();
   unsent_packets_.push_back(std::move(packet));
   schedule_flush();
+}
+
+void Socket::resume_reading() {
+  if (!std::exchange(is_reading_paused_, false) || process_ == nullptr) return;
+  process_->post({}, [self = shared_from_this()] { self->dispatch(); });
 }
 
 void Socket::close() {
@@ -254,7 +261,7 @@ void Socket::deliver() {
 }
 
 void Socket::dispatch() {
-  while (process_ != nullptr && !is_reset_ && arrived_count_ > 0) {
+  while (process_ != nullptr && !is_reset_ && !is_reading_paused_ && arrived_count_ > 0) {
     if (process_->is_paused()) {
       process_->post({}, [self = shared_from_this()] { self->dispatch(); });
       break;

@@ -18,6 +18,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   void set_handlers(ConnectionHandlers handlers) { handlers_ = std::move(handlers); }
   void send(const google::protobuf::MessageLite& message, Buffer payload);
+  void pause_reading() { is_reading_paused_ = true; }
+  void resume_reading();
   // Stops the callbacks. The peer receives what is in flight, then the end of the stream.
   void close();
   void reset();
@@ -66,6 +68,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   ConnectionHandlers handlers_;
   bool is_accepted_ = false;
   bool is_reset_ = false;
+  bool is_reading_paused_ = false;
 
   std::deque<Packet> unsent_packets_;
   std::size_t unsent_bytes_ = 0;

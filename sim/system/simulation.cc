@@ -34,6 +34,8 @@ ZoneOptions draw_zone_options(Random& random) {
   options.budget_bytes_per_second = static_cast<std::uint64_t>(
       budget_fraction *
       static_cast<double>(options.server_count * options.server_bytes_per_second));
+  // The smaller servers also pause their connections often.
+  if (options.server_capacity == 8 * kMiB) options.pending_write_limit = 256 * kKiB;
   options.scrub.interval = draw_choice<Duration>(random, {5s, 24h});
   if (random.draw_chance(0.5)) {
     // Copies start sooner and more often than in production, so that more of them race.

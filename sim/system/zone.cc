@@ -57,6 +57,7 @@ NodeOptions make_node_options(const ZoneOptions& zone, std::size_t index) {
           .address = get_address(name),
           .recovery_address = name + std::string(kRecoveryPortSuffix),
           .bandwidth_bytes_per_second = zone.server_bytes_per_second,
+          .pending_write_limit = zone.pending_write_limit,
           .controllers = Zone::list_controller_addresses(),
           .placements = list_placement_addresses(),
           .scrub = zone.scrub};

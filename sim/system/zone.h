@@ -25,6 +25,7 @@ struct ZoneOptions {
   std::uint64_t server_capacity = 16 * kMiB;
   std::uint64_t server_bytes_per_second = 16 * kMiB;
   std::uint64_t budget_bytes_per_second = 4 * kMiB;
+  std::uint64_t pending_write_limit = NodeOptions().pending_write_limit;
   Scrubber::Options scrub;
   placement::Policy policy;
 };

@@ -20,6 +20,8 @@ class FrameConnection final : public Connection {
 
   void set_handlers(ConnectionHandlers handlers) override;
   void send(const google::protobuf::MessageLite& message, Buffer payload) override;
+  void pause_reading() override { stream_->pause_reading(); }
+  void resume_reading() override { stream_->resume_reading(); }
   [[nodiscard]] std::size_t get_unsent_bytes() const override;
   [[nodiscard]] const Identity& get_peer() const override { return peer_; }
 

@@ -47,6 +47,9 @@ class Connection {
   // Queues a frame, also while connecting. Frames of one loop iteration share a system call.
   virtual void send(const google::protobuf::MessageLite& message, Buffer payload) = 0;
   void send(const google::protobuf::MessageLite& message) { send(message, Buffer()); }
+  // While paused, no frame is delivered, and the peer's frames back up to it.
+  virtual void pause_reading() = 0;
+  virtual void resume_reading() = 0;
   // Bytes that send() accepted and the kernel has not.
   [[nodiscard]] virtual std::size_t get_unsent_bytes() const = 0;
   // Valid on an accepted connection, and on any connection once a frame has arrived.

@@ -9,6 +9,13 @@ constexpr Duration kHandoverTimeout = std::chrono::milliseconds(500);
 // Also the time that the last messages to clients and to the controller get to leave.
 constexpr Duration kStopStepInterval = std::chrono::milliseconds(10);
 
+template <typename Message>
+std::unique_ptr<Message> make_pong() {
+  auto message = std::make_unique<Message>();
+  message->mutable_pong();
+  return message;
+}
+
 }  // namespace
 
 Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options,
@@ -19,6 +26,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       options_(std::move(options)),
       is_disk_slow_(std::move(is_disk_slow)),
       rejoin_pacer_(options_.mtu),
+      write_gate_(runtime, store, options_.pending_write_limit),
       peer_links_(runtime, network, store.get_node_id(), options_.zone,
                   {.on_message = [this](NodeId sender, const pb::PeerMessage& message,
                                         const Buffer&) { handle_mirror_message(sender, message); },
@@ -136,9 +144,11 @@ void Node::update_replica(VolumeId id) {
 void Node::accept_connection(std::unique_ptr<Connection> connection) {
   const Role role = connection->get_peer().role;
   if (role == Role::kServer) {
-    inbound_peers_.add_connection(std::move(connection));
+    inbound_peers_.add_connection(
+        write_gate_.wrap_connection(std::move(connection), make_pong<pb::PeerMessage>()));
   } else if (role == Role::kAgent) {
-    clients_.add_connection(std::move(connection));
+    clients_.add_connection(
+        write_gate_.wrap_connection(std::move(connection), make_pong<pb::ServerMessage>()));
   }
 }
 

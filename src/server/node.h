@@ -15,6 +15,7 @@
 #include "server/client_service.h"
 #include "server/controller_session.h"
 #include "server/placement_session.h"
+#include "server/write_gate.h"
 
 namespace bulkhead {
 
@@ -27,7 +28,8 @@ struct NodeOptions {
   std::string recovery_address;
   std::uint64_t bandwidth_bytes_per_second = 0;
   std::uint64_t mtu = 1500;
-  std::uint64_t log_size_limit = kMaxLogSize;  // Used only if the disk is blank.
+  std::uint64_t log_size_limit = kMaxLogSize;     // Used only if the disk is blank.
+  std::uint64_t pending_write_limit = 64 * kMiB;  // See WriteGate.
   std::vector<std::string> controllers;
   std::vector<std::string> placements;
   Scrubber::Options scrub;
@@ -70,6 +72,7 @@ class Node {
   absl::AnyInvocable<bool()> is_disk_slow_;
   Lease lease_;
   Pacer rejoin_pacer_;
+  WriteGate write_gate_;
 
   PeerLinks peer_links_;
   PeerLinks recovery_links_;
