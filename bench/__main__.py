@@ -15,6 +15,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--interfaces", nargs="+", default=["file", "nbd", "library"],
                         choices=["file", "nbd", "library"])
     parser.add_argument("--encrypt", action="store_true", help="encrypt on loopback too")
+    parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--set", action="append", default=[], metavar="ROLE.KEY=VALUE")
     return parser.parse_args()

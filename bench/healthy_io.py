@@ -14,7 +14,6 @@ from bench.measurement import (
 from harness import KIB, MIB, Cluster, TenantLoad
 from harness.api import Api
 
-SERVER_COUNT = 4
 VOLUME_COUNT = 8
 VOLUME_SIZE = 512 * MIB
 FILL_FRACTION = 0.92
@@ -102,7 +101,8 @@ def measure_cluster(cluster: Cluster, jobs: list[Job], options: argparse.Namespa
         cluster.create_volume(name, VOLUME_SIZE)
     uris = [cluster.attach_volume(name) for name in names]
     pids = [process.pid for process in cluster.list_processes("server") if process.pid]
-    prefill_volumes(cluster, [{"nbd_uri": uri} for uri in uris])
+    if "nbd" in options.interfaces:
+        prefill_volumes(cluster, [{"nbd_uri": uri} for uri in uris])
 
     resident_mib = 0.0
     for job in jobs if "nbd" in options.interfaces else []:
@@ -116,10 +116,11 @@ def measure_cluster(cluster: Cluster, jobs: list[Job], options: argparse.Namespa
     api = Api.load(cluster.config_path)
     attachments = [api.call("POST", f"/v1/zones/a/volumes/{name}/attach", {"host": "bench"})
                    for name in names]
+    if "library" in options.interfaces:
+        # The load generator verifies every block, and accepts only those that it has written.
+        prefill_volumes(cluster, attachments)
     for job in jobs if "library" in options.interfaces else []:
         if job.request_size % (4 * KIB) == 0:
-            # The load generator verifies every block, and accepts only those of its own run.
-            prefill_volumes(cluster, attachments[:job.volume_count])
             print_samples(job, "library", [
                 run_library_job(cluster, attachments, job, options)
                 for _ in range(options.repeat_count)])
@@ -133,10 +134,11 @@ def measure_healthy_io(options: argparse.Namespace) -> None:
                  "Server CPU, us")
     if "file" in options.interfaces:
         measure_roofline(jobs, options)
-    capacity = round(2 * VOLUME_COUNT * VOLUME_SIZE / SERVER_COUNT / FILL_FRACTION / MIB) * MIB
+    capacity = round(2 * VOLUME_COUNT * VOLUME_SIZE / options.servers / FILL_FRACTION / MIB) * MIB
     with Cluster(
-        options.directory / "cluster", zones=1, servers_per_zone=SERVER_COUNT,
-        server_capacity=capacity, shards=options.shards, set=options.set,
+        options.directory / "cluster", zones=1, servers_per_zone=options.servers,
+        server_capacity=capacity, shards=options.shards,
+        set=["server.preallocate=true", *options.set],
         encryption="always" if options.encrypt else "between-machines",
     ) as cluster:
         measure_cluster(cluster, jobs, options)
