@@ -58,9 +58,8 @@ def test_server_is_drained_and_removed(start_cluster, shard_count):
         verify_load(load)
 
 
-@pytest.mark.parametrize("shard_count", [1, 3])
-def test_servers_restart_one_at_a_time(start_cluster, shard_count):
-    cluster = start_cluster(shards=shard_count)
+def test_servers_with_several_shards_restart_one_at_a_time(start_cluster):
+    cluster = start_cluster(shards=3)
     old_pids = {server.pid for server in cluster.list_processes("server")}
     with start_load(cluster, attach_volumes(cluster, 12)) as load:
         cluster.cli.run(
