@@ -86,6 +86,10 @@ struct Node {
 
   std::vector<NodeIndex> unreachable_nodes;
   std::vector<NodeIndex> slow_nodes;
+  // A sample of mirrored_bytes_total, and when its rate last showed a heavy load.
+  std::uint64_t mirrored_bytes = 0;
+  std::optional<Time> mirrored_bytes_at;
+  std::optional<Time> busy_at;
   std::size_t unreachable_from_count = 0;
   // The degraded replicas, on other nodes, whose peer is this node.
   std::size_t missed_replica_count = 0;

@@ -26,9 +26,26 @@ constexpr Duration kSlowResignationTime = seconds(3);
 constexpr Duration kSlowVerdictTime = seconds(30);
 // If more nodes than this look slow, the zone is overloaded and copying would add to the load.
 constexpr double kMaxSlowNodeFraction = 0.1;
+// A node that mirrors this share of its bandwidth keeps its peers waiting because it is busy.
+constexpr double kBusyBandwidthFraction = 0.2;
+// SlownessDetector takes this long to forget those waits.
+constexpr Duration kBusyTime = seconds(12);
 
 bool is_recent(const std::optional<Time>& time, Duration limit, Time now) {
   return time && now - *time < limit;
+}
+
+void sample_mirror_load(Node& node, std::uint64_t mirrored_bytes, Time now) {
+  if (is_recent(node.mirrored_bytes_at, seconds(1), now)) return;
+  // The counter starts again when the server restarts.
+  if (node.mirrored_bytes_at && mirrored_bytes > node.mirrored_bytes) {
+    const double rate = static_cast<double>(mirrored_bytes - node.mirrored_bytes) /
+                        to_seconds(now - *node.mirrored_bytes_at);
+    const auto bandwidth = static_cast<double>(node.description.bandwidth_bytes_per_second());
+    if (rate >= kBusyBandwidthFraction * bandwidth) node.busy_at = now;
+  }
+  node.mirrored_bytes = mirrored_bytes;
+  node.mirrored_bytes_at = now;
 }
 
 void sort_unique(std::vector<NodeIndex>& indexes) {
@@ -100,6 +117,7 @@ void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
   apply_candidates(node, report);
   set_unreachable_nodes(node, intern_nodes(report.unreachable_node_ids()), now);
   node.slow_nodes = intern_nodes(report.slow_node_ids());
+  sample_mirror_load(node, report.mirrored_bytes_total(), now);
   node.reported_at = now;
   derive_health(node, now);
   index_space(node);
@@ -266,6 +284,7 @@ void ZoneMap::detect_slow_nodes(Time now) {
     }
   }
   for (const auto& [index, nodes] : reporters) {
+    if (is_recent(nodes_[index].busy_at, kBusyTime, now)) continue;
     // A node with a slow link finds all its peers slow. Its report counts only against a node that
     // more nodes complain about than it complains about.
     std::set<std::uint32_t> servers;

@@ -153,6 +153,7 @@ void Node::accept_connection(std::unique_ptr<Connection> connection) {
 }
 
 void Node::handle_primary_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
+  mirrored_bytes_ += payload.size();
   if (message.has_write() || message.has_committed_sequence() || message.has_confirm()) {
     replicator_.handle_primary_message(sender, message, std::move(payload));
   } else if (message.has_sync_request() || message.has_unpaired() || message.has_config()) {
@@ -194,6 +195,7 @@ void Node::fill_report(pb::NodeReport& report) {
   }
   report.mutable_unreachable_node_ids()->Add(unreachable_ids.begin(), unreachable_ids.end());
   for (const NodeId id : peer_links_.list_slow_peers()) report.add_slow_node_ids(id);
+  report.set_mirrored_bytes_total(mirrored_bytes_);
   report.set_is_resigning(check_resigning());
   report.set_rejoin_bytes_total(catch_up_.get_sent_bytes() +
                                 repairer_.get_repaired_count() * kBlockSize);

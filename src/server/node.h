@@ -96,6 +96,7 @@ class Node {
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Listener> recovery_listener_;
   Callback on_stopped_;
+  std::uint64_t mirrored_bytes_ = 0;
   bool is_stopping_ = false;
   Timer stop_timer_;
 };

@@ -12,11 +12,14 @@ constexpr NodeId kMappedNodeCount = 40;
 // Every node is a peer of every other.
 class ZoneMapTest : public testing::Test {
  protected:
+  static constexpr std::uint64_t kBandwidth = 100'000'000;
+
   void SetUp() override {
     for (NodeId id = 1; id <= kMappedNodeCount; ++id) {
       pb::NodeDescription description;
       description.mutable_member()->set_node_id(id);
       description.mutable_member()->set_server_name(std::to_string(id));
+      description.set_bandwidth_bytes_per_second(kBandwidth);
       Node& node = zone_.describe_node(description);
       for (NodeIndex peer = 0; peer < kMappedNodeCount; ++peer) ZoneMap::add_peer(node, peer);
       send_report(id, {});
@@ -58,6 +61,23 @@ TEST_F(ZoneMapTest, OneReporterDoesNotMakeNodeSlow) {
   EXPECT_FALSE(get_node(1).is_slow);
   send_report(11, {}, {1});
   refresh_after(seconds(1));
+  EXPECT_TRUE(get_node(1).is_slow);
+}
+
+TEST_F(ZoneMapTest, BusyNodeIsSlowOnlyOnceItsThroughputHasCollapsed) {
+  pb::NodeReport report;
+  const auto mirror_for = [&](int second_count, std::uint64_t bytes_per_second) {
+    for (int i = 0; i < second_count; ++i) {
+      refresh_after(seconds(1));
+      report.set_mirrored_bytes_total(report.mirrored_bytes_total() + bytes_per_second);
+      zone_.apply_report(get_node(1), report, now_);
+    }
+  };
+  mirror_for(2, kBandwidth / 2);
+  for (const NodeId reporter : {10, 11}) send_report(reporter, {}, {1});
+  mirror_for(20, kBandwidth / 2);
+  EXPECT_FALSE(get_node(1).is_slow);
+  mirror_for(13, kBandwidth / 100);
   EXPECT_TRUE(get_node(1).is_slow);
 }
 
