@@ -53,6 +53,9 @@ void RecoveryQueue::make_ready(Task& task, Priority priority) {
   unlink_task(task);
   task.blocked_until.reset();
   if (task.priority != priority) task.tenant_bytes_ahead = 0;
+  // A newcomer is charged what its tenant has been served, or it would preempt every running copy.
+  task.tenant_bytes_ahead =
+      std::max(task.tenant_bytes_ahead, served_bytes_[{priority, task.tenant}]);
   task.priority = priority;
   task.cost = compute_cost(task);
   ready_.emplace(get_rank(task), &task);

@@ -47,6 +47,15 @@ TEST_F(RecoveryQueueTest, LongWaitOutranksSmallerNewTask) {
   EXPECT_THAT(get_order(), ElementsAre(1, 2));
 }
 
+TEST_F(RecoveryQueueTest, NewTaskDoesNotPreemptRunningCopyOfItsTenant) {
+  Task& running = add_task(1, kMiB, Priority::kWaitingWriter);
+  running.assignment = {.initial_bytes = kMiB, .remaining_bytes = kMiB};
+  queue_.charge_tenant(running, kGiB);
+  queue_.rank_tasks(Time());
+  add_task(2, kMiB, Priority::kWaitingWriter);
+  EXPECT_THAT(get_order(), ElementsAre(1, 2));
+}
+
 TEST_F(RecoveryQueueTest, TenantWithManySmallVolumesDoesNotStarveAnother) {
   constexpr VolumeId kOtherTenantsVolume = 5000;
   for (VolumeId id = 1; id < kOtherTenantsVolume; ++id) add_task(id, kGiB);
