@@ -53,9 +53,9 @@ class ServerFailure(Scenario):
         self.failures = [self._inject_failure(run, server, kind)
                          for server, kind in zip(self.victims, FAILURE_KINDS)]
         # Copies end those failures too quickly for a strong test of P3.
-        self.pause_started_at = run.record_event(f"{self.victims[-1].name} killed, copies paused")
+        run.record_event(f"{self.victims[-1].name} cut off, no copies")
         run.testbed.update_recovery_settings(is_paused=True)
-        with fail_server(run.testbed, self.victims[-1], "killed"):
+        with fail_server(run.testbed, self.victims[-1], "cut off"):
             mark_index = run.add_mark()
             time.sleep(3)
             run.record_write_gate(mark_index, self.victims[-1:])

@@ -83,6 +83,7 @@ void PeerLink::disconnect() {
   silence_timer_.stop();
   sample_timer_.stop();
   sample_sent_at_.reset();
+  remaining_sample_count_ = 0;
   const Duration delay = backoff_.draw_delay(owner_.runtime_);
   const std::int64_t multiplier =
       std::max<std::int64_t>(1, owner_.count_failing_links() / kPromptRetryLinkCount);
@@ -96,7 +97,7 @@ void PeerLink::handle_frame(Frame frame) {
   if (!frame.parse_into(message)) return disconnect();
   silent_since_.reset();
   if (state_ != State::kUp) {
-    if (is_connected() && owner_.measures_latency_) remaining_sample_count_ = kPromptSampleCount;
+    if (is_connected() && owner_.can_sample(*this)) remaining_sample_count_ = kPromptSampleCount;
     silence_timer_.stop();
     backoff_.reset();
     is_awaited_ = false;
@@ -197,6 +198,13 @@ void PeerLinks::suspect_peer(NodeId node_id) {
 void PeerLinks::retry_peer(NodeId node_id) {
   const auto found = links_.find(node_id);
   if (found != links_.end() && !found->second->connection_) found->second->connect();
+}
+
+// One link at a time: under overload every reply is late, and pings on all links would sustain it.
+bool PeerLinks::can_sample(const PeerLink& link) const {
+  return measures_latency_ && std::ranges::none_of(links_, [&](const auto& entry) {
+           return entry.second.get() != &link && entry.second->remaining_sample_count_ > 0;
+         });
 }
 
 std::int64_t PeerLinks::count_failing_links() const {

@@ -110,6 +110,7 @@ class PeerLinks {
  private:
   friend class PeerLink;
 
+  [[nodiscard]] bool can_sample(const PeerLink& link) const;
   [[nodiscard]] std::int64_t count_failing_links() const;
   void sweep_links();
 

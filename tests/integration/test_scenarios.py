@@ -39,7 +39,7 @@ def test_scenario_violates_no_promise(name):
     ("link-flap", "naive_recovery", ["P4", "recovery traffic after the heal"]),
     ("mass-loss", "ignore_grant_rate", ["P4"]),
     ("sick-zone", "shared_worker_pool", ["P5"]),
-    ("link-cut", "acknowledge_without_mirror", ["P3"]),
+    ("server-failure", "acknowledge_without_mirror", ["P3"]),
     ("placement-outage", "promote_incomplete_copy", ["P1"]),
     ("link-cut", "catch_up_without_data", ["P1"]),
 ])

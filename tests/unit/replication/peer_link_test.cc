@@ -83,6 +83,15 @@ TEST_F(PeerLinkTest, OneLateReplyExposesSlowLinkWithoutWrites) {
   EXPECT_EQ(owner_.list_slow_peers(), std::vector<NodeId>{1});
 }
 
+TEST_F(PeerLinkTest, LateRepliesOnAllLinksAddLittleLoad) {
+  fabric_.get_options().latency = {milliseconds(80), milliseconds(90)};
+  for (const auto& link : links_) link->expect_reply();
+  world_.run_for(seconds(1));
+  const std::uint64_t frame_count = fabric_.get_frame_count();
+  world_.run_for(seconds(2));
+  EXPECT_LE(fabric_.get_frame_count() - frame_count, 100);
+}
+
 TEST_F(PeerLinkTest, OnePauseOfPeerDoesNotMakeItSlow) {
   peers_.front().process.pause();
   links_.front()->expect_reply();
