@@ -1,5 +1,7 @@
 #include "common/buffer.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -35,6 +37,27 @@ constexpr std::size_t get_class_index(std::size_t capacity) {
   return 4 * shift + (block_count >> shift) - 1;
 }
 
+// Direct I/O and the kernel's copies are faster on huge pages (journal/io-performance.md). Only
+// capacities that tile them exactly are mapped, so each buffer can be unmapped by itself.
+constexpr std::size_t kHugePageSize = 2 * kMiB;
+constexpr bool is_mapped(std::size_t capacity) {
+  return kMaxPoolBytes > 0 && (capacity == kHugePageSize / 2 || capacity % kHugePageSize == 0);
+}
+
+void* allocate_memory(std::size_t capacity) {
+  if (!is_mapped(capacity)) return std::aligned_alloc(kBlockSize, capacity);
+  void* memory =
+      ::mmap(nullptr, capacity, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return nullptr;
+  ::madvise(memory, capacity, MADV_HUGEPAGE);  // Only a hint.
+  return memory;
+}
+
+void free_memory(void* memory, std::size_t capacity) {
+  if (!is_mapped(capacity)) return std::free(memory);
+  ::munmap(memory, capacity);
+}
+
 // A buffer may be freed after its thread's pool, by a later destructor.
 thread_local bool is_pool_destroyed = false;
 
@@ -42,12 +65,19 @@ class Pool {
  public:
   ~Pool() {
     is_pool_destroyed = true;
-    for (FreeList& list : lists_) std::ranges::for_each(list.allocations, std::free);
+    for (FreeList& list : lists_) {
+      for (void* memory : list.allocations) free_memory(memory, list.capacity);
+    }
   }
 
   void* take_allocation(std::size_t capacity) {
     FreeList& list = lists_[get_class_index(capacity)];
-    if (list.allocations.empty()) return std::aligned_alloc(kBlockSize, capacity);
+    if (list.allocations.empty()) {
+      if (!is_mapped(capacity) || capacity >= kHugePageSize) return allocate_memory(capacity);
+      auto* page = static_cast<std::uint8_t*>(allocate_memory(kHugePageSize));
+      if (page != nullptr) return_allocation(page + capacity, capacity);
+      return page;
+    }
     void* memory = list.allocations.back();
     list.allocations.pop_back();
     list.unused_count = std::min(list.unused_count, list.allocations.size());
@@ -56,7 +86,7 @@ class Pool {
   }
 
   void return_allocation(void* memory, std::size_t capacity) {
-    if (byte_count_ + capacity > kMaxPoolBytes) return std::free(memory);
+    if (byte_count_ + capacity > kMaxPoolBytes) return free_memory(memory, capacity);
     FreeList& list = lists_[get_class_index(capacity)];
     list.capacity = capacity;
     list.allocations.push_back(memory);
@@ -66,7 +96,8 @@ class Pool {
   std::size_t free_unused() {
     for (FreeList& list : lists_) {
       const auto end = list.allocations.begin() + static_cast<std::ptrdiff_t>(list.unused_count);
-      std::for_each(list.allocations.begin(), end, std::free);
+      std::for_each(list.allocations.begin(), end,
+                    [&](void* memory) { free_memory(memory, list.capacity); });
       list.allocations.erase(list.allocations.begin(), end);
       byte_count_ -= list.unused_count * list.capacity;
       list.unused_count = list.allocations.size();
@@ -99,11 +130,10 @@ Buffer Buffer::allocate(std::size_t size) {
   }
   const bool is_pooled = size <= kMaxPooledSize && !is_pool_destroyed;
   const std::size_t capacity = is_pooled ? round_to_class(size) : round_up(size, kBlockSize);
-  void* memory =
-      is_pooled ? pool.take_allocation(capacity) : std::aligned_alloc(kBlockSize, capacity);
+  void* memory = is_pooled ? pool.take_allocation(capacity) : allocate_memory(capacity);
   BULKHEAD_CHECK(memory != nullptr, "cannot allocate {} bytes", size);
   const auto release = [is_pooled, capacity](void* allocation) {
-    if (!is_pooled || is_pool_destroyed) return std::free(allocation);
+    if (!is_pooled || is_pool_destroyed) return free_memory(allocation, capacity);
     pool.return_allocation(allocation, capacity);
   };
   return {std::shared_ptr<std::uint8_t>(static_cast<std::uint8_t*>(memory), release), size};
