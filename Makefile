@@ -16,7 +16,7 @@ TYPED_PYTHON_SOURCES = $(filter-out tests/integration/% %/conftest.py,\
                          $(filter-out $(call list_files,test_*.py),$(call list_files,*.py)))
 
 .NOTPARALLEL:
-.PHONY: bench build build-all demo test lint lint-python lint-format lint-tidy lint-type-names \
+.PHONY: bench build build-all demo test lint lint-python lint-format lint-tidy lint-names \
         format package scenario test-concurrent test-exclusive build-sanitize test-sanitize \
         install-build-packages install-test-packages clean
 
@@ -57,9 +57,10 @@ test-sanitize: build-sanitize
 	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --label-exclude 'model|simulator'
 	BULKHEAD_BUILD_DIRECTORY=build-sanitize $(PYTEST) -n auto -m sanitize
 
-lint: lint-format lint-python lint-type-names lint-tidy
+lint: lint-format lint-python lint-names lint-tidy
 
-lint-type-names:
+lint-names:
+	@$(PYTHON) tools/check_local_names.py $(filter-out tests/fuzz/%,$(CXX_SOURCES))
 	@$(PYTHON) tools/check_type_names.py $(filter src/% sim/%,$(CXX_SOURCES) $(call list_files,*.h))
 
 lint-format: install-test-packages

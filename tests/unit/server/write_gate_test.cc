@@ -16,7 +16,7 @@ struct FloodResult {
   Duration longest_silence{};
 };
 
-constexpr std::uint64_t kCapacity = 16 * kMiB;
+constexpr std::uint64_t kGateCapacity = 16 * kMiB;
 constexpr std::uint64_t kWriteSize = 64 * kKiB;
 constexpr std::size_t kConnectionCount = 4;
 constexpr std::size_t kWritesPerConnection = 32;
@@ -26,14 +26,14 @@ FloodResult flood_store(std::uint64_t limit) {
   sim::World world;
   sim::Process server(world, {Role::kServer, "a", "server"});
   sim::Process client(world, {Role::kAgent, "", "client"});
-  sim::Medium medium(world, Store::compute_disk_size(kCapacity));
+  sim::Medium medium(world, Store::compute_disk_size(kGateCapacity));
   medium.get_options().latency = {200ms, 200ms};
   sim::SimDisk disk(server, medium);
   std::unique_ptr<Store> store;
-  Store::open(server, disk, {.capacity = kCapacity},
+  Store::open(server, disk, {.capacity = kGateCapacity},
               [&](Result<std::unique_ptr<Store>> opened) { store = *std::move(opened); });
   EXPECT_TRUE(world.run_until([&] { return store != nullptr; }, 10s));
-  EXPECT_TRUE(store->create_replica(1, kCapacity, "").ok());
+  EXPECT_TRUE(store->create_replica(1, kGateCapacity, "").ok());
 
   FloodResult result;
   WriteGate gate(server, *store, limit);
