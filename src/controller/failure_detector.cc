@@ -16,6 +16,8 @@ constexpr Duration kMaxCountedTick = 200ms;
 constexpr Duration kLongPause = 1s;
 constexpr Duration kReconnectionGrace = 2s;
 constexpr Duration kMaxGrace = 20s;
+// About 30 ms of work (journal/separate-machines.md).
+constexpr std::size_t kMaxJudgedReplicaCount = 20'000;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ FailureDetector::FailureDetector(Time now)
 
 void FailureDetector::advance(Time now, bool is_etcd_responsive) {
   const Duration elapsed = now - std::exchange(ticked_at_, now);
+  judged_replica_count_ = 0;
   running_time_ += std::min(elapsed, kMaxCountedTick);
   if (elapsed >= kLongPause || !is_etcd_responsive) {
     grace_starts_at_ = now;
@@ -35,6 +38,12 @@ void FailureDetector::record_registration() {
   if (ticked_at_ >= grace_ends_at_) return;
   grace_ends_at_ =
       std::clamp(ticked_at_ + kLeaseTerm, grace_ends_at_, grace_starts_at_ + kMaxGrace);
+}
+
+bool FailureDetector::try_admit_verdict(std::size_t replica_count) {
+  if (judged_replica_count_ >= kMaxJudgedReplicaCount) return false;
+  judged_replica_count_ += replica_count;
+  return true;
 }
 
 Liveness FailureDetector::classify_node(Liveness current, Duration heard_at,

@@ -24,6 +24,9 @@ class FailureDetector {
   void advance(Time now, bool is_etcd_responsive);
   // Prolongs a grace period, within a limit: a large zone takes a while to register.
   void record_registration();
+  // A verdict costs time for each of the node's replicas. False once this tick has had its share:
+  // the node is then judged in a later one, and the leader renews its term in between.
+  [[nodiscard]] bool try_admit_verdict(std::size_t replica_count);
 
   // A clock that stands still while the controller is not running. Silence is measured on it.
   [[nodiscard]] Duration get_running_time() const { return running_time_; }
@@ -36,6 +39,7 @@ class FailureDetector {
   Time grace_starts_at_;
   Time grace_ends_at_;
   Duration running_time_{};
+  std::size_t judged_replica_count_ = 0;
 };
 
 }  // namespace bulkhead

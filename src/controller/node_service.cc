@@ -265,7 +265,11 @@ void NodeService::run_tick() {
     if (session.phase == Phase::kRegistering) session.heard_at = detector_.get_running_time();
     const Liveness liveness = detector_.classify_node(session.node.liveness, session.heard_at,
                                                       session.phase != Phase::kDisconnected);
-    if (liveness != session.node.liveness) set_liveness(session, liveness);
+    if (liveness != session.node.liveness &&
+        detector_.try_admit_verdict(
+            zone_.volumes.get_node_usage(session.node.get_id()).volume_ids.size())) {
+      set_liveness(session, liveness);
+    }
     is_lease_urgent |= session.can_get_lease() && session.needs_lease_soon;
   }
   if (zone_.needs_rebuild) return;
