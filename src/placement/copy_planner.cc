@@ -168,9 +168,12 @@ std::uint64_t CopyPlanner::get_probe_rate(NodeIndex source) const {
 
 std::uint64_t CopyPlanner::get_requested_rate(const Task& task) const {
   const Assignment& assignment = *task.assignment;
-  // Enough to catch up by the next report, in steps so that it seldom changes.
+  // Enough to catch up by the next report and to follow the writes with half as much to spare, in
+  // steps so that it seldom changes.
   if (task.is_standby()) {
-    return std::bit_ceil(std::clamp(2 * assignment.remaining_bytes, kEfficientRate, kTiB));
+    const std::uint64_t rate =
+        2 * assignment.remaining_bytes + 3 * assignment.written_bytes_per_second / 2;
+    return std::bit_ceil(std::clamp(rate, kEfficientRate, kTiB));
   }
   const auto bytes = static_cast<double>(std::min(assignment.initial_bytes, kMaxVolumeSize));
   const std::uint64_t rate =

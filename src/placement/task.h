@@ -65,6 +65,7 @@ struct Assignment {
   NodeIndex replaced = 0;
   std::uint64_t initial_bytes = 0;
   std::uint64_t remaining_bytes = 0;
+  std::uint64_t written_bytes_per_second = 0;
   bool is_cutting_over = false;
   pb::CopyGrant::Purpose purpose = pb::CopyGrant::REMIRROR;  // Of the last planned grant.
 };

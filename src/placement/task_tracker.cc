@@ -163,6 +163,7 @@ void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time no
     return handle_copy_failure(task, copy.state(), now);
   }
   Assignment& assignment = *task.assignment;
+  assignment.written_bytes_per_second = std::min(copy.written_bytes_per_second(), kTiB);
   const std::uint64_t previous_bytes = assignment.remaining_bytes;
   // Until the target has listed its chunks the source reports everything, even with a standby.
   if (copy.remaining_bytes() < task.stored_bytes || previous_bytes >= task.stored_bytes) {

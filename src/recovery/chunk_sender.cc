@@ -35,6 +35,7 @@ void ChunkSender::observe_write(ByteRange range) {
     dirty_.add_blocks(index, DirtyBlocks::compute_mask(index, range));
   };
   if (range.length <= kMaxIoSize) {
+    written_bytes_ += range.length;
     for (std::uint64_t index = first_index; index < end_index; ++index) add_chunk(index);
   } else {
     // It writes zeros, which changes only the chunks that hold data.

@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "protocol/peer.pb.h"
 #include "recovery/dirty_blocks.h"
@@ -42,6 +43,8 @@ class ChunkSender final : public WriteObserver {
   [[nodiscard]] std::uint64_t get_remaining_bytes() const {
     return dirty_.get_byte_count() + read_ahead_bytes_;
   }
+  // The bytes of the writes since the previous call.
+  std::uint64_t take_written_bytes() { return std::exchange(written_bytes_, 0); }
   // The offsets at which the candidate holds error markers.
   [[nodiscard]] const absl::btree_set<std::uint64_t>& get_bad_blocks() const { return bad_blocks_; }
 
@@ -66,6 +69,7 @@ class ChunkSender final : public WriteObserver {
   DirtyBlocks dirty_;
   std::deque<std::shared_ptr<ChunkRead>> reads_;
   std::uint64_t read_ahead_bytes_ = 0;
+  std::uint64_t written_bytes_ = 0;
   absl::btree_set<std::uint64_t> bad_blocks_;
 };
 

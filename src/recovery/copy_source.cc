@@ -22,6 +22,7 @@ constexpr std::size_t kMaxRepairCount = 1024;
 constexpr Duration kRetryDelay = milliseconds(200);
 constexpr Duration kPollInterval = milliseconds(100);
 constexpr Duration kCommitPollInterval = milliseconds(2);
+constexpr Duration kWriteRateInterval = milliseconds(900);
 
 }  // namespace
 
@@ -49,7 +50,16 @@ void CopySource::renew_grant(const pb::CopyGrant& grant, Time expires_at) {
   grant_ = grant;
   grant_expires_at_ = expires_at;
   pacer_.set_rate(grant.bytes_per_second(), context_.runtime.get_time());
+  sample_write_rate();
   schedule_step();
+}
+
+void CopySource::sample_write_rate() {
+  const Time now = context_.runtime.get_time();
+  if (now - write_rate_sampled_at_ < kWriteRateInterval) return;
+  const double seconds = to_seconds(now - std::exchange(write_rate_sampled_at_, now));
+  const auto bytes = static_cast<double>(sender_ ? sender_->take_written_bytes() : 0);
+  written_bytes_per_second_ = static_cast<std::uint64_t>(bytes / seconds);
 }
 
 void CopySource::revoke_grant() {
@@ -99,6 +109,7 @@ pb::CopyReport CopySource::get_report() const {
   report.set_volume_id(volume_id_);
   report.set_target_node_id(get_target_node_id());
   report.set_bytes_per_second(has_grant() ? grant_.bytes_per_second() : 0);
+  report.set_written_bytes_per_second(written_bytes_per_second_);
   const bool is_listed = state_ >= State::kCopying;
   report.set_remaining_bytes(is_listed ? sender_->get_remaining_bytes()
                                        : context_.store.get_stored_bytes(volume_id_));

@@ -58,6 +58,7 @@ class CopySource {
   [[nodiscard]] Replica* find_replica() const;
   [[nodiscard]] bool has_grant() const;
   [[nodiscard]] bool has_sent_everything() const;
+  void sample_write_rate();
   void run_step();
   void begin_copy(Replica& replica);
   void send_data();
@@ -94,6 +95,8 @@ class CopySource {
   std::uint64_t unacknowledged_bytes_ = 0;
   std::uint64_t acknowledged_count_ = 0;
   std::uint64_t sent_bytes_ = 0;
+  std::uint64_t written_bytes_per_second_ = 0;
+  Time write_rate_sampled_at_;
   std::size_t requested_repair_count_ = 0;
   Time repairs_requested_at_;
   Timer step_timer_;

@@ -206,6 +206,17 @@ TEST_F(NodeTest, StandbyKeepsTheVersionsOfChunksThatItFollows) {
   EXPECT_EQ(read_value(open_client(), kFirstBlock), 'b');
 }
 
+TEST_F(NodeTest, StandbyReportsTheWriteRate) {
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  for (int index = 0; index < 300; ++index) {
+    const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
+    world.run_for(10ms);
+  }
+  ASSERT_EQ(servers[0].report.copies_size(), 1);
+  EXPECT_NEAR(servers[0].report.copies(0).written_bytes_per_second(), 100 * kBlockSize,
+              5 * kBlockSize);
+}
+
 TEST_F(NodeTest, MoveFollowsWrites) {
   grant_copy(0, 2, pb::CopyGrant::MOVE, 4 * kMiB);
   char value = 0;
