@@ -51,15 +51,41 @@ that two dead servers share a volume: about peers / 599.
 
 With 20% writers, correlated hold-downs of 4, 15 and 60 s gave the same result in `link-flap` (18.9
 TB copied, mean stall 21.1 s): writers take the whole budget, so idle volumes never start. The value
-matters only with few writers. That comparison (1% writers) is written but has not been run, so 4 s
-and 60 s are reasoned values: longer than a restart, and twice the longest modeled flap.
+matters only with few writers. With 1%:
+
+| Hold-down, s | Copied, TB | Exposure, million volume-seconds | Mean stall, s |
+|---|---|---|---|
+| 4 | 16.2 | 8.5 | 11.5 |
+| 15 | 10.2 | 9.1 | 11.5 |
+| 60 (chosen), 300 | 4.3 | 10.5 | 11.5 |
+
+60 s copies a quarter as much for 22% more exposure.
 
 ## Standbys (`standby`, `standby-mass-loss`)
 
 On real processes, a 1 GiB volume whose full copy takes over 5 s stalled 0.76 s when its primary was
 killed and 0.05 s when its mirror was (one run each, `test_recovery_plane.py`). At region size about
-7,600 volumes were given a standby. Without standbys 6.4% of the writers of a failed server stall
-over 30 s (4 seeds). The matching figure with complete standbys has not been measured.
+7,600 volumes were given a standby.
+
+| Standby if a copy takes | Standbys | Quiet budget use | One server (4 seeds): mean stall, s; over 30 s | `mass-loss`: mean stall, s; over 30 s |
+|---|---|---|---|---|
+| Never | 0 | 0 | 8.6; 6.4% | 72; 52% |
+| 5 s (chosen) | 7,900 | 25% | 3.5; 2.1% | 31; 33% |
+| 20 s | 2,300 | 2.7% | 4.7; 0% | 53; 46% |
+
+20 s is cheaper and has the shorter tail when one server fails. 5 s stays for its lower mean, and
+because it is clearly better in a mass loss. Why its tail is longer was not examined.
+
+## Ten times the zone (`scale`: 6,000 servers, 1.4 million volumes, no standbys)
+
+| Scenario | Writers | Mean stall, s | Over 30 s | Peak budget use | Scheduler, cores |
+|---|---|---|---|---|---|
+| `server-failure` | 63 | 8.0 | 7.9% | 5% | 0.05 |
+| `link-flap` | 143,000 | 20.2 | 0% | 96% | 1.05 |
+| `mass-loss`, 200 s | 118,000 | 71.6 | 56% | 96% | 1.12 |
+
+The scheduler has one thread, so it would fall behind in a storm of this size. These runs shared
+eight cores with the other comparisons.
 
 ## What went wrong
 

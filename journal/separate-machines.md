@@ -1,0 +1,42 @@
+# What separate machines showed
+
+One machine shares a clock, a page cache and a network stack. The figures from 60 and from 1,000
+servers are in [the results](../docs/results-machines.md). The deployment worked as documented on the
+first try, with addresses and with host names; the package and the systemd units were not used.
+
+## A busy server was taken for a slow one
+
+Filling the volumes saturated the servers' links. Mirrors took over 100 ms, two peers reported each,
+and placement began to move all their replicas. The rule that ignores a zone in which a tenth of the
+nodes look slow did not help: the reports came for one or two nodes at a time. Without any fault, the
+three zones copied 10.0, 6.5 and 12.2 GB in the next minutes, the later rebalancing included.
+
+| Option | Outcome |
+|---|---|
+| A longer threshold than 100 ms | Not tried: it would hide the 150 ms delay that must be detected |
+| Compare a node's throughput with the zone's median | Not tried: under a light open-loop load a slow node carries as much as the others |
+| Ignore the peers' reports while the node mirrors 20% of its bandwidth | Chosen. The same fill copied under 0.02 GB in all |
+
+The second fill ran on a later commit, so the gain is not this change's alone. A server that turns
+slow under such a load is evacuated up to 12 s later. A slow disk, a delay and packet loss under the
+normal load were still detected. The rule does not help servers that share a saturated machine: at
+1,000 servers on 30 machines, zones without a fault still moved hundreds of volumes.
+
+## A mass verdict deposed the controller
+
+On an idle 8-core machine, `controller-scale` with 6,000 servers and 1.4 million volumes never got
+all servers connected. When its grace period ended, the leader declared every silent server down in
+one tick, at about 0.7 ms each. It missed its renewals for over 1.6 s, the standby took over and did
+the same, every 3 to 20 s. On the shared machine this had been blamed on a starved processor.
+
+A tick now judges servers with at most 20,000 replicas, and leaves the others to the next ones.
+
+## Not fixed
+
+- **The heal takes over 1 s.** About 1 s of the 2.3 s is the time for the heal to reach all machines,
+  which was not measured apart from the reconnection backoff of up to 500 ms.
+- **Writers wait through a flap of 1,000 servers** with the budget unused, mostly for `target_busy` and
+  `migration_limit`. The 7 connected machines have about 1,640 free slots for 1,666 writers, so
+  writers probably move to servers that flap again. This was not confirmed.
+- **API p99 is 62 to 64 ms beside a sick zone.** It is 38 to 59 ms without one, at a fifth of the rate.
+- **Placement logs no verdict on a slow server,** so the first finding had to be read from its queue.
