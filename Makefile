@@ -46,8 +46,11 @@ test-concurrent: build-all
 test-exclusive: build-all
 	$(PYTEST) -m exclusive
 
+# The last benchmark needs root.
 bench: build-all
 	PYTHONPATH=tests $(PYTHON) -m bench $(BENCH_OPTIONS)
+	PYTHONPATH=tests $(PYTHON) -m bench.operations
+	PYTHONPATH=tests $(PYTHON) -m bench.stall
 
 build-sanitize: install-test-packages
 	$(CONFIGURE) sanitize

@@ -66,7 +66,9 @@ last free segment now fills in step with the checkpoint. Throughput is the same 
 A checkpoint keeps 2 writes in flight, and 32 once a second generation waits. Limits of 16, 32 and
 128 all gave 68,000 to 75,000 writes a second.
 
-## Open: stalls of one scheduler tick
+## Stalls of one scheduler tick
+
+io-performance.md repeats this on a quiet machine, and adopts the yield.
 
 At queue depth 1 the median write takes 0.2 ms, but p99.9, and often p99, is 4 ms: one kernel tick.
 Reads rarely show it. The likely cause is that the kernel finishes an O_DSYNC direct write on a
