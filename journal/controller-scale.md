@@ -5,6 +5,8 @@ Targets: 40,000 failovers in 3 s, and a takeover in 5 s. **Neither has been show
 controller often got less than half a core. Every figure is from one run, so it shows what broke and
 is not a benchmark. The runs with volumes had etcd on tmpfs.
 
+Later runs on an idle machine are in [separate machines](separate-machines.md).
+
 ## What broke, in order
 
 | Problem | Change | Seen afterwards |

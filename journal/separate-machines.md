@@ -29,7 +29,18 @@ all servers connected. When its grace period ended, the leader declared every si
 one tick, at about 0.7 ms each. It missed its renewals for over 1.6 s, the standby took over and did
 the same, every 3 to 20 s. On the shared machine this had been blamed on a starved processor.
 
-A tick now judges servers with at most 20,000 replicas, and leaves the others to the next ones.
+A tick now judges servers with at most 20,000 replicas, and leaves the others to the next ones. The
+leadership then did not change once, but **the servers still had not connected after 120 s**: they came
+up at a few per second. The eight cores, shared with 6,000 synthetic servers and etcd, had a load
+average of 9, so either side may be the limit. 3,000 servers connect in 9.5 s.
+
+## Simulator sweeps
+
+| Build | Seeds | Failed |
+|---|---|---|
+| 8f4c1b7 | 200,000 from 2000001 | `fenced_io` 2095953; `io_error` 2164391 |
+| b4efcba | 120,000 from 3000001 | `leaked_space` 3031691, 3080167, 3107252 |
+| 33824ef with the change of dc92e03 | 1,000,000 from 1 | `early_acknowledgement` 340112; `lost_write` 773168; `fenced_io` 196775, 203591, 992943; `leaked_space` 3471, 69136, 103946, 188987, 277132, 490765, 548954, 551577, 662315, 727926, 896365, 936220, 943064, 963482, 999729 |
 
 ## Not fixed
 
