@@ -18,9 +18,14 @@ pytestmark = [
 
 def run_scenario(name, output_directory, *options):
     """Returns the exit code, and the names of the violated checks and the missed targets."""
-    process = subprocess.run(
-        [sys.executable, "-m", "scenarios", name, "--output-directory", output_directory, *options],
-        cwd=REPOSITORY_ROOT, timeout=900)
+    command = ["-m", "scenarios", name, "--output-directory", output_directory, *options]
+    with subprocess.Popen([sys.executable, *command], cwd=REPOSITORY_ROOT) as process:
+        try:
+            process.wait(timeout=900)
+        except subprocess.TimeoutExpired:
+            # SIGKILL would leave the cluster behind.
+            process.terminate()
+            raise
     result = json.loads((output_directory / "result.json").read_text())
     assert "<svg" in (output_directory / "report.html").read_text()
     violated, missed = (
