@@ -42,6 +42,11 @@ average of 9, so either side may be the limit. 3,000 servers connect in 9.5 s.
 | b4efcba | 120,000 from 3000001 | `leaked_space` 3031691, 3080167, 3107252 |
 | 33824ef with the change of dc92e03 | 1,000,000 from 1 | `early_acknowledgement` 340112; `lost_write` 773168; `fenced_io` 196775, 203591, 992943; `leaked_space` 3471, 69136, 103946, 188987, 277132, 490765, 548954, 551577, 662315, 727926, 896365, 936220, 943064, 963482, 999729 |
 
+Seed 773168 was a wrong answer. A sealed source with a complete candidate repaired a bad block from
+its former peer, which was ahead by an unacknowledged write. The new pair then had equal sequence
+numbers and different data, and a read returned that write before a failover and not after it. A
+sealed replica now installs no repair, and asks again in the next epoch.
+
 ## Not fixed
 
 - **The heal takes over 1 s.** About 1 s of the 2.3 s is the time for the heal to reach all machines,

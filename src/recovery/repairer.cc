@@ -135,7 +135,9 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
     ++lost_count_;
     spdlog::error("volume {}: the block at offset {} is bad on both replicas", id, offset);
     finish_repair(address, false);
-  } else if (payload.size() == kBlockSize) {
+  } else if (payload.size() == kBlockSize && !replica->is_sealed()) {
+    // The peer's block may hold a later write, which a complete candidate would never receive. A
+    // sealed replica therefore asks again in the next epoch.
     ++repaired_count_;
     spdlog::warn("volume {}: repaired the block at offset {} from the peer", id, offset);
     replicas_.replace_bad_block(*replica, offset, std::move(payload));

@@ -263,6 +263,27 @@ TEST_F(NodeTest, ScrubRepairsACorruptBlockOfTheMirror) {
   EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
 }
 
+TEST_F(NodeTest, SealedSourceTakesNoBlockFromItsFormerPeerThatIsAhead) {
+  write_cold_block('b');
+  servers[1].medium->get_options().is_hung = true;
+  start_write(volume_, kFirstBlock, 'c');
+  world.run_for(50ms);
+  kill_server(0);
+  kill_server(1);
+  servers[1].medium->get_options().is_hung = false;
+  start_server(1);
+  force_new_attachment({1});
+  world.run_for(2s);
+  grant_copy(1, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+
+  corrupt_blocks(1, 'b');
+  start_server(0);
+  world.run_for(70s);  // The scrubber finds the block.
+  commit_epoch(1, 2, {0, 1, 2});
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), 'b');
+}
+
 TEST_F(NodeTest, BlockThatIsBadOnBothMembersIsAnErrorUntilOverwritten) {
   write_cold_block('b');
   corrupt_blocks(0, 'b');
