@@ -275,6 +275,17 @@ void CopySource::seal_epoch(Replica& replica) {
   });
 }
 
+void CopySource::complete_copy() {
+  if (sender_->get_bad_blocks().empty()) return set_state(State::kComplete);
+  // The list of error markers must be durable before the cutover is proposed. A member that lost it
+  // would neither fetch its blocks from the retained replica nor release that replica.
+  context_.store.flush([this, attempt = std::weak_ptr(sender_)] {
+    if (attempt.expired()) return;
+    set_state(State::kComplete);
+    schedule_step();
+  });
+}
+
 void CopySource::handle_message(const pb::PeerMessage& message) {
   if (state_ == State::kIdle || message.exchange_id() != copy_id_ || is_obsolete()) return;
   if (message.has_copy_failure()) {
@@ -284,7 +295,7 @@ void CopySource::handle_message(const pb::PeerMessage& message) {
   if (message.has_chunk_list() && state_ == State::kListing) {
     handle_chunk_list(message.chunk_list());
   } else if (message.has_copy_completed() && state_ == State::kFinishing) {
-    set_state(State::kComplete);
+    complete_copy();
   }
   for (; acknowledged_count_ < message.copied_count() && !unacknowledged_sizes_.empty();
        ++acknowledged_count_) {

@@ -66,6 +66,7 @@ class CopySource {
   [[nodiscard]] bool should_seal(const Replica& replica) const;
   bool wait_for_repairs(Replica& replica);
   void seal_epoch(Replica& replica);
+  void complete_copy();
   void handle_chunk_list(const pb::ChunkList& list);
   // Forgets the progress, which the next attempt recovers from the candidate's chunk versions.
   void restart_copy(Duration delay);
