@@ -88,6 +88,12 @@ Status create_volume(const CallPointer& call) {
   JsonReader body = JsonReader::parse(call->request.body);
   create.set_name(body.get_string("name"));
   body.record_error(check_name("volume name", create.name()));
+  // Commands take a name or an id in the same argument.
+  if (parse_volume_id(create.name()).ok()) {
+    body.record_error(make_error(StatusCode::kInvalidArgument,
+                                 "volume name '{}' is invalid: it has the form of a volume id",
+                                 create.name()));
+  }
   create.set_size_bytes(read_size(body));
   if (body.has_field("limits")) *create.mutable_limits() = read_limits(body);
   BULKHEAD_RETURN_IF_ERROR(body.finish());

@@ -171,3 +171,9 @@ def test_client_configuration_errors_name_the_cause(shared_cluster, tmp_path):
 
     path.write_bytes(b"\xef\xbb\xbf" + text.replace("\n", " \r\n").encode())
     assert Cli(path).run("volume", "list")["unreachable_zones"] == []
+
+
+def test_volume_name_in_the_form_of_an_id_is_refused(shared_cluster):
+    message = shared_cluster.cli.run_failing(
+        "volume", "create", "vol-a-0-5f3a9c0e12d4b768", "--zone", "a", "--size", "1MiB")
+    assert "form of a volume id" in message
