@@ -30,7 +30,11 @@ const pb::SyncState& get_sync_state(const pb::PeerMessage& message) {
 }
 
 bool has_lost_writes(const pb::SyncState& member, const pb::SyncState& witness) {
-  return member.cutover_epoch() < witness.cutover_epoch() ||
+  // The sequence numbers of an old disk's uncommitted writes may have been reused since.
+  const bool may_have_diverged = member.is_suspect() && !witness.is_suspect() &&
+                                 !witness.is_unusable() &&
+                                 member.last_sequence() > member.committed_sequence();
+  return may_have_diverged || member.cutover_epoch() < witness.cutover_epoch() ||
          member.last_sequence() < witness.committed_sequence();
 }
 

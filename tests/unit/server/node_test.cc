@@ -244,6 +244,21 @@ TEST_F(NodeTest, OldDiskIsFoundByItsPeerAndNeverServes) {
   EXPECT_TRUE(servers[1].report.degraded_replicas(0).is_peer_unusable());
 }
 
+TEST_F(NodeTest, OldDiskWithAnUncommittedWriteIsStale) {
+  cut_replication_link();
+  start_write(volume_, kFirstBlock, 'b');
+  world.run_for(1s);
+  kill_server(0);
+  servers[0].is_rolled_back = true;
+  start_server(0);
+  world.run_for(1s);
+  world.get_fabric().reset_connections(get_host(1));
+  world.get_fabric().heal();
+  world.run_for(10s);
+  EXPECT_TRUE(find_replica(0)->record.is_stale());
+  EXPECT_FALSE(find_replica(1)->record.is_stale());
+}
+
 TEST_F(NodeTest, ReadRepairsACorruptBlock) {
   write_cold_block('b');
   corrupt_blocks(0, 'b');
