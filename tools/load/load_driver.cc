@@ -52,6 +52,17 @@ void LoadDriver::start_load(Time origin) {
   }
 }
 
+void LoadDriver::add_mark() {
+  ++mark_count_;
+  // In a closed loop, each completion would add a request for good.
+  if (!options_.writes_at_mark || options_.queue_depth != 0) return;
+  for (TenantVolume& volume : volumes_) {
+    if (volume.requests_per_second > 0) {
+      submit_request(volume, runtime_.get_time(), /*must_write=*/true);
+    }
+  }
+}
+
 void LoadDriver::submit_due_arrivals() {
   const Time now = runtime_.get_time();
   std::exponential_distribution<double> gap_seconds(requests_per_second_);
@@ -65,12 +76,12 @@ void LoadDriver::submit_due_arrivals() {
   arrival_timer_.start(next_arrival_ - now, [this] { submit_due_arrivals(); });
 }
 
-void LoadDriver::submit_request(TenantVolume& volume, Time start) {
+void LoadDriver::submit_request(TenantVolume& volume, Time start, bool must_write) {
   const Workload& workload = options_.workload;
   const ByteRange range =
       workload.draw_range(random_, volume.working_set_size, volume.previous_range);
   volume.previous_range = range;
-  const bool is_write = draw_fraction(random_) < workload.write_fraction;
+  const bool is_write = must_write || draw_fraction(random_) < workload.write_fraction;
   TenantVolume::Waits& waits = is_write || volume.checker.has_unacknowledged_write(range)
                                    ? volume.write_waits
                                    : volume.read_waits;

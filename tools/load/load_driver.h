@@ -20,6 +20,8 @@ struct DriverOptions {
   // The prefill, the drain and the read-back each give up after this long without a completion.
   Duration progress_timeout = std::chrono::seconds(60);
   bool records_every_write = false;
+  // Tests every volume with a writer at the instant of a mark, however low its request rate is.
+  bool writes_at_mark = false;
   std::size_t group_count = 1;
 };
 
@@ -37,7 +39,7 @@ class LoadDriver {
   void prefill(PhaseCallback on_done);
   // The timeline starts at `origin`.
   void start_load(Time origin);
-  void add_mark() { ++mark_count_; }
+  void add_mark();
   // Stops submitting, and waits for the open requests. Those that stay open count as stalls.
   void drain(PhaseCallback on_done);
   // Reads all that was written, on the volumes that have no open request.
@@ -57,7 +59,7 @@ class LoadDriver {
   };
 
   void submit_due_arrivals();
-  void submit_request(TenantVolume& volume, Time start);
+  void submit_request(TenantVolume& volume, Time start, bool must_write = false);
   void submit_write(TenantVolume& volume, ByteRange range, Time start);
   void submit_read(TenantVolume& volume, ByteRange range, TenantVolume::Waits& waits, Time start);
   [[nodiscard]] bool has_room(const TenantVolume::Waits& waits, Time now) const;

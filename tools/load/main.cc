@@ -64,6 +64,8 @@ void add_options(CLI::App& app, RunOptions& options) {
   add_parsed_option(app, "--progress-timeout", driver.progress_timeout, parse_duration,
                     "Of the prefill, the drain and the read-back (default: 60s)");
   app.add_flag("--record-writes", driver.records_every_write, "Report the times of every write");
+  app.add_flag("--write-at-mark", driver.writes_at_mark,
+               "In an open loop, each mark submits one write to every volume that is not idle");
   app.parse_complete_callback([&] {
     if (workload.request_size % kBlockSize != 0) {
       throw CLI::ValidationError("--request-size", "must be a multiple of 4 KiB");
