@@ -28,6 +28,9 @@ class Parameters:
     time_scale: float
     quiet_seconds: float
     writer_fraction: float = 0.25
+    # Whether every writer writes at the start of each fault. With few volumes, chance would
+    # otherwise decide whether a write meets a failure before its detection.
+    writes_at_mark: bool = False
     # The budget of each zone, as a fraction of the sum of its servers' bandwidths.
     budget_fraction: float = 0.2
     # Servers of zone a that are stopped while the volumes are created, for a scenario to add.
@@ -58,8 +61,8 @@ SIZES = {
         server_counts=(14, 5, 5), volume_counts=(161, 30, 30), volume_size=4 * MIB,
         fill_sizes=(512 * KIB, 64 * KIB, 64 * KIB), server_capacity=100 * MIB,
         server_bandwidth=10 * MEGABYTE, iops=300, load_thread_count=1, api_calls_per_second=25,
-        time_scale=0.05, quiet_seconds=2, writer_fraction=0.5, caller_count=500,
-        backlog_request_count=20_000, race_count=100),
+        time_scale=0.05, quiet_seconds=2, writer_fraction=0.5, writes_at_mark=True,
+        caller_count=500, backlog_request_count=20_000, race_count=100),
     "full": Parameters(
         server_counts=(20, 3, 3), volume_counts=(200, 4, 4), volume_size=64 * MIB,
         fill_sizes=(64 * MIB, MIB, MIB), server_capacity=8 * GIB, server_bandwidth=125 * MEGABYTE,

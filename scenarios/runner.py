@@ -116,7 +116,8 @@ def run_under_load(
     with ExitStack() as cleanup:
         load = cleanup.push(TenantLoad(
             testbed.cluster, attachments, iops=parameters.iops, seed=result.seed,
-            threads=parameters.load_thread_count, stall_threshold="100ms"))
+            threads=parameters.load_thread_count, stall_threshold="100ms",
+            write_at_mark=parameters.writes_at_mark))
         # Not in a `with` statement, which would leave the process behind if the prefill failed.
         load.__enter__()
         monitor = Monitor(testbed, listing)

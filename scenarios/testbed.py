@@ -12,6 +12,7 @@ from typing import Any
 
 from harness import BINARY_DIRECTORY, Cluster, Process, wait_until
 from harness.api import ApiLoad
+from harness.cluster import wait_until_paused
 from scenarios.network import Firewall
 from scenarios.operator_api import ApiUnavailableError, Listing, OperatorApi
 from scenarios.parameters import ZONES, Parameters
@@ -118,7 +119,8 @@ class Testbed:
         return read_usage(self._processes[process.name].pid)
 
     def pause_processes(self, processes: Iterable[Process]) -> None:
-        self._send_signal(processes, signal.SIGSTOP)
+        """Returns once they have stopped."""
+        wait_until_paused(self._send_signal(processes, signal.SIGSTOP))
 
     def resume_processes(self, processes: Iterable[Process]) -> None:
         self._send_signal(processes, signal.SIGCONT)
@@ -156,8 +158,12 @@ class Testbed:
         entries = map(json.loads, output.splitlines())
         return [entry | {"server": by_path[entry["path"]]} for entry in entries]
 
-    def _send_signal(self, processes: Iterable[Process], signal_number: int) -> None:
+    def _send_signal(self, processes: Iterable[Process], signal_number: int) -> list[int]:
+        """Returns the pids."""
+        pids = []
         for name in get_names(processes):
             if (pid := self._processes[name].pid) is None or name in self._killed_names:
                 raise ProcessLookupError(f"{name} is not running")
             os.kill(pid, signal_number)
+            pids.append(pid)
+        return pids

@@ -11,6 +11,9 @@ from scenarios.parameters import MEGABYTE, Parameters
 from scenarios.run import RECOVERY_TIMEOUT_SECONDS, Run
 from scenarios.testbed import get_names, wait_for_api
 
+# kGrantTerm in src/protocol/timing.h, and a margin.
+GRANT_EXPIRY_SECONDS = 2
+
 
 class MassLoss(Scenario):
     @classmethod
@@ -30,7 +33,7 @@ class MassLoss(Scenario):
         run.record_event(f"{len(self.victims)} servers killed")
         testbed.kill_processes(self.victims)
         mark_index = run.add_mark()
-        time.sleep(run.scale_duration(6, minimum_seconds=3))
+        time.sleep(run.scale_duration(6))
         self._replace_leader(run)
 
         self._wait_for_no_copy(run, "no copy has space")
@@ -51,13 +54,27 @@ class MassLoss(Scenario):
         testbed.start_processes(self.victims)
 
     def _replace_leader(self, run: Run) -> None:
-        """The old leader wakes up unaware of its successor, and P4 must hold throughout."""
-        leader = run.testbed.find_leader("placement")
-        run.record_event("placement leader paused")
-        run.testbed.pause_processes([leader])
-        wait_for_api(lambda: run.testbed.api.get_recovery_status()["active_count"] > 0,
-                     "the standby grants copies")
-        run.testbed.resume_processes([leader])
+        """The old leader wakes up unaware of its successor, and P4 must hold throughout.
+
+        It is paused before the budget can have let it fill the spare space, so the standby has
+        copies to grant, however fast the machine is.
+        """
+        testbed = run.testbed
+        leader = testbed.find_leader("placement")
+        self._wait_for_grant(run, "the leader grants copies")
+        self.paused_at = run.record_event("placement leader paused")
+        testbed.pause_processes([leader])
+        self._wait_for_grant(run, "the standby grants copies")
+        run.record_event("placement leader resumed")
+        testbed.resume_processes([leader])
+
+    def _wait_for_grant(self, run: Run, description: str) -> None:
+        """A poll can miss short copies, but not the lack of space that they leave."""
+        def has_granted() -> bool:
+            status = run.testbed.api.get_recovery_status()
+            return status["active_count"] > 0 or "no_space" in status["queued_count_by_reason"]
+
+        wait_for_api(has_granted, description)
 
     def _wait_for_no_copy(self, run: Run, description: str) -> None:
         def is_idle() -> bool:
@@ -68,6 +85,12 @@ class MassLoss(Scenario):
         wait_for_api(is_idle, description, RECOVERY_TIMEOUT_SECONDS)
 
     def evaluate(self, run: Run) -> None:
+        # Without these, P4 would not have been tested across the change of leader.
+        run.result.add_check(
+            "bytes copied after the paused leader's grants expired",
+            compute_counter_increase(
+                run.monitor.counters, self.paused_at + GRANT_EXPIRY_SECONDS, self.added_at),
+            ">=", min(run.fill_sizes.values()))
         self._evaluate_utilization(run)
         self._evaluate_order(run)
         middle = (self.exhausted_at + self.added_at) / 2

@@ -24,6 +24,11 @@ def is_paused(pid: int) -> bool:
     return all(") T " in stat or "(iou-" in stat for stat in stats)
 
 
+def wait_until_paused(pids: Sequence[int]) -> None:
+    """After SIGSTOP, a process's threads run on until one of them is scheduled to handle it."""
+    wait_until(lambda: all(map(is_paused, pids)), f"{pids} are paused", interval_seconds=0.001)
+
+
 @dataclass(frozen=True)
 class Process:
     """One entry of `dev status --json`."""
@@ -123,8 +128,7 @@ class Cluster:
         self.stop_processes(*names)  # Waits for the exit.
 
     def pause_processes(self, *names: str) -> None:
-        pids = self.send_signal(signal.SIGSTOP, *names)
-        wait_until(lambda: all(map(is_paused, pids)), f"{names} are paused", interval_seconds=0.001)
+        wait_until_paused(self.send_signal(signal.SIGSTOP, *names))
 
     def resume_processes(self, *names: str) -> None:
         self.send_signal(signal.SIGCONT, *names)
