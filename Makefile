@@ -3,6 +3,8 @@
 # A compiler process takes up to 1.5 GiB.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { limit = int($$2 / 1572864); \
           print (limit < 1 ? 1 : limit < cores ? limit : cores) }' /proc/meminfo)
+# An exclusive test uses up to 2 cores and 4 GiB. It gets twice as many cores.
+EXCLUSIVE_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 1 : $(JOBS) / 4 )))
 # Compiles each component's files in batches: faster from scratch, slower after an edit.
 UNITY_BUILD ?= OFF
 CONFIGURE := cmake --log-level=WARNING -DCMAKE_UNITY_BUILD=$(UNITY_BUILD) --preset
@@ -42,9 +44,9 @@ test-concurrent: build-all
 	ctest --test-dir build -j $(JOBS) --output-on-failure
 	$(PYTEST) -n auto -m 'not exclusive'
 
-# These assert latencies, so they run one at a time and need an otherwise idle machine.
+# These assert latencies, so each needs its cores to itself.
 test-exclusive: build-all
-	$(PYTEST) -m exclusive
+	$(PYTEST) -n $(EXCLUSIVE_JOBS) -m exclusive
 
 # The last benchmark needs root.
 bench: build-all

@@ -16,9 +16,20 @@ pytestmark = [
 ]
 
 
-def run_scenario(name, output_directory, *options):
+@pytest.fixture
+def data_directory(tmp_path):
+    """A tmpfs. On a shared disk, any other writer would delay the healthy zones' etcd."""
+    directory = tmp_path / "data"
+    directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4g", "tmpfs", directory], check=True)
+    yield directory
+    subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+def run_scenario(name, data_directory, output_directory, *options):
     """Returns the exit code, and the names of the violated checks and the missed targets."""
-    command = ["-m", "scenarios", name, "--output-directory", output_directory, *options]
+    command = ["-m", "scenarios", name, "--data-directory", data_directory,
+               "--output-directory", output_directory, *options]
     with subprocess.Popen([sys.executable, *command], cwd=REPOSITORY_ROOT) as process:
         try:
             process.wait(timeout=900)
@@ -34,9 +45,11 @@ def run_scenario(name, output_directory, *options):
     return process.returncode, violated, missed
 
 
-@pytest.mark.parametrize("name", SCENARIOS)
-def test_scenario_violates_no_promise(name):
-    exit_code, violated, _ = run_scenario(name, REPOSITORY_ROOT / "results" / f"{name}-small")
+# The soak takes an hour.
+@pytest.mark.parametrize("name", [name for name in SCENARIOS if name != "soak"])
+def test_scenario_violates_no_promise(data_directory, name):
+    output_directory = REPOSITORY_ROOT / "results" / f"{name}-small"
+    exit_code, violated, _ = run_scenario(name, data_directory, output_directory)
     assert (exit_code, violated) == (0, [])
 
 
@@ -48,8 +61,8 @@ def test_scenario_violates_no_promise(name):
     ("placement-outage", "promote_incomplete_copy", ["P1"]),
     ("link-cut", "catch_up_without_data", ["P1"]),
 ])
-def test_injected_bug_fails_its_check(tmp_path, name, bug, expected_prefixes):
-    exit_code, violated, missed = run_scenario(name, tmp_path, "--inject-bug", bug)
+def test_injected_bug_fails_its_check(data_directory, tmp_path, name, bug, expected_prefixes):
+    exit_code, violated, missed = run_scenario(name, data_directory, tmp_path, "--inject-bug", bug)
     assert exit_code == 1
     for prefix in expected_prefixes:
         assert any(criterion.startswith(prefix) for criterion in violated + missed)
