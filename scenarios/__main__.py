@@ -27,14 +27,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--iops", type=int, help="replaces the size's tenant load")
     duration = parser.add_mutually_exclusive_group()
     duration.add_argument("--time-scale", type=float, help="multiplies the faults' full durations")
-    duration.add_argument("--seconds", type=float, help="the duration of random-faults")
+    duration.add_argument("--seconds", type=float, help="the duration of random-faults or soak")
     parser.add_argument("--data-directory", type=Path, default=Path(tempfile.gettempdir()),
                         help="holds the cluster during the run (default: %(default)s)")
     parser.add_argument("--output-directory", type=Path, help="default: results/NAME-SIZE")
     arguments = parser.parse_args()
     if arguments.seconds is not None:
-        if arguments.name != "random-faults":
-            parser.error("--seconds applies only to random-faults; use --time-scale")
+        if arguments.name not in ("random-faults", "soak"):
+            parser.error("--seconds applies only to random-faults and soak; use --time-scale")
         arguments.time_scale = arguments.seconds / RANDOM_FAULTS_SECONDS
     if os.geteuid() != 0:
         parser.error("network namespaces and nftables need root; run the command with sudo")

@@ -17,6 +17,14 @@ def compute_quantile(values: Iterable[float], fraction: float) -> float | None:
     return ordered[max(math.ceil(fraction * len(ordered)) - 1, 0)] if ordered else None
 
 
+def compute_growth(values: Sequence[float]) -> float:
+    """Returns the minimum of the last sixth over that of the last half. The rest is warm-up.
+
+    A leak raises the minimum, and a burst of work or a change of leader does not.
+    """
+    return min(values[len(values) * 5 // 6:]) / min(values[len(values) // 2:])
+
+
 def summarize_stalls(stalls: Sequence[float]) -> dict[str, float | None]:
     timeout_count = sum(stall > GUEST_TIMEOUT_SECONDS for stall in stalls)
     return {

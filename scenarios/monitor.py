@@ -11,10 +11,11 @@ from typing import Any
 
 from scenarios.network import Firewall
 from scenarios.operator_api import ApiUnavailableError, Listing
-from scenarios.resources import measure_allocated_bytes
+from scenarios.resources import Usage, measure_allocated_bytes
 from scenarios.testbed import Testbed
 
 ROLES = ("server", "controller", "placement", "etcd", "api")
+DATA_FILE_PATHS = {"etcd": "member/snap/db", "server": "disk"}
 
 
 @dataclass(frozen=True)
@@ -38,7 +39,7 @@ class ZoneSample:
 
 @dataclass(frozen=True)
 class ResourceSample:
-    """The dictionaries have one sum for each role."""
+    """The first three dictionaries have one sum for each role, the last two are by process."""
 
     time: float
     load_average: float
@@ -48,21 +49,27 @@ class ResourceSample:
     max_server_resident_bytes: int
     etcd_bytes: int
     disk_bytes: int
+    usages: dict[str, Usage]
+    file_bytes: dict[str, int]
 
 
 def sample_resources(testbed: Testbed) -> ResourceSample:
     now = time.monotonic()
     processes = {role: testbed.select_processes(role, zone=None) for role in ROLES}
-    usages = {role: [testbed.read_usage(process) for process in processes[role]] for role in ROLES}
+    usages_by_name = {
+        process.name: testbed.read_usage(process) for role in ROLES for process in processes[role]}
+    usages = {role: [usages_by_name[process.name] for process in processes[role]] for role in ROLES}
+    file_bytes = {process.name: measure_allocated_bytes(process.data_directory / path)
+                  for role, path in DATA_FILE_PATHS.items() for process in processes[role]}
     return ResourceSample(
         now, os.getloadavg()[0],
         {role: sum(usage.resident_bytes for usage in usages[role]) for role in ROLES},
         {role: sum(usage.cpu_seconds for usage in usages[role]) for role in ROLES},
         {role: sum(usage.descriptor_count for usage in usages[role]) for role in ROLES},
         max(usage.resident_bytes for usage in usages["server"]),
-        measure_allocated_bytes(
-            member.data_directory / "member/snap/db" for member in processes["etcd"]),
-        measure_allocated_bytes(server.data_directory / "disk" for server in processes["server"]))
+        sum(file_bytes[member.name] for member in processes["etcd"]),
+        sum(file_bytes[server.name] for server in processes["server"]),
+        usages_by_name, file_bytes)
 
 
 class Monitor:

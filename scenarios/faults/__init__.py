@@ -7,6 +7,7 @@ from scenarios.faults.placement_outage import PlacementOutage
 from scenarios.faults.random_faults import RandomFaults
 from scenarios.faults.server_failure import ServerFailure
 from scenarios.faults.sick_zone import SickZone
+from scenarios.faults.soak import Soak
 
 SCENARIOS: dict[str, type[Scenario]] = {
     "server-failure": ServerFailure,
@@ -19,4 +20,5 @@ SCENARIOS: dict[str, type[Scenario]] = {
     "power-blip": PowerBlip,
     "gray-failure": GrayFailure,
     "random-faults": RandomFaults,
+    "soak": Soak,
 }

@@ -1,4 +1,4 @@
-"""Seeded random faults, two at a time. A long run is the soak test."""
+"""Seeded random faults, two at a time."""
 
 import random
 import time
@@ -8,12 +8,13 @@ from contextlib import ExitStack, contextmanager
 from harness import Process
 from scenarios.faults.base import STORM_FRACTION, Scenario
 from scenarios.faults.server_failure import FAILURE_KINDS, fail_server
-from scenarios.monitor import ROLES
 from scenarios.run import Run
+from scenarios.testbed import Testbed
 
 # At a time scale of 1.
 RANDOM_FAULTS_SECONDS = 600
 FAULT_SECONDS = (0.2, 6.0)
+FATAL_KINDS = ("killed", "killed together", "disk lost")
 CONTROL_PLANE_ROLES = ("controller", "placement", "etcd")
 
 
@@ -22,31 +23,40 @@ class RandomFaults(Scenario):
 
     are_victims_unreadable = False
 
+    def __init__(self, testbed: Testbed, generator: random.Random) -> None:
+        super().__init__(testbed, generator)
+        self.round_count = 0
+        # Processes that may be paused or cut off, but not killed.
+        self.spared_names: set[str] = set()
+
     def choose_victims(self, servers: list[Process], generator: random.Random) -> list[Process]:
         return servers
 
     def inject_faults(self, run: Run) -> None:
         end = time.monotonic() + run.scale_duration(RANDOM_FAULTS_SECONDS)
-        self.round_count = 0
         while time.monotonic() < end:
-            with ExitStack() as faults:
-                lost_servers = faults.enter_context(self._fail_servers(run))
-                mark_index = run.add_mark()
-                with ExitStack() as control_plane_fault:
-                    if run.random.random() < 0.5:
-                        control_plane_fault.enter_context(self._fail_control_plane(run))
-                    time.sleep(run.random.uniform(*FAULT_SECONDS))
-                run.record_write_gate(mark_index, lost_servers)
-            # One more lost disk before full redundancy could take a volume's last copy.
-            run.wait_for_redundancy()
-            self.round_count += 1
+            self.run_round(run)
+
+    def run_round(self, run: Run) -> None:
+        with self._fail_servers(run) as lost_servers:
+            mark_index = run.add_mark()
+            with ExitStack() as control_plane_fault:
+                if run.random.random() < 0.5:
+                    control_plane_fault.enter_context(self._fail_control_plane(run))
+                time.sleep(run.random.uniform(*FAULT_SECONDS))
+            run.record_write_gate(mark_index, lost_servers)
+        # One more lost disk before full redundancy could take a volume's last copy.
+        run.wait_for_redundancy()
+        self.round_count += 1
 
     @contextmanager
     def _fail_servers(self, run: Run) -> Iterator[list[Process]]:
         testbed = run.testbed
         kind = run.random.choice((*FAILURE_KINDS, "partitioned", "killed together"))
         count = 1 if kind in FAILURE_KINDS else round(STORM_FRACTION * len(testbed.servers))
-        servers = run.random.sample(testbed.servers, run.random.randint(1, count))
+        candidates = [server for server in testbed.servers
+                      if kind not in FATAL_KINDS or server.name not in self.spared_names]
+        servers = run.random.sample(candidates, run.random.randint(1, count))
         run.record_event(f"{servers[0].name if len(servers) == 1 else len(servers)} {kind}")
         if kind == "partitioned":
             testbed.firewall.set_partitioned(servers)
@@ -63,20 +73,11 @@ class RandomFaults(Scenario):
     @contextmanager
     def _fail_control_plane(self, run: Run) -> Iterator[None]:
         process = run.testbed.find_leader(run.random.choice(CONTROL_PLANE_ROLES))
-        kind = run.random.choice(("killed", "paused"))
+        is_spared = process.name in self.spared_names
+        kind = "paused" if is_spared else run.random.choice(("killed", "paused"))
         run.record_event(f"{process.name} {kind}")
         with fail_server(run.testbed, process, kind):
             yield
 
     def evaluate(self, run: Run) -> None:
-        """Compares peaks, because a process that is down at a sample counts as 0."""
         run.result.measures["round_count"] = self.round_count
-        samples = run.monitor.resources
-        count = max(len(samples) // 3, 1)
-        middle, last = samples[count:2 * count] or samples, samples[-count:]
-        for name in ("resident_bytes", "descriptor_counts"):
-            for role in ROLES:
-                earlier, later = (
-                    max(getattr(sample, name)[role] for sample in part) for part in (middle, last))
-                run.result.add_target(f"{role} {name}: peak of the last third over the second",
-                                      later / earlier, "<=", 1.25)

@@ -1,6 +1,7 @@
 import pytest
 
 from scenarios import measures
+from scenarios.faults.soak import MAX_GROWTH
 from scenarios.monitor import CounterSample, ZoneSample
 from scenarios.result import Criterion
 
@@ -32,6 +33,13 @@ def test_quantile_is_the_nearest_rank():
     assert measures.compute_quantile(range(1, 201), 0.99) == 198
     assert measures.compute_quantile([3, 1, 2], 1) == 3
     assert measures.compute_quantile([], 0.5) is None
+
+
+def test_growth_finds_a_leak_and_ignores_a_warm_up():
+    leak = [100 + index for index in range(60)]
+    warm_up_and_noise = [min(5 * index, 100) - index % 7 for index in range(60)]
+    assert measures.compute_growth(leak) > MAX_GROWTH
+    assert measures.compute_growth(warm_up_and_noise) == 1
 
 
 def test_exposure_integrates_the_degraded_count():

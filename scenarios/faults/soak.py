@@ -1,0 +1,68 @@
+"""An hour of random faults, in which no resource may keep growing."""
+
+import logging
+import random
+from dataclasses import replace
+from itertools import groupby
+
+from harness import MIB
+from scenarios.faults.random_faults import RANDOM_FAULTS_SECONDS, RandomFaults
+from scenarios.measures import compute_growth
+from scenarios.monitor import ROLES, ResourceSample
+from scenarios.parameters import Parameters
+from scenarios.run import Run
+from scenarios.testbed import Testbed, get_names
+
+# etcd keeps up to 10 minutes of revisions, so its file grows during the warm-up.
+SOAK_SECONDS = 3600
+MAX_GROWTH = 1.1
+ROUNDS_PER_LOG_LINE = 20
+
+
+class Soak(RandomFaults):
+    """A restart would hide a leak, so some processes of each role are never killed."""
+
+    @classmethod
+    def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
+        return replace(parameters, time_scale=SOAK_SECONDS / RANDOM_FAULTS_SECONDS)
+
+    def __init__(self, testbed: Testbed, generator: random.Random) -> None:
+        super().__init__(testbed, generator)
+        # By label. Zone a has the faults, and the others have volumes created and deleted.
+        self.groups: dict[str, list[str]] = {}
+        for role in ROLES:
+            processes = testbed.select_processes(role, zone=None)
+            faulty_names = get_names(testbed.select_processes(role))
+            self.groups[f"{role} with faults"] = faulty_names[::2]
+            self.groups[role] = [name for name in get_names(processes) if name not in faulty_names]
+        self.groups = {label: names for label, names in self.groups.items() if names}
+        self.spared_names = {name for names in self.groups.values() for name in names}
+
+    def run_round(self, run: Run) -> None:
+        super().run_round(run)
+        if self.round_count % ROUNDS_PER_LOG_LINE == 0:
+            sums = self._summarize_sample(run.monitor.resources[-1])
+            for resource, items in groupby(sorted(sums.items()), lambda item: item[0][0]):
+                logging.info("%s: %s", resource, ", ".join(
+                    f"{label} {value:.4g}" for (_, label), value in items))
+
+    def _summarize_sample(self, sample: ResourceSample) -> dict[tuple[str, str], float]:
+        """Returns the sums by resource and group."""
+        sums: dict[tuple[str, str], float] = {}
+        for label, names in self.groups.items():
+            usages = [sample.usages[name] for name in names]
+            sums["Private memory, MiB", label] = sum(one.private_bytes for one in usages) / MIB
+            sums["Open descriptors", label] = sum(one.descriptor_count for one in usages)
+            if file_bytes := sum(sample.file_bytes.get(name, 0) for name in names):
+                sums["Data files, MiB", label] = file_bytes / MIB
+        return sums
+
+    def evaluate(self, run: Run) -> None:
+        super().evaluate(run)
+        summaries = [(sample.time - run.started_at, self._summarize_sample(sample))
+                     for sample in run.monitor.resources]
+        for resource, label in sorted(summaries[0][1]):
+            points = [(time, summary[resource, label]) for time, summary in summaries]
+            run.result.timelines.setdefault(f"{resource} (never restarted)", {})[label] = points
+            run.result.add_check(f"{resource}: {label}: growth in the second half",
+                                 compute_growth([value for _, value in points]), "<=", MAX_GROWTH)
