@@ -17,12 +17,14 @@ def compute_quantile(values: Iterable[float], fraction: float) -> float | None:
     return ordered[max(math.ceil(fraction * len(ordered)) - 1, 0)] if ordered else None
 
 
-def compute_growth(values: Sequence[float]) -> float:
-    """Returns the minimum of the last sixth over that of the last half. The rest is warm-up.
+def compute_hourly_growth(points: Sequence[tuple[float, float]]) -> float:
+    """Returns % per hour, from the minimum of the first third of the points to that of the last.
 
     A leak raises the minimum, and a burst of work or a change of leader does not.
     """
-    return min(values[len(values) * 5 // 6:]) / min(values[len(values) // 2:])
+    count = len(points) // 3
+    first, last = (min(value for _, value in part) for part in (points[:count], points[-count:]))
+    return 100 * (last / first - 1) * 3600 / (points[-count][0] - points[0][0])
 
 
 def summarize_stalls(stalls: Sequence[float]) -> dict[str, float | None]:

@@ -1,4 +1,4 @@
-"""An hour of random faults, in which no resource may keep growing."""
+"""80 minutes of random faults, in which no resource may keep growing."""
 
 import logging
 import random
@@ -7,15 +7,19 @@ from itertools import groupby
 
 from harness import MIB
 from scenarios.faults.random_faults import RANDOM_FAULTS_SECONDS, RandomFaults
-from scenarios.measures import compute_growth
+from scenarios.measures import compute_hourly_growth
 from scenarios.monitor import ROLES, ResourceSample
 from scenarios.parameters import Parameters
 from scenarios.run import Run
 from scenarios.testbed import Testbed, get_names
 
-# etcd keeps up to 10 minutes of revisions, so its file grows during the warm-up.
-SOAK_SECONDS = 3600
-MAX_GROWTH = 1.1
+SOAK_SECONDS = 80 * 60
+# etcd keeps up to 10 minutes of revisions.
+WARM_UP_SECONDS = 20 * 60
+# The record of a deleted volume stays for kTombstoneRetention, which is an hour.
+TOMBSTONE_WARM_UP_SECONDS = 62 * 60
+LABELS_WITH_TOMBSTONES = ("controller", "placement", "etcd")
+MAX_HOURLY_GROWTH_PERCENT = 25
 ROUNDS_PER_LOG_LINE = 20
 
 
@@ -64,5 +68,10 @@ class Soak(RandomFaults):
         for resource, label in sorted(summaries[0][1]):
             points = [(time, summary[resource, label]) for time, summary in summaries]
             run.result.timelines.setdefault(f"{resource} (never restarted)", {})[label] = points
-            run.result.add_check(f"{resource}: {label}: growth in the second half",
-                                 compute_growth([value for _, value in points]), "<=", MAX_GROWTH)
+            # A short trial is judged by its end, and fails while etcd still grows.
+            start = min(0.8 * points[-1][0], TOMBSTONE_WARM_UP_SECONDS
+                        if label in LABELS_WITH_TOMBSTONES else WARM_UP_SECONDS)
+            run.result.add_check(
+                f"{resource}: {label}: growth, % per hour",
+                compute_hourly_growth([point for point in points if point[0] >= start]),
+                "<=", MAX_HOURLY_GROWTH_PERCENT)

@@ -1,7 +1,6 @@
 import pytest
 
 from scenarios import measures
-from scenarios.faults.soak import MAX_GROWTH
 from scenarios.monitor import CounterSample, ZoneSample
 from scenarios.result import Criterion
 
@@ -35,11 +34,11 @@ def test_quantile_is_the_nearest_rank():
     assert measures.compute_quantile([], 0.5) is None
 
 
-def test_growth_finds_a_leak_and_ignores_a_warm_up():
-    leak = [100 + index for index in range(60)]
-    warm_up_and_noise = [min(5 * index, 100) - index % 7 for index in range(60)]
-    assert measures.compute_growth(leak) > MAX_GROWTH
-    assert measures.compute_growth(warm_up_and_noise) == 1
+def test_hourly_growth_measures_a_leak_and_ignores_bursts():
+    leak = [(60 * minute, 200 + minute) for minute in range(60)]
+    bursts = [(60 * minute, 200 + minute * (minute % 7)) for minute in range(60)]
+    assert measures.compute_hourly_growth(leak) == pytest.approx(30)
+    assert measures.compute_hourly_growth(bursts) == 0
 
 
 def test_exposure_integrates_the_degraded_count():
