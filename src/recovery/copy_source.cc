@@ -250,10 +250,13 @@ bool CopySource::wait_for_repairs(Replica& replica) {
     context_.repairer.repair_blocks(
         replica, {bad_blocks.begin(), std::next(bad_blocks.begin(), count)}, nullptr);
   }
-  // The controller retains only one replica, so this cutover would delete the peer's.
+  // The controller retains only one replica, and only the listed blocks are fetched from it.
   const bool is_peer_last_copy =
-      replica.get_config().retained_node_id() != 0 && !replica.record.markers().is_incomplete() &&
-      !std::ranges::all_of(bad_blocks, std::bind_front(&Replica::is_block_retained, &replica));
+      replica.get_config().retained_node_id() == 0
+          ? !can_list_markers(bad_blocks)
+          : !replica.record.markers().is_incomplete() &&
+                !std::ranges::all_of(bad_blocks,
+                                     std::bind_front(&Replica::is_block_retained, &replica));
   const Duration waited = now - repairs_requested_at_;
   const bool is_waiting =
       !replica.is_peer_unusable &&

@@ -8,6 +8,29 @@ namespace {
 constexpr Duration kRepairPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 
+const pb::FetchBlock& get_block_request(const pb::PeerMessage& message) {
+  return message.has_fetch_block() ? message.fetch_block() : message.fetch_retained_block();
+}
+
+// Whether the replica holds every acknowledged write to the block that `message` asks for.
+bool can_serve_block(ReplicaTable& replicas, NodeId sender, const pb::PeerMessage& message) {
+  const Replica* replica = replicas.find_replica(message.volume_id());
+  const pb::FetchBlock& request = get_block_request(message);
+  if (replica == nullptr || !replica->contains({request.offset(), kBlockSize}) ||
+      replica->stored->last_sequence < request.committed_sequence()) {
+    return false;
+  }
+  if (message.has_fetch_block()) {
+    return replica->has_peer(sender) && replicas.is_trusted(*replica) &&
+           replica->get_epoch() == request.epoch();
+  }
+  // A retained replica never changes. It must have been in the pair that the cutover ended,
+  // though it may have missed the commit of the cutover that formed that pair.
+  const pb::ReplicaRecord& record = replica->record;
+  return replica->role == ReplicaRole::kRetained && !record.is_stale() && !record.is_suspect() &&
+         (record.cutover_epoch() == request.epoch() || record.sealed_epoch() == request.epoch());
+}
+
 pb::FetchedBlock::Outcome derive_outcome(const Replica& replica, const ReadResult& content,
                                          std::uint64_t offset) {
   if (content.bad_blocks.empty()) return pb::FetchedBlock::FOUND;
@@ -57,91 +80,112 @@ Replica* Repairer::find_replica(const BlockAddress& address, const Repair& repai
 }
 
 void Repairer::send_requests() {
-  const Time now = runtime_.get_time();
   std::vector<BlockAddress> obsolete_addresses;
-  Duration delay = kRetryInterval;
-  for (auto& [address, repair] : repairs_) {
+  bool is_blocked = false;
+  auto entry = repairs_.upper_bound(last_requested_address_);
+  for (std::size_t count = repairs_.size(); count > 0; --count, ++entry) {
+    if (entry == repairs_.end()) entry = repairs_.begin();
+    auto& [address, repair] = *entry;
     Replica* replica = find_replica(address, repair);
     if (replica == nullptr || !replica->is_intact() || repair.is_overwritten) {
       obsolete_addresses.push_back(address);
       continue;
     }
-    if (now < repair.requested_at + kRetryInterval) continue;
-    const pb::Member& peer = replica->get_peer();
-    repair.link = links_.acquire_link(peer.node_id(), peer.recovery_address());
-    if (repair.link->is_failing()) continue;
-    // In a pair, an uncommitted write is about to reach both members.
-    if (!repair.link->is_connected() || pacer_.get_delay(now) > Duration::zero() ||
-        (replica->is_paired() && replica->find_uncommitted_write(repair.range) != 0)) {
-      delay = kRepairPollInterval;
-      continue;
+    const bool is_retained = replica->is_block_retained(repair.range.offset);
+    if (is_retained) is_blocked |= !request_block(*replica, repair, true);
+    // The peer has the same markers unless it has healed them, so it is asked only for a caller.
+    if (!is_retained || !repair.completions.empty()) {
+      is_blocked |= !request_block(*replica, repair, false);
     }
-    replicas_.disown_uncommitted_writes(*replica, repair.range);
-    repair.request_id = runtime_.get_random();
-    repair.requested_at = now;
-    pb::PeerMessage message = make_peer_message(replica->id, repair.request_id);
-    message.mutable_fetch_block()->set_epoch(replica->get_epoch());
-    message.mutable_fetch_block()->set_offset(repair.range.offset);
-    message.mutable_fetch_block()->set_committed_sequence(replica->stored->committed_sequence);
-    repair.link->send(message);
-    repair.link->expect_reply();
-    pacer_.charge_message(kBlockSize, now);
   }
-  if (!repairs_.empty()) request_timer_.start(delay, [this] { send_requests(); });
+  if (!repairs_.empty()) {
+    request_timer_.start(is_blocked ? kRepairPollInterval : kRetryInterval,
+                         [this] { send_requests(); });
+  }
   for (const BlockAddress& address : obsolete_addresses) finish_repair(address, true);
 }
 
+bool Repairer::request_block(Replica& replica, Repair& repair, bool is_from_retained) {
+  const Time now = runtime_.get_time();
+  Request& request = is_from_retained ? repair.retained_request : repair.peer_request;
+  if (now < request.sent_at + kRetryInterval) return true;
+  const pb::ErrorMarkers& markers = replica.record.markers();
+  const pb::Member& member = is_from_retained ? markers.removed_member() : replica.get_peer();
+  request.link = links_.acquire_link(member.node_id(), member.recovery_address());
+  if (request.link->is_failing()) return true;
+  // In a pair, an uncommitted write is about to reach both members.
+  if (!request.link->is_connected() || pacer_.get_delay(now) > Duration::zero() ||
+      (replica.is_paired() && replica.find_uncommitted_write(repair.range) != 0)) {
+    return false;
+  }
+  replicas_.disown_uncommitted_writes(replica, repair.range);
+  request.id = runtime_.get_random();
+  request.sent_at = now;
+  pb::PeerMessage message = make_peer_message(replica.id, request.id);
+  pb::FetchBlock& fetch =
+      is_from_retained ? *message.mutable_fetch_retained_block() : *message.mutable_fetch_block();
+  fetch.set_offset(repair.range.offset);
+  fetch.set_epoch(is_from_retained ? markers.cutover_epoch() : replica.get_epoch());
+  fetch.set_committed_sequence(is_from_retained ? markers.committed_sequence()
+                                                : replica.stored->committed_sequence);
+  request.link->send(message);
+  request.link->expect_reply();
+  pacer_.charge_message(kBlockSize, now);
+  last_requested_address_ = {replica.id, repair.range.offset};
+  return true;
+}
+
 void Repairer::handle_request(NodeId sender, const pb::PeerMessage& message) {
-  const VolumeId id = message.volume_id();
-  const pb::FetchBlock& request = message.fetch_block();
-  const ByteRange range{request.offset(), kBlockSize};
-  const auto can_vouch = [this, id, sender, request, range] {
-    const Replica* replica = replicas_.find_replica(id);
-    return replica != nullptr && replica->has_peer(sender) && replicas_.is_trusted(*replica) &&
-           replica->get_epoch() == request.epoch() && replica->contains(range) &&
-           replica->stored->last_sequence >= request.committed_sequence();
-  };
-  pb::PeerMessage reply = make_peer_message(id, message.exchange_id());
-  reply.mutable_fetched_block()->set_offset(range.offset);
-  if (!can_vouch()) return inbound_.send(sender, reply);
-  store_.read(id, range, [this, sender, can_vouch, reply](ReadResult content) mutable {
-    if (can_vouch()) {
-      reply.mutable_fetched_block()->set_outcome(derive_outcome(
-          *replicas_.find_replica(reply.volume_id()), content, reply.fetched_block().offset()));
+  const std::uint64_t offset = get_block_request(message).offset();
+  pb::PeerMessage reply = make_peer_message(message.volume_id(), message.exchange_id());
+  reply.mutable_fetched_block()->set_offset(offset);
+  if (!can_serve_block(replicas_, sender, message)) return inbound_.send(sender, reply);
+  auto send_block = [this, sender, message, reply, offset](ReadResult content) mutable {
+    if (can_serve_block(replicas_, sender, message)) {
+      reply.mutable_fetched_block()->set_outcome(
+          derive_outcome(*replicas_.find_replica(reply.volume_id()), content, offset));
     }
     const bool is_found = reply.fetched_block().outcome() == pb::FetchedBlock::FOUND;
     store_.flush([this, sender, reply, data = is_found ? std::move(content.data) : Buffer()] {
       inbound_.send(sender, reply, data);
     });
-  });
+  };
+  store_.read(message.volume_id(), {offset, kBlockSize}, std::move(send_block));
 }
 
 void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   const BlockAddress address{message.volume_id(), message.fetched_block().offset()};
   const auto found = repairs_.find(address);
-  if (found == repairs_.end() || found->second.request_id != message.exchange_id()) return;
-  Replica* replica = find_replica(address, found->second);
-  if (replica == nullptr || !replica->has_peer(sender) || found->second.is_overwritten) {
-    return finish_repair(address, true);
-  }
+  if (found == repairs_.end()) return;
+  const Repair& repair = found->second;
+  const bool is_from_retained = message.exchange_id() == repair.retained_request.id;
+  if (!is_from_retained && message.exchange_id() != repair.peer_request.id) return;
+  Replica* replica = find_replica(address, repair);
+  if (replica == nullptr || repair.is_overwritten) return finish_repair(address, true);
   const auto [id, offset] = address;
-  const bool is_retained_for_peer = message.fetched_block().outcome() == pb::FetchedBlock::RETAINED;
-  if (message.fetched_block().outcome() == pb::FetchedBlock::BAD || is_retained_for_peer) {
-    // MarkerHealer will replace the block, here or on the peer.
-    if ((replica->is_block_retained(offset) || is_retained_for_peer) &&
-        runtime_.get_time() - found->second.started_at < kLastCopyTimeout) {
-      return;
-    }
+  const bool is_retained = replica->is_block_retained(offset);
+  if (is_from_retained ? !is_retained || sender != replica->get_config().retained_node_id()
+                       : !replica->has_peer(sender)) {
+    return;
+  }
+  const pb::FetchedBlock::Outcome outcome = message.fetched_block().outcome();
+  if (outcome == pb::FetchedBlock::RETRY) return;
+  if (outcome == pb::FetchedBlock::FOUND) {
+    // The peer's block may hold a later write, which a complete candidate would never receive. A
+    // sealed replica therefore asks again in the next epoch.
+    if (payload.size() != kBlockSize || replica->is_sealed()) return;
+    ++repaired_count_;
+    spdlog::warn("volume {}: repaired the block at offset {} from the {}", id, offset,
+                 is_from_retained ? "retained replica" : "peer");
+    replicas_.replace_bad_block(*replica, offset, std::move(payload));
+    finish_repair(address, true);
+  } else if (is_from_retained) {
+    replicas_.remove_markers(*replica, repair.range);
+  } else if ((!is_retained && outcome == pb::FetchedBlock::BAD) ||
+             runtime_.get_time() - repair.started_at >= kLastCopyTimeout) {
     ++lost_count_;
     spdlog::error("volume {}: the block at offset {} is bad on both replicas", id, offset);
     finish_repair(address, false);
-  } else if (payload.size() == kBlockSize && !replica->is_sealed()) {
-    // The peer's block may hold a later write, which a complete candidate would never receive. A
-    // sealed replica therefore asks again in the next epoch.
-    ++repaired_count_;
-    spdlog::warn("volume {}: repaired the block at offset {} from the peer", id, offset);
-    replicas_.replace_bad_block(*replica, offset, std::move(payload));
-    finish_repair(address, true);
   }
 }
 

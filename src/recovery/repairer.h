@@ -13,9 +13,9 @@ namespace bulkhead {
 // How long a read or a cutover waits for the one replica that may still have a block's data.
 inline constexpr Duration kLastCopyTimeout = std::chrono::minutes(10);
 
-// Replaces bad blocks with the peer's, within the node's rejoin share, and serves the peer's
-// requests. The peer's durable content holds every acknowledged write, and is taken unless this
-// replica has had a write to the block since it asked.
+// Replaces bad blocks with the peer's or the retained replica's, within the node's rejoin share,
+// and serves such requests. The peer's durable content holds every acknowledged write, and is taken
+// unless this replica has had a write to the block since it asked.
 class Repairer {
  public:
   // Receives false if the block is bad on both members, otherwise true: read it again.
@@ -40,6 +40,13 @@ class Repairer {
  private:
   using BlockAddress = std::pair<VolumeId, std::uint64_t>;
 
+  // The latest request to one node.
+  struct Request {
+    std::shared_ptr<PeerLink> link;
+    std::uint64_t id = 0;
+    Time sent_at = Time::min();
+  };
+
   struct Repair final : WriteObserver {
     virtual ~Repair() = default;
     void observe_write(ByteRange written) override { is_overwritten |= written.overlaps(range); }
@@ -47,15 +54,16 @@ class Repairer {
     ByteRange range;
     std::uint64_t instance = 0;
     bool is_overwritten = false;
-    std::uint64_t request_id = 0;
     Time started_at;
-    Time requested_at = Time::min();
-    std::shared_ptr<PeerLink> link;
+    Request peer_request;
+    Request retained_request;
     std::vector<Completion> completions;
   };
 
   Replica* find_replica(const BlockAddress& address, const Repair& repair);
   void send_requests();
+  // Returns false if the request is due and must be tried again soon.
+  bool request_block(Replica& replica, Repair& repair, bool is_from_retained);
   void finish_repair(const BlockAddress& address, bool is_readable);
 
   Runtime& runtime_;
@@ -65,6 +73,8 @@ class Repairer {
   InboundPeers& inbound_;
   Pacer& pacer_;
   std::map<BlockAddress, Repair> repairs_;
+  // The repairs take turns, because some wait for others, also for those of the peer.
+  BlockAddress last_requested_address_;
   std::uint64_t repaired_count_ = 0;
   std::uint64_t lost_count_ = 0;
   Timer request_timer_;

@@ -20,7 +20,7 @@ pb::SyncState describe_replica(const Replica& replica) {
   state.set_is_suspect(replica.record.is_suspect());
   state.set_is_unusable(!replica.is_intact());
   state.set_is_paired(replica.is_paired());
-  state.set_has_markers(!replica.record.markers().offsets().empty());
+  state.set_has_markers(replica.needs_retained_replica());
   return state;
 }
 

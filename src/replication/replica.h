@@ -6,6 +6,7 @@
 
 #include "common/token_bucket.h"
 #include "protocol/node_state.pb.h"
+#include "replication/error_markers.h"
 #include "replication/peer_link.h"
 #include "storage/store.h"
 
@@ -106,10 +107,18 @@ struct Replica {
            range.offset <= stored->size && range.length <= stored->size - range.offset;
   }
 
+  // Whether `record.markers` describes the config's retained replica.
+  [[nodiscard]] bool has_marker_list() const {
+    return get_config().retained_node_id() != 0 &&
+           get_config().retained_node_id() == record.markers().removed_member().node_id();
+  }
+  [[nodiscard]] bool needs_retained_replica() const {
+    return has_marker_list() &&
+           (!record.markers().chunks().empty() || record.markers().is_incomplete());
+  }
   // Whether the retained replica may hold the data of the block at `offset`.
   [[nodiscard]] bool is_block_retained(std::uint64_t offset) const {
-    return get_config().retained_node_id() == record.markers().removed_member().node_id() &&
-           std::ranges::count(record.markers().offsets(), offset) != 0;
+    return has_marker_list() && has_marker(record.markers(), offset);
   }
 
   // The last write to `range` that may be on this replica only, or 0.

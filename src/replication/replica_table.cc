@@ -8,9 +8,6 @@
 namespace bulkhead {
 namespace {
 
-// Keeps the replica's record small.
-constexpr int kMaxMarkerCount = 256;
-
 bool is_incomplete_candidate(const Replica& replica) {
   return replica.record.is_candidate() && replica.record.completed_epoch() == 0;
 }
@@ -43,8 +40,20 @@ Status ReplicaTable::load_replicas() {
     replica.durable_epoch = replica.get_epoch();
     replica.durable_version = replica.get_config().version();
     grow_replica(replica, Eviction::kNone);
+    if (replica.record.has_markers()) load_markers(replica);
   }
   return {};
+}
+
+// A crash may keep a write and lose the removal of its markers, which was logged after it. The
+// write's commit was logged later still, so the write is then uncommitted.
+void ReplicaTable::load_markers(Replica& replica) {
+  pb::ErrorMarkers& markers = *replica.record.mutable_markers();
+  for (const std::uint64_t offset : markers.offsets()) add_marker(markers, offset);
+  markers.clear_offsets();
+  for (const UncommittedWrite& write : replica.stored->uncommitted_writes) {
+    if (write.sequence > markers.last_sequence()) remove_markers(replica, write.range);
+  }
 }
 
 Replica* ReplicaTable::find_replica(VolumeId id) {
@@ -151,8 +160,6 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
 void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
                                 std::vector<std::uint64_t> bad_blocks) {
   for (WriteObserver* observer : replica.write_observers) observer->observe_write(range);
-  // The record is logged first, so no crash leaves a written block in the list.
-  if (replica.record.has_markers()) remove_markers(replica, range);
   ++replica.write_count;
   // A primary sequences a write only once the one that many before it is committed. The receiver of
   // a catch-up may not have been told.
@@ -164,6 +171,8 @@ void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
   } else {
     store_.write(replica.id, range.offset, std::move(data), std::move(bad_blocks));
   }
+  // The write is logged first: a crash that loses it must leave its blocks in the list.
+  if (replica.record.has_markers()) remove_markers(replica, range);
 }
 
 void ReplicaTable::record_markers(Replica& replica, const absl::btree_set<std::uint64_t>& offsets) {
@@ -176,25 +185,13 @@ void ReplicaTable::record_markers(Replica& replica, const absl::btree_set<std::u
   *markers.mutable_removed_member() = replica.get_peer();
   markers.set_cutover_epoch(replica.record.cutover_epoch());
   markers.set_committed_sequence(replica.stored->committed_sequence);
-  for (const std::uint64_t offset : offsets) {
-    if (markers.offsets_size() < kMaxMarkerCount) {
-      markers.add_offsets(offset);
-    } else {
-      markers.set_is_incomplete(true);
-    }
-  }
+  markers.set_last_sequence(replica.stored->last_sequence);
+  for (const std::uint64_t offset : offsets) add_marker(markers, offset);
   save_record(replica);
 }
 
 void ReplicaTable::remove_markers(Replica& replica, ByteRange range) {
-  auto& offsets = *replica.record.mutable_markers()->mutable_offsets();
-  const auto removed =
-      std::remove_if(offsets.begin(), offsets.end(), [range](std::uint64_t offset) {
-        return range.overlaps({offset, kBlockSize});
-      });
-  if (removed == offsets.end()) return;
-  offsets.erase(removed, offsets.end());
-  save_record(replica);
+  if (erase_markers(*replica.record.mutable_markers(), range)) save_record(replica);
 }
 
 void ReplicaTable::disown_uncommitted_writes(Replica& replica, ByteRange block) {

@@ -70,6 +70,7 @@ class ReplicaTable {
 
   Replica& index_replica(VolumeId id, pb::ReplicaRecord record);
   Result<Replica*> create_replica(pb::ReplicaRecord record, Eviction eviction);
+  void load_markers(Replica& replica);
   void create_member(const pb::VolumeConfig& config);
   void update_config(Replica& replica, const pb::VolumeConfig& config);
   void grow_replica(Replica& replica, Eviction eviction);

@@ -55,7 +55,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       replicator_(runtime, store, replicas_, inbound_peers_,
                   [this](Replica& replica) { clients_.advance_session(replica); }),
 
-      marker_healer_(runtime, store, replicas_, recovery_links_, inbound_recovery_, rejoin_pacer_,
+      marker_healer_(runtime, store, replicas_, repairer_,
                      [this](const auto& proposal) { controller_.send_proposal(proposal); }),
       scrubber_(runtime, store, replicas_, repairer_, options_.scrub),
       copies_(
@@ -171,17 +171,15 @@ void Node::handle_mirror_message(NodeId sender, const pb::PeerMessage& message) 
 
 void Node::handle_recovery_request(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   if (message.has_catch_up()) return catch_up_.handle_write(sender, message, payload);
-  if (message.has_fetch_block()) return repairer_.handle_request(sender, message);
-  if (message.has_fetch_retained_block()) return marker_healer_.handle_request(sender, message);
+  if (message.has_fetch_block() || message.has_fetch_retained_block()) {
+    return repairer_.handle_request(sender, message);
+  }
   copy_target_.handle_message(sender, message, std::move(payload));
 }
 
 void Node::handle_recovery_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   if (message.has_fetched_block()) {
     return repairer_.handle_reply(sender, message, std::move(payload));
-  }
-  if (message.has_retained_block_offset()) {
-    return marker_healer_.handle_reply(sender, message, std::move(payload));
   }
   copies_.handle_message(sender, message);
 }

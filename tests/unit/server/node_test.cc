@@ -19,18 +19,8 @@ class NodeTest : public testing::Test, public ScriptedZone {
     world.get_fabric().block_link(get_host(0), get_host(1));
     world.get_fabric().block_link(get_host(1), get_host(0));
   }
-  bool wait_for_proposal(pb::Proposal::Kind kind) {
-    return world.run_until([&] { return has_proposal(kind); }, 30s);
-  }
   std::uint64_t get_recovery_bytes(std::size_t target) {
     return world.get_fabric().get_byte_count(servers.at(target).member.recovery_address());
-  }
-  // Flips a bit in every copy of a block of `value` on the server's disk.
-  void corrupt_blocks(std::size_t index, char value) {
-    sim::Medium& medium = *servers.at(index).medium;
-    for (const auto& [offset, block] : sim::Medium::Snapshot(medium.get_snapshot())) {
-      if (block && std::ranges::count(*block, value) == kBlockSize) medium.corrupt_block(offset);
-    }
   }
   // Writes a block, and then enough elsewhere that only the disk holds it.
   void write_cold_block(char value) {

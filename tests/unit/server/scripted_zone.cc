@@ -145,6 +145,17 @@ bool ScriptedZone::has_proposal(pb::Proposal::Kind kind) const {
   });
 }
 
+bool ScriptedZone::wait_for_proposal(pb::Proposal::Kind kind) {
+  return world.run_until([&] { return has_proposal(kind); }, std::chrono::seconds(30));
+}
+
+void ScriptedZone::corrupt_blocks(std::size_t index, char value) {
+  sim::Medium& medium = *servers.at(index).medium;
+  for (const auto& [offset, block] : sim::Medium::Snapshot(medium.get_snapshot())) {
+    if (block && std::ranges::count(*block, value) == kBlockSize) medium.corrupt_block(offset);
+  }
+}
+
 AttachedVolume& ScriptedZone::open_client() {
   Client& client = clients_.emplace_back(world, "client-" + std::to_string(clients_.size()));
   client.volume = client.client.open_volume({.zone = "a", .config = config});

@@ -50,6 +50,9 @@ class ScriptedZone {
   void grant_copy(std::size_t source, std::size_t target, pb::CopyGrant::Purpose purpose,
                   std::uint64_t bytes_per_second);
   [[nodiscard]] bool has_proposal(pb::Proposal::Kind kind) const;
+  bool wait_for_proposal(pb::Proposal::Kind kind);
+  // Flips a bit in every copy of a block of `value` on the server's disk.
+  void corrupt_blocks(std::size_t index, char value);
 
   // Opens the present attachment in a new client.
   AttachedVolume& open_client();
