@@ -1,9 +1,9 @@
 #include "storage/catalog.h"
 
 #include <algorithm>
+#include <bit>
 #include <span>
 #include <utility>
-#include <vector>
 
 #include "common/check.h"
 
@@ -18,6 +18,11 @@ void commit_writes(StoredReplica& replica, Sequence sequence) {
   for (; replica.committed_sequence < sequence; ++replica.committed_sequence) {
     replica.uncommitted_writes.pop_front();
   }
+}
+
+// The bytes that a snapshot spends on a block index or a block count of `replica`.
+std::size_t get_block_index_size(const StoredReplica& replica) {
+  return std::bit_width(replica.size / kBlockSize) / 8 + 1;
 }
 
 Status validate_range(const StoredReplica& replica, ByteRange range) {
@@ -203,15 +208,17 @@ std::string Catalog::encode() const {
   std::string output;
   append_array(output, node_metadata_);
   append_value(output, static_cast<std::uint32_t>(replicas_.size()));
-  std::vector<ByteRange> ranges;
   for (const auto& [id, replica] : replicas_) {
     append_value(output, id);
     append_value(output, replica.stored.size);
     append_value(output, replica.stored.committed_sequence);
     append_array(output, replica.stored.metadata);
-    ranges.clear();
-    for (const auto& write : replica.stored.uncommitted_writes) ranges.push_back(write.range);
-    append_array(output, ranges);
+    append_value(output, static_cast<std::uint32_t>(replica.stored.uncommitted_writes.size()));
+    const std::size_t index_size = get_block_index_size(replica.stored);
+    for (const UncommittedWrite& write : replica.stored.uncommitted_writes) {
+      append_integer(output, write.range.offset / kBlockSize, index_size);
+      append_integer(output, write.range.length / kBlockSize, index_size);
+    }
   }
   return output;
 }
@@ -228,13 +235,22 @@ bool Catalog::decode(Decoder& decoder) {
     }
     StoredReplica& stored = replicas_[id].stored;
     resize_replica(stored, size);
-    std::vector<ByteRange> ranges;
+    std::uint32_t write_count = 0;
     if (!decoder.read_value(stored.committed_sequence) || !decoder.read_array(stored.metadata) ||
-        !decoder.read_array(ranges)) {
+        !decoder.read_value(write_count)) {
       return false;
     }
     stored.last_sequence = stored.committed_sequence;
-    for (const ByteRange& range : ranges) append_write(stored, range);
+    const std::size_t index_size = get_block_index_size(stored);
+    for (; write_count > 0; --write_count) {
+      std::uint64_t first_block = 0;
+      std::uint64_t block_count = 0;
+      if (!decoder.read_integer(first_block, index_size) ||
+          !decoder.read_integer(block_count, index_size)) {
+        return false;
+      }
+      append_write(stored, {first_block * kBlockSize, block_count * kBlockSize});
+    }
   }
   return true;
 }

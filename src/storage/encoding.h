@@ -34,7 +34,12 @@ void append_array(std::string& output, const Container& values) {
                 values.size() * sizeof(typename Container::value_type));
 }
 
-// Reads what append_value and append_array wrote. Both methods return false on truncated input.
+// Appends the low `byte_count` bytes of `value`.
+inline void append_integer(std::string& output, std::uint64_t value, std::size_t byte_count) {
+  output.append(view_bytes(value).substr(0, byte_count));
+}
+
+// Reads what the functions above wrote. The methods return false on truncated input.
 class Decoder {
  public:
   explicit Decoder(std::string_view input) : input_(input) {}
@@ -42,6 +47,11 @@ class Decoder {
   template <Encodable Value>
   [[nodiscard]] bool read_value(Value& value) {
     return read_bytes(&value, sizeof(value));
+  }
+
+  [[nodiscard]] bool read_integer(std::uint64_t& value, std::size_t byte_count) {
+    value = 0;
+    return read_bytes(&value, byte_count);
   }
 
   template <typename Container>

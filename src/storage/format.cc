@@ -18,8 +18,9 @@ constexpr std::uint64_t divide_rounding_up(std::uint64_t value, std::uint64_t di
 }
 
 constexpr std::uint64_t kMaxReplicaCount = 65536;
-constexpr std::uint64_t kSnapshotBytesPerReplica =
-    8 * kKiB + kMaxUncommittedWriteCount * sizeof(ByteRange);
+// Upper bounds on a replica's entry in a snapshot: for each of its chunks, and for any size.
+constexpr std::uint64_t kSnapshotBytesPerChunk = 5 * kKiB + 512;
+constexpr std::uint64_t kSnapshotBytesPerReplica = 17 * kKiB;
 
 // An upper bound on the node's metadata and the page directories.
 constexpr std::uint64_t compute_fixed_snapshot_size(std::uint64_t capacity) {
@@ -50,15 +51,15 @@ Geometry Geometry::compute(std::uint64_t capacity, std::uint64_t log_size_limit)
   const std::uint64_t max_segment_size =
       std::max(kMinSegmentSize,
                round_down(std::min(log_size_limit, kMaxLogSize) / kSegmentCount, kBlockSize));
-  const std::uint64_t replica_limit =
-      std::min(divide_rounding_up(capacity, kChunkSize), kMaxReplicaCount);
+  const std::uint64_t catalog_size =
+      std::min(divide_rounding_up(capacity, kChunkSize) * kSnapshotBytesPerChunk,
+               kMaxReplicaCount * kSnapshotBytesPerReplica);
   return {
       .capacity = capacity,
       .segment_size =
           std::clamp(round_up(capacity / 128, kBlockSize), kMinSegmentSize, max_segment_size),
       .snapshot_area_size =
-          round_up(compute_fixed_snapshot_size(capacity) + replica_limit * kSnapshotBytesPerReplica,
-                   kBlockSize),
+          round_up(compute_fixed_snapshot_size(capacity) + catalog_size, kBlockSize),
       .spare_extent_count = std::clamp(capacity / 16, 2 * kMiB, 512 * kMiB) / kChunkSize,
   };
 }
@@ -70,9 +71,7 @@ bool Geometry::is_valid() const {
 }
 
 std::uint64_t Geometry::get_replica_limit() const {
-  const std::uint64_t fixed_size =
-      std::min(compute_fixed_snapshot_size(capacity), snapshot_area_size);
-  return (snapshot_area_size - fixed_size) / kSnapshotBytesPerReplica;
+  return std::min(get_row_count(), kMaxReplicaCount);
 }
 
 std::uint64_t Geometry::get_row_count() const { return divide_rounding_up(capacity, kChunkSize); }

@@ -60,7 +60,6 @@ struct Geometry {
   static Geometry compute(std::uint64_t capacity, std::uint64_t log_size_limit = kMaxLogSize);
 
   [[nodiscard]] bool is_valid() const;
-  // How many replicas a snapshot slot holds when each is as large as it can be.
   [[nodiscard]] std::uint64_t get_replica_limit() const;
   [[nodiscard]] std::uint64_t get_row_count() const;
   [[nodiscard]] std::uint64_t get_extent_count() const;

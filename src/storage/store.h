@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -21,9 +22,12 @@ inline constexpr Sequence kUnknownVersion = ~Sequence{0};
 // The write-ahead log of a large shard.
 inline constexpr std::uint64_t kMaxLogSize = 48 * kMiB;
 
-// Callers keep each replica within this, and its metadata below 8,000 bytes. A snapshot then always
-// fits its slot.
+// Callers keep each replica within these two limits. A snapshot then always fits its slot.
 inline constexpr std::size_t kMaxUncommittedWriteCount = 1024;
+// The part that grows with the replica is for a list of its blocks.
+constexpr std::size_t get_replica_metadata_limit(std::uint64_t replica_size) {
+  return 3000 + std::min<std::uint64_t>(8 * (replica_size / kBlockSize), 4 * kKiB);
+}
 
 struct UncommittedWrite {
   Sequence sequence = 0;

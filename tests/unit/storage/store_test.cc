@@ -241,23 +241,27 @@ TEST_F(StoreTest, SurvivesTheLossOfOneSuperblockCopy) {
 }
 
 TEST(StoreLimitTest, CheckpointsTheLargestPossibleCatalog) {
-  SimulatedStore store(kCapacity);
-  ASSERT_TRUE(store.open().ok());
-  VolumeId replica_count = 0;
-  while (store->create_replica(replica_count + 1, kBlockSize, std::string(8000, 'm')).ok()) {
-    ++replica_count;
-    for (std::size_t count = 0; count < kMaxUncommittedWriteCount; ++count) {
-      store->write_zeros(replica_count, {0, kBlockSize});
+  for (const std::uint64_t size : {kChunkSize, 2 * kChunkSize, 4 * kChunkSize}) {
+    SimulatedStore store(kCapacity);
+    ASSERT_TRUE(store.open().ok());
+    const std::string metadata(get_replica_metadata_limit(size), 'm');
+    VolumeId replica_count = 0;
+    while (store->create_replica(replica_count + 1, size, metadata).ok()) {
+      ++replica_count;
+      for (std::size_t count = 0; count < kMaxUncommittedWriteCount; ++count) {
+        store->write_zeros(replica_count, {0, size});
+      }
     }
+    EXPECT_EQ(replica_count, kCapacity / size);
+    store->set_node_metadata(std::string(kMaxMetadataSize, 'n'));
+    store.run_until_idle();
+    store->set_node_metadata("written after the checkpoint");
+    ASSERT_TRUE(store.flush());
+    ASSERT_TRUE(store.restart().ok());
+    const auto& writes = store->find_replica(replica_count)->uncommitted_writes;
+    ASSERT_EQ(writes.size(), kMaxUncommittedWriteCount);
+    EXPECT_EQ(writes.back().range, (ByteRange{0, size}));
   }
-  EXPECT_EQ(replica_count, kCapacity / kChunkSize);
-  store->set_node_metadata(std::string(kMaxMetadataSize, 'n'));
-  store.run_until_idle();
-  store->set_node_metadata("written after the checkpoint");
-  ASSERT_TRUE(store.flush());
-  ASSERT_TRUE(store.restart().ok());
-  EXPECT_EQ(store->find_replica(replica_count)->uncommitted_writes.size(),
-            kMaxUncommittedWriteCount);
 }
 
 TEST(StoreOpenTest, RefusesAnUnknownFormatVersion) {
