@@ -77,19 +77,19 @@ void BlockReader::resolve_span(const OperationPointer& operation, RowIndex row,
   if (checkpointed_mask == 0) return;
 
   const auto copy_checksums = [row, span, checkpointed_mask](Operation& target,
-                                                             const Buffer& page) {
+                                                             const ChecksumPage& page) {
     for (std::uint32_t i = 0; i < span.block_count; ++i) {
       if ((checkpointed_mask >> i & 1U) == 0) continue;
       target.blocks[span.range_block + i].checksum =
-          get_page_checksum(page, row, span.first_block + i);
+          page[row % kRowsPerChecksumPage][span.first_block + i];
     }
   };
   const std::uint32_t page = row / kRowsPerChecksumPage;
-  if (const Buffer* content = checksums_.find_page(page)) {
+  if (const ChecksumPage* content = checksums_.find_page(page)) {
     return copy_checksums(*operation, *content);
   }
   ++operation->pending_count;
-  checksums_.load_page(page, [this, operation, copy_checksums](const Buffer& content) {
+  checksums_.load_page(page, [this, operation, copy_checksums](const ChecksumPage& content) {
     copy_checksums(*operation, content);
     finish_step(*operation);
   });

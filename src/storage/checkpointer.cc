@@ -69,29 +69,29 @@ void Checkpointer::start_next_checksum_page() {
   const auto end = std::ranges::lower_bound(remaining_rows_, (page + 1) * kRowsPerChecksumPage);
   const std::span rows(remaining_rows_.begin(), end);
   remaining_rows_ = remaining_rows_.subspan(rows.size());
-  if (const Buffer* content = checksums_.find_page(page)) return queue_rows(rows, *content);
+  if (const ChecksumPage* content = checksums_.find_page(page)) return queue_rows(rows, *content);
   ++in_flight_count_;
-  checksums_.load_page(page, [this, rows](const Buffer& content) {
+  checksums_.load_page(page, [this, rows](const ChecksumPage& content) {
     --in_flight_count_;
     queue_rows(rows, content);
     advance();
   });
 }
 
-void Checkpointer::queue_rows(std::span<const RowIndex> rows, const Buffer& previous_page) {
-  const Buffer page = Buffer::copy_from(previous_page.as_span());
+void Checkpointer::queue_rows(std::span<const RowIndex> rows, ChecksumPage page) {
   for (const RowIndex index : rows) {
     const Row& row =
         (*generation_->table_pages.at(index / kRowsPerTablePage))[index % kRowsPerTablePage];
     const std::uint64_t extent_offset = state_.get_geometry().get_extent_offset(row.extent);
     for (const DirtyBlock& block : generation_->chunks.at(index).blocks) {
       if ((row.written_mask >> block.index & 1U) == 0) continue;
-      set_page_checksum(page, index, block.index, block.checksum);
+      page[index % kRowsPerChecksumPage][block.index] = block.checksum;
       if (block.data.empty()) continue;
       queue_.push_back({extent_offset + block.index * kBlockSize, block.data});
     }
   }
-  page_writes_.push_back({checksums_.replace_page(rows[0] / kRowsPerChecksumPage, page), page});
+  page_writes_.push_back({checksums_.replace_page(rows[0] / kRowsPerChecksumPage, page),
+                          Buffer::copy_from(view_bytes(page))});
 }
 
 void Checkpointer::queue_next_table_page() {

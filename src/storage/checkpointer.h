@@ -32,7 +32,7 @@ class Checkpointer {
   void advance();
   [[nodiscard]] std::size_t compute_queue_depth() const;
   void start_next_checksum_page();
-  void queue_rows(std::span<const RowIndex> rows, const Buffer& previous_page);
+  void queue_rows(std::span<const RowIndex> rows, ChecksumPage page);
   void queue_next_table_page();
   void submit_queued_run();
   void write_snapshot();

@@ -14,21 +14,7 @@ constexpr Duration kIdleTimeout = std::chrono::seconds(10);
 // should not cause.
 constexpr int kMaxReadAttempts = 4;
 
-std::uint8_t* locate_checksum(const Buffer& page, RowIndex row, std::uint32_t block) {
-  return page.data() + (row % kRowsPerChecksumPage * kBlocksPerChunk + block) * sizeof(Checksum);
-}
-
 }  // namespace
-
-Checksum get_page_checksum(const Buffer& page, RowIndex row, std::uint32_t block) {
-  Checksum checksum = 0;
-  std::memcpy(&checksum, locate_checksum(page, row, block), sizeof(checksum));
-  return checksum;
-}
-
-void set_page_checksum(const Buffer& page, RowIndex row, std::uint32_t block, Checksum checksum) {
-  std::memcpy(locate_checksum(page, row, block), &checksum, sizeof(checksum));
-}
 
 ChecksumCache::ChecksumCache(Runtime& runtime, FailStopDisk& disk, PageDirectory& directory,
                              std::uint64_t size_limit)
@@ -37,9 +23,9 @@ ChecksumCache::ChecksumCache(Runtime& runtime, FailStopDisk& disk, PageDirectory
       page_limit_(std::max<std::size_t>(size_limit / kBlockSize, 1)),
       idle_timer_(runtime) {}
 
-const Buffer* ChecksumCache::find_page(std::uint32_t page) {
+const ChecksumPage* ChecksumCache::find_page(std::uint32_t page) {
   was_used_ = true;
-  if (!directory_.contains(page)) insert_page(page, Buffer::allocate_zeroed(kBlockSize), false);
+  if (!directory_.contains(page)) insert_page(page, {}, false);
   const auto found = entries_.find(page);
   if (found == entries_.end()) return nullptr;
   const auto entry = found->second;
@@ -62,14 +48,15 @@ void ChecksumCache::read_page(std::uint32_t page, int attempt) {
              });
 }
 
-void ChecksumCache::finish_load(std::uint32_t page, const Buffer& content, const Status& status) {
-  if (status.ok() && directory_.verify_page(page, content.as_string_view())) {
+void ChecksumCache::finish_load(std::uint32_t page, const Buffer& bytes, const Status& status) {
+  static_assert(kErrorMarker == 0);
+  ChecksumPage content{};
+  if (status.ok() && directory_.verify_page(page, bytes.as_string_view())) {
+    std::memcpy(content.data(), bytes.data(), sizeof(content));
     insert_page(page, content, false);
   } else {
     spdlog::warn("checksum page {} is {}; its blocks need repair", page,
                  status.ok() ? "corrupt" : "unreadable");
-    static_assert(kErrorMarker == 0);
-    std::ranges::fill(content.as_span(), 0);
   }
   const auto lifetime = disk_.get_lifetime();
   auto load = loads_.extract(page);
@@ -78,9 +65,9 @@ void ChecksumCache::finish_load(std::uint32_t page, const Buffer& content, const
   }
 }
 
-std::uint64_t ChecksumCache::replace_page(std::uint32_t page, Buffer content) {
-  const std::uint64_t offset = directory_.replace_page(page, content.as_string_view());
-  insert_page(page, std::move(content), true);
+std::uint64_t ChecksumCache::replace_page(std::uint32_t page, const ChecksumPage& content) {
+  const std::uint64_t offset = directory_.replace_page(page, view_bytes(content));
+  insert_page(page, content, true);
   return offset;
 }
 
@@ -90,12 +77,12 @@ void ChecksumCache::unpin_pages() {
   evict_pages(page_limit_);
 }
 
-void ChecksumCache::insert_page(std::uint32_t page, Buffer content, bool is_pinned) {
+void ChecksumCache::insert_page(std::uint32_t page, const ChecksumPage& content, bool is_pinned) {
   if (const auto found = entries_.find(page); found != entries_.end()) {
     (found->second->is_pinned ? pinned_ : evictable_).erase(found->second);
   }
   EntryList& list = is_pinned ? pinned_ : evictable_;
-  entries_[page] = list.insert(list.end(), {page, is_pinned, std::move(content)});
+  entries_[page] = list.insert(list.end(), {page, is_pinned, content});
   evict_pages(page_limit_);
   if (!idle_timer_.is_pending()) start_idle_timer();
 }

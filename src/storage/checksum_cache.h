@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <cstdint>
 #include <list>
 #include <vector>
@@ -12,38 +13,38 @@
 
 namespace bulkhead::storage {
 
-Checksum get_page_checksum(const Buffer& page, RowIndex row, std::uint32_t block);
-void set_page_checksum(const Buffer& page, RowIndex row, std::uint32_t block, Checksum checksum);
+// Indexed by the row modulo kRowsPerChecksumPage, and by the block.
+using ChecksumPage = std::array<std::array<Checksum, kBlocksPerChunk>, kRowsPerChecksumPage>;
 
 // A least-recently-used cache of checksum pages, which releases its memory when the store is idle.
 class ChecksumCache {
  public:
-  using Completion = absl::AnyInvocable<void(const Buffer& page)>;
+  using Completion = absl::AnyInvocable<void(const ChecksumPage& page)>;
 
   ChecksumCache(Runtime& runtime, FailStopDisk& disk, PageDirectory& directory,
                 std::uint64_t size_limit);
 
   // Returns null on a miss. The pointer is valid until the next call.
-  const Buffer* find_page(std::uint32_t page);
+  const ChecksumPage* find_page(std::uint32_t page);
   // Call it after a miss. A page that is unreadable or corrupt yields only error markers.
   void load_page(std::uint32_t page, Completion completion);
 
   // For checkpoints. Returns the disk offset to write `content` to, and keeps the page in memory
   // until unpin_pages. Call it with what find_page or load_page has just provided, modified.
-  std::uint64_t replace_page(std::uint32_t page, Buffer content);
+  std::uint64_t replace_page(std::uint32_t page, const ChecksumPage& content);
   void unpin_pages();
 
  private:
   struct Entry {
     std::uint32_t page = 0;
     bool is_pinned = false;
-    Buffer content;
+    ChecksumPage content{};
   };
   using EntryList = std::list<Entry>;
 
   void read_page(std::uint32_t page, int attempt);
-  void finish_load(std::uint32_t page, const Buffer& content, const Status& status);
-  void insert_page(std::uint32_t page, Buffer content, bool is_pinned);
+  void finish_load(std::uint32_t page, const Buffer& bytes, const Status& status);
+  void insert_page(std::uint32_t page, const ChecksumPage& content, bool is_pinned);
   void evict_pages(std::size_t page_limit);
   void start_idle_timer();
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "storage/block_arena.h"
 #include "storage/block_reader.h"
 #include "storage/checkpointer.h"
 #include "storage/checksum_cache.h"
@@ -270,7 +271,7 @@ class DiskStore final : public Store {
       for (std::size_t i = 0; i < checksums.size(); ++i) {
         if (!has_data(checksums[i])) continue;
         // A slice would keep all of the caller's allocation in memory until the checkpoint.
-        record.logged_blocks.push_back(Buffer::copy_from(
+        record.logged_blocks.push_back(arena_.copy_block(
             data.as_span().subspan((span.range_block + i) * kBlockSize, kBlockSize)));
       }
     }
@@ -317,6 +318,7 @@ class DiskStore final : public Store {
 
   void end_generation() {
     generation_timer_.stop();
+    arena_ = {};
     const std::uint64_t batch_number = log_.append_record({.type = RecordType::kEndGeneration});
     table_.seal_generation(catalog_.encode(), batch_number);
   }
@@ -329,6 +331,7 @@ class DiskStore final : public Store {
   ChunkTable& table_;
   FailStopDisk disk_;
   ChecksumCache checksums_;
+  BlockArena arena_;  // Of the open generation.
   DirectWrites direct_writes_;
   LogWriter log_;
   Checkpointer checkpointer_;
