@@ -20,6 +20,7 @@ Checkpointer::Checkpointer(FailStopDisk& disk, StoreState& state, ChecksumCache&
     : disk_(disk), state_(state), checksums_(checksums), on_progress_(std::move(on_progress)) {}
 
 void Checkpointer::try_start(std::uint64_t durable_batch) {
+  durable_batch_ = durable_batch;
   ChunkTable& table = state_.table;
   if (generation_ != nullptr || table.get_sealed_generation_count() == 0) return;
   Generation& oldest = table.get_oldest_generation();
@@ -78,15 +79,27 @@ void Checkpointer::start_next_checksum_page() {
   });
 }
 
+// Returns what the next generation writes to `row`, once recovery is certain to replay it. The last
+// durable batch does not count, because damage to it would pass for a torn write.
+const DirtyChunk* Checkpointer::find_later_changes(RowIndex row) const {
+  const Generation* next = state_.table.find_second_sealed_generation();
+  if (next == nullptr) return nullptr;
+  if (next->last_batch >= durable_batch_ && !is_bug_injected("skip_block_early")) return nullptr;
+  const auto entry = next->chunks.find(row);
+  return entry == next->chunks.end() ? nullptr : &entry->second;
+}
+
 void Checkpointer::queue_rows(std::span<const RowIndex> rows, ChecksumPage page) {
   for (const RowIndex index : rows) {
     const Row& row =
         (*generation_->table_pages.at(index / kRowsPerTablePage))[index % kRowsPerTablePage];
     const std::uint64_t extent_offset = state_.get_geometry().get_extent_offset(row.extent);
+    const DirtyChunk* later_changes = find_later_changes(index);
     for (const DirtyBlock& block : generation_->chunks.at(index).blocks) {
       if ((row.written_mask >> block.index & 1U) == 0) continue;
       page[index % kRowsPerChecksumPage][block.index] = block.checksum;
       if (block.data.empty()) continue;
+      if (later_changes != nullptr && later_changes->find_block(block.index) != nullptr) continue;
       queue_.push_back({extent_offset + block.index * kBlockSize, block.data});
     }
   }

@@ -20,7 +20,8 @@ class Checkpointer {
   Checkpointer(FailStopDisk& disk, StoreState& state, ChecksumCache& checksums,
                Callback on_progress);
 
-  // Starts a checkpoint, unless one is running or the oldest generation is not ready.
+  // Starts a checkpoint, unless one is running or the oldest generation is not ready. Call it
+  // whenever `durable_batch` grows.
   void try_start(std::uint64_t durable_batch);
 
  private:
@@ -32,6 +33,7 @@ class Checkpointer {
   void advance();
   [[nodiscard]] std::size_t compute_queue_depth() const;
   void start_next_checksum_page();
+  [[nodiscard]] const DirtyChunk* find_later_changes(RowIndex row) const;
   void queue_rows(std::span<const RowIndex> rows, ChecksumPage page);
   void queue_next_table_page();
   void submit_queued_run();
@@ -43,6 +45,7 @@ class Checkpointer {
   ChecksumCache& checksums_;
   Callback on_progress_;
 
+  std::uint64_t durable_batch_ = 0;
   Generation* generation_ = nullptr;  // Null between checkpoints.
   std::vector<RowIndex> dirty_rows_;  // Sorted.
   std::span<const RowIndex> remaining_rows_;

@@ -18,10 +18,7 @@ BlockLocation ChunkTable::locate_block(RowIndex index, std::uint32_t block) cons
     const auto entry = generation->chunks.find(index);
     if (entry == generation->chunks.end()) continue;
     const DirtyChunk& chunk = entry->second;
-    if (location.dirty_block == nullptr) {
-      const auto* found = std::ranges::lower_bound(chunk.blocks, block, {}, &DirtyBlock::index);
-      if (found != chunk.blocks.end() && found->index == block) location.dirty_block = found;
-    }
+    if (location.dirty_block == nullptr) location.dirty_block = chunk.find_block(block);
     if (chunk.is_relocated) {
       location.extent = chunk.extent;
       break;

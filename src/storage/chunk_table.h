@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <deque>
@@ -31,6 +32,11 @@ struct DirtyChunk {
   bool is_relocated = false;
   ExtentIndex extent = kNoExtent;
   absl::InlinedVector<DirtyBlock, 1> blocks;  // Sorted by index.
+
+  [[nodiscard]] const DirtyBlock* find_block(std::uint32_t index) const {
+    const auto* found = std::ranges::lower_bound(blocks, index, {}, &DirtyBlock::index);
+    return found != blocks.end() && found->index == index ? found : nullptr;
+  }
 };
 
 // The mutations of one log segment, which one checkpoint writes to their final locations.
@@ -94,6 +100,10 @@ class ChunkTable {
 
   [[nodiscard]] Generation& get_open_generation() { return generations_.back(); }
   [[nodiscard]] Generation& get_oldest_generation() { return generations_.front(); }
+  // Null unless the generation after the oldest is sealed.
+  [[nodiscard]] const Generation* find_second_sealed_generation() const {
+    return get_sealed_generation_count() > 1 ? &generations_[1] : nullptr;
+  }
   [[nodiscard]] std::size_t get_sealed_generation_count() const { return generations_.size() - 1; }
   void seal_generation(std::string catalog, std::uint64_t last_batch);
 

@@ -392,6 +392,7 @@ TEST(CrashTest, CatchesEveryInjectedBug) {
       {"skip_log_flush", &Workload::run_with_crashes},
       {"skip_checkpoint_flush", &Workload::run_with_crashes},
       {"reuse_segment_early", &Workload::run_with_crashes},
+      {"skip_block_early", &Workload::run_with_crashes},
       {"ignore_checksum", &Workload::run_with_damage},
       {"treat_corruption_as_torn_tail", &Workload::run_with_damage},
   };
