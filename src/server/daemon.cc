@@ -37,6 +37,7 @@ ServerOptions read_server_options(ConfigReader& config) {
   node.bandwidth_bytes_per_second = config.get_rate("bandwidth");
   node.mtu = config.get_integer("mtu", 576, 65536, static_cast<std::int64_t>(node.mtu));
   node.log_size_limit = config.get_size("log_size_limit", node.log_size_limit);
+  node.prewrites_log = options.preallocate;
   node.controllers = config.get_strings("controllers");
   node.placements = config.get_strings("placements");
   node.scrub.interval = config.get_duration("scrub_interval", node.scrub.interval);

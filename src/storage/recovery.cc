@@ -24,6 +24,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         disk_(disk),
         capacity_(options.capacity),
         log_size_limit_(options.log_size_limit),
+        prewrites_log_(options.prewrites_log),
         is_read_only_(options.is_read_only),
         completion_(std::move(completion)) {}
 
@@ -93,7 +94,15 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
                                 .geometry = Geometry::compute(capacity_, log_size_limit_)};
     BULKHEAD_RETURN_IF_ERROR(check_disk_size(superblock.geometry.get_disk_size()));
     state_ = std::make_unique<StoreState>(superblock);
-    return write_then(0, encode_superblock(superblock), &Recovery::finish);
+    if (!prewrites_log_) return write_first_superblock();
+    const Buffer zeros = Buffer::allocate_zeroed(superblock.geometry.segment_size);
+    disk_.write(kSuperblockAreaSize, std::vector(kSegmentCount, zeros), Disk::Durability::kDurable,
+                continue_with(&Recovery::write_first_superblock));
+    return {};
+  }
+
+  Status write_first_superblock() {
+    return write_then(0, encode_superblock(state_->superblock), &Recovery::finish);
   }
 
   Status load_snapshot() {
@@ -182,6 +191,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Disk& disk_;
   std::uint64_t capacity_;
   std::uint64_t log_size_limit_;
+  bool prewrites_log_;
   bool is_read_only_;
   RecoveryCompletion completion_;
   std::unique_ptr<StoreState> state_;

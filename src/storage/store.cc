@@ -350,7 +350,8 @@ void Store::open(Runtime& runtime, Disk& disk, StoreOptions options,
                  absl::AnyInvocable<void(Result<std::unique_ptr<Store>>)> completion) {
   const StoreOptions recovery_options{.capacity = options.capacity,
                                       .is_read_only = options.is_read_only,
-                                      .log_size_limit = options.log_size_limit};
+                                      .log_size_limit = options.log_size_limit,
+                                      .prewrites_log = options.prewrites_log};
   storage::recover_state(
       runtime, disk, recovery_options,
       [&runtime, &disk, options = std::move(options), completion = std::move(completion)](

@@ -74,6 +74,9 @@ struct StoreOptions {
   std::uint64_t checksum_cache_size = 32 * kMiB;
   // Used only when formatting. A smaller log saves space and costs more checkpoints.
   std::uint64_t log_size_limit = kMaxLogSize;
+  // Used only when formatting. Fills the log with zeros, because the first durable write to a
+  // file's block also has to update the file system's metadata.
+  bool prewrites_log = false;
 };
 
 // The replicas of one shard on one disk.
