@@ -35,6 +35,7 @@ struct Pairing {
   Sequence announced_sequence = 0;  // The committed sequence that the mirror has been sent.
   std::uint64_t announced_version = 0;
   bool is_confirmation_pending = false;
+  bool has_mirror_light_neighbor = false;
   // One write that the mirror has not acknowledged, sampled to measure its speed.
   Sequence sampled_sequence = 0;
   Time sampled_at;
@@ -73,6 +74,7 @@ struct Replica {
   std::uint64_t reading_bytes = 0;  // Of the sessions' reads that the store has not completed.
   TokenBucket operation_bucket;
   TokenBucket byte_bucket;
+  Time hot_until;  // See NeighborGuard.
   bool is_in_flush_batch = false;
   bool is_replicating = false;
   std::uint64_t write_count = 0;

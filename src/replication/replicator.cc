@@ -79,6 +79,9 @@ void Replicator::handle_primary_message(NodeId sender, const pb::PeerMessage& me
     const pb::ReplicatedWrite& write = message.write();
     if (!is_next_write(*replica, write, payload)) return replicas_.unpair_replica(*replica);
     replicas_.commit_writes(*replica, write.committed_sequence());
+    const std::size_t write_count = replica->stored->uncommitted_writes.size() + 1;
+    neighbor_guard_.record_request(replica->id, {write_count, write_count * payload.size()},
+                                   replica->hot_until, runtime_.get_time());
     replicas_.append_write(*replica, {write.offset(), write.length()}, std::move(payload));
     if (is_bug_injected("acknowledge_before_mirror_flush")) {
       return handle_durable(*replica, write.sequence());
@@ -113,6 +116,7 @@ void Replicator::handle_mirror_message(const pb::PeerMessage& message) {
     on_progress_(*replica);
   } else {
     replica->pairing.mirror_durable_sequence = message.durable_sequence();
+    replica->pairing.has_mirror_light_neighbor = message.has_light_neighbor();
     advance_commit(*replica);
   }
 }
@@ -154,6 +158,8 @@ void Replicator::handle_durable(Replica& replica, Sequence sequence) {
   }
   pb::PeerMessage message = make_peer_message(replica.id, replica.pairing.id);
   message.set_durable_sequence(sequence);
+  message.set_has_light_neighbor(
+      neighbor_guard_.has_light_neighbor(replica.id, runtime_.get_time()));
   inbound_.send(replica.get_peer().node_id(), message);
 }
 

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "replication/inbound_peers.h"
+#include "replication/neighbor_guard.h"
 #include "replication/replica_table.h"
 
 namespace bulkhead {
@@ -23,6 +24,8 @@ class Replicator {
   // Does nothing if a confirmation is pending or the replica is not paired.
   void request_confirmation(Replica& replica);
 
+  [[nodiscard]] NeighborGuard& get_neighbor_guard() { return neighbor_guard_; }
+
   void handle_primary_message(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void handle_mirror_message(const pb::PeerMessage& message);
 
@@ -41,6 +44,7 @@ class Replicator {
   ReplicaTable& replicas_;
   InboundPeers& inbound_;
   absl::AnyInvocable<void(Replica&)> on_progress_;
+  NeighborGuard neighbor_guard_;
   std::vector<VolumeId> unflushed_ids_;
   std::vector<VolumeId> active_ids_;
   Timer flush_timer_;

@@ -85,6 +85,8 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
                       "more than {} requests or {} bytes are outstanding", kMaxOutstandingCount,
                       kMaxOutstandingBytes);
   }
+  context_.replicator.get_neighbor_guard().record_request(
+      volume_id_, {outstanding_count_, outstanding_bytes_}, replica.hot_until, request.arrived_at);
   // Placement serves the volumes with a waiting writer first.
   if (replica.degraded_at && request.is_write() && !get_writer_arrival(replica)) {
     context_.replicas.notify_change(volume_id_);
@@ -94,12 +96,26 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
   return {};
 }
 
+bool Session::fits_window(const Replica& replica, const Request& request, Time now) const {
+  const bool has_light_neighbor =
+      context_.replicator.get_neighbor_guard().has_light_neighbor(volume_id_, now) ||
+      (request.is_write() && replica.pairing.has_mirror_light_neighbor);
+  const auto started = request.is_write()
+                           ? NeighborGuard::Load{sequenced_writes_.size(), sequenced_bytes_}
+                           : NeighborGuard::Load{reading_count_, replica.reading_bytes};
+  return !has_light_neighbor || NeighborGuard::fits_window(started, request.arrived_at, now);
+}
+
 void Session::admit_requests(Replica& replica) {
   while (!throttled_requests_.empty()) {
     Request& next = throttled_requests_.front();
     // Only the reads of ended sessions can cause this.
     if (!next.is_write() && replica.reading_bytes + next.get_transfer_size() > kMaxOutstandingBytes)
       return;
+    if (!next.is_write() && reading_count_ > 0 &&
+        !fits_window(replica, next, context_.runtime.get_time())) {
+      return;
+    }
     if (replica.operation_bucket.get_rate() > 0 || replica.byte_bucket.get_rate() > 0) {
       const Time now = context_.runtime.get_time();
       const Duration delay = std::max(get_limit_delay(replica.operation_bucket, now),
@@ -132,6 +148,7 @@ void Session::advance(Replica& replica) {
   while (!sequenced_writes_.empty() &&
          sequenced_writes_.front().sequence <= replica.stored->committed_sequence) {
     Request& write = sequenced_writes_.front();
+    sequenced_bytes_ -= write.get_transfer_size();
     write.reply.emplace().set_sequence(write.sequence);
     send_reply(write);
     sequenced_writes_.pop_front();
@@ -142,9 +159,11 @@ void Session::advance(Replica& replica) {
   // It follows the commit of earlier sessions' writes, so that those cannot pile up in memory.
   while (!unsequenced_writes_.empty() && Replicator::can_submit_write(replica) &&
          replica.stored->committed_sequence >= inherited_sequence_ &&
+         fits_window(replica, unsequenced_writes_.front(), now) &&
          check_proof(replica, unsequenced_writes_.front(), now)) {
     Request& write = sequenced_writes_.emplace_back(std::move(unsequenced_writes_.front()));
     unsequenced_writes_.pop_front();
+    sequenced_bytes_ += write.get_transfer_size();
     write.sequence =
         context_.replicator.submit_write(replica, write.range, std::exchange(write.data, {}));
   }
@@ -166,6 +185,7 @@ void Session::start_read(Replica& replica, Request request) {
   }
   const ByteRange range = request.range;
   replica.reading_bytes += range.length;
+  ++reading_count_;
   context_.store.read(volume_id_, range,
                       [this, &replicas = context_.replicas, id = volume_id_, instance = instance_,
                        lifetime = std::weak_ptr(lifetime_),
@@ -173,9 +193,11 @@ void Session::start_read(Replica& replica, Request request) {
                         Replica* current = replicas.find_replica(id);
                         if (current == nullptr || current->instance != instance) return;
                         current->reading_bytes -= request.range.length;
+                        if (!lifetime.expired()) --reading_count_;
                         // A later session may be waiting for these bytes.
                         if (lifetime.expired() || find_replica() == nullptr)
                           return replicas.notify_change(id);
+                        if (!throttled_requests_.empty()) advance(*current);
                         if (!content.bad_blocks.empty()) {
                           return repair_and_reread(*current, std::move(request),
                                                    content.bad_blocks);

@@ -72,6 +72,7 @@ class Session {
   };
 
   void admit_requests(Replica& replica);
+  [[nodiscard]] bool fits_window(const Replica& replica, const Request& request, Time now) const;
   static bool can_start_read(const Replica& replica, const Request& request);
   void start_read(Replica& replica, Request request);
   void repair_and_reread(Replica& replica, Request request,
@@ -100,6 +101,8 @@ class Session {
   std::list<Request> deferred_reads_;
   std::size_t outstanding_count_ = 0;
   std::uint64_t outstanding_bytes_ = 0;
+  std::uint64_t sequenced_bytes_ = 0;
+  std::size_t reading_count_ = 0;
 
   Timer throttle_timer_;
   // Expires with the session, for completions that may outlive it.
