@@ -61,3 +61,22 @@ more round trip for a partial block.
 Comparing last sequence numbers is not enough. A node that was removed and later added again can
 return with a disk from its first membership, with the same last sequence and a different last
 write. Both members therefore store the epoch of the cutover that formed their pair.
+
+### An old disk that forgot its seal
+
+Source A seals, the cutover to (A, C) commits, A's disk is rolled back, and A rejoins B, which was
+away. The two acknowledge writes in a dead epoch. The simulator hit this in 2 of 40,000 seeds, and
+forgotten detaches in 3 of a million. Our first reaction was to call it unwitnessed and remove it
+from the fault model. A review objected, rightly: the controller and C both know.
+
+| Option | Result |
+|---|---|
+| Rejoin only after registration | Safe, but a restart during a control-plane outage stalls until the outage ends. |
+| Rejoin at once if the peer has a lease | Unsafe. The cutover can commit after that lease was issued. |
+| A second record of the seal, outside the data disk | A restored machine image rolls back both. |
+| Register first; rejoin without the controller after 5 s | Chosen. It costs one registration on a normal restart, and 5 s during an outage. |
+
+No protocol closes the rest: a cutover involves A, C and the controller, a rejoin A and B, and the only
+common participant is the one that forgot. Registration alone was not enough either. A cutover that is
+still in etcd's queue, or withheld, is missing from the answer, so the answer now waits for it. The
+timeout counts timer ticks, since a paused process would otherwise wake up with it expired.

@@ -2,46 +2,49 @@
 
 #include "common/check.h"
 #include "protocol/node_state.pb.h"
-#include "protocol/peer.pb.h"
+#include "protocol/timing.h"
 #include "storage/format.h"
 
 namespace bulkhead::sim {
+namespace {
+
+constexpr Duration kWitnessPollInterval = std::chrono::milliseconds(100);
+
+}  // namespace
 
 DiskDamager::DiskDamager(World& world, Zone& zone)
-    : random_(world.get_random().draw()),
+    : world_(world),
+      random_(world.get_random().draw()),
       zone_(zone),
       victim_(*random_.draw_element(zone.get_servers())),
       log_end_offset_(
-          storage::Geometry::compute(zone.get_options().server_capacity).get_snapshot_offset(0)) {
-  zone.add_frame_observer([this](const SentFrame& frame) {
-    pb::PeerMessage message;
-    const bool involves_victim =
-        frame.sender.name == victim_.get_name() || frame.receiver.name == victim_.get_name();
-    if (involves_victim && is_recovery_frame(frame) && frame.frame.parse_into(message) &&
-        message.has_finish_copy()) {
-      const pb::VolumeConfig& config = message.finish_copy().config();
-      for (const pb::Member* member : {&config.primary(), &config.mirror()}) {
-        Epoch& epoch = sealed_epochs_[{message.volume_id(), member->server_name()}];
-        epoch = std::max(epoch, config.epoch());
-      }
-    }
-  });
-}
+          storage::Geometry::compute(zone.get_options().server_capacity).get_snapshot_offset(0)) {}
 
-bool DiskDamager::are_cutovers_witnessed() const {
-  for (const auto& [member, epoch] : sealed_epochs_) {
-    const auto& [id, server_name] = member;
-    for (const auto& server : zone_.get_servers()) {
-      if (server.get() == &victim_ || server->get_name() != server_name) continue;
-      if (server->get_node() == nullptr) return false;
-      const Replica* replica = server->get_node()->get_replicas().find_replica(id);
-      const bool is_outdated = replica != nullptr
-                                   ? replica->is_member() && replica->durable_epoch <= epoch
-                                   : server->get_store()->get_pending_bytes() > 0;
-      if (is_outdated) return false;
+bool DiskDamager::do_peers_know_all_configs() const {
+  for (const auto& server : zone_.get_servers()) {
+    if (server.get() == &victim_) continue;
+    if (server->get_node() == nullptr || server->get_store()->get_pending_bytes() > 0) return false;
+    for (const auto& [id, replica] : server->get_node()->get_replicas().get_replicas()) {
+      if (replica.is_member() && replica.get_peer().server_name() == victim_.get_name() &&
+          replica.durable_version < zone_.get_volumes().at(id).back().version()) {
+        return false;
+      }
     }
   }
   return true;
+}
+
+void DiskDamager::prevent_unwitnessed_rejoin() {
+  Node* node = victim_.get_node();
+  if (node != nullptr && node->get_lease().expires_at > Time::min()) return;
+  const Duration uptime = world_.get_time() - victim_.get_start_time();
+  if (node != nullptr && !node->get_replicas().is_disk_verified() &&
+      uptime > kWitnessTimeout - 2 * kWitnessPollInterval && !do_peers_know_all_configs()) {
+    spdlog::debug("NO WITNESS for {}", victim_.get_name());
+    victim_.kill();
+    victim_.start();
+  }
+  world_.schedule(kWitnessPollInterval, [this] { prevent_unwitnessed_rejoin(); });
 }
 
 void DiskDamager::take_snapshot() {
@@ -64,10 +67,11 @@ void DiskDamager::install_empty_disk() {
 void DiskDamager::install_old_disk() {
   victim_.power_off();
   const Snapshot* snapshot = draw_witnessed_snapshot();
-  if (snapshot == nullptr || !are_cutovers_witnessed()) return;
+  if (snapshot == nullptr) return;
   spdlog::debug("OLD DISK of node {} at {}", snapshot->node_id, snapshot->mark.ShortDebugString());
   victim_.mark_damaged();
   victim_.get_medium().restore(snapshot->blocks);
+  prevent_unwitnessed_rejoin();
 }
 
 void DiskDamager::damage_blocks() {

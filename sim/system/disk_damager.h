@@ -1,8 +1,5 @@
 #pragma once
 
-#include <map>
-#include <string>
-#include <utility>
 #include <vector>
 
 #include "sim/system/zone.h"
@@ -35,18 +32,18 @@ class DiskDamager {
   // The latest or a random snapshot that etcd knows to be out of date, or null.
   const Snapshot* draw_witnessed_snapshot();
 
-  // Whether the former members have stored the outcome of each cutover that the victim took part
-  // in.
-  [[nodiscard]] bool are_cutovers_witnessed() const;
+  [[nodiscard]] bool do_peers_know_all_configs() const;
+  // Until it has a lease, restarts the victim whenever it is about to give up on the controller
+  // while a peer lacks a committed config. This excludes the second limit in docs/guarantees.md.
+  void prevent_unwitnessed_rejoin();
 
+  World& world_;
   Random random_;
   Zone& zone_;
   ServerHost& victim_;
   // Damage to the end of the log looks like a torn write, so it is a rollback.
   std::uint64_t log_end_offset_;
   std::vector<Snapshot> snapshots_;
-  // By volume and by the server name of each member of the sealed config.
-  std::map<std::pair<VolumeId, std::string>, Epoch> sealed_epochs_;
 };
 
 }  // namespace bulkhead::sim

@@ -10,6 +10,7 @@ void Host::start() {
   if (process_ || is_disabled_) return;
   spdlog::debug("START {}", get_name());
   is_stopping_ = false;
+  started_at_ = world_.get_time();
   process_ = std::make_unique<Process>(world_, identity_);
   process_->set_clock_drift(clock_drift_);
   program_ = create_program(*process_);

@@ -33,6 +33,7 @@ class Host {
   [[nodiscard]] const std::string& get_name() const { return identity_.name; }
   // Null while the host is down.
   [[nodiscard]] Process* get_process() const { return process_.get(); }
+  [[nodiscard]] Duration get_start_time() const { return started_at_; }
   // A disabled host ignores start().
   void set_disabled(bool is_disabled) { is_disabled_ = is_disabled; }
   // From the next start on; see Process::set_clock_drift.
@@ -51,6 +52,7 @@ class Host {
   Identity identity_;
   std::unique_ptr<Process> process_;
   std::unique_ptr<Program> program_;
+  Duration started_at_{};
   double clock_drift_ = 0;
   bool is_disabled_ = false;
   bool is_stopping_ = false;

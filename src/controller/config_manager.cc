@@ -155,6 +155,18 @@ void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& propos
   }
 }
 
+void ConfigManager::settle_proposals(NodeId sender_id, Callback on_settled) {
+  CompletionCounter cutovers(std::move(on_settled));
+  for (const VolumeId id : zone_.volumes.get_node_usage(sender_id).volume_ids) {
+    const auto found = changes_.find(id);
+    if (found == changes_.end()) continue;
+    Change& change = found->second;
+    std::erase_if(change.proposals, [&](const auto& entry) { return entry.first == sender_id; });
+    if (change.cutover_source_id == sender_id) change.waiters.push_back(cutovers.add_callback());
+  }
+  cutovers.finish();
+}
+
 void ConfigManager::commit_next_epoch(pb::VolumeRecord record, Callback on_published) {
   record.set_epoch(record.epoch() + 1);
   commit_record(std::move(record), Priority::kReconfiguration, std::move(on_published));
@@ -189,6 +201,7 @@ void ConfigManager::commit_cutover(const pb::VolumeRecord& current, NodeId sourc
     record.set_retained_node_id(removed_id);
   }
   commit_next_epoch(std::move(record), [this] { ++counters_.cutover_count; });
+  changes_.at(current.volume_id()).cutover_source_id = source_id;
 }
 
 // A node that is away may hold a replica, even as a former member, and only the tombstone would

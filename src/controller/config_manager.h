@@ -35,11 +35,14 @@ class ConfigManager {
 
   void check_failover(VolumeId id);
   void handle_proposal(NodeId sender_id, const pb::Proposal& proposal);
+  // Drops the node's waiting proposals, and calls back once its accepted cutovers are published.
+  void settle_proposals(NodeId sender_id, Callback on_settled);
 
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
 
  private:
   struct Change {
+    NodeId cutover_source_id = 0;
     std::vector<std::pair<NodeId, pb::Proposal>> proposals;
     std::vector<Callback> waiters;
   };

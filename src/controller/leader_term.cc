@@ -72,6 +72,10 @@ void LeaderTerm::start_services() {
                          [this](NodeId id, const pb::Proposal& proposal) {
                            configs_->handle_proposal(id, proposal);
                          },
+                     .settle_proposals =
+                         [this](NodeId id, Callback on_settled) {
+                           configs_->settle_proposals(id, std::move(on_settled));
+                         },
                      .on_lost_records = [this] { request_rebuild(); }});
   configs_.emplace(runtime_, zone_, *nodes_);
   admin_.emplace(runtime_, network_, placement_, election_, zone_, *nodes_, *configs_);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/injected_bug.h"
+#include "controller/completion_counter.h"
 #include "controller/volume_policy.h"
 
 namespace bulkhead {
@@ -104,9 +105,9 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
   session.phase = Phase::kRegistering;
   detector_.record_registration();
   registered.set_incarnation(session.incarnation);
-  // The write also proves that the marks were compared by the current leader.
-  zone_.nodes.store_record(id, [this, &session, &connection, registered = std::move(registered),
-                                registration = std::move(registration)]() mutable {
+  const bool is_restart = registration.is_restart();
+  CompletionCounter prerequisites([this, &session, &connection, registered = std::move(registered),
+                                   registration = std::move(registration)]() mutable {
     if (session.phase != Phase::kRegistering || session.incarnation != registered.incarnation()) {
       return;
     }
@@ -114,6 +115,10 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
     session.heard_at = detector_.get_running_time();
     session.channel.open(connection, registration, std::move(registered));
   });
+  // The write also proves that the marks were compared by the current leader.
+  zone_.nodes.store_record(id, prerequisites.add_callback());
+  if (is_restart) handlers_.settle_proposals(id, prerequisites.add_callback());
+  prerequisites.finish();
 }
 
 bool NodeService::is_ahead_of_etcd(const NodeState& node, const pb::Register& registration) const {

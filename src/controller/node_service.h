@@ -19,6 +19,8 @@ class NodeService {
     // News of a member may call for a failover of the volume.
     absl::AnyInvocable<void(VolumeId)> on_member_changed;
     absl::AnyInvocable<void(NodeId, const pb::Proposal&)> on_proposal;
+    // Calls back when no proposal of the node's earlier processes can still change a membership.
+    absl::AnyInvocable<void(NodeId, Callback)> settle_proposals;
     // A node has proved that etcd lost committed changes.
     Callback on_lost_records;
   };

@@ -13,6 +13,9 @@ inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
 // A read lease lasts this long from the sending of the heartbeat that it answers.
 inline constexpr Duration kLeaseTerm = std::chrono::milliseconds(1000);
 
+// How long a restarted node tries to reach the controller before it rejoins without it.
+inline constexpr Duration kWitnessTimeout = std::chrono::seconds(5);
+
 inline constexpr Duration kReportInterval = std::chrono::milliseconds(500);
 // A bandwidth grant lasts this long from the sending of the report that it names.
 inline constexpr Duration kGrantTerm = std::chrono::milliseconds(1500);

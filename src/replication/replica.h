@@ -56,6 +56,8 @@ struct Replica {
   std::shared_ptr<PeerLink> link;  // To the other member. Null unless this is a member.
   Pairing pairing;
   bool wants_sync = true;
+  // It was loaded from a disk that may have forgotten a seal or a detach, so it must not pair yet.
+  bool awaits_witness = false;
   bool has_paired = false;       // Since the process started.
   bool has_every_write = false;  // It has been the primary ever since it last paired.
   bool is_peer_unusable = false;
@@ -96,7 +98,7 @@ struct Replica {
   [[nodiscard]] bool is_intact() const {
     return is_member() && !record.is_stale() && stored->size >= get_config().size_bytes();
   }
-  [[nodiscard]] bool can_pair() const { return is_intact() && !is_sealed(); }
+  [[nodiscard]] bool can_pair() const { return is_intact() && !is_sealed() && !awaits_witness; }
 
   // Whether a write of a force-detached client may yet arrive with a rejoin and change what the
   // present client has read.

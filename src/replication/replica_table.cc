@@ -39,6 +39,7 @@ Status ReplicaTable::load_replicas() {
     Replica& replica = index_replica(id, std::move(record));
     replica.durable_epoch = replica.get_epoch();
     replica.durable_version = replica.get_config().version();
+    replica.awaits_witness = !is_bug_injected("skip_witness_wait");
     grow_replica(replica, Eviction::kNone);
     if (replica.record.has_markers()) load_markers(replica);
   }
@@ -81,6 +82,7 @@ bool ReplicaTable::is_trusted(const Replica& replica) const {
 void ReplicaTable::set_disk_verified(bool is_rolled_back) {
   if (is_disk_verified_ && !is_rolled_back) return;
   is_disk_verified_ = true;
+  end_witness_wait();
   was_rolled_back_ |= is_rolled_back;
   for (auto& [id, replica] : replicas_) {
     notify_change(id);
@@ -88,6 +90,12 @@ void ReplicaTable::set_disk_verified(bool is_rolled_back) {
     replica.record.set_is_suspect(true);
     save_record(replica);
     unpair_replica(replica);
+  }
+}
+
+void ReplicaTable::end_witness_wait() {
+  for (auto& [id, replica] : replicas_) {
+    if (std::exchange(replica.awaits_witness, false)) unpair_replica(replica);
   }
 }
 

@@ -38,6 +38,9 @@ class ReplicaTable {
   [[nodiscard]] bool is_trusted(const Replica& replica) const;
   // Records the controller's check of this disk.
   void set_disk_verified(bool is_rolled_back);
+  [[nodiscard]] bool is_disk_verified() const { return is_disk_verified_; }
+  // Lets the replicas that load_replicas() found rejoin their peers.
+  void end_witness_wait();
 
   void apply_config(const pb::VolumeConfig& config, ConfigSource source);
   // Appends the next write. Empty `data` zeroes the range.

@@ -24,6 +24,7 @@ ControllerSession::ControllerSession(Runtime& runtime, Network& network, LeaderO
       zone_(leader.zone),
       description_(std::move(description)),
       handlers_(std::move(handlers)),
+      witness_timer_(runtime),
       heartbeats_(runtime, store.get_node_id(), kHeartbeatInterval, kHeartbeatStormRate,
                   [this](std::uint64_t number) { send_heartbeat(number); }),
       link_(runtime, network, std::move(leader),
@@ -47,7 +48,19 @@ Status ControllerSession::start() {
     store_.set_node_metadata(durable_state_.SerializeAsString());
   }
   link_.start();
+  wait_for_witness(kWitnessTimeout);
   return {};
+}
+
+// In steps, so that time in which the process is paused does not count.
+void ControllerSession::wait_for_witness(Duration remaining) {
+  if (replicas_.is_disk_verified()) return;
+  if (remaining <= Duration::zero()) {
+    spdlog::warn("no controller has checked this disk; rejoining after the peers' check alone");
+    return replicas_.end_witness_wait();
+  }
+  witness_timer_.start(kHeartbeatInterval,
+                       [this, remaining] { wait_for_witness(remaining - kHeartbeatInterval); });
 }
 
 pb::DiskMark ControllerSession::get_mark() const {
@@ -63,6 +76,7 @@ void ControllerSession::send_registration(bool includes_configs) {
   pb::Register& registration = *message.mutable_registration();
   *registration.mutable_description() = description_;
   *registration.mutable_mark() = get_mark();
+  registration.set_is_restart(!replicas_.is_disk_verified());
   for (const auto& [id, replica] : replicas_.get_replicas()) {
     registered_instance_ = std::max(registered_instance_, replica.instance);
     registration.add_volume_ids(id);

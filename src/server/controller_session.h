@@ -35,6 +35,7 @@ class ControllerSession {
   void query_configs(const std::vector<VolumeId>& ids);
 
  private:
+  void wait_for_witness(Duration remaining);
   void send_registration(bool includes_configs);
   void handle_frame(const Frame& frame);
   void handle_registered(const pb::Registered& registered);
@@ -65,6 +66,7 @@ class ControllerSession {
   std::uint64_t applied_update_number_ = 0;
   std::map<VolumeId, pb::ReplicaCondition> conditions_;  // All that are not PAIRED.
   absl::btree_set<VolumeId> unreported_ids_;
+  Timer witness_timer_;
   PeriodicSender heartbeats_;
   LeaderLink link_;
 };

@@ -152,6 +152,20 @@ TEST_F(FailoverTest, WithheldConfigLeaksThroughNoOutlet) {
   EXPECT_FALSE(primary_.has_lease());
 }
 
+TEST_F(FailoverTest, RestartedSourceLearnsOfItsCutoverWhenItRegisters) {
+  primary_.process.pause();
+  mirror_.propose(pb::Proposal::CUTOVER, id_, 1, 3);
+  wait_until(
+      [&] { return get_leader().controller.get_term()->get_zone().volumes.get_withheld_count(); });
+  const std::uint64_t incarnation = mirror_.last_registered.incarnation();
+  mirror_.is_restart = true;
+  mirror_.reconnect();
+  wait_until([&] { return mirror_.last_registered.incarnation() > incarnation; });
+  ASSERT_EQ(mirror_.last_registered.configs_size(), 1);
+  EXPECT_EQ(mirror_.last_registered.configs(0).epoch(), 2);
+  EXPECT_FALSE(primary_.has_lease());
+}
+
 TEST_F(FailoverTest, NewLeaderWaitsOutTheLeasesOfTheOldOne) {
   primary_.process.pause();
   mirror_.propose(pb::Proposal::CUTOVER, id_, 1, 3);

@@ -37,6 +37,7 @@ void FakeNode::send_registration(bool includes_configs) {
   pb::Register& registration = *message.mutable_registration();
   *registration.mutable_description() = description;
   *registration.mutable_mark() = mark;
+  registration.set_is_restart(is_restart);
   for (const auto& [id, config] : configs) {
     registration.add_volume_ids(id);
     registration.add_versions(config.version());

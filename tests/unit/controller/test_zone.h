@@ -30,6 +30,7 @@ class FakeNode {
   std::map<VolumeId, pb::VolumeConfig> configs;
   std::set<NodeId> down_node_ids;
   pb::Registered last_registered;
+  bool is_restart = false;
   bool is_resigning = false;
   bool is_stopped = false;
 

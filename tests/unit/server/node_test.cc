@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "protocol/timing.h"
 #include "tests/unit/server/scripted_zone.h"
 
 namespace bulkhead {
@@ -232,6 +233,45 @@ TEST_F(NodeTest, OldDiskIsFoundByItsPeerAndNeverServes) {
   EXPECT_TRUE(find_replica(0)->record.is_stale());
   ASSERT_EQ(servers[1].report.degraded_replicas_size(), 1);
   EXPECT_TRUE(servers[1].report.degraded_replicas(0).is_peer_unusable());
+}
+
+TEST_F(NodeTest, OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers) {
+  kill_server(1);
+  world.run_for(100ms);
+  const sim::Medium::Snapshot old_disk = servers[0].medium->get_snapshot();
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  servers[0].grants.clear_copies();
+  kill_server(0);
+  commit_epoch(0, 2, {});
+  servers[0].medium->restore(old_disk);
+  for (const std::size_t index : {0, 1}) {
+    world.get_fabric().block_link("controller", get_host(index));
+    start_server(index);
+  }
+  const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
+  world.run_for(1s);
+  // A pause must not use up the timeout.
+  for (const std::size_t index : {0, 1}) servers.at(index).process->pause();
+  world.run_for(2 * kWitnessTimeout);
+  for (const std::size_t index : {0, 1}) servers.at(index).process->resume();
+  world.run_for(2s);
+  EXPECT_FALSE(write->has_value());
+
+  world.get_fabric().heal();
+  world.run_for(10s);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_TRUE(find_replica(0)->record.is_stale());
+}
+
+TEST_F(NodeTest, RestartedNodeRejoinsWithoutTheControllerAfterTheWitnessTimeout) {
+  kill_server(1);
+  for (const std::size_t index : {0, 1})
+    world.get_fabric().block_link("controller", get_host(index));
+  world.run_for(3s);
+  start_server(1);
+  const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
+  EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, kWitnessTimeout + 1s));
 }
 
 TEST_F(NodeTest, OldDiskWithAnUncommittedWriteIsStale) {
