@@ -1,0 +1,48 @@
+"""This version opens the disks, etcd records and agent state that each release has written."""
+
+import hashlib
+
+import pytest
+
+from harness import REPOSITORY_ROOT, connect_nbd, generate_data, read_range, write_range
+from harness.format_fixture import CLUSTER_OPTIONS, install_fixture
+
+
+def read_digests(uris, volumes):
+    contents = {name: read_range(connect_nbd(uri), volumes[name]["size_bytes"])
+                for name, uri in uris.items()}
+    return {name: hashlib.sha256(content).hexdigest() for name, content in contents.items()}
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("archive_name", ["format-1.tar.xz"])
+def test_both_replicas_of_every_volume_have_their_data(start_cluster, tmp_path, archive_name):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+    cluster.stop()
+    manifest = install_fixture(REPOSITORY_ROOT / "tests/fixtures" / archive_name, cluster, tmp_path)
+    cluster.start()
+    # A copy could replace a replica that this version has failed to read.
+    cluster.cli.run("recovery", "pause", "--zone", "a")
+
+    volumes = manifest["volumes"]
+    assert {volume["name"]: (volume["id"], volume["size_bytes"])
+            for volume in cluster.cli.run("volume", "list")["volumes"]} == {
+        name: (volume["id"], volume["size_bytes"]) for name, volume in volumes.items()}
+    assert cluster.get_recovery_status()["budget"] == manifest["budget"]
+    # The agent has loaded its attachments, but they hold the addresses of the original cluster.
+    for name, volume in volumes.items():
+        if volume["is_attached"]:
+            cluster.cli.run("volume", "detach", name)
+    uris = {name: cluster.attach_volume(name) for name in volumes}
+    expected_digests = {name: volume["sha256"] for name, volume in volumes.items()}
+    for server in cluster.list_processes("server"):
+        for name in volumes:
+            cluster.wait_for_health(name)
+        cluster.kill_processes(server.name)
+        assert read_digests(uris, volumes) == expected_digests
+        cluster.start_processes(server.name)
+
+    data = generate_data(64 * 1024)
+    for uri in uris.values():
+        write_range(connect_nbd(uri), data)
+        assert read_range(connect_nbd(uri), len(data)) == data
