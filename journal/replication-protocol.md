@@ -80,3 +80,7 @@ No protocol closes the rest: a cutover involves A, C and the controller, a rejoi
 common participant is the one that forgot. Registration alone was not enough either. A cutover that is
 still in etcd's queue, or withheld, is missing from the answer, so the answer now waits for it. The
 timeout counts timer ticks, since a paused process would otherwise wake up with it expired.
+
+With those disks back in the fault model, 105,000 seeds passed. With the wait removed
+(`skip_witness_wait`), 2 of 50,000 failed, one with a lost write. That is too rare for CI, which runs
+the scripted case instead.
