@@ -19,8 +19,9 @@ Status run_controller(const std::filesystem::path& config_path) {
   etcd_options.tls = daemon->get_tls();
 
   EventLoop& loop = daemon->get_loop();
+  const std::unique_ptr<Network> network = daemon->create_zone_network();
   EtcdClient etcd(loop, etcd_options);
-  Controller controller(loop, daemon->get_network(), etcd, std::move(options));
+  Controller controller(loop, *network, etcd, std::move(options));
   BULKHEAD_RETURN_IF_ERROR(controller.start());
   daemon->get_metrics().add_source(
       loop, std::bind_front(collect_controller_metrics, std::cref(controller)));

@@ -12,6 +12,7 @@
 #include "daemon/logging.h"
 #include "io/address.h"
 #include "io/ring.h"
+#include "io/threaded_network.h"
 
 namespace bulkhead {
 namespace {
@@ -128,6 +129,10 @@ Result<IoContext> Daemon::create_io_context() const {
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create(loop_options_));
   std::unique_ptr<Network> network = create_tcp_network(*loop, tls_, encryption_);
   return IoContext{std::move(loop), std::move(network)};
+}
+
+std::unique_ptr<Network> Daemon::create_zone_network() const {
+  return create_threaded_network(*main_.loop, tls_, encryption_);
 }
 
 Status Daemon::start_metrics(const std::string& address) {

@@ -43,6 +43,8 @@ class Daemon {
 
   // For an additional thread, which calls loop->run().
   [[nodiscard]] Result<IoContext> create_io_context() const;
+  // For a main loop that all of a zone's servers connect to.
+  [[nodiscard]] std::unique_ptr<Network> create_zone_network() const;
 
   [[nodiscard]] EventLoop& get_loop() { return *main_.loop; }
   [[nodiscard]] Network& get_network() { return *main_.network; }

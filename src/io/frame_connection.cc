@@ -7,7 +7,34 @@ namespace {
 
 constexpr Duration kHelloTimeout = std::chrono::seconds(10);
 
+bool is_admissible(const std::optional<Identity>& peer, const Identity& local) {
+  return peer && (is_regional(peer->role) || peer->zone == local.zone);
+}
+
 }  // namespace
+
+Result<std::unique_ptr<StreamListener>> listen_for_frame_connections(
+    EventLoop& loop, const StreamListenOptions& options, Encryption encryption,
+    absl::AnyInvocable<void(std::unique_ptr<FrameConnection>)> on_accept) {
+  const std::optional<Identity> local = options.tls->get_identity();
+  if (!local) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "cannot listen on {} without a Bulkhead certificate", options.address);
+  }
+  return listen_for_socket_streams(
+      loop, options,
+      [&loop, encryption, local = *local,
+       on_accept = std::move(on_accept)](SocketStreamHandle stream) mutable {
+        const std::optional<Identity>& peer = stream->get_peer_identity();
+        if (!is_admissible(peer, local)) {
+          return spdlog::warn("refused {}, which proved {}", stream->get_peer_address(),
+                              peer ? format_identity(*peer) : "no identity");
+        }
+        auto connection = std::make_unique<FrameConnection>(loop, std::move(stream), encryption);
+        connection->send_hello();
+        on_accept(std::move(connection));
+      });
+}
 
 FrameConnection::FrameConnection(EventLoop& loop, SocketStreamHandle stream, Encryption encryption)
     : stream_(std::move(stream)),
@@ -40,19 +67,33 @@ void FrameConnection::set_handlers(ConnectionHandlers handlers) {
   handlers_ = std::make_shared<ConnectionHandlers>(std::move(handlers));
 }
 
-void FrameConnection::send(const google::protobuf::MessageLite& message, Buffer payload) {
+template <typename Function>
+void FrameConnection::append_frame(std::size_t message_size, const Function& write_message,
+                                   Buffer payload) {
   if (!stream_->is_writable() || failure_timer_.is_pending()) return;
-  const std::size_t message_size = message.ByteSizeLong();
   if (Status status = check_frame_sizes(message_size, payload.size()); !status.ok()) {
-    spdlog::error("cannot send {}: {}", message.GetTypeName(), get_message(status));
+    spdlog::error("cannot send to {}: {}", format_identity(peer_), get_message(status));
     return failure_timer_.start(Duration::zero(), [this, status] { close(status); });
   }
   const std::size_t size = kFrameHeaderSize + message_size;
   const std::span<std::uint8_t> bytes = has_peer_hello_ ? stream_->write_uninitialized(size)
                                                         : early_frames_.append_uninitialized(size);
   encode_frame_header(message_size, payload.size(), bytes.first<kFrameHeaderSize>());
-  message.SerializeWithCachedSizesToArray(bytes.data() + kFrameHeaderSize);
+  write_message(bytes.data() + kFrameHeaderSize);
   has_peer_hello_ ? stream_->write(std::move(payload)) : early_frames_.append(std::move(payload));
+}
+
+void FrameConnection::send(const google::protobuf::MessageLite& message, Buffer payload) {
+  append_frame(
+      message.ByteSizeLong(),
+      [&](std::uint8_t* bytes) { message.SerializeWithCachedSizesToArray(bytes); },
+      std::move(payload));
+}
+
+void FrameConnection::send_serialized(std::string_view message, Buffer payload) {
+  append_frame(
+      message.size(), [&](std::uint8_t* bytes) { std::ranges::copy(message, bytes); },
+      std::move(payload));
 }
 
 std::size_t FrameConnection::get_unsent_bytes() const {

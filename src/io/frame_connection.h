@@ -20,12 +20,15 @@ class FrameConnection final : public Connection {
 
   void set_handlers(ConnectionHandlers handlers) override;
   void send(const google::protobuf::MessageLite& message, Buffer payload) override;
+  void send_serialized(std::string_view message, Buffer payload);
   void pause_reading() override { stream_->pause_reading(); }
   void resume_reading() override { stream_->resume_reading(); }
   [[nodiscard]] std::size_t get_unsent_bytes() const override;
   [[nodiscard]] const Identity& get_peer() const override { return peer_; }
 
  private:
+  template <typename Function>
+  void append_frame(std::size_t message_size, const Function& write_message, Buffer payload);
   void handle_unit(Buffer unit);
   Status handle_hello(const Buffer& bytes);
   void close(const Status& status);
@@ -42,5 +45,10 @@ class FrameConnection final : public Connection {
   Timer hello_timer_;
   Timer failure_timer_;
 };
+
+// Implements Network::listen().
+Result<std::unique_ptr<StreamListener>> listen_for_frame_connections(
+    EventLoop& loop, const StreamListenOptions& options, Encryption encryption,
+    absl::AnyInvocable<void(std::unique_ptr<FrameConnection>)> on_accept);
 
 }  // namespace bulkhead

@@ -42,7 +42,7 @@ class Connection {
  public:
   virtual ~Connection() = default;
 
-  // Call once, before returning to the event loop.
+  // Call before returning to the event loop. A later call replaces the handlers.
   virtual void set_handlers(ConnectionHandlers handlers) = 0;
   // Queues a frame, also while connecting. Frames of one loop iteration share a system call.
   virtual void send(const google::protobuf::MessageLite& message, Buffer payload) = 0;

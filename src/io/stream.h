@@ -82,6 +82,8 @@ class StreamListener : public Listener {
  public:
   // The bound address, with the actual port.
   [[nodiscard]] virtual const std::string& get_address() const = 0;
+  // The accepted streams that are open or in their handshake.
+  [[nodiscard]] virtual std::size_t get_stream_count() const = 0;
 };
 
 // `on_accept` receives each stream after its TLS handshake, if any.

@@ -87,6 +87,8 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
     loop_.get_ring().cancel_operation(poll_id_);
   }
 
+  [[nodiscard]] std::size_t get_stream_count() const { return admission_.use_count() - 1; }
+
  private:
   struct Handshake {
     SocketStreamHandle stream;
@@ -154,9 +156,7 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
     retry_timer_.start(kAcceptRetryDelay, [this] { wait_for_connections(); });
   }
 
-  [[nodiscard]] bool is_full() const {
-    return static_cast<std::size_t>(admission_.use_count()) > options_.max_stream_count;
-  }
+  [[nodiscard]] bool is_full() const { return get_stream_count() >= options_.max_stream_count; }
 
   EventLoop& loop_;
   StreamListenOptions options_;
@@ -180,6 +180,9 @@ class SocketListener final : public StreamListener {
   ~SocketListener() override { acceptor_->stop(); }
 
   [[nodiscard]] const std::string& get_address() const override { return address_; }
+  [[nodiscard]] std::size_t get_stream_count() const override {
+    return acceptor_->get_stream_count();
+  }
 
  private:
   std::shared_ptr<Acceptor> acceptor_;  // Shared, because on_accept may destroy the listener.

@@ -23,8 +23,9 @@ Status run_placement(const std::filesystem::path& config_path) {
   etcd_options.tls = daemon->get_tls();
 
   EventLoop& loop = daemon->get_loop();
+  const std::unique_ptr<Network> network = daemon->create_zone_network();
   EtcdClient etcd(loop, etcd_options);
-  PlacementService service(loop, daemon->get_network(), etcd, std::move(options));
+  PlacementService service(loop, *network, etcd, std::move(options));
   BULKHEAD_RETURN_IF_ERROR(service.start());
   daemon->get_metrics().add_source(loop,
                                    std::bind_front(collect_placement_metrics, std::ref(service)));
