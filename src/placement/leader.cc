@@ -71,8 +71,8 @@ void Leader::save_totals() {
       [](const Status&) {});
 }
 
-void Leader::add_node_connection(std::unique_ptr<Connection> connection) {
-  sessions_.add_connection(std::move(connection));
+void Leader::add_node_connection(std::unique_ptr<Connection> connection, const Frame& first_frame) {
+  sessions_.add_connection(std::move(connection), first_frame);
 }
 
 void Leader::add_caller_connection(std::unique_ptr<Connection> connection) {

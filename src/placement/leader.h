@@ -21,7 +21,7 @@ class Leader {
 
   // Whether the settings and the node records are loaded. Until then, add no connection.
   [[nodiscard]] bool is_ready() const { return has_settings_ && has_nodes_; }
-  void add_node_connection(std::unique_ptr<Connection> connection);
+  void add_node_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
   void add_caller_connection(std::unique_ptr<Connection> connection);
 
   pb::RecoveryStatus get_status(const pb::GetRecoveryStatus& request);

@@ -26,11 +26,13 @@ NodeSessions::NodeSessions(Runtime& runtime, LeaderElection& election, Scheduler
   close_silent_sessions();
 }
 
-void NodeSessions::add_connection(std::unique_ptr<Connection> connection) {
+void NodeSessions::add_connection(std::unique_ptr<Connection> connection,
+                                  const Frame& first_frame) {
   const SessionId id = ++last_session_id_;
   connection->set_handlers({.on_frame = [this, id](const Frame& frame) { handle_frame(id, frame); },
                             .on_closed = [this, id](const Status&) { close_session(id); }});
   sessions_[id] = {.connection = std::move(connection), .active_at = runtime_.get_time()};
+  handle_frame(id, first_frame);
 }
 
 void NodeSessions::handle_frame(SessionId id, const Frame& frame) {

@@ -23,7 +23,7 @@ class NodeSessions {
   NodeSessions(Runtime& runtime, LeaderElection& election, Scheduler& scheduler,
                NodeDirectory& directory);
 
-  void add_connection(std::unique_ptr<Connection> connection);
+  void add_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
   // Runs the scheduler once the events that are ready have been handled.
   void request_run();
 

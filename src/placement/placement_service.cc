@@ -5,6 +5,11 @@
 #include "placement/leader.h"
 
 namespace bulkhead {
+namespace {
+
+constexpr std::size_t kMaxUnsentSpareBytes = 4 * kKiB;
+
+}  // namespace
 
 PlacementService::PlacementService(Runtime& runtime, Network& network, Etcd& etcd,
                                    PlacementOptions options)
@@ -50,15 +55,38 @@ void PlacementService::end_term() {
   leader_.reset();
 }
 
+bool PlacementService::is_serving() const { return is_leader() && election_->is_active_leader(); }
+
 void PlacementService::accept_connection(std::unique_ptr<Connection> connection) {
-  if (!is_leader() || !election_->is_active_leader()) return;
   const Identity& peer = connection->get_peer();
   const bool is_in_zone = peer.zone == options_.zone;
   if (peer.role == Role::kServer && is_in_zone) {
-    leader_->add_node_connection(std::move(connection));
-  } else if (peer.role == Role::kApi || (peer.role == Role::kController && is_in_zone)) {
+    const std::uint64_t id = ++last_spare_id_;
+    connection->set_handlers(
+        {.on_frame = [this, id](const Frame& frame) { handle_spare_frame(id, frame); },
+         .on_closed = [this, id](const Status&) { spare_connections_.erase(id); }});
+    spare_connections_[id] = std::move(connection);
+  } else if (is_serving() &&
+             (peer.role == Role::kApi || (peer.role == Role::kController && is_in_zone))) {
     leader_->add_caller_connection(std::move(connection));
   }
+}
+
+void PlacementService::handle_spare_frame(std::uint64_t id, const Frame& frame) {
+  Connection& connection = *spare_connections_.at(id);
+  pb::NodeToPlacement request;
+  if (!frame.parse_into(request) || connection.get_unsent_bytes() > kMaxUnsentSpareBytes) {
+    spare_connections_.erase(id);
+    return;
+  }
+  // Otherwise it follows a first report that was refused.
+  if (!request.report().has_description()) return;
+  if (is_serving()) {
+    return leader_->add_node_connection(std::move(spare_connections_.extract(id).mapped()), frame);
+  }
+  pb::PlacementToNode reply;
+  reply.set_is_not_leader(true);
+  connection.send(reply);
 }
 
 }  // namespace bulkhead

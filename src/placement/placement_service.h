@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -24,7 +25,8 @@ struct PlacementOptions {
   placement::Policy policy;
 };
 
-// A zone's placement service, as leader or standby. A standby closes every connection.
+// A zone's placement service, as leader or standby. A standby keeps the nodes' connections, so that
+// its takeover needs no TLS handshakes, and closes all others.
 class PlacementService {
  public:
   PlacementService(Runtime& runtime, Network& network, Etcd& etcd, PlacementOptions options);
@@ -42,7 +44,9 @@ class PlacementService {
  private:
   void start_term();
   void end_term();
+  [[nodiscard]] bool is_serving() const;
   void accept_connection(std::unique_ptr<Connection> connection);
+  void handle_spare_frame(std::uint64_t id, const Frame& frame);
 
   Runtime& runtime_;
   Network& network_;
@@ -50,6 +54,9 @@ class PlacementService {
   const PlacementOptions options_;
   std::optional<LeaderElection> election_;
   std::unique_ptr<placement::Leader> leader_;
+  // The nodes' connections on which no session has begun.
+  std::map<std::uint64_t, std::unique_ptr<Connection>> spare_connections_;
+  std::uint64_t last_spare_id_ = 0;
   std::unique_ptr<Listener> listener_;
 };
 

@@ -110,8 +110,10 @@ pb::ReplicaReport PlacementSession::describe_replica(const Replica& replica, Tim
 void PlacementSession::handle_frame(const Frame& frame) {
   pb::PlacementToNode message;
   if (!frame.parse_into(message)) return link_.reconnect(absl::InternalError("malformed message"));
+  if (message.is_not_leader()) return link_.redirect();
   if (!message.has_grants()) return;
   link_.reset_backoff();
+  link_.keep_spare_connections();
   const pb::Grants& grants = message.grants();
   const std::optional<Time> sent_at = reports_.find_sending_time(grants.report_number());
   handlers_.on_grants(grants, sent_at ? *sent_at + kGrantTerm : Time::min());

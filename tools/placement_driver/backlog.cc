@@ -19,14 +19,17 @@ constexpr std::uint64_t kRequestsPerVolume = 4;  // The first of them has expire
 constexpr std::uint64_t kRequestTimeoutMs = 5000;
 constexpr Duration kTimeout = std::chrono::seconds(60);
 
+using NumberRange = std::pair<std::uint64_t, std::uint64_t>;
+
 // One connection's part of the backlog. Request 1 finds the leader, and its answer releases the
 // others. After a lost connection, all that are unanswered are sent again.
 class Sender {
  public:
   struct Protocol {
     absl::AnyInvocable<void(LeaderLink&, std::uint64_t number, bool is_first)> send_request;
-    // Returns the inclusive range of the request numbers that the frame answers.
-    absl::AnyInvocable<std::pair<std::uint64_t, std::uint64_t>(const Frame&)> handle_reply;
+    // Returns the inclusive range of the request numbers that the frame answers, or nothing if a
+    // standby sent it.
+    absl::AnyInvocable<std::optional<NumberRange>(const Frame&)> handle_reply;
     Callback on_finished;
   };
 
@@ -56,7 +59,9 @@ class Sender {
 
   void handle_frame(const Frame& frame) {
     if (unanswered_numbers_.empty()) return;
-    const auto [first, last] = protocol_.handle_reply(frame);
+    const std::optional<NumberRange> range = protocol_.handle_reply(frame);
+    if (!range) return link_.redirect();
+    const auto [first, last] = *range;
     unanswered_numbers_.erase(unanswered_numbers_.lower_bound(first),
                               unanswered_numbers_.upper_bound(last));
     if (!std::exchange(has_found_leader_, true)) {
@@ -112,8 +117,6 @@ class Backlog {
   }
 
  private:
-  using NumberRange = std::pair<std::uint64_t, std::uint64_t>;
-
   [[nodiscard]] std::uint64_t get_share(std::size_t sender_count) const {
     return (options_.request_count / 2 + sender_count - 1) / sender_count;
   }
@@ -136,12 +139,11 @@ class Backlog {
                              link.send(message);
                            },
                        // A report supersedes all earlier ones.
-                       .handle_reply =
-                           [](const Frame& frame) {
-                             pb::PlacementToNode reply;
-                             return NumberRange(
-                                 0, frame.parse_into(reply) ? reply.grants().report_number() : 0);
-                           }});
+                       .handle_reply = [](const Frame& frame) -> std::optional<NumberRange> {
+                         pb::PlacementToNode reply;
+                         if (!frame.parse_into(reply) || reply.is_not_leader()) return std::nullopt;
+                         return NumberRange(0, reply.grants().report_number());
+                       }});
   }
 
   Status add_caller(std::uint64_t request_count) {

@@ -32,7 +32,7 @@ class FakeNode {
         link_(process_, process_, get_leader_options(),
               {.on_connecting = [this] { send_report(); },
                .on_frame = [this](const Frame& frame) { apply_grants(frame); },
-               .on_disconnected = [](const Status&) {}}) {
+               .on_disconnected = [this](const Status& status) { handle_disconnect(status); }}) {
     pb::NodeDescription& description = *get_report().mutable_description();
     description.mutable_member()->set_node_id(id);
     description.mutable_member()->set_server_name(process_.get_identity().name);
@@ -64,10 +64,18 @@ class FakeNode {
 
   std::uint64_t get_rate() { return process_.get_time() < expires_at_ ? rate_ : 0; }
 
+  std::set<std::string> disconnect_reasons;
+
  private:
+  void handle_disconnect(const Status& status) {
+    timer_.stop();
+    disconnect_reasons.insert(get_message(status));
+  }
+
   void apply_grants(const Frame& frame) {
     pb::PlacementToNode message;
     ASSERT_TRUE(frame.parse_into(message));
+    if (message.is_not_leader()) return link_.redirect();
     link_.reset_backoff();
     expires_at_ = sent_at_.at(message.grants().report_number()) + kGrantTerm;
     get_report().set_applied_grants_number(message.grants().number());
@@ -193,6 +201,18 @@ TEST_F(PlacementServiceTest, RepeatedPlacementReturnsTheSameNodes) {
             placed.DebugString());
   EXPECT_TRUE(place_volume(controller_, 2, 10 * kGiB).ok());
   EXPECT_EQ(place_volume(controller_, 3, 7 * kGiB).status().code(), StatusCode::kResourceExhausted);
+}
+
+TEST_F(PlacementServiceTest, NodeKeepsItsConnectionToTheStandbyThroughATakeover) {
+  start_zone();
+  nodes_[0].add_waiting_writer(1, kGiB);
+  nodes_[0].disconnect_reasons.clear();
+  instances_[0]->process.crash();
+  world_.run_for(seconds(6));
+  EXPECT_GT(nodes_[0].get_rate(), 0);
+  EXPECT_THAT(nodes_[0].disconnect_reasons,
+              testing::Contains(testing::StartsWith("placement-1")).Times(1));
+  EXPECT_THAT(nodes_[0].disconnect_reasons, testing::Contains("placement-1:1: not the leader"));
 }
 
 TEST_F(PlacementServiceTest, GrowthIsRefusedPastTheMembersFreeSpace) {
