@@ -8,6 +8,8 @@
 #include <iostream>
 
 #include "dev/polling.h"
+#include "io/wait_for_value.h"
+#include "protocol/placement.pb.h"
 #include "tools/controller_scale/seeding.h"
 
 namespace bulkhead {
@@ -19,8 +21,9 @@ constexpr Duration kStageTimeout = 120s;
 constexpr Duration kCallTimeout = 30s;
 constexpr Duration kIdleDuration = 10s;
 // For a new standby to load the volumes, and for the servers to connect to it.
-constexpr Duration kStandbyStartDuration = 30s;
+constexpr Duration kStandbyStartDuration = 40s;
 constexpr int kConcurrentCreateCount = 2000;
+constexpr int kStartGroupsPerSecond = 10;
 
 template <typename Predicate>
 Status wait_for(const char* condition, Predicate predicate) {
@@ -33,6 +36,12 @@ double read_cpu_seconds(pid_t pid) {
   timespec time{};
   if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) return 0;
   return to_seconds(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+double read_main_thread_cpu_seconds(pid_t pid) {
+  std::int64_t nanoseconds = 0;
+  std::ifstream(fmt::format("/proc/{}/schedstat", pid)) >> nanoseconds;
+  return to_seconds(Duration(nanoseconds));
 }
 
 std::uint64_t read_resident_bytes(pid_t pid) {
@@ -75,7 +84,8 @@ Experiment::Experiment(ExperimentOptions options, const Supervisor& cluster, Fle
       fleet_(fleet),
       counters_(fleet.get_counters()),
       api_(std::move(api)),
-      client_(*api_.loop, *api_.network, get_leader_options(cluster, Role::kController)) {}
+      client_(*api_.loop, *api_.network, get_leader_options(cluster, Role::kController)),
+      stopped_standby_(cluster.get_layout().region.list_processes(Role::kPlacement).back()) {}
 
 Status Experiment::run() {
   using Stage = std::pair<const char*, Result<Json> (Experiment::*)()>;
@@ -87,6 +97,7 @@ Status Experiment::run() {
   for (int index = 0; index < options_.repeat_count; ++index) {
     stages.emplace_back("failover", &Experiment::fail_servers);
     stages.emplace_back("takeover", &Experiment::kill_leader);
+    stages.emplace_back("placement_takeover", &Experiment::kill_placement_leader);
   }
   for (const auto& [name, run_stage] : stages) {
     const std::int64_t lapse_count = counters_.lease_lapse_count;
@@ -113,6 +124,7 @@ Status Experiment::start_process(const ProcessSpec& process) {
 Result<Experiment::Json> Experiment::seed_volumes() {
   const ProcessList controllers = cluster_.get_layout().region.list_processes(Role::kController);
   BULKHEAD_RETURN_IF_ERROR(cluster_.stop_processes(controllers, 5s));
+  BULKHEAD_RETURN_IF_ERROR(cluster_.stop_processes({stopped_standby_}, 5s));
   const Time start = api_.loop->get_time();
   BULKHEAD_RETURN_IF_ERROR(
       seed_zone(cluster_, fleet_, options_.server_count, options_.volume_count));
@@ -133,7 +145,13 @@ Result<Experiment::Json> Experiment::start_controllers() {
 
 Result<Experiment::Json> Experiment::connect_servers() {
   const Time start = api_.loop->get_time();
-  fleet_.visit_servers(options_.server_count, &SyntheticServer::start);
+  // The servers share a few threads for their ends of the TLS handshakes, so they start in groups.
+  for (std::int64_t count = 0; count < options_.server_count;) {
+    count =
+        std::min(count + options_.start_rate / kStartGroupsPerSecond + 1, options_.server_count);
+    fleet_.visit_servers(count, &SyntheticServer::start);
+    std::this_thread::sleep_for(Duration(1s) / kStartGroupsPerSecond);
+  }
   BULKHEAD_RETURN_IF_ERROR(wait_for("all servers are connected", [&] {
     return counters_.leased_count == options_.server_count &&
            counters_.placement_count == options_.server_count;
@@ -178,21 +196,26 @@ Result<Experiment::Json> Experiment::create_volumes() {
 
 Result<Experiment::Json> Experiment::measure_idle_load() {
   std::this_thread::sleep_for(kIdleDuration);
-  std::map<std::string, std::pair<pid_t, double>> processes;
+  std::map<std::string, std::tuple<pid_t, double, double>> processes;
   for (const Role role : {Role::kController, Role::kPlacement, Role::kEtcd}) {
     for (const ProcessSpec* process : cluster_.get_layout().region.list_processes(role)) {
+      if (process == stopped_standby_) continue;
       BULKHEAD_RETURN_IF_ERROR(cluster_.check_running(*process));
       const pid_t pid = cluster_.find_pid(*process).value_or(0);
-      processes[process->name] = {pid, read_cpu_seconds(pid)};
+      processes[process->name] = {pid, read_cpu_seconds(pid), read_main_thread_cpu_seconds(pid)};
     }
   }
   std::this_thread::sleep_for(kIdleDuration);
   Json result;
   for (const auto& [name, sample] : processes) {
-    const auto& [pid, cpu_seconds] = sample;
-    const double core_count = (read_cpu_seconds(pid) - cpu_seconds) / to_seconds(kIdleDuration);
-    result[name] = {{"cores", round_to_thousandths(core_count)},
-                    {"resident_mib", read_resident_bytes(pid) / kMiB}};
+    const auto& [pid, cpu_seconds, main_thread_seconds] = sample;
+    const auto to_cores = [](double seconds) {
+      return round_to_thousandths(seconds / to_seconds(kIdleDuration));
+    };
+    result[name] = {
+        {"cores", to_cores(read_cpu_seconds(pid) - cpu_seconds)},
+        {"main_thread_cores", to_cores(read_main_thread_cpu_seconds(pid) - main_thread_seconds)},
+        {"resident_mib", read_resident_bytes(pid) / kMiB}};
   }
   return result;
 }
@@ -227,33 +250,57 @@ Result<Experiment::Json> Experiment::fail_servers() {
       {"server_count", failed_count}, {"first_seconds", first_seconds}, {"seconds", seconds}};
 }
 
+template <typename Request, typename Reply>
+Result<const ProcessSpec*> Experiment::find_leader(Role role, const Request& request) {
+  for (const ProcessSpec* process : cluster_.get_layout().region.list_processes(role)) {
+    if (process == stopped_standby_) continue;
+    RpcClient<Request, Reply> client(*api_.loop, *api_.network,
+                                     {{process->get_address()}, role, "a"});
+    const auto reply = wait_for_value<Result<Reply>>(
+        *api_.loop, [&](auto completion) { client.call(request, 2s, std::move(completion)); });
+    if (reply.ok()) return process;
+  }
+  return make_error(StatusCode::kUnavailable, "no {} leads", get_role_name(role));
+}
+
 Result<Experiment::Json> Experiment::kill_leader() {
-  BULKHEAD_ASSIGN_OR_RETURN(leader, find_leader());
-  const std::optional<pid_t> pid = cluster_.find_pid(*leader);
-  if (!pid) return cluster_.check_running(*leader);
-  const std::int64_t lease_count = counters_.first_lease_count;
+  BULKHEAD_ASSIGN_OR_RETURN(leader, (find_leader<pb::ControllerRequest, pb::ControllerReply>(
+                                        Role::kController, make_list_request())));
+  return measure_takeover(*leader, counters_.first_lease_count, counters_.leased_count);
+}
+
+Result<Experiment::Json> Experiment::kill_placement_leader() {
+  pb::PlacementRequest request;
+  request.mutable_get_recovery_status();
+  BULKHEAD_ASSIGN_OR_RETURN(
+      leader, (find_leader<pb::PlacementRequest, pb::PlacementReply>(Role::kPlacement, request)));
+  return measure_takeover(*leader, counters_.first_grant_count, counters_.placement_count);
+}
+
+Result<Experiment::Json> Experiment::measure_takeover(
+    const ProcessSpec& leader, const std::atomic<std::int64_t>& started_session_count,
+    const std::atomic<std::int64_t>& session_count) {
+  const std::optional<pid_t> pid = cluster_.find_pid(leader);
+  if (!pid) return cluster_.check_running(leader);
+  const std::int64_t previous_count = started_session_count;
   const Time start = api_.loop->get_time();
   kill(*pid, SIGKILL);
   BULKHEAD_RETURN_IF_ERROR(
-      wait_for("a new lease", [&] { return counters_.first_lease_count > lease_count; }));
+      wait_for("the new leader answers", [&] { return started_session_count > previous_count; }));
   const double first_seconds = get_seconds_since(start);
-  BULKHEAD_RETURN_IF_ERROR(wait_for(
-      "all servers have a lease", [&] { return counters_.leased_count == options_.server_count; }));
+  BULKHEAD_RETURN_IF_ERROR(wait_for("the new leader has answered all servers",
+                                    [&] { return session_count == options_.server_count; }));
   const double seconds = get_seconds_since(start);
-  BULKHEAD_RETURN_IF_ERROR(start_process(*leader));
   BULKHEAD_RETURN_IF_ERROR(wait_until_healthy());
+  BULKHEAD_RETURN_IF_ERROR(start_process(*std::exchange(stopped_standby_, &leader)));
   std::this_thread::sleep_for(kStandbyStartDuration);
-  return Json{{"first_lease_seconds", first_seconds}, {"seconds", seconds}};
+  return Json{{"first_seconds", first_seconds}, {"seconds", seconds}};
 }
 
 Result<pb::ControllerReply> Experiment::call_leader(const pb::ControllerRequest& request) {
-  Result<pb::ControllerReply> result;
-  client_.call(request, kCallTimeout, [&](Result<pb::ControllerReply> reply) {
-    result = std::move(reply);
-    api_.loop->stop();
+  return wait_for_value<Result<pb::ControllerReply>>(*api_.loop, [&](auto completion) {
+    client_.call(request, kCallTimeout, std::move(completion));
   });
-  api_.loop->run();
-  return result;
 }
 
 Status Experiment::wait_until_healthy() {
@@ -263,22 +310,6 @@ Status Experiment::wait_until_healthy() {
     return status.ok() && static_cast<std::int64_t>(status->zone_status().healthy_count()) ==
                               options_.volume_count + options_.create_count;
   });
-}
-
-Result<const ProcessSpec*> Experiment::find_leader() {
-  for (const ProcessSpec* process :
-       cluster_.get_layout().region.list_processes(Role::kController)) {
-    decltype(client_) client(*api_.loop, *api_.network,
-                             {{process->get_address()}, Role::kController, "a"});
-    bool is_leader = false;
-    client.call(make_list_request(), 5s, [&](const auto& reply) {
-      is_leader = reply.ok();
-      api_.loop->stop();
-    });
-    api_.loop->run();
-    if (is_leader) return process;
-  }
-  return absl::UnavailableError("no controller leads");
 }
 
 }  // namespace bulkhead

@@ -15,6 +15,7 @@ struct ExperimentOptions {
   std::int64_t volume_count = 1'400'000;
   std::int64_t create_count = 40'000;
   std::int64_t failover_count = 40'000;
+  std::int64_t start_rate = 500;  // Servers per second.
   std::size_t thread_count = 8;
   int repeat_count = 3;
 };
@@ -38,11 +39,17 @@ class Experiment {
   Result<Json> measure_idle_load();
   Result<Json> fail_servers();
   Result<Json> kill_leader();
+  Result<Json> kill_placement_leader();
 
   Result<pb::ControllerReply> call_leader(const pb::ControllerRequest& request);
   Status wait_until_healthy();
   Status start_process(const ProcessSpec& process);
-  [[nodiscard]] Result<const ProcessSpec*> find_leader();
+  // Kills `leader`, times the return of all servers' sessions, and starts the other role's standby.
+  Result<Json> measure_takeover(const ProcessSpec& leader,
+                                const std::atomic<std::int64_t>& started_session_count,
+                                const std::atomic<std::int64_t>& session_count);
+  template <typename Request, typename Reply>
+  Result<const ProcessSpec*> find_leader(Role role, const Request& request);
   [[nodiscard]] double get_seconds_since(Time start) const;
 
   const ExperimentOptions options_;
@@ -51,6 +58,9 @@ class Experiment {
   const FleetCounters& counters_;
   BorrowedIdentity api_;
   RpcClient<pb::ControllerRequest, pb::ControllerReply> client_;
+  // The standbys of the controller and of placement run in turn, because a fourth connection for
+  // each server would need more descriptors than this process may have.
+  const ProcessSpec* stopped_standby_;
 };
 
 }  // namespace bulkhead

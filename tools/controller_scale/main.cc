@@ -51,6 +51,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--volumes", options.volume_count)->check(CLI::PositiveNumber);
   app.add_option("--creates", options.create_count)->check(CLI::PositiveNumber);
   app.add_option("--failovers", options.failover_count)->check(CLI::PositiveNumber);
+  app.add_option("--start-rate", options.start_rate, "Servers started per second")
+      ->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count)->check(CLI::Range(1, 32));
   app.add_option("--repeats", options.repeat_count)->check(CLI::NonNegativeNumber);
   CLI11_PARSE(app, argc, argv);

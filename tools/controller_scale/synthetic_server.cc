@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "protocol/timing.h"
+#include "tools/controller_scale/seeding.h"
 
 namespace bulkhead {
 namespace {
@@ -9,8 +10,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kNewsDelay = 5ms;
-// The creates come far faster than in a real zone, so inventories are spaced out.
-constexpr Duration kMaxInventoryDelay = 30s;
+constexpr std::uint64_t kVolumesPerWriter = 5;
+// As on a server whose volumes are being written.
+constexpr Duration kInventoryInterval = 5s;
 
 }  // namespace
 
@@ -84,8 +86,12 @@ void SyntheticServer::handle_controller_frame(const Frame& frame) {
   }
   for (const pb::VolumeConfig& config : message.registered().configs()) apply_config(config);
   for (const pb::VolumeConfig& config : message.update().configs()) apply_config(config);
+  for (const NodeId id : message.registered().down_node_ids()) set_peer_down(id, true);
+  for (const NodeId id : message.update().down_node_ids()) set_peer_down(id, true);
+  for (const NodeId id : message.update().up_node_ids()) set_peer_down(id, false);
   heartbeat_.set_applied_update_number(message.update().number());
-  if (message.has_registered() || !message.update().configs().empty()) {
+  if (message.has_registered() || !message.update().configs().empty() ||
+      !heartbeat_.conditions().empty()) {
     const Time sent_at = heartbeat_times_.at(heartbeat_.number() % heartbeat_times_.size());
     heartbeat_timer_.start(std::max(Duration::zero(), sent_at + kNewsDelay - runtime_.get_time()),
                            [this] { send_heartbeat(); });
@@ -103,7 +109,26 @@ void SyntheticServer::handle_lease(const pb::Lease& lease) {
       heartbeat_times_.at(lease.heartbeat_number() % heartbeat_times_.size()) + kLeaseTerm;
 }
 
+void SyntheticServer::set_peer_down(NodeId peer_id, bool is_down) {
+  for (auto& [id, replica] : replicas_) {
+    if (replica.peer_id != peer_id || replica.degraded_at.has_value() == is_down) continue;
+    if (is_down) {
+      replica.degraded_at = runtime_.get_time();
+      degraded_ids_.insert(id);
+    } else {
+      replica.degraded_at.reset();
+      degraded_ids_.erase(id);
+    }
+    pb::ReplicaCondition& condition = *heartbeat_.add_conditions();
+    condition.set_volume_id(id);
+    condition.set_epoch(replica.epoch);
+    condition.set_state(is_down ? pb::ReplicaCondition::LONE : pb::ReplicaCondition::PAIRED);
+  }
+}
+
 void SyntheticServer::end_controller_session() {
+  for (const VolumeId id : std::exchange(degraded_ids_, {})) replicas_.at(id).degraded_at.reset();
+  heartbeat_.clear_conditions();
   heartbeat_timer_.stop();
   if (std::exchange(lease_expires_at_, std::nullopt)) --counters_.leased_count;
 }
@@ -117,12 +142,12 @@ void SyntheticServer::apply_config(const pb::VolumeConfig& config) {
   } else if (is_primary && !iterator->second.is_primary) {
     ++counters_.promotion_count;
   }
-  iterator->second = {config.version(), config.epoch(),
+  iterator->second = {config.version(),
+                      config.epoch(),
                       (is_primary ? config.mirror() : config.primary()).node_id(),
-                      config.size_bytes(), is_primary};
-  if (!inventory_due_at_) {
-    inventory_due_at_ = runtime_.get_time() + draw_jitter(runtime_, kMaxInventoryDelay);
-  }
+                      config.size_bytes(),
+                      is_primary,
+                      iterator->second.degraded_at};
 }
 
 void SyntheticServer::send_heartbeat() {
@@ -131,6 +156,7 @@ void SyntheticServer::send_heartbeat() {
   heartbeat_times_.at(heartbeat_.number() % heartbeat_times_.size()) = runtime_.get_time();
   pb::NodeToController message;
   *message.mutable_heartbeat() = heartbeat_;
+  heartbeat_.clear_conditions();
   controller_.send(message);
   controller_.expect_frame();
   heartbeat_timer_.start(kHeartbeatInterval, [this] { send_heartbeat(); });
@@ -144,17 +170,13 @@ void SyntheticServer::send_report() {
   report.set_applied_grants_number(applied_grants_number_);
   const bool is_first = report_number_ == 1;
   if (is_first) *report.mutable_description() = description_;
-  if (is_first || (inventory_due_at_ && *inventory_due_at_ <= runtime_.get_time())) {
-    inventory_due_at_.reset();
-    pb::Inventory& inventory = *report.mutable_inventory();
+  for (const VolumeId id : degraded_ids_) {
+    describe_replica(id, replicas_.at(id), *report.add_degraded_replicas());
+  }
+  if (const Time now = runtime_.get_time(); is_first || inventory_due_at_ <= now) {
+    inventory_due_at_ = now + kInventoryInterval;
     for (const auto& [id, replica] : replicas_) {
-      pb::ReplicaReport& entry = *inventory.add_replicas();
-      entry.set_volume_id(id);
-      entry.set_epoch(replica.epoch);
-      entry.set_tenant("tenant");
-      entry.set_size_bytes(replica.size_bytes);
-      entry.set_is_primary(replica.is_primary);
-      entry.set_peer_node_id(replica.peer_id);
+      describe_replica(id, replica, *report.mutable_inventory()->add_replicas());
     }
   }
   placement_.send(message);
@@ -162,12 +184,32 @@ void SyntheticServer::send_report() {
   report_timer_.start(kReportInterval, [this] { send_report(); });
 }
 
+void SyntheticServer::describe_replica(VolumeId id, const Replica& replica,
+                                       pb::ReplicaReport& report) const {
+  report.set_volume_id(id);
+  report.set_epoch(replica.epoch);
+  report.set_tenant(fmt::format("tenant-{}", id % kTenantCount));
+  report.set_size_bytes(replica.size_bytes);
+  report.set_stored_bytes(replica.size_bytes);
+  report.set_is_primary(replica.is_primary);
+  report.set_peer_node_id(replica.peer_id);
+  if (!replica.degraded_at) return;
+  report.set_degraded_ms(to_milliseconds(runtime_.get_time() - *replica.degraded_at));
+  if (!replica.is_primary || id % kVolumesPerWriter != 0) return;
+  report.set_has_waiting_writer(true);
+  report.set_writer_wait_ms(report.degraded_ms());
+}
+
 void SyntheticServer::handle_placement_frame(const Frame& frame) {
   pb::PlacementToNode message;
   BULKHEAD_CHECK(frame.parse_into(message));
+  if (message.is_not_leader()) return placement_.redirect();
   placement_.reset_backoff();
+  placement_.keep_spare_connections();
   applied_grants_number_ = message.grants().number();
-  if (!std::exchange(has_placement_reply_, true)) ++counters_.placement_count;
+  if (std::exchange(has_placement_reply_, true)) return;
+  ++counters_.placement_count;
+  ++counters_.first_grant_count;
 }
 
 void SyntheticServer::end_placement_session() {

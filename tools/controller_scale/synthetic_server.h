@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <atomic>
@@ -21,12 +22,13 @@ struct FleetCounters {
   std::atomic<std::int64_t> first_lease_count;
   std::atomic<std::int64_t> lease_lapse_count;  // Leases that expired on a working connection.
   std::atomic<std::int64_t> placement_count;    // Servers that placement answers.
+  std::atomic<std::int64_t> first_grant_count;  // Of placement sessions.
   std::atomic<std::int64_t> replica_count;
   std::atomic<std::int64_t> promotion_count;
 };
 
-// Speaks a server's side of the controller and placement protocols, with configs but no data. It
-// never reports a degraded replica, so it causes no recovery.
+// Speaks a server's side of the controller and placement protocols, with configs but no data. Its
+// replicas are degraded while the controller says that their peer is down. It makes no copies.
 class SyntheticServer {
  public:
   SyntheticServer(Runtime& runtime, Network& network, const LeaderOptions& controller,
@@ -48,14 +50,17 @@ class SyntheticServer {
     NodeId peer_id = 0;
     std::uint64_t size_bytes = 0;
     bool is_primary = false;
+    std::optional<Time> degraded_at;
   };
 
   void send_registration();
   void handle_controller_frame(const Frame& frame);
   void handle_lease(const pb::Lease& lease);
+  void set_peer_down(NodeId peer_id, bool is_down);
   void end_controller_session();
   void send_heartbeat();
   void send_report();
+  void describe_replica(VolumeId id, const Replica& replica, pb::ReplicaReport& report) const;
   void handle_placement_frame(const Frame& frame);
   void end_placement_session();
 
@@ -63,6 +68,7 @@ class SyntheticServer {
   FleetCounters& counters_;
   pb::NodeDescription description_;
   absl::flat_hash_map<VolumeId, Replica> replicas_;
+  absl::flat_hash_set<VolumeId> degraded_ids_;
   std::uint64_t provisioned_bytes_ = 0;
 
   pb::Heartbeat heartbeat_;
@@ -74,7 +80,7 @@ class SyntheticServer {
   std::uint64_t report_number_ = 0;
   std::uint64_t applied_grants_number_ = 0;
   bool has_placement_reply_ = false;
-  std::optional<Time> inventory_due_at_;
+  Time inventory_due_at_;
   LeaderLink placement_;
   Timer report_timer_;
 };
