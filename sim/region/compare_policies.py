@@ -11,6 +11,11 @@ from pathlib import Path
 
 NO_STANDBY = "--standby 0 --warm-up 5"
 STALLS = "stall_mean stall_p50 stall_p99 stall_max share_over_30s"
+SCENARIOS = ["server-failure", "link-flap", "link-cut", "mass-loss", "placement-outage",
+             "control-plane-outage", "power-blip", "gray-failure"]
+SCENARIO_FIGURES = (
+    f"writer_count {STALLS} exposure_volume_seconds copied_bytes cutover_count peak_budget_use "
+    "budget_use_while_waiting heal_seconds first_grant_seconds evacuation_seconds scheduler_cores")
 
 
 @dataclass(frozen=True)
@@ -44,10 +49,9 @@ COMPARISONS = {
     "standby-mass-loss": Comparison(
         "mass-loss --warm-up 1500", ["", "--standby-copy-time 20"],
         f"standby_count {STALLS} write_share_over_30s peak_budget_use"),
-    "scale": Comparison(
-        f"--servers 6000 --volumes 1400000 {NO_STANDBY}",
-        ["server-failure", "link-flap", "mass-loss --outage 200"],
-        f"writer_count {STALLS} peak_budget_use budget_use_while_waiting scheduler_cores"),
+    "region": Comparison("--warm-up 1500", SCENARIOS, SCENARIO_FIGURES),
+    "ten-times": Comparison(
+        f"--servers 6000 --volumes 1400000 {NO_STANDBY}", SCENARIOS, SCENARIO_FIGURES),
 }
 
 

@@ -75,8 +75,8 @@ void FluidZone::begin_copy(std::size_t source, VolumeId id) {
              target.provisioned_bytes + size_bytes > options_.server_capacity) {
     copy.state = pb::CopyReport::TARGET_FULL;
   } else {
-    const auto [candidate, is_new] =
-        target.candidates.try_emplace(id, Candidate{static_cast<double>(size_bytes)});
+    const auto [candidate, is_new] = target.candidates.try_emplace(
+        id, Candidate{static_cast<double>(get_volume(id).stored_bytes)});
     if (is_new) target.provisioned_bytes += size_bytes;
     candidate->second.abandoned_at.reset();
     candidate->second.is_standby = copy.purpose == pb::CopyGrant::STANDBY;
@@ -111,11 +111,12 @@ void FluidZone::progress_copy(VolumeId id, Copy& copy) {
     return;
   }
   Candidate& candidate = found->second;
-  const auto size_bytes = static_cast<double>(get_volume(id).size_bytes);
+  const auto stored_bytes = static_cast<double>(get_volume(id).stored_bytes);
   const double sent_bytes = copy.wire_rate * kWireEfficiency * elapsed_seconds;
-  candidate.stored_bytes = std::min(size_bytes, candidate.stored_bytes + sent_bytes);
-  candidate.missing_bytes = std::clamp(
-      candidate.missing_bytes + get_dirty_rate(id) * elapsed_seconds - sent_bytes, 0.0, size_bytes);
+  candidate.stored_bytes = std::min(stored_bytes, candidate.stored_bytes + sent_bytes);
+  candidate.missing_bytes =
+      std::clamp(candidate.missing_bytes + get_dirty_rate(id) * elapsed_seconds - sent_bytes, 0.0,
+                 stored_bytes);
 }
 
 void FluidZone::update_copy(std::size_t source, VolumeId id) {

@@ -27,7 +27,7 @@ void FluidZone::report_periodically(std::size_t server) {
     }
   }
   for (const VolumeId id : expired_ids) remove_candidate(server, id);
-  if (!servers_[server].is_up) return;
+  if (!servers_[server].is_up || !is_placement_up_) return;
   send_report(server);
   servers_[server].confirmed_report_at = now_;
   send_grants(server);
@@ -40,7 +40,7 @@ void FluidZone::request_report(std::size_t server) {
   const Duration delay = std::max(kMessageLatency, due_at - now_);
   schedule_event(delay, [this, server] {
     servers_[server].is_report_scheduled = false;
-    if (servers_[server].is_up) send_report(server);
+    if (servers_[server].is_up && is_placement_up_) send_report(server);
   });
 }
 
@@ -50,6 +50,7 @@ void FluidZone::send_report(std::size_t server) {
   state.report_times.push_back(now_);
   while (now_ - state.report_times.front() > kReportHistory) state.report_times.pop_front();
   report.set_provisioned_bytes(state.provisioned_bytes);
+  if (state.restarted_at) report.set_uptime_ms(to_milliseconds(now_ - *state.restarted_at));
   if (std::exchange(state.is_degraded_list_outdated, false)) {
     report.clear_degraded_replicas();
     for (const VolumeId id : state.degraded_volume_ids) {
@@ -67,7 +68,7 @@ void FluidZone::send_report(std::size_t server) {
     entry.set_state(copy.state);
     entry.set_remaining_bytes(copy.has_begun && candidates.contains(id)
                                   ? static_cast<std::uint64_t>(candidates.at(id).missing_bytes)
-                                  : get_volume(id).size_bytes);
+                                  : get_volume(id).stored_bytes);
   }
   report.clear_candidates();
   for (const auto& [id, candidate] : state.candidates) {
@@ -105,10 +106,13 @@ void FluidZone::describe_replica(std::size_t server, VolumeId id, pb::ReplicaRep
   report.set_epoch(volume.epoch);
   report.set_tenant(std::to_string(volume.tenant));
   report.set_size_bytes(volume.size_bytes);
-  report.set_stored_bytes(volume.size_bytes);
+  report.set_stored_bytes(volume.stored_bytes);
   report.set_is_primary(is_primary);
   report.set_peer_node_id(volume.members[is_primary ? 1 : 0] + 1);
-  if (volume.degraded_at) report.set_degraded_ms(to_milliseconds(now_ - *volume.degraded_at));
+  if (volume.degraded_at) {
+    const Time restarted_at = servers_[server].restarted_at.value_or(Time::min());
+    report.set_degraded_ms(to_milliseconds(now_ - std::max(*volume.degraded_at, restarted_at)));
+  }
   if (is_primary && volume.writer_at && *volume.writer_at <= now_) {
     report.set_has_waiting_writer(true);
     report.set_writer_wait_ms(to_milliseconds(now_ - *volume.writer_at));

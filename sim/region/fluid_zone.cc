@@ -46,6 +46,16 @@ void FluidZone::replace_leader() {
   }
 }
 
+void FluidZone::set_placement_up(bool is_up) {
+  is_placement_up_ = is_up;
+  if (is_up) replace_leader();
+}
+
+void FluidZone::set_stored_bytes(VolumeId id, std::uint64_t stored_bytes) {
+  volumes_[id - 1].stored_bytes = stored_bytes;
+  for (const std::size_t member : get_volume(id).members) mark_changed(member);
+}
+
 void FluidZone::set_settings(const placement::Settings& settings) {
   options_.settings = settings;
   scheduler_->set_settings(settings, now_);
@@ -70,6 +80,7 @@ Result<VolumeId> FluidZone::create_volume(const FluidVolume& volume) {
 
 void FluidZone::set_server_up(std::size_t server, bool is_up) {
   servers_[server].is_up = is_up;
+  if (is_up) servers_[server].restarted_at = now_;
   while (!is_up && !servers_[server].copies.empty()) {
     end_copy(server, servers_[server].copies.begin()->first);
   }
@@ -92,7 +103,10 @@ void FluidZone::handle_fault(std::size_t server, Duration detection_time) {
   for (const VolumeId id : servers_[server].volume_ids) {
     FluidVolume& volume = volumes_[id - 1];
     const auto [primary, mirror] = volume.members;
-    volume.was_unavailable |= !servers_[primary].is_up && !servers_[mirror].is_up;
+    unavailable_count_ -= volume.is_unavailable ? 1 : 0;
+    volume.is_unavailable = !servers_[primary].is_up && !servers_[mirror].is_up;
+    unavailable_count_ += volume.is_unavailable ? 1 : 0;
+    volume.was_unavailable |= volume.is_unavailable;
     if (volume.degraded_at || are_connected(primary, mirror)) continue;
     for (const std::size_t member : volume.members) {
       if (servers_[member].copies.contains(id)) update_copy(member, id);
@@ -152,6 +166,7 @@ void FluidZone::end_degradation(VolumeId id) {
   volume.degraded_at.reset();
   volume.writer_at.reset();
   --degraded_count_;
+  if (std::exchange(volume.is_unavailable, false)) --unavailable_count_;
   for (const std::size_t member : volume.members) {
     servers_[member].degraded_volume_ids.erase(id);
     mark_changed(member);
@@ -207,12 +222,15 @@ bool FluidZone::run_until(const std::function<bool()>& condition, Duration timeo
 }
 
 void FluidZone::advance_clock(Time time) {
-  exposure_seconds_ += static_cast<double>(degraded_count_) * to_seconds(time - now_);
+  exposure_seconds_ +=
+      static_cast<double>(degraded_count_ - unavailable_count_) * to_seconds(time - now_);
   now_ = time;
 }
 
 void FluidZone::run_scheduler(Time time) {
   advance_clock(time);
+  scheduler_due_at_ = Time::max();
+  if (!is_placement_up_) return;
   const auto started_at = std::chrono::steady_clock::now();
   scheduler_due_at_ = std::max(scheduler_->advance(now_), now_ + Duration(1000));
   scheduler_time_ += std::chrono::steady_clock::now() - started_at;

@@ -28,15 +28,17 @@ struct ZoneOptions {
 };
 
 struct FluidVolume {
-  std::uint64_t size_bytes = 0;  // All of it is stored.
+  std::uint64_t size_bytes = 0;
   std::uint32_t tenant = 0;
   double writes_per_second = 0;
+  std::uint64_t stored_bytes = size_bytes;
 
   std::array<std::size_t, 2> members{};  // The primary, then the mirror.
   Epoch epoch = 1;
   std::optional<Time> degraded_at;
   std::optional<Time> writer_at;  // When the first write after degraded_at arrives.
-  bool was_unavailable = false;   // Both members were down at once.
+  bool is_unavailable = false;    // Both members are down.
+  bool was_unavailable = false;
   std::uint32_t cutover_count = 0;
   std::optional<Duration> longest_stall;  // Of those that have ended.
 };
@@ -71,6 +73,7 @@ class FluidZone {
     bool is_up = true;
     bool is_link_up = true;  // The link to other servers; placement stays reachable.
     bool is_slow = false;
+    std::optional<Time> restarted_at;
     std::uint64_t provisioned_bytes = 0;
     absl::btree_set<VolumeId> volume_ids;
     absl::btree_set<VolumeId> degraded_volume_ids;
@@ -100,6 +103,9 @@ class FluidZone {
   void set_settings(const placement::Settings& settings);
   // A new leader, with no state, takes over at once. The old one's grants run until they expire.
   void replace_leader();
+  // While placement is down, reports are lost and grants expire. It returns as a new leader.
+  void set_placement_up(bool is_up);
+  void set_stored_bytes(VolumeId id, std::uint64_t stored_bytes);
 
   void run_for(Duration duration);
   // Returns whether `condition` held before `timeout` passed.
@@ -112,7 +118,7 @@ class FluidZone {
   [[nodiscard]] const FluidVolume& get_volume(VolumeId id) const { return volumes_[id - 1]; }
   [[nodiscard]] const TrafficMeter& get_meter() const { return meter_; }
   [[nodiscard]] std::size_t get_degraded_count() const { return degraded_count_; }
-  // Volume-seconds without two live copies in sync.
+  // Volume-seconds with one live copy.
   [[nodiscard]] double get_exposure_seconds() const { return exposure_seconds_; }
   // The real time that the scheduler has taken.
   [[nodiscard]] Duration get_scheduler_time() const { return scheduler_time_; }
@@ -169,6 +175,7 @@ class FluidZone {
   std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
   std::uint64_t last_event_id_ = 0;
   std::unique_ptr<placement::Scheduler> scheduler_;
+  bool is_placement_up_ = true;
   Time scheduler_due_at_;
   Duration scheduler_time_{};
 
@@ -177,6 +184,7 @@ class FluidZone {
   std::vector<FluidVolume> volumes_;
   TrafficMeter meter_;
   std::size_t degraded_count_ = 0;
+  std::size_t unavailable_count_ = 0;  // They are degraded too.
   double exposure_seconds_ = 0;
 };
 

@@ -7,12 +7,14 @@
 namespace bulkhead::region {
 namespace {
 
-void add_seconds_option(CLI::App& app, const std::string& name, Duration& value,
+template <typename Value>
+void add_seconds_option(CLI::App& app, const std::string& name, Value& value,
                         const std::string& description) {
+  const std::optional<Duration> default_value = value;
   app.add_option_function<double>(
          name, [&value](double seconds) { value = from_seconds(seconds); }, description)
       ->check(CLI::Range(0.0, 1e6))
-      ->default_str(fmt::format("{}", to_seconds(value)));
+      ->default_str(default_value ? fmt::format("{}", to_seconds(*default_value)) : "");
 }
 
 int run_program(int argument_count, char** arguments) {
@@ -23,17 +25,31 @@ int run_program(int argument_count, char** arguments) {
   app.footer("Example: bulkhead-region mass-loss --servers 6000 --volumes 1400000");
   app.option_defaults()->always_capture_default()->take_last();
   const CLI::Range fraction(0.001, 1.0);
-  app.add_option("scenario", options.name, "server-failure, link-flap or mass-loss")->required();
+  app.add_option("scenario", options.name)->required()->check(CLI::IsMember(list_scenario_names()));
   app.add_option("--seed", options.zone.seed);
   app.add_option("--servers", options.zone.server_count)->check(CLI::Range(41, 100'000));
   app.add_option("--bandwidth", options.zone.server_bandwidth, "Per server, in bytes per second")
       ->check(CLI::PositiveNumber);
   app.add_option("--volumes", options.volume_count)->check(CLI::Range(100, 100'000'000));
   app.add_option("--mean-size", options.mean_volume_bytes, "In bytes")->check(CLI::PositiveNumber);
-  app.add_option("--size-sigma", options.size_sigma)->check(CLI::Range(0.001, 3.0));
+  app.add_option("--size-sigma", options.size_sigma)->check(CLI::Range(0.0, 3.0));
   app.add_option("--fill", options.fill_fraction)->check(fraction);
   app.add_option("--writers", options.writer_fraction, "Fraction of volumes")->check(fraction);
+  app.add_option("--writer-skew", options.writer_skew, "Zipf exponent")
+      ->check(CLI::Range(0.0, 3.0));
+  app.add_option("--write-rate", options.writes_per_second_per_volume, "Mean, per volume")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--stored", options.stored_bytes, "Bytes in each volume; 0 for its size");
+  app.add_option("--affected-writer-stored", options.affected_writer_stored_bytes);
   app.add_option("--budget", settings.budget.value, "Fraction of bandwidth")->check(fraction);
+  app.add_option_function<double>(
+         "--budget-bytes",
+         [&](double rate) {
+           settings.budget = {false, rate};
+         },
+         "Per second")
+      ->check(CLI::PositiveNumber)
+      ->excludes("--budget");
   app.add_option("--server-cap", settings.server_cap)->check(fraction);
   app.add_option("--standby", settings.is_standby_enabled);
   app.add_option("--shortest-first", policy.is_shortest_first);
@@ -45,7 +61,12 @@ int run_program(int argument_count, char** arguments) {
   add_seconds_option(app, "--correlated-hold-down", policy.correlated_hold_down, "In seconds");
   add_seconds_option(app, "--standby-copy-time", policy.standby_minimum_copy_time, "In seconds");
   add_seconds_option(app, "--warm-up", options.warm_up, "Seconds before the fault");
-  add_seconds_option(app, "--outage", options.outage, "Seconds until lost servers return");
+  add_seconds_option(app, "--outage", options.outage, "Seconds until the fault ends");
+  add_seconds_option(app, "--expansion-delay", options.expansion_delay,
+                     "Seconds until mass-loss adds servers");
+  add_seconds_option(app, "--cut-duration", options.cut_duration,
+                     "Seconds, at each end of link-flap");
+  add_seconds_option(app, "--max-flap-period", options.max_flap_period, "In seconds");
   CLI11_PARSE(app, argument_count, arguments);
 
   const Result<ScenarioResult> result = run_scenario(options);

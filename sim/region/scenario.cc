@@ -1,5 +1,7 @@
 #include "sim/region/scenario.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numeric>
@@ -10,6 +12,7 @@
 namespace bulkhead::region {
 namespace {
 
+using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr double kMaxVolumeBytes = 1e12;
@@ -17,26 +20,35 @@ constexpr std::uint32_t kTenantCount = 2000;
 constexpr double kMaxWritesPerSecond = 2000;
 constexpr double kFailedFraction = 0.3;
 constexpr double kGuestTimeoutSeconds = 30;
-constexpr Duration kFlapDuration = seconds(300);
+constexpr Duration kFlapStep = milliseconds(100);
+// From a placement leader's failure until its standby leads.
+constexpr Duration kTakeoverTime = seconds(2);
+// The servers of a zone start within this time of its power's return.
+constexpr Duration kBootSpread = seconds(3);
 
 std::vector<FluidVolume> draw_volumes(const ScenarioOptions& options, std::mt19937_64& random) {
-  std::lognormal_distribution<double> draw_size(
-      std::log(options.mean_volume_bytes) - options.size_sigma * options.size_sigma / 2,
-      options.size_sigma);
+  std::normal_distribution<double> draw_normal;
   std::uniform_real_distribution<double> draw_fraction;
+  const double sigma = options.size_sigma;
   const auto volume_count = static_cast<double>(options.volume_count);
-  const double writer_count = options.writer_fraction * volume_count;
-  const double busiest_rate =
-      options.writes_per_second_per_volume * volume_count / std::log(writer_count + 1);
+  std::vector<double> weights(std::lround(options.writer_fraction * volume_count));
+  for (std::size_t i = 0; i < weights.size(); ++i) {
+    weights[i] = std::pow(static_cast<double>(i + 1), -options.writer_skew);
+  }
+  const double rate_per_weight = options.writes_per_second_per_volume * volume_count /
+                                 std::accumulate(weights.begin(), weights.end(), 0.0);
   std::vector<FluidVolume> volumes(options.volume_count);
   for (std::size_t i = 0; i < volumes.size(); ++i) {
-    const auto size_bytes =
-        static_cast<std::uint64_t>(std::min(draw_size(random), kMaxVolumeBytes));
-    volumes[i].size_bytes = round_up(size_bytes + 1, kMiB);
+    const double size_bytes =
+        options.mean_volume_bytes * std::exp(sigma * draw_normal(random) - sigma * sigma / 2);
+    volumes[i].size_bytes =
+        round_up(static_cast<std::uint64_t>(std::clamp(size_bytes, 1.0, kMaxVolumeBytes)), kMiB);
+    volumes[i].stored_bytes =
+        options.stored_bytes != 0 ? options.stored_bytes : volumes[i].size_bytes;
     // Log-uniform, so that a few tenants own many volumes.
     volumes[i].tenant = static_cast<std::uint32_t>(std::pow(kTenantCount, draw_fraction(random)));
-    if (const auto rank = static_cast<double>(i + 1); rank <= writer_count) {
-      volumes[i].writes_per_second = std::min(kMaxWritesPerSecond, busiest_rate / rank);
+    if (i < weights.size()) {
+      volumes[i].writes_per_second = std::min(kMaxWritesPerSecond, rate_per_weight * weights[i]);
     }
   }
   std::ranges::shuffle(volumes, random);
@@ -45,28 +57,40 @@ std::vector<FluidVolume> draw_volumes(const ScenarioOptions& options, std::mt199
 
 class Scenario {
  public:
-  explicit Scenario(const ScenarioOptions& options)
-      : options_(options), random_(options.zone.seed) {}
+  struct Definition {
+    double victim_fraction;  // Of the servers; at least one.
+    Duration outage;
+    void (Scenario::*inject_faults)();
+  };
+
+  static const std::map<std::string, Definition>& get_definitions() {
+    static const std::map<std::string, Definition> kDefinitions{
+        {"server-failure", {0, seconds(1800), &Scenario::lose_servers}},
+        {"link-flap", {kFailedFraction, seconds(300), &Scenario::flap_links}},
+        {"link-cut", {1, seconds(60), &Scenario::cut_links}},
+        {"mass-loss", {kFailedFraction, seconds(600), &Scenario::lose_servers}},
+        {"placement-outage", {kFailedFraction, seconds(90), &Scenario::lose_placement}},
+        {"control-plane-outage", {0, seconds(90), &Scenario::lose_control_plane}},
+        {"power-blip", {1, seconds(10), &Scenario::lose_power}},
+        {"gray-failure", {0, seconds(1800), &Scenario::slow_down_server}}};
+    return kDefinitions;
+  }
+
+  Scenario(const ScenarioOptions& options, const Definition& definition)
+      : options_(options), definition_(definition), random_(options.zone.seed) {}
 
   ScenarioResult run() {
     fill_zone();
+    choose_victims();
     zone_->run_for(options_.warm_up);
     measure_quiet_zone();
     fault_at_ = zone_->get_time();
+    fault_ends_at_ = fault_at_ + options_.outage.value_or(definition_.outage);
     bytes_before_fault_ = zone_->get_meter().get_total_bytes();
+    cutovers_before_fault_ = count_cutovers();
     const Duration scheduler_time = zone_->get_scheduler_time();
 
-    std::vector<std::size_t> servers(options_.zone.server_count);
-    std::iota(servers.begin(), servers.end(), 0);
-    std::ranges::shuffle(servers, random_);
-    servers.resize(options_.name == "server-failure"
-                       ? 1
-                       : std::lround(kFailedFraction * static_cast<double>(servers.size())));
-    if (options_.name == "link-flap") {
-      flap_links(servers);
-    } else {
-      lose_servers(servers);
-    }
+    (this->*definition_.inject_faults)();
     if (!zone_->run_until([&] { return zone_->get_degraded_count() == 0; }, options_.timeout)) {
       add_violation("{} volumes are still degraded", zone_->get_degraded_count());
     }
@@ -99,6 +123,29 @@ class Scenario {
     }
   }
 
+  void choose_victims() {
+    victims_.resize(options_.zone.server_count);
+    std::iota(victims_.begin(), victims_.end(), 0);
+    std::ranges::shuffle(victims_, random_);
+    victims_.resize(std::max(
+        1L, std::lround(definition_.victim_fraction * static_cast<double>(victims_.size()))));
+    if (options_.affected_writer_stored_bytes == 0) return;
+    for (const std::size_t server : victims_) {
+      for (const VolumeId id : zone_->get_servers()[server].volume_ids) {
+        if (zone_->get_volume(id).writes_per_second == 0) continue;
+        zone_->set_stored_bytes(id, options_.affected_writer_stored_bytes);
+      }
+    }
+  }
+
+  void set_victims_up(bool is_up) {
+    for (const std::size_t server : victims_) zone_->set_server_up(server, is_up);
+  }
+
+  void set_victim_links_up(bool is_up) {
+    for (const std::size_t server : victims_) zone_->set_link_up(server, is_up);
+  }
+
   void measure_quiet_zone() {
     const double bytes = zone_->get_meter().get_total_bytes();
     zone_->run_for(seconds(1));
@@ -113,8 +160,8 @@ class Scenario {
         peer_count / static_cast<double>(options_.zone.server_count);
   }
 
-  void lose_servers(const std::vector<std::size_t>& servers) {
-    for (const std::size_t server : servers) zone_->set_server_up(server, false);
+  void lose_servers() {
+    set_victims_up(false);
     // The optimal order is over the writers whose volumes got a new replica.
     std::vector<std::pair<std::size_t, CopyJob>> jobs(zone_->get_volumes().size());
     for (std::size_t i = 0; i < jobs.size(); ++i) {
@@ -123,24 +170,110 @@ class Scenario {
       const double writer_seconds = to_seconds(*volume.writer_at - fault_at_);
       jobs[i] = {volume.members[zone_->get_servers()[volume.members[0]].is_up ? 0 : 1],
                  {std::max(writer_seconds, to_seconds(FluidZone::kDetectionTime)), writer_seconds,
-                  static_cast<double>(volume.size_bytes)}};
+                  static_cast<double>(volume.stored_bytes)}};
     }
-    const Time end = fault_at_ + (servers.size() == 1 ? options_.timeout : options_.outage);
-    while (zone_->get_time() < end && zone_->get_degraded_count() > 0) run_one_second();
+    if (victims_.size() > 1) {
+      zone_->run_for(seconds(6));
+      zone_->set_placement_up(false);
+      zone_->run_for(kTakeoverTime);
+      zone_->set_placement_up(true);
+    }
+    if (options_.expansion_delay) {
+      run_while_degraded(fault_at_ + *options_.expansion_delay);
+      for (std::size_t i = 0; i < victims_.size(); ++i) zone_->add_server();
+    }
+    run_while_degraded(fault_ends_at_);
     compare_with_optimal_order(jobs);
     result_.figures["queued_at_return"] = static_cast<double>(get_status().queued_count());
     result_.figures["writers_queued_at_return"] =
         static_cast<double>(get_status().waiting_writer_count());
-    for (const std::size_t server : servers) zone_->set_server_up(server, true);
+    set_victims_up(true);
   }
 
-  void flap_links(const std::vector<std::size_t>& servers) {
-    std::uniform_int_distribution<int> draw_seconds(3, 30);
-    for (bool is_up = false; zone_->get_time() < fault_at_ + kFlapDuration; is_up = !is_up) {
-      for (const std::size_t server : servers) zone_->set_link_up(server, is_up);
-      for (int count = draw_seconds(random_); count > 0; --count) run_one_second();
+  void lose_placement() {
+    set_victims_up(false);
+    zone_->set_placement_up(false);
+    zone_->run_for(fault_ends_at_ - fault_at_);
+    zone_->set_placement_up(true);
+    const auto has_copy = [&] {
+      return std::ranges::any_of(zone_->get_servers(), [&](const FluidZone::Server& server) {
+        return server.granted_count > 0 && server.grants_expire_at > fault_ends_at_;
+      });
+    };
+    if (!zone_->run_until(has_copy, options_.timeout)) add_violation("placement granted nothing");
+    result_.figures["first_grant_seconds"] = to_seconds(zone_->get_time() - fault_ends_at_);
+    run_while_degraded(fault_ends_at_ + seconds(30));
+    set_victims_up(true);
+  }
+
+  void lose_control_plane() {
+    zone_->set_placement_up(false);
+    zone_->run_for(seconds(25));
+    set_victims_up(false);
+    zone_->run_for(seconds(5));
+    set_victims_up(true);
+    zone_->run_for(std::max(Duration(), fault_ends_at_ - zone_->get_time()));
+    zone_->set_placement_up(true);
+    zone_->run_for(seconds(15));
+  }
+
+  // Placement returns first, which is the worst case.
+  void lose_power() {
+    zone_->set_placement_up(false);
+    set_victims_up(false);
+    zone_->run_for(fault_ends_at_ - fault_at_);
+    zone_->set_placement_up(true);
+    for (const std::size_t server : victims_) {
+      zone_->set_server_up(server, true);
+      zone_->run_for(kBootSpread / std::ssize(victims_));
     }
-    for (const std::size_t server : servers) zone_->set_link_up(server, true);
+    zone_->run_until([&] { return zone_->get_degraded_count() == 0; }, options_.timeout);
+    result_.figures["heal_seconds"] = to_seconds(zone_->get_time() - fault_ends_at_);
+    zone_->run_for(seconds(15));
+  }
+
+  // The peers report the server at once, so the time leaves out their detection.
+  void slow_down_server() {
+    const FluidZone::Server& server = zone_->get_servers()[victims_[0]];
+    zone_->set_server_slow(victims_[0], true);
+    const auto has_no_writer = [&] {
+      return std::ranges::none_of(server.volume_ids, [&](VolumeId id) {
+        return zone_->get_volume(id).writes_per_second > 0;
+      });
+    };
+    if (!zone_->run_until(has_no_writer, fault_ends_at_ - fault_at_)) {
+      add_violation("the slow server still has volumes with a writer");
+    }
+    result_.figures["evacuation_seconds"] = to_seconds(zone_->get_time() - fault_at_);
+    zone_->set_server_slow(victims_[0], false);
+  }
+
+  // As in scenarios/faults/link_flap.py, each server has its own log-uniform periods.
+  void flap_links() {
+    set_victim_links_up(false);
+    run_while_degraded(fault_at_ + options_.cut_duration);
+    std::uniform_real_distribution<double> draw_fraction;
+    std::multimap<Time, std::size_t> changes;
+    for (const std::size_t server : victims_) {
+      changes.emplace(zone_->get_time() + from_seconds(draw_fraction(random_)), server);
+    }
+    while (zone_->get_time() < fault_ends_at_ - options_.cut_duration) {
+      while (changes.begin()->first <= zone_->get_time()) {
+        const std::size_t server = changes.extract(changes.begin()).mapped();
+        zone_->set_link_up(server, !zone_->get_servers()[server].is_link_up);
+        const double period =
+            std::pow(to_seconds(options_.max_flap_period), draw_fraction(random_));
+        changes.emplace(zone_->get_time() + from_seconds(period), server);
+      }
+      zone_->run_for(kFlapStep);
+    }
+    cut_links();
+  }
+
+  void cut_links() {
+    set_victim_links_up(false);
+    run_while_degraded(fault_ends_at_);
+    set_victim_links_up(true);
     const Time healed_at = zone_->get_time();
     const double bytes = zone_->get_meter().get_total_bytes();
     zone_->run_until([&] { return zone_->get_degraded_count() == 0; }, options_.timeout);
@@ -150,6 +283,14 @@ class Scenario {
         std::ranges::max(zone_->get_volumes(), {}, &FluidVolume::cutover_count).cutover_count;
     result_.figures["max_copies_per_volume"] = count;
     if (count > 2) add_violation("a volume was copied {} times", count);
+  }
+
+  void run_while_degraded(Time end) {
+    while (zone_->get_time() + seconds(1) <= end && zone_->get_degraded_count() > 0)
+      run_one_second();
+    if (zone_->get_degraded_count() > 0 && zone_->get_time() < end) {
+      zone_->run_for(end - zone_->get_time());
+    }
   }
 
   // Measures how much of the budget is used in seconds throughout which work waits for it.
@@ -199,7 +340,7 @@ class Scenario {
     for (const FluidVolume& volume : zone_->get_volumes()) {
       const std::optional<Duration> stall = zone_->get_longest_stall(volume);
       if (volume.was_unavailable) ++unavailable_count;
-      if (!stall || volume.was_unavailable) continue;
+      if (!stall || (volume.was_unavailable && definition_.victim_fraction < 1)) continue;
       stalls.push_back(to_seconds(*stall));
       write_rate += volume.writes_per_second;
       if (stalls.back() > kGuestTimeoutSeconds) timed_out_write_rate += volume.writes_per_second;
@@ -208,6 +349,7 @@ class Scenario {
     figures["unavailable_count"] = unavailable_count;
     figures["exposure_volume_seconds"] = zone_->get_exposure_seconds();
     figures["copied_bytes"] = zone_->get_meter().get_total_bytes() - bytes_before_fault_;
+    figures["cutover_count"] = count_cutovers() - cutovers_before_fault_;
     if (stalls.empty()) return;
     std::ranges::sort(stalls);
     const auto count = static_cast<double>(stalls.size());
@@ -228,6 +370,7 @@ class Scenario {
                              static_cast<double>(zone_->get_scheduler().get_rejoin_share())) /
                             get_budget();
     result_.figures["peak_budget_use"] = peak_use;
+    result_.figures["peak_bytes_per_second"] = zone_->get_meter().get_peak_bytes_per_second();
     if (peak_use > 1) add_violation("P4: one second carried {:.3f} times the budget", peak_use);
     if (!budget_uses_.empty()) {
       result_.figures["budget_use_while_waiting"] =
@@ -241,6 +384,11 @@ class Scenario {
     }
   }
 
+  [[nodiscard]] double count_cutovers() const {
+    double count = 0;
+    for (const FluidVolume& volume : zone_->get_volumes()) count += volume.cutover_count;
+    return count;
+  }
   [[nodiscard]] double get_budget() const {
     return static_cast<double>(zone_->get_scheduler().get_budget());
   }
@@ -249,9 +397,13 @@ class Scenario {
   }
 
   ScenarioOptions options_;
+  const Definition definition_;
   std::mt19937_64 random_;
   std::optional<FluidZone> zone_;
+  std::vector<std::size_t> victims_;
   Time fault_at_;
+  Time fault_ends_at_;
+  double cutovers_before_fault_ = 0;
   double bytes_before_fault_ = 0;
   bool was_waiting_ = false;
   std::vector<double> budget_uses_;
@@ -260,14 +412,19 @@ class Scenario {
 
 }  // namespace
 
+std::vector<std::string> list_scenario_names() {
+  std::vector<std::string> names;
+  for (const auto& [name, definition] : Scenario::get_definitions()) names.push_back(name);
+  return names;
+}
+
 Result<ScenarioResult> run_scenario(const ScenarioOptions& options) {
-  if (options.name != "server-failure" && options.name != "link-flap" &&
-      options.name != "mass-loss") {
-    return make_error(StatusCode::kInvalidArgument,
-                      "scenario \"{}\" is unknown; use server-failure, link-flap or mass-loss",
-                      options.name);
+  const auto definition = Scenario::get_definitions().find(options.name);
+  if (definition == Scenario::get_definitions().end()) {
+    return make_error(StatusCode::kInvalidArgument, "scenario \"{}\" is unknown; use one of {}",
+                      options.name, fmt::join(list_scenario_names(), ", "));
   }
-  return Scenario(options).run();
+  return Scenario(options, definition->second).run();
 }
 
 }  // namespace bulkhead::region

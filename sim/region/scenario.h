@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,20 +12,29 @@ namespace bulkhead::region {
 // The defaults are one of the three zones of a region with 1,800 servers and 420,000 volumes.
 // Zones share nothing, so the other two do not affect a scenario.
 struct ScenarioOptions {
-  std::string name = "server-failure";  // Or "link-flap" or "mass-loss".
+  std::string name = "server-failure";
   ZoneOptions zone{.server_count = 600, .servers_per_rack = 20};
   std::size_t volume_count = 140'000;
-  // Sizes are log-normal, up to 1 TB.
+  // Sizes are log-normal, up to 1 TB; equal if `size_sigma` is 0.
   double mean_volume_bytes = 4.8e9;
   double size_sigma = 1.5;
   double fill_fraction = 0.92;
+  // If not 0, the bytes that each volume stores, and that each affected one with a writer does.
+  std::uint64_t stored_bytes = 0;
+  std::uint64_t affected_writer_stored_bytes = 0;
   // Write rates are Zipf over this fraction of the volumes. The others are idle.
   double writer_fraction = 0.2;
+  double writer_skew = 1;
   double writes_per_second_per_volume = 2.2;
   Duration warm_up = std::chrono::seconds(120);
   Duration timeout = std::chrono::seconds(1800);
-  // In "mass-loss", the servers return after this long.
-  Duration outage = std::chrono::seconds(600);
+  // Until the fault ends. The default depends on the scenario.
+  std::optional<Duration> outage;
+  // In "mass-loss": when as many servers are added as were lost.
+  std::optional<Duration> expansion_delay;
+  // In "link-flap": how long all the links are down at first and at last, and the longest period.
+  Duration cut_duration = std::chrono::seconds(10);
+  Duration max_flap_period = std::chrono::seconds(30);
 };
 
 struct ScenarioResult {
@@ -32,6 +42,7 @@ struct ScenarioResult {
   std::vector<std::string> violations;
 };
 
+std::vector<std::string> list_scenario_names();
 Result<ScenarioResult> run_scenario(const ScenarioOptions& options);
 
 }  // namespace bulkhead::region

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "common/injected_bug.h"
 #include "sim/region/stall_bound.h"
 
@@ -14,15 +16,18 @@ ScenarioResult run_small_scenario(const std::string& name) {
                        .volume_count = 3000,
                        .size_sigma = 1,
                        .warm_up = std::chrono::seconds(20),
-                       .outage = std::chrono::seconds(120)})
+                       .outage = name == "mass-loss" ? std::optional(std::chrono::seconds(120))
+                                                     : std::nullopt})
       .value();
 }
 
 TEST(ScenarioTest, EveryScenarioKeepsItsPromises) {
-  for (const std::string name : {"server-failure", "link-flap", "mass-loss"}) {
+  const std::set<std::string> names_without_copies{"link-cut", "control-plane-outage",
+                                                   "power-blip"};
+  for (const std::string& name : list_scenario_names()) {
     const ScenarioResult result = run_small_scenario(name);
     EXPECT_THAT(result.violations, testing::IsEmpty()) << name;
-    EXPECT_GT(result.figures.at("copied_bytes"), 0) << name;
+    EXPECT_EQ(result.figures.at("cutover_count") == 0, names_without_copies.contains(name)) << name;
   }
 }
 
