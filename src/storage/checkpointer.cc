@@ -90,9 +90,10 @@ const DirtyChunk* Checkpointer::find_later_changes(RowIndex row) const {
 }
 
 void Checkpointer::queue_rows(std::span<const RowIndex> rows, ChecksumPage page) {
+  static_assert(kRowsPerTablePage % kRowsPerChecksumPage == 0);
+  const ChangedPage& table_page = generation_->table_pages.at(rows[0] / kRowsPerTablePage);
   for (const RowIndex index : rows) {
-    const Row& row =
-        (*generation_->table_pages.at(index / kRowsPerTablePage))[index % kRowsPerTablePage];
+    const Row row = state_.table.get_checkpoint_row(table_page, index);
     const std::uint64_t extent_offset = state_.get_geometry().get_extent_offset(row.extent);
     const DirtyChunk* later_changes = find_later_changes(index);
     for (const DirtyBlock& block : generation_->chunks.at(index).blocks) {
@@ -109,7 +110,11 @@ void Checkpointer::queue_rows(std::span<const RowIndex> rows, ChecksumPage page)
 
 void Checkpointer::queue_next_table_page() {
   const auto entry = generation_->table_pages.begin();
-  const Buffer page = Buffer::copy_from(view_bytes(*entry->second));
+  TablePage rows;
+  for (std::uint32_t i = 0; i < kRowsPerTablePage; ++i) {
+    rows[i] = state_.table.get_checkpoint_row(entry->second, entry->first * kRowsPerTablePage + i);
+  }
+  const Buffer page = Buffer::copy_from(view_bytes(rows));
   page_writes_.push_back(
       {state_.table_directory.replace_page(entry->first, page.as_string_view()), page});
   generation_->table_pages.erase(entry);

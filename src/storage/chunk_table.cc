@@ -1,9 +1,26 @@
 #include "storage/chunk_table.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace bulkhead::storage {
+namespace {
+
+// Calls `function(index, sealed_row)` for each row that the sealed `generation` has changed.
+template <typename Function>
+void visit_changed_rows(const Generation& generation, const Function& function) {
+  for (const auto& [page_index, page] : generation.table_pages) {
+    for (std::uint32_t word = 0; word < page.row_mask.size(); ++word) {
+      for (std::uint64_t mask = page.row_mask[word]; mask != 0; mask &= mask - 1) {
+        const std::uint32_t offset = word * 64 + std::countr_zero(mask);
+        function(page_index * kRowsPerTablePage + offset, (*page.content)[offset]);
+      }
+    }
+  }
+}
+
+}  // namespace
 
 ChunkTable::ChunkTable(const Geometry& geometry, std::uint64_t first_generation)
     : spare_extent_count_(geometry.spare_extent_count),
@@ -29,7 +46,7 @@ BlockLocation ChunkTable::locate_block(RowIndex index, std::uint32_t block) cons
 
 bool ChunkTable::load_page(const TablePage& page) {
   auto index = static_cast<RowIndex>(pages_.size() * kRowsPerTablePage);
-  pages_.push_back(std::make_unique<TablePage>(page));
+  pages_.push_back(std::make_shared<TablePage>(page));
   for (const Row& row : page) {
     const bool is_valid =
         row.is_free()
@@ -44,7 +61,7 @@ bool ChunkTable::load_page(const TablePage& page) {
 
 RowIndex ChunkTable::create_row(VolumeId volume_id, std::uint32_t chunk_index) {
   const RowIndex index = rows_.allocate();
-  if (index / kRowsPerTablePage == pages_.size()) pages_.push_back(std::make_unique<TablePage>());
+  if (index / kRowsPerTablePage == pages_.size()) pages_.push_back(std::make_shared<TablePage>());
   Row& row = modify_row(index);
   row = {.volume_id = volume_id, .chunk_index = chunk_index, .extent = row.extent};
   relocate_chunk(index, kNoExtent);
@@ -129,9 +146,7 @@ void ChunkTable::seal_generation(std::string catalog, std::uint64_t last_batch) 
   Generation& sealed = get_open_generation();
   sealed.catalog = std::move(catalog);
   sealed.last_batch = last_batch;
-  for (auto& [page, content] : sealed.table_pages) {
-    content = std::make_unique<TablePage>(*pages_[page]);
-  }
+  for (auto& [index, page] : sealed.table_pages) page.content = pages_[index];
   generations_.emplace_back().number = sealed.number + 1;
 }
 
@@ -144,27 +159,25 @@ void ChunkTable::release_extents() {
   for (auto& [index, chunk] : generation.chunks) {
     if (std::exchange(chunk.is_relocated, false)) replace_extent(access_row(index), chunk.extent);
   }
-  for (const auto& [page, content] : generation.table_pages) {
-    for (std::uint32_t i = 0; i < kRowsPerTablePage; ++i) {
-      if ((*content)[i].written_mask == 0) replace_extent((*pages_[page])[i], kNoExtent);
-    }
-  }
+  visit_changed_rows(generation, [this](RowIndex index, const Row& sealed_row) {
+    if (sealed_row.written_mask == 0) replace_extent(access_row(index), kNoExtent);
+  });
   generation.direct_extent_count = 0;
 }
 
 void ChunkTable::assign_extents() {
-  for (auto& [page, content] : get_oldest_generation().table_pages) {
-    for (std::uint32_t i = 0; i < kRowsPerTablePage; ++i) {
-      Row& sealed_row = (*content)[i];
-      ExtentIndex& extent = (*pages_[page])[i].extent;
-      if (sealed_row.written_mask != 0 && extent == kNoExtent) extent = extents_.allocate();
-      sealed_row.extent = extent;
-    }
-  }
+  visit_changed_rows(get_oldest_generation(), [this](RowIndex index, const Row& sealed_row) {
+    ExtentIndex& extent = access_row(index).extent;
+    if (sealed_row.written_mask != 0 && extent == kNoExtent) extent = extents_.allocate();
+  });
 }
 
 Row& ChunkTable::modify_row(RowIndex index) {
-  get_open_generation().table_pages.try_emplace(index / kRowsPerTablePage);
+  const std::uint32_t offset = index % kRowsPerTablePage;
+  get_open_generation().table_pages[index / kRowsPerTablePage].row_mask[offset / 64] |=
+      1ULL << offset % 64;
+  std::shared_ptr<TablePage>& page = pages_[index / kRowsPerTablePage];
+  if (page.use_count() > 1) page = std::make_shared<TablePage>(*page);
   return access_row(index);
 }
 

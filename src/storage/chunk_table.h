@@ -39,12 +39,18 @@ struct DirtyChunk {
   }
 };
 
+struct ChangedPage {
+  std::array<std::uint64_t, kRowsPerTablePage / 64> row_mask{};
+  // Set by sealing, and shared with the table until that changes the page again. Only the table
+  // knows the extents.
+  std::shared_ptr<const TablePage> content;
+};
+
 // The mutations of one log segment, which one checkpoint writes to their final locations.
 struct Generation {
   std::uint64_t number = 0;
   absl::flat_hash_map<RowIndex, DirtyChunk> chunks;
-  // The changed pages. Sealing fills in their content.
-  absl::btree_map<std::uint32_t, std::unique_ptr<TablePage>> table_pages;
+  absl::btree_map<std::uint32_t, ChangedPage> table_pages;
   std::vector<ExtentIndex> superseded_extents;
   std::uint64_t direct_extent_count = 0;
   // The reads that began in this generation. They may use the blocks that it overwrites or frees.
@@ -111,6 +117,11 @@ class ChunkTable {
   // log. The first is idempotent.
   void release_extents();
   void assign_extents();
+  [[nodiscard]] Row get_checkpoint_row(const ChangedPage& page, RowIndex index) const {
+    Row row = (*page.content)[index % kRowsPerTablePage];
+    row.extent = get_row(index).extent;
+    return row;
+  }
   void drop_oldest_generation() { generations_.pop_front(); }
 
  private:
@@ -123,7 +134,7 @@ class ChunkTable {
 
   std::uint64_t spare_extent_count_;
   std::uint64_t reserved_extent_count_ = 0;
-  std::vector<std::unique_ptr<TablePage>> pages_;
+  std::vector<std::shared_ptr<TablePage>> pages_;
   IndexAllocator rows_;
   IndexAllocator extents_;
   std::deque<Generation> generations_;  // Never empty. All but the last are sealed.
