@@ -176,7 +176,8 @@ void Catalog::store_blocks(Replica& replica, Record& record) {
         table_.clear_blocks(row, block, 1);
       } else {
         table_.set_block(
-            row, {block, checksum, has_data(checksum) ? std::move(*logged_block++) : Buffer()});
+            row, {block, checksum, has_data(checksum) ? std::move(*logged_block++) : Buffer(),
+                  record.batch_number});
       }
       ++block;
     }

@@ -79,28 +79,20 @@ void Checkpointer::start_next_checksum_page() {
   });
 }
 
-// Returns what the next generation writes to `row`, once recovery is certain to replay it. The last
-// durable batch does not count, because damage to it would pass for a torn write.
-const DirtyChunk* Checkpointer::find_later_changes(RowIndex row) const {
-  const Generation* next = state_.table.find_second_sealed_generation();
-  if (next == nullptr) return nullptr;
-  if (next->last_batch >= durable_batch_ && !is_bug_injected("skip_block_early")) return nullptr;
-  const auto entry = next->chunks.find(row);
-  return entry == next->chunks.end() ? nullptr : &entry->second;
-}
-
 void Checkpointer::queue_rows(std::span<const RowIndex> rows, ChecksumPage page) {
+  // Recovery is certain to replay the batches before the last durable one. Damage to that one would
+  // pass for a torn write.
+  const std::uint64_t end_batch = is_bug_injected("skip_block_early") ? ~0ULL : durable_batch_;
   static_assert(kRowsPerTablePage % kRowsPerChecksumPage == 0);
   const ChangedPage& table_page = generation_->table_pages.at(rows[0] / kRowsPerTablePage);
   for (const RowIndex index : rows) {
     const Row row = state_.table.get_checkpoint_row(table_page, index);
     const std::uint64_t extent_offset = state_.get_geometry().get_extent_offset(row.extent);
-    const DirtyChunk* later_changes = find_later_changes(index);
     for (const DirtyBlock& block : generation_->chunks.at(index).blocks) {
       if ((row.written_mask >> block.index & 1U) == 0) continue;
       page[index % kRowsPerChecksumPage][block.index] = block.checksum;
       if (block.data.empty()) continue;
-      if (later_changes != nullptr && later_changes->find_block(block.index) != nullptr) continue;
+      if (state_.table.is_block_superseded(index, block.index, end_batch)) continue;
       queue_.push_back({extent_offset + block.index * kBlockSize, block.data});
     }
   }

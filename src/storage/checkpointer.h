@@ -13,6 +13,7 @@ namespace bulkhead::storage {
 
 // Writes the oldest generation's blocks in place and its metadata to unused slots, flushes, and
 // then replaces the superblock. Until then, the log can redo every block that it overwrites.
+// It skips the blocks that the log will redo anyway, because a later generation overwrites them.
 // It works in small steps between disk completions, so that it never stalls the event loop.
 class Checkpointer {
  public:
@@ -33,7 +34,6 @@ class Checkpointer {
   void advance();
   [[nodiscard]] std::size_t compute_queue_depth() const;
   void start_next_checksum_page();
-  [[nodiscard]] const DirtyChunk* find_later_changes(RowIndex row) const;
   void queue_rows(std::span<const RowIndex> rows, ChecksumPage page);
   void queue_next_table_page();
   void submit_queued_run();

@@ -89,6 +89,7 @@ void ChunkTable::set_block(RowIndex index, DirtyBlock block) {
   auto& blocks = get_open_generation().chunks[index].blocks;
   auto* position = std::ranges::lower_bound(blocks, block.index, {}, &DirtyBlock::index);
   if (position != blocks.end() && position->index == block.index) {
+    block.first_batch = std::min(block.first_batch, position->first_batch);
     *position = std::move(block);
   } else {
     blocks.insert(position, std::move(block));
@@ -169,6 +170,16 @@ void ChunkTable::assign_extents() {
   visit_changed_rows(get_oldest_generation(), [this](RowIndex index, const Row& sealed_row) {
     ExtentIndex& extent = access_row(index).extent;
     if (sealed_row.written_mask != 0 && extent == kNoExtent) extent = extents_.allocate();
+  });
+}
+
+bool ChunkTable::is_block_superseded(RowIndex index, std::uint32_t block,
+                                     std::uint64_t end_batch) const {
+  return std::any_of(generations_.begin() + 1, generations_.end(), [&](const Generation& later) {
+    const auto entry = later.chunks.find(index);
+    const DirtyBlock* found =
+        entry == later.chunks.end() ? nullptr : entry->second.find_block(block);
+    return found != nullptr && found->first_batch < end_batch;
   });
 }
 

@@ -24,6 +24,8 @@ struct DirtyBlock {
   std::uint32_t index = 0;  // In the chunk.
   Checksum checksum = 0;
   Buffer data;  // Empty for an error marker and for a block that was written directly.
+  // The first batch of the generation that logs the block, if one does.
+  std::uint64_t first_batch = ~std::uint64_t{0};
 };
 
 struct DirtyChunk {
@@ -106,10 +108,6 @@ class ChunkTable {
 
   [[nodiscard]] Generation& get_open_generation() { return generations_.back(); }
   [[nodiscard]] Generation& get_oldest_generation() { return generations_.front(); }
-  // Null unless the generation after the oldest is sealed.
-  [[nodiscard]] const Generation* find_second_sealed_generation() const {
-    return get_sealed_generation_count() > 1 ? &generations_[1] : nullptr;
-  }
   [[nodiscard]] std::size_t get_sealed_generation_count() const { return generations_.size() - 1; }
   void seal_generation(std::string catalog, std::uint64_t last_batch);
 
@@ -117,6 +115,9 @@ class ChunkTable {
   // log. The first is idempotent.
   void release_extents();
   void assign_extents();
+  // Whether a later generation logs the block in a batch before `end_batch`.
+  [[nodiscard]] bool is_block_superseded(RowIndex index, std::uint32_t block,
+                                         std::uint64_t end_batch) const;
   [[nodiscard]] Row get_checkpoint_row(const ChangedPage& page, RowIndex index) const {
     Row row = (*page.content)[index % kRowsPerTablePage];
     row.extent = get_row(index).extent;

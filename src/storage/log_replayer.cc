@@ -66,6 +66,7 @@ Status LogReplayer::apply_batch(std::vector<Record> records, std::uint64_t batch
         return make_batch_error(number, fmt::format("extent {} is not free", extent));
       }
     }
+    record.batch_number = number;
     state_.catalog.apply_record(std::move(record));
   }
   end.segment_offset += batch_size;

@@ -42,6 +42,7 @@ struct Record {
   absl::InlinedVector<ExtentIndex, 2> extents;
   // The blocks that have data and were not written directly. They follow the batch's records.
   absl::InlinedVector<Buffer, 1> logged_blocks;
+  std::uint64_t batch_number = 0;  // Not encoded. Set once the record is in a batch.
 
   [[nodiscard]] bool has_blocks() const {
     return type == RecordType::kWrite || type == RecordType::kInstallBlocks;

@@ -241,6 +241,7 @@ class DiskStore final : public Store {
     const Status status = catalog_.validate_record(record);
     BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
     const std::uint64_t batch_number = log_.append_record(record);
+    record.batch_number = batch_number;
     catalog_.apply_record(std::move(record));
     if (!generation_timer_.is_pending()) start_generation_timer();
     return batch_number;
