@@ -137,7 +137,7 @@ void VolumeSession::handle_located(const Result<pb::VolumeConfig>& config) {
   ++locate_count_;
   last_locate_interval_ = stalled_interval_count_;
   if (config.ok()) {
-    apply_config(*config);
+    apply_config(*config, /*is_from_controller=*/true);
   } else if (absl::IsPermissionDenied(config.status())) {
     end_attachment(absl::PermissionDeniedError(config.status().message()));
   }
@@ -219,9 +219,13 @@ void VolumeSession::handle_refusal(MemberRoute& route) {
   route.mark_refused([this] { advance(); });
 }
 
-void VolumeSession::apply_config(const pb::VolumeConfig& config) {
+void VolumeSession::apply_config(const pb::VolumeConfig& config, bool is_from_controller) {
   pb::VolumeConfig& current = attachment_.config;
-  if (config.volume_id() != current.volume_id() || config.version() <= current.version()) return;
+  if (config.volume_id() != current.volume_id() || config.version() < current.version()) return;
+  // A member's address changes without a new version, and a node may still have the old one.
+  const bool has_new_address = config.primary().address() != current.primary().address() ||
+                               config.mirror().address() != current.mirror().address();
+  if (config.version() == current.version() && !(is_from_controller && has_new_address)) return;
   if (config.is_deleted()) {
     return end_attachment(absl::PermissionDeniedError("the volume was deleted"));
   }

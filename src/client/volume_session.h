@@ -35,7 +35,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   void handle_io_reply(const pb::ServerMessage& message, const Buffer& payload);
   void handle_control_message(MemberRoute& route, const pb::ServerMessage& message);
   void handle_refusal(MemberRoute& route);
-  void apply_config(const pb::VolumeConfig& config);
+  void apply_config(const pb::VolumeConfig& config, bool is_from_controller = false);
   void end_attachment(Status status);
   void report_end();
 
