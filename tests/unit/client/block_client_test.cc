@@ -239,6 +239,14 @@ TEST_F(BlockClientTest, AsksTheControllerWhenBothMembersHaveMoved) {
   EXPECT_EQ(locate_count_, 1);
 }
 
+TEST_F(BlockClientTest, FollowsThePrimaryToANewAddressInTheSameVersion) {
+  first_.process.crash();
+  third_.member.set_node_id(first_.member.node_id());
+  located_ = third_.config = make_config(1, third_, second_);
+  start_write(0);
+  EXPECT_TRUE(wait_for_writes(5s));
+}
+
 TEST_F(BlockClientTest, LoadOnTheZoneDoesNotGrowWithTheCountOfStalledVolumes) {
   first_.process.crash();
   second_.process.crash();
