@@ -12,7 +12,7 @@ class Ring;
 
 struct EventLoopOptions {
   // How long to poll before blocking, while events are frequent and processors are idle.
-  Duration busy_poll_limit = std::chrono::microseconds(400);
+  Duration busy_poll_limit = std::chrono::milliseconds(1);
 };
 
 // The production Runtime, on io_uring and CLOCK_BOOTTIME. It must outlive everything that uses it.

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kMaxBlocksPerWrite = 64;
 constexpr std::size_t kMaxCollectedPages = 64;
 constexpr std::size_t kMinQueueDepth = 2;
-constexpr std::size_t kMaxQueueDepth = 32;
+constexpr std::size_t kMaxQueueDepth = 16;
 
 }  // namespace
 
