@@ -500,14 +500,15 @@ components:
       description: The figures are sums over the server's shards.
       type: object
       additionalProperties: false
-      required: [name, rack, address, is_up, shard_count, capacity_bytes, provisioned_bytes,
-                 bandwidth_bytes_per_second, primary_count, mirror_count]
+      required: [name, rack, address, is_up, shard_count, incarnation, capacity_bytes,
+                 provisioned_bytes, bandwidth_bytes_per_second, primary_count, mirror_count]
       properties:
         name: {type: string}
         rack: {type: string}
         address: {type: string}
         is_up: {type: boolean}
         shard_count: *count
+        incarnation: {type: integer, description: Changes when the server restarts}
         capacity_bytes: *count
         provisioned_bytes: *count
         bandwidth_bytes_per_second: *count

@@ -7,9 +7,9 @@
 
 #include "api/audit_log.h"
 #include "api/metrics.h"
-#include "api/names.h"
 #include "api/request_scheduler.h"
 #include "api/service.h"
+#include "common/names.h"
 #include "daemon/daemon.h"
 #include "http/threaded_server.h"
 #include "io/address.h"

@@ -6,8 +6,8 @@
 
 #include <map>
 
-#include "api/names.h"
 #include "common/check.h"
+#include "common/volume_id.h"
 
 namespace bulkhead {
 namespace {
@@ -17,6 +17,7 @@ struct ServerTotals {
   const pb::NodeDescription* first_node = nullptr;
   bool is_up = true;
   std::uint64_t shard_count = 0;
+  std::uint64_t incarnation = 0;
   std::uint64_t capacity_bytes = 0;
   std::uint64_t provisioned_bytes = 0;
   std::uint64_t bandwidth_bytes_per_second = 0;
@@ -32,6 +33,7 @@ std::map<std::string_view, ServerTotals> group_nodes_by_server(const pb::ZoneSta
     if (!server.first_node || description.shard_index() == 0) server.first_node = &description;
     server.is_up = server.is_up && node.is_up();
     ++server.shard_count;
+    server.incarnation += node.incarnation();
     server.capacity_bytes += description.capacity_bytes();
     server.provisioned_bytes += node.provisioned_bytes();
     server.bandwidth_bytes_per_second += description.bandwidth_bytes_per_second();
@@ -186,6 +188,7 @@ JsonView render_server_list(const std::string& zone, const pb::ZoneStatus& statu
             {"address", server.first_node->member().address()},
             {"is_up", server.is_up},
             {"shard_count", server.shard_count},
+            {"incarnation", server.incarnation},
             {"capacity_bytes", server.capacity_bytes},
             {"provisioned_bytes", server.provisioned_bytes},
             {"bandwidth_bytes_per_second", server.bandwidth_bytes_per_second},

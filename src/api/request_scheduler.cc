@@ -1,6 +1,6 @@
 #include "api/request_scheduler.h"
 
-#include "api/names.h"
+#include "common/volume_id.h"
 
 namespace bulkhead {
 namespace {

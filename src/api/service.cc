@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <limits>
 
-#include "api/names.h"
 #include "common/injected_bug.h"
+#include "common/names.h"
 
 namespace bulkhead {
 namespace {

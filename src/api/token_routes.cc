@@ -1,8 +1,8 @@
 // Issues and revokes tokens.
 
 #include "api/json_reader.h"
-#include "api/names.h"
 #include "api/router.h"
+#include "common/names.h"
 
 namespace bulkhead {
 namespace {

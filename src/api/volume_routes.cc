@@ -1,8 +1,9 @@
 // Calls about one volume.
 
 #include "api/json_reader.h"
-#include "api/names.h"
 #include "api/router.h"
+#include "common/names.h"
+#include "common/volume_id.h"
 
 namespace bulkhead {
 namespace {

@@ -3,8 +3,8 @@
 #include <absl/strings/ascii.h>
 
 #include "api/json_reader.h"
-#include "api/names.h"
 #include "api/router.h"
+#include "common/names.h"
 #include "common/units.h"
 
 namespace bulkhead {

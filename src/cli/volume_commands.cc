@@ -2,13 +2,13 @@
 
 #include <set>
 
-#include "api/names.h"
 #include "cli/attachment.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/recovery_view.h"
 #include "cli/volume_resolver.h"
 #include "common/units.h"
+#include "common/volume_id.h"
 #include "server/replica_export.h"
 
 namespace bulkhead {
@@ -149,6 +149,7 @@ Status explain_volume(const CliSession& session) {
 
 Status export_volume(const Arguments& arguments) {
   BULKHEAD_ASSIGN_OR_RETURN(id, parse_volume_id(arguments.get_text("ID")));
+  set_logged_zone(id.zone);
   const std::string image = arguments.get_text("--output");
   BULKHEAD_ASSIGN_OR_RETURN(summary,
                             export_replica(arguments.get_text("--disk"), id.number, image));

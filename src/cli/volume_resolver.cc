@@ -3,8 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
-#include "api/names.h"
 #include "cli/output.h"
+#include "common/volume_id.h"
 
 namespace bulkhead {
 namespace {

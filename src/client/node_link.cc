@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/volume_id.h"
 
 namespace bulkhead {
 namespace {
@@ -41,7 +42,8 @@ NodeLink::NodeLink(Runtime& runtime, Network& network, std::string zone, std::st
 
 void NodeLink::subscribe(VolumeId volume_id, Subscriber& subscriber) {
   const bool is_inserted = subscribers_.emplace(volume_id, &subscriber).second;
-  BULKHEAD_CHECK(is_inserted, "volume {:x} is already subscribed to {}", volume_id, address_);
+  BULKHEAD_CHECK(is_inserted, "volume {} is already subscribed to {}", format_volume_id(volume_id),
+                 address_);
 }
 
 void NodeLink::add_waiter() {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/injected_bug.h"
+#include "common/volume_id.h"
 
 namespace bulkhead {
 namespace {
@@ -170,8 +171,9 @@ void VolumeSession::handle_io_reply(const pb::ServerMessage& message, const Buff
   if (primary_->get_state() != State::kOpen) return;
   acknowledged_sequence_ = std::max(acknowledged_sequence_, message.io().sequence());
   if (!queue_.handle_reply(message.request_id(), message.io(), payload)) {
-    spdlog::error("volume {:x}: node {} sent a reply that does not match its request",
-                  attachment_.config.volume_id(), attachment_.config.primary().address());
+    spdlog::error("volume {}: node {} sent a reply that does not match its request",
+                  format_volume_id(attachment_.config.volume_id()),
+                  attachment_.config.primary().address());
     primary_->release();
     handle_refusal(*primary_);
   } else if (primary_ != nullptr) {
@@ -203,8 +205,8 @@ void VolumeSession::handle_control_message(MemberRoute& route, const pb::ServerM
                                        "the attachment has ended: {}", closed.message()));
     }
     if (is_current && closed.reason() == pb::Closed::INVALID) {
-      spdlog::error("volume {:x}: a node refused a request as invalid: {}",
-                    attachment_.config.volume_id(), closed.message());
+      spdlog::error("volume {}: a node refused a request as invalid: {}",
+                    format_volume_id(attachment_.config.volume_id()), closed.message());
     }
     if (is_current) handle_refusal(route);
     apply_config(closed.config());

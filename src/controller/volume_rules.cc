@@ -1,10 +1,10 @@
 #include "controller/volume_rules.h"
 
-#include <absl/strings/ascii.h>
 #include <openssl/crypto.h>
 
 #include <algorithm>
 
+#include "common/names.h"
 #include "common/types.h"
 #include "common/units.h"
 #include "controller/fingerprint.h"
@@ -13,21 +13,6 @@ namespace bulkhead {
 namespace {
 
 constexpr std::size_t kMaxLabelSize = 255;
-
-Status check_name(const std::string& name) {
-  const auto is_allowed = [](char character) {
-    return absl::ascii_isalnum(character) || character == '.' || character == '_' ||
-           character == '-';
-  };
-  if (!name.empty() && name.size() <= kMaxNameSize && absl::ascii_isalnum(name.front()) &&
-      std::ranges::all_of(name, is_allowed)) {
-    return {};
-  }
-  return make_error(StatusCode::kInvalidArgument,
-                    "a volume name has 1 to {} letters, digits, '.', '_' or '-', and starts with a "
-                    "letter or digit",
-                    kMaxNameSize);
-}
 
 Status check_label(const char* field, const std::string& value) {
   if (!value.empty() && value.size() <= kMaxLabelSize) return {};
@@ -120,7 +105,7 @@ std::uint64_t compute_request_fingerprint(const pb::ControllerRequest& request) 
 Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request) {
   const pb::CreateVolume& create = request.create_volume();
   BULKHEAD_RETURN_IF_ERROR(check_label("tenant", request.tenant()));
-  BULKHEAD_RETURN_IF_ERROR(check_name(create.name()));
+  BULKHEAD_RETURN_IF_ERROR(check_name("volume name", create.name()));
   BULKHEAD_RETURN_IF_ERROR(check_size(create.size_bytes()));
   pb::VolumeRecord record;
   record.set_epoch(1);

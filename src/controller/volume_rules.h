@@ -11,7 +11,6 @@ namespace bulkhead {
 
 // What each request does to a volume's record.
 
-inline constexpr std::size_t kMaxNameSize = 63;
 // How many idempotency keys a record remembers besides its create's.
 inline constexpr int kRememberedRequestCount = 16;
 

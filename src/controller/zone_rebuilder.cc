@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "common/names.h"
 #include "controller/completion_counter.h"
 #include "controller/etcd_keys.h"
 #include "controller/volume_rules.h"

@@ -73,6 +73,7 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
     pb::NodeStatus& entry = *status.add_nodes();
     *entry.mutable_description() = node.record.description();
     entry.set_is_up(node.is_up());
+    entry.set_incarnation(node.record.mark().incarnation());
     entry.set_primary_count(usage.primary_count);
     entry.set_mirror_count(usage.volume_ids.size() - usage.primary_count);
     entry.set_provisioned_bytes(usage.size_bytes);

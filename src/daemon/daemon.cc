@@ -9,6 +9,8 @@
 
 #include <csignal>
 
+#include "common/names.h"
+#include "common/volume_id.h"
 #include "daemon/logging.h"
 #include "io/address.h"
 #include "io/ring.h"
@@ -110,6 +112,7 @@ Result<std::unique_ptr<Daemon>> Daemon::create(ConfigReader& config, Role role,
   spdlog::set_default_logger(
       create_logger(daemon->name_, std::make_shared<spdlog::sinks::stderr_sink_mt>()));
   spdlog::set_level(log_level);
+  if (!zone.empty()) set_logged_zone(zone);
   BULKHEAD_RETURN_IF_ERROR(raise_descriptor_limit());
   BULKHEAD_ASSIGN_OR_RETURN(signals, redirect_signals());
   daemon->signals_ = std::move(signals);

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <set>
 
-#include "api/names.h"
 #include "common/config_reader.h"
+#include "common/names.h"
 #include "common/units.h"
 
 namespace bulkhead {

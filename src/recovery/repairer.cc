@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/volume_id.h"
+
 namespace bulkhead {
 namespace {
 
@@ -175,8 +177,8 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
     // sealed replica therefore asks again in the next epoch.
     if (payload.size() != kBlockSize || replica->is_sealed()) return;
     ++repaired_count_;
-    spdlog::warn("volume {}: repaired the block at offset {} from the {}", id, offset,
-                 is_from_retained ? "retained replica" : "peer");
+    spdlog::warn("volume {}: repaired the block at offset {} from the {}", format_volume_id(id),
+                 offset, is_from_retained ? "retained replica" : "peer");
     replicas_.replace_bad_block(*replica, offset, std::move(payload));
     finish_repair(address, true);
   } else if (is_from_retained) {
@@ -184,7 +186,8 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   } else if ((!is_retained && outcome == pb::FetchedBlock::BAD) ||
              runtime_.get_time() - repair.started_at >= kLastCopyTimeout) {
     ++lost_count_;
-    spdlog::error("volume {}: the block at offset {} is bad on both replicas", id, offset);
+    spdlog::error("volume {}: the block at offset {} is bad on both replicas", format_volume_id(id),
+                  offset);
     finish_repair(address, false);
   }
 }

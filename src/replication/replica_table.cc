@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/injected_bug.h"
+#include "common/volume_id.h"
 
 namespace bulkhead {
 namespace {
@@ -34,7 +35,8 @@ Status ReplicaTable::load_replicas() {
   for (const VolumeId id : store_.list_replicas()) {
     pb::ReplicaRecord record;
     if (!record.ParseFromString(store_.find_replica(id)->metadata)) {
-      return make_error(StatusCode::kDataLoss, "the record of volume {} is malformed", id);
+      return make_error(StatusCode::kDataLoss, "the record of volume {} is malformed",
+                        format_volume_id(id));
     }
     Replica& replica = index_replica(id, std::move(record));
     replica.durable_epoch = replica.get_epoch();
@@ -258,7 +260,7 @@ void ReplicaTable::seal_replica(Replica& replica) {
 void ReplicaTable::mark_stale(Replica& replica) {
   if (replica.record.is_stale()) return;
   spdlog::warn("volume {}: this replica has lost acknowledged writes and will be replaced",
-               replica.id);
+               format_volume_id(replica.id));
   replica.record.set_is_stale(true);
   save_record(replica);
   unpair_replica(replica);
@@ -271,7 +273,7 @@ Result<Replica*> ReplicaTable::prepare_candidate(const pb::VolumeConfig& config,
   if (is_named_by(config) || missing_replicas_.contains(config.volume_id()) ||
       (replica != nullptr && !is_incomplete_candidate(*replica))) {
     return make_error(StatusCode::kFailedPrecondition, "this node holds volume {}",
-                      config.volume_id());
+                      format_volume_id(config.volume_id()));
   }
   if (replica == nullptr) {
     pb::ReplicaRecord record;
@@ -286,7 +288,8 @@ Result<Replica*> ReplicaTable::prepare_candidate(const pb::VolumeConfig& config,
   }
   grow_replica(*replica, eviction);
   if (replica->stored->size < config.size_bytes()) {
-    return make_error(StatusCode::kResourceExhausted, "no space to grow volume {}", replica->id);
+    return make_error(StatusCode::kResourceExhausted, "no space to grow volume {}",
+                      format_volume_id(replica->id));
   }
   return replica;
 }

@@ -6,6 +6,7 @@
 #include <openssl/rand.h>
 
 #include "common/check.h"
+#include "common/names.h"
 #include "security/crypto.h"
 
 namespace bulkhead {

@@ -1,6 +1,5 @@
 #include "security/identity.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -20,13 +19,6 @@ std::optional<Role> find_role(std::string_view name) {
   const auto* match = std::find(kRoleNames.begin(), kRoleNames.end(), name);
   if (match == kRoleNames.end()) return std::nullopt;
   return static_cast<Role>(match - kRoleNames.begin());
-}
-
-bool is_plain_name(std::string_view name) {
-  return !name.empty() && std::ranges::all_of(name, [](char character) {
-    return absl::ascii_isalnum(character) || character == '-' || character == '.' ||
-           character == '_';
-  });
 }
 
 std::string format_identity(const Identity& identity) {

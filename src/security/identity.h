@@ -28,8 +28,6 @@ constexpr bool is_regional(Role role) {
 // "server", "controller", "placement", "api", "agent", "etcd" or "monitor".
 std::string_view get_role_name(Role role);
 std::optional<Role> find_role(std::string_view name);
-// Whether `name` is one or more letters, digits, '-', '.' and '_'.
-bool is_plain_name(std::string_view name);
 // For messages: "server a-1 of zone a".
 std::string format_identity(const Identity& identity);
 

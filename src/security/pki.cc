@@ -3,6 +3,7 @@
 #include <map>
 
 #include "common/file_descriptor.h"
+#include "common/names.h"
 #include "security/certificate.h"
 #include "security/files.h"
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "common/file_descriptor.h"
+#include "common/volume_id.h"
 #include "io/event_loop.h"
 #include "io/file_disk.h"
 #include "io/wait_for_value.h"
@@ -52,13 +53,13 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, VolumeId volume
   pb::ReplicaRecord record;
   if (!record.ParseFromString(replica.metadata)) {
     return make_error(StatusCode::kDataLoss, "the replica of volume {} has invalid metadata",
-                      volume_id);
+                      format_volume_id(volume_id));
   }
   if (record.is_candidate() && record.completed_epoch() == 0) {
     return make_error(StatusCode::kFailedPrecondition,
                       "this disk has only an incomplete copy of volume {}; export it from the "
                       "disk of its primary or its mirror",
-                      volume_id);
+                      format_volume_id(volume_id));
   }
   ExportSummary summary{.size = replica.size,
                         .stored_bytes = store.get_stored_bytes(volume_id),
@@ -83,7 +84,7 @@ Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, Vol
   BULKHEAD_ASSIGN_OR_RETURN(regions, read_shard_regions(*file));
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
   Status error = make_error(StatusCode::kNotFound, "{} has no replica of volume {}",
-                            disk_path.string(), volume_id);
+                            disk_path.string(), format_volume_id(volume_id));
   for (const ByteRange& region : regions) {
     const std::unique_ptr<Disk> disk = create_file_disk(*loop, file, region);
     const auto store = wait_for_value<Result<std::unique_ptr<Store>>>(*loop, [&](auto completion) {

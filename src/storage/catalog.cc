@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/volume_id.h"
 
 namespace bulkhead::storage {
 namespace {
@@ -50,7 +51,7 @@ const Replica* Catalog::find_replica(VolumeId id) const {
 
 const Replica& Catalog::get_replica(VolumeId id) const {
   const Replica* replica = find_replica(id);
-  BULKHEAD_CHECK(replica != nullptr, "volume {} has no replica", id);
+  BULKHEAD_CHECK(replica != nullptr, "volume {} has no replica", format_volume_id(id));
   return *replica;
 }
 
@@ -66,10 +67,11 @@ Status Catalog::validate_record(const Record& record) const {
   if (record.type == RecordType::kCreateReplica) {
     if (replica == nullptr) return validate_size(0, record.range.length);
     return make_error(StatusCode::kAlreadyExists, "volume {} already has a replica",
-                      record.volume_id);
+                      format_volume_id(record.volume_id));
   }
   if (replica == nullptr) {
-    return make_error(StatusCode::kNotFound, "volume {} has no replica", record.volume_id);
+    return make_error(StatusCode::kNotFound, "volume {} has no replica",
+                      format_volume_id(record.volume_id));
   }
   const StoredReplica& stored = replica->stored;
   switch (record.type) {

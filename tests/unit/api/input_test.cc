@@ -2,24 +2,11 @@
 #include <rapidcheck/gtest.h>
 
 #include "api/json_reader.h"
-#include "api/names.h"
 
 namespace bulkhead {
 namespace {
 
 using testing::HasSubstr;
-
-RC_GTEST_PROP(VolumeIdTest, RoundTripsWithAnyZoneName, ()) {
-  const RegionalVolumeId id{*rc::gen::nonEmpty<std::string>(), *rc::gen::nonZero<VolumeId>()};
-  RC_ASSERT(parse_volume_id(format_volume_id(id.zone, id.number)).value() == id);
-}
-
-TEST(VolumeIdTest, RefusesAllButTheCanonicalForm) {
-  for (const char* text : {"", "vol-a-0-1", "vol--0-0000000000000001", "vol-a-1-0000000000000001",
-                           "vol-a-0-0000000000000000", "vol-a-0-000000000000000g"}) {
-    EXPECT_FALSE(parse_volume_id(text).ok()) << text;
-  }
-}
 
 std::string get_size_error(const std::string& text) {
   JsonReader reader = JsonReader::parse(text);

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "api/names.h"
+#include "common/volume_id.h"
 #include "sim/process.h"
 
 namespace bulkhead {

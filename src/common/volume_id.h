@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstddef>
 #include <string>
 #include <string_view>
 
@@ -9,7 +8,7 @@
 
 namespace bulkhead {
 
-// What the API's volume id holds: "vol-ZONE-CELL-NUMBER". Every zone is one cell, number 0.
+// What users see as a volume's id: "vol-ZONE-CELL-NUMBER". Every zone is one cell, number 0.
 struct RegionalVolumeId {
   std::string zone;
   VolumeId number = 0;
@@ -20,9 +19,9 @@ struct RegionalVolumeId {
 std::string format_volume_id(std::string_view zone, VolumeId number);
 Result<RegionalVolumeId> parse_volume_id(std::string_view text);
 
-// Checks the name of a volume, a tenant or a zone. `field` says which, in the error.
-Status check_name(std::string_view field, std::string_view name);
-// Checks for 1 to `max_length` printable ASCII characters.
-Status check_printable(std::string_view field, std::string_view text, std::size_t max_length);
+// For logs and errors of code that knows no zone. The zone is that of set_logged_zone(), or "*".
+std::string format_volume_id(VolumeId number);
+// Call it before starting threads.
+void set_logged_zone(std::string_view zone);
 
 }  // namespace bulkhead
