@@ -1,78 +1,86 @@
-"""A QEMU guest that boots from a volume and verifies it (guest/boot_sector.s)."""
+"""A Linux guest in QEMU on volumes, through virtio-blk and through the kernel's NBD client."""
 
-import contextlib
-import struct
 import subprocess
-from pathlib import Path
 
-from harness import MIB, connect_nbd, read_range, wait_until, write_range
+from harness import MIB, wait_until
+from harness.linux_guest import LinuxGuest
 
-SECTOR_SIZE = 512
-SECTOR_COUNT = 64
-
-
-def install_guest(uri, build_directory):
-    source_path = Path(__file__).parent / "guest" / "boot_sector.s"
-    subprocess.run(["as", "--32", "-o", "guest.o", source_path], cwd=build_directory, check=True)
-    subprocess.run(
-        ["ld", "-m", "elf_i386", "-Ttext=0x7c00", "--entry=0x7c00", "--oformat=binary", "-o",
-         "guest.bin", "guest.o"], cwd=build_directory, check=True)
-    write_range(connect_nbd(uri), (build_directory / "guest.bin").read_bytes())
+# Each round writes a file and its checksum, and makes both durable.
+WRITE_ROUND = ("head -c 256k /dev/urandom > /mnt/$((++round)) && "
+               "md5sum /mnt/$round >> /mnt/checksums && sync /mnt/$round /mnt/checksums")
+VERIFY_FILES = "echo 3 > /proc/sys/vm/drop_caches && md5sum -c /mnt/checksums"
 
 
-@contextlib.contextmanager
-def run_guest(uri, console_path, reconnect_delay_seconds):
-    """Uses the options of docs/attaching.md."""
-    console_path.touch()
-    with subprocess.Popen(
-            ["qemu-system-x86_64", "-accel", "tcg", "-m", "32", "-nodefaults", "-display", "none",
-             "-debugcon", f"file:{console_path}", "-blockdev",
-             f"driver=nbd,node-name=db,server.type=unix,server.path={uri.partition('socket=')[2]},"
-             f"reconnect-delay={reconnect_delay_seconds},discard=unmap",
-             "-device", "virtio-blk-pci,drive=db,bootindex=0"]) as guest:
-        try:
-            yield
-        finally:
-            guest.kill()
+def create_file_system(cluster, name, directory):
+    """Returns the NBD URI of a new volume with an empty ext4."""
+    cluster.create_volume(name, 32 * MIB)
+    uri = cluster.attach_volume(name)
+    image_path = directory / f"{name}.raw"
+    subprocess.run(["/sbin/mkfs.ext4", "-q", "-b", "4096", image_path, "32M"], check=True)
+    subprocess.run(["nbdcopy", image_path, uri], check=True)
+    return uri
 
 
-def wait_for_rounds(console_path):
-    """Waits until the guest has rewritten every sector."""
-    expected_count = len(console_path.read_text()) + SECTOR_COUNT + 1
-
-    def has_progressed():
-        output = console_path.read_text()
-        assert not output.strip("."), "the guest met an I/O error (E) or wrong data (M)"
-        return len(output) >= expected_count
-
-    wait_until(has_progressed, f"the guest has finished {expected_count} rounds", 60)
+def check_file_system(uri, directory):
+    subprocess.run(["nbdcopy", uri, directory / "result.raw"], check=True)
+    subprocess.run(["/sbin/e2fsck", "-f", "-n", directory / "result.raw"], check=True)
 
 
-def test_guest_runs_through_a_failover_and_an_agent_restart(cluster, tmp_path):
-    volume = cluster.create_volume("disk", 16 * MIB)
-    uri = cluster.attach_volume("disk")
-    install_guest(uri, tmp_path)
-    console_path = tmp_path / "console"
-    with run_guest(uri, console_path, reconnect_delay_seconds=3600):
-        wait_for_rounds(console_path)
-        cluster.kill_processes(volume["primary"])
-        wait_for_rounds(console_path)
+def list_disk_options(uri, name, reconnect_delay_seconds):
+    """Those of docs/attaching.md."""
+    return [
+        "-blockdev",
+        f"driver=nbd,node-name={name},server.type=unix,server.path={uri.partition('socket=')[2]},"
+        f"reconnect-delay={reconnect_delay_seconds},discard=unmap",
+        "-device", f"virtio-blk-pci,drive={name}"]
+
+
+def list_relay_options(uri):
+    """Connects port 10809 of an address in QEMU's private network to the agent's socket."""
+    relay = f"socat -lf /dev/null - UNIX-CONNECT:{uri.partition('socket=')[2]}"
+    return ["-netdev", f"user,id=relay,restrict=on,guestfwd=tcp:10.0.2.100:10809-cmd:{relay}",
+            "-device", "virtio-net-pci,netdev=relay,romfile="]
+
+
+def write_through_a_stall(cluster, guest, name):
+    """Kills the primary, and lets the volume be copied only once a write of the guest waits."""
+    cluster.set_budget("0")
+    primary = cluster.wait_for_health(name)["primary"]
+    cluster.kill_processes(primary)
+    guest.start_command(WRITE_ROUND)
+    wait_until(lambda: cluster.get_recovery_status()["waiting_writer_count"], "a write waits", 120)
+    cluster.set_budget("20%")
+    assert guest.finish_command() == (0, "")
+    cluster.start_processes(primary)
+
+
+def test_guest_keeps_its_files_through_a_failover_and_an_agent_restart(cluster, tmp_path):
+    uris = {name: create_file_system(cluster, name, tmp_path) for name in ("virtio", "kernel")}
+    cluster.create_volume("control", MIB)
+    options = [*list_disk_options(uris["virtio"], "virtio", 3600),
+               *list_disk_options(cluster.attach_volume("control"), "control", 0),
+               *list_relay_options(uris["kernel"])]
+    with LinuxGuest(tmp_path, options) as guest:
+        guest.run_command("ifconfig eth0 10.0.2.15 up")
+        guest.run_command("socat UNIX-LISTEN:/socket TCP:10.0.2.100:10809 &")
+        guest.run_command("until [ -S /socket ]; do sleep 0.1; done; sleep 0.1")
+        guest.run_command("/sbin/nbd-client -unix /socket /dev/nbd0 -block-size 4096 -timeout 0")
+        guest.run_command(f"mount /dev/nbd0 /mnt && {WRITE_ROUND}")
+        write_through_a_stall(cluster, guest, "kernel")
+        assert guest.run_command(VERIFY_FILES).count("OK") == 2
+        guest.run_command("umount /mnt && /sbin/nbd-client -d /dev/nbd0")
+
+        guest.run_command(f"mount /dev/vda /mnt && {WRITE_ROUND}")
+        write_through_a_stall(cluster, guest, "virtio")
+        write_control = "dd if=/dev/zero of=/dev/vdb bs=4096 count=1 oflag=direct"
+        guest.run_command(write_control)
         cluster.kill_processes("agent-1")
+        # Without a reconnect delay, the same fault is an error.
+        assert "Input/output error" in guest.try_command(write_control)[1]
+        guest.start_command(WRITE_ROUND)
         cluster.start_processes("agent-1")
-        wait_for_rounds(console_path)
-
-    content = read_range(connect_nbd(uri), SECTOR_COUNT * SECTOR_SIZE, SECTOR_SIZE)
-    rounds = sorted({value for (value,) in struct.iter_unpack("<I", content)})
-    assert rounds == list(range(rounds[0], rounds[0] + SECTOR_COUNT))
-    assert rounds[-1] >= len(console_path.read_text())
-
-
-def test_guest_without_a_reconnect_delay_reports_an_agent_restart(cluster, tmp_path):
-    cluster.create_volume("disk", 16 * MIB)
-    uri = cluster.attach_volume("disk")
-    install_guest(uri, tmp_path)
-    console_path = tmp_path / "console"
-    with run_guest(uri, console_path, reconnect_delay_seconds=0):
-        wait_for_rounds(console_path)
-        cluster.kill_processes("agent-1")
-        wait_until(lambda: console_path.read_text().endswith("E"), "the guest reports an I/O error")
+        assert guest.finish_command() == (0, "")
+        assert guest.run_command(VERIFY_FILES).count("OK") == 3
+        guest.run_command("umount /mnt")
+    for uri in uris.values():
+        check_file_system(uri, tmp_path)

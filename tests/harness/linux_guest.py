@@ -1,0 +1,103 @@
+"""A QEMU guest with Debian's kernel, busybox, nbd-client and socat, driven through its console."""
+
+import fcntl
+import re
+import select
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+
+from harness.cli import BINARY_DIRECTORY, REPOSITORY_ROOT
+
+KERNEL_DIRECTORY = BINARY_DIRECTORY.parent / "guest-kernel"
+MODULE_NAMES = (
+    "virtio", "virtio_ring", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
+    "virtio_blk", "failover", "net_failover", "virtio_net", "nbd")
+PROGRAM_PATHS = ("/bin/busybox", "/sbin/nbd-client", "/usr/bin/socat")
+CONSOLE_TIMEOUT_SECONDS = 180
+
+
+def download_kernel() -> None:
+    """Unpacks the package once. Installing it would add a kernel to this machine's boot menu."""
+    with open(KERNEL_DIRECTORY.with_suffix(".lock"), "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if KERNEL_DIRECTORY.exists():
+            return
+        dependencies = subprocess.check_output(
+            ["apt-cache", "depends", "linux-image-cloud-amd64"], text=True)
+        package_name = re.findall(r"linux-image-\d\S+", dependencies)[0]
+        with tempfile.TemporaryDirectory(dir=KERNEL_DIRECTORY.parent) as name:
+            directory = Path(name)
+            subprocess.run(["apt-get", "-qq", "download", package_name], cwd=directory, check=True)
+            subprocess.run(["dpkg", "-x", *directory.glob("*.deb"), directory], check=True)
+            (directory / "kernel/modules").mkdir(parents=True)
+            next(directory.glob("boot/vmlinuz-*")).rename(directory / "kernel/vmlinuz")
+            for module_name in MODULE_NAMES:
+                module_path = next(directory.glob(f"lib/modules/**/{module_name}.ko"))
+                module_path.rename(directory / "kernel/modules" / module_path.name)
+            (directory / "kernel").rename(KERNEL_DIRECTORY)
+
+
+def build_initramfs(directory: Path) -> Path:
+    root = directory / "initramfs"
+    shutil.copytree(KERNEL_DIRECTORY / "modules", root / "modules")
+    shutil.copy(REPOSITORY_ROOT / "tests/integration/guest/init", root)
+    for name in ("dev", "proc", "sys", "mnt"):
+        (root / name).mkdir()
+    libraries = subprocess.run(["ldd", *PROGRAM_PATHS], capture_output=True, text=True).stdout
+    for path in {*PROGRAM_PATHS, *re.findall(r"(/\S+) \(0x", libraries)}:
+        subprocess.run(["cp", "--dereference", "--parents", path, root], check=True)
+    subprocess.run("find . | busybox cpio -o -H newc > ../initramfs.cpio",
+                   shell=True, cwd=root, check=True)
+    return directory / "initramfs.cpio"
+
+
+class LinuxGuest:
+    """As a context manager it boots, and is then killed."""
+
+    def __init__(self, directory: Path, qemu_options: Sequence[str]) -> None:
+        download_kernel()
+        self.qemu = subprocess.Popen(
+            ["qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-no-reboot",
+             "-display", "none", "-serial", "stdio", "-kernel", KERNEL_DIRECTORY / "vmlinuz",
+             "-initrd", build_initramfs(directory), "-append",
+             "console=ttyS0 quiet panic=-1 no_timer_check cryptomgr.notests", *qemu_options],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+
+    def __enter__(self) -> "LinuxGuest":
+        try:
+            self.finish_command()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *exception_details: object) -> None:
+        self.qemu.kill()
+        self.qemu.communicate()
+
+    def start_command(self, command: str) -> None:
+        assert self.qemu.stdin
+        self.qemu.stdin.write(command.encode() + b"\n")
+
+    def finish_command(self) -> tuple[int, str]:
+        """Returns the exit status and the output, which includes the kernel's errors."""
+        assert self.qemu.stdout
+        output = ""
+        while not (match := re.search(r"exit status: (\d+)\s", output)):
+            is_readable = select.select([self.qemu.stdout], [], [], CONSOLE_TIMEOUT_SECONDS)[0]
+            if not is_readable or not (data := self.qemu.stdout.read(4096)):
+                raise TimeoutError(f"the guest has stopped after printing:\n{output}")
+            output += data.decode(errors="replace")
+        return int(match[1]), output[:match.start()].strip()
+
+    def try_command(self, command: str) -> tuple[int, str]:
+        self.start_command(command)
+        return self.finish_command()
+
+    def run_command(self, command: str) -> str:
+        status, output = self.try_command(command)
+        assert status == 0, f"{command} exited with {status}:\n{output}"
+        return output
