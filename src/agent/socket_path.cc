@@ -2,8 +2,10 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 
+#include "common/file_descriptor.h"
 #include "http/message.h"
 #include "security/crypto.h"
 
@@ -36,6 +38,15 @@ std::filesystem::path get_nbd_socket_path(const std::filesystem::path& directory
   // The prefix keeps an id from naming control.sock.
   if (volume_id.starts_with("vol-") && path.native().size() <= kMaxSocketPathLength) return path;
   return get_short_socket_path(directory, volume_id);
+}
+
+Status share_with_directory_group(const std::filesystem::path& socket_path) {
+  struct stat directory {};
+  if (::stat(socket_path.parent_path().c_str(), &directory) == 0 &&
+      ((directory.st_mode & S_ISGID) == 0 || ::chmod(socket_path.c_str(), 0660) == 0)) {
+    return {};
+  }
+  return make_system_error(errno, "cannot set the mode of {}", socket_path.string());
 }
 
 std::string format_nbd_uri(const std::filesystem::path& socket_path) {

@@ -14,6 +14,10 @@ Status check_socket_directory(const std::filesystem::path& directory);
 std::filesystem::path get_nbd_socket_path(const std::filesystem::path& directory,
                                           const std::string& volume_id);
 
+// Opens the socket to the group of its directory if that has the set-group-ID bit, which is how an
+// operator admits a hypervisor that runs as another user.
+Status share_with_directory_group(const std::filesystem::path& socket_path);
+
 std::string format_nbd_uri(const std::filesystem::path& socket_path);
 
 }  // namespace bulkhead

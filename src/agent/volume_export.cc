@@ -1,5 +1,6 @@
 #include "agent/volume_export.h"
 
+#include "agent/socket_path.h"
 #include "client/attachment_document.h"
 
 namespace bulkhead {
@@ -26,7 +27,7 @@ Status VolumeExport::listen(const std::filesystem::path& socket_path) {
           {.address = make_unix_address(socket_path), .max_stream_count = kMaxConnectionCount},
           [this](std::unique_ptr<Stream> stream) { accept_connection(std::move(stream)); }));
   listener_ = std::move(listener);
-  return {};
+  return share_with_directory_group(socket_path);
 }
 
 // NBD states the size only in the handshake, and an idle volume does not hear of a resize. The

@@ -166,3 +166,13 @@ def test_unread_write_of_a_dead_client_does_not_land_on_a_newer_one(cluster):
     write_range(handle, b"x", 64 * MIB - 1)
     write_range(handle, b"x", 3)
     assert read_range(handle, 3) == b"new"
+
+
+def test_set_group_id_directory_shares_only_the_nbd_sockets(cluster):
+    control_socket = cluster.get_process("agent-1").control_socket
+    control_socket.parent.chmod(0o2710)
+    socket_path = get_socket_path(attach_new_volume(cluster))
+    cluster.kill_processes("agent-1")
+    cluster.start_processes("agent-1")
+    assert stat.S_IMODE(socket_path.stat().st_mode) == 0o660
+    assert stat.S_IMODE(control_socket.stat().st_mode) == 0o600
