@@ -1,3 +1,15 @@
+# Lets the sources of `target` include each further argument as a string literal, with
+# #include "embedded/FILE_NAME.inc".
+function(bulkhead_embed_files target)
+  foreach(path IN LISTS ARGN)
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
+    file(READ ${path} content)
+    cmake_path(GET path FILENAME name)
+    file(CONFIGURE OUTPUT embedded/${name}.inc CONTENT "R\"embedded(@content@)embedded\"" @ONLY)
+  endforeach()
+  target_include_directories(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+endfunction()
+
 # Adds the library bulkhead_NAME from the sources of the current directory (except main.cc), and
 # the test program NAME_test from tests/unit/NAME.
 function(bulkhead_add_component name)

@@ -75,6 +75,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Zone {{ $labels.zone }} has no placement leader, so no copy can start.
+      - alert: BulkheadEtcdFull
+        expr: max by (zone) (bulkhead_etcd_full) > 0
+        labels: {severity: page}
+        annotations:
+          summary: The etcd of zone {{ $labels.zone }} is full, so the zone cannot fail over.
+      - alert: BulkheadEtcdNearlyFull
+        expr: max by (zone) (bulkhead_etcd_database_bytes) > 6 * 2^30
+        labels: {severity: ticket}
+        annotations:
+          summary: The etcd database of zone {{ $labels.zone }} has over 6 of its 8 GiB.
       - alert: BulkheadProcessesUnhealthy
         expr: count by (zone, job) (up{job=~"bulkhead-.*"} == 0 or bulkhead_healthy == 0)
         for: 5m

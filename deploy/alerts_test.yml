@@ -82,6 +82,20 @@ tests:
           - {labels: '{alertname="BulkheadDiskCorrupting",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadCertificatesExpiring"}', value: 1}
 
+  - name: etcd
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_etcd_database_bytes{zone="a"}', values: 6500000000x1}
+      - {series: 'bulkhead_etcd_database_bytes{zone="b"}', values: 6400000000x1}
+      - {series: 'bulkhead_etcd_full{zone="b"}', values: 0x1}
+      - {series: 'bulkhead_etcd_full{zone="c"}', values: 1x1}
+    promql_expr_test:
+      - expr: group by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="BulkheadEtcdNearlyFull",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadEtcdFull",zone="c"}', value: 1}
+
   - name: api
     interval: 1m
     input_series:

@@ -489,9 +489,12 @@ components:
     Explanation:
       type: object
       additionalProperties: false
-      required: [volume, recovery, recovery_error]
+      required: [volume, is_last_detach_forced, recovery, recovery_error]
       properties:
         volume: {$ref: "#/components/schemas/Volume"}
+        is_last_detach_forced:
+          type: boolean
+          description: If so, and the volume has been degraded since, its reads may wait too
         recovery:
           description: Null if the volume is not in the queue, or with `recovery_error`
           oneOf: [{$ref: "#/components/schemas/RecoveryEntry"}, {type: "null"}]

@@ -31,6 +31,7 @@ class CallGate {
   void submit_call(const CallTicket& ticket, DecisionCallback on_decision);
   void finish_call(CallId id, bool is_answered);
 
+  [[nodiscard]] const std::string& get_description() const { return description_; }
   [[nodiscard]] const Bulkhead& get_bulkhead() const { return bulkhead_; }
   [[nodiscard]] std::uint64_t get_shed_count() const { return shed_count_; }
   // Of the calls that were started, from their submission.

@@ -10,9 +10,9 @@
 #include "api/request_scheduler.h"
 #include "api/service.h"
 #include "common/names.h"
+#include "daemon/config_values.h"
 #include "daemon/daemon.h"
 #include "http/threaded_server.h"
-#include "io/address.h"
 
 namespace bulkhead {
 namespace {
@@ -24,22 +24,11 @@ std::int64_t choose_thread_count() {
   return std::clamp<std::int64_t>(std::thread::hardware_concurrency() / 2, 1, 8);
 }
 
-std::vector<std::string> read_addresses(ConfigReader& config, const std::string& key) {
-  std::vector<std::string> addresses = config.get_strings(key);
-  if (addresses.empty()) config.reject_value(key, "at least one address is required");
-  for (const std::string& address : addresses) {
-    const Status status = parse_host_port(address).status();
-    if (!status.ok()) config.reject_value(key, get_message(status));
-  }
-  return addresses;
-}
-
 std::vector<ZoneAddresses> read_zones(ConfigReader& config) {
   std::vector<ZoneAddresses> zones;
   for (const std::string& name : config.list_keys("zones")) {
     const std::string table = "zones." + name;
-    const Status status = check_name("zone", name);
-    if (!status.ok()) config.reject_value(table, get_message(status));
+    config.check_value(table, check_name("zone", name));
     zones.push_back({name, read_addresses(config, table + ".controllers"),
                      read_addresses(config, table + ".placements")});
   }
@@ -79,7 +68,7 @@ class KeyReloader {
 
 Status run_api(const std::filesystem::path& config_path) {
   BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
-  const std::string address = config.get_string("address");
+  const std::string address = read_address(config, "address");
   const std::filesystem::path key_path = config.get_path("token_key");
   std::optional<std::filesystem::path> audit_path;
   if (config.has_key("audit_log")) audit_path = config.get_path("audit_log");

@@ -68,7 +68,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
     }
     move_to_next_zone();
     const bool has_time = call_->context.runtime.get_time() < call_->deadline;
-    cursor_&& has_time&& volumes_.size() < page_size_ ? read_zone() : respond_with_page();
+    if (cursor_ && has_time && volumes_.size() < page_size_) return read_zone();
+    respond_with_page();
   }
 
   void move_to_next_zone() {

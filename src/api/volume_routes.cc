@@ -155,6 +155,12 @@ Status detach_volume(const CallPointer& call) {
   return send_volume_request(call, std::move(target), respond_with_volume);
 }
 
+bool is_last_detach_forced(const pb::Volume& volume) {
+  const std::uint64_t forced_number = volume.config().forced_detach_number();
+  return forced_number != 0 &&
+         forced_number + (volume.is_attached() ? 1 : 0) == volume.config().attachment_number();
+}
+
 // Adds placement's entry for the volume, or the reason that it is unavailable.
 void respond_with_explanation(const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
   pb::PlacementRequest request;
@@ -163,6 +169,7 @@ void respond_with_explanation(const CallPointer& call, ZoneClient& zone, const p
   zone.call_placement(std::move(request), call->make_short_ticket(),
                       [call, &zone, volume](const Result<pb::PlacementReply>& reply) {
                         JsonView body = {{"volume", render_volume(zone.get_name(), volume)},
+                                         {"is_last_detach_forced", is_last_detach_forced(volume)},
                                          {"recovery", nullptr},
                                          {"recovery_error", nullptr}};
                         if (!reply.ok()) {

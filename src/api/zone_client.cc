@@ -78,8 +78,8 @@ void ZoneClient::call_lane(Lane<Client>& lane, Request request, const CallTicket
               // kUnavailable: the service timed out on etcd or placement.
               lane.gate->finish_call(id, !is_timeout && !absl::IsUnavailable(reply.status()));
               if (!is_timeout) return completion(std::move(reply));
-              completion(make_error(StatusCode::kDeadlineExceeded, "zone {}: {}", get_name(),
-                                    get_message(reply.status())));
+              completion(make_error(StatusCode::kDeadlineExceeded, "{}: {}",
+                                    lane.gate->get_description(), get_message(reply.status())));
             });
       });
 }

@@ -1,1 +1,1 @@
-bulkhead_add_component(api_client DEPENDS bulkhead_http nlohmann_json::nlohmann_json)
+bulkhead_add_component(api_client DEPENDS bulkhead_daemon bulkhead_http nlohmann_json::nlohmann_json)

@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "api_client/api_error.h"
 #include "security/crypto.h"
 
 namespace bulkhead {
@@ -28,17 +29,12 @@ Duration get_retry_after(const HttpResponse& response) {
 Result<json> decode_response(const HttpResponse& response) {
   json body = json::parse(response.body, nullptr, false);
   if (response.status / 100 == 2 && body.is_object()) return body;
-  StatusCode code = StatusCode::kFailedPrecondition;
-  if (response.status == 404) code = StatusCode::kNotFound;
-  if (is_retryable(response.status)) code = StatusCode::kUnavailable;
-  if (!body.is_object() || !body["error"].is_object()) {
-    return make_error(code,
-                      "the reply with HTTP status {} is not from a Bulkhead API; check `api` in "
-                      "the client configuration",
-                      response.status);
-  }
-  return make_error(code, "{}\n{}", body["error"].value("cause", ""),
-                    body["error"].value("remedy", ""));
+  if (body.is_object() && body["error"].is_object()) return decode_api_error(body["error"]);
+  return make_error(
+      is_retryable(response.status) ? StatusCode::kUnavailable : StatusCode::kInternal,
+      "the reply with HTTP status {} is not from a Bulkhead API\nCheck `api` in "
+      "the client configuration.",
+      response.status);
 }
 
 }  // namespace

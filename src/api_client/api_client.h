@@ -22,8 +22,7 @@ struct ApiRequest {
 std::string make_zone_target(std::string_view zone, std::string_view suffix);
 
 // A blocking client of the regional API (docs/openapi.yaml). A call keeps one idempotency key
-// across its attempts. An error has the API's cause and remedy as its message, and the code
-// kNotFound for 404 and kUnavailable if repeating the call later may succeed.
+// across its attempts. Errors are those of decode_api_error().
 class ApiClient {
  public:
   static constexpr RetryLimits kProbeLimits{.timeout = std::chrono::seconds(1), .retry_count = 0};

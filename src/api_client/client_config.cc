@@ -5,23 +5,18 @@
 #include <algorithm>
 
 #include "common/config_reader.h"
-#include "io/address.h"
+#include "daemon/config_values.h"
 
 namespace bulkhead {
 
 Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   BULKHEAD_ASSIGN_OR_RETURN(reader, ConfigReader::open(path));
-  ClientConfig config{.api_addresses = reader.get_strings("api"),
+  ClientConfig config{.api_addresses = read_addresses(reader, "api"),
                       .ca = reader.get_path("ca"),
                       .token = reader.get_string("token"),
                       .network_namespace = reader.get_string("network_namespace", "")};
   if (reader.has_key("agent_socket")) {
     config.agent_socket = reader.get_path("agent_socket").lexically_normal();
-  }
-  if (config.api_addresses.empty()) reader.reject_value("api", "it needs at least one address");
-  for (const std::string& address : config.api_addresses) {
-    const auto parsed = parse_host_port(address);
-    if (!parsed.ok()) reader.reject_value("api", get_message(parsed.status()));
   }
   if (!std::ranges::all_of(config.token, absl::ascii_isgraph)) {
     reader.reject_value("token", "it contains a space or a line break; paste it as one word");

@@ -19,7 +19,15 @@ struct Parameter {
   std::string description;
 
   [[nodiscard]] bool is_positional() const { return !name.starts_with("--"); }
+  [[nodiscard]] bool is_required() const {
+    return kind == Kind::kRequired || (kind == Kind::kRepeated && is_positional());
+  }
 };
+
+// Every command has it.
+Parameter make_json_parameter();
+// What may precede the command, besides --json.
+std::vector<Parameter> list_program_parameters();
 
 // The values on a command line, by the parameter's name.
 class Arguments {
@@ -29,8 +37,8 @@ class Arguments {
   explicit Arguments(Values values) : values_(std::move(values)) {}
 
   [[nodiscard]] bool has(const std::string& name) const { return values_.contains(name); }
-  // Without surrounding whitespace. Empty if the parameter is absent.
-  [[nodiscard]] std::string get_text(const std::string& name) const;
+  // Without surrounding whitespace.
+  [[nodiscard]] std::string get_text(const std::string& name, const char* default_text = "") const;
   [[nodiscard]] std::vector<std::string> get_list(const std::string& name) const;
 
   // Assigns parse(text) to `value` if the parameter is present.
@@ -52,7 +60,7 @@ class Arguments {
 using IntegerParser = std::function<Result<int>(const std::string&)>;
 IntegerParser make_integer_parser(int minimum, int maximum);
 
-// Parsing, help, shell completion and docs/cli.md all derive from these descriptions.
+// Parsing, help and shell completion all derive from these descriptions.
 struct Command {
   std::string name;  // "status", or a group and a verb: "volume create".
   std::string summary;
@@ -60,8 +68,14 @@ struct Command {
   std::vector<Parameter> parameters;
   // Null for a group. The message of an error has the cause, and the remedy on the next line.
   std::function<Status(const Arguments&)> run;
+  std::string section;  // Its heading in the program's help.
+
+  [[nodiscard]] std::string get_last_word() const { return name.substr(name.find(' ') + 1); }
 };
 
 using CommandList = std::vector<Command>;
+
+// The commands directly below the group `name`, or the top level if `name` is empty.
+std::vector<const Command*> list_subcommands(const CommandList& commands, const std::string& name);
 
 }  // namespace bulkhead

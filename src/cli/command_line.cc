@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
+#include "cli/help.h"
 #include "cli/output.h"
 
 namespace bulkhead {
@@ -13,29 +14,23 @@ constexpr int kUsageExitStatus = 2;
 
 void add_parameter(CLI::App& parser, const Parameter& parameter) {
   if (parameter.kind == Parameter::Kind::kFlag) {
-    parser.add_flag(parameter.name, parameter.description)->disable_flag_override();
+    parser.add_flag(parameter.name)->disable_flag_override();
     return;
   }
-  CLI::Option* option = parser.add_option(parameter.name, CLI::callback_t(), parameter.description)
-                            ->type_name(parameter.value_name);
+  CLI::Option* option = parser.add_option(parameter.name, CLI::callback_t());
   if (parameter.kind != Parameter::Kind::kRepeated) return;
   option->take_all();
   if (parameter.is_positional()) option->expected(1, -1)->allow_extra_args();
 }
 
-void add_json_flag(CLI::App& parser) {
-  add_parameter(parser, {"--json", Parameter::Kind::kFlag, "", "Print the result as JSON"});
-}
-
-void add_command(CLI::App& root, const Command& command) {
-  const std::size_t space = command.name.find(' ');
-  CLI::App& parent =
-      space == std::string::npos ? root : *root.get_subcommand(command.name.substr(0, space));
-  CLI::App& parser = *parent.add_subcommand(command.name.substr(space + 1), command.summary);
-  parser.footer("Example:\n  bulkhead " + command.example);
+void add_commands(CLI::App& parser, const CommandList& commands, const std::string& name) {
   parser.require_subcommand(0, 1);
-  add_json_flag(parser);
-  for (const Parameter& parameter : command.parameters) add_parameter(parser, parameter);
+  add_parameter(parser, make_json_parameter());
+  for (const Command* command : list_subcommands(commands, name)) {
+    CLI::App& subparser = *parser.add_subcommand(command->get_last_word());
+    for (const Parameter& parameter : command->parameters) add_parameter(subparser, parameter);
+    add_commands(subparser, commands, command->name);
+  }
 }
 
 // An option before the command, as in `bulkhead --json volume list`, counts as the command's.
@@ -58,6 +53,27 @@ int report_usage_error(const std::string& command_name, std::string_view cause) 
   print_error(fmt::format("{}\nRun `bulkhead {}{}--help` for the usage.", cause, command_name,
                           command_name.empty() ? "" : " "));
   return kUsageExitStatus;
+}
+
+int report_result(const Status& status) {
+  if (status.ok()) return 0;
+  print_error(get_message(status));
+  return kFailureExitStatus;
+}
+
+std::string describe_parse_error(const CLI::App& root, const CommandList& commands,
+                                 const CLI::ParseError& error) {
+  const std::vector<std::string> extra_words = root.remaining(/*recurse=*/true);
+  if (extra_words.empty()) return error.what();
+  const std::string& word = extra_words.front();
+  if (word.starts_with('-')) return fmt::format("unknown option {}", word);
+  std::vector<std::string> names;
+  for (const Command* command : list_subcommands(commands, get_command_name(root))) {
+    names.push_back(command->get_last_word());
+  }
+  if (names.empty())
+    return fmt::format("unexpected argument {:?}; quote a value that has a space", word);
+  return fmt::format("unknown command {:?}; the commands are {}", word, fmt::join(names, ", "));
 }
 
 Status run_command(const Command& command, const Arguments& arguments) {
@@ -84,42 +100,43 @@ int dispatch(const CLI::App& root, const CommandList& commands) {
   const Arguments arguments(std::move(values));
 
   const auto command = std::ranges::find(commands, name, &Command::name);
+  if (arguments.has("--version")) {
+    return report_result(
+        print_result(arguments, {{"version", BULKHEAD_VERSION}}, "bulkhead " BULKHEAD_VERSION));
+  }
   if (command == commands.end() || !command->run) {
-    std::cerr << root.help();
-    return report_usage_error(name, "a subcommand is required");
+    print_note(format_help(commands, name));
+    print_error("a subcommand is required");
+    return kUsageExitStatus;
   }
   // CLI11 would demand the options of `bulkhead server` from `bulkhead server list` too.
   for (const Parameter& parameter : command->parameters) {
-    const bool is_required =
-        parameter.kind == Parameter::Kind::kRequired ||
-        (parameter.kind == Parameter::Kind::kRepeated && parameter.is_positional());
-    if (is_required && arguments.get_text(parameter.name).empty()) {
+    if (parameter.is_required() && arguments.get_text(parameter.name).empty()) {
       return report_usage_error(name, parameter.name + " is required");
     }
   }
-  const Status status = run_command(*command, arguments);
-  if (status.ok()) return 0;
-  print_error(get_message(status));
-  return kFailureExitStatus;
+  return report_result(run_command(*command, arguments));
 }
 
 }  // namespace
 
 int run_command_line(int argument_count, const char* const* arguments) {
-  CLI::App root("Bulkhead: replicated block volumes", "bulkhead");
-  root.set_version_flag("--version", "bulkhead " BULKHEAD_VERSION);
-  root.require_subcommand(0, 1);
-  root.footer("Example:\n  bulkhead dev up --dir cluster");
-  add_json_flag(root);
-  add_parameter(root, {"--config", Parameter::Kind::kOptional, "FILE", "Configuration file"});
   const CommandList commands = list_all_commands();
-  for (const Command& command : commands) add_command(root, command);
+  CLI::App root;
+  for (const Parameter& parameter : list_program_parameters()) add_parameter(root, parameter);
+  add_commands(root, commands, "");
+  std::vector<const char*> words(arguments, arguments + argument_count);
+  if (words.size() > 1 && words[1] == std::string_view("help")) {
+    words.erase(words.begin() + 1);
+    words.push_back("--help");
+  }
   try {
-    root.parse(argument_count, arguments);
-  } catch (const CLI::Success& request) {
-    return root.exit(request);
+    root.parse(argument_count, words.data());
+  } catch (const CLI::CallForHelp&) {
+    return report_result(print_result(Arguments(Arguments::Values()), {},
+                                      format_help(commands, get_command_name(root))));
   } catch (const CLI::ParseError& error) {
-    return report_usage_error(get_command_name(root), error.what());
+    return report_usage_error(get_command_name(root), describe_parse_error(root, commands, error));
   }
   return dispatch(root, commands);
 }

@@ -3,12 +3,19 @@
 namespace bulkhead {
 
 CommandList list_all_commands() {
+  const std::vector<std::pair<std::string, std::vector<CommandList>>> sections{
+      {"Use and operate a region",
+       {list_volume_commands(), list_status_commands(), list_recovery_commands(),
+        list_server_commands(), list_token_commands()}},
+      {"Set up a region",
+       {list_dev_commands(), list_region_commands(), list_etcd_commands(),
+        list_completion_commands()}},
+      {"Run a daemon", {list_daemon_commands()}}};
   CommandList commands;
-  for (const auto list_commands :
-       {list_status_commands, list_volume_commands, list_recovery_commands, list_token_commands,
-        list_region_commands, list_etcd_commands, list_dev_commands, list_daemon_commands,
-        list_server_commands, list_completion_commands}) {
-    for (Command& command : list_commands()) commands.push_back(std::move(command));
+  for (const auto& [section, lists] : sections) {
+    for (const CommandList& list : lists) {
+      for (const Command& command : list) commands.emplace_back(command).section = section;
+    }
   }
   return commands;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <filesystem>
+
 #include "cli/command.h"
 
 namespace bulkhead {
@@ -17,5 +19,9 @@ CommandList list_daemon_commands();
 CommandList list_completion_commands();
 
 CommandList list_all_commands();
+
+// `bulkhead ROLE --config FILE`.
+Command make_daemon_command(const std::string& role, const std::string& summary,
+                            Status (*run_daemon)(const std::filesystem::path&));
 
 }  // namespace bulkhead

@@ -15,14 +15,10 @@ constexpr std::string_view kScriptTemplate = R"(_bulkhead() {{
 complete -o default -F _bulkhead bulkhead
 )";
 
-std::string list_subcommands(const CommandList& commands, const std::string& prefix) {
+std::string join_subcommands(const CommandList& commands, const std::string& name) {
   std::string words;
-  for (const Command& command : commands) {
-    if (command.name.starts_with(prefix) &&
-        command.name.find(' ', prefix.size()) == std::string::npos) {
-      words += command.name.substr(prefix.size()) + " ";
-    }
-  }
+  for (const Command* command : list_subcommands(commands, name))
+    words += command->get_last_word() + " ";
   return words;
 }
 
@@ -31,13 +27,13 @@ Status print_completion_script(const Arguments& arguments) {
   std::string cases;
   // In reverse, a command comes before its group.
   for (auto command = commands.rbegin(); command != commands.rend(); ++command) {
-    std::string words = list_subcommands(commands, command->name + " ");
+    std::string words = join_subcommands(commands, command->name);
     for (const Parameter& parameter : command->parameters) {
       if (!parameter.is_positional()) words += parameter.name + " ";
     }
     cases += fmt::format("    '{} '*) words='{}--json --help' ;;\n", command->name, words);
   }
-  cases += fmt::format("    *) words='{}--version --help' ;;\n", list_subcommands(commands, ""));
+  cases += fmt::format("    *) words='{}--version --help' ;;\n", join_subcommands(commands, ""));
   const std::string script = fmt::format(kScriptTemplate, cases);
   return print_result(arguments, {{"script", script}}, script);
 }
@@ -46,7 +42,7 @@ Status print_completion_script(const Arguments& arguments) {
 
 CommandList list_completion_commands() {
   return {{"completion",
-           "Print a completion script for bash, or for zsh with bashcompinit",
+           "Print a completion script for bash",
            "completion > ~/.local/share/bash-completion/completions/bulkhead",
            {},
            print_completion_script}};

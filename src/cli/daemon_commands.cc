@@ -1,14 +1,10 @@
-#include <filesystem>
-
 #include "agent/daemon.h"
 #include "api/daemon.h"
 #include "cli/commands.h"
 #include "controller/daemon.h"
 #include "placement/daemon.h"
-#include "server/daemon.h"
 
 namespace bulkhead {
-namespace {
 
 Command make_daemon_command(const std::string& role, const std::string& summary,
                             Status (*run_daemon)(const std::filesystem::path&)) {
@@ -19,11 +15,8 @@ Command make_daemon_command(const std::string& role, const std::string& summary,
           [=](const Arguments& arguments) { return run_daemon(arguments.get_text("--config")); }};
 }
 
-}  // namespace
-
 CommandList list_daemon_commands() {
   return {
-      make_daemon_command("server", "Run a storage server, or manage servers", run_server),
       make_daemon_command("controller", "Run a zone's controller", run_controller),
       make_daemon_command("placement", "Run a zone's placement service", run_placement),
       make_daemon_command("api", "Run the regional API", run_api),

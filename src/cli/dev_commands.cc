@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/shell.h"
 #include "common/units.h"
 #include "deployment/provisioner.h"
 #include "dev/cluster.h"
@@ -201,7 +202,7 @@ CommandList list_dev_commands() {
        {directory,
         {"--zones", kOptional, "COUNT", "Zones a, b, c, ... (default: 3)"},
         {"--servers-per-zone", kOptional, "COUNT",
-         "Or one count per zone, as in 1000,3,3. A higher count adds servers (default: 4)"},
+         "Or one for each zone, as in 1000,3,3; raise it to grow (default: 4)"},
         {"--server-capacity", kOptional, "SIZE", "Of each sparse data file (default: 16GiB)"},
         {"--server-bandwidth", kOptional, "RATE", "The basis of the budget (default: 10Gbit)"},
         {"--recovery-budget", kOptional, "BUDGET", "Until `recovery set-budget` (default: 20%)"},

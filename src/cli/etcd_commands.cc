@@ -1,29 +1,99 @@
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/shell.h"
 #include "common/config_reader.h"
 #include "common/units.h"
 #include "dev/polling.h"
-#include "dev/subprocess.h"
 #include "etcd_admin/backup.h"
+#include "etcd_admin/maintenance.h"
 #include "etcd_admin/member_replacement.h"
 #include "security/files.h"
 
 namespace bulkhead {
 namespace {
 
-using Kind = Parameter::Kind;
+using nlohmann::json;
+using enum Parameter::Kind;
 
-Result<BlockingEtcd> open_etcd(const Arguments& arguments) {
-  const std::string path = arguments.get_text("--controller-config");
-  BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(path));
-  if (!config.has_key("etcd")) {
+constexpr const char* kControllerConfigPath = "/etc/bulkhead/controller/config.toml";
+constexpr const char* kMemberConfigPath = "/etc/bulkhead/etcd/etcd.yaml";
+
+struct EtcdAccess {
+  std::vector<std::string> endpoints;
+  TlsFiles files;
+};
+
+Result<EtcdAccess> read_etcd_access(const Arguments& arguments) {
+  const std::string path = arguments.get_text("--controller-config", kControllerConfigPath);
+  auto config = ConfigReader::open(path);
+  if (!config.ok() || !config->has_key("etcd")) {
     return make_error(
         StatusCode::kInvalidArgument,
-        "{} has no key 'etcd'\nName the config.toml of one of the zone's controllers.", path);
+        "{}\nRun this on the host of one of the zone's controllers, or pass --controller-config.",
+        config.ok() ? path + " has no key 'etcd'" : get_message(config.status()));
   }
-  return BlockingEtcd::open(
-      config.get_strings("etcd"),
-      {config.get_path("tls.ca"), config.get_path("tls.certificate"), config.get_path("tls.key")});
+  return EtcdAccess{config->get_strings("etcd"),
+                    {config->get_path("tls.ca"), config->get_path("tls.certificate"),
+                     config->get_path("tls.key")}};
+}
+
+Result<BlockingEtcd> open_etcd(const Arguments& arguments) {
+  BULKHEAD_ASSIGN_OR_RETURN(access, read_etcd_access(arguments));
+  return BlockingEtcd::open(access.endpoints, access.files);
+}
+
+json describe_member(const EtcdMemberReport& report) {
+  json member{{"address", report.endpoint},
+              {"state", "unreachable"},
+              {"database_bytes", nullptr},
+              {"used_bytes", nullptr}};
+  if (!report.status.ok()) return member;
+  const EtcdMemberStatus& status = *report.status;
+  member["state"] = status.is_leader ? "leader" : status.is_learner ? "learner" : "follower";
+  if (!status.has_leader) member["state"] = "no_leader";
+  member["database_bytes"] = status.database_bytes;
+  member["used_bytes"] = status.used_bytes;
+  return member;
+}
+
+Status check_member(const EtcdMemberReport& report) {
+  if (!report.status.ok()) {
+    return make_error(StatusCode::kUnavailable,
+                      "{}\nStart it, or see `bulkhead etcd replace-member --help`.",
+                      get_message(report.status.status()));
+  }
+  if (report.status->has_space_alarm) {
+    return absl::ResourceExhaustedError(
+        "etcd is full and refuses writes\nRun `bulkhead etcd defragment`.");
+  }
+  if (report.status->has_leader && !report.status->is_learner) return {};
+  return make_error(StatusCode::kUnavailable,
+                    "etcd member {} is not part of a quorum\nCheck its log and its network.",
+                    report.endpoint);
+}
+
+Status show_etcd_status(const Arguments& arguments) {
+  BULKHEAD_ASSIGN_OR_RETURN(access, read_etcd_access(arguments));
+  json members = json::array();
+  std::vector<Row> rows{{"ADDRESS", "STATE", "DATABASE", "IN USE"}};
+  Status status;
+  for (const EtcdMemberReport& report : survey_members(access.endpoints, access.files)) {
+    const json& member = members.emplace_back(describe_member(report));
+    rows.push_back({report.endpoint, format_field(member, "state"),
+                    format_size_field(member, "database_bytes"),
+                    format_size_field(member, "used_bytes")});
+    status.Update(check_member(report));
+  }
+  BULKHEAD_RETURN_IF_ERROR(print_result(arguments, {{"members", members}}, format_table(rows)));
+  return status;
+}
+
+Status defragment_etcd(const Arguments& arguments) {
+  BULKHEAD_ASSIGN_OR_RETURN(access, read_etcd_access(arguments));
+  BULKHEAD_RETURN_IF_ERROR(defragment_members(
+      access.endpoints, access.files,
+      [](const std::string& endpoint) { print_note("defragmenting " + endpoint); }));
+  return show_etcd_status(arguments);
 }
 
 Status print_backup(const Arguments& arguments, const pb::ZoneBackup& backup, std::string_view verb,
@@ -55,13 +125,13 @@ Status restore_etcd(const Arguments& arguments) {
 Status replace_member(const Arguments& arguments) {
   Duration timeout = std::chrono::minutes(10);
   BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--timeout", parse_duration, timeout));
-  BULKHEAD_ASSIGN_OR_RETURN(replacement,
-                            MemberReplacement::open(arguments.get_text("--member-config"),
-                                                    {arguments.get_text("--endpoint")}));
+  BULKHEAD_ASSIGN_OR_RETURN(
+      replacement, MemberReplacement::open(arguments.get_text("--member-config", kMemberConfigPath),
+                                           {arguments.get_text("--endpoint")}));
   const std::string& name = replacement.get_name();
   BULKHEAD_RETURN_IF_ERROR(replacement.add_learner());
   if (arguments.has("--start")) {
-    BULKHEAD_RETURN_IF_ERROR(run_program({"sh", "-c", arguments.get_text("--start")}).status());
+    BULKHEAD_RETURN_IF_ERROR(run_shell_command(arguments.get_text("--start")));
   } else {
     print_note(fmt::format("Start {} now. It gets its vote when it has caught up.", name));
   }
@@ -79,30 +149,38 @@ Status replace_member(const Arguments& arguments) {
 }  // namespace
 
 CommandList list_etcd_commands() {
-  const Parameter config{"--controller-config", Kind::kRequired, "FILE",
-                         "The configuration of one of the zone's controllers"};
-  const Parameter file{"FILE", Kind::kRequired, "", "The backup"};
-  const std::string example =
-      "zone-a.backup --controller-config /etc/bulkhead/controller/config.toml";
+  const Parameter config{"--controller-config", kOptional, "FILE",
+                         fmt::format("Default: {}", kControllerConfigPath)};
+  const Parameter file{"FILE", kRequired, "", "The backup"};
   return {
-      {"etcd", "Back up, restore and repair a zone's etcd", "etcd backup " + example},
+      {"etcd", "Check, back up and repair a zone's etcd, on a control host", "etcd status"},
+      {"etcd status",
+       "Show the members; fail unless all are healthy",
+       "etcd status",
+       {config},
+       show_etcd_status},
+      {"etcd defragment",
+       "Shrink the members' databases in turn, and clear a space alarm",
+       "etcd defragment",
+       {config},
+       defragment_etcd},
       {"etcd backup",
        "Save a running zone's records",
-       "etcd backup " + example,
+       "etcd backup zone-a.backup",
        {file, config},
        back_up_etcd},
       {"etcd restore",
        "Load a backup into an empty etcd",
-       "etcd restore " + example,
+       "etcd restore zone-a.backup",
        {file, config},
        restore_etcd},
       {"etcd replace-member",
        "Rejoin a stopped member whose disk is empty or old",
-       "etcd replace-member --member-config /etc/bulkhead/etcd/etcd.yaml --endpoint 10.0.0.2:2379",
-       {{"--member-config", Kind::kRequired, "FILE", "The etcd.yaml of the member to replace"},
-        {"--endpoint", Kind::kRequired, "HOST:PORT", "The client address of another member"},
-        {"--start", Kind::kOptional, "COMMAND", "A shell command that starts the member"},
-        {"--timeout", Kind::kOptional, "DURATION", "How long to wait for it to catch up (10m)"}},
+       "etcd replace-member --endpoint 198.51.100.2:7379",
+       {{"--endpoint", kRequired, "HOST:PORT", "The client address of another member"},
+        {"--member-config", kOptional, "FILE", fmt::format("Default: {}", kMemberConfigPath)},
+        {"--start", kOptional, "COMMAND", "A shell command that starts the member"},
+        {"--timeout", kOptional, "DURATION", "Limit for catching up (default: 10m)"}},
        replace_member},
   };
 }

@@ -1,8 +1,6 @@
 #include "cli/output.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
-#include <absl/strings/str_replace.h>
 
 #include <cstdio>
 
@@ -19,14 +17,6 @@ std::string sanitize_text(std::string_view text) {
       result, [](char character) { return character != '\n' && absl::ascii_iscntrl(character); },
       '?');
   return result;
-}
-
-std::string quote_for_shell(const std::string& text) {
-  const auto is_plain = [](char character) {
-    return absl::ascii_isalnum(character) || absl::StrContains("/._-", character);
-  };
-  if (!text.empty() && std::ranges::all_of(text, is_plain)) return text;
-  return fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", R"('\'')"}}));
 }
 
 std::string format_table(const std::vector<Row>& rows) {

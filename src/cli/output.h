@@ -14,8 +14,6 @@ using Row = std::vector<std::string>;
 
 // Replaces control characters other than the line feed, so that text cannot drive a terminal.
 std::string sanitize_text(std::string_view text);
-// Returns `text` as one word of a POSIX shell.
-std::string quote_for_shell(const std::string& text);
 // Aligns the columns. An empty cell shows as "-".
 std::string format_table(const std::vector<Row>& rows);
 

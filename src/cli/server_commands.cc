@@ -3,8 +3,9 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/session.h"
-#include "dev/subprocess.h"
+#include "cli/shell.h"
 #include "io/address.h"
+#include "server/daemon.h"
 
 namespace bulkhead {
 namespace {
@@ -34,7 +35,7 @@ std::string format_server_list(const json& list) {
                          "PROVISIONED", "CAPACITY"}};
   for (const json& server : list.at("servers")) {
     rows.push_back({format_field(server, "name"), format_field(server, "rack"),
-                    format_field(server, "address"), server.at("is_up") ? "up" : "down",
+                    format_field(server, "address"), format_field(server, "state"),
                     format_field(server, "mode"), format_field(server, "primary_count"),
                     format_field(server, "mirror_count"),
                     format_size_field(server, "provisioned_bytes"),
@@ -43,15 +44,23 @@ std::string format_server_list(const json& list) {
   return format_table(rows);
 }
 
+// `condition` is null for a server that is plainly in service.
+std::string get_server_state(const json& server, const json* condition) {
+  if (!server.at("is_up")) return "down";
+  if (condition != nullptr && condition->at("is_slow")) return "slow";
+  return condition != nullptr && condition->at("is_flapping") ? "flapping" : "up";
+}
+
 // The modes come from placement, and are null while it does not answer.
 Status list_servers(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
   const auto recovery = session.api.probe({"GET", session.get_zone_target("/recovery")});
   for (json& server : list.at("servers")) {
+    const json* condition =
+        recovery.ok() ? find_by_name(recovery->at("servers"), server.at("name")) : nullptr;
+    server["state"] = get_server_state(server, condition);
     server["mode"] = nullptr;
-    if (!recovery.ok()) continue;
-    const json* condition = find_by_name(recovery->at("servers"), server.at("name"));
-    server["mode"] = condition != nullptr ? condition->at("mode") : "in_service";
+    if (recovery.ok()) server["mode"] = condition != nullptr ? condition->at("mode") : "in_service";
   }
   return print_result(session.arguments, list, format_server_list);
 }
@@ -124,24 +133,38 @@ Status resume_server(const CliSession& session) {
 Status remove_server(const CliSession& session) {
   const std::string query = session.arguments.has("--force") ? "?force=true" : "";
   const std::string name = session.arguments.get_text("SERVER");
+  const std::string remedy = fmt::format(
+      "Run `bulkhead server drain {} --zone {}` and stop the server. Use --force only if it is "
+      "lost for good.",
+      quote_for_shell(name), session.get_zone());
   BULKHEAD_RETURN_IF_ERROR(
-      session.api.call({"DELETE", get_server_target(session, name) + query}).status());
+      add_remedy(session.api.call({"DELETE", get_server_target(session, name) + query}),
+                 StatusCode::kFailedPrecondition, remedy)
+          .status());
   return print_result(session.arguments, {{"name", name}}, fmt::format("Removed {}.", name));
 }
 
-// Reports progress until the server `name` is up and every volume of the zone has two replicas.
-Status wait_for_redundancy(const CliSession& session, const std::string& name) {
+// Reports progress until the server `name` is up, with another incarnation than `old_incarnation`,
+// and every volume of the zone has two replicas. Returns the server's incarnation, or 0 if the
+// API is too old to report it, as during an upgrade.
+Result<std::uint64_t> wait_for_redundancy(const CliSession& session, const std::string& name,
+                                          std::uint64_t old_incarnation = 0) {
   for (std::string last_progress;; std::this_thread::sleep_for(kPollInterval)) {
     BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
     const json* server = find_by_name(list.at("servers"), name);
-    const bool is_up = server != nullptr && server->at("is_up");
     const std::size_t count = list.at("summary").at("degraded_count").get<std::size_t>() +
                               list.at("summary").at("unavailable_count").get<std::size_t>();
-    if (is_up && count == 0) return {};
-    const std::string progress =
-        is_up ? fmt::format("waiting for {} to be healthy{}", format_count(count, "volume"),
-                            describe_queue(session))
-              : fmt::format("waiting for {} to be up", name);
+    std::string progress;
+    if (server == nullptr || !server->at("is_up")) {
+      progress = fmt::format("waiting for {} to be up", name);
+    } else if (old_incarnation != 0 && server->value("incarnation", 0UL) == old_incarnation) {
+      progress = fmt::format("waiting for {} to restart", name);
+    } else if (count != 0) {
+      progress = fmt::format("waiting for {} to be healthy{}", format_count(count, "volume"),
+                             describe_queue(session));
+    } else {
+      return server->value("incarnation", 0UL);
+    }
     if (std::exchange(last_progress, progress) != progress) print_note(progress);
   }
 }
@@ -150,22 +173,23 @@ Status wait_for_redundancy(const CliSession& session, const std::string& name) {
 Status restart_server(const CliSession& session, const json& server) {
   const std::string name = server.at("name");
   BULKHEAD_ASSIGN_OR_RETURN(address, parse_host_port(server.at("address").get<std::string>()));
-  BULKHEAD_RETURN_IF_ERROR(wait_for_redundancy(session, name));
+  BULKHEAD_ASSIGN_OR_RETURN(incarnation, wait_for_redundancy(session, name));
   BULKHEAD_ASSIGN_OR_RETURN(recovery,
                             session.api.call({"GET", session.get_zone_target("/recovery")}));
   const json* condition = find_by_name(recovery.at("servers"), name);
   const bool is_in_service = condition == nullptr || condition->at("mode") == "in_service";
   print_note("restarting " + name);
   if (is_in_service) BULKHEAD_RETURN_IF_ERROR(set_mode(session, name, "maintenance"));
-  const auto output = run_program({"env", "SERVER=" + name, "HOST=" + address.host, "sh", "-c",
-                                   session.arguments.get_text("--command")});
-  if (!output.ok()) {
-    return make_error(output.status().code(),
+  const Status status = run_shell_command(session.arguments.get_text("--command"),
+                                          {{"SERVER", name}, {"HOST", address.host}});
+  if (!status.ok()) {
+    return make_error(status.code(),
                       "cannot restart {0}: {1}\nStart it, run `bulkhead server resume {0} --zone "
                       "{2}`, and repeat this command.",
-                      name, get_message(output.status()), session.get_zone());
+                      name, get_message(status), session.get_zone());
   }
-  BULKHEAD_RETURN_IF_ERROR(wait_for_redundancy(session, name));
+  // The controller may not have noticed yet that the old process has exited.
+  BULKHEAD_RETURN_IF_ERROR(wait_for_redundancy(session, name, incarnation).status());
   return is_in_service ? set_mode(session, name, "in_service") : Status();
 }
 
@@ -191,6 +215,7 @@ CommandList list_server_commands() {
   const Parameter server{"SERVER", kRequired, "", "A name from `server list`"};
   const Parameter no_wait{"--no-wait", kFlag, "", "Return at once; the work goes on"};
   return {
+      make_daemon_command("server", "Manage storage servers, or run one with --config", run_server),
       make_api_command({"server list", "List a zone's servers", "server list --zone a", {zone}},
                        list_servers),
       make_api_command({"server drain",
@@ -210,12 +235,10 @@ CommandList list_server_commands() {
                        resume_server),
       make_api_command(
           {"server restart-all",
-           "Restart a zone's servers one at a time, each only while all volumes are healthy",
+           "Restart a zone's servers in turn, each while all volumes are healthy",
            "server restart-all --zone a --command 'ssh root@$HOST systemctl restart "
            "bulkhead@server'",
-           {zone,
-            {"--command", kRequired, "SHELL",
-             "Restarts $SERVER on $HOST; returns once the old process has exited"}}},
+           {zone, {"--command", kRequired, "SHELL", "A command that restarts $SERVER on $HOST"}}},
           restart_servers),
       make_api_command(
           {"server remove",

@@ -48,13 +48,21 @@ Command make_api_command(Command command, std::function<Status(const CliSession&
       command.parameters.end(),
       {{"--config", kOptional, "FILE", "Client configuration (default: $BULKHEAD_CONFIG)"},
        {"--timeout", kOptional, "DURATION", "Limit for one call and its retries (default: 30s)"},
-       {"--retries", kOptional, "COUNT", "Retries while a zone is unavailable (default: 5)"}});
+       {"--retries", kOptional, "COUNT", "While a zone is unavailable (default: 5)"}});
   command.run = [run = std::move(run)](const Arguments& arguments) {
     return run_in_session(arguments, run);
   };
   return command;
 }
 
-Parameter make_zone_parameter() { return {"--zone", Parameter::Kind::kRequired, "ZONE", "Zone"}; }
+Result<nlohmann::json> add_remedy(Result<nlohmann::json> result, StatusCode code,
+                                  std::string_view remedy) {
+  if (result.status().code() != code) return result;
+  return make_error(code, "{}\n{}", get_message(result.status()), remedy);
+}
+
+Parameter make_zone_parameter() {
+  return {"--zone", Parameter::Kind::kRequired, "ZONE", "The zone's name"};
+}
 
 }  // namespace bulkhead

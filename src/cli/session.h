@@ -25,6 +25,10 @@ struct CliSession {
 // that opens a session for `run`.
 Command make_api_command(Command command, std::function<Status(const CliSession&)> run);
 
+// Appends `remedy` to an error with `code`, whose remedy depends on the command.
+Result<nlohmann::json> add_remedy(Result<nlohmann::json> result, StatusCode code,
+                                  std::string_view remedy);
+
 // The required --zone.
 Parameter make_zone_parameter();
 

@@ -21,25 +21,42 @@ Row format_zone(const json& zone) {
   row.resize(6, "?");
   if (const json& recovery = zone.at("recovery"); !recovery.is_null()) {
     row.insert(row.end(),
-               {format_field(recovery, "active_count"), format_field(recovery, "queued_count"),
-                format_rate_field(recovery, "budget_bytes_per_second")});
+               {format_field(recovery, "waiting_writer_count"),
+                format_field(recovery, "active_count"), format_field(recovery, "queued_count"),
+                recovery.at("settings").at("is_paused")
+                    ? "paused"
+                    : format_rate_field(recovery, "budget_bytes_per_second")});
   }
-  row.resize(9, "?");
+  row.resize(10, "?");
   return row;
+}
+
+// Empty for a zone in order.
+std::string format_next_steps(const json& zone) {
+  std::string text;
+  for (const json& error : zone.at("errors")) text += format_field(error, "cause") + "\n";
+  const json& summary = zone.at("summary");
+  if (summary.is_null()) return text;
+  const std::string name = format_field(zone, "zone");
+  if (summary.at("up_server_count") != summary.at("server_count")) {
+    text += fmt::format("Zone {0} has servers down:       bulkhead server list --zone {0}\n", name);
+  }
+  if (summary.at("degraded_count") != 0 || summary.at("unavailable_count") != 0) {
+    text += fmt::format(
+        "Zone {0} has unhealthy volumes:  bulkhead volume list --zone {0} --unhealthy\n", name);
+  }
+  return text;
 }
 
 std::string format_region_status(const json& status) {
   std::vector<Row> rows{{"ZONE", "SERVERS UP", "HEALTHY", "DEGRADED", "UNAVAILABLE", "PROVISIONED",
-                         "COPYING", "QUEUED", "BUDGET"}};
-  std::string errors;
+                         "STALLED", "COPYING", "QUEUED", "BUDGET"}};
+  std::string notes;
   for (const json& zone : status.at("zones")) {
     rows.push_back(format_zone(zone));
-    for (const json& error : zone.at("errors")) {
-      errors += fmt::format("\nzone {}: {}\n  {}", format_field(zone, "zone"),
-                            format_field(error, "cause"), format_field(error, "remedy"));
-    }
+    notes += format_next_steps(zone);
   }
-  return format_table(rows) + errors;
+  return format_table(rows) + (notes.empty() ? "" : "\n" + notes);
 }
 
 Status show_region_status(const CliSession& session) {

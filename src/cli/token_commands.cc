@@ -65,7 +65,7 @@ Status revoke_token(const CliSession& session) {
 
 CommandList list_token_commands() {
   return {
-      {"token", "Manage API tokens", "token issue acme"},
+      {"token", "Issue and revoke API tokens", "token issue acme"},
       make_api_command({"token issue",
                         "Print a new token, which cannot be shown again",
                         "token issue acme --lifetime 90d --max-size 10TiB",

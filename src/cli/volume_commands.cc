@@ -1,12 +1,10 @@
-#include <fmt/ranges.h>
-
 #include <set>
 
 #include "cli/attachment.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "cli/recovery_view.h"
 #include "cli/volume_resolver.h"
+#include "cli/volume_view.h"
 #include "common/units.h"
 #include "common/volume_id.h"
 #include "server/replica_export.h"
@@ -44,45 +42,6 @@ Status parse_limits_into(const Arguments& arguments, json& limits) {
   return {};
 }
 
-std::string format_limits(const json& limits) {
-  std::vector<std::string> parts;
-  if (limits.value("iops", json(0)) != 0) parts.push_back(format_field(limits, "iops") + " IOPS");
-  if (limits.value("bytes_per_second", json(0)) != 0) {
-    parts.push_back(format_rate_field(limits, "bytes_per_second"));
-  }
-  return fmt::format("{}", fmt::join(parts, ", "));
-}
-
-std::string format_volume(const json& volume) {
-  std::string health = format_field(volume, "health");
-  const std::string reason = format_field(volume, "health_reason");
-  if (!reason.empty()) health += fmt::format(" ({})", reason);
-  return format_table({{"Name", get_qualified_name(volume)},
-                       {"Id", format_field(volume, "id")},
-                       {"Tenant", format_field(volume, "tenant")},
-                       {"Size", format_size_field(volume, "size_bytes")},
-                       {"Health", health},
-                       {"Primary", format_field(volume, "primary")},
-                       {"Mirror", format_field(volume, "mirror")},
-                       {"Epoch", format_field(volume, "epoch")},
-                       {"Attached to", format_field(volume, "attached_host")},
-                       {"Limits", format_limits(volume.at("limits"))},
-                       {"Created", format_field(volume, "created_at")}});
-}
-
-std::string format_volume_list(const json& list) {
-  if (list.at("volumes").empty()) return "No volumes.";
-  std::vector<Row> rows{
-      {"ZONE", "NAME", "TENANT", "SIZE", "HEALTH", "PRIMARY", "MIRROR", "ATTACHED TO"}};
-  for (const json& volume : list.at("volumes")) {
-    rows.push_back({format_field(volume, "zone"), format_field(volume, "name"),
-                    format_field(volume, "tenant"), format_size_field(volume, "size_bytes"),
-                    format_field(volume, "health"), format_field(volume, "primary"),
-                    format_field(volume, "mirror"), format_field(volume, "attached_host")});
-  }
-  return format_table(rows);
-}
-
 Status create_volume(const CliSession& session) {
   const Arguments& arguments = session.arguments;
   json body{{"name", arguments.get_text("NAME")}, {"limits", json::object()}};
@@ -93,6 +52,13 @@ Status create_volume(const CliSession& session) {
   return print_result(arguments, volume, format_volume);
 }
 
+bool is_selected(const Arguments& arguments, const json& volume) {
+  const std::string server = arguments.get_text("--server");
+  return (!arguments.has("--unhealthy") || volume.at("health") != "healthy") &&
+         (!arguments.has("--server") || volume.at("primary") == server ||
+          volume.at("mirror") == server);
+}
+
 Status list_volumes(const CliSession& session) {
   std::string target = "/v1/volumes?page_size=1000";
   if (session.arguments.has("--zone"))
@@ -101,7 +67,9 @@ Status list_volumes(const CliSession& session) {
   std::set<std::string> unreachable_zones;
   for (std::string page_query;;) {
     BULKHEAD_ASSIGN_OR_RETURN(page, session.api.call({"GET", target + page_query}));
-    for (json& volume : page.at("volumes")) volumes.push_back(std::move(volume));
+    for (json& volume : page.at("volumes")) {
+      if (is_selected(session.arguments, volume)) volumes.push_back(std::move(volume));
+    }
     unreachable_zones.merge(page.at("unreachable_zones").get<std::set<std::string>>());
     if (page.at("next_page_token").is_null()) break;
     page_query = "&page_token=" + encode_url_component(format_field(page, "next_page_token"));
@@ -117,28 +85,6 @@ Status list_volumes(const CliSession& session) {
 Status show_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kAccept));
   return print_result(session.arguments, volume, format_volume);
-}
-
-std::string format_explanation(const json& explanation) {
-  const json& volume = explanation.at("volume");
-  const std::string name = get_qualified_name(volume);
-  std::string text =
-      volume.at("health") == "healthy"
-          ? fmt::format("{} is healthy and writable, on {} and {}.\n", name,
-                        format_field(volume, "primary"), format_field(volume, "mirror"))
-          : fmt::format("{} is {} and not writable: {}\n", name, format_field(volume, "health"),
-                        format_field(volume, "health_reason"));
-  if (const json& error = explanation.at("recovery_error"); !error.is_null()) {
-    text += fmt::format("The state of its recovery is unknown: {}\n{}\n",
-                        format_field(error, "cause"), format_field(error, "remedy"));
-  } else if (const json& entry = explanation.at("recovery"); !entry.is_null()) {
-    text +=
-        format_field(entry, "explanation") + "\n\n" + format_recovery_entries(json::array({entry}));
-  } else if (volume.at("health") == "unavailable") {
-    text += fmt::format("There is no live copy to recover from. Start {} or {}.\n",
-                        format_field(volume, "primary"), format_field(volume, "mirror"));
-  }
-  return text;
 }
 
 Status explain_volume(const CliSession& session) {
@@ -198,7 +144,11 @@ Status set_volume_limits(const CliSession& session) {
 
 Status delete_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kRefuse));
-  BULKHEAD_RETURN_IF_ERROR(session.api.call({"DELETE", get_volume_target(volume)}).status());
+  const std::string remedy =
+      fmt::format("Run `bulkhead volume detach {}` on that host.", format_field(volume, "id"));
+  BULKHEAD_RETURN_IF_ERROR(add_remedy(session.api.call({"DELETE", get_volume_target(volume)}),
+                                      StatusCode::kFailedPrecondition, remedy)
+                               .status());
   const json result{
       {"id", volume.at("id")}, {"name", volume.at("name")}, {"zone", volume.at("zone")}};
   return print_result(session.arguments, result,
@@ -214,7 +164,7 @@ CommandList list_volume_commands() {
   const Parameter iops{"--iops", kOptional, "COUNT", "Operations per second; 0 for no limit"};
   const Parameter bandwidth{"--bandwidth", kOptional, "RATE", "Such as 50MiB/s; 0 for no limit"};
   return {
-      {"volume", "Manage volumes", "volume list"},
+      {"volume", "Create, attach, inspect and delete volumes", "volume list"},
       make_api_command({"volume create",
                         "Create a volume with two replicas in one zone",
                         "volume create db --zone a --size 10GiB",
@@ -224,11 +174,14 @@ CommandList list_volume_commands() {
                          iops,
                          bandwidth}},
                        create_volume),
-      make_api_command({"volume list",
-                        "List the volumes of the reachable zones",
-                        "volume list --zone a",
-                        {zone}},
-                       list_volumes),
+      make_api_command(
+          {"volume list",
+           "List the volumes of the reachable zones",
+           "volume list --zone a --unhealthy",
+           {zone,
+            {"--unhealthy", kFlag, "", "Only degraded and unavailable volumes"},
+            {"--server", kOptional, "SERVER", "Only volumes with a replica on this server"}}},
+          list_volumes),
       make_api_command({"volume show",
                         "Show a volume's replicas and health",
                         "volume show a/db --json",
@@ -266,7 +219,7 @@ CommandList list_volume_commands() {
                         {name, zone}},
                        delete_volume),
       {"volume export",
-       "Copy a replica from a stopped server's disk to a raw image, without a cluster",
+       "Copy a replica from a stopped server's disk to a raw image",
        "volume export vol-a-0-0000000000000001 --disk /dev/nvme0n1 --output db.raw",
        {{"ID", kRequired, "", "The volume's id"},
         {"--disk", kRequired, "PATH", "The server's data_path"},

@@ -4,12 +4,16 @@
 #include <fmt/ranges.h>
 
 #include "cli/output.h"
+#include "cli/volume_view.h"
 #include "common/volume_id.h"
 
 namespace bulkhead {
 namespace {
 
 using nlohmann::json;
+
+constexpr std::string_view kNotFoundRemedy =
+    "`bulkhead volume list` shows the volumes. Another tenant's volume needs its id.";
 
 struct NameSearch {
   std::vector<json> matches;
@@ -73,10 +77,8 @@ Result<json> search_zones(ApiClient& api, const std::string& name, UncertainName
     print_note(fmt::format("warning: {} too; using {}", doubt, match));
   }
   if (!search.matches.empty()) return search.matches.front();
-  return make_error(StatusCode::kNotFound,
-                    "volume {:?} was not found in any zone\n`bulkhead volume list` shows the "
-                    "volumes. Another tenant's volume needs its id.",
-                    name);
+  return make_error(StatusCode::kNotFound, "volume {:?} was not found in any zone\n{}", name,
+                    kNotFoundRemedy);
 }
 
 // Empty for a bare name.
@@ -107,16 +109,14 @@ Result<std::string> resolve_volume(const CliSession& session, UncertainName unce
 
 Result<json> fetch_volume(const CliSession& session, UncertainName uncertain_name) {
   const std::string target = find_direct_target(session);
-  if (!target.empty()) return session.api.call({"GET", target});
+  if (!target.empty()) {
+    return add_remedy(session.api.call({"GET", target}), StatusCode::kNotFound, kNotFoundRemedy);
+  }
   return search_zones(session.api, session.arguments.get_text("NAME"), uncertain_name);
 }
 
 std::string get_volume_target(const json& volume) {
   return "/v1/volumes/" + encode_url_component(format_field(volume, "id"));
-}
-
-std::string get_qualified_name(const json& volume) {
-  return format_field(volume, "zone") + "/" + format_field(volume, "name");
 }
 
 }  // namespace bulkhead

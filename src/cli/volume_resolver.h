@@ -20,6 +20,5 @@ Result<nlohmann::json> fetch_volume(const CliSession& session, UncertainName unc
 
 // The target and the ZONE/NAME of a Volume or Attachment object.
 std::string get_volume_target(const nlohmann::json& volume);
-std::string get_qualified_name(const nlohmann::json& volume);
 
 }  // namespace bulkhead

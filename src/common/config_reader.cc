@@ -220,12 +220,22 @@ std::vector<std::string> ConfigReader::list_keys(std::string_view key) {
     return {};
   }
   std::vector<std::string> names;
-  for (const auto& [name, child] : *node->as_table()) names.emplace_back(name.str());
+  for (const auto& [name, child] : *node->as_table()) {
+    // A dot would be read as part of the path.
+    if (name.str().find_first_of(".[]") != std::string_view::npos) {
+      reject_value(key, fmt::format("the name {:?} must not contain '.' or brackets", name.str()));
+    }
+    names.emplace_back(name.str());
+  }
   return names;
 }
 
 void ConfigReader::reject_value(std::string_view key, std::string_view reason) {
   state_->reject(key, reason);
+}
+
+void ConfigReader::check_value(std::string_view key, const Status& status) {
+  if (!status.ok()) reject_value(key, get_message(status));
 }
 
 Status ConfigReader::finish() const {

@@ -35,6 +35,7 @@ class ConfigReader {
   std::vector<std::string> list_keys(std::string_view key);
   // Records an error that the caller found in the value of `key`.
   void reject_value(std::string_view key, std::string_view reason);
+  void check_value(std::string_view key, const Status& status);
 
   // Returns the first error, or an error naming a key that no getter asked for.
   [[nodiscard]] Status finish() const;

@@ -178,6 +178,8 @@ Result<std::uint64_t> parse_size(std::string_view text) {
 
 Result<std::uint64_t> parse_rate(std::string_view text) {
   BULKHEAD_ASSIGN_OR_RETURN(quantity, parse_quantity(text, kRateSyntax));
+  if (quantity.unit.empty() && quantity.numerator != 0)
+    return kRateSyntax.reject(text, "the unit is missing");
   return convert_to_rate(quantity, text, kRateSyntax);
 }
 

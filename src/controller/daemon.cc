@@ -1,19 +1,19 @@
 #include "controller/daemon.h"
 
 #include "controller/metrics.h"
+#include "daemon/config_values.h"
 #include "daemon/daemon.h"
 #include "etcd/etcd_client.h"
+#include "etcd/space_monitor.h"
 
 namespace bulkhead {
 
 Status run_controller(const std::filesystem::path& config_path) {
   BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
   ControllerOptions options{.zone = config.get_string("zone"),
-                            .address = config.get_string("address"),
-                            .placement_addresses = config.get_strings("placements")};
-  EtcdClientOptions etcd_options{.endpoints = config.get_strings("etcd"), .zone = options.zone};
-  if (options.placement_addresses.empty()) config.reject_value("placements", "list an address");
-  if (etcd_options.endpoints.empty()) config.reject_value("etcd", "list an address");
+                            .address = read_address(config, "address"),
+                            .placement_addresses = read_addresses(config, "placements")};
+  EtcdClientOptions etcd_options{.endpoints = read_addresses(config, "etcd"), .zone = options.zone};
   BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kController, options.zone));
   options.name = daemon->get_name();
   etcd_options.tls = daemon->get_tls();
@@ -25,6 +25,9 @@ Status run_controller(const std::filesystem::path& config_path) {
   BULKHEAD_RETURN_IF_ERROR(controller.start());
   daemon->get_metrics().add_source(
       loop, std::bind_front(collect_controller_metrics, std::cref(controller)));
+  EtcdSpaceMonitor etcd_space(loop, etcd);
+  daemon->get_metrics().add_source(
+      loop, std::bind_front(&EtcdSpaceMonitor::collect_metrics, &etcd_space));
   daemon->run([&] { controller.stop([&] { loop.stop(); }); });
   return {};
 }

@@ -11,8 +11,8 @@
 
 #include "common/names.h"
 #include "common/volume_id.h"
+#include "daemon/config_values.h"
 #include "daemon/logging.h"
-#include "io/address.h"
 #include "io/ring.h"
 #include "io/threaded_network.h"
 
@@ -87,11 +87,8 @@ Result<std::unique_ptr<Daemon>> Daemon::create(ConfigReader& config, Role role,
                        config.get_path("tls.key")};
   daemon->encryption_ = read_encryption(config);
   const spdlog::level::level_enum log_level = read_log_level(config);
-  const std::string metrics_address = config.get_string("metrics_address", "");
-  if (const auto address = parse_host_port(metrics_address);
-      !metrics_address.empty() && !address.ok()) {
-    config.reject_value("metrics_address", get_message(address.status()));
-  }
+  const std::string metrics_address =
+      config.has_key("metrics_address") ? read_address(config, "metrics_address") : "";
   Duration& busy_poll_limit = daemon->loop_options_.busy_poll_limit;
   busy_poll_limit = config.get_duration("busy_poll", busy_poll_limit);
   if (busy_poll_limit > kMaxBusyPollLimit) config.reject_value("busy_poll", "must be at most 10ms");

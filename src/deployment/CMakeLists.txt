@@ -1,1 +1,2 @@
-bulkhead_add_component(deployment DEPENDS bulkhead_api bulkhead_api_client)
+bulkhead_add_component(deployment DEPENDS bulkhead_api bulkhead_api_client bulkhead_etcd)
+bulkhead_embed_files(bulkhead_deployment ${PROJECT_SOURCE_DIR}/deploy/alerts.yml)

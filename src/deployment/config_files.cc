@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "common/types.h"
+#include "etcd/member_status.h"
 
 namespace bulkhead {
 namespace {
@@ -97,7 +97,7 @@ std::string render_etcd_config(const RegionSpec& region, const ProcessSpec& memb
                                          {"pre-vote", true},
                                          {"auto-compaction-mode", "periodic"},
                                          {"auto-compaction-retention", "5m"},
-                                         {"quota-backend-bytes", 8 * kGiB},
+                                         {"quota-backend-bytes", kEtcdQuotaBytes},
                                          {"snapshot-count", 10000},
                                          {"logger", "zap"},
                                          {"log-level", "warn"}};

@@ -1,13 +1,15 @@
 #include "deployment/inventory.h"
 
 #include <absl/strings/ascii.h>
+#include <arpa/inet.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "common/config_reader.h"
 #include "common/names.h"
-#include "common/units.h"
+#include "daemon/config_values.h"
 
 namespace bulkhead {
 namespace {
@@ -42,16 +44,37 @@ RolePorts get_ports(Role role) {
   return {};
 }
 
-bool is_valid_host(const std::string& host) {
-  return !host.empty() && host.size() <= kMaxHostLength && absl::ascii_isalnum(host.front()) &&
-         std::ranges::all_of(host, [](char character) {
-           return absl::ascii_isalnum(character) || character == '.' || character == '-';
-         });
+bool is_ipv4_address(const std::string& host) {
+  in_addr address{};
+  return ::inet_pton(AF_INET, host.c_str(), &address) == 1;
 }
 
-bool is_ipv4_address(const std::string& host) {
-  return std::ranges::count(host, '.') == 3 &&
-         host.find_first_not_of("0123456789.") == std::string::npos;
+bool is_valid_host(const std::string& host) {
+  if (host.find_first_not_of("0123456789.") == std::string::npos) return is_ipv4_address(host);
+  return is_plain_name(host) && host.size() <= kMaxHostLength && absl::ascii_isalnum(host.front());
+}
+
+struct ServerHardware {
+  std::optional<std::string> data_path;
+  std::optional<std::uint64_t> capacity;
+  std::optional<std::uint64_t> bandwidth;
+  std::int64_t shard_count = 1;
+  std::int64_t mtu = 1500;
+};
+
+ServerHardware read_hardware(ConfigReader& reader, const std::string& table,
+                             const ServerHardware& defaults) {
+  ServerHardware hardware{
+      reader.get_string(table + ".data_path", defaults.data_path),
+      reader.get_size(table + ".capacity", defaults.capacity),
+      reader.get_rate(table + ".bandwidth", defaults.bandwidth),
+      reader.get_integer(table + ".shard_count", 1, kMaxShardCount, defaults.shard_count),
+      reader.get_integer(table + ".mtu", 576, 65536, defaults.mtu)};
+  if (hardware.capacity < hardware.shard_count * kMiB) {
+    reader.reject_value(table + ".capacity", "it is below 1MiB per shard; write the unit");
+  }
+  if (hardware.bandwidth == 0U) reader.reject_value(table + ".bandwidth", "it must be positive");
+  return hardware;
 }
 
 // A TOML string, which a setting needs if its text could be read as a number.
@@ -67,42 +90,62 @@ class InventoryReader {
 
   RegionSpec read_region() {
     const std::vector<std::string> zones = reader_.list_keys("zones");
+    read_server_groups();
     if (zones.empty()) reader_.reject_value("zones", "it needs at least one zone");
     for (const std::string& zone : zones) read_zone(zone);
     const std::vector<std::string> api_hosts = read_hosts("api");
     if (api_hosts.empty()) reader_.reject_value("api", "it needs at least one host");
     for (const std::string& host : api_hosts) add_process(Role::kApi, "", host, "api");
-    for (const std::string& host : read_hosts("agents")) {
-      add_process(Role::kAgent, "", host, "agents").socket_directory = socket_directory_;
+    if (reader_.has_key("agents")) {
+      for (const std::string& host : read_hosts("agents")) {
+        add_process(Role::kAgent, "", host, "agents").socket_directory = socket_directory_;
+      }
+    }
+    for (const auto& [host, hardware] : hardware_by_host_) {
+      if (names_.contains("server-" + host)) continue;
+      reader_.reject_value("server_groups", fmt::format("{} is in no rack", host));
     }
     return std::move(region_);
   }
 
  private:
+  void read_server_groups() {
+    default_hardware_ = read_hardware(reader_, "server", {});
+    if (!reader_.has_key("server_groups")) return;
+    for (const std::string& name : reader_.list_keys("server_groups")) {
+      const std::string table = "server_groups." + name;
+      const ServerHardware hardware = read_hardware(reader_, table, default_hardware_);
+      for (const std::string& host : read_hosts(table + ".hosts")) {
+        if (hardware_by_host_.emplace(host, hardware).second) continue;
+        reader_.reject_value(table, fmt::format("{} is in two groups", host));
+      }
+    }
+  }
+
   void read_zone(const std::string& zone) {
     const std::string key = "zones." + zone;
     if (!check_name("zone", zone).ok() || absl::AsciiStrToLower(zone) != zone) {
-      reader_.reject_value(key, "a zone's name consists of lowercase letters, digits and '-'");
+      reader_.reject_value(key, "a zone's name consists of lowercase letters, digits, '-' and '_'");
     }
     read_control_plane(zone, key + ".control");
     const std::vector<std::string> racks = reader_.list_keys(key + ".racks");
-    if (racks.size() < 2) {
-      reader_.reject_value(key + ".racks", "it needs at least 2 racks, one for each replica");
-    }
+    std::set<std::string> used_racks;
     for (const std::string& rack : racks) {
       const std::string rack_key = fmt::format("{}.racks.{}", key, rack);
       for (const std::string& host : read_hosts(rack_key)) {
         describe_server(add_process(Role::kServer, zone, host, rack_key), rack);
+        used_racks.insert(rack);
       }
+    }
+    if (used_racks.size() < 2) {
+      reader_.reject_value(key + ".racks",
+                           "it needs servers in at least 2 racks, one for each replica");
     }
   }
 
   // Each service has a standby, on different pairs of hosts.
   void read_control_plane(const std::string& zone, const std::string& key) {
-    const std::string budget = reader_.get_string("recovery_budget", "20%");
-    if (const Status status = parse_budget(budget).status(); !status.ok()) {
-      reader_.reject_value("recovery_budget", get_message(status));
-    }
+    const std::string budget = read_budget(reader_, "recovery_budget", "20%");
     const std::vector<std::string> hosts = read_hosts(key);
     if (hosts.size() != 3 || !std::ranges::all_of(hosts, is_ipv4_address)) {
       reader_.reject_value(key, "expected 3 IPv4 addresses, one for each etcd member");
@@ -119,13 +162,14 @@ class InventoryReader {
 
   void describe_server(ProcessSpec& server, const std::string& rack) {
     server.rack = rack;
-    server.data_path = reader_.get_string("server.data_path");
-    server.settings = {
-        {"capacity", fmt::format("{}B", reader_.get_size("server.capacity"))},
-        {"bandwidth", fmt::format("{}B/s", reader_.get_rate("server.bandwidth"))},
-        {"shard_count",
-         std::to_string(reader_.get_integer("server.shard_count", 1, kMaxShardCount, 1))},
-        {"mtu", std::to_string(reader_.get_integer("server.mtu", 576, 65536, 1500))}};
+    const auto group = hardware_by_host_.find(server.host);
+    const ServerHardware& hardware =
+        group == hardware_by_host_.end() ? default_hardware_ : group->second;
+    server.data_path = *hardware.data_path;
+    server.settings = {{"capacity", fmt::format("{}B", *hardware.capacity)},
+                       {"bandwidth", fmt::format("{}B/s", *hardware.bandwidth)},
+                       {"shard_count", std::to_string(hardware.shard_count)},
+                       {"mtu", std::to_string(hardware.mtu)}};
   }
 
   std::vector<std::string> read_hosts(const std::string& key) {
@@ -168,6 +212,8 @@ class InventoryReader {
   std::string state_directory_;
   std::string socket_directory_;
   bool has_metrics_;
+  ServerHardware default_hardware_;
+  std::map<std::string, ServerHardware> hardware_by_host_;
   std::set<std::string> names_;
   RegionSpec region_;
 };

@@ -38,4 +38,10 @@ std::string render_prometheus_config(const RegionSpec& region) {
   return config.dump(2) + "\n";
 }
 
+std::string_view get_alert_rules() {
+  return
+#include "embedded/alerts.yml.inc"
+      ;
+}
+
 }  // namespace bulkhead

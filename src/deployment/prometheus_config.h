@@ -10,4 +10,7 @@ namespace bulkhead {
 // monitor's credentials, and the alert rules as alerts.yml, in its own directory.
 std::string render_prometheus_config(const RegionSpec& region);
 
+// The content of deploy/alerts.yml.
+std::string_view get_alert_rules();
+
 }  // namespace bulkhead

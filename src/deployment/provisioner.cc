@@ -69,6 +69,8 @@ Status Provisioner::provision_monitoring(CertificatePolicy policy) const {
         pki_.issue_credentials({Role::kMonitor, "", "prometheus"}, {}, path.parent_path())
             .status());
   }
+  BULKHEAD_RETURN_IF_ERROR(write_file_atomically(path.parent_path() / "alerts.yml",
+                                                 get_alert_rules(), FileAccess::kWorldReadable));
   return write_file_atomically(path, render_prometheus_config(region_), FileAccess::kWorldReadable);
 }
 

@@ -80,8 +80,8 @@ bool is_rejected_by_leader(const Supervisor& supervisor, const ProcessSpec& memb
       {directory / "ca.pem", directory / "certificate.pem", directory / "key.pem"});
   // A member learns of a leader only from a message that has passed the check.
   const auto has_leader = [&] {
-    const auto status = etcd->call("/v3/maintenance/status", nlohmann::json::object());
-    return status.ok() && status->contains("leader");
+    const auto status = etcd->fetch_member_status();
+    return status.ok() && status->has_leader;
   };
   wait_until(kLeaderContactTimeout,
              [&] { return !supervisor.find_pid(member) || !etcd.ok() || has_leader(); });

@@ -5,7 +5,6 @@
 namespace bulkhead {
 namespace {
 
-constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 constexpr Duration kCommitTimeout = std::chrono::seconds(30);
 constexpr int kCommitAttemptCount = 10;
 constexpr Duration kCommitRetryDelay = std::chrono::milliseconds(500);
@@ -87,14 +86,20 @@ void BlockingEtcd::commit_with_retries(Etcd::Transaction transaction, int attemp
   client_->commit(std::move(transaction), kCommitTimeout, std::move(handle_reply));
 }
 
-Result<nlohmann::json> BlockingEtcd::call(const std::string& path, const nlohmann::json& body) {
+Result<nlohmann::json> BlockingEtcd::call(const std::string& path, const nlohmann::json& body,
+                                          Duration timeout) {
   const auto reply = wait_for_value<Result<std::string>>(*loop_, [&](auto complete) {
-    client_->call(path, body.dump(), EtcdClient::Retry::kNever, kRequestTimeout, complete);
+    client_->call(path, body.dump(), EtcdClient::Retry::kNever, timeout, complete);
   });
   BULKHEAD_RETURN_IF_ERROR(reply.status());
   nlohmann::json json = nlohmann::json::parse(*reply, nullptr, /*allow_exceptions=*/false);
   if (!json.is_object()) return make_error(StatusCode::kInternal, "{}: malformed reply", path);
   return json;
+}
+
+Result<EtcdMemberStatus> BlockingEtcd::fetch_member_status() {
+  BULKHEAD_ASSIGN_OR_RETURN(reply, call(kEtcdStatusPath, nlohmann::json::object()));
+  return decode_member_status(reply.dump());
 }
 
 }  // namespace bulkhead

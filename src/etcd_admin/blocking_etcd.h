@@ -4,12 +4,15 @@
 
 #include "coordination/prefix_reader.h"
 #include "etcd/etcd_client.h"
+#include "etcd/member_status.h"
 
 namespace bulkhead {
 
 // A zone's etcd for commands, which have nothing else to do while they wait.
 class BlockingEtcd {
  public:
+  static constexpr Duration kRequestTimeout = std::chrono::seconds(5);
+
   // The zone is that of the certificate in `files`.
   static Result<BlockingEtcd> open(std::vector<std::string> endpoints, const TlsFiles& files);
 
@@ -24,7 +27,10 @@ class BlockingEtcd {
   Status commit_in_batches(const std::vector<Etcd::Condition>& conditions,
                            std::vector<Etcd::Operation> operations);
   // Posts `body` to a path of the JSON gateway, once.
-  Result<nlohmann::json> call(const std::string& path, const nlohmann::json& body);
+  Result<nlohmann::json> call(const std::string& path, const nlohmann::json& body,
+                              Duration timeout = kRequestTimeout);
+  // Of the member in use.
+  Result<EtcdMemberStatus> fetch_member_status();
 
  private:
   void commit_with_retries(Etcd::Transaction transaction, int attempt_count,

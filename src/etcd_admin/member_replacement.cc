@@ -57,7 +57,8 @@ Status MemberReplacement::add_learner() {
   // A linearizable read shows that the cluster has a quorum.
   if (const auto reply = etcd_.read_range({.start_key = kFormatKey}); !reply.ok()) {
     return make_error(reply.status().code(),
-                      "the other members have no quorum: {}\nStart them. If two members have lost "
+                      "cannot read from a quorum of the other members: {}\nCheck the address, and "
+                      "start them. If two members have lost "
                       "their data, restore a backup instead.",
                       get_message(reply.status()));
   }
@@ -89,7 +90,7 @@ Status MemberReplacement::promote_learner() {
 
 bool MemberReplacement::is_member_running() const {
   auto member = BlockingEtcd::open({client_address_}, tls_files_);
-  return member.ok() && member->call("/v3/maintenance/status", json::object()).ok();
+  return member.ok() && member->fetch_member_status().ok();
 }
 
 Result<json> MemberReplacement::list_members() {

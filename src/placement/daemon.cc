@@ -1,5 +1,6 @@
 #include "placement/daemon.h"
 
+#include "daemon/config_values.h"
 #include "daemon/daemon.h"
 #include "etcd/etcd_client.h"
 #include "placement/metrics.h"
@@ -9,15 +10,11 @@ namespace bulkhead {
 Status run_placement(const std::filesystem::path& config_path) {
   BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
   PlacementOptions options{.zone = config.get_string("zone"),
-                           .address = config.get_string("address")};
-  options.recovery_budget = config.get_string("recovery_budget", options.recovery_budget);
-  if (const Result<Budget> budget = parse_budget(options.recovery_budget); !budget.ok()) {
-    config.reject_value("recovery_budget", get_message(budget.status()));
-  }
+                           .address = read_address(config, "address")};
+  options.recovery_budget = read_budget(config, "recovery_budget", options.recovery_budget);
   Duration& rebalance_delay = options.policy.rebalance_delay;
   rebalance_delay = config.get_duration("rebalance_delay", rebalance_delay);
-  EtcdClientOptions etcd_options{.endpoints = config.get_strings("etcd"), .zone = options.zone};
-  if (etcd_options.endpoints.empty()) config.reject_value("etcd", "list an address");
+  EtcdClientOptions etcd_options{.endpoints = read_addresses(config, "etcd"), .zone = options.zone};
   BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kPlacement, options.zone));
   options.name = daemon->get_name();
   etcd_options.tls = daemon->get_tls();

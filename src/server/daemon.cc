@@ -5,6 +5,7 @@
 #include <limits>
 #include <thread>
 
+#include "daemon/config_values.h"
 #include "daemon/daemon.h"
 #include "io/address.h"
 #include "server/disk_label.h"
@@ -32,14 +33,14 @@ ServerOptions read_server_options(ConfigReader& config) {
   NodeOptions& node = options.node;
   node.zone = config.get_string("zone");
   node.rack = config.get_string("rack");
-  node.address = config.get_string("address");
-  node.recovery_address = config.get_string("recovery_address");
+  node.address = read_address(config, "address");
+  node.recovery_address = read_address(config, "recovery_address");
   node.bandwidth_bytes_per_second = config.get_rate("bandwidth");
   node.mtu = config.get_integer("mtu", 576, 65536, static_cast<std::int64_t>(node.mtu));
   node.log_size_limit = config.get_size("log_size_limit", node.log_size_limit);
   node.prewrites_log = options.preallocate;
-  node.controllers = config.get_strings("controllers");
-  node.placements = config.get_strings("placements");
+  node.controllers = read_addresses(config, "controllers");
+  node.placements = read_addresses(config, "placements");
   node.scrub.interval = config.get_duration("scrub_interval", node.scrub.interval);
   node.scrub.bytes_per_second = config.get_rate("scrub_rate", node.scrub.bytes_per_second);
 
@@ -50,8 +51,6 @@ ServerOptions read_server_options(ConfigReader& config) {
   require(node.bandwidth_bytes_per_second > 0, "bandwidth", "must be positive");
   require(node.scrub.bytes_per_second > 0, "scrub_rate", "must be positive");
   require(node.scrub.interval > Duration::zero(), "scrub_interval", "must be positive");
-  require(!node.controllers.empty(), "controllers", "must list at least one address");
-  require(!node.placements.empty(), "placements", "must list at least one address");
   return options;
 }
 

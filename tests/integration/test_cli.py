@@ -15,8 +15,7 @@ def list_commands(prefix=()):
     """Maps each command and group to its help text."""
     text = Cli().run_text(*prefix, "--help")
     commands = {prefix: text}
-    subcommands = text.partition("Subcommands:\n")[2].partition("\n\n")[0]
-    for name in re.findall(r"^  ([a-z-]+)", subcommands, re.MULTILINE):
+    for name in re.findall(r"^  ([a-z][a-z-]*)  ", text, re.MULTILINE):
         commands |= list_commands((*prefix, name))
     return commands
 
@@ -26,17 +25,20 @@ def test_every_command_has_json_an_example_and_documentation():
     commands = list_commands()
     assert ("dev", "up") in commands
     for words, text in commands.items():
-        assert "--json" in text
+        assert "--json" in text and max(map(len, text.splitlines())) <= 100
+        assert Cli().run_text("help", *words) == text
         example = shlex.split(text.partition("Example:\n")[2].partition(">")[0])
         assert tuple(example[:len(words) + 1]) == ("bulkhead", *words)
-        if "Subcommands:" not in text:
+        if "COMMAND [OPTIONS]" not in text:
             assert all(word in text.partition("Example:")[0] for word in example if "--" in word)
             assert f"`{' '.join(words)}" in reference
 
 
 @pytest.mark.parametrize("arguments, cause", [
     ((), "subcommand is required"),
-    (("volume", "craete"), "craete"),
+    (("volume", "craete"), 'unknown command "craete"; the commands are create, list'),
+    (("volume", "list", "--zoen", "a"), "unknown option --zoen"),
+    (("volume", "resize", "db", "--size", "1", "GiB"), 'unexpected argument "GiB"'),
     (("volume", "create", "db", "--zone", "a"), "--size is required"),
     (("dev", "stop", "--dir", "cluster"), "PROCESS is required"),
     (("server",), "--config is required"),
@@ -69,10 +71,15 @@ def test_volume_lifecycle(shared_cluster, volume_name):
         assert cli.run("volume", "show", reference)["id"] == volume["id"]
     table = cli.run_text("volume", "list")
     assert re.search(rf"b +{volume_name} +operator +1.5 MiB +healthy", table)
+    assert volume["id"] in table
+    assert volume["id"] in cli.run_text("volume", "list", "--server", volume["mirror"])
+    assert volume["id"] not in cli.run_text("volume", "list", "--server", "a-server-1")
+    assert volume["id"] not in cli.run_text("volume", "list", "--unhealthy")
     assert "healthy and writable" in cli.run_text("volume", "explain", volume_name)
 
     uri = cli.run_text("volume", "attach", volume_name).strip()
     assert shared_cluster.attach_volume(volume_name) == uri
+    assert "`bulkhead volume detach" in cli.run_failing("volume", "delete", volume_name)
     assert cli.run("volume", "resize", volume_name, "--size", "10MB")["size_bytes"] == 10_002_432
     wait_until(lambda: connect_nbd(uri).get_size() == 10_002_432, "NBD has the new size")
 
@@ -113,7 +120,8 @@ def test_commands_work_while_a_zone_and_an_api_instance_are_down(start_cluster):
     assert cluster.get_volume("a/single")["attached_host"] == "agent-1"
     # The volume of zone b may be the one that is meant.
     assert "a/both" in cli.run_failing("volume", "delete", "both", "--retries", 0)
-    assert "zone b" in cli.run_failing("volume", "show", "b/both", "--timeout", "2s")
+    error = cli.run_failing("volume", "show", "b/both", "--timeout", "2s")
+    assert "zone b" in error and "`bulkhead status`" in error and "Retry-After" not in error
     cli.run("volume", "delete", "a/both")
 
 
@@ -143,7 +151,17 @@ def test_paused_recovery_is_explained_and_resumes(cluster):
     cluster.wait_for_health("volume", "degraded")
     status = cli.run("recovery", "prioritize", "volume")
     assert status["prioritized_volume_ids"] == [volume["id"]]
-    wait_until(lambda: "paused" in cli.run_text("volume", "explain", "volume"), "it is explained")
+    wait_until(
+        lambda: "bulkhead recovery resume --zone a" in cli.run_text("volume", "explain", "volume"),
+        "the pause is explained")
+    overview = cli.run_text("status")
+    assert "paused" in overview and "bulkhead volume list --zone a --unhealthy" in overview
+    assert volume["id"] in cli.run_text("volume", "list", "--zone", "a", "--unhealthy")
+
+    cluster.attach_volume("volume")
+    assert "reads wait too" not in cli.run_text("volume", "explain", "volume")
+    cli.run("volume", "detach", "volume", "--force")
+    assert "reads wait too" in cli.run_text("volume", "explain", "volume")
     assert volume["id"] in cli.run_text("recovery", "status", "--zone", "a")
     cli.run("recovery", "resume", "--zone", "a")
     cluster.wait_for_health("volume", excluded_server=volume["mirror"])

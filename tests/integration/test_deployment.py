@@ -8,6 +8,7 @@ import signal
 import ssl
 import subprocess
 import tempfile
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -97,10 +98,25 @@ def test_adding_a_zone_changes_only_the_regional_credentials(tmp_path):
     assert new_authority in (tmp_path / "region/hosts/compute-1/agent/ca.pem").read_text()
 
 
+def test_server_group_overrides_only_its_keys_on_its_hosts(tmp_path):
+    Cli().run("region", "generate", "--inventory", REPOSITORY_ROOT / "deploy/inventory.toml",
+              "--dir", tmp_path)
+    usual, large = (
+        tomllib.loads((tmp_path / f"hosts/203.0.113.{number}/server/config.toml").read_text())
+        for number in (11, 31))
+    assert (usual["capacity"], large["capacity"]) == (f"{7 * 2**39}B", f"{7 * 2**40}B")
+    assert usual["shard_count"] == large["shard_count"] == 2
+
+
 @pytest.mark.parametrize("old, new, cause", [
     ('"198.51.100.12"', '"198.51.100.11"', "listed twice"),
     ('"198.51.100.12"', '"../escape"', "not an IPv4 address or a DNS name"),
     (', "198.51.100.3"', "", "3 IPv4 addresses"),
+    ('"198.51.100.12"', '"198.51.100.256"', "not an IPv4 address or a DNS name"),
+    ('"3.5TiB"', "3500", "write the unit"),
+    ('"10Gbit"', "10", "unit is missing"),
+    ("racks.a1", 'racks."a.1"', "must not contain '.'"),
+    ('hosts = ["203.0.113.31"', 'hosts = ["203.0.113.99"', "in no rack"),
     ("zones.b", "zones.B", "lowercase"),
     ("shard_count", "shards", "unknown"),
     ('"20%"', '"20"', "percentage or a rate"),

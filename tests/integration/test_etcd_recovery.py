@@ -1,7 +1,9 @@
+import contextlib
 import json
 import shlex
 import shutil
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -9,6 +11,7 @@ import pytest
 
 from harness import (
     Cluster, Process, connect_nbd, generate_data, read_range, wait_until, write_range)
+from harness.metrics import read_metrics
 
 DATA_SIZE = 1024 * 1024
 
@@ -42,12 +45,16 @@ def wait_until_serving(cluster: Cluster) -> None:
                "the controller serves", 60)
 
 
-def list_members(member: Process) -> dict[str, Any]:
+def run_etcdctl(member: Process, *arguments: str, value: bytes = b"") -> bytes:
     directory = member.config_path.parent
-    output = subprocess.check_output([
+    return subprocess.check_output([
         "etcdctl", "--endpoints", f"https://{member.address}", "--cacert", directory / "ca.pem",
-        "--cert", directory / "certificate.pem", "--key", directory / "key.pem",
-        "member", "list", "--write-out", "json"])
+        "--cert", directory / "certificate.pem", "--key", directory / "key.pem", *arguments],
+        input=value)
+
+
+def list_members(member: Process) -> dict[str, Any]:
+    output = run_etcdctl(member, "member", "list", "--write-out", "json")
     return {entry.get("name"): entry for entry in json.loads(output)["members"]}
 
 
@@ -139,3 +146,39 @@ def test_replaced_member_votes_only_after_catching_up(
     cluster.kill_processes(third.name)
     cluster.create_volume("after")
     assert cluster.get_volume("before")["name"] == "before"
+
+
+def test_full_etcd_is_reported_and_defragmented(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(metrics=True, servers_per_zone=2)
+    members = cluster.list_processes("etcd")
+    names = list_names(cluster, "etcd")
+    option = ("--controller-config", cluster.list_processes("controller")[0].config_path)
+    handle = connect_nbd(create_written_volume(cluster, "data", 0))
+    cluster.stop_processes(names[0])
+    assert members[0].address in cluster.cli.run_failing("etcd", "status", *option)
+    assert "without a quorum" in cluster.cli.run_failing("etcd", "defragment", *option)
+
+    cluster.stop_processes(*names)
+    for member in members:
+        config = json.loads(member.config_path.read_text())
+        member.config_path.write_text(json.dumps(config | {"quota-backend-bytes": 4 * DATA_SIZE}))
+    cluster.start_processes(*names)
+    wait_until_serving(cluster)
+
+    def fill_etcd() -> bool:
+        with contextlib.suppress(subprocess.CalledProcessError):
+            run_etcdctl(members[0], "put", "filler", value=b"x" * (DATA_SIZE // 2))
+        return "etcd is full" in cluster.cli.try_run("etcd", "status", *option).stderr
+
+    wait_until(fill_etcd, "etcd is full", 60)
+    wait_until(lambda: read_metrics(cluster, "a-controller-1").get("etcd_full"), "it is reported")
+    cluster.cli.run_failing(
+        "volume", "create", "refused", "--zone", "a", "--size", "1M", "--timeout", "1s")
+    write_range(handle, generate_data(DATA_SIZE, 1))
+
+    status = cluster.cli.run("etcd", "defragment", *option)
+    assert sorted(member["state"] for member in status["members"]) == ["follower"] * 2 + ["leader"]
+    assert max(member["database_bytes"] for member in status["members"]) < 2 * DATA_SIZE
+    wait_until_serving(cluster)
+    cluster.create_volume("accepted")
+    assert read_range(handle, DATA_SIZE) == generate_data(DATA_SIZE, 1)

@@ -4,7 +4,6 @@ import contextlib
 import http.client
 import json
 import re
-import shutil
 import socket
 import subprocess
 import time
@@ -33,7 +32,7 @@ def list_daemons(cluster):
 def run_prometheus(cluster):
     """Uses the generated configuration with shorter intervals. Yields a query function."""
     directory = cluster.directory / "monitoring"
-    shutil.copy(RULES_PATH, directory)
+    assert (directory / "alerts.yml").read_text() == RULES_PATH.read_text()
     config = json.loads((directory / "prometheus.yml").read_text())
     config["global"] = {"scrape_interval": "1s", "evaluation_interval": "1s"}
     (directory / "prometheus.yml").write_text(json.dumps(config))

@@ -1,6 +1,7 @@
 """The procedures of docs/operations.md, under verified load. Timings are printed, not asserted."""
 
 import shlex
+import subprocess
 import signal
 import ssl
 import time
@@ -70,13 +71,23 @@ def test_servers_with_several_shards_restart_one_at_a_time(start_cluster):
     assert states == {(True, "in_service")}
 
 
-def test_rolling_restart_stops_at_a_failed_command(cluster, tmp_path):
+def test_rolling_restart_stops_at_a_failed_command(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
     log_path = tmp_path / "calls"
     error = cluster.cli.run_failing(
         "server", "restart-all", "--zone", "a", "--command",
-        f"echo $SERVER $HOST >> {shlex.quote(str(log_path))}; exit 1")
+        "echo $SERVER $HOST >> calls; exit 1")
     assert "server resume a-server-1" in error
     assert log_path.read_text() == f"a-server-1 {cluster.get_process('a-server-1').host}\n"
+
+
+def test_rolling_restart_waits_for_a_server_that_has_not_restarted(cluster):
+    with subprocess.Popen(
+            [cluster.cli.executable, "server", "restart-all", "--zone", "a", "--command", "true"],
+            env=cluster.cli.environment, stderr=subprocess.PIPE, text=True) as command:
+        progress = [command.stderr.readline(), command.stderr.readline()]
+        command.kill()
+    assert progress == ["restarting a-server-1\n", "waiting for a-server-1 to restart\n"]
 
 
 def test_whole_zone_restarts_in_the_documented_order(start_cluster):
@@ -105,7 +116,7 @@ def test_volumes_of_a_killed_server_with_several_shards_recover(start_cluster):
 
 
 @pytest.mark.parametrize("option, limit, request_size", [
-    ("--iops", 50, 4 * KIB), ("--bandwidth", 50 * 64 * KIB, 64 * KIB)])
+    ("--iops", 50, 4 * KIB), ("--bandwidth", f"{50 * 64}KiB/s", 64 * KIB)])
 def test_limit_holds_after_its_burst_and_through_a_failover(cluster, option, limit, request_size):
     volume = cluster.create_volume("volume", MIB)
     handle = connect_nbd(cluster.attach_volume("volume"))

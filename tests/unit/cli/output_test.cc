@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "cli/shell.h"
 #include "dev/subprocess.h"
 
 namespace bulkhead {

@@ -33,7 +33,7 @@ std::string get_error(const std::string& text) {
 
 TEST(ConfigReaderTest, ReadsEveryTypeFromAFileSavedOnWindows) {
   auto reader = open_text(
-      "\xef\xbb\xbfname = \" s1 \"\r\ncapacity = \"1.5 gib\"\r\nbandwidth = 1000\r\n"
+      "\xef\xbb\xbfname = \" s1 \"\r\ncapacity = \"1.5 gib\"\r\nbandwidth = \"8 kbit\"\r\n"
       "shard_count = 2\r\npreallocate = false\r\ntimeout = \"2s\"\r\n[tls]\r\nca = \"ca.pem\"\r\n"
       "[zones.a]\r\ncontrollers = [\"x:1\", \"y:1\"]\r\n[zones.b]\r\ncontrollers = \"z:1\"\r\n");
   ASSERT_TRUE(reader.ok()) << reader.status();

@@ -34,12 +34,13 @@ TEST(UnitsTest, NamesTheCauseOfAnInvalidSize) {
 
 TEST(UnitsTest, DistinguishesBitsFromBytesInRates) {
   for (const char* text : {"10Gbit", "10 Gbit/s", "10gbit", "10Gbps", "10gbps", "10Gb/s",
-                           "1.25GB/s", "1250 MBps", "1250000000", "1250000000 B/s"}) {
+                           "1.25GB/s", "1250 MBps", "1250000000 B/s"}) {
     EXPECT_EQ(parse_rate(text), Result<std::uint64_t>(1'250'000'000)) << text;
   }
   for (const char* text : {"50MiB/s", "50 mib / s", "50MiB", "50M", "50MiB/sec"}) {
     EXPECT_EQ(parse_rate(text), Result<std::uint64_t>(50 * kMiB)) << text;
   }
+  EXPECT_THAT(get_message(parse_rate("125").status()), HasSubstr("unit is missing"));
   EXPECT_THAT(get_message(parse_rate("50mb/s").status()), HasSubstr("bits or bytes"));
 }
 

@@ -1,0 +1,47 @@
+#include "api_client/api_error.h"
+
+#include <algorithm>
+#include <array>
+
+namespace bulkhead {
+namespace {
+
+struct ErrorKind {
+  std::string_view api_code;
+  StatusCode code;
+  std::string_view remedy;
+};
+
+constexpr std::string_view kUnavailableRemedy =
+    "Repeat the command later. `bulkhead status` shows an operator the zone's state.";
+
+constexpr auto kErrorKinds = std::to_array<ErrorKind>({
+    {"invalid_argument", StatusCode::kInvalidArgument, ""},
+    {"not_found", StatusCode::kNotFound, ""},
+    {"already_exists", StatusCode::kAlreadyExists, ""},
+    {"conflict", StatusCode::kFailedPrecondition, ""},
+    {"unauthenticated", StatusCode::kUnauthenticated,
+     "Set `token` in the client configuration to one from an operator's `bulkhead token issue`."},
+    {"permission_denied", StatusCode::kPermissionDenied,
+     "Pass the --config of an operator. `bulkhead token show` shows this token's role."},
+    {"quota_exceeded", StatusCode::kOutOfRange,
+     "`bulkhead token show` shows the quota, and `bulkhead volume list` what uses it."},
+    {"zone_full", StatusCode::kResourceExhausted,
+     "`bulkhead status` shows an operator each zone's space."},
+    {"overloaded", StatusCode::kUnavailable, "Run fewer commands at once, or raise --retries."},
+    {"unavailable", StatusCode::kUnavailable, kUnavailableRemedy},
+    {"timeout", StatusCode::kUnavailable, kUnavailableRemedy},
+});
+
+}  // namespace
+
+Status decode_api_error(const nlohmann::json& error) {
+  const std::string cause = error.value("cause", "");
+  const auto* kind = std::ranges::find(kErrorKinds, error.value("code", ""), &ErrorKind::api_code);
+  if (kind == kErrorKinds.end()) {
+    return make_error(StatusCode::kInternal, "{}\n{}", cause, error.value("remedy", ""));
+  }
+  return make_error(kind->code, "{}{}{}", cause, kind->remedy.empty() ? "" : "\n", kind->remedy);
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,110 @@
+#include "cli/volume_view.h"
+
+#include "cli/output.h"
+#include "cli/recovery_view.h"
+
+namespace bulkhead {
+namespace {
+
+using nlohmann::json;
+
+std::string format_limits(const json& limits) {
+  std::vector<std::string> parts;
+  if (limits.value("iops", json(0)) != 0) parts.push_back(format_field(limits, "iops") + " IOPS");
+  if (limits.value("bytes_per_second", json(0)) != 0) {
+    parts.push_back(format_rate_field(limits, "bytes_per_second"));
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string format_health(const json& volume) {
+  const std::string name = get_qualified_name(volume);
+  if (volume.at("health") == "healthy") {
+    return fmt::format("{} is healthy and writable, on {} and {}.\n", name,
+                       format_field(volume, "primary"), format_field(volume, "mirror"));
+  }
+  return fmt::format("{} is {} and not writable: {}.\n", name, format_field(volume, "health"),
+                     format_field(volume, "health_reason"));
+}
+
+// Empty if no command shortens the wait.
+std::string suggest_command(const json& volume, const std::string& reason) {
+  const std::string zone = format_field(volume, "zone");
+  if (reason == "paused") return "recovery resume --zone " + zone;
+  if (reason == "zero_budget") return fmt::format("recovery set-budget --zone {} 20%", zone);
+  if (reason == "no_space" || reason == "space_reserved" || reason == "no_target") {
+    return "server list --zone " + zone;
+  }
+  if (reason == "hold_down" || reason == "migration_limit" || reason == "budget") {
+    return "recovery prioritize " + format_field(volume, "id");
+  }
+  return "";
+}
+
+std::string format_recovery(const json& volume, const json& entry) {
+  std::string text = format_field(entry, "explanation") + "\n";
+  const std::string command = suggest_command(volume, entry.at("reason"));
+  if (!command.empty()) text += fmt::format("  bulkhead {}\n", command);
+  return text + "\n" + format_recovery_entries(json::array({entry}));
+}
+
+}  // namespace
+
+std::string get_qualified_name(const json& volume) {
+  return format_field(volume, "zone") + "/" + format_field(volume, "name");
+}
+
+std::string format_volume(const json& volume) {
+  std::string health = format_field(volume, "health");
+  const std::string reason = format_field(volume, "health_reason");
+  if (!reason.empty()) health += fmt::format(" ({})", reason);
+  return format_table({{"Name", get_qualified_name(volume)},
+                       {"Id", format_field(volume, "id")},
+                       {"Tenant", format_field(volume, "tenant")},
+                       {"Size", format_size_field(volume, "size_bytes")},
+                       {"Health", health},
+                       {"Primary", format_field(volume, "primary")},
+                       {"Mirror", format_field(volume, "mirror")},
+                       {"Epoch", format_field(volume, "epoch")},
+                       {"Attached to", format_field(volume, "attached_host")},
+                       {"Limits", format_limits(volume.at("limits"))},
+                       {"Created", format_field(volume, "created_at")}});
+}
+
+std::string format_volume_list(const json& list) {
+  if (list.at("volumes").empty()) return "No volumes.";
+  std::vector<Row> rows{
+      {"ZONE", "NAME", "TENANT", "SIZE", "HEALTH", "PRIMARY", "MIRROR", "ATTACHED TO", "ID"}};
+  for (const json& volume : list.at("volumes")) {
+    rows.push_back({format_field(volume, "zone"), format_field(volume, "name"),
+                    format_field(volume, "tenant"), format_size_field(volume, "size_bytes"),
+                    format_field(volume, "health"), format_field(volume, "primary"),
+                    format_field(volume, "mirror"), format_field(volume, "attached_host"),
+                    format_field(volume, "id")});
+  }
+  return format_table(rows);
+}
+
+std::string format_explanation(const json& explanation) {
+  const json& volume = explanation.at("volume");
+  std::string text = format_health(volume);
+  if (volume.at("health") == "unavailable") {
+    text += fmt::format("Reads wait too. There is no live copy to recover from. Start {} or {}.\n",
+                        format_field(volume, "primary"), format_field(volume, "mirror"));
+  } else if (explanation.value("is_last_detach_forced", false) &&
+             volume.at("health") == "degraded") {
+    text +=
+        "Its last detach was forced. If the missing replica was the primary and has been away "
+        "since then,\nreads wait too until it rejoins or the volume is copied: it may hold "
+        "writes of the fenced host.\n";
+  }
+  if (const json& error = explanation.at("recovery_error"); !error.is_null()) {
+    text +=
+        fmt::format("The state of its recovery is unknown: {}.\n", format_field(error, "cause"));
+  } else if (const json& entry = explanation.at("recovery"); !entry.is_null()) {
+    text += format_recovery(volume, entry);
+  }
+  return text;
+}
+
+}  // namespace bulkhead
