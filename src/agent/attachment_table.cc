@@ -39,7 +39,16 @@ Status AttachmentTable::restore() {
   return {};
 }
 
-Result<ExportedVolume> AttachmentTable::add(const pb::AttachmentDocument& attachment) {
+void AttachmentTable::add(const pb::AttachmentDocument& attachment,
+                          absl::AnyInvocable<void(Result<ExportedVolume>)> on_done) {
+  const auto draining = draining_.find(attachment.id());
+  if (draining == draining_.end()) return on_done(save_and_export(attachment));
+  draining->second.emplace_back([this, attachment, on_done = std::move(on_done)]() mutable {
+    add(attachment, std::move(on_done));
+  });
+}
+
+Result<ExportedVolume> AttachmentTable::save_and_export(const pb::AttachmentDocument& attachment) {
   const std::string& id = attachment.id();
   const std::uint64_t number = attachment.config().attachment_number();
   const auto existing = entries_.find(id);
@@ -51,8 +60,6 @@ Result<ExportedVolume> AttachmentTable::add(const pb::AttachmentDocument& attach
                         "attachment {} of volume {} has ended; the current one is {}", number, id,
                         existing_number);
     }
-  } else if (draining_.contains(id)) {
-    return make_error(StatusCode::kUnavailable, "volume {} is being detached; try again", id);
   }
   BULKHEAD_RETURN_IF_ERROR(store_.save(attachment));
   if (existing != entries_.end()) stop_export(existing, Duration::zero(), [] {});

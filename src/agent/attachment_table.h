@@ -23,8 +23,10 @@ class AttachmentTable {
 
   // Exports the attachments of the previous run.
   Status restore();
-  // Idempotent. A later attachment of a volume replaces the earlier one.
-  Result<ExportedVolume> add(const pb::AttachmentDocument& attachment);
+  // Idempotent. A later attachment of a volume replaces the earlier one. If the volume is being
+  // detached, it waits for the drain.
+  void add(const pb::AttachmentDocument& attachment,
+           absl::AnyInvocable<void(Result<ExportedVolume>)> on_done);
   // `on_done` receives whether the volume was attached, after its requests have drained.
   void remove(const std::string& volume_id, absl::AnyInvocable<void(Result<bool>)> on_done);
   [[nodiscard]] std::vector<ExportedVolume> list() const;
@@ -42,6 +44,7 @@ class AttachmentTable {
   };
   using EntryMap = std::map<std::string, Entry>;
 
+  Result<ExportedVolume> save_and_export(const pb::AttachmentDocument& attachment);
   Status start_export(const pb::AttachmentDocument& attachment);
   void stop_export(EntryMap::iterator entry, Duration drain_timeout, Callback on_stopped);
   VolumeHandlers make_handlers(const std::string& volume_id, ExportThread::ExportId export_id);

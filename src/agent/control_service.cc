@@ -32,9 +32,13 @@ HttpResponse to_response(const char* key, const Result<Value>& result) {
   return make_control_error(to_http_status(result.status().code()), get_message(result.status()));
 }
 
-Result<ExportedVolume> add_attachment(AttachmentTable& table, const std::string& json) {
-  BULKHEAD_ASSIGN_OR_RETURN(attachment, parse_attachment_document(json));
-  return table.add(attachment);
+void add_attachment(AttachmentTable& table, const std::string& json, HttpResponder respond) {
+  auto on_done = [respond = std::move(respond)](const Result<ExportedVolume>& result) mutable {
+    respond(to_response("attachment", result));
+  };
+  const auto attachment = parse_attachment_document(json);
+  if (!attachment.ok()) return on_done(attachment.status());
+  table.add(*attachment, std::move(on_done));
 }
 
 }  // namespace
@@ -52,7 +56,7 @@ HttpHandler make_control_handler(AttachmentTable& table, std::string host_name) 
     } else if (request.method == "GET" && request.target == "/v1/attachments") {
       respond(make_response(200, "attachments", table.list()));
     } else if (request.method == "POST" && request.target == "/v1/attachments") {
-      respond(to_response("attachment", add_attachment(table, request.body)));
+      add_attachment(table, request.body, std::move(respond));
     } else if (request.method == "DELETE" && request.target.starts_with(kAttachmentPrefix)) {
       table.remove(request.target.substr(kAttachmentPrefix.size()),
                    [respond = std::move(respond)](const Result<bool>& result) mutable {
