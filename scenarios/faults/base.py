@@ -2,7 +2,7 @@ import random
 from abc import ABC, abstractmethod
 from dataclasses import replace
 
-from harness import Process
+from harness import MIB, Process
 from scenarios.measures import compute_quantile
 from scenarios.parameters import MEGABYTE, REJOIN_SHARE, Parameters
 from scenarios.run import Run
@@ -56,7 +56,10 @@ def limit_copy_rate(parameters: Parameters, size: str) -> Parameters:
     if size == "full":
         return parameters
     # The stand-in's 2.9 MB/s would copy the affected volumes in 21 minutes, like a real zone.
-    copy_share = 0.00007 if size == "stand-in" else 0.0003
+    copy_share = 0.00007 if size == "stand-in" else 0.0006
+    if size == "small":
+        # The spare space then takes twice the bytes of a second's budget, so P4 can be violated.
+        parameters = replace(parameters, fill_sizes=(MIB, *parameters.fill_sizes[1:]))
     return replace(
         parameters, server_bandwidth=125 * MEGABYTE, budget_fraction=REJOIN_SHARE + copy_share)
 
