@@ -36,6 +36,10 @@ each usable once. A restarted process pays for full handshakes. OpenSSL invalida
 connection that ends without `close_notify`, which after a partition is all of them, so `TlsSession`
 marks each connection as shut down before freeing it.
 
+The soak showed that 8,192 is too weak a bound. A peer that restarts, or that gives up on a paused
+process, never resumes its session, and each takes 11 KiB: `placement` grew from 3 to 8 MiB in 20
+minutes, toward 90. A listener now keeps one session for each peer, as the peer does for it.
+
 10,000 resumptions cost about 12 core-seconds, spread over the processes. Each loop iteration spends
 about 0.5 ms on handshakes (at least one step), so established connections keep moving meanwhile.
 

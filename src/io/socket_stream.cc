@@ -73,7 +73,7 @@ void SocketStream::accept(ConnectedSocket socket, const StreamListenOptions& opt
   peer_address_ = socket.peer.format();
   if (options.tls) {
     create_tls_session(*options.tls);
-    tls_->start_as_server(options.require_client_certificate);
+    tls_->start_as_server(options.address, options.require_client_certificate);
   }
   adopt_socket(std::move(socket), options.handshake_timeout);
   start_receive();

@@ -12,21 +12,32 @@
 
 namespace bulkhead {
 
-// Resumable TLS sessions, each usable once. When full, it drops the oldest. Thread-safe.
+// Resumable TLS sessions, each usable once. It keeps only the newest of each owner, and when full,
+// it drops the oldest. Thread-safe.
 class SessionCache {
  public:
   static constexpr std::size_t kCapacity = 8192;
 
-  void insert_session(const std::string& key, OpenSslPtr<SSL_SESSION> session);
+  void insert_session(const std::string& key, const std::string& owner,
+                      OpenSslPtr<SSL_SESSION> session);
   // Null if there is none.
   OpenSslPtr<SSL_SESSION> take_session(const std::string& key);
 
  private:
-  using Entries = std::list<std::pair<std::string, OpenSslPtr<SSL_SESSION>>>;
+  struct Entry {
+    std::string key;
+    std::string owner;
+    OpenSslPtr<SSL_SESSION> session;
+  };
+  using Entries = std::list<Entry>;
+  using Index = std::unordered_map<std::string, Entries::iterator>;
+
+  OpenSslPtr<SSL_SESSION> remove_entry(const Index& index, const std::string& name);
 
   std::mutex mutex_;
   Entries entries_;  // Oldest first.
-  std::unordered_map<std::string, Entries::iterator> index_;
+  Index entries_by_key_;
+  Index entries_by_owner_;
 };
 
 // One reading of a process's TLS files. Sessions belong to it, so none outlives a reload that

@@ -74,7 +74,8 @@ TlsSession::~TlsSession() {
   SSL_set_shutdown(ssl_.get(), SSL_SENT_SHUTDOWN | SSL_RECEIVED_SHUTDOWN);
 }
 
-void TlsSession::start_as_server(bool require_client_certificate) {
+void TlsSession::start_as_server(const std::string& address, bool require_client_certificate) {
+  cache_key_ = address;
   SSL_set_accept_state(ssl_.get());
   const int mode = require_client_certificate ? SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT
                                               : SSL_VERIFY_NONE;
@@ -183,15 +184,17 @@ int TlsSession::store_session(SSL* ssl, SSL_SESSION* session) {
   const auto& self = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
   OpenSslPtr<SSL_SESSION> owned_session(session);
   if (SSL_is_server(ssl) == 1) {
-    // Health checks connect often and never resume, and each session takes 11 KiB.
-    const std::optional<Identity> peer = self.get_peer_identity();
-    if (peer && peer->role == Role::kMonitor) return 1;
     unsigned int id_size = 0;
     const unsigned char* id = SSL_SESSION_get_id(session, &id_size);
-    self.credentials_->server_sessions.insert_session(make_session_key(id, id_size),
-                                                      std::move(owned_session));
+    const std::string key = make_session_key(id, id_size);
+    // A client keeps one session for each address, and none across its restart. Each of its
+    // earlier ones would waste 11 KiB here.
+    const std::optional<Identity> peer = self.get_peer_identity();
+    const std::string owner = peer ? self.cache_key_ + " " + format_identity(*peer) : key;
+    self.credentials_->server_sessions.insert_session(key, owner, std::move(owned_session));
   } else {
-    self.credentials_->client_sessions.insert_session(self.cache_key_, std::move(owned_session));
+    self.credentials_->client_sessions.insert_session(self.cache_key_, self.cache_key_,
+                                                      std::move(owned_session));
   }
   return 1;  // The reference was taken.
 }

@@ -30,7 +30,8 @@ class TlsSession {
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
 
-  void start_as_server(bool require_client_certificate);
+  // `address` is the listener's.
+  void start_as_server(const std::string& address, bool require_client_certificate);
   // Resumes the last session with `address`, if any. The peer's certificate must name
   // `expected_host`, unless that is empty.
   void start_as_client(const std::string& address, const std::string& expected_host);

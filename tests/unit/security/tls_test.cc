@@ -18,15 +18,16 @@ struct HandshakeResult {
 Result<HandshakeResult> run_handshake(const TlsContext& client_context,
                                       const TlsContext& server_context,
                                       const std::string& host = "",
-                                      bool require_client_certificate = true) {
+                                      bool require_client_certificate = true,
+                                      const std::string& address = "server:1") {
   std::string to_server;
   std::string to_client;
   TlsSession client(client_context,
                     [&](auto bytes) { to_server.append(bytes.begin(), bytes.end()); });
   TlsSession server(server_context,
                     [&](auto bytes) { to_client.append(bytes.begin(), bytes.end()); });
-  client.start_as_client("server:1", host);
-  server.start_as_server(require_client_certificate);
+  client.start_as_client(address, host);
+  server.start_as_server(address, require_client_certificate);
   for (int round = 0; round < 2; ++round) {
     Buffer input = Buffer::copy_from(std::exchange(to_client, {}));
     BULKHEAD_RETURN_IF_ERROR(client.continue_handshake(input).status());
@@ -56,10 +57,24 @@ TEST_F(TlsTest, ResumedSessionKeepsIdentityUntilReload) {
   EXPECT_FALSE(run_handshake(*server_, *controller_).value().is_resumed);
 }
 
-TEST_F(TlsTest, MonitorLeavesNoSessionAndCannotServe) {
+TEST_F(TlsTest, ServerKeepsOneSessionForEachPeerAndListener) {
+  const auto is_resumed = [&](const TlsContext& client, const std::string& address) {
+    return run_handshake(client, *controller_, "", true, address).value().is_resumed;
+  };
+  const auto restarted_server = create_context(server_identity_);
+  const auto other_server = create_context({Role::kServer, "a", "a-2"});
+  EXPECT_FALSE(is_resumed(*server_, "server:1"));
+  EXPECT_FALSE(is_resumed(*server_, "server:2"));
+  EXPECT_FALSE(is_resumed(*other_server, "server:1"));
+  EXPECT_FALSE(is_resumed(*restarted_server, "server:1"));
+  EXPECT_FALSE(is_resumed(*server_, "server:1"));
+  EXPECT_TRUE(is_resumed(*server_, "server:2"));
+  EXPECT_TRUE(is_resumed(*other_server, "server:1"));
+}
+
+TEST_F(TlsTest, MonitorCannotServe) {
   const auto monitor = create_context({Role::kMonitor, "", "monitor"});
   ASSERT_TRUE(run_handshake(*monitor, *server_).ok());
-  EXPECT_FALSE(run_handshake(*monitor, *server_).value().is_resumed);
   EXPECT_FALSE(run_handshake(*server_, *monitor).ok());
 }
 
@@ -133,7 +148,8 @@ TEST(CertificateTest, IdentityOutsideTheScopeOfItsIssuerIsVoid) {
 TEST(SessionCacheTest, DropsOldestAndYieldsEachSessionOnce) {
   SessionCache cache;
   for (std::size_t index = 0; index <= SessionCache::kCapacity; ++index) {
-    cache.insert_session(std::to_string(index), OpenSslPtr<SSL_SESSION>(SSL_SESSION_new()));
+    cache.insert_session(std::to_string(index), std::to_string(index),
+                         OpenSslPtr<SSL_SESSION>(SSL_SESSION_new()));
   }
   EXPECT_FALSE(cache.take_session("0"));
   EXPECT_TRUE(cache.take_session("1"));
