@@ -127,8 +127,11 @@ def run_trial(testbed: Testbed, case: Case, trial_index: int, seed: int) -> dict
     listing = testbed.list_volumes()
     victim_names = [find_victim(testbed, listing, volumes, failure).name for failure in failures]
     assign_load(case, volumes, listing.find_volumes_on(victim_names), seed)
+    if case.is_sparse:
+        volumes[0]["prefill_bytes"] = 0
     with TenantLoad(testbed.cluster, volumes, iops=parameters.iops, seed=seed, interval="100ms",
-                    threads=parameters.load_thread_count, stall_threshold="10ms") as load:
+                    threads=parameters.load_thread_count, stall_threshold="10ms",
+                    working_set=case.is_sparse and parameters.large_volume_sizes[0]) as load:
         if case.has_standby:
             wait_for_standby(testbed)
         outages = [inject_failure(testbed, volumes, failure) for failure in failures]

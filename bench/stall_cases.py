@@ -23,6 +23,8 @@ class Case:
     # If set, the small volumes only witness the first volume's copy: those on the failed server
     # are idle, and the others share its source and its target.
     has_witnesses: bool = False
+    # If set, the large volumes start empty, and the load scatters its writes over all of them.
+    is_sparse: bool = False
 
 
 # A quiet period precedes each failure. It outlasts the 5 s after its start in which a server is no
@@ -33,6 +35,9 @@ SINGLE = replace(
     load_thread_count=1, quiet_seconds=5, writer_fraction=1)
 LARGE = replace(SINGLE, server_counts=(3,), large_volume_sizes=(8 * GIB,), iops=5000,
                 quiet_seconds=20)
+# Each server holds 200 replicas.
+CROWDED = replace(SINGLE, server_counts=(6,), volume_counts=(600,), volume_size=4 * MIB,
+                  large_volume_sizes=(), iops=10_000, load_thread_count=2, budget_fraction=0.2)
 FULL = replace(SIZES["full"], server_counts=SIZES["full"].server_counts[:1], quiet_seconds=5)
 
 PRIMARY_KILLED = Failure("primary", "killed")
@@ -57,6 +62,13 @@ CASES = {
     "copy-250": create_copy_case(250, GIB),
     "copy-625": create_copy_case(625, 2 * GIB),
     "copy-5000": create_copy_case(5000, 2 * GIB),
+    "default-budget": Case(replace(SINGLE, budget_fraction=0.2), ((PRIMARY_KILLED,),)),
+    "small-budget": Case(replace(CROWDED, volume_counts=(60,), iops=2000, budget_fraction=0.007),
+                         ((PRIMARY_KILLED,),)),
+    "crowded-killed": Case(CROWDED, ((PRIMARY_KILLED,),)),
+    "crowded-paused": Case(CROWDED, ((Failure("primary", "paused"),),)),
+    "sparse": Case(replace(LARGE, large_volume_sizes=(64 * GIB,), server_capacity=128 * GIB),
+                   ((Failure("mirror", "killed"),),), is_sparse=True),
     "large": Case(replace(LARGE, quiet_seconds=5), ((PRIMARY_KILLED,),)),
     "large-standby": Case(LARGE, ((PRIMARY_KILLED,),), has_standby=True),
     "full": Case(FULL, ((Failure("primary", "paused", 2), Failure("mirror", "cut off", 3),
