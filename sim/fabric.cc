@@ -98,7 +98,7 @@ void Fabric::close_sockets(const Process& process) {
     if (port.process == &process) port.process = nullptr;
   }
   for (const auto& socket : list_sockets()) {
-    if (socket->get_process() == &process) socket->close();
+    if (socket->get_process() == &process) socket->close(true);
   }
 }
 

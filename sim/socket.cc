@@ -28,6 +28,10 @@ class SimConnection final : public Connection {
     return socket_->get_unsent_bytes();
   }
   [[nodiscard]] const Identity& get_peer() const override { return socket_->get_peer(); }
+  [[nodiscard]] bool has_peer_exited() const override { return socket_->has_peer_exited(); }
+  [[nodiscard]] std::string get_client_address() const override {
+    return socket_->get_client_address();
+  }
 
  private:
   std::shared_ptr<Socket> socket_;
@@ -144,7 +148,7 @@ void Socket::resume_reading() {
   process_->post({}, [self = shared_from_this()] { self->dispatch(); });
 }
 
-void Socket::close() {
+void Socket::close(bool is_exit) {
   if (std::exchange(process_, nullptr) == nullptr) return;
   const auto self = shared_from_this();
   fabric_.sockets_.erase(id_);
@@ -152,7 +156,8 @@ void Socket::close() {
   unsent_bytes_ = 0;
   const auto peer = std::exchange(peer_, nullptr);
   if (peer != nullptr && fabric_.hosts_[host_].is_powered) {
-    peer->enqueue_incoming({.is_end_of_stream = true});
+    // A kernel sends a reset instead of a FIN if the socket has unread bytes.
+    peer->enqueue_incoming({.is_end_of_stream = true, .is_exit = is_exit && arrived_count_ == 0});
   } else if (peer != nullptr) {
     // After a power loss nothing is retransmitted, and the peer is not told.
     peer->schedule_failure(fabric_.options_.keepalive_timeout,
@@ -271,6 +276,7 @@ void Socket::dispatch() {
     incoming_packets_.pop_front();
     --arrived_count_;
     incoming_bytes_ -= packet.get_size();
+    has_peer_exited_ = packet.is_exit;
     if (packet.is_end_of_stream) return fail(absl::UnavailableError("connection closed by peer"));
     if (fabric_.delivery_observer_) {
       fabric_.delivery_observer_({peer_identity_, process_->get_identity(), listen_address_,

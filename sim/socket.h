@@ -21,7 +21,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void pause_reading() { is_reading_paused_ = true; }
   void resume_reading();
   // Stops the callbacks. The peer receives what is in flight, then the end of the stream.
-  void close();
+  void close(bool is_exit = false);
   void reset();
   void retry_delivery();
 
@@ -29,6 +29,10 @@ class Socket : public std::enable_shared_from_this<Socket> {
   [[nodiscard]] const Process* get_process() const { return process_; }
   [[nodiscard]] std::size_t get_unsent_bytes() const { return unsent_bytes_; }
   [[nodiscard]] const Identity& get_peer() const { return peer_identity_; }
+  [[nodiscard]] bool has_peer_exited() const { return has_peer_exited_; }
+  [[nodiscard]] std::string get_client_address() const {
+    return std::to_string(is_accepted_ ? peer_host_ : host_);
+  }
 
  private:
   struct Packet {
@@ -37,6 +41,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
     Duration sending_time{};
     Duration arrival_time{};
     bool is_end_of_stream = false;
+    bool is_exit = false;
 
     [[nodiscard]] std::size_t get_size() const;
     [[nodiscard]] Frame get_frame() const;
@@ -68,6 +73,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   ConnectionHandlers handlers_;
   bool is_accepted_ = false;
   bool is_reset_ = false;
+  bool has_peer_exited_ = false;
   bool is_reading_paused_ = false;
 
   std::deque<Packet> unsent_packets_;

@@ -25,6 +25,8 @@ class NodeChannel {
   // the stream is closed are dropped, since the next call covers them.
   void open(Connection& connection, const pb::Register& registration, pb::Registered registered);
   void close();
+  // The stream must be open.
+  [[nodiscard]] std::string get_client_address() const { return connection_->get_client_address(); }
 
   // Sends the volume's record as this node may see it, batched with other pushes.
   void push_config(VolumeId id);

@@ -119,7 +119,9 @@ void NodeListener::start_idle_timer(std::uint64_t client_id) {
 void NodeListener::end_session(Client& client) {
   const NodeId node_id = std::exchange(client.node_id, 0);
   client.held_registration.reset();
-  if (client_ids_.erase(node_id) > 0 && handlers_) handlers_->on_closed(node_id);
+  if (client_ids_.erase(node_id) > 0 && handlers_) {
+    handlers_->on_closed(node_id, client.connection->has_peer_exited());
+  }
 }
 
 }  // namespace bulkhead

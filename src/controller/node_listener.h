@@ -20,7 +20,8 @@ class NodeListener {
     // The connection is valid until on_closed for the node.
     absl::AnyInvocable<void(Connection&, pb::Register)> on_register;
     absl::AnyInvocable<void(NodeId, const pb::NodeToController&)> on_message;
-    absl::AnyInvocable<void(NodeId)> on_closed;
+    // See Connection::has_peer_exited().
+    absl::AnyInvocable<void(NodeId, bool has_exited)> on_closed;
   };
 
   // It starts by refusing sessions.

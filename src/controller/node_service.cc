@@ -5,6 +5,7 @@
 #include "common/injected_bug.h"
 #include "controller/completion_counter.h"
 #include "controller/volume_policy.h"
+#include "protocol/timing.h"
 
 namespace bulkhead {
 namespace {
@@ -167,7 +168,12 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
     session.lease_request = {node.get_id(), session.incarnation, heartbeat.number(), now};
   }
   session.needs_lease_soon = lease_expiry < now + kUrgentLeaseRemainder;
-  if (is_first) node.conditions.clear();
+  if (is_first) {
+    node.conditions.clear();
+    session.has_direct_connection =
+        !heartbeat.client_address().empty() &&
+        heartbeat.client_address() == session.channel.get_client_address();
+  }
   const bool was_resigning = std::exchange(node.is_resigning, heartbeat.is_resigning());
   update_conditions(node, heartbeat);
   if (!node.is_up()) {
@@ -194,11 +200,16 @@ void NodeService::update_conditions(NodeState& node, const pb::Heartbeat& heartb
   }
 }
 
-void NodeService::handle_closed(NodeId id) {
+void NodeService::handle_closed(NodeId id, bool has_exited) {
   Session& session = get_session(id);
   session.channel.close();
-  if (std::exchange(session.phase, Phase::kDisconnected) == Phase::kActive)
-    store_mark(session.node);
+  // Before its first heartbeat, the session may be an old one whose Register was delayed.
+  if (std::exchange(session.phase, Phase::kDisconnected) != Phase::kActive) return;
+  store_mark(session.node);
+  has_exited |= is_bug_injected("release_lease_on_reset");
+  if (!has_exited || !session.has_direct_connection) return;
+  session.heard_at -= kLeaseTerm;
+  session.channel.release_lease();
 }
 
 void NodeService::store_mark(const NodeState& node) {

@@ -66,6 +66,7 @@ class NodeService {
     Duration heard_at{};            // On the failure detector's clock.
     std::optional<LeaseRequest> lease_request;
     bool needs_lease_soon = false;
+    bool has_direct_connection = false;  // See Heartbeat.client_address.
   };
 
   Session& get_session(NodeId id);
@@ -76,7 +77,7 @@ class NodeService {
   void handle_message(NodeId id, const pb::NodeToController& message);
   void handle_heartbeat(Session& session, const pb::Heartbeat& heartbeat);
   void update_conditions(NodeState& node, const pb::Heartbeat& heartbeat);
-  void handle_closed(NodeId id);
+  void handle_closed(NodeId id, bool has_exited);
   void store_mark(const NodeState& node);
   void store_some_marks();
   void set_liveness(Session& session, Liveness liveness);

@@ -52,7 +52,7 @@ ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& li
   timer_.start(kQuietPeriod, [this] { check_progress(); });
   listener.start({.on_register = std::bind_front(&ZoneRebuilder::handle_register, this),
                   .on_message = [](NodeId, const pb::NodeToController&) {},
-                  .on_closed = [](NodeId) {}});
+                  .on_closed = [](NodeId, bool) {}});
 }
 
 void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& registration) {

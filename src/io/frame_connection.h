@@ -25,6 +25,10 @@ class FrameConnection final : public Connection {
   void resume_reading() override { stream_->resume_reading(); }
   [[nodiscard]] std::size_t get_unsent_bytes() const override;
   [[nodiscard]] const Identity& get_peer() const override { return peer_; }
+  [[nodiscard]] bool has_peer_exited() const override { return stream_->is_fin_received(); }
+  [[nodiscard]] std::string get_client_address() const override {
+    return stream_->get_client_address();
+  }
 
  private:
   template <typename Function>

@@ -54,6 +54,13 @@ class Connection {
   [[nodiscard]] virtual std::size_t get_unsent_bytes() const = 0;
   // Valid on an accepted connection, and on any connection once a frame has arrived.
   [[nodiscard]] virtual const Identity& get_peer() const = 0;
+  // In a controller's on_closed: whether the stream has ended with a FIN. A running process resets
+  // its connections to a controller, so a FIN is from the kernel of one that has exited, unless a
+  // proxy sent it. A reset or a timeout proves nothing.
+  [[nodiscard]] virtual bool has_peer_exited() const { return false; }
+  // The connecting side's socket address, or empty. The ends disagree on it if a proxy or a NAT is
+  // between them. Valid when get_peer() is.
+  [[nodiscard]] virtual std::string get_client_address() const { return {}; }
 };
 
 // Destroying it stops accepting.

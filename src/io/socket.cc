@@ -130,4 +130,16 @@ bool has_unacknowledged_bytes(int socket) {
   return ::ioctl(socket, SIOCOUTQ, &byte_count) != 0 || byte_count > 0;
 }
 
+bool has_received_fin(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         info.tcpi_state == TCP_CLOSE_WAIT;
+}
+
+std::string get_local_address(int socket) {
+  SocketAddress address;
+  return ::getsockname(socket, address.get(), &address.size) == 0 ? address.format() : "";
+}
+
 }  // namespace bulkhead

@@ -40,5 +40,9 @@ void set_unsent_limit(int socket, double bytes_per_second);
 // Whether closing `socket`, or the death of this process, discards what the peer has not received.
 void set_reset_on_close(int socket, bool is_enabled);
 bool has_unacknowledged_bytes(int socket);
+// A receive also returns 0 after a reset whose error another call has consumed.
+bool has_received_fin(int socket);
+// Empty on failure.
+std::string get_local_address(int socket);
 
 }  // namespace bulkhead

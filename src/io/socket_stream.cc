@@ -47,6 +47,7 @@ void SocketStream::set_handlers(StreamHandlers handlers) {
 
 void SocketStream::connect(const StreamConnectOptions& options) {
   peer_address_ = options.address;
+  sends_fin_on_exit_ = options.sends_fin_on_exit;
   if (options.role) expected_peer_ = Identity{*options.role, options.zone, ""};
   if (options.tls) create_tls_session(*options.tls);
   connector_ = std::make_shared<Connector>(
@@ -70,6 +71,7 @@ void SocketStream::connect(const StreamConnectOptions& options) {
 void SocketStream::accept(ConnectedSocket socket, const StreamListenOptions& options,
                           std::shared_ptr<void> admission) {
   admission_ = std::move(admission);
+  is_accepted_ = true;
   peer_address_ = socket.peer.format();
   if (options.tls) {
     create_tls_session(*options.tls);
@@ -86,6 +88,7 @@ void SocketStream::create_tls_session(const TlsContext& context) {
 
 void SocketStream::adopt_socket(ConnectedSocket socket, Duration handshake_timeout) {
   socket_ = std::move(socket.descriptor);
+  if (sends_fin_on_exit_) set_reset_on_close(socket_.get(), false);
   is_loopback_ = socket.peer.is_loopback();
   state_ = tls_ ? State::kHandshaking : State::kOpen;
   if (!tls_) return;
@@ -180,6 +183,7 @@ void SocketStream::handle_receive(int result) {
   if (is_retryable(result)) return start_receive();
   if (result < 0) return state_ == State::kLingering ? close({}) : close_with_system_error(-result);
   has_input_ended_ = result == 0;
+  is_fin_received_ = has_input_ended_ && has_received_fin(socket_.get());
   has_more_input_ = result >= static_cast<int>(Ring::kReceiveBufferSize / 2);
   if (state_ != State::kHandshaking) return process_input();
   if (!has_input_ended_) return schedule_handshake_step();
@@ -202,9 +206,9 @@ void SocketStream::process_input() {
 Buffer SocketStream::take_unit() {
   while (true) {
     Buffer unit = assembler_.take_unit(tls_ ? decrypted_ : received_, read_size_);
-    if (!unit.empty() || !tls_ || tls_->is_closed_by_peer() ||
+    if (!unit.empty() || !tls_ || tls_->has_peer_exited() ||
         (received_.empty() && !tls_->has_buffered_plaintext())) {
-      has_input_ended_ |= tls_ && tls_->is_closed_by_peer();
+      has_input_ended_ |= tls_ && tls_->has_peer_exited();
       return unit;
     }
     if (const Status status = decrypt_input(); !status.ok()) {
@@ -372,7 +376,10 @@ void SocketStream::send_last_bytes() {
 void SocketStream::abort() {
   handlers_.reset();
   if (std::exchange(state_, State::kClosed) == State::kClosed) return;
-  if (socket_.is_open() && get_unsent_bytes() == 0 && !has_unacknowledged_bytes(socket_.get())) {
+  if (socket_.is_open() && sends_fin_on_exit_) {
+    set_reset_on_close(socket_.get(), true);
+  } else if (socket_.is_open() && get_unsent_bytes() == 0 &&
+             !has_unacknowledged_bytes(socket_.get())) {
     set_reset_on_close(socket_.get(), false);
   }
   connector_.reset();

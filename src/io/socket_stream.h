@@ -50,6 +50,10 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   // Queues `size` bytes, which the caller fills at once. Requires is_writable().
   std::span<std::uint8_t> write_uninitialized(std::size_t size);
   [[nodiscard]] bool is_loopback() const { return is_loopback_; }
+  [[nodiscard]] bool is_fin_received() const { return is_fin_received_; }
+  [[nodiscard]] std::string get_client_address() const {
+    return is_accepted_ ? peer_address_ : get_local_address(socket_.get());
+  }
   // Continues in plaintext after what was written and delivered so far. Call it from on_data.
   Status disable_encryption();
 
@@ -91,6 +95,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   std::shared_ptr<void> admission_;
   FileDescriptor socket_;
   std::string peer_address_;
+  bool is_accepted_ = false;
   bool is_loopback_ = false;
   Timer timeout_timer_;
   Timer resume_timer_;
@@ -107,6 +112,8 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   bool is_paused_ = false;
   bool has_more_input_ = false;
   bool has_input_ended_ = false;
+  bool is_fin_received_ = false;
+  bool sends_fin_on_exit_ = false;
   bool was_end_reported_ = false;
 
   SendQueue unencrypted_;  // With TLS, writes wait here and then move to unsent_.

@@ -102,6 +102,8 @@ struct StreamConnectOptions {
   // For resolving the host and reaching the peer.
   Duration timeout = std::chrono::seconds(5);
   Duration handshake_timeout = std::chrono::seconds(10);
+  // Reverses the default: the death of this process sends a FIN, and an abort always a reset.
+  bool sends_fin_on_exit = false;
 };
 
 // Failures are reported through on_closed: kUnavailable, kDeadlineExceeded, kUnauthenticated (TLS)

@@ -24,7 +24,8 @@ class TcpNetwork final : public Network {
                      .verify_host = false,
                      .role = options.role,
                      .zone = options.zone,
-                     .timeout = options.timeout});
+                     .timeout = options.timeout,
+                     .sends_fin_on_exit = options.role == Role::kController});
     return std::make_unique<FrameConnection>(loop_, std::move(stream), encryption_);
   }
 

@@ -47,6 +47,10 @@ class LeaderLink {
   void reset_backoff() { backoff_.reset(); }
 
   [[nodiscard]] bool is_connected() const { return is_connected_; }
+  // See Connection. A frame must have arrived since on_connecting.
+  [[nodiscard]] std::string get_client_address() const {
+    return connections_[address_index_]->get_client_address();
+  }
   // Drops the message if the link is not connected.
   void send(const google::protobuf::MessageLite& message);
   // Starts the silence timeout, unless it is running. The next frame stops it.

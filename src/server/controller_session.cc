@@ -124,6 +124,7 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
     for (const auto& [id, replica] : replicas_.get_replicas()) update_replica(id);
     unreported_ids_.clear();
     for (const auto& [id, condition] : conditions_) unreported_ids_.insert(id);
+    unreported_address_ = link_.get_client_address();
     query_unlisted_replicas();
     heartbeats_.start();
     handlers_.on_registered();
@@ -218,6 +219,7 @@ void ControllerSession::send_heartbeat(std::uint64_t number) {
   }
   heartbeat.set_is_resigning(handlers_.is_resigning());
   heartbeat.set_is_stopped(is_stopped_);
+  heartbeat.set_client_address(std::exchange(unreported_address_, {}));
   link_.send(message);
   link_.expect_frame();
 }

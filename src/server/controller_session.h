@@ -67,6 +67,7 @@ class ControllerSession {
   std::map<VolumeId, pb::ReplicaCondition> conditions_;  // All that are not PAIRED.
   absl::btree_set<VolumeId> unreported_ids_;
   Timer witness_timer_;
+  std::string unreported_address_;
   PeriodicSender heartbeats_;
   LeaderLink link_;
 };

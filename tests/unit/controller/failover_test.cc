@@ -31,6 +31,13 @@ class FailoverTest : public ZoneTest {
     return has_overlapping_primaries();
   }
 
+  // The paused primary does not learn of the reset.
+  bool has_overlap_after_reset() {
+    primary_.process.pause();
+    world_.get_fabric().reset_connections("server-1");
+    return has_overlapping_primaries();
+  }
+
   bool is_rollback_detected() {
     const pb::DiskMark old_mark = primary_.mark;
     primary_.mark.set_position(old_mark.position() + 10);
@@ -73,6 +80,27 @@ TEST_F(FailoverTest, SilentPrimaryIsReportedEarlyAndReplacedWhenItsLeaseEnds) {
 TEST_F(FailoverTest, ClosedConnectionIsReportedAtOnce) {
   primary_.process.crash();
   EXPECT_LT(wait_until([&] { return mirror_.down_node_ids.contains(1); }), 30ms);
+}
+
+TEST_F(FailoverTest, PrimaryThatExitsIsReplacedWithoutALeaseWait) {
+  primary_.process.crash();
+  EXPECT_LT(wait_until([&] { return mirror_.is_primary(id_); }), 50ms);
+}
+
+TEST_F(FailoverTest, ConnectionThatAProxyClosesReleasesNoLease) {
+  primary_.is_behind_proxy = true;
+  primary_.reconnect();
+  world_.run_for(2s);
+  ASSERT_FALSE(mirror_.is_primary(id_));
+  primary_.process.crash();
+  EXPECT_FALSE(has_overlapping_primaries());
+}
+
+TEST_F(FailoverTest, ResetConnectionReleasesNoLease) { EXPECT_FALSE(has_overlap_after_reset()); }
+
+TEST_F(FailoverTest, ControlThatTrustsAResetHasTwoPrimaries) {
+  set_injected_bugs("release_lease_on_reset");
+  EXPECT_TRUE(has_overlap_after_reset());
 }
 
 TEST_F(FailoverTest, MirrorThatReturnsLaterTakesOver) {

@@ -56,6 +56,7 @@ void FakeNode::send_heartbeat() {
   heartbeat.set_applied_update_number(applied_update_number_);
   heartbeat.set_is_resigning(is_resigning);
   heartbeat.set_is_stopped(is_stopped);
+  heartbeat.set_client_address(is_behind_proxy ? "proxy" : link_.get_client_address());
   for (const auto& [id, state] : conditions_) {
     pb::ReplicaCondition& condition = *heartbeat.add_conditions();
     condition.set_volume_id(id);

@@ -33,6 +33,7 @@ class FakeNode {
   bool is_restart = false;
   bool is_resigning = false;
   bool is_stopped = false;
+  bool is_behind_proxy = false;
 
  private:
   void send_registration(bool includes_configs);

@@ -1,7 +1,12 @@
 #include "io/tcp_network.h"
 
 #include <google/protobuf/wrappers.pb.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
 
+#include <csignal>
+
+#include "common/check.h"
 #include "io/frame_codec.h"
 #include "tests/unit/io/loop_test_base.h"
 #include "tests/unit/security/test_pki.h"
@@ -167,6 +172,65 @@ TEST_F(TcpNetworkTest, DestroyingFromOnFrameStopsCallbacksAndClosesThePeer) {
   wait_for_error(server_status_);
   EXPECT_EQ(frame_count, 1);
 }
+
+TEST_F(TcpNetworkTest, EndsAgreeOnTheClientAddressUnlessAProxyIsBetweenThem) {
+  start_echo_server();
+  for (const std::string& address : {address_, start_proxy()}) {
+    server_.reset();
+    connect({address, Role::kServer, "a"});
+    echoes_.clear();
+    send("x", "");
+    ASSERT_TRUE(run_until([&] { return !echoes_.empty(); }));
+    EXPECT_EQ(client_->get_client_address() == server_->get_client_address(), address == address_);
+  }
+}
+
+class ExitTest : public TcpNetworkTest {
+ protected:
+  // Returns a controller's has_peer_exited() for a client that is killed, or that only closes.
+  bool is_exit_reported(bool is_killed) {
+    const auto tls = create_context({Role::kController, "a", "listener"});
+    std::optional<bool> has_peer_exited;
+    pid_t child_id = 0;
+    const auto accept = [&](std::unique_ptr<Connection> connection) {
+      server_ = std::move(connection);
+      server_->set_handlers(
+          {.on_frame =
+               [&](const Frame&) {
+                 if (is_killed) {
+                   ::kill(child_id, SIGKILL);
+                 } else {
+                   server_->send(BytesValue());
+                 }
+               },
+           .on_closed = [&](const Status&) { has_peer_exited = server_->has_peer_exited(); }});
+    };
+    listener_ =
+        create_tcp_network(*loop_, tls, Encryption::kAlways)->listen(address_, accept).value();
+    child_id = ::fork();
+    BULKHEAD_CHECK(child_id >= 0, "errno={}", errno);
+    if (child_id == 0) run_client();
+    EXPECT_TRUE(run_until([&] { return has_peer_exited.has_value(); }));
+    ::kill(child_id, SIGKILL);
+    ::waitpid(child_id, nullptr, 0);
+    return has_peer_exited.value_or(false);
+  }
+
+  [[noreturn]] void run_client() {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    const auto loop = EventLoop::create().value();
+    auto connection = create_tcp_network(*loop, agent_, Encryption::kAlways)
+                          ->connect({address_, Role::kController, "a"});
+    connection->set_handlers({.on_frame = [&](const Frame&) { connection.reset(); }});
+    connection->send(BytesValue());
+    loop->run();
+    std::_Exit(1);
+  }
+};
+
+TEST_F(ExitTest, ControllerLearnsOfAKilledProcess) { EXPECT_TRUE(is_exit_reported(true)); }
+
+TEST_F(ExitTest, ClosedConnectionIsNoExit) { EXPECT_FALSE(is_exit_reported(false)); }
 
 }  // namespace
 }  // namespace bulkhead
