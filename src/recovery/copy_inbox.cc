@@ -9,41 +9,50 @@ constexpr std::size_t kMaxStagingCount = 8;
 }  // namespace
 
 void CopyInbox::add_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
-  slots_.push_back({.entry = {sender, message, std::move(payload)}});
-  advance_queue();
+  const bool is_chunk = payload.size() == kChunkSize && message.copy_data().bad_blocks().empty();
+  Slot& slot = queues_[message.volume_id()].emplace_back(
+      Slot{.entry = {sender, message, std::move(payload)}, .is_ready = !is_chunk});
+  if (!is_chunk) return deliver_messages(message.volume_id());
+  unstaged_slots_.push_back(&slot);
+  stage_chunks();
 }
 
 void CopyInbox::drop_messages(NodeId sender) {
-  for (Slot& slot : slots_) slot.is_dropped |= slot.entry.sender == sender;
+  for (auto& [id, slots] : queues_) {
+    for (Slot& slot : slots) slot.is_dropped |= slot.entry.sender == sender;
+  }
 }
 
-void CopyInbox::start_staging(Slot& slot) {
-  const Entry& entry = slot.entry;
-  if (slot.is_dropped || entry.payload.size() != kChunkSize ||
-      !entry.message.copy_data().bad_blocks().empty()) {
-    return;
+void CopyInbox::stage_chunks() {
+  while (!unstaged_slots_.empty() && staging_count_ < kMaxStagingCount) {
+    Slot& slot = *unstaged_slots_.front();
+    unstaged_slots_.pop_front();
+    const auto finish_slot = [this, &slot] {
+      slot.is_ready = true;
+      deliver_messages(slot.entry.message.volume_id());
+    };
+    const auto handle_staged = [this, &slot, finish_slot](StagedChunk chunk) {
+      slot.entry.staged_chunk = std::move(chunk);
+      --staging_count_;
+      finish_slot();
+      stage_chunks();
+    };
+    if (!slot.is_dropped && store_.stage_chunk(slot.entry.payload, handle_staged)) {
+      ++staging_count_;
+    } else {
+      finish_slot();
+    }
   }
-  // A deque does not move its elements, and the slot stays while it is staging.
-  slot.is_staging = store_.stage_chunk(entry.payload, [this, &slot](StagedChunk chunk) {
-    slot.entry.staged_chunk = std::move(chunk);
-    slot.is_staging = false;
-    --staging_count_;
-    advance_queue();
-  });
-  if (slot.is_staging) ++staging_count_;
 }
 
-void CopyInbox::advance_queue() {
-  while (started_count_ < slots_.size() && staging_count_ < kMaxStagingCount) {
-    start_staging(slots_[started_count_++]);
+void CopyInbox::deliver_messages(VolumeId id) {
+  std::deque<Slot>& slots = queues_.at(id);
+  for (; !slots.empty() && slots.front().is_ready; slots.pop_front()) {
+    Entry& entry = slots.front().entry;
+    if (!slots.front().is_dropped) handle_entry_(entry);
+    if (entry.staged_chunk) store_.discard_chunk(*entry.staged_chunk);
   }
-  while (started_count_ > 0 && !slots_.front().is_staging) {
-    Slot slot = std::move(slots_.front());
-    slots_.pop_front();
-    --started_count_;
-    if (!slot.is_dropped) handle_entry_(slot.entry);
-    if (slot.entry.staged_chunk) store_.discard_chunk(*slot.entry.staged_chunk);
-  }
+  if (slots.empty()) queues_.erase(id);
 }
 
 }  // namespace bulkhead

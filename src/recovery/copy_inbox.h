@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "protocol/peer.pb.h"
@@ -8,8 +9,9 @@
 
 namespace bulkhead {
 
-// Delays the messages of incoming copies, in order, until their whole chunks are staged. The
-// store's log then never waits for a copy's data, and so neither does a tenant's write.
+// Delays the messages of incoming copies until their whole chunks are staged. The store's log then
+// never waits for a copy's data, and so neither does a tenant's write. Only the messages of one
+// volume stay in order, so that a cutover does not wait for the data of other copies.
 class CopyInbox {
  public:
   struct Entry {
@@ -30,17 +32,18 @@ class CopyInbox {
  private:
   struct Slot {
     Entry entry;
-    bool is_staging = false;
+    bool is_ready = true;
     bool is_dropped = false;
   };
 
-  void start_staging(Slot& slot);
-  void advance_queue();
+  void stage_chunks();
+  void deliver_messages(VolumeId id);
 
   Store& store_;
   absl::AnyInvocable<void(Entry&)> handle_entry_;
-  std::deque<Slot> slots_;         // Bounded by the sources' windows.
-  std::size_t started_count_ = 0;  // The first slots, for which start_staging() has run.
+  // Bounded by the sources' windows. A deque does not move its elements.
+  std::map<VolumeId, std::deque<Slot>> queues_;
+  std::deque<Slot*> unstaged_slots_;
   std::size_t staging_count_ = 0;
 };
 

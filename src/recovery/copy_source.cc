@@ -224,7 +224,7 @@ bool CopySource::should_wait_for_commit() const {
          sender_->is_next_piece_uncommitted();
 }
 
-bool CopySource::should_seal(const Replica& replica) const {
+bool CopySource::should_seal(const Replica& replica) {
   // Only the controller lifts a seal, so without it a seal would block a rejoin.
   if (grant_.purpose() == pb::CopyGrant::STANDBY || !has_grant() || replica.is_sealed() ||
       !context_.lease.is_valid(context_.runtime.get_time()) ||
@@ -235,8 +235,11 @@ bool CopySource::should_seal(const Replica& replica) const {
   if (grant_.purpose() == pb::CopyGrant::REMIRROR) {
     return replica.degraded_at && has_sent_everything();
   }
-  return sender_->get_remaining_bytes() <= pacer_.get_bytes_per(kFinalPassDuration) ||
-         sent_bytes_ > kMaxPassCount * context_.store.get_stored_bytes(volume_id_);
+  if (sent_bytes_ > kMaxPassCount * context_.store.get_stored_bytes(volume_id_)) return true;
+  if (sender_->get_remaining_bytes() > pacer_.get_bytes_per(kFinalPassDuration)) return false;
+  // The writers would also wait for the candidate's backlog, which may be a whole window.
+  if (!first_pass_count_) first_pass_count_ = acknowledged_count_ + unacknowledged_sizes_.size();
+  return acknowledged_count_ >= *first_pass_count_;
 }
 
 // A repaired block is sent again, which is better than an error marker.
@@ -334,6 +337,7 @@ void CopySource::restart_copy(Duration delay) {
   unacknowledged_sizes_.clear();
   unacknowledged_bytes_ = 0;
   acknowledged_count_ = 0;
+  first_pass_count_.reset();
   retry_at_ = context_.runtime.get_time() + delay;
   set_state(State::kIdle);
   schedule_step(delay);

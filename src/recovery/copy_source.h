@@ -63,7 +63,7 @@ class CopySource {
   void begin_copy(Replica& replica);
   void send_data();
   [[nodiscard]] bool should_wait_for_commit() const;
-  [[nodiscard]] bool should_seal(const Replica& replica) const;
+  [[nodiscard]] bool should_seal(const Replica& replica);
   bool wait_for_repairs(Replica& replica);
   void seal_epoch(Replica& replica);
   void complete_copy();
@@ -95,6 +95,7 @@ class CopySource {
   std::deque<std::uint64_t> unacknowledged_sizes_;
   std::uint64_t unacknowledged_bytes_ = 0;
   std::uint64_t acknowledged_count_ = 0;
+  std::optional<std::uint64_t> first_pass_count_;  // The pieces sent until little was left.
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t written_bytes_per_second_ = 0;
   Time write_rate_sampled_at_;
