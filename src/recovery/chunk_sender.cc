@@ -9,7 +9,7 @@ namespace bulkhead {
 namespace {
 
 constexpr std::size_t kListPageSize = 4096;
-constexpr std::size_t kMaxReadCount = 32;
+constexpr std::size_t kMaxReadCount = 256;
 
 }  // namespace
 
@@ -67,34 +67,44 @@ void ChunkSender::compare_chunks(std::uint64_t first_index, const pb::ChunkList&
   }
 }
 
-void ChunkSender::read_ahead(std::uint64_t byte_limit) {
+void ChunkSender::read_ahead(std::uint64_t byte_limit, DiskQueue& queue) {
   while (!dirty_.is_empty() && read_ahead_bytes_ < byte_limit && reads_.size() < kMaxReadCount) {
     const auto [index, dirty_mask] = dirty_.take_next_chunk();
     const auto read = reads_.emplace_back(std::make_shared<ChunkRead>());
     read->index = index;
     read->version = store_.get_chunk_version(volume_id_, index);
     read->clears_chunk = dirty_mask == DirtyBlocks::kWholeChunk || read->version == 0;
-    read->range.offset = index * kChunkSize;
-    if (read->version == 0) {
+    read->mask = read->clears_chunk ? store_.get_written_blocks(volume_id_, index) : dirty_mask;
+    if (read->mask == 0) {
       read->content.emplace();
       continue;
     }
-    read->mask =
-        dirty_mask & DirtyBlocks::compute_mask(index, {0, store_.find_replica(volume_id_)->size});
     const std::uint64_t first_block = std::countr_zero(read->mask);
     read->range = {index * kChunkSize + first_block * kBlockSize,
                    (std::bit_width(read->mask) - first_block) * kBlockSize};
     read_ahead_bytes_ += read->range.length;
     // `reads_` is the only owner, so the pointer expires with this object.
-    store_.read(volume_id_, read->range,
-                [this, weak_read = std::weak_ptr(read)](ReadResult content) {
-                  const auto completed = weak_read.lock();
-                  if (!completed) return;
-                  completed->content = std::move(content);
-                  if (completed->clears_chunk) skip_zero_blocks(*completed);
-                  on_readable_();
-                });
+    queue.submit_operation(read->range.length, [this, weak_read = std::weak_ptr(read), &queue] {
+      return !weak_read.expired() && start_read(weak_read.lock(), queue);
+    });
   }
+}
+
+bool ChunkSender::start_read(const std::shared_ptr<ChunkRead>& read, DiskQueue& queue) {
+  // The replica may have been deleted while the read was queued, which is about to end the copy.
+  const StoredReplica* stored = store_.find_replica(volume_id_);
+  if (stored == nullptr || stored->size < read->range.get_end()) return false;
+  store_.read(volume_id_, read->range,
+              [this, weak_read = std::weak_ptr(read), size = read->range.length,
+               &queue](ReadResult content) {
+                queue.finish_operation(size);
+                const auto completed = weak_read.lock();
+                if (!completed) return;
+                completed->content = std::move(content);
+                if (completed->clears_chunk) skip_zero_blocks(*completed);
+                on_readable_();
+              });
+  return true;
 }
 
 void ChunkSender::skip_zero_blocks(ChunkRead& read) {

@@ -9,6 +9,7 @@
 
 #include "protocol/peer.pb.h"
 #include "recovery/dirty_blocks.h"
+#include "recovery/disk_queue.h"
 #include "replication/replica.h"
 
 namespace bulkhead {
@@ -32,8 +33,9 @@ class ChunkSender final : public WriteObserver {
   // Marks the chunks from `first_index` to the end of `candidate` whose versions differ.
   void compare_chunks(std::uint64_t first_index, const pb::ChunkList& candidate);
 
-  // Starts reads until about `byte_limit` bytes are waiting to be taken.
-  void read_ahead(std::uint64_t byte_limit);
+  // Queues reads until about `byte_limit` bytes are waiting to be taken. `queue` outlives the
+  // store's completions.
+  void read_ahead(std::uint64_t byte_limit, DiskQueue& queue);
   // The next message, in the order in which the candidate must apply them.
   std::optional<Piece> take_piece(std::uint64_t size_limit);
 
@@ -60,6 +62,7 @@ class ChunkSender final : public WriteObserver {
 
   void visit_chunks(std::uint64_t first_index, std::uint64_t end_index,
                     absl::AnyInvocable<void(const ChunkVersion&)> visit) const;
+  bool start_read(const std::shared_ptr<ChunkRead>& read, DiskQueue& queue);
   static void skip_zero_blocks(ChunkRead& read);
   [[nodiscard]] bool is_version_reliable(const ChunkRead& read) const;
 

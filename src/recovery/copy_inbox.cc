@@ -1,20 +1,14 @@
 #include "recovery/copy_inbox.h"
 
 namespace bulkhead {
-namespace {
-
-// Bounds what a tenant's request finds ahead of it in the disk's queue.
-constexpr std::size_t kMaxStagingCount = 8;
-
-}  // namespace
 
 void CopyInbox::add_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   const bool is_chunk = payload.size() == kChunkSize && message.copy_data().bad_blocks().empty();
   Slot& slot = queues_[message.volume_id()].emplace_back(
       Slot{.entry = {sender, message, std::move(payload)}, .is_ready = !is_chunk});
   if (!is_chunk) return deliver_messages(message.volume_id());
-  unstaged_slots_.push_back(&slot);
-  stage_chunks();
+  DiskQueue& queue = write_queues_.select_queue(message.copy_data().is_background());
+  queue.submit_operation(kChunkSize, [this, &slot, &queue] { return stage_chunk(slot, queue); });
 }
 
 void CopyInbox::drop_messages(NodeId sender) {
@@ -23,26 +17,19 @@ void CopyInbox::drop_messages(NodeId sender) {
   }
 }
 
-void CopyInbox::stage_chunks() {
-  while (!unstaged_slots_.empty() && staging_count_ < kMaxStagingCount) {
-    Slot& slot = *unstaged_slots_.front();
-    unstaged_slots_.pop_front();
-    const auto finish_slot = [this, &slot] {
-      slot.is_ready = true;
-      deliver_messages(slot.entry.message.volume_id());
-    };
-    const auto handle_staged = [this, &slot, finish_slot](StagedChunk chunk) {
-      slot.entry.staged_chunk = std::move(chunk);
-      --staging_count_;
-      finish_slot();
-      stage_chunks();
-    };
-    if (!slot.is_dropped && store_.stage_chunk(slot.entry.payload, handle_staged)) {
-      ++staging_count_;
-    } else {
-      finish_slot();
-    }
-  }
+bool CopyInbox::stage_chunk(Slot& slot, DiskQueue& queue) {
+  const auto finish_slot = [this, &slot] {
+    slot.is_ready = true;
+    deliver_messages(slot.entry.message.volume_id());
+  };
+  const auto handle_staged = [&slot, &queue, finish_slot](StagedChunk chunk) {
+    slot.entry.staged_chunk = std::move(chunk);
+    finish_slot();
+    queue.finish_operation(kChunkSize);
+  };
+  const bool is_staging = !slot.is_dropped && store_.stage_chunk(slot.entry.payload, handle_staged);
+  if (!is_staging) finish_slot();
+  return is_staging;
 }
 
 void CopyInbox::deliver_messages(VolumeId id) {

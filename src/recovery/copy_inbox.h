@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "protocol/peer.pb.h"
-#include "storage/store.h"
+#include "recovery/disk_queue.h"
 
 namespace bulkhead {
 
@@ -36,15 +36,14 @@ class CopyInbox {
     bool is_dropped = false;
   };
 
-  void stage_chunks();
+  bool stage_chunk(Slot& slot, DiskQueue& queue);
   void deliver_messages(VolumeId id);
 
   Store& store_;
   absl::AnyInvocable<void(Entry&)> handle_entry_;
   // Bounded by the sources' windows. A deque does not move its elements.
   std::map<VolumeId, std::deque<Slot>> queues_;
-  std::deque<Slot*> unstaged_slots_;
-  std::size_t staging_count_ = 0;
+  DiskQueues write_queues_{.urgent = DiskQueue(8)};
 };
 
 }  // namespace bulkhead

@@ -11,7 +11,6 @@ using std::chrono::milliseconds;
 constexpr Duration kWindowDuration = milliseconds(50);
 constexpr std::uint64_t kMinWindowSize = 16 * kKiB;
 constexpr std::uint64_t kMaxWindowSize = 16 * kMiB;
-// Bounds what a tenant's request finds ahead of it in the disk's queue.
 constexpr std::uint64_t kMaxReadAheadSize = 4 * kMiB;
 // A volume that is being written is sealed when the rest takes no longer than this.
 constexpr Duration kFinalPassDuration = milliseconds(10);
@@ -190,10 +189,15 @@ void CopySource::begin_copy(Replica& replica) {
 void CopySource::send_data() {
   const std::uint64_t window_size =
       std::clamp(pacer_.get_bytes_per(kWindowDuration), kMinWindowSize, kMaxWindowSize);
+  const bool is_background =
+      grant_.purpose() != pb::CopyGrant::REMIRROR && state_ < State::kSealing;
   while (has_grant() && unacknowledged_bytes_ < window_size) {
     const Time now = context_.runtime.get_time();
     // Data waits for the whole list, which must describe the candidate as the copy found it.
-    if (state_ != State::kListing) sender_->read_ahead(std::min(window_size, kMaxReadAheadSize));
+    if (state_ != State::kListing) {
+      sender_->read_ahead(std::min(window_size, kMaxReadAheadSize),
+                          context_.read_queues.select_queue(is_background));
+    }
     if (!next_piece_) {
       if (should_wait_for_commit()) return schedule_step(kCommitPollInterval);
       next_piece_ = sender_->take_piece(pacer_.get_piece_size());
@@ -214,6 +218,7 @@ void CopySource::send_data() {
     sent_bytes_ += piece.payload.size();
     context_.copied_bytes += piece.payload.size();
     *message.mutable_copy_data() = std::move(piece.header);
+    message.mutable_copy_data()->set_is_background(is_background);
     send_message(message, std::move(piece.payload));
   }
 }

@@ -209,10 +209,13 @@ class DiskStore final : public Store {
   }
 
   [[nodiscard]] Sequence get_chunk_version(VolumeId id, std::uint64_t index) const override {
-    if (index >= kMaxVolumeSize / kChunkSize) return 0;
-    const auto& rows = catalog_.get_replica(id).rows;
-    const auto entry = rows.find(static_cast<std::uint32_t>(index));
-    return entry == rows.end() ? 0 : table_.get_row(entry->second).version;
+    const Row* row = find_row(id, index);
+    return row == nullptr ? 0 : row->version;
+  }
+
+  [[nodiscard]] std::uint64_t get_written_blocks(VolumeId id, std::uint64_t index) const override {
+    const Row* row = find_row(id, index);
+    return row == nullptr ? 0 : row->written_mask;
   }
 
   [[nodiscard]] std::uint64_t get_stored_bytes(VolumeId id) const override {
@@ -220,6 +223,13 @@ class DiskStore final : public Store {
   }
 
  private:
+  [[nodiscard]] const Row* find_row(VolumeId id, std::uint64_t index) const {
+    if (index >= kMaxVolumeSize / kChunkSize) return nullptr;
+    const auto& rows = catalog_.get_replica(id).rows;
+    const auto entry = rows.find(static_cast<std::uint32_t>(index));
+    return entry == rows.end() ? nullptr : &table_.get_row(entry->second);
+  }
+
   [[nodiscard]] Sequence get_next_sequence(VolumeId id) const {
     return catalog_.get_replica(id).stored.last_sequence + 1;
   }

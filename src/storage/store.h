@@ -157,6 +157,9 @@ class Store {
                                                               std::size_t limit) const = 0;
   // 0 if the chunk holds no data.
   [[nodiscard]] virtual Sequence get_chunk_version(VolumeId id, std::uint64_t index) const = 0;
+  // One bit for each block of the chunk. A block whose bit is clear reads as zeros.
+  [[nodiscard]] virtual std::uint64_t get_written_blocks(VolumeId id,
+                                                         std::uint64_t index) const = 0;
   // kChunkSize times the number of chunks that hold data. Constant time.
   [[nodiscard]] virtual std::uint64_t get_stored_bytes(VolumeId id) const = 0;
 };
