@@ -11,6 +11,8 @@ using std::chrono::milliseconds;
 constexpr Duration kWindowDuration = milliseconds(50);
 constexpr std::uint64_t kMinWindowSize = 16 * kKiB;
 constexpr std::uint64_t kMaxWindowSize = 16 * kMiB;
+// If the target or the link is slower than the grants, a cutover waits behind the other windows.
+constexpr Duration kMoveWindowDuration = milliseconds(10);
 constexpr std::uint64_t kMaxReadAheadSize = 4 * kMiB;
 // A volume that is being written is sealed when the rest takes no longer than this.
 constexpr Duration kFinalPassDuration = milliseconds(10);
@@ -185,10 +187,17 @@ void CopySource::begin_copy(Replica& replica) {
   state_ = State::kListing;
 }
 
+std::uint64_t CopySource::compute_window_size() const {
+  const std::uint64_t limit =
+      grant_.purpose() == pb::CopyGrant::MOVE && state_ < State::kSealing
+          ? std::clamp(pacer_.get_bytes_per(kMoveWindowDuration), kMiB, kMaxWindowSize)
+          : kMaxWindowSize;
+  return std::clamp(pacer_.get_bytes_per(kWindowDuration), kMinWindowSize, limit);
+}
+
 // A message is paid for before it is sent, so that a finished copy leaves no debt.
 void CopySource::send_data() {
-  const std::uint64_t window_size =
-      std::clamp(pacer_.get_bytes_per(kWindowDuration), kMinWindowSize, kMaxWindowSize);
+  const std::uint64_t window_size = compute_window_size();
   const bool is_background =
       grant_.purpose() != pb::CopyGrant::REMIRROR && state_ < State::kSealing;
   while (has_grant() && unacknowledged_bytes_ < window_size) {

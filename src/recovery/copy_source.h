@@ -62,6 +62,7 @@ class CopySource {
   void sample_write_rate();
   void run_step();
   void begin_copy(Replica& replica);
+  [[nodiscard]] std::uint64_t compute_window_size() const;
   void send_data();
   [[nodiscard]] bool should_wait_for_commit() const;
   [[nodiscard]] bool should_seal(const Replica& replica);
