@@ -51,6 +51,8 @@ test-exclusive: build-all
 # The last benchmark needs root.
 bench: build-all
 	PYTHONPATH=tests $(PYTHON) -m bench $(BENCH_OPTIONS)
+	PYTHONPATH=tests $(PYTHON) -m bench --directory /dev/shm --interfaces nbd $(BENCH_OPTIONS)
+	PYTHONPATH=tests $(PYTHON) -m bench --encrypt --interfaces nbd $(BENCH_OPTIONS)
 	PYTHONPATH=tests $(PYTHON) -m bench.operations
 	PYTHONPATH=tests $(PYTHON) -m bench.stall
 

@@ -55,13 +55,20 @@ def measure_roofline(jobs: list[Job], options: argparse.Namespace) -> None:
     for path in paths:
         subprocess.run(["dd", "if=/dev/zero", f"of={path}", "bs=1M", f"count={VOLUME_SIZE // MIB}",
                         "oflag=direct", "conv=fsync", "status=none"], check=True)
+    targets = [f"--filename={path}" for path in paths]
     for job in jobs:
         if job.request_size % (4 * KIB) != 0:
             continue
         engine = ["--ioengine=io_uring"] if job.queue_depth > 1 else ["--sync=dsync"]
-        print_samples(job, "file, one copy", [
-            run_fio(job, [f"--filename={path}" for path in paths], 2, "--direct=1", *engine)
-            for _ in range(options.repeat_count)])
+        variants = {"file, one copy": (job, engine)}
+        if job.is_write and job.queue_depth == 1:
+            # Both replicas are on this disk, and it flushes for one at a time.
+            variants["file, two at once"] = (
+                dataclasses.replace(job, volume_count=2), [*engine, "--ioengine=io_uring"])
+        for name, (variant, arguments) in variants.items():
+            print_samples(job, name, [
+                run_fio(variant, targets, 2, "--direct=1", *arguments)
+                for _ in range(options.repeat_count)])
     shutil.rmtree(directory)
 
 
@@ -130,6 +137,7 @@ def measure_cluster(cluster: Cluster, jobs: list[Job], options: argparse.Namespa
 
 def measure_healthy_io(options: argparse.Namespace) -> None:
     jobs = [job for job in JOBS + EXTRA_JOBS if job.name in options.jobs]
+    print(f"\nIn {options.directory}, {'with' if options.encrypt else 'without'} wire encryption\n")
     print_header("Job", "Through", "IOPS", "MiB/s", "Mean, us", "p99, us", "p99.9, us",
                  "Server CPU, us")
     if "file" in options.interfaces:

@@ -11,12 +11,15 @@ from pathlib import Path
 from bench.measurement import (
     Job, Sample, format_range, get_resident_mib, print_header, print_row, run_fio)
 from harness import GIB, KIB, MIB, Cluster, connect_nbd
+from harness.api import ApiLoad
 
 TIB = 1024 * GIB
 REPEAT_COUNT = 3
 SMALL_WRITE = Job("write-qd1", "randwrite", 4 * KIB, 1, 1)
 SMALL_READ = Job("read-qd1", "randread", 4 * KIB, 1, 1)
-HOT_JOBS = [Job("4 KiB", "randwrite", 4 * KIB, 1, 128), Job("1 MiB", "write", MIB, 1, 16)]
+LARGE_WRITES = Job("1 MiB writes", "write", MIB, 1, 16)
+HOT_JOBS = [Job("4 KiB writes", "randwrite", 4 * KIB, 1, 128), LARGE_WRITES,
+            Job("4 KiB reads", "randread", 4 * KIB, 1, 128)]
 
 
 def measure_milliseconds(function: Callable[[], object]) -> float:
@@ -55,7 +58,7 @@ def measure_large_volume(cluster: Cluster) -> None:
         uri = cluster.attach_volume(name)
         if index == 0:
             print_latency("4 KiB write to a fresh extent", run_nbd_job(SMALL_WRITE, uri, 3))
-        run_nbd_job(HOT_JOBS[1], uri, 1)
+        run_nbd_job(LARGE_WRITES, uri, 1)
         time_step("Trim 1 TiB, 2 GiB at a time", partial(trim_volume, uri))
         time_step("Detach", partial(cluster.cli.run, "volume", "detach", name))
         time_step("Delete", partial(cluster.cli.run, "volume", "delete", name))
@@ -69,7 +72,7 @@ def measure_neighbor(cluster: Cluster) -> None:
         cluster.create_volume(name, 256 * MIB)
     quiet_uri, hot_uri = map(cluster.attach_volume, ("quiet", "hot"))
     for uri in (quiet_uri, hot_uri):
-        run_nbd_job(HOT_JOBS[1], uri, 1)
+        run_nbd_job(LARGE_WRITES, uri, 1)
     for job in (SMALL_WRITE, SMALL_READ):
         print_latency(f"{job.name} alone", run_nbd_job(job, quiet_uri, 2))
         for hot_job in HOT_JOBS:
@@ -77,7 +80,7 @@ def measure_neighbor(cluster: Cluster) -> None:
                 hot_run = pool.submit(run_nbd_job, hot_job, hot_uri, 2.5)
                 sample = run_nbd_job(job, quiet_uri, 2)
                 hot_rate = hot_run.result().iops * hot_job.request_size / MIB
-            print_latency(f"... beside {hot_rate:,.0f} MiB/s of {hot_job.name} writes", sample)
+            print_latency(f"... beside {hot_rate:,.0f} MiB/s of {hot_job.name}", sample)
 
 
 def measure_attachments(cluster: Cluster, count: int) -> None:
@@ -94,10 +97,20 @@ def measure_attachments(cluster: Cluster, count: int) -> None:
         print_row(f"Idle {name} afterwards", f"{get_resident_mib(pid):.0f} MiB resident")
 
 
+def measure_listing(cluster: Cluster, count: int) -> None:
+    with ApiLoad(cluster.config_path, "bulk", "--zone", "a", "--count", count,
+                 "--size", MIB) as load:
+        print_row(f"Create {count:,} more", f"{load.wait_for_result()['seconds'] * 1000:,.0f} ms")
+    list_volumes = partial(cluster.cli.run_text, "volume", "list")
+    durations = [measure_milliseconds(list_volumes) for _ in range(REPEAT_COUNT)]
+    print_row("List all volumes", f"{format_range(durations)} ms")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m bench.operations")
     parser.add_argument("--directory", type=Path, help="where the data goes; /dev/shm for tmpfs")
     parser.add_argument("--attachment-count", type=int, default=1000)
+    parser.add_argument("--volume-count", type=int, default=40_000, help="for the listing")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="bulkhead-bench-", dir=options.directory) as directory:
         with Cluster(Path(directory) / "cluster", zones=1, servers_per_zone=2,
@@ -106,6 +119,7 @@ def main() -> None:
             measure_large_volume(cluster)
             measure_neighbor(cluster)
             measure_attachments(cluster, options.attachment_count)
+            measure_listing(cluster, options.volume_count)
 
 
 if __name__ == "__main__":
