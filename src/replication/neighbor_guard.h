@@ -46,7 +46,7 @@ class NeighborGuard {
   // A request takes a disk about as long as transferring this many more bytes.
   static constexpr std::uint64_t kRequestCost = 16 * kKiB;
   static constexpr std::uint64_t kMaxLightCost = 4 * (kRequestCost + 8 * kKiB);
-  static constexpr std::uint64_t kWindowCost = 16 * (kRequestCost + kBlockSize);
+  static constexpr std::uint64_t kWindowCost = 8 * (kRequestCost + kBlockSize);
 
   static std::uint64_t compute_cost(Load load) {
     return load.request_count * kRequestCost + load.byte_count;

@@ -43,9 +43,9 @@ TEST_F(NeighborGuardTest, VolumesThatStayHotDoNotLimitEachOther) {
   EXPECT_FALSE(guard_.has_light_neighbor(2, now_));
 }
 
-TEST_F(NeighborGuardTest, TheWindowAdmitsSixteenBlocksOrOneLargeRequest) {
-  EXPECT_TRUE(NeighborGuard::fits_window({15, 15 * kBlockSize}, now_, now_));
-  EXPECT_FALSE(NeighborGuard::fits_window({16, 16 * kBlockSize}, now_, now_));
+TEST_F(NeighborGuardTest, TheWindowAdmitsEightBlocksOrOneLargeRequest) {
+  EXPECT_TRUE(NeighborGuard::fits_window({7, 7 * kBlockSize}, now_, now_));
+  EXPECT_FALSE(NeighborGuard::fits_window({8, 8 * kBlockSize}, now_, now_));
   EXPECT_FALSE(NeighborGuard::fits_window({1, kMiB}, now_, now_));
   EXPECT_TRUE(NeighborGuard::fits_window({1, kMiB}, now_ - NeighborGuard::kMaxDelay, now_));
 }
