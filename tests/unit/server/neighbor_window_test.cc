@@ -1,0 +1,78 @@
+// A hot volume's requests stay out of the shared queues while a light volume is active.
+
+#include <gtest/gtest.h>
+
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kBurstCount = 64;
+constexpr std::size_t kWindowCount = 8;
+
+class NeighborWindowTest : public testing::Test, public ScriptedZone {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(write_value(hot_volume_, {0, kVolumeSize}, 'a'));
+    world.run_for(10s);  // A checkpoint leaves the data only on the disk.
+    ASSERT_EQ(read_value(hot_volume_, {0, kBlockSize}), 'a');  // Caches the checksum page.
+  }
+
+  void write_to_neighbor(std::size_t primary) {
+    config.set_volume_id(kVolumeId + 1);
+    commit_epoch(primary, 2, {primary, 2});
+    world.run_for(100ms);
+    ASSERT_TRUE(write_value(open_client(), {0, kBlockSize}, 'n'));
+    // The mirror's acknowledgement tells the primary of its neighbor.
+    ASSERT_TRUE(write_value(hot_volume_, {0, kBlockSize}, 'a'));
+    world.run_for(10ms);
+  }
+
+  // Returns how many writes of a burst reach the log while the disk completes none.
+  std::size_t count_logged_writes() {
+    servers[0].medium->get_options().is_hung = true;
+    PendingWrite last_write;
+    for (std::size_t index = 0; index < kBurstCount; ++index) {
+      last_write = start_write(hot_volume_, {index * kBlockSize, kBlockSize}, 'b');
+    }
+    world.run_for(10ms);
+    const std::size_t count = find_replica(0)->stored->uncommitted_writes.size();
+    servers[0].medium->get_options().is_hung = false;
+    EXPECT_TRUE(world.run_until([&] { return last_write->has_value(); }, 100ms));
+    return count;
+  }
+
+  AttachedVolume& hot_volume_ = open_client();
+};
+
+TEST_F(NeighborWindowTest, DoesNotLimitAVolumeThatIsAlone) {
+  EXPECT_EQ(count_logged_writes(), kBurstCount);
+}
+
+TEST_F(NeighborWindowTest, LimitsWritesForANeighborOfThePrimary) {
+  write_to_neighbor(0);
+  EXPECT_EQ(count_logged_writes(), kWindowCount);
+}
+
+TEST_F(NeighborWindowTest, LimitsWritesForANeighborOfTheMirror) {
+  write_to_neighbor(1);
+  EXPECT_EQ(count_logged_writes(), kWindowCount);
+}
+
+TEST_F(NeighborWindowTest, LimitsReads) {
+  write_to_neighbor(0);
+  servers[0].medium->get_options().is_hung = true;
+  PendingRead last_read;
+  for (std::size_t index = 1; index <= kBurstCount; ++index) {
+    last_read = start_read(hot_volume_, {index * kBlockSize, kBlockSize});
+  }
+  world.run_for(10ms);
+  EXPECT_EQ(find_replica(0)->reading_bytes, kWindowCount * kBlockSize);
+  servers[0].medium->get_options().is_hung = false;
+  EXPECT_TRUE(world.run_until([&] { return last_read->has_value(); }, 100ms));
+}
+
+}  // namespace
+}  // namespace bulkhead
