@@ -29,7 +29,7 @@ log should be written once before it is used.
 per frame from 79-94 us to 34-36 us, because sleeping and waking cost more than the poll. The loop
 polls only above 8,000 waits a second, while a quarter of its processors are idle and at least a
 quarter of its polls succeed. The `busy_poll` key sets the limit. io-performance.md later raised the
-limit to 400 us and lowered the threshold to 2,000.
+limit to 1 ms and lowered the threshold to 2,000.
 
 **Timers after data.** The loop reads the clock, polls the sockets, delivers their data and then
 fires only the timers that had expired at that reading. A timer that expires during the wait costs

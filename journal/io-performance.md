@@ -42,8 +42,72 @@ Checkpoint depths up to 128 gave 34,000 to 39,000 writes a second on the disk, a
 38,000. The profile of small writes is flat: the largest entries are the kernel's copy (10%),
 wakeups (6%), our copy (5%) and CRC32C (4%).
 
-Not built: skipping the blocks that a later durable generation overwrites. The estimate for Zipf is
-9%, far from the target, and the checkpoint would depend on later log batches.
+## Second round
+
+These figures are from a machine that ran nothing else. Each setting was a switch in shared memory,
+so that one cluster alternated between the variants every 1 to 1.5 s. Cells are the median (range)
+of three or four runs. Two machines of the same type differed by about 10%, so compare within a row.
+
+| Change, by itself | Before | After | Decision |
+|---|---|---|---|
+| Logged blocks in an arena: server memory, MiB | 112-114 | 72-74 | **Kept** |
+| ... uniform writes on the disk; on tmpfs, kIOPS | 39 (38-40); 156 (90-160) | 42 (39-43); 167 (152-174) | |
+| Skip blocks that the next sealed generation overwrites: Zipf, kIOPS | 54 (51-55) | 59 (54-59) | Replaced by the next row |
+| Skip blocks that any later durable batch overwrites | 54 (52-61) | 63 (60-63) | **Kept** |
+| ... disk requests for each Zipf write | 1.48 | 1.34, then 1.24 | |
+| Checkpoint depth 16 instead of 32: Zipf, kIOPS; p99, ms | 63; 12.9 | 61; 10.2 | **Kept** |
+| Depth 8: uniform; Zipf, kIOPS | 42; 59 | 38; 51 | No |
+| Depth 64 | 46; 63 | 46; 60 | No |
+| Poll for 1 ms instead of 400 us: depth-1 write, mean; p99, us | 392 (375-436); 803 | 386 (364-405); 729 | **Kept** |
+| ... without `sched_yield` | 386; 729 | 426; 1,376 | No |
+| Send to the mirror before submitting the log write, us | 459 (404-466) | 466 (440-542) | No: the kernel's plug already does |
+| Client write window of 16 MiB; unsent limit of 16 MB; polling at any disk depth: 1 MiB on tmpfs, MiB/s | 1,231 | 1,275; 1,188; 1,226 | No |
+| Receives of 256 KiB with TLS, 1 MiB writes, MiB/s | 500 (469-530) | 480 (452-580) | No |
+| A 2 MiB send buffer on the NBD socket, 1 MiB reads, MiB/s | 1,568-1,867 | 1,615-2,003 | No: within noise |
+
+**Memory.** The guess was pooled network buffers. The cause was `aligned_alloc`: a 4 KiB block with
+4 KiB alignment and a 16-byte header takes 8 KiB, so 48 MiB of logged blocks took 96. The checksum
+cache had the same fault, and its pages are now unaligned.
+
+**Zipf.** The first round estimated 9% for skipping overwritten blocks and did not build it; it gave
+15%. A disk request costs about 7 us and a block 2 us, which explains both the uniform and the Zipf
+rate within 8%, so the disk is saturated. Half of the logged blocks still go in place. A log of
+256 MiB whose blocks are read back instead of kept in memory would lower that to 41%, and the reading
+would cost as much as it saves (calculated, not built).
+
+**Depth 1.** Two concurrent O_DSYNC writers on bare files take 258 us each, against 149 us alone,
+because the block layer runs one flush at a time. A trace of the rest shows no avoidable step: each
+disk submission spends 25 us notifying the hypervisor, and no write is passed to a kernel thread. The
+log is now written once at format time, which removes the slower first 48 MiB that the first round
+found.
+
+**Large stores.** With more than 4,096 table pages (128 GiB), nearly every write of a generation
+changes another page. Sealing copied them all, 15 MiB, and the start of a checkpoint scanned them
+twice. Pages are now shared until they change, and a mask names the changed rows. This was found by
+reading the code, and its gain was not measured.
+
+## Hot neighbors
+
+A volume at depth 1 shares two servers and their disk with one hot volume. Its p99 alone was 1.0 to
+1.6 ms. The hot volume's requests filled three first-in, first-out queues: the log, the disk and the
+link to the mirror. Reordering inside them is ruled out, because the log's order is what a crash
+preserves. So the queue has to form earlier, in the hot volume's session.
+
+| Beside 4 KiB writes at depth 128 (two runs) | Write mean, p99, ms | Hot volume, kIOPS |
+|---|---|---|
+| No limit | 3.7, 7.6 | 32 |
+| Window of 16 | 1.0, 2.6 | 24 |
+| ... and checkpoint depth 8; 4 | 1.1, 2.7; 1.1, 3.1 | 21; 21 |
+| Window of 8 (**kept**; measured with checkpoint depth 4) | 0.8, 1.8 | 16 |
+
+Beside 1 MiB writes the p99 fell from 19.9 to 4.5 ms, and the hot volume from 1,058 to 677 MiB/s.
+
+A window that always applies would cost the 8 x 32 jobs their large batches, so it applies only while
+a light volume is active on the primary or, by a flag in its acknowledgements, on the mirror. A fixed
+window would throttle a path with a long round trip and prolong the end of a stall, so no request
+waits more than 50 ms for it. Not built: delaying a hot volume's acknowledgements until the
+checkpoint has caught up. That removes the log's pacing from the neighbor's path, but does nothing
+about large writes or reads.
 
 ## Bounds
 
@@ -53,5 +117,8 @@ so it sends pongs unasked. Writes that wait for a mirror are not counted: pausin
 spread one volume's stall to all on the connection. Bounding those too needs credits in the protocol.
 
 **Snapshot slots.** Refusing writes when a slot is nearly full would let degraded volumes block
-healthy ones, and a mirror cannot refuse at all. The slots instead hold the worst case. That costs
-19% of a capacity below 16 GiB, and 3 GiB above.
+healthy ones, and a mirror cannot refuse at all. The slots instead hold the worst case. With 16 bytes
+for each uncommitted range and 8 KiB of metadata, that cost 19% of a capacity below 16 GiB. The worst
+case is many tiny replicas, whose ranges need only 2 bytes and whose lists of bad blocks are short.
+Using both facts leaves 4.3%, and at most 2.1 GiB. Fewer uncommitted writes for a small replica would
+save a little more, but both members would have to agree on the limit while the volume grows.

@@ -64,7 +64,7 @@ last free segment now fills in step with the checkpoint. Throughput is the same 
 | Log reaches 95% when the checkpoint ends (kept) | 17 to 18 ms |
 
 A checkpoint keeps 2 writes in flight, and 32 once a second generation waits. Limits of 16, 32 and
-128 all gave 68,000 to 75,000 writes a second.
+128 all gave 68,000 to 75,000 writes a second. io-performance.md later chose 16.
 
 ## Stalls of one scheduler tick
 
@@ -83,5 +83,5 @@ a quiet machine. `IOSQE_ASYNC` tripled the median.
 
 - Writing the log once at format time. On this ext4, which has no journal, O_DSYNC writes to
   unwritten extents ran at 813 and 3,079 a second against 1,739 and 3,187: too noisy to call. The
-  cost ends after the log's first 48 MiB. The benchmark overwrites its files first.
+  cost ends after the log's first 48 MiB. It was added later; see io-performance.md.
 - Checksums stored beside the data. They would save the cache, but cannot detect a lost write.
