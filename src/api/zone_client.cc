@@ -68,12 +68,12 @@ template <typename Client, typename Request>
 void ZoneClient::call_lane(Lane<Client>& lane, Request request, const CallTicket& ticket,
                            typename Client::Completion completion) {
   lane.gate->submit_call(
-      ticket, [this, &lane, request = std::move(request),
+      ticket, [&lane, request = std::move(request),
                completion = std::move(completion)](const Result<CallGate::Permit>& permit) mutable {
         if (!permit.ok()) return completion(permit.status());
         lane.client.call(
             std::move(request), permit->timeout,
-            [this, &lane, id = permit->id, completion = std::move(completion)](auto reply) mutable {
+            [&lane, id = permit->id, completion = std::move(completion)](auto reply) mutable {
               const bool is_timeout = reply.status().code() == StatusCode::kDeadlineExceeded;
               // kUnavailable: the service timed out on etcd or placement.
               lane.gate->finish_call(id, !is_timeout && !absl::IsUnavailable(reply.status()));
