@@ -42,6 +42,8 @@ class Medium {
     std::uint64_t min_misdirected_offset = 0;
     // Operations wait while this is set.
     bool is_hung = false;
+    // Only flushes wait. Durable writes, which bypass the cache, go on.
+    bool is_flush_hung = false;
   };
   struct Counters {
     std::uint64_t read_count = 0;

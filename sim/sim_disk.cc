@@ -72,14 +72,14 @@ void SimDisk::submit(Operation operation) {
 void SimDisk::schedule_execution(std::uint64_t id, Duration delay) {
   operations_.at(id).event_id = process_.get_world().schedule(delay, [this, id] {
     if (process_.is_crashed()) return;
-    if (medium_.get_options().is_hung) {
+    Operation& operation = operations_.at(id);
+    const Medium::Options& options = medium_.get_options();
+    if (options.is_hung || (options.is_flush_hung && operation.kind == Kind::kFlush)) {
       return schedule_execution(id,
                                 random_.draw_duration(kHangPollInterval, 2 * kHangPollInterval));
     }
-    Operation& operation = operations_.at(id);
     operation.is_executed = true;
-    const Duration completion_delay =
-        random_.draw_duration({}, medium_.get_options().latency.minimum);
+    const Duration completion_delay = random_.draw_duration({}, options.latency.minimum);
     operation.event_id =
         process_.post(completion_delay, [this, id, status = execute(operation)]() mutable {
           Completion completion = std::move(operations_.extract(id).mapped().completion);

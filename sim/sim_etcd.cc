@@ -92,6 +92,13 @@ void EtcdCluster::compact() {
   }
 }
 
+void EtcdCluster::erase() {
+  versions_by_key_.clear();
+  revision_ = 1;
+  compacted_revision_ = 0;
+  ++erase_count_;
+}
+
 std::int64_t EtcdCluster::get_mod_revision(const std::string& key) const {
   const auto entry = versions_by_key_.find(key);
   if (entry == versions_by_key_.end() || !entry->second.back().value) return 0;
@@ -147,7 +154,9 @@ void SimEtcd::call(absl::AnyInvocable<Result<Reply>()> execute, Duration timeout
     delay = timeout + random.draw_duration({}, options.max_late_delay);
   }
   world.schedule(delay, [this, &world, &options, complete, execute = std::move(execute),
+                         &cluster = cluster_, erase_count = cluster_.get_erase_count(),
                          weak_call = std::weak_ptr(pending_call)]() mutable {
+    if (cluster.get_erase_count() != erase_count) return;
     Result<Reply> result = execute();
     const auto call = weak_call.lock();
     if (!call || !world.get_fabric().is_reachable(cluster_.get_host(), process_.get_host()) ||

@@ -46,6 +46,9 @@ class EtcdCluster {
   Result<Etcd::TransactionReply> commit(const Etcd::Transaction& transaction);
   // Reads of earlier revisions than the current one fail with kOutOfRange from now on.
   void compact();
+  // Becomes a new, empty cluster, which the requests in flight do not reach.
+  void erase();
+  [[nodiscard]] std::uint64_t get_erase_count() const { return erase_count_; }
 
  private:
   struct Version {
@@ -61,6 +64,7 @@ class EtcdCluster {
   std::int64_t revision_ = 1;
   std::int64_t compacted_revision_ = 0;
   std::uint64_t request_count_ = 0;
+  std::uint64_t erase_count_ = 0;
   CommitObserver observer_;
 };
 

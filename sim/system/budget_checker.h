@@ -7,15 +7,20 @@
 namespace bulkhead::sim {
 
 // P4: the bytes that enter all recovery connections, in every window of one second, fit the budget.
+// So do the grants that are in force together, which volumes this small seldom use in full.
 class BudgetChecker {
  public:
   BudgetChecker(World& world, Verdict& verdict, Zone& zone)
       : world_(world),
         verdict_(verdict),
+        zone_(zone),
         budget_bytes_(zone.get_options().budget_bytes_per_second) {
     zone.add_frame_observer([this](const SentFrame& frame) {
-      if (is_recovery_frame(frame))
+      if (is_recovery_frame(frame)) {
         add_bytes(frame.frame.message.size() + frame.frame.payload.size());
+      } else if (frame.sender.role == Role::kServer && frame.receiver.role == Role::kPlacement) {
+        check_grants();
+      }
     });
   }
 
@@ -38,8 +43,22 @@ class BudgetChecker {
     }
   }
 
+  void check_grants() {
+    pb::NodeReport report;
+    for (const auto& server : zone_.get_servers()) {
+      if (const Node* node = server->get_node()) node->get_copies().fill_report(report);
+    }
+    std::uint64_t rate = 0;
+    for (const pb::CopyReport& copy : report.copies()) rate += copy.bytes_per_second();
+    if (rate > budget_bytes_) {
+      verdict_.report("budget_overcommitted", "grants of {} bytes per second; the budget is {}",
+                      rate, budget_bytes_);
+    }
+  }
+
   World& world_;
   Verdict& verdict_;
+  Zone& zone_;
   std::uint64_t budget_bytes_;
   std::deque<Sample> samples_;
   std::uint64_t window_bytes_ = 0;

@@ -31,7 +31,8 @@ std::optional<Violation> check_space(const Zone& zone, const ServerHost& server)
     const bool is_needed = record.primary_node_id() == store.get_node_id() ||
                            record.mirror_node_id() == store.get_node_id() ||
                            (replica != nullptr && replica->record.is_standby());
-    if (record.is_deleted() || !is_needed) {
+    // A rebuild writes no tombstone, so it leaves a former member's replica of a deleted volume.
+    if ((record.is_deleted() || !is_needed) && !zone.was_deleted_before_restore(id)) {
       return Violation{"leaked_space",
                        fmt::format("{} holds volume {}", server.get_name(), record.volume_id())};
     }

@@ -52,7 +52,8 @@ void DiskDamager::take_snapshot() {
   if (store == nullptr || store->get_pending_bytes() > 0) return;
   pb::NodeState state;
   BULKHEAD_CHECK(state.ParseFromString(store->get_node_metadata()));
-  Snapshot snapshot{store->get_node_id(), {}, victim_.get_medium().get_snapshot()};
+  Snapshot snapshot{
+      store->get_node_id(), victim_.get_rollback_count(), {}, victim_.get_medium().get_snapshot()};
   snapshot.mark.set_incarnation(state.incarnation());
   snapshot.mark.set_position(store->get_durable_position());
   snapshots_.push_back(std::move(snapshot));
@@ -69,14 +70,16 @@ void DiskDamager::install_old_disk() {
   const Snapshot* snapshot = draw_witnessed_snapshot();
   if (snapshot == nullptr) return;
   spdlog::debug("OLD DISK of node {} at {}", snapshot->node_id, snapshot->mark.ShortDebugString());
-  victim_.mark_damaged();
-  victim_.get_medium().restore(snapshot->blocks);
+  victim_.roll_back(snapshot->blocks);
   prevent_unwitnessed_rejoin();
 }
 
 void DiskDamager::damage_blocks() {
   Medium& medium = victim_.get_medium();
-  const Snapshot* snapshot = random_.draw_chance(0.2) ? draw_witnessed_snapshot() : nullptr;
+  const Snapshot* snapshot = nullptr;
+  if (random_.draw_chance(0.3)) {
+    snapshot = random_.draw_chance(0.5) ? draw_witnessed_snapshot() : find_superseded_snapshot();
+  }
   std::vector<std::uint64_t> offsets;
   for (const auto& [offset, block] : medium.get_snapshot()) {
     const bool is_old = snapshot != nullptr && snapshot->blocks.contains(offset) &&
@@ -97,6 +100,18 @@ void DiskDamager::set_misdirecting(bool is_misdirecting) {
   Medium::Options& options = victim_.get_medium().get_options();
   options.min_misdirected_offset = log_end_offset_;
   options.misdirected_write_probability = is_misdirecting ? 0.1 : 0;
+}
+
+const DiskDamager::Snapshot* DiskDamager::find_superseded_snapshot() const {
+  const Store* store = victim_.get_store();
+  if (store == nullptr) return nullptr;
+  const auto found =
+      std::find_if(snapshots_.rbegin(), snapshots_.rend(), [&](const Snapshot& snapshot) {
+        return snapshot.node_id == store->get_node_id() &&
+               snapshot.rollback_count == victim_.get_rollback_count() &&
+               snapshot.mark.position() < store->get_durable_position();
+      });
+  return found == snapshots_.rend() ? nullptr : &*found;
 }
 
 const DiskDamager::Snapshot* DiskDamager::draw_witnessed_snapshot() {

@@ -25,12 +25,15 @@ class DiskDamager {
  private:
   struct Snapshot {
     NodeId node_id = 0;
+    std::uint64_t rollback_count = 0;
     pb::DiskMark mark;
     Medium::Snapshot blocks;
   };
 
   // The latest or a random snapshot that etcd knows to be out of date, or null.
   const Snapshot* draw_witnessed_snapshot();
+  // The latest snapshot whose log has since been continued, or null.
+  [[nodiscard]] const Snapshot* find_superseded_snapshot() const;
 
   [[nodiscard]] bool do_peers_know_all_configs() const;
   // Until it has a lease, restarts the victim whenever it is about to give up on the controller

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "protocol/membership.pb.h"
 #include "sim/sim_disk.h"
 
 namespace bulkhead::sim {
@@ -43,6 +44,7 @@ std::optional<Violation> check_readable_blocks(const VolumeModel& model, ByteRan
 DurabilityChecker::DurabilityChecker(World& world, Verdict& verdict, Zone& zone)
     : world_(world), verdict_(verdict), zone_(zone) {
   zone.add_record_observer(std::bind_front(&DurabilityChecker::handle_record, this));
+  zone.add_frame_observer(std::bind_front(&DurabilityChecker::handle_frame, this));
 }
 
 VolumeModel& DurabilityChecker::add_volume(VolumeId id, std::uint64_t max_size) {
@@ -64,6 +66,20 @@ void DurabilityChecker::check_acknowledgement(VolumeId id, const VolumeModel::Wr
                       "volume {}: write #{} at offset {} is not durable on two members", id,
                       write.order.write_number, offset);
     }
+  }
+}
+
+// A store must refuse a damaged log, because a rollback is safe only while it has a witness.
+void DurabilityChecker::handle_frame(const SentFrame& frame) {
+  pb::ControllerToNode message;
+  if (frame.sender.role != Role::kController || frame.receiver.role != Role::kServer ||
+      !frame.frame.parse_into(message) || !message.registered().is_rolled_back()) {
+    return;
+  }
+  const auto server =
+      std::ranges::find(zone_.get_servers(), frame.receiver.name, &ServerHost::get_name);
+  if ((*server)->get_rollback_count() == 0) {
+    verdict_.report("truncated_log", "{} has gone back without an old disk", frame.receiver.name);
   }
 }
 

@@ -24,6 +24,7 @@ class DurabilityChecker {
   [[nodiscard]] std::uint64_t get_audit_count() const { return audit_count_; }
 
  private:
+  void handle_frame(const SentFrame& frame);
   void handle_record(const Zone::RecordHistory& history);
   void audit_replica(World& world, const ServerHost& server, Store* store,
                      const pb::VolumeRecord& record);

@@ -27,6 +27,7 @@ const std::vector<FaultInjector::Kind>& FaultInjector::list_kinds() {
       {"power_loss", &FaultInjector::cut_power, false},
       {"zone_power_loss", &FaultInjector::cut_zone_power, false},
       {"restart", &FaultInjector::restart_process, false},
+      {"leader_handover", &FaultInjector::hand_over_leadership, true},
       {"pause", &FaultInjector::pause_process, false},
       {"agent_pause", &FaultInjector::pause_agent, false},
       {"isolation", &FaultInjector::isolate_host, false},
@@ -38,8 +39,10 @@ const std::vector<FaultInjector::Kind>& FaultInjector::list_kinds() {
       {"wall_clock_step", &FaultInjector::step_wall_clock, false},
       {"etcd_outage", &FaultInjector::stop_etcd, false},
       {"etcd_timeouts", &FaultInjector::disturb_etcd, false},
+      {"etcd_loss", &FaultInjector::lose_etcd, false},
       {"slow_disk", &FaultInjector::slow_disk, true},
       {"hung_disk", &FaultInjector::hang_disk, true},
+      {"hung_flushes", &FaultInjector::hang_flushes, true},
       {"write_errors", &FaultInjector::fail_disk_writes, true},
       {"drain", &FaultInjector::drain_server, true},
       {"server_loss", &FaultInjector::remove_server, true},
@@ -58,6 +61,7 @@ FaultInjector::FaultInjector(Workload& workload)
       fabric_(world_.get_fabric()),
       random_(world_.get_random().draw()),
       damager_(world_, zone_),
+      restorer_(workload, damager_.get_victim()),
       max_fault_interval_(random_.draw_element(kMaxFaultIntervals)),
       trigger_probability_(random_.draw_element(kTriggerProbabilities)) {
   const double kind_probability = random_.draw_element(kKindProbabilities);
@@ -79,6 +83,7 @@ FaultInjector::FaultInjector(Workload& workload)
 
 void FaultInjector::start() {
   is_active_ = true;
+  restorer_.take_backup();
   schedule_random_fault();
 }
 
@@ -87,12 +92,22 @@ void FaultInjector::stop() {
   is_active_ = false;
   for (auto& [id, undo] : std::exchange(undo_callbacks_, {})) undo();
   zone_.start();
+  // A rebuild waits for every server.
+  if (is_victim_lost_ && (zone_.is_rebuilding() || random_.draw_chance(0.3))) {
+    pb::ControllerRequest request;
+    request.set_is_operator(true);
+    request.mutable_remove_server()->set_server_name(damager_.get_victim().get_name());
+    request.mutable_remove_server()->set_is_forced(true);
+    zone_.call_until_answered(request);
+  }
 }
 
 void FaultInjector::schedule_random_fault() {
   world_.schedule(random_.draw_duration({}, max_fault_interval_), [this] {
     if (!is_active_) return;
     damager_.take_snapshot();
+    // A backup would keep a server's temporary mode.
+    if (pending_call_count_ == 0 && random_.draw_chance(0.1)) restorer_.take_backup();
     inject_fault(nullptr);
     schedule_random_fault();
   });
@@ -101,7 +116,7 @@ void FaultInjector::schedule_random_fault() {
 void FaultInjector::handle_frame(const SentFrame& frame) {
   pb::PeerMessage message;
   if (!is_active_ || !is_recovery_frame(frame) || !frame.frame.parse_into(message)) return;
-  if (message.has_finish_copy() || message.has_copy_completed() ||
+  if (message.has_begin_copy() || message.has_finish_copy() || message.has_copy_completed() ||
       message.catch_up().is_last_write() || message.has_fetched_block()) {
     schedule_triggered_fault(random_.draw_chance(0.5) ? frame.sender.name : frame.receiver.name);
   }
@@ -169,6 +184,12 @@ void FaultInjector::cut_zone_power(Host& /*target*/) {
 
 void FaultInjector::restart_process(Host& target) {
   target.restart(random_.draw_duration(1ms, 2s));
+}
+
+// The target keeps its lease and its grants, while a standby takes over without a timeout.
+void FaultInjector::hand_over_leadership(Host& target) {
+  cut_off_control_plane(target);
+  restart_process(*random_.draw_element(zone_.get_control_hosts()));
 }
 
 void FaultInjector::pause_process(Host& target) {
@@ -267,6 +288,13 @@ void FaultInjector::disturb_etcd(Host& /*target*/) {
   undo_later([&options] { options = {}; });
 }
 
+void FaultInjector::lose_etcd(Host& /*target*/) {
+  restorer_.restore_backup();
+  for (const auto& host : zone_.get_control_hosts()) {
+    if (host->get_process() == nullptr) start_later(*host);
+  }
+}
+
 void FaultInjector::slow_disk(Host& target) {
   Latency& latency = get_disk_options(target).latency;
   latency.spike_probability = random_.draw_fraction();
@@ -277,6 +305,16 @@ void FaultInjector::slow_disk(Host& target) {
 void FaultInjector::hang_disk(Host& target) {
   get_disk_options(target).is_hung = true;
   undo_later([&target] { get_disk_options(target).is_hung = false; });
+}
+
+// Checkpoints stop while the log goes on, until it is full.
+void FaultInjector::hang_flushes(Host& target) {
+  auto& server = static_cast<ServerHost&>(target);
+  get_disk_options(server).is_flush_hung = true;
+  undo_later([this, &server] {
+    if (!server.is_damaged()) workload_.durability.audit_server(server);
+    get_disk_options(server).is_flush_hung = false;
+  });
 }
 
 void FaultInjector::fail_disk_writes(Host& target) {
@@ -314,6 +352,7 @@ void FaultInjector::set_server_mode(const Host& server, pb::SetServerMode::Mode 
 }
 
 void FaultInjector::remove_server(Host& /*target*/) {
+  is_victim_lost_ = true;
   damager_.get_victim().set_disabled(true);
   damager_.get_victim().power_off();
 }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "sim/system/disk_damager.h"
-#include "sim/system/tenant.h"
+#include "sim/system/etcd_restorer.h"
 
 namespace bulkhead::sim {
 
@@ -49,6 +49,7 @@ class FaultInjector {
   void cut_power(Host& target);
   void cut_zone_power(Host& target);
   void restart_process(Host& target);
+  void hand_over_leadership(Host& target);
   void pause_process(Host& target);
   void pause_agent(Host& target);
   void isolate_host(Host& target);
@@ -60,8 +61,10 @@ class FaultInjector {
   void step_wall_clock(Host& target);
   void stop_etcd(Host& target);
   void disturb_etcd(Host& target);
+  void lose_etcd(Host& target);
   void slow_disk(Host& target);
   void hang_disk(Host& target);
+  void hang_flushes(Host& target);
   void fail_disk_writes(Host& target);
   void drain_server(Host& target);
   void remove_server(Host& target);
@@ -76,6 +79,7 @@ class FaultInjector {
   Fabric& fabric_;
   Random random_;
   DiskDamager damager_;
+  EtcdRestorer restorer_;
   std::vector<std::uint64_t> weights_;
   Duration max_fault_interval_;
   double trigger_probability_;
@@ -83,6 +87,7 @@ class FaultInjector {
   std::uint64_t undo_count_ = 0;
   std::uint64_t fault_count_ = 0;
   std::size_t pending_call_count_ = 0;
+  bool is_victim_lost_ = false;
   bool is_active_ = false;
 };
 

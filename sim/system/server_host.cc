@@ -45,6 +45,12 @@ void ServerHost::power_off() {
   medium_.lose_power();
 }
 
+void ServerHost::roll_back(Medium::Snapshot blocks) {
+  mark_damaged();
+  ++rollback_count_;
+  medium_.restore(std::move(blocks));
+}
+
 Store* ServerHost::get_store() const {
   const auto* program = static_cast<const ServerProgram*>(get_program());
   return program != nullptr ? program->shard.get_store() : nullptr;

@@ -26,6 +26,9 @@ class ServerHost final : public Host {
   // A damaged disk may lose data, and is replaced if the store refuses it.
   void mark_damaged() { is_damaged_ = true; }
   [[nodiscard]] bool is_damaged() const { return is_damaged_; }
+  // Replaces the disk's content by an earlier one. Requires that the host is off.
+  void roll_back(Medium::Snapshot blocks);
+  [[nodiscard]] std::uint64_t get_rollback_count() const { return rollback_count_; }
   // Whether a sector that starts with `word` has ever been durable on this server.
   [[nodiscard]] bool has_stored_word(std::uint64_t word) const {
     return stored_words_.contains(word);
@@ -40,6 +43,7 @@ class ServerHost final : public Host {
   NodeOptions options_;
   Medium medium_;
   absl::flat_hash_set<std::uint64_t> stored_words_;
+  std::uint64_t rollback_count_ = 0;
   bool is_damaged_ = false;
   bool needs_new_disk_ = false;
 };

@@ -180,14 +180,15 @@ class Simulation {
     }
   }
 
-  [[nodiscard]] Statistics collect_statistics() const {
+  [[nodiscard]] Statistics collect_statistics() {
     Statistics statistics{
         .event_count = world_.get_event_count(),
         .simulated_milliseconds = static_cast<std::uint64_t>(to_milliseconds(world_.get_time())),
         .fault_count = faults_.get_fault_count(),
         .read_count = workload_.counters.read_count,
         .write_count = workload_.counters.write_count,
-        .audit_count = durability_.get_audit_count()};
+        .audit_count = durability_.get_audit_count(),
+        .restore_count = zone_.get_etcd().get_erase_count()};
     for (const auto& [id, history] : zone_.get_volumes()) {
       for (std::size_t index = 1; index < history.size(); ++index) {
         const NodeId mirror_id = history[index].mirror_node_id();
@@ -225,6 +226,7 @@ Statistics& Statistics::operator+=(const Statistics& other) {
   failover_count += other.failover_count;
   cutover_count += other.cutover_count;
   audit_count += other.audit_count;
+  restore_count += other.restore_count;
   return *this;
 }
 

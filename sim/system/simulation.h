@@ -18,6 +18,7 @@ struct Statistics {
   std::uint64_t failover_count = 0;
   std::uint64_t cutover_count = 0;
   std::uint64_t audit_count = 0;
+  std::uint64_t restore_count = 0;
 
   Statistics& operator+=(const Statistics& other);
 };

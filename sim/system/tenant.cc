@@ -10,11 +10,6 @@ using namespace std::chrono_literals;
 constexpr Duration kCallTimeout = 5s;
 constexpr Duration kTenantPollInterval = 50ms;
 
-bool is_transient(const Status& status) {
-  return absl::IsDeadlineExceeded(status) || absl::IsUnavailable(status) ||
-         absl::IsResourceExhausted(status);
-}
-
 }  // namespace
 
 Tenant::Tenant(Workload& workload, std::string name)
@@ -43,7 +38,9 @@ void Tenant::create_volume() {
   size_ = random_.draw_between(1, kMaxSimulatedVolumeSize * 3 / 4 / kBlockSize) * kBlockSize;
   volume_id_ = 0;
   pb::ControllerRequest request;
-  request.mutable_create_volume()->set_name("volume");
+  // After a restore of etcd, a deleted volume may be back under its name.
+  request.mutable_create_volume()->set_name(
+      fmt::format("volume-{}", workload_.zone.get_etcd().get_erase_count()));
   request.mutable_create_volume()->set_size_bytes(size_);
   call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
     volume_id_ = reply->volume().config().volume_id();
@@ -159,6 +156,7 @@ void Tenant::call_controller(pb::ControllerRequest request, const Continuation& 
   request.set_idempotency_key(std::to_string(++request_count_));
   request.mutable_volume()->set_volume_id(volume_id_);
   pending_action_ = request.GetDescriptor()->FindFieldByNumber(request.body_case())->name();
+  ++workload_.pending_call_count;
   send_request(request, continuation);
 }
 
@@ -168,6 +166,7 @@ void Tenant::send_request(const pb::ControllerRequest& request, const Continuati
       [this, request, continuation](const Result<pb::ControllerReply>& reply) {
         // A resize is optional: it needs room on both members, which may be gone for good.
         if (reply.ok() || (request.has_update_volume() && is_transient(reply.status()))) {
+          --workload_.pending_call_count;
           return continuation(reply);
         }
         if (!is_transient(reply.status())) {

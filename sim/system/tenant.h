@@ -35,6 +35,7 @@ struct Workload {
   // The current process of each compute host.
   std::vector<std::shared_ptr<Agent>> agents;
   IoCounters counters;
+  std::size_t pending_call_count = 0;  // To the controller.
 };
 
 // Owns one volume at a time, and takes it through its life cycle, one action after another.

@@ -66,7 +66,8 @@ NodeOptions make_node_options(const ZoneOptions& zone, std::size_t index) {
 }  // namespace
 
 Zone::Zone(World& world, Verdict& verdict, const ZoneOptions& options)
-    : options_(options),
+    : world_(world),
+      options_(options),
       etcd_(world, kEtcdHostName),
       api_process_(world, {Role::kApi, "", "api"}),
       controller_client_(api_process_, api_process_,
@@ -115,6 +116,29 @@ std::vector<std::string> Zone::list_controller_addresses() {
   return {get_address(kControllerNames[0]), get_address(kControllerNames[1])};
 }
 
+void Zone::call_until_answered(const pb::ControllerRequest& request) {
+  controller_client_.call(request, std::chrono::seconds(5), [this, request](const auto& reply) {
+    if (!is_transient(reply.status())) return;
+    world_.schedule(std::chrono::milliseconds(500),
+                    [this, request] { call_until_answered(request); });
+  });
+}
+
+void Zone::restore_etcd(const std::vector<Etcd::Operation>& operations) {
+  for (const auto& [id, history] : volumes_) {
+    if (history.back().is_deleted()) deleted_before_restore_ids_.insert(id);
+  }
+  for (auto& [id, node] : nodes_) node.clear_mark();
+  etcd_.erase();
+  is_restoring_ = true;
+  for (const Etcd::Operation& operation : operations) {
+    BULKHEAD_CHECK(etcd_.commit({.operations = {operation}}).ok());
+  }
+  is_restoring_ = false;
+}
+
+bool Zone::is_rebuilding() { return !etcd_.read_range({kRebuildKey})->entries.empty(); }
+
 const pb::NodeRecord* Zone::find_node_record(NodeId id) const {
   const auto entry = nodes_.find(id);
   return entry == nodes_.end() ? nullptr : &entry->second;
@@ -147,13 +171,22 @@ void Zone::record_commit(const Etcd::Operation& operation) {
     pb::NodeRecord record;
     BULKHEAD_CHECK(record.ParseFromString(operation.value));
     nodes_[record.description().member().node_id()] = record;
-  } else if (operation.key.starts_with(kVolumePrefix)) {
+  } else if (operation.key.starts_with(kVolumePrefix) && !is_restoring_) {
     pb::VolumeRecord record;
     BULKHEAD_CHECK(record.ParseFromString(operation.value));
+    if (was_deleted_before_restore(record.volume_id())) {
+      if (!record.is_deleted()) resurrection_observer_(record);
+      return;
+    }
     RecordHistory& history = volumes_[record.volume_id()];
     history.push_back(std::move(record));
     for (const auto& observer : record_observers_) observer(history);
   }
+}
+
+bool is_transient(const Status& status) {
+  return absl::IsDeadlineExceeded(status) || absl::IsUnavailable(status) ||
+         absl::IsResourceExhausted(status);
 }
 
 bool is_recovery_frame(const SentFrame& frame) {

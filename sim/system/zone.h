@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "placement/policy.h"
@@ -53,6 +54,21 @@ class Zone {
   ControllerClient& get_controller_client() { return controller_client_; }
   PlacementClient& get_placement_client() { return placement_client_; }
 
+  // Repeats the request until a controller gives a definite answer, whichever that is.
+  void call_until_answered(const pb::ControllerRequest& request);
+
+  // Replaces etcd by an empty one, and commits `operations`.
+  void restore_etcd(const std::vector<Etcd::Operation>& operations);
+  [[nodiscard]] bool is_rebuilding();
+  // Whether the volume was deleted before a restore, which may have lost its tombstone.
+  [[nodiscard]] bool was_deleted_before_restore(VolumeId id) const {
+    return deleted_before_restore_ids_.contains(id);
+  }
+  // Sees the live records of those volumes, which get_volumes() and the other observers omit.
+  void set_resurrection_observer(std::function<void(const pb::VolumeRecord&)> observer) {
+    resurrection_observer_ = std::move(observer);
+  }
+
   [[nodiscard]] const std::map<VolumeId, RecordHistory>& get_volumes() const { return volumes_; }
   [[nodiscard]] const pb::NodeRecord* find_node_record(NodeId id) const;
   // The server that has or had the disk `id`.
@@ -65,10 +81,14 @@ class Zone {
  private:
   void record_commit(const Etcd::Operation& operation);
 
+  World& world_;
   ZoneOptions options_;
   EtcdCluster etcd_;
   std::map<VolumeId, RecordHistory> volumes_;
   std::map<NodeId, pb::NodeRecord> nodes_;
+  std::set<VolumeId> deleted_before_restore_ids_;
+  bool is_restoring_ = false;
+  std::function<void(const pb::VolumeRecord&)> resurrection_observer_;
   std::vector<std::function<void(const RecordHistory&)>> record_observers_;
   std::vector<std::function<void(const SentFrame&)>> frame_observers_;
   std::vector<std::function<void(const SentFrame&, Duration)>> delivery_observers_;
@@ -79,6 +99,8 @@ class Zone {
   PlacementClient placement_client_;
 };
 
+// Whether a call that failed with `status` should be repeated.
+bool is_transient(const Status& status);
 // Whether a frame is on a connection to a server's recovery port.
 bool is_recovery_frame(const SentFrame& frame);
 

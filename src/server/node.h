@@ -52,6 +52,7 @@ class Node {
   [[nodiscard]] const Lease& get_lease() const { return lease_; }
   [[nodiscard]] const ClientService& get_clients() const { return clients_; }
   [[nodiscard]] const Repairer& get_repairer() const { return repairer_; }
+  [[nodiscard]] const CopyManager& get_copies() const { return copies_; }
 
  private:
   [[nodiscard]] pb::NodeDescription describe_node() const;

@@ -1,0 +1,77 @@
+#include "sim/system/etcd_restorer.h"
+
+#include <set>
+
+#include "controller/etcd_keys.h"
+
+namespace bulkhead::sim {
+
+EtcdRestorer::EtcdRestorer(Workload& workload, const ServerHost& victim)
+    : workload_(workload), zone_(workload.zone), victim_(victim) {
+  zone_.set_resurrection_observer(std::bind_front(&EtcdRestorer::delete_volume, this));
+}
+
+void EtcdRestorer::take_backup() {
+  EtcdCluster& etcd = zone_.get_etcd();
+  if (zone_.is_rebuilding()) return;
+  Backup backup{.operations = {{kFormatKey, kFormatVersion}, {kRebuildKey, ""}},
+                .rollback_count = victim_.get_rollback_count()};
+  std::set<std::string> server_names;
+  for (const std::string prefix : {kNodePrefix, kVolumePrefix, "placement/"}) {
+    const auto reply = etcd.read_range({prefix, prefix + '\xff'});
+    for (const Etcd::Entry& entry : reply->entries) {
+      backup.operations.push_back({entry.key, entry.value});
+      if (pb::NodeRecord node; prefix == kNodePrefix && node.ParseFromString(entry.value)) {
+        server_names.insert(node.description().member().server_name());
+      }
+    }
+  }
+  // The operator takes a backup after adding servers.
+  if (server_names.size() == zone_.get_servers().size()) backup_ = std::move(backup);
+}
+
+void EtcdRestorer::restore_backup() {
+  if (!can_rebuild()) return;
+  spdlog::debug("RESTORE etcd");
+  for (const auto& host : zone_.get_control_hosts()) host->kill();
+  zone_.restore_etcd(backup_->operations);
+}
+
+// Idempotency keys, the witness of a later rollback, and calls that no server has stored are lost.
+bool EtcdRestorer::can_rebuild() const {
+  return backup_ && backup_->rollback_count == victim_.get_rollback_count() &&
+         workload_.pending_call_count == 0 &&
+         std::ranges::all_of(zone_.get_volumes(), [this](const auto& entry) {
+           return is_last_call_stored(entry.second);
+         });
+}
+
+bool EtcdRestorer::is_last_call_stored(const Zone::RecordHistory& history) const {
+  const pb::VolumeRecord& latest = history.back();
+  if (latest.is_deleted()) return true;
+  const auto first = std::ranges::find_if(history, [&](const pb::VolumeRecord& record) {
+    return record.attachment_number() == latest.attachment_number() &&
+           record.size_bytes() == latest.size_bytes();
+  });
+  return std::ranges::any_of(zone_.get_members(latest), [&](const ServerHost* server) {
+    Node* node = server != &victim_ ? server->get_node() : nullptr;
+    const Replica* replica =
+        node != nullptr ? node->get_replicas().find_replica(latest.volume_id()) : nullptr;
+    return replica != nullptr && replica->durable_version >= first->version();
+  });
+}
+
+// Each call commits a record, which leads to the next call.
+void EtcdRestorer::delete_volume(const pb::VolumeRecord& record) {
+  pb::ControllerRequest request;
+  request.set_tenant(record.tenant());
+  request.mutable_volume()->set_volume_id(record.volume_id());
+  if (record.attachment_secret().empty()) {
+    request.mutable_delete_volume();
+  } else {
+    request.mutable_detach_volume()->set_is_forced(true);
+  }
+  zone_.call_until_answered(request);
+}
+
+}  // namespace bulkhead::sim

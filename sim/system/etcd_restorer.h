@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sim/system/tenant.h"
+
+namespace bulkhead::sim {
+
+// Loses the zone's etcd and follows docs/etcd-recovery.md: it restores a backup, and deletes again
+// the volumes that the rebuild brings back.
+class EtcdRestorer {
+ public:
+  EtcdRestorer(Workload& workload, const ServerHost& victim);
+
+  // Does nothing while the records are being rebuilt.
+  void take_backup();
+  // Kills the control plane and replaces etcd's content by the backup. Does nothing without a
+  // backup, or if that would lose what only etcd knows: see can_rebuild().
+  void restore_backup();
+
+ private:
+  struct Backup {
+    std::vector<Etcd::Operation> operations;
+    std::uint64_t rollback_count = 0;  // The victim's.
+  };
+
+  [[nodiscard]] bool can_rebuild() const;
+  [[nodiscard]] bool is_last_call_stored(const Zone::RecordHistory& history) const;
+  void delete_volume(const pb::VolumeRecord& record);
+
+  Workload& workload_;
+  Zone& zone_;
+  const ServerHost& victim_;
+  std::optional<Backup> backup_;
+};
+
+}  // namespace bulkhead::sim
