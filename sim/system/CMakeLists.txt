@@ -7,11 +7,11 @@ target_link_libraries(bulkhead-sim PRIVATE bulkhead_simulator bulkhead_bugs_enab
 add_test(NAME simulator_seeds COMMAND bulkhead-sim --seeds 4000 --jobs 4)
 set_tests_properties(simulator_seeds PROPERTIES LABELS simulator PROCESSORS 4)
 
-# Passes if some seed makes `bug` fail `check`.
+# Passes if some seed makes `bug` fail `check`. Further arguments go to bulkhead-sim.
 function(add_bug_test bug check)
   add_test(NAME simulator_catches_${bug}
            COMMAND bulkhead-sim --bugs ${bug} --only-check ${check} --max-failures 1 --seeds 10000
-                   --jobs 2)
+                   --jobs 2 ${ARGN})
   set_tests_properties(simulator_catches_${bug} PROPERTIES
                        LABELS simulator PROCESSORS 2 PASS_REGULAR_EXPRESSION "seed [0-9]+: ${check}:")
 endfunction()
@@ -31,11 +31,14 @@ add_bug_test(promote_incomplete_copy lost_write)
 add_bug_test(read_uncommitted stale_read)
 add_bug_test(rebase_proposal lost_write)
 add_bug_test(release_lease_on_reset two_primaries)
+add_bug_test(reuse_segment_early unrecoverable_disk --faults hung_flushes)
 add_bug_test(skip_checkpoint_flush unrecoverable_disk)
 add_bug_test(skip_detach_fencing fenced_io)
+add_bug_test(skip_grant_wait budget_overcommitted --faults leader_handover,drain)
 add_bug_test(skip_leadership_check two_primaries)
 add_bug_test(skip_lease_wait two_primaries)
 add_bug_test(skip_log_flush early_acknowledgement)
 add_bug_test(skip_primary_proof superseded_read)
 add_bug_test(skip_rollback_check lost_write)
 add_bug_test(skip_seal stuck_tenant)
+add_bug_test(treat_corruption_as_torn_tail truncated_log --faults bit_rot,kill)

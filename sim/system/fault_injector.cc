@@ -54,7 +54,13 @@ const std::vector<FaultInjector::Kind>& FaultInjector::list_kinds() {
   return kKinds;
 }
 
-FaultInjector::FaultInjector(Workload& workload)
+std::vector<std::string> FaultInjector::list_kind_names() {
+  std::vector<std::string> names;
+  for (const Kind& kind : list_kinds()) names.emplace_back(kind.name);
+  return names;
+}
+
+FaultInjector::FaultInjector(Workload& workload, const std::vector<std::string>& kind_names)
     : workload_(workload),
       world_(workload.world),
       zone_(workload.zone),
@@ -65,10 +71,12 @@ FaultInjector::FaultInjector(Workload& workload)
       max_fault_interval_(random_.draw_element(kMaxFaultIntervals)),
       trigger_probability_(random_.draw_element(kTriggerProbabilities)) {
   const double kind_probability = random_.draw_element(kKindProbabilities);
-  for (std::size_t index = 0; index < list_kinds().size(); ++index) {
-    weights_.push_back(random_.draw_chance(kind_probability) ? random_.draw_between(1, 4) : 0);
+  for (const Kind& kind : list_kinds()) {
+    const bool is_enabled = kind_names.empty() ? random_.draw_chance(kind_probability)
+                                               : std::ranges::count(kind_names, kind.name) > 0;
+    weights_.push_back(is_enabled ? random_.draw_between(1, 4) : 0);
   }
-  ++random_.draw_element(weights_);
+  if (kind_names.empty()) ++random_.draw_element(weights_);
   for (Host* host : zone_.list_hosts()) {
     host->set_clock_drift(static_cast<double>(random_.draw_below(3)) - 1);
   }

@@ -13,7 +13,10 @@ namespace bulkhead::sim {
 // enables its own subset of the kinds (swarm testing), so that no kind hides another.
 class FaultInjector {
  public:
-  explicit FaultInjector(Workload& workload);
+  // Uses the kinds in `kind_names`, or a random subset if it is empty.
+  FaultInjector(Workload& workload, const std::vector<std::string>& kind_names);
+
+  static std::vector<std::string> list_kind_names();
 
   void start();
   // Undoes every fault, except that the victim may stay away for good.

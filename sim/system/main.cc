@@ -4,14 +4,15 @@
 #include <thread>
 
 #include "common/injected_bug.h"
+#include "sim/system/fault_injector.h"
 #include "sim/system/seed_runner.h"
 
 namespace bulkhead::sim {
 namespace {
 
-int replay_seed(std::uint64_t seed, bool has_frames) {
-  const SimulationResult result =
-      run_simulation(seed, has_frames ? spdlog::level::trace : spdlog::level::debug);
+int replay_seed(std::uint64_t seed, SimulationOptions options, bool has_frames) {
+  options.log_level = has_frames ? spdlog::level::trace : spdlog::level::debug;
+  const SimulationResult result = run_simulation(seed, options);
   fmt::print("seed {}: {} (digest {:016x})\n", seed,
              result.violation ? result.violation->check : "passed", result.digest);
   return result.violation ? 1 : 0;
@@ -45,6 +46,9 @@ int run_command(int argc, char** argv) {
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);
   app.add_option("--bugs", bugs, "Comma-separated bugs to inject");
+  app.add_option("--faults", options.simulation.fault_kinds, "Inject only these kinds of faults")
+      ->delimiter(',')
+      ->check(CLI::IsMember(FaultInjector::list_kind_names()));
   app.add_option("--only-check", options.only_check, "Ignore the failures of all other checks");
   auto* replay = app.add_option("--replay", replayed_seed, "Run one seed and print its trace");
   app.add_flag("--frames", has_frames, "Also trace every frame")->needs(replay);
@@ -54,7 +58,8 @@ int run_command(int argc, char** argv) {
   mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
   mallopt(M_TRIM_THRESHOLD, 256 * kMiB);
   set_injected_bugs(bugs);
-  return replayed_seed ? replay_seed(*replayed_seed, has_frames) : run_and_summarize(options);
+  return replayed_seed ? replay_seed(*replayed_seed, options.simulation, has_frames)
+                       : run_and_summarize(options);
 }
 
 }  // namespace

@@ -65,10 +65,10 @@ void run_worker(const RunnerOptions& options, Progress& progress, WorkerState& s
     if (!progress.started_count.compare_exchange_weak(index, index + 1)) continue;
     state.seed = options.first_seed + index;
     alarm(kSeedTimeoutSeconds);
-    SimulationResult result = run_simulation(state.seed);
+    SimulationResult result = run_simulation(state.seed, options.simulation);
     state.statistics += result.statistics;
     if (state.seed % options.determinism_interval == 0 &&
-        run_simulation(state.seed).digest != result.digest) {
+        run_simulation(state.seed, options.simulation).digest != result.digest) {
       result.violation = {"nondeterminism", "two runs differ"};
     }
     if (result.violation) report_failure(options, progress, state.seed, *result.violation);

@@ -7,6 +7,7 @@
 namespace bulkhead::sim {
 
 struct RunnerOptions {
+  SimulationOptions simulation;
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1000;
   unsigned job_count = 1;

@@ -74,11 +74,11 @@ TenantProfile draw_tenant_profile(Random& random) {
 
 class Simulation {
  public:
-  Simulation(std::uint64_t seed, spdlog::level::level_enum log_level)
+  Simulation(std::uint64_t seed, const SimulationOptions& options)
       : world_(seed),
         random_(world_.get_random()),
         zone_(world_, verdict_, draw_zone_options(random_)),
-        tracer_(world_, zone_, log_level),
+        tracer_(world_, zone_, options.log_level),
         durability_(world_, verdict_, zone_),
         budget_(world_, verdict_, zone_),
         primaries_(verdict_, zone_),
@@ -90,7 +90,7 @@ class Simulation {
                   leases_,
                   draw_io_profile(random_),
                   draw_tenant_profile(random_)},
-        faults_(workload_) {}
+        faults_(workload_, options.fault_kinds) {}
 
   SimulationResult run() {
     start();
@@ -230,8 +230,8 @@ Statistics& Statistics::operator+=(const Statistics& other) {
   return *this;
 }
 
-SimulationResult run_simulation(std::uint64_t seed, spdlog::level::level_enum log_level) {
-  return Simulation(seed, log_level).run();
+SimulationResult run_simulation(std::uint64_t seed, const SimulationOptions& options) {
+  return Simulation(seed, options).run();
 }
 
 }  // namespace bulkhead::sim

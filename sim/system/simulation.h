@@ -29,9 +29,14 @@ struct SimulationResult {
   Statistics statistics;
 };
 
+struct SimulationOptions {
+  // The kinds of faults, by name. If empty, the seed chooses a subset.
+  std::vector<std::string> fault_kinds;
+  spdlog::level::level_enum log_level = spdlog::level::off;
+};
+
 // Runs a zone, a workload and faults that are all drawn from `seed`. Then it stops the faults and
 // checks that the zone recovers.
-SimulationResult run_simulation(std::uint64_t seed,
-                                spdlog::level::level_enum log_level = spdlog::level::off);
+SimulationResult run_simulation(std::uint64_t seed, const SimulationOptions& options = {});
 
 }  // namespace bulkhead::sim
