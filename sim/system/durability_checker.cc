@@ -39,12 +39,19 @@ std::optional<Violation> check_readable_blocks(const VolumeModel& model, ByteRan
   return std::nullopt;
 }
 
+bool is_absent_or_untrusted(const Store* store, VolumeId id) {
+  const StoredReplica* replica = store != nullptr ? store->find_replica(id) : nullptr;
+  pb::ReplicaRecord record;
+  return replica == nullptr ||
+         (record.ParseFromString(replica->metadata) && (record.is_suspect() || record.is_stale()));
+}
+
 }  // namespace
 
 DurabilityChecker::DurabilityChecker(World& world, Verdict& verdict, Zone& zone)
     : world_(world), verdict_(verdict), zone_(zone) {
   zone.add_record_observer(std::bind_front(&DurabilityChecker::handle_record, this));
-  zone.add_frame_observer(std::bind_front(&DurabilityChecker::handle_frame, this));
+  zone.add_delivery_observer([this](const SentFrame& frame, Duration) { handle_frame(frame); });
 }
 
 VolumeModel& DurabilityChecker::add_volume(VolumeId id, std::uint64_t max_size) {
@@ -90,10 +97,16 @@ void DurabilityChecker::handle_record(const Zone::RecordHistory& history) {
   if (members[0]->get_options().rack == members[1]->get_options().rack) {
     verdict_.report("shared_rack", "volume {} epoch {}", record.volume_id(), record.epoch());
   }
-  if (history.size() < 2) return;
+  if (history.size() < 2) {
+    restore_counts_[record.volume_id()] = zone_.get_etcd().get_erase_count();
+    return;
+  }
   const pb::VolumeRecord& previous = history[history.size() - 2];
-  if (record.version() < previous.version() || record.epoch() < previous.epoch() ||
-      previous.is_deleted()) {
+  const std::uint64_t restore_count = zone_.get_etcd().get_erase_count();
+  if (std::exchange(restore_counts_[record.volume_id()], restore_count) != restore_count) {
+    check_rebuilt_record(record, previous);
+  } else if (record.version() < previous.version() || record.epoch() < previous.epoch() ||
+             previous.is_deleted()) {
     verdict_.report("record_regressed", "volume {}: version {} follows version {}",
                     record.volume_id(), record.version(), previous.version());
   }
@@ -101,6 +114,29 @@ void DurabilityChecker::handle_record(const Zone::RecordHistory& history) {
   if (std::ranges::is_permutation(members, previous_members)) return;
   for (ServerHost* server : members) {
     if (!server->is_damaged()) audit_server(*server);
+  }
+}
+
+// The rebuild may drop a config that no server has, or that only the victim had.
+void DurabilityChecker::check_rebuilt_record(const pb::VolumeRecord& record,
+                                             const pb::VolumeRecord& previous) {
+  for (const auto& server : zone_.get_servers()) {
+    Node* node = server->get_node();
+    const Replica* replica =
+        node != nullptr ? node->get_replicas().find_replica(record.volume_id()) : nullptr;
+    if (replica != nullptr && (replica->get_config().version() >= record.version() ||
+                               replica->get_epoch() >= record.epoch())) {
+      verdict_.report("record_regressed", "volume {}: rebuilt with version {}, and {} has {}",
+                      record.volume_id(), record.version(), server->get_name(),
+                      replica->get_config().version());
+    }
+  }
+  const auto previous_members = zone_.get_members(previous);
+  if (std::ranges::none_of(previous_members, &ServerHost::is_damaged)) return;
+  for (ServerHost* server : zone_.get_members(record)) {
+    if (std::ranges::count(previous_members, server) == 0) {
+      reinstated_members_.emplace(record.volume_id(), server->get_name());
+    }
   }
 }
 
@@ -133,6 +169,10 @@ void DurabilityChecker::audit_server(ServerHost& server) {
 void DurabilityChecker::audit_replica(World& world, const ServerHost& server, Store* store,
                                       const pb::VolumeRecord& record) {
   const VolumeModel& model = models_.at(record.volume_id());
+  if (reinstated_members_.contains({record.volume_id(), server.get_name()}) &&
+      is_absent_or_untrusted(store, record.volume_id())) {
+    return;
+  }
   // A copy from a damaged disk has error markers until it is repaired.
   const bool may_have_markers = std::ranges::any_of(zone_.get_servers(), &ServerHost::is_damaged);
   for (std::uint64_t offset = 0; offset < record.size_bytes(); offset += kChunkSize) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "sim/system/volume_model.h"
 #include "sim/system/zone.h"
@@ -25,6 +26,7 @@ class DurabilityChecker {
 
  private:
   void handle_frame(const SentFrame& frame);
+  void check_rebuilt_record(const pb::VolumeRecord& record, const pb::VolumeRecord& previous);
   void handle_record(const Zone::RecordHistory& history);
   void audit_replica(World& world, const ServerHost& server, Store* store,
                      const pb::VolumeRecord& record);
@@ -33,6 +35,10 @@ class DurabilityChecker {
   Verdict& verdict_;
   Zone& zone_;
   std::map<VolumeId, VolumeModel> models_;
+  // The number of restores of etcd before each volume's latest record.
+  std::map<VolumeId, std::uint64_t> restore_counts_;
+  // Removed members that a rebuild has named again, because the victim had lost their replacement.
+  std::set<std::pair<VolumeId, std::string>> reinstated_members_;
   std::uint64_t audit_count_ = 0;
 };
 

@@ -100,14 +100,19 @@ void FaultInjector::stop() {
   is_active_ = false;
   for (auto& [id, undo] : std::exchange(undo_callbacks_, {})) undo();
   zone_.start();
-  // A rebuild waits for every server.
-  if (is_victim_lost_ && (zone_.is_rebuilding() || random_.draw_chance(0.3))) {
-    pb::ControllerRequest request;
-    request.set_is_operator(true);
-    request.mutable_remove_server()->set_server_name(damager_.get_victim().get_name());
-    request.mutable_remove_server()->set_is_forced(true);
-    zone_.call_until_answered(request);
-  }
+  if (is_victim_lost_ && (zone_.is_rebuilding() || random_.draw_chance(0.3))) force_removal();
+}
+
+// A rebuild waits for every node, and a late report may name a further one of the lost server.
+void FaultInjector::force_removal() {
+  pb::ControllerRequest request;
+  request.set_is_operator(true);
+  request.mutable_remove_server()->set_server_name(damager_.get_victim().get_name());
+  request.mutable_remove_server()->set_is_forced(true);
+  zone_.call_until_answered(request);
+  world_.schedule(10s, [this] {
+    if (zone_.is_rebuilding()) force_removal();
+  });
 }
 
 void FaultInjector::schedule_random_fault() {
@@ -361,6 +366,7 @@ void FaultInjector::set_server_mode(const Host& server, pb::SetServerMode::Mode 
 
 void FaultInjector::remove_server(Host& /*target*/) {
   is_victim_lost_ = true;
+  damager_.get_victim().mark_damaged();
   damager_.get_victim().set_disabled(true);
   damager_.get_victim().power_off();
 }

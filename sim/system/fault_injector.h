@@ -34,6 +34,7 @@ class FaultInjector {
   };
   static const std::vector<Kind>& list_kinds();
 
+  void force_removal();
   void schedule_random_fault();
   void schedule_triggered_fault(const std::string& host_name);
   void inject_fault(Host* target);

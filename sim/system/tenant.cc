@@ -14,6 +14,12 @@ constexpr Duration kTenantPollInterval = 50ms;
 
 Tenant::Tenant(Workload& workload, std::string name)
     : workload_(workload), random_(workload.world.get_random().draw()), name_(std::move(name)) {
+  // A server that missed the delete may bring the volume back, with an earlier attachment.
+  workload.zone.add_restore_observer([this] {
+    std::erase_if(former_guests_, [this](const auto& guest) {
+      return workload_.zone.was_deleted_before_restore(guest->get_volume_id());
+    });
+  });
   create_volume();
 }
 

@@ -135,6 +135,7 @@ void Zone::restore_etcd(const std::vector<Etcd::Operation>& operations) {
     BULKHEAD_CHECK(etcd_.commit({.operations = {operation}}).ok());
   }
   is_restoring_ = false;
+  for (const auto& observer : restore_observers_) observer();
 }
 
 bool Zone::is_rebuilding() { return !etcd_.read_range({kRebuildKey})->entries.empty(); }

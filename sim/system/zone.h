@@ -64,6 +64,9 @@ class Zone {
   [[nodiscard]] bool was_deleted_before_restore(VolumeId id) const {
     return deleted_before_restore_ids_.contains(id);
   }
+  void add_restore_observer(std::function<void()> observer) {
+    restore_observers_.push_back(std::move(observer));
+  }
   // Sees the live records of those volumes, which get_volumes() and the other observers omit.
   void set_resurrection_observer(std::function<void(const pb::VolumeRecord&)> observer) {
     resurrection_observer_ = std::move(observer);
@@ -88,6 +91,7 @@ class Zone {
   std::map<NodeId, pb::NodeRecord> nodes_;
   std::set<VolumeId> deleted_before_restore_ids_;
   bool is_restoring_ = false;
+  std::vector<std::function<void()>> restore_observers_;
   std::function<void(const pb::VolumeRecord&)> resurrection_observer_;
   std::vector<std::function<void(const RecordHistory&)>> record_observers_;
   std::vector<std::function<void(const SentFrame&)>> frame_observers_;

@@ -72,29 +72,47 @@ void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& 
   node.raise_mark(registration.mark());
   node.record.set_issued_incarnation(
       std::max(node.record.issued_incarnation(), registration.mark().incarnation()) + kCounterGap);
-  for (const pb::VolumeConfig& config : registration.configs()) merge_config(id, config);
+  const std::set<VolumeId> complete_ids(registration.complete_candidate_ids().begin(),
+                                        registration.complete_candidate_ids().end());
+  for (const pb::VolumeConfig& config : registration.configs()) {
+    merge_config(id, config, complete_ids.contains(config.volume_id()));
+  }
   timer_.start(kQuietPeriod, [this] { check_progress(); });
 }
 
-void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config) {
+void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config,
+                                 bool is_complete_candidate) {
   if (config.volume_id() == 0 || config.primary().node_id() == 0 ||
       config.mirror().node_id() == 0) {
     return;
   }
   Volume& volume = volumes_[config.volume_id()];
   volume.holder_ids.insert(node_id);
+  if (config.epoch() > volume.record.epoch()) volume.complete_candidate_ids.clear();
+  if (is_complete_candidate && config.epoch() >= volume.record.epoch()) {
+    volume.complete_candidate_ids.insert(node_id);
+  }
   if (config.version() <= volume.record.version()) return;
   copy_config(config, volume.record);
   for (const pb::Member* member : {&config.primary(), &config.mirror()}) {
     NodeState& node = zone_.nodes.get_node(member->node_id());
-    if (!node.get_member().server_name().empty()) continue;
-    *node.record.mutable_description()->mutable_member() = *member;
-    // Its server has already reported with another disk.
-    for (const NodeId other_id : zone_.nodes.list_server_nodes(member->server_name())) {
-      if (reported_node_ids_.contains(other_id) &&
-          has_same_addresses(zone_.nodes.get_node(other_id).get_member(), *member)) {
-        node.record.set_is_replaced(true);
-      }
+    if (node.get_member().server_name().empty()) {
+      *node.record.mutable_description()->mutable_member() = *member;
+    }
+  }
+}
+
+// Nobody waits for a node whose server has reported with another disk.
+void ZoneRebuilder::retire_replaced_disks() {
+  std::set<std::pair<std::string, std::string>> reported_shards;
+  for (const NodeId id : reported_node_ids_) {
+    const pb::Member& member = zone_.nodes.get_node(id).get_member();
+    reported_shards.emplace(member.server_name(), member.address());
+  }
+  for (const auto& [id, node] : zone_.nodes.get_nodes()) {
+    if (!reported_node_ids_.contains(id) &&
+        reported_shards.contains({node.get_member().server_name(), node.get_member().address()})) {
+      zone_.nodes.get_node(id).record.set_is_replaced(true);
     }
   }
 }
@@ -136,19 +154,38 @@ void ZoneRebuilder::handle_call(const AdminCallPointer& call) {
 }
 
 void ZoneRebuilder::check_progress() {
+  retire_replaced_disks();
   if (list_missing_servers().empty()) return store_nodes();
   spdlog::warn("{}", explain_wait());
   timer_.start(kQuietPeriod, [this] { check_progress(); });
 }
 
+bool ZoneRebuilder::lacks_replica(const Volume& volume, NodeId id) const {
+  return reported_node_ids_.contains(id) && !volume.holder_ids.contains(id);
+}
+
+// The member that a cutover removes may be the only node that heard of it, and has then deleted its
+// replica and its config. A complete candidate has every write of its epoch and takes that place.
+void ZoneRebuilder::redo_lost_cutover(Volume& volume) {
+  pb::VolumeRecord& record = volume.record;
+  const bool is_primary_removed = lacks_replica(volume, record.primary_node_id());
+  if (!is_primary_removed && !lacks_replica(volume, record.mirror_node_id())) return;
+  const NodeId source_id = is_primary_removed ? record.mirror_node_id() : record.primary_node_id();
+  const auto get_rack = [this](NodeId id) {
+    return zone_.nodes.get_node(id).record.description().rack();
+  };
+  for (const NodeId candidate_id : volume.complete_candidate_ids) {
+    if (get_rack(candidate_id) == get_rack(source_id)) continue;
+    record.set_primary_node_id(source_id);
+    record.set_mirror_node_id(candidate_id);
+  }
+}
+
 // A holder of a later config would have reported it, so two members without a replica mean that
 // the volume was deleted. Its record is then dropped; a tombstone could destroy data.
 bool ZoneRebuilder::was_deleted(const Volume& volume) const {
-  const auto lacks_replica = [&](NodeId id) {
-    return reported_node_ids_.contains(id) && !volume.holder_ids.contains(id);
-  };
-  return !volume.record.is_deleted() && lacks_replica(volume.record.primary_node_id()) &&
-         lacks_replica(volume.record.mirror_node_id());
+  return !volume.record.is_deleted() && lacks_replica(volume, volume.record.primary_node_id()) &&
+         lacks_replica(volume, volume.record.mirror_node_id());
 }
 
 // A server that missed a delete brings the volume back, perhaps under a name that was reused.
@@ -179,6 +216,7 @@ void ZoneRebuilder::store_nodes() {
 }
 
 void ZoneRebuilder::store_volumes() {
+  for (auto& [id, volume] : volumes_) redo_lost_cutover(volume);
   rename_duplicates();
   CompletionCounter counter([this] {
     spdlog::info("rebuilt the zone's records from {} nodes", reported_node_ids_.size());
@@ -188,6 +226,7 @@ void ZoneRebuilder::store_volumes() {
     Etcd::Operation operation{.key = get_volume_key(id), .is_delete = was_deleted(volume)};
     if (!operation.is_delete) {
       pb::VolumeRecord& record = volume.record;
+      record.set_is_rebuilt(true);
       record.set_version(record.version() + kCounterGap);
       record.set_epoch(record.epoch() + kCounterGap);
       operation.value = record.SerializeAsString();

@@ -30,13 +30,17 @@ class ZoneRebuilder {
   struct Volume {
     pb::VolumeRecord record;
     std::set<NodeId> holder_ids;
+    std::set<NodeId> complete_candidate_ids;  // In the epoch of `record`.
   };
 
   void handle_register(Connection& connection, const pb::Register& registration);
-  void merge_config(NodeId node_id, const pb::VolumeConfig& config);
+  void merge_config(NodeId node_id, const pb::VolumeConfig& config, bool is_complete_candidate);
+  void retire_replaced_disks();
   [[nodiscard]] std::set<std::string> list_missing_servers() const;
   [[nodiscard]] std::string explain_wait() const;
   void check_progress();
+  [[nodiscard]] bool lacks_replica(const Volume& volume, NodeId id) const;
+  void redo_lost_cutover(Volume& volume);
   [[nodiscard]] bool was_deleted(const Volume& volume) const;
   void rename_duplicates();
   void store_nodes();

@@ -81,7 +81,9 @@ void ControllerSession::send_registration(bool includes_configs) {
     registered_instance_ = std::max(registered_instance_, replica.instance);
     registration.add_volume_ids(id);
     registration.add_versions(replica.durable_version);
-    if (includes_configs) *registration.add_configs() = replica.get_config();
+    if (!includes_configs) continue;
+    *registration.add_configs() = replica.get_config();
+    if (replica.record.completed_epoch() != 0) registration.add_complete_candidate_ids(id);
   }
   link_.send(message);
   link_.expect_frame();

@@ -44,6 +44,33 @@ TEST_F(RebuildTest, RecoversEveryChangeSinceTheBackup) {
   EXPECT_FALSE(get_node(1).last_registered.is_rolled_back());
 }
 
+TEST_F(RebuildTest, RedoesACutoverOfWhichOnlyTheRemovedMemberHeard) {
+  const VolumeId id = create_volume("v");
+  world_.run_for(1s);
+  get_node(3).configs[id] = get_node(1).configs.at(id);
+  get_node(3).complete_candidate_ids = {id};
+  get_node(1).configs.erase(id);
+  roll_back_etcd({});
+  world_.run_for(15s);
+  const pb::VolumeConfig config = get_volume("v").config();
+  EXPECT_EQ(config.primary().node_id(), 2);
+  EXPECT_EQ(config.mirror().node_id(), 3);
+  EXPECT_TRUE(config.is_rebuilt());
+}
+
+TEST_F(RebuildTest, DoesNotWaitForTheFormerDiskOfAServerThatHasReported) {
+  create_volume("v");
+  std::vector<Etcd::Entry> backup = read_all_keys();
+  pb::NodeRecord former;
+  *former.mutable_description() = get_node(3).description;
+  former.mutable_description()->mutable_member()->set_node_id(9);
+  backup.push_back({get_node_key(9), former.SerializeAsString()});
+  backup.push_back({kRebuildKey, ""});
+  roll_back_etcd(backup);
+  world_.run_for(15s);
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::HEALTHY);
+}
+
 TEST_F(RebuildTest, GrantsNothingUntilEveryNamedServerReportsOrIsRemoved) {
   const VolumeId id = create_volume("v");
   get_node(2).process.crash();

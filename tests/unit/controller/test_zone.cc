@@ -38,6 +38,7 @@ void FakeNode::send_registration(bool includes_configs) {
   *registration.mutable_description() = description;
   *registration.mutable_mark() = mark;
   registration.set_is_restart(is_restart);
+  for (const VolumeId id : complete_candidate_ids) registration.add_complete_candidate_ids(id);
   for (const auto& [id, config] : configs) {
     registration.add_volume_ids(id);
     registration.add_versions(config.version());

@@ -289,6 +289,16 @@ TEST_F(NodeTest, OldDiskWithAnUncommittedWriteIsStale) {
   EXPECT_FALSE(find_replica(1)->record.is_stale());
 }
 
+TEST_F(NodeTest, RemovedMemberThatARebuildNamesAgainServesNoEmptyReplica) {
+  commit_epoch(0, 2, {1});
+  world.run_for(1s);
+  ASSERT_EQ(find_replica(1), nullptr);
+  kill_server(0);
+  config.set_is_rebuilt(true);
+  commit_epoch(1, 0, {1});
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), std::nullopt);
+}
+
 TEST_F(NodeTest, ReadRepairsACorruptBlock) {
   write_cold_block('b');
   corrupt_blocks(0, 'b');
