@@ -10,6 +10,14 @@ namespace {
 
 constexpr Duration kWitnessPollInterval = std::chrono::milliseconds(100);
 
+bool has_stored_version(const ServerHost& server, VolumeId id, std::uint64_t version) {
+  if (server.get_node() == nullptr) return false;
+  const Replica* replica = server.get_node()->get_replicas().find_replica(id);
+  // The deletion of a replica may not be durable yet.
+  return replica != nullptr ? replica->durable_version >= version
+                            : server.get_store()->get_pending_bytes() == 0;
+}
+
 }  // namespace
 
 DiskDamager::DiskDamager(World& world, Zone& zone)
@@ -20,15 +28,17 @@ DiskDamager::DiskDamager(World& world, Zone& zone)
       log_end_offset_(
           storage::Geometry::compute(zone.get_options().server_capacity).get_snapshot_offset(0)) {}
 
-bool DiskDamager::do_peers_know_all_configs() const {
-  for (const auto& server : zone_.get_servers()) {
-    if (server.get() == &victim_) continue;
-    if (server->get_node() == nullptr || server->get_store()->get_pending_bytes() > 0) return false;
-    for (const auto& [id, replica] : server->get_node()->get_replicas().get_replicas()) {
-      if (replica.is_member() && replica.get_peer().server_name() == victim_.get_name() &&
-          replica.durable_version < zone_.get_volumes().at(id).back().version()) {
-        return false;
-      }
+bool DiskDamager::do_peers_know_all_changes() const {
+  for (const auto& [id, history] : zone_.get_volumes()) {
+    for (std::size_t index = 1; index < history.size(); ++index) {
+      const pb::VolumeRecord& record = history[index];
+      const pb::VolumeRecord& previous = history[index - 1];
+      const auto members = zone_.get_members(previous);
+      const bool is_change = record.attachment_number() != previous.attachment_number() ||
+                             !std::ranges::is_permutation(members, zone_.get_members(record));
+      if (!is_change || std::ranges::count(members, &victim_) == 0) continue;
+      const ServerHost& peer = *members[members[0] == &victim_ ? 1 : 0];
+      if (!has_stored_version(peer, id, record.version())) return false;
     }
   }
   return true;
@@ -39,7 +49,7 @@ void DiskDamager::prevent_unwitnessed_rejoin() {
   if (node != nullptr && node->get_lease().expires_at > Time::min()) return;
   const Duration uptime = world_.get_time() - victim_.get_start_time();
   if (node != nullptr && !node->get_replicas().is_disk_verified() &&
-      uptime > kWitnessTimeout - 2 * kWitnessPollInterval && !do_peers_know_all_configs()) {
+      uptime > kWitnessTimeout - 2 * kWitnessPollInterval && !do_peers_know_all_changes()) {
     spdlog::debug("NO WITNESS for {}", victim_.get_name());
     victim_.kill();
     victim_.start();

@@ -35,9 +35,10 @@ class DiskDamager {
   // The latest snapshot whose log has since been continued, or null.
   [[nodiscard]] const Snapshot* find_superseded_snapshot() const;
 
-  [[nodiscard]] bool do_peers_know_all_configs() const;
+  [[nodiscard]] bool do_peers_know_all_changes() const;
   // Until it has a lease, restarts the victim whenever it is about to give up on the controller
-  // while a peer lacks a committed config. This excludes the second limit in docs/guarantees.md.
+  // while a peer lacks a committed cutover or detach. This excludes the second limit in
+  // docs/guarantees.md.
   void prevent_unwitnessed_rejoin();
 
   World& world_;

@@ -49,8 +49,9 @@ TEST_F(RebuildTest, RedoesACutoverOfWhichOnlyTheRemovedMemberHeard) {
   world_.run_for(1s);
   get_node(3).configs[id] = get_node(1).configs.at(id);
   get_node(3).complete_candidate_ids = {id};
+  get_node(3).description.set_rack("other");
   get_node(1).configs.erase(id);
-  roll_back_etcd({});
+  roll_back_etcd({{kRebuildKey, ""}});
   world_.run_for(15s);
   const pb::VolumeConfig config = get_volume("v").config();
   EXPECT_EQ(config.primary().node_id(), 2);
