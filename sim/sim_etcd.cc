@@ -158,6 +158,13 @@ void SimEtcd::call(absl::AnyInvocable<Result<Reply>()> execute, Duration timeout
                          weak_call = std::weak_ptr(pending_call)]() mutable {
     if (cluster.get_erase_count() != erase_count) return;
     Result<Reply> result = execute();
+    if (options.duplicate_probability > 0 &&
+        world.get_random().draw_chance(options.duplicate_probability)) {
+      world.schedule(world.get_random().draw_duration({}, options.max_late_delay),
+                     [&cluster, erase_count, execute = std::move(execute)]() mutable {
+                       if (cluster.get_erase_count() == erase_count) std::ignore = execute();
+                     });
+    }
     const auto call = weak_call.lock();
     if (!call || !world.get_fabric().is_reachable(cluster_.get_host(), process_.get_host()) ||
         world.get_random().draw_chance(options.lost_reply_probability)) {

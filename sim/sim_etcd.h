@@ -27,6 +27,8 @@ class EtcdCluster {
     double lost_reply_probability = 0;
     // The caller times out, and the request takes effect up to `max_late_delay` afterwards.
     double late_request_probability = 0;
+    // The request is executed again up to `max_late_delay` later, with no reply.
+    double duplicate_probability = 0;
     Duration max_late_delay = std::chrono::seconds(3);
   };
   using CommitObserver = std::function<void(const Etcd::Transaction&)>;

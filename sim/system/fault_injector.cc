@@ -36,6 +36,7 @@ const std::vector<FaultInjector::Kind>& FaultInjector::list_kinds() {
       {"control_plane_cut", &FaultInjector::cut_off_control_plane, true},
       {"reset", &FaultInjector::reset_connections, false},
       {"network_delay", &FaultInjector::delay_network, false},
+      {"duplicates", &FaultInjector::duplicate_requests, false},
       {"wall_clock_step", &FaultInjector::step_wall_clock, false},
       {"etcd_outage", &FaultInjector::stop_etcd, false},
       {"etcd_timeouts", &FaultInjector::disturb_etcd, false},
@@ -278,6 +279,14 @@ void FaultInjector::delay_network(Host& /*target*/) {
   latency.spike_probability = random_.draw_fraction() * 0.3;
   latency.max_spike = random_.draw_duration(1ms, 1500ms);
   undo_later([&latency] { latency.spike_probability = 0; });
+}
+
+// Frames are not duplicated: TCP and TLS deliver each at most once.
+void FaultInjector::duplicate_requests(Host& /*target*/) {
+  double& etcd_probability = zone_.get_etcd().get_options().duplicate_probability;
+  workload_.duplicate_call_probability = etcd_probability = random_.draw_fraction();
+  undo_later(
+      [this, &etcd_probability] { workload_.duplicate_call_probability = etcd_probability = 0; });
 }
 
 void FaultInjector::step_wall_clock(Host& target) {

@@ -62,6 +62,7 @@ class FaultInjector {
   void cut_off_control_plane(Host& target);
   void reset_connections(Host& target);
   void delay_network(Host& target);
+  void duplicate_requests(Host& target);
   void step_wall_clock(Host& target);
   void stop_etcd(Host& target);
   void disturb_etcd(Host& target);

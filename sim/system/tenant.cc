@@ -164,6 +164,17 @@ void Tenant::call_controller(pb::ControllerRequest request, const Continuation& 
   pending_action_ = request.GetDescriptor()->FindFieldByNumber(request.body_case())->name();
   ++workload_.pending_call_count;
   send_request(request, continuation);
+  if (random_.draw_chance(workload_.duplicate_call_probability)) send_duplicate(request);
+}
+
+// It may overtake the original, or arrive after later calls.
+void Tenant::send_duplicate(const pb::ControllerRequest& request) {
+  ++workload_.pending_call_count;
+  const Duration delay = random_.draw_duration({}, random_.draw_chance(0.5) ? 2ms : 1000ms);
+  workload_.world.schedule(delay, [this, request] {
+    workload_.zone.get_controller_client().call(
+        request, kCallTimeout, [this](const auto&) { --workload_.pending_call_count; });
+  });
 }
 
 void Tenant::send_request(const pb::ControllerRequest& request, const Continuation& continuation) {

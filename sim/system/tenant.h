@@ -35,6 +35,7 @@ struct Workload {
   // The current process of each compute host.
   std::vector<std::shared_ptr<Agent>> agents;
   IoCounters counters;
+  double duplicate_call_probability = 0;
   std::size_t pending_call_count = 0;  // To the controller.
 };
 
@@ -66,6 +67,7 @@ class Tenant {
 
   // Repeats the request, with one idempotency key, until it has a definite result.
   void call_controller(pb::ControllerRequest request, const Continuation& continuation);
+  void send_duplicate(const pb::ControllerRequest& request);
   void send_request(const pb::ControllerRequest& request, const Continuation& continuation);
   [[nodiscard]] const Zone::RecordHistory& get_history() const;
 
