@@ -118,8 +118,7 @@ def test_server_with_a_full_file_system_stays_out_until_space_is_freed(start_clu
     directory = cluster.get_process(server).data_directory
     cluster.stop_processes(server)
     with mount_small_file_system(directory):
-        cluster.start_processes(server)
-        wait_until(lambda: list_servers(cluster)[server]["is_up"], f"{server} is up")
+        cluster.start()  # Also waits until placement, and not only the controller, knows the disk.
         volumes = attach_volumes(cluster, 6)
         assert list_servers(cluster)[server]["provisioned_bytes"] > 0
         with start_load(cluster, volumes) as load:
