@@ -12,7 +12,8 @@ constexpr Duration kWindowDuration = milliseconds(50);
 constexpr std::uint64_t kMinWindowSize = 16 * kKiB;
 constexpr std::uint64_t kMaxWindowSize = 16 * kMiB;
 // If the target or the link is slower than the grants, a cutover waits behind the other windows.
-constexpr Duration kMoveWindowDuration = milliseconds(10);
+constexpr Duration kMoveWindowDuration = milliseconds(5);
+constexpr std::uint64_t kMinMoveWindowSize = 2 * kChunkSize;
 constexpr std::uint64_t kMaxReadAheadSize = 4 * kMiB;
 // A volume that is being written is sealed when the rest takes no longer than this.
 constexpr Duration kFinalPassDuration = milliseconds(10);
@@ -188,10 +189,10 @@ void CopySource::begin_copy(Replica& replica) {
 }
 
 std::uint64_t CopySource::compute_window_size() const {
-  const std::uint64_t limit =
-      grant_.purpose() == pb::CopyGrant::MOVE && state_ < State::kSealing
-          ? std::clamp(pacer_.get_bytes_per(kMoveWindowDuration), kMiB, kMaxWindowSize)
-          : kMaxWindowSize;
+  const std::uint64_t limit = grant_.purpose() == pb::CopyGrant::MOVE && state_ < State::kSealing
+                                  ? std::clamp(pacer_.get_bytes_per(kMoveWindowDuration),
+                                               kMinMoveWindowSize, kMaxWindowSize)
+                                  : kMaxWindowSize;
   return std::clamp(pacer_.get_bytes_per(kWindowDuration), kMinWindowSize, limit);
 }
 
