@@ -27,7 +27,8 @@ class ControllerSession {
   Status start();
   void update_replica(VolumeId id);
   void send_heartbeat_soon() { heartbeats_.send_soon(); }
-  // Gives up the lease for good. The node has stopped serving, and its store is durable.
+  // Gives up the lease for good. The node has stopped serving, and its store is durable or
+  // has failed.
   void announce_stop();
 
   // Both drop the message unless the node is registered.

@@ -216,11 +216,24 @@ void Node::apply_grants(const pb::Grants& grants, Time expires_at) {
 }
 
 void Node::stop(Callback on_stopped) {
+  if (std::exchange(is_stopping_, true)) return;
   on_stopped_ = std::move(on_stopped);
-  is_stopping_ = true;
   controller_.send_heartbeat_soon();
   placement_.send_report_soon();
   wait_for_handovers(runtime_.get_time() + kHandoverTimeout);
+}
+
+void Node::stop_after_disk_failure(Callback on_stopped) {
+  is_stopping_ = true;
+  stop_serving();
+  controller_.announce_stop();
+  stop_timer_.start(kStopStepInterval, std::move(on_stopped));
+}
+
+void Node::stop_serving() {
+  listener_.reset();
+  recovery_listener_.reset();
+  clients_.close_connections();
 }
 
 void Node::wait_for_handovers(Time deadline) {
@@ -231,9 +244,7 @@ void Node::wait_for_handovers(Time deadline) {
   if (has_primary && now < deadline && lease_.is_valid(now)) {
     return stop_timer_.start(kStopStepInterval, [this, deadline] { wait_for_handovers(deadline); });
   }
-  listener_.reset();
-  recovery_listener_.reset();
-  clients_.close_connections();
+  stop_serving();
   const auto finish_after = [this](Duration delay) {
     stop_timer_.start(delay, [this] {
       if (on_stopped_) std::exchange(on_stopped_, nullptr)();

@@ -46,7 +46,10 @@ class Node {
 
   Status start();
   // Hands over the node's primaries if it can, stops serving, and tells the controller.
+  // Does nothing if the node is stopping already.
   void stop(Callback on_stopped);
+  // Gives up the lease, so that the mirrors take over at once. Replaces a stop() that is under way.
+  void stop_after_disk_failure(Callback on_stopped);
 
   [[nodiscard]] ReplicaTable& get_replicas() { return replicas_; }
   [[nodiscard]] const Lease& get_lease() const { return lease_; }
@@ -65,6 +68,7 @@ class Node {
   void handle_recovery_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void fill_report(pb::NodeReport& report);
   void apply_grants(const pb::Grants& grants, Time expires_at);
+  void stop_serving();
   void wait_for_handovers(Time deadline);
 
   Runtime& runtime_;

@@ -9,7 +9,11 @@ Shard::Shard(Runtime& runtime, Network& network, Disk& disk, std::uint64_t capac
   const bool prewrites_log = options.prewrites_log;
   Store::open(runtime, disk_,
               {.capacity = capacity,
-               .on_failure = [this](const Status& status) { on_failure_(status); },
+               .on_failure =
+                   [this](const Status& status) {
+                     if (!node_) return on_failure_(status);
+                     node_->stop_after_disk_failure([this, status] { on_failure_(status); });
+                   },
                .log_size_limit = log_size_limit,
                .prewrites_log = prewrites_log},
               [this, &runtime, &network,

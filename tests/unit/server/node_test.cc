@@ -377,6 +377,17 @@ TEST_F(NodeTest, HungDiskResignsAndItsPeerReportsIt) {
   EXPECT_EQ(servers[0].report.slow_node_ids_size(), 1);
 }
 
+TEST_F(NodeTest, FailedDiskGivesUpTheLeaseBeforeTheExit) {
+  Status failure;
+  servers[0].on_failure = [&](const Status& status) { failure = status; };
+  servers[0].medium->get_options().write_error_probability = 1;
+  const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
+  ASSERT_TRUE(world.run_until([&] { return !failure.ok(); }, 50ms));
+  EXPECT_TRUE(servers[0].has_announced_stop);
+  EXPECT_FALSE(servers[0].shard->get_node()->get_lease().is_valid(servers[0].process->get_time()));
+  EXPECT_FALSE(write->has_value());
+}
+
 TEST_F(NodeTest, IopsLimitDelaysRequests) {
   config.mutable_limits()->set_iops(100);
   commit_epoch(0, 1, {0, 1});

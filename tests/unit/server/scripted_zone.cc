@@ -55,6 +55,7 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
     reply.mutable_registered()->set_is_rolled_back(std::exchange(server.is_rolled_back, false));
     if (config.epoch() != 0) *reply.mutable_registered()->add_configs() = config;
   } else if (message.has_heartbeat()) {
+    server.has_announced_stop = message.heartbeat().is_stopped();
     // An empty reply keeps the connection.
     if (server.gets_leases)
       reply.mutable_lease()->set_heartbeat_number(message.heartbeat().number());
@@ -79,18 +80,18 @@ void ScriptedZone::start_server(std::size_t index) {
   const std::string host = get_host(index);
   server.process = std::make_unique<sim::Process>(world, Identity{Role::kServer, "a", host});
   server.disk = std::make_unique<sim::SimDisk>(*server.process, *server.medium);
-  server.shard = std::make_unique<Shard>(
-      *server.process, *server.process, *server.disk, kCapacity,
-      NodeOptions{.zone = "a",
-                  .server_name = host,
-                  .rack = host,
-                  .address = host + ":1",
-                  .recovery_address = host + ":2",
-                  .bandwidth_bytes_per_second = kGiB,
-                  .controllers = {"controller:1"},
-                  .placements = {"placement:1"},
-                  .scrub = {.interval = std::chrono::seconds(60)}},
-      [](const Status& status) { BULKHEAD_CHECK(status.ok(), "{}", get_message(status)); });
+  server.shard =
+      std::make_unique<Shard>(*server.process, *server.process, *server.disk, kCapacity,
+                              NodeOptions{.zone = "a",
+                                          .server_name = host,
+                                          .rack = host,
+                                          .address = host + ":1",
+                                          .recovery_address = host + ":2",
+                                          .bandwidth_bytes_per_second = kGiB,
+                                          .controllers = {"controller:1"},
+                                          .placements = {"placement:1"},
+                                          .scrub = {.interval = std::chrono::seconds(60)}},
+                              [&server](const Status& status) { server.on_failure(status); });
 }
 
 void ScriptedZone::kill_server(std::size_t index) {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "client/block_client.h"
+#include "common/check.h"
 #include "server/shard.h"
 #include "sim/process.h"
 #include "sim/sim_disk.h"
@@ -28,6 +29,10 @@ class ScriptedZone {
     pb::Member member;
     Connection* controller_connection = nullptr;
     bool gets_leases = true;
+    bool has_announced_stop = false;
+    absl::AnyInvocable<void(const Status&)> on_failure = [](const Status& status) {
+      BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
+    };
     bool is_rolled_back = false;  // The answer to its next registration.
     pb::Grants grants;
     pb::NodeReport report;
