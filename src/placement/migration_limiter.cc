@@ -6,25 +6,25 @@ namespace bulkhead::placement {
 namespace {
 
 constexpr std::size_t kCopyLimit = 2;
-constexpr std::size_t kUndelayedCopyCount = 4;
+constexpr std::size_t kToleratedDownCount = 4;
 constexpr Duration kFirstDelay = std::chrono::seconds(4);
 constexpr std::size_t kMaxDoublingCount = 4;
 
 }  // namespace
 
-void MigrationLimiter::record_attempt(VolumeId volume_id, NodeIndex target, bool is_mostly_done,
-                                      Time now) {
+void MigrationLimiter::record_attempt(VolumeId volume_id, NodeIndex replaced, NodeIndex target,
+                                      bool is_mostly_done, Time now) {
   History& history = histories_[volume_id];
-  std::erase_if(history.copied_at, [&](Time time) { return now - time >= kWindow; });
+  std::erase_if(history.copies, [&](const Copy& copy) { return now - copy.ended_at >= kWindow; });
   if (history.last_target != target) {
     if (history.last_target && history.is_last_mostly_done) {
-      history.copied_at.push_back(history.attempted_at);
+      history.copies.push_back(history.last_attempt);
     }
     history.is_last_mostly_done = false;
   }
   history.last_target = target;
   history.is_last_mostly_done |= is_mostly_done;
-  history.attempted_at = now;
+  history.last_attempt = {now, replaced};
 }
 
 void MigrationLimiter::observe_members(VolumeId volume_id, NodeIndex member,
@@ -33,28 +33,36 @@ void MigrationLimiter::observe_members(VolumeId volume_id, NodeIndex member,
   if (found == histories_.end()) return;
   History& history = found->second;
   if (history.last_target != member && history.last_target != other_member) return;
-  history.copied_at.push_back(history.attempted_at);
+  history.copies.push_back(history.last_attempt);
   history.last_target.reset();
 }
 
-Time MigrationLimiter::get_earliest_start(VolumeId volume_id, bool can_peer_return,
-                                          Time now) const {
+Time MigrationLimiter::get_earliest_optional_start(VolumeId volume_id) const {
   const auto found = histories_.find(volume_id);
-  if (found == histories_.end()) return now;
-  const std::vector<Time>& copied_at = found->second.copied_at;
-  if (can_peer_return) {
-    if (copied_at.size() < kCopyLimit) return now;
-    return copied_at[copied_at.size() - kCopyLimit] + kWindow;
+  if (found == histories_.end()) return Time::min();
+  const std::vector<Copy>& copies = found->second.copies;
+  if (copies.size() < kCopyLimit) return Time::min();
+  return copies[copies.size() - kCopyLimit].ended_at + kWindow;
+}
+
+Time MigrationLimiter::get_earliest_required_start(
+    VolumeId volume_id, absl::FunctionRef<bool(NodeIndex)> is_down) const {
+  const auto found = histories_.find(volume_id);
+  if (found == histories_.end() || found->second.copies.size() < kToleratedDownCount) {
+    return Time::min();
   }
-  if (copied_at.size() < kUndelayedCopyCount) return now;
-  const std::size_t doubling_count =
-      std::min(copied_at.size() - kUndelayedCopyCount, kMaxDoublingCount);
-  return copied_at.back() + kFirstDelay * (1 << doubling_count);
+  const std::vector<Copy>& copies = found->second.copies;
+  const auto down_count =
+      static_cast<std::size_t>(std::ranges::count_if(copies, is_down, &Copy::replaced));
+  if (down_count < kToleratedDownCount) return Time::min();
+  const std::size_t doubling_count = std::min(down_count - kToleratedDownCount, kMaxDoublingCount);
+  return copies.back().ended_at + kFirstDelay * (1 << doubling_count);
 }
 
 void MigrationLimiter::remove_expired(Time now) {
-  absl::erase_if(histories_,
-                 [&](const auto& entry) { return now - entry.second.attempted_at >= kWindow; });
+  absl::erase_if(histories_, [&](const auto& entry) {
+    return now - entry.second.last_attempt.ended_at >= kWindow;
+  });
 }
 
 }  // namespace bulkhead::placement

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <vector>
@@ -18,19 +19,27 @@ class MigrationLimiter {
  public:
   static constexpr Duration kWindow = std::chrono::seconds(330);
 
-  void record_attempt(VolumeId volume_id, NodeIndex target, bool is_mostly_done, Time now);
+  void record_attempt(VolumeId volume_id, NodeIndex replaced, NodeIndex target, bool is_mostly_done,
+                      Time now);
   void observe_members(VolumeId volume_id, NodeIndex member, NodeIndex other_member);
-  // If the peer may return, two copies per window. If not, waiting gains nothing, so further
-  // copies are only spaced out.
-  [[nodiscard]] Time get_earliest_start(VolumeId volume_id, bool can_peer_return, Time now) const;
+  // For a volume whose peer may return: two copies per window.
+  [[nodiscard]] Time get_earliest_optional_start(VolumeId volume_id) const;
+  // For a volume whose peer is gone, so that waiting gains nothing. Its copies are spaced out only
+  // if it has left several servers behind that are still down, and so may be what crashes them.
+  [[nodiscard]] Time get_earliest_required_start(VolumeId volume_id,
+                                                 absl::FunctionRef<bool(NodeIndex)> is_down) const;
   void remove_expired(Time now);
 
  private:
+  struct Copy {
+    Time ended_at;
+    NodeIndex replaced = 0;
+  };
   struct History {
-    std::vector<Time> copied_at;
+    std::vector<Copy> copies;
+    Copy last_attempt;
     std::optional<NodeIndex> last_target;
     bool is_last_mostly_done = false;
-    Time attempted_at;
   };
 
   absl::flat_hash_map<VolumeId, History> histories_;

@@ -43,6 +43,7 @@ struct Policy {
   Duration correlated_hold_down = std::chrono::seconds(60);
   Duration maintenance_hold_down = std::chrono::minutes(15);
   // How long after the source's start even a writer waits: its peer is probably starting too.
+  // Twice as long once the peer reports.
   Duration startup_hold_down = std::chrono::seconds(5);
   bool is_migration_limited = true;
 

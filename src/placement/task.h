@@ -47,6 +47,7 @@ struct Survivor {
   Epoch epoch = 0;
   bool is_primary = false;
   bool is_peer_unusable = false;
+  bool is_unpaired_since_start = false;
   std::uint32_t failure_count = 0;
   std::optional<Time> writer_waiting_since;
 };

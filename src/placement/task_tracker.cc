@@ -14,7 +14,7 @@ using std::chrono::seconds;
 
 // After one member reports a pair as whole, the other's report is out of date for up to this long.
 constexpr Duration kStaleReportTime = kReportInterval + milliseconds(100);
-// A flapping node that stays silent for this long is taken for dead.
+// An outage that lasts this long is taken to be permanent.
 constexpr Duration kLongestFlap = seconds(60);
 constexpr std::size_t kMaxExclusionCount = 8;
 // A resumed copy sends some of its candidate again: the chunk that was under way, and what was
@@ -112,6 +112,7 @@ void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& re
   }
   survivor->epoch = replica.epoch();
   survivor->is_primary = replica.is_primary();
+  survivor->is_unpaired_since_start = replica.is_unpaired_since_start();
   has_changed |= std::exchange(survivor->is_peer_unusable, replica.is_peer_unusable()) !=
                  replica.is_peer_unusable();
   if (survivor->writer_waiting_since.has_value() != replica.has_waiting_writer()) {
@@ -280,7 +281,7 @@ void TaskTracker::clear_assignment(Task& task, Time now) {
 void TaskTracker::record_attempt(const Task& task, const Assignment& assignment, Time now) {
   if (assignment.purpose == pb::CopyGrant::STANDBY) return;
   (assignment.purpose == pb::CopyGrant::MOVE ? move_limiter_ : remirror_limiter_)
-      .record_attempt(task.volume_id, assignment.target,
+      .record_attempt(task.volume_id, assignment.replaced, assignment.target,
                       assignment.remaining_bytes < assignment.initial_bytes / 2, now);
 }
 
@@ -350,9 +351,7 @@ TaskTracker::Delay TaskTracker::get_delay(const Task& task, Priority priority, T
   if (priority == Priority::kPrioritized) return delay;
 
   if (policy_.is_migration_limited) {
-    const MigrationLimiter& limiter = task.is_degraded() ? remirror_limiter_ : move_limiter_;
-    extend_delay(WaitReason::kMigrationLimit,
-                 limiter.get_earliest_start(task.volume_id, can_peer_return(task, now), now));
+    extend_delay(WaitReason::kMigrationLimit, get_migration_time(task, now));
   }
   if (!task.is_degraded() || std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) {
     return delay;
@@ -361,11 +360,11 @@ TaskTracker::Delay TaskTracker::get_delay(const Task& task, Priority priority, T
     extend_delay(WaitReason::kHoldDown, task.degraded_at + get_hold_down(task));
   }
   for (const Survivor& survivor : task.survivors) {
-    // Only if the pair has not been in sync since the start.
     const std::optional<Time>& started_at = zone_.get_node(survivor.node).started_at;
-    if (started_at && task.degraded_at - *started_at < seconds(1)) {
-      extend_delay(WaitReason::kHoldDown, *started_at + policy_.startup_hold_down);
-    }
+    if (!started_at || !survivor.is_unpaired_since_start) continue;
+    // A peer that is up as well will almost surely rejoin, however busy the start has made it.
+    const int multiplier = zone_.get_node(survivor.peer).is_reporting ? 2 : 1;
+    extend_delay(WaitReason::kHoldDown, *started_at + multiplier * policy_.startup_hold_down);
   }
   return delay;
 }
@@ -378,9 +377,18 @@ Duration TaskTracker::get_hold_down(const Task& task) const {
   return policy_.isolated_hold_down;
 }
 
+Time TaskTracker::get_migration_time(const Task& task, Time now) const {
+  const MigrationLimiter& limiter = task.is_degraded() ? remirror_limiter_ : move_limiter_;
+  if (can_peer_return(task, now)) return limiter.get_earliest_optional_start(task.volume_id);
+  return limiter.get_earliest_required_start(task.volume_id, [this](NodeIndex node) {
+    return !zone_.is_server_reporting(zone_.get_node(node));
+  });
+}
+
 bool TaskTracker::can_peer_return(const Task& task, Time now) const {
   if (!task.is_degraded()) return is_background(task.move->priority);
   if (std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) return false;
+  if (task.get_writer_waiting_since() && now - task.degraded_at >= kLongestFlap) return false;
   const Node& peer = zone_.get_node(task.survivors.front().peer);
   return peer.is_reporting || (peer.is_flapping && !peer.has_exited && peer.reported_at &&
                                now - *peer.reported_at < kLongestFlap);

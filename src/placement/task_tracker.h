@@ -71,6 +71,7 @@ class TaskTracker {
   [[nodiscard]] Priority get_priority(const Task& task) const;
   [[nodiscard]] Delay get_delay(const Task& task, Priority priority, Time now) const;
   [[nodiscard]] Duration get_hold_down(const Task& task) const;
+  [[nodiscard]] Time get_migration_time(const Task& task, Time now) const;
   [[nodiscard]] bool can_peer_return(const Task& task, Time now) const;
   [[nodiscard]] Duration get_recheck_interval() const;
 

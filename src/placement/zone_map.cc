@@ -352,6 +352,13 @@ bool ZoneMap::has_server(const std::string& server_name) const {
   });
 }
 
+bool ZoneMap::is_server_reporting(const Node& node) const {
+  return node.is_reporting ||
+         (node.description.has_member() && std::ranges::any_of(nodes_, [&](const Node& other) {
+            return other.is_reporting && other.server == node.server;
+          }));
+}
+
 bool ZoneMap::are_all_nodes_reporting() const {
   return std::ranges::all_of(
       nodes_, [](const Node& node) { return node.is_reporting || !node.is_registered; });

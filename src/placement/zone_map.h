@@ -61,6 +61,8 @@ class ZoneMap {
   [[nodiscard]] NameTable& get_tenants() { return tenants_; }
   [[nodiscard]] const NameTable& get_tenants() const { return tenants_; }
   [[nodiscard]] bool has_server(const std::string& server_name) const;
+  // Whether the node's server runs, perhaps with a new disk and so as another node.
+  [[nodiscard]] bool is_server_reporting(const Node& node) const;
   // The nodes that hold a candidate of the volume.
   [[nodiscard]] std::vector<NodeIndex> find_candidate_holders(VolumeId volume_id) const;
 

@@ -100,6 +100,7 @@ pb::ReplicaReport PlacementSession::describe_replica(const Replica& replica, Tim
   if (!replica.degraded_at) return report;
   report.set_degraded_ms(to_milliseconds(now - *replica.degraded_at));
   report.set_is_peer_unusable(replica.is_peer_unusable);
+  report.set_is_unpaired_since_start(!replica.has_paired);
   if (const std::optional<Time> arrival = clients_.get_writer_arrival(replica)) {
     report.set_has_waiting_writer(true);
     report.set_writer_wait_ms(to_milliseconds(now - *arrival));

@@ -212,6 +212,11 @@ TEST_F(RecoveryTest, VolumeIsCopiedAtMostTwiceWhileItsMirrorsKeepFlapping) {
     zone.run_for(seconds(25));
   }
   EXPECT_EQ(zone.get_volume(id).cutover_count, 2);
+
+  // An outage of over a minute is no flap, and the limit no longer holds its writer.
+  zone.set_link_up(get_mirror(id), false);
+  zone.run_for(seconds(63));
+  EXPECT_EQ(zone.get_volume(id).cutover_count, 3);
 }
 
 }  // namespace
