@@ -47,6 +47,7 @@ class Process final : public Runtime, public Network {
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            AcceptCallback on_accept) override;
   std::unique_ptr<Connection> connect(const ConnectOptions& options) override;
+  [[nodiscard]] bool is_retransmission_prompt() const override { return true; }
 
  private:
   [[nodiscard]] Duration to_local_time(Duration true_time) const;

@@ -77,6 +77,9 @@ struct ConnectOptions {
   // For reaching the peer. A short one replaces TCP's SYN backoff with the caller's retry policy.
   // The handshake with a peer that was reached has its own, longer timeout.
   Duration timeout = std::chrono::seconds(1);
+  // Connections to any ports of one process may share a key, so that each resumes the TLS session
+  // of the last. Empty means `address`.
+  std::string session_key;
 };
 
 class Network {
@@ -91,6 +94,9 @@ class Network {
                                                    AcceptCallback on_accept) = 0;
   // Failures are reported through on_closed.
   virtual std::unique_ptr<Connection> connect(const ConnectOptions& options) = 0;
+  // Whether a connection resumes within about a second of its link healing, however long the
+  // outage was. Otherwise the delay grows with the outage.
+  [[nodiscard]] virtual bool is_retransmission_prompt() const = 0;
 };
 
 }  // namespace bulkhead

@@ -114,6 +114,16 @@ void configure_tcp_socket(int socket) {
   set_reset_on_close(socket, true);
 }
 
+bool can_limit_retransmission_timeout() {
+  static const bool kIsSupported = [] {
+    const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    return ::setsockopt(socket.get(), IPPROTO_TCP, kMaxRetransmissionTimeoutOption,
+                        &kMaxRetransmissionMilliseconds,
+                        sizeof(kMaxRetransmissionMilliseconds)) == 0;
+  }();
+  return kIsSupported;
+}
+
 void set_unsent_limit(int socket, double bytes_per_second) {
   const double limit =
       std::clamp(bytes_per_second * to_seconds(kUnsentTime), kMinUnsentLimit, kMaxUnsentLimit);

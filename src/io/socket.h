@@ -35,6 +35,8 @@ Result<std::vector<SocketAddress>> resolve_address(const HostPort& address, bool
 FileDescriptor create_socket(const SocketAddress& address);
 // Sets the options of a TCP connection. Accepted sockets inherit them from their listener.
 void configure_tcp_socket(int socket);
+// Whether configure_tcp_socket() bounds the retransmission timeout, which needs Linux 6.15.
+bool can_limit_retransmission_timeout();
 // Bounds the bytes that wait in the kernel, for a connection that sends at the given rate.
 void set_unsent_limit(int socket, double bytes_per_second);
 // Whether closing `socket`, or the death of this process, discards what the peer has not received.

@@ -51,18 +51,17 @@ void SocketStream::connect(const StreamConnectOptions& options) {
   if (options.role) expected_peer_ = Identity{*options.role, options.zone, ""};
   if (options.tls) create_tls_session(*options.tls);
   connector_ = std::make_shared<Connector>(
-      loop_, options.address,
-      [this, verify_host = options.verify_host,
-       handshake_timeout = options.handshake_timeout](Result<ConnectedSocket> socket) {
+      loop_, options.address, [this, options](Result<ConnectedSocket> socket) {
         const auto self = shared_from_this();
         connector_.reset();
         if (!socket.ok()) return close(socket.status());
         if (tls_) {
           const Result<HostPort> address = parse_host_port(peer_address_);
-          if (verify_host && !address.ok()) return close(address.status());
-          tls_->start_as_client(peer_address_, verify_host ? address->host : "");
+          if (options.verify_host && !address.ok()) return close(address.status());
+          tls_->start_as_client(options.session_key.empty() ? peer_address_ : options.session_key,
+                                options.verify_host ? address->host : "");
         }
-        adopt_socket(*std::move(socket), handshake_timeout);
+        adopt_socket(*std::move(socket), options.handshake_timeout);
         tls_ ? schedule_handshake_step() : finish_connecting();
       });
   connector_->start(options.timeout);

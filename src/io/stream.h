@@ -104,6 +104,7 @@ struct StreamConnectOptions {
   Duration handshake_timeout = std::chrono::seconds(10);
   // Reverses the default: the death of this process sends a FIN, and an abort always a reset.
   bool sends_fin_on_exit = false;
+  std::string session_key;  // Of the TLS session to resume. Empty means `address`.
 };
 
 // Failures are reported through on_closed: kUnavailable, kDeadlineExceeded, kUnauthenticated (TLS)

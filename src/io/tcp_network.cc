@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "io/frame_connection.h"
+#include "io/socket.h"
 
 namespace bulkhead {
 namespace {
@@ -25,8 +26,13 @@ class TcpNetwork final : public Network {
                      .role = options.role,
                      .zone = options.zone,
                      .timeout = options.timeout,
-                     .sends_fin_on_exit = options.role == Role::kController});
+                     .sends_fin_on_exit = options.role == Role::kController,
+                     .session_key = options.session_key});
     return std::make_unique<FrameConnection>(loop_, std::move(stream), encryption_);
+  }
+
+  [[nodiscard]] bool is_retransmission_prompt() const override {
+    return can_limit_retransmission_timeout();
   }
 
  private:

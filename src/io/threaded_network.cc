@@ -93,6 +93,10 @@ class ThreadedNetwork final : public Network {
     return create_tcp_network(loop_, tls_, encryption_)->connect(options);
   }
 
+  [[nodiscard]] bool is_retransmission_prompt() const override {
+    return can_limit_retransmission_timeout();
+  }
+
  private:
   EventLoop& loop_;
   const std::shared_ptr<TlsContext> tls_;

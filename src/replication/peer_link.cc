@@ -18,6 +18,8 @@ constexpr Duration kHelloTimeout = milliseconds(4000);
 constexpr std::int64_t kPromptRetryLinkCount = 8;
 // The backoff of a link that a writer waits for is most of the write stall after a heal.
 constexpr std::int64_t kAwaitedBackoffDivisor = 4;
+// This many failing links suggest an outage of the network and not of one peer.
+constexpr std::int64_t kOutageLinkCount = 2;
 constexpr Duration kSweepInterval = std::chrono::seconds(10);
 // Probing all links took half of an idle server's processor time (journal/thousand-servers.md).
 constexpr std::size_t kProbeCountPerSweep = 8;
@@ -57,7 +59,9 @@ void PeerLink::expect_reply() {
 }
 
 void PeerLink::mark_awaited() {
-  if (state_ != State::kUp && !std::exchange(is_awaited_, true) && !connection_) connect();
+  if (state_ == State::kUp || std::exchange(is_awaited_, true)) return;
+  if (is_kept_open_) disconnect();
+  if (!connection_) connect();
 }
 
 void PeerLink::connect() {
@@ -65,7 +69,8 @@ void PeerLink::connect() {
   connection_ = owner_.network_.connect({.address = address_,
                                          .role = Role::kServer,
                                          .zone = owner_.zone_,
-                                         .timeout = kConnectTimeout});
+                                         .timeout = kConnectTimeout,
+                                         .session_key = std::to_string(node_id_)});
   connection_->set_handlers({.on_frame = [this](Frame frame) { handle_frame(std::move(frame)); },
                              .on_closed = [this](const Status&) { disconnect(); }});
   pb::PeerMessage message;
@@ -73,23 +78,30 @@ void PeerLink::connect() {
   message.mutable_hello()->set_to_node_id(node_id_);
   connection_->send(message);
   unanswered_ping_count_ = 1;
-  silent_since_ = owner_.runtime_.get_time();
+  silent_since_ = attempted_at_ = owner_.runtime_.get_time();
   silence_timer_.start(kSuspectTimeout, [this] { check_silence(); });
 }
 
 void PeerLink::disconnect() {
   connection_.reset();
+  is_kept_open_ = has_peer_returned_ = false;
   silent_since_.reset();
   silence_timer_.stop();
   sample_timer_.stop();
   sample_sent_at_.reset();
   remaining_sample_count_ = 0;
-  const Duration delay = backoff_.draw_delay(owner_.runtime_);
-  const std::int64_t multiplier =
-      std::max<std::int64_t>(1, owner_.count_failing_links() / kPromptRetryLinkCount);
-  retry_timer_.start(is_awaited_ ? delay / kAwaitedBackoffDivisor : delay * multiplier,
-                     [this] { connect(); });
+  retry_timer_.start(draw_retry_delay(), [this] { connect(); });
   set_state(State::kDown);
+}
+
+Duration PeerLink::draw_retry_delay() {
+  const Duration delay = backoff_.draw_delay(owner_.runtime_);
+  if (!is_awaited_) {
+    return delay * std::max<std::int64_t>(1, owner_.count_failing_links() / kPromptRetryLinkCount);
+  }
+  // Refusals come at once, so only the delay limits their rate. A peer that starts sends a hint.
+  const bool was_refused = owner_.runtime_.get_time() - attempted_at_ < kConnectTimeout;
+  return was_refused ? delay : delay / kAwaitedBackoffDivisor;
 }
 
 void PeerLink::handle_frame(Frame frame) {
@@ -100,7 +112,7 @@ void PeerLink::handle_frame(Frame frame) {
     if (is_connected() && owner_.can_sample(*this)) remaining_sample_count_ = kPromptSampleCount;
     silence_timer_.stop();
     backoff_.reset();
-    is_awaited_ = false;
+    is_awaited_ = is_kept_open_ = has_peer_returned_ = false;
     set_state(State::kUp);
   }
   if (message.has_pong()) return handle_pong();
@@ -138,9 +150,16 @@ void PeerLink::check_silence() {
       return set_state(State::kOverdue);
     case State::kOverdue:
       check_again(kCloseTimeout - kSuspectTimeout);
-      return set_state(State::kSuspected);
+      set_state(State::kSuspected);
+      // The other links have probably failed too. Once they know, they take no further write that a
+      // rejoin would have to send.
+      if (owner_.is_unmetered_ && owner_.count_failing_links() == kOutageLinkCount) {
+        owner_.probe_links(owner_.links_.size());
+      }
+      return;
     case State::kSuspected:
-      return disconnect();
+      is_kept_open_ = !is_awaited_ && !has_peer_returned_ && owner_.should_keep_connections();
+      return is_kept_open_ ? check_again(kCloseTimeout) : disconnect();
     case State::kConnecting:
     case State::kDown:
       if (silence >= kHelloTimeout) return disconnect();
@@ -197,12 +216,24 @@ void PeerLinks::suspect_peer(NodeId node_id) {
 
 void PeerLinks::retry_peer(NodeId node_id) {
   const auto found = links_.find(node_id);
-  if (found != links_.end() && !found->second->connection_) found->second->connect();
+  if (found == links_.end()) return;
+  PeerLink& link = *found->second;
+  if (!link.connection_) return link.connect();
+  if (link.is_kept_open_ && !std::exchange(link.has_peer_returned_, true)) {
+    link.silence_timer_.start(kCloseTimeout, [&link] { link.check_silence(); });
+  }
+}
+
+// After a wide outage, the handshakes of idle links would delay those that writers wait for. A
+// connection that retransmits promptly needs no handshake, and no attempts during the outage.
+bool PeerLinks::should_keep_connections() const {
+  return is_unmetered_ && network_.is_retransmission_prompt() &&
+         count_failing_links() >= kOutageLinkCount;
 }
 
 // One link at a time: under overload every reply is late, and pings on all links would sustain it.
 bool PeerLinks::can_sample(const PeerLink& link) const {
-  return measures_latency_ && std::ranges::none_of(links_, [&](const auto& entry) {
+  return is_unmetered_ && std::ranges::none_of(links_, [&](const auto& entry) {
            return entry.second.get() != &link && entry.second->remaining_sample_count_ > 0;
          });
 }
@@ -233,8 +264,12 @@ std::vector<NodeId> PeerLinks::list_slow_peers() const {
 // seldom fail alone, so a few take turns until one has failed.
 void PeerLinks::sweep_links() {
   std::erase_if(links_, [](const auto& entry) { return entry.second.use_count() == 1; });
-  const std::size_t probe_count =
-      count_failing_links() > 0 ? links_.size() : std::min(links_.size(), kProbeCountPerSweep);
+  probe_links(count_failing_links() > 0 ? links_.size()
+                                        : std::min(links_.size(), kProbeCountPerSweep));
+  if (!links_.empty()) sweep_timer_.start(kSweepInterval, [this] { sweep_links(); });
+}
+
+void PeerLinks::probe_links(std::size_t probe_count) {
   for (std::size_t index = 0; index < probe_count; ++index) {
     auto next = links_.upper_bound(last_probed_id_);
     if (next == links_.end()) next = links_.begin();
@@ -244,7 +279,6 @@ void PeerLinks::sweep_links() {
     link.send_ping();
     link.expect_reply();
   }
-  if (!links_.empty()) sweep_timer_.start(kSweepInterval, [this] { sweep_links(); });
 }
 
 }  // namespace bulkhead

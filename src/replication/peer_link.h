@@ -62,6 +62,7 @@ class PeerLink {
 
   void connect();
   void disconnect();
+  Duration draw_retry_delay();
   void handle_frame(Frame frame);
   void check_silence();
   void handle_pong();
@@ -73,7 +74,12 @@ class PeerLink {
   std::string address_;
   State state_ = State::kConnecting;
   bool is_awaited_ = false;
+  // The link is suspected, and leaves its recovery to TCP's retransmission.
+  bool is_kept_open_ = false;
+  // Since then, a hint has said that the peer is reachable, so the next check closes the link.
+  bool has_peer_returned_ = false;
   std::unique_ptr<Connection> connection_;
+  Time attempted_at_;
   std::optional<Time> silent_since_;
   SlownessDetector slowness_;
   int unanswered_ping_count_ = 0;
@@ -98,8 +104,9 @@ class PeerLinks {
             Handlers handlers);
 
   std::shared_ptr<PeerLink> acquire_link(NodeId node_id, const std::string& address);
-  // Makes a link test itself after a late reply. Not for recovery links, whose bytes are metered.
-  void enable_latency_measurement() { measures_latency_ = true; }
+  // Lets links test themselves after a late reply, and retransmit through an outage. Not for
+  // recovery links, whose bytes count against the budget.
+  void allow_unmetered_traffic() { is_unmetered_ = true; }
   // Hints from the controller or from an incoming connection.
   void suspect_peer(NodeId node_id);
   void retry_peer(NodeId node_id);
@@ -111,8 +118,10 @@ class PeerLinks {
   friend class PeerLink;
 
   [[nodiscard]] bool can_sample(const PeerLink& link) const;
+  [[nodiscard]] bool should_keep_connections() const;
   [[nodiscard]] std::int64_t count_failing_links() const;
   void sweep_links();
+  void probe_links(std::size_t probe_count);
 
   Runtime& runtime_;
   Network& network_;
@@ -120,7 +129,7 @@ class PeerLinks {
   std::string zone_;
   Handlers handlers_;
   std::map<NodeId, std::shared_ptr<PeerLink>> links_;
-  bool measures_latency_ = false;
+  bool is_unmetered_ = false;
   NodeId last_probed_id_ = 0;
   Timer sweep_timer_;
 };

@@ -85,7 +85,7 @@ void TlsSession::start_as_server(const std::string& address, bool require_client
   SSL_set_session_id_context(ssl_.get(), &session_class, sizeof(session_class));
 }
 
-void TlsSession::start_as_client(const std::string& address, const std::string& expected_host) {
+void TlsSession::start_as_client(const std::string& session_key, const std::string& expected_host) {
   SSL* ssl = ssl_.get();
   SSL_set_connect_state(ssl);
   SSL_set_verify(ssl, SSL_VERIFY_PEER, nullptr);
@@ -96,7 +96,7 @@ void TlsSession::start_as_client(const std::string& address, const std::string& 
     BULKHEAD_CHECK(SSL_set1_host(ssl, expected_host.c_str()) == 1, "host={:?}", expected_host);
     SSL_set_tlsext_host_name(ssl, expected_host.c_str());
   }
-  cache_key_ = address + " " + expected_host;
+  cache_key_ = session_key + " " + expected_host;
   const auto session = discard_if_expired(credentials_->client_sessions.take_session(cache_key_));
   if (session) SSL_set_session(ssl, session.get());
 }

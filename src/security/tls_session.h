@@ -32,9 +32,9 @@ class TlsSession {
 
   // `address` is the listener's.
   void start_as_server(const std::string& address, bool require_client_certificate);
-  // Resumes the last session with `address`, if any. The peer's certificate must name
+  // Resumes the last session of `session_key`, if any. The peer's certificate must name
   // `expected_host`, unless that is empty.
-  void start_as_client(const std::string& address, const std::string& expected_host);
+  void start_as_client(const std::string& session_key, const std::string& expected_host);
 
   // Returns whether the handshake is complete.
   Result<bool> continue_handshake(Buffer& input);

@@ -102,7 +102,7 @@ Status Node::start() {
   listener_ = std::move(listener);
   recovery_listener_ = std::move(recovery_listener);
   // The end of the last incarnation must be logged before anything else.
-  peer_links_.enable_latency_measurement();
+  peer_links_.allow_unmetered_traffic();
   BULKHEAD_RETURN_IF_ERROR(controller_.start());
   BULKHEAD_RETURN_IF_ERROR(replicas_.load_replicas());
   placement_.start();

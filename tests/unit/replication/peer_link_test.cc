@@ -35,7 +35,7 @@ struct Peer {
 class PeerLinkTest : public testing::Test {
  protected:
   void SetUp() override {
-    owner_.enable_latency_measurement();
+    owner_.allow_unmetered_traffic();
     for (NodeId id = 1; id <= kPeerCount; ++id) {
       peers_.emplace_back(world_, id);
       links_.push_back(owner_.acquire_link(id, fmt::format("peer-{}:1", id)));
@@ -64,6 +64,9 @@ TEST_F(PeerLinkTest, IsolatedNodeRetriesSlowlyExceptWhereWriterWaits) {
   fabric_.set_isolated("local", true);
   world_.run_for(seconds(40));
   ASSERT_EQ(owner_.list_failing_peers().size(), kPeerCount);
+  // The hints make the links give up their connections.
+  for (NodeId id = 1; id <= kPeerCount; ++id) owner_.retry_peer(id);
+  world_.run_for(seconds(10));
   links_.front()->mark_awaited();
   const std::uint64_t connect_count = fabric_.get_connect_count();
   world_.run_for(seconds(10));
@@ -74,6 +77,36 @@ TEST_F(PeerLinkTest, IsolatedNodeRetriesSlowlyExceptWhereWriterWaits) {
   EXPECT_EQ(links_.front()->get_state(), PeerLink::State::kUp);
   world_.run_for(seconds(4));
   EXPECT_TRUE(owner_.list_failing_peers().empty());
+}
+
+TEST_F(PeerLinkTest, TwoFailedLinksExposeTheOutageOfAllOthers) {
+  fabric_.set_isolated("local", true);
+  links_[0]->expect_reply();
+  links_[1]->expect_reply();
+  world_.run_for(milliseconds(1100));
+  EXPECT_EQ(owner_.list_failing_peers().size(), kPeerCount);
+}
+
+TEST_F(PeerLinkTest, IdleLinksOutlastAnOutageWithoutReconnecting) {
+  const std::uint64_t connect_count = fabric_.get_connect_count();
+  fabric_.set_isolated("local", true);
+  world_.run_for(seconds(40));
+  ASSERT_EQ(owner_.list_failing_peers().size(), kPeerCount);
+  fabric_.heal();
+  world_.run_for(seconds(1));
+  EXPECT_TRUE(owner_.list_failing_peers().empty());
+  EXPECT_LE(fabric_.get_connect_count() - connect_count, 1);
+}
+
+TEST_F(PeerLinkTest, OpenConnectionIsReplacedForWriterOrAfterHint) {
+  fabric_.set_isolated("local", true);
+  world_.run_for(seconds(40));
+  ASSERT_TRUE(links_[0]->is_connected() && links_[1]->is_connected());
+  links_[0]->mark_awaited();
+  EXPECT_EQ(links_[0]->get_state(), PeerLink::State::kDown);
+  owner_.retry_peer(links_[1]->get_node_id());
+  world_.run_for(seconds(2));
+  EXPECT_EQ(links_[1]->get_state(), PeerLink::State::kDown);
 }
 
 TEST_F(PeerLinkTest, OneLateReplyExposesSlowLinkWithoutWrites) {
