@@ -4,8 +4,10 @@ import random
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from threading import Event
 
 from harness import Process
 from scenarios.faults.base import Scenario
@@ -13,8 +15,10 @@ from scenarios.measures import summarize_stalls
 from scenarios.run import Run
 from scenarios.testbed import Testbed
 
-IMPAIRMENT_KINDS = ("lossy link", "slow link", "hung disk")
+IMPAIRMENT_KINDS = ("lossy link", "slow link", "hung disk", "slow disk")
 DETECTION_SECONDS = 10
+# A slow disk is frozen for this long at a time, and works for a few milliseconds in between.
+FREEZE_SECONDS = 0.3
 
 
 def run_command(*arguments: object) -> None:
@@ -49,6 +53,33 @@ def mount_own_file_system(testbed: Testbed, server: Process) -> Iterator[None]:
 
 
 @contextmanager
+def freeze_disk(server: Process) -> Iterator[None]:
+    run_command("fsfreeze", "--freeze", server.data_directory)
+    try:
+        yield
+    finally:
+        run_command("fsfreeze", "--unfreeze", server.data_directory)
+
+
+@contextmanager
+def slow_down_disk(server: Process) -> Iterator[None]:
+    is_ended = Event()
+
+    def freeze_repeatedly() -> None:
+        while not is_ended.is_set():
+            with freeze_disk(server):
+                is_ended.wait(FREEZE_SECONDS)
+
+    with ThreadPoolExecutor(max_workers=1) as executor:
+        loop = executor.submit(freeze_repeatedly)
+        try:
+            yield
+        finally:
+            is_ended.set()
+        loop.result()
+
+
+@contextmanager
 def impair_server(testbed: Testbed, server: Process, kind: str) -> Iterator[None]:
     with ExitStack() as cleanup:
         if kind == "lossy link":
@@ -56,9 +87,10 @@ def impair_server(testbed: Testbed, server: Process, kind: str) -> Iterator[None
             cleanup.callback(testbed.firewall.set_lossy, [])
         elif kind == "slow link":
             cleanup.enter_context(testbed.firewall.throttle_links([server], "256kbit", "300ms"))
+        elif kind == "hung disk":
+            cleanup.enter_context(freeze_disk(server))
         else:
-            run_command("fsfreeze", "--freeze", server.data_directory)
-            cleanup.callback(run_command, "fsfreeze", "--unfreeze", server.data_directory)
+            cleanup.enter_context(slow_down_disk(server))
         yield
 
 
@@ -84,7 +116,7 @@ class GrayFailure(Scenario):
         self.impairments = []
         for server, kind in zip(self.victims, IMPAIRMENT_KINDS):
             with ExitStack() as preparation:
-                if kind == "hung disk":
+                if kind.endswith("disk"):
                     preparation.enter_context(mount_own_file_system(run.testbed, server))
                     run.wait_for_redundancy()
                     time.sleep(1)

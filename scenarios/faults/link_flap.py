@@ -57,6 +57,7 @@ class LinkFlap(Scenario):
     def _heal_links(self, run: Run) -> None:
         self.healed_at = run.record_event("links healed")
         run.testbed.firewall.set_partitioned([])
+        run.result.measures["seconds_to_change_the_firewall"] = time.monotonic() - self.healed_at
         self.redundant_at = run.wait_for_redundancy()
         end = self.healed_at + run.scale_duration(OBSERVATION_SECONDS, minimum_seconds=5)
         time.sleep(max(0, end - time.monotonic()))
