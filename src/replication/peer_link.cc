@@ -84,7 +84,7 @@ void PeerLink::connect() {
 
 void PeerLink::disconnect() {
   connection_.reset();
-  is_kept_open_ = has_peer_returned_ = false;
+  is_kept_open_ = false;
   silent_since_.reset();
   silence_timer_.stop();
   sample_timer_.stop();
@@ -101,7 +101,19 @@ Duration PeerLink::draw_retry_delay() {
   }
   // Refusals come at once, so only the delay limits their rate. A peer that starts sends a hint.
   const bool was_refused = owner_.runtime_.get_time() - attempted_at_ < kConnectTimeout;
-  return was_refused ? delay : delay / kAwaitedBackoffDivisor;
+  if (!was_refused && owner_.recovered_at_ > attempted_at_) return Duration::zero();
+  // Together these links make about 8 attempts a second, and the first success retries the others.
+  const std::int64_t awaited_count = std::ranges::count_if(
+      owner_.links_, [](const auto& entry) { return entry.second->is_awaited_; });
+  return delay *
+         std::max<std::int64_t>(2 * awaited_count - 3, was_refused ? kAwaitedBackoffDivisor : 1) /
+         kAwaitedBackoffDivisor;
+}
+
+void PeerLink::limit_retransmission_wait() {
+  if (is_kept_open_ && !silence_timer_.is_pending()) {
+    silence_timer_.start(kCloseTimeout, [this] { disconnect(); });
+  }
 }
 
 void PeerLink::handle_frame(Frame frame) {
@@ -112,7 +124,8 @@ void PeerLink::handle_frame(Frame frame) {
     if (is_connected() && owner_.can_sample(*this)) remaining_sample_count_ = kPromptSampleCount;
     silence_timer_.stop();
     backoff_.reset();
-    is_awaited_ = is_kept_open_ = has_peer_returned_ = false;
+    is_awaited_ = is_kept_open_ = false;
+    if (is_failing()) owner_.retry_awaited_links();
     set_state(State::kUp);
   }
   if (message.has_pong()) return handle_pong();
@@ -158,8 +171,9 @@ void PeerLink::check_silence() {
       }
       return;
     case State::kSuspected:
-      is_kept_open_ = !is_awaited_ && !has_peer_returned_ && owner_.should_keep_connections();
-      return is_kept_open_ ? check_again(kCloseTimeout) : disconnect();
+      is_kept_open_ = !is_awaited_ && owner_.should_keep_connections();
+      if (!is_kept_open_) disconnect();
+      return;
     case State::kConnecting:
     case State::kDown:
       if (silence >= kHelloTimeout) return disconnect();
@@ -218,9 +232,16 @@ void PeerLinks::retry_peer(NodeId node_id) {
   const auto found = links_.find(node_id);
   if (found == links_.end()) return;
   PeerLink& link = *found->second;
-  if (!link.connection_) return link.connect();
-  if (link.is_kept_open_ && !std::exchange(link.has_peer_returned_, true)) {
-    link.silence_timer_.start(kCloseTimeout, [&link] { link.check_silence(); });
+  if (!link.connection_) link.connect();
+  link.limit_retransmission_wait();
+  if (link.is_failing()) retry_awaited_links();
+}
+
+// One peer has become reachable, so the others probably have too.
+void PeerLinks::retry_awaited_links() {
+  recovered_at_ = runtime_.get_time();
+  for (const auto& [node_id, link] : links_) {
+    if (link->is_awaited_ && !link->connection_) link->connect();
   }
 }
 
@@ -264,6 +285,9 @@ std::vector<NodeId> PeerLinks::list_slow_peers() const {
 // seldom fail alone, so a few take turns until one has failed.
 void PeerLinks::sweep_links() {
   std::erase_if(links_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  if (!should_keep_connections()) {
+    for (const auto& [node_id, link] : links_) link->limit_retransmission_wait();
+  }
   probe_links(count_failing_links() > 0 ? links_.size()
                                         : std::min(links_.size(), kProbeCountPerSweep));
   if (!links_.empty()) sweep_timer_.start(kSweepInterval, [this] { sweep_links(); });

@@ -63,6 +63,8 @@ class PeerLink {
   void connect();
   void disconnect();
   Duration draw_retry_delay();
+  // Replaces a connection that was kept open, unless its next retransmission succeeds.
+  void limit_retransmission_wait();
   void handle_frame(Frame frame);
   void check_silence();
   void handle_pong();
@@ -76,8 +78,6 @@ class PeerLink {
   bool is_awaited_ = false;
   // The link is suspected, and leaves its recovery to TCP's retransmission.
   bool is_kept_open_ = false;
-  // Since then, a hint has said that the peer is reachable, so the next check closes the link.
-  bool has_peer_returned_ = false;
   std::unique_ptr<Connection> connection_;
   Time attempted_at_;
   std::optional<Time> silent_since_;
@@ -120,6 +120,7 @@ class PeerLinks {
   [[nodiscard]] bool can_sample(const PeerLink& link) const;
   [[nodiscard]] bool should_keep_connections() const;
   [[nodiscard]] std::int64_t count_failing_links() const;
+  void retry_awaited_links();
   void sweep_links();
   void probe_links(std::size_t probe_count);
 
@@ -131,6 +132,7 @@ class PeerLinks {
   std::map<NodeId, std::shared_ptr<PeerLink>> links_;
   bool is_unmetered_ = false;
   NodeId last_probed_id_ = 0;
+  Time recovered_at_;  // When a failing peer last proved reachable.
   Timer sweep_timer_;
 };
 

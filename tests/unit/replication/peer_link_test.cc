@@ -79,6 +79,19 @@ TEST_F(PeerLinkTest, IsolatedNodeRetriesSlowlyExceptWhereWriterWaits) {
   EXPECT_TRUE(owner_.list_failing_peers().empty());
 }
 
+TEST_F(PeerLinkTest, ManyAwaitedLinksShareFewAttemptsAndRecoverTogether) {
+  fabric_.set_isolated("local", true);
+  world_.run_for(seconds(40));
+  for (const auto& link : links_) link->mark_awaited();
+  world_.run_for(seconds(60));
+  const std::uint64_t connect_count = fabric_.get_connect_count();
+  world_.run_for(seconds(20));
+  EXPECT_LE(fabric_.get_connect_count() - connect_count, 200);
+  fabric_.heal();
+  world_.run_for(milliseconds(900));
+  EXPECT_TRUE(owner_.list_failing_peers().empty());
+}
+
 TEST_F(PeerLinkTest, TwoFailedLinksExposeTheOutageOfAllOthers) {
   fabric_.set_isolated("local", true);
   links_[0]->expect_reply();
