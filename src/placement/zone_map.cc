@@ -1,5 +1,7 @@
 #include "placement/zone_map.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 
@@ -20,8 +22,8 @@ constexpr double kProbeFailureCount = 2;
 constexpr std::size_t kMinimumCorrelatedServerCount = 3;
 constexpr double kCorrelatedServerFraction = 0.01;
 
-// A node that is merely stopping resigns for a shorter time.
-constexpr Duration kSlowResignationTime = seconds(3);
+// A node that is merely stopping resigns for at most about a second.
+constexpr Duration kSlowResignationTime = std::chrono::milliseconds(1500);
 // The evidence vanishes as the writers leave, so a verdict outlasts it.
 constexpr Duration kSlowVerdictTime = seconds(30);
 // If more nodes than this look slow, the zone is overloaded and copying would add to the load.
@@ -306,8 +308,13 @@ void ZoneMap::detect_slow_nodes(Time now) {
   const bool are_old_verdicts_valid = std::ssize(slow_until_) <= slow_node_limit;
   for (const auto& verdict : slow_until_) {
     Node& node = nodes_[verdict.first];
+    const bool was_slow = node.is_slow;
     node.is_slow = now < verdict.second && node.is_reporting && !is_zone_slow &&
                    (are_old_verdicts_valid || has_evidence(verdict));
+    if (node.is_slow && !was_slow) {
+      spdlog::warn("moving the volumes off server {}: {}", node.get_server_name(),
+                   node.resigned_at ? "its disk is slow" : "its peers report it as slow");
+    }
   }
   std::erase_if(slow_until_, [&](const auto& verdict) { return !(now < verdict.second); });
 }
