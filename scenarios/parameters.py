@@ -43,6 +43,9 @@ class Parameters:
     caller_count: int = 10_000
     backlog_request_count: int = 200_000
     race_count: int = 10_000
+    # Of the control plane and the load generators, which would have hosts of their own. Each server
+    # is a session, so at 0 the generators together get the processor share of one server.
+    control_niceness: int = 0
 
     @property
     def budget_bytes_per_second(self) -> float:
@@ -74,5 +77,5 @@ SIZES = {
         volume_size=64 * MIB, fill_sizes=(512 * KIB, 64 * KIB, 64 * KIB),
         server_capacity=87 * 64 * MIB, server_bandwidth=125 * MEGABYTE, iops=15_000,
         load_thread_count=8, api_calls_per_second=200, time_scale=1, quiet_seconds=15,
-        log_size_limit=6 * MIB),
+        log_size_limit=6 * MIB, control_niceness=-12),
 }

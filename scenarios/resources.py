@@ -1,4 +1,4 @@
-"""Reads the resource use of processes from /proc."""
+"""Reads the resource use of processes, and sets their share of the processors, in /proc."""
 
 import os
 from dataclasses import dataclass
@@ -28,6 +28,17 @@ def read_usage(pid: int | None) -> Usage:
         int(count) * os.sysconf("SC_PAGE_SIZE") for count in page_counts[1:3])
     return Usage(resident_bytes, resident_bytes - shared_bytes,
                  (user_ticks + system_ticks) / os.sysconf("SC_CLK_TCK"), descriptor_count)
+
+
+def set_session_niceness(pid: int | None, niceness: int) -> int:
+    """Returns the previous value. Has no effect unless the kernel schedules by session."""
+    path = Path(f"/proc/{pid}/autogroup")
+    try:
+        previous_niceness = int(path.read_text().split()[-1])
+        path.write_text(str(niceness))
+    except (FileNotFoundError, IndexError):
+        return 0
+    return previous_niceness
 
 
 def measure_allocated_bytes(path: Path) -> int:

@@ -19,6 +19,7 @@ from scenarios.faults.base import Scenario
 from scenarios.monitor import Monitor, sample_resources
 from scenarios.operator_api import Listing
 from scenarios.parameters import Parameters
+from scenarios.resources import set_session_niceness
 from scenarios.result import Result
 from scenarios.run import Run
 from scenarios.testbed import Testbed, get_cluster_options, get_names
@@ -33,6 +34,9 @@ def run_scenario(
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(
             tempfile.TemporaryDirectory(prefix="scenarios-", dir=data_directory)))
+        if parameters.control_niceness != 0:
+            cleanup.callback(set_session_niceness, os.getpid(),
+                             set_session_niceness(os.getpid(), parameters.control_niceness))
         cluster = Cluster(directory / "cluster", injected_bugs, **get_cluster_options(parameters))
         cleanup.callback(cluster.destroy)
         cleanup.callback(archive_logs, cluster, output_directory)

@@ -16,7 +16,7 @@ from harness.cluster import wait_until_paused
 from scenarios.network import Firewall
 from scenarios.operator_api import ApiUnavailableError, Listing, OperatorApi
 from scenarios.parameters import ZONES, Parameters
-from scenarios.resources import Usage, read_usage
+from scenarios.resources import Usage, read_usage, set_session_niceness
 
 
 def get_cluster_options(parameters: Parameters) -> dict[str, Any]:
@@ -58,7 +58,7 @@ class Testbed:
         self.api = OperatorApi(cluster.config_path)
         self.router_namespace = str(cluster.get_router_namespace())
         self.firewall = Firewall(self.router_namespace)
-        self._processes = {process.name: process for process in cluster.list_processes()}
+        self._refresh_processes()
         self._killed_names: set[str] = set()
         # The Member message of each server with a volume, by name.
         self.members: dict[str, Any] = {}
@@ -137,7 +137,7 @@ class Testbed:
     def start_processes(self, processes: Sequence[Process]) -> None:
         self.cluster.start_processes(*get_names(processes))
         self._killed_names.difference_update(get_names(processes))
-        self._processes = {process.name: process for process in self.cluster.list_processes()}
+        self._refresh_processes()
 
     def end_faults(self) -> None:
         for clear_set in (self.firewall.set_partitioned, self.firewall.set_isolated):
@@ -157,6 +157,12 @@ class Testbed:
                                 check=True, stdout=subprocess.PIPE, text=True).stdout
         entries = map(json.loads, output.splitlines())
         return [entry | {"server": by_path[entry["path"]]} for entry in entries]
+
+    def _refresh_processes(self) -> None:
+        self._processes = {process.name: process for process in self.cluster.list_processes()}
+        for process in self._processes.values():
+            if process.role != "server" and self.parameters.control_niceness != 0:
+                set_session_niceness(process.pid, self.parameters.control_niceness)
 
     def _send_signal(self, processes: Iterable[Process], signal_number: int) -> list[int]:
         """Returns the pids."""

@@ -13,7 +13,7 @@ from harness import Process
 from scenarios.faults.base import Scenario
 from scenarios.measures import summarize_stalls
 from scenarios.run import Run
-from scenarios.testbed import Testbed
+from scenarios.testbed import Testbed, wait_for_api
 
 IMPAIRMENT_KINDS = ("lossy link", "slow link", "hung disk", "slow disk")
 DETECTION_SECONDS = 10
@@ -94,6 +94,20 @@ def impair_server(testbed: Testbed, server: Process, kind: str) -> Iterator[None
         yield
 
 
+def wait_for_evacuation(run: Run, server: Process, volume_ids: set[str], deadline: float) -> bool:
+    """Polls the volumes one by one, because listing a large zone takes seconds."""
+    def has_left(volume_id: str) -> bool:
+        volume = run.testbed.api.call("GET", f"/v1/volumes/{volume_id}")
+        return server.name not in (volume["primary"], volume["mirror"])
+
+    try:
+        wait_for_api(lambda: all(map(has_left, volume_ids)), f"{server.name} is evacuated",
+                     deadline - time.monotonic())
+    except TimeoutError:
+        return False
+    return True
+
+
 @dataclass(frozen=True)
 class Impairment:
     kind: str
@@ -101,8 +115,8 @@ class Impairment:
     start: float
     end: float
     affected_ids: set[str]
-    # Those that still had a member on the server at the end.
-    remaining_ids: set[str]
+    # Until no written volume had a member on the server. None if one still had at the end.
+    evacuation_seconds: float | None
     limit_seconds: float
 
 
@@ -126,32 +140,29 @@ class GrayFailure(Scenario):
     def _impair_server(self, run: Run, server: Process, kind: str) -> Impairment:
         listing = run.testbed.list_volumes()
         limit_seconds = DETECTION_SECONDS + 1.25 * run.compute_copy_floor(listing, server)
+        affected_ids = listing.find_volumes_on([server.name])
         start = run.record_event(f"{server.name}: {kind}")
         with impair_server(run.testbed, server, kind):
             mark_index = run.add_mark()
-            time.sleep(limit_seconds + run.scale_duration(20, minimum_seconds=1))
-            last_listing = (run.record_write_gate(mark_index, [server]) if kind == "hung disk"
-                            else run.testbed.list_volumes())
+            deadline = start + limit_seconds + run.scale_duration(20, minimum_seconds=1)
+            is_evacuated = wait_for_evacuation(run, server, affected_ids & run.writer_ids, deadline)
+            evacuation_seconds = time.monotonic() - start if is_evacuated else None
+            time.sleep(max(0, deadline - time.monotonic()))
+            if kind == "hung disk":
+                run.record_write_gate(mark_index, [server])
             end = time.monotonic()
-        return Impairment(kind, server, start, end, listing.find_volumes_on([server.name]),
-                          last_listing.find_volumes_on([server.name]), limit_seconds)
+        return Impairment(kind, server, start, end, affected_ids, evacuation_seconds, limit_seconds)
 
     def evaluate(self, run: Run) -> None:
         for impairment in self.impairments:
             start, end = impairment.start, impairment.end
             writer_ids = impairment.affected_ids & run.writer_ids
-            remaining_ids = impairment.remaining_ids & writer_ids
-            move_times = [moved_at - start for volume_id in writer_ids
-                          for moved_at in run.monitor.move_times[volume_id]
-                          if start <= moved_at <= end]
             run.result.add_target(
                 f"{impairment.kind}: no written volume has a member on the server, s",
-                None if remaining_ids else max(move_times, default=0), "<=",
-                impairment.limit_seconds)
+                impairment.evacuation_seconds, "<=", impairment.limit_seconds)
             down_names = {name for sample in run.monitor.zone if start <= sample.time <= end
                           for name in sample.down_server_names}
             run.result.add_target(f"{impairment.kind}: healthy servers declared failed",
                                   len(down_names - {impairment.server.name}), "<=", 0)
             run.result.measures[impairment.kind] = {
-                "write_stall": summarize_stalls(run.list_stalls(writer_ids, start, end)),
-                "writer_count_still_on_the_server": len(remaining_ids)}
+                "write_stall": summarize_stalls(run.list_stalls(writer_ids, start, end))}
