@@ -14,7 +14,8 @@ class SlownessDetector {
     if (now - started_at < kLongWait) return;
     // The cap keeps one pause of this process from looking like a slow dependency.
     const Duration uncounted = std::min(now - std::max(started_at, updated_at_), kMaxIncrement);
-    score_ = std::min(get_score(now) + uncounted, kMaxScore);
+    // The score decays only while nothing waits.
+    score_ = std::min(get_score(now - uncounted) + uncounted, kMaxScore);
     updated_at_ = now;
   }
 
