@@ -157,6 +157,7 @@ void CopyPlanner::raise_grant(Grant& grant, std::uint64_t requested_rate) {
 
 bool CopyPlanner::is_likely_to_fail(const Assignment& assignment) const {
   return assignment.remaining_bytes >= assignment.initial_bytes && !assignment.is_cutting_over &&
+         !assignment.has_target_answered &&
          (zone_.get_node(assignment.source).needs_probe ||
           zone_.get_node(assignment.target).needs_probe);
 }

@@ -68,6 +68,7 @@ struct Assignment {
   std::uint64_t remaining_bytes = 0;
   std::uint64_t written_bytes_per_second = 0;
   bool is_cutting_over = false;
+  bool has_target_answered = false;
   pb::CopyGrant::Purpose purpose = pb::CopyGrant::REMIRROR;  // Of the last planned grant.
 };
 

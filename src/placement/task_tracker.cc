@@ -171,8 +171,13 @@ void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time no
     assignment.remaining_bytes = copy.remaining_bytes();
     assignment.initial_bytes = std::max(assignment.initial_bytes, assignment.remaining_bytes);
   }
-  if (assignment.remaining_bytes < previous_bytes) {
-    queue_.charge_tenant(task, previous_bytes - assignment.remaining_bytes);
+  const bool has_progressed = assignment.remaining_bytes < previous_bytes;
+  if (has_progressed) queue_.charge_tenant(task, previous_bytes - assignment.remaining_bytes);
+  // A probe has succeeded once the target answers. At its rate, the first chunk may take a minute.
+  const bool is_first_answer =
+      copy.is_listed() && !std::exchange(assignment.has_target_answered, true);
+  has_changed_ |= is_first_answer;
+  if (has_progressed || is_first_answer) {
     ZoneMap::record_copy_progress(zone_.get_node(assignment.source), now);
     ZoneMap::record_copy_progress(zone_.get_node(assignment.target), now);
   }

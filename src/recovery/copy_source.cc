@@ -113,6 +113,7 @@ pb::CopyReport CopySource::get_report() const {
   report.set_bytes_per_second(has_grant() ? grant_.bytes_per_second() : 0);
   report.set_written_bytes_per_second(written_bytes_per_second_);
   const bool is_listed = state_ >= State::kCopying;
+  report.set_is_listed(is_listed);
   report.set_remaining_bytes(is_listed ? sender_->get_remaining_bytes()
                                        : context_.store.get_stored_bytes(volume_id_));
   if (state_ >= State::kSealing && has_sent_everything()) {
@@ -331,7 +332,7 @@ void CopySource::handle_chunk_list(const pb::ChunkList& list) {
   pacer_.charge_message(list.ByteSizeLong(), context_.runtime.get_time());
   sender_->compare_chunks(std::exchange(listed_end_index_, list.end_index()), list);
   wants_chunk_list_ = listed_end_index_ < round_up(begun_size_, kChunkSize) / kChunkSize;
-  if (!wants_chunk_list_) state_ = State::kCopying;
+  if (!wants_chunk_list_) set_state(State::kCopying);
 }
 
 void CopySource::handle_link_change(const PeerLink& link) {
