@@ -378,6 +378,10 @@ Duration TaskTracker::get_hold_down(const Task& task) const {
   const Survivor& survivor = task.survivors.front();
   const Node& peer = zone_.get_node(survivor.peer);
   if (peer.mode == pb::SetServerMode::MAINTENANCE) return policy_.maintenance_hold_down;
+  // Its server has come back with another disk, or has been removed.
+  if (peer.description.has_member() && !peer.is_registered && !peer.is_reporting) {
+    return policy_.isolated_hold_down;
+  }
   if (zone_.is_failure_correlated() || peer.is_flapping) return policy_.correlated_hold_down;
   return policy_.isolated_hold_down;
 }
