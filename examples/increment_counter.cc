@@ -5,7 +5,7 @@
 #include <iostream>
 
 #include "client/blocking_volume.h"
-#include "security/files.h"
+#include "common/files.h"
 
 namespace {
 

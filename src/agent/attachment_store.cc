@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "client/attachment_document.h"
-#include "security/files.h"
+#include "common/files.h"
 
 namespace bulkhead {
 namespace {

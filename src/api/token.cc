@@ -7,8 +7,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "common/files.h"
 #include "security/crypto.h"
-#include "security/files.h"
 
 namespace bulkhead {
 namespace {

@@ -2,12 +2,12 @@
 #include "cli/output.h"
 #include "cli/shell.h"
 #include "common/config_reader.h"
+#include "common/files.h"
 #include "common/units.h"
 #include "dev/polling.h"
 #include "etcd_admin/backup.h"
 #include "etcd_admin/maintenance.h"
 #include "etcd_admin/member_replacement.h"
-#include "security/files.h"
 
 namespace bulkhead {
 namespace {

@@ -4,37 +4,15 @@
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
-#include <cerrno>
-#include <cstring>
-#include <fstream>
 #include <set>
 
+#include "common/files.h"
 #include "common/units.h"
 
 namespace bulkhead {
 namespace {
 
 constexpr std::size_t kMaxFileSize = 16 * kMiB;
-
-// Reads from pipes too, so `--config <(...)` works.
-Result<std::string> read_config_text(const std::filesystem::path& path) {
-  std::ifstream stream(path, std::ios::binary);
-  std::string text;
-  std::array<char, 4096> chunk{};
-  while (stream && text.size() <= kMaxFileSize) {
-    stream.read(chunk.data(), chunk.size());
-    text.append(chunk.data(), stream.gcount());
-  }
-  if (text.size() > kMaxFileSize) {
-    return make_error(StatusCode::kInvalidArgument, "configuration file {} is larger than {}",
-                      path.string(), format_size(kMaxFileSize));
-  }
-  if (!stream.eof()) {
-    return make_error(StatusCode::kNotFound, "cannot read configuration file {}: {}", path.string(),
-                      std::strerror(errno));
-  }
-  return text;
-}
 
 std::string strip_whitespace(std::string text) {
   absl::StripAsciiWhitespace(&text);
@@ -125,7 +103,7 @@ struct ConfigReader::State {
 };
 
 Result<ConfigReader> ConfigReader::open(const std::filesystem::path& path) {
-  BULKHEAD_ASSIGN_OR_RETURN(text, read_config_text(path));
+  BULKHEAD_ASSIGN_OR_RETURN(text, read_file(path, kMaxFileSize));
   if (text.find('\0') != std::string::npos) {
     return make_error(StatusCode::kInvalidArgument,
                       "{}: the file contains NUL bytes, as UTF-16 does; save it as UTF-8",

@@ -3,9 +3,9 @@
 #include <future>
 
 #include "common/file_descriptor.h"
+#include "common/files.h"
 #include "deployment/config_files.h"
 #include "deployment/prometheus_config.h"
-#include "security/files.h"
 
 namespace bulkhead {
 namespace {

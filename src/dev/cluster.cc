@@ -6,13 +6,13 @@
 #include <random>
 #include <set>
 
+#include "common/files.h"
 #include "common/units.h"
 #include "deployment/provisioner.h"
 #include "dev/etcd_members.h"
 #include "dev/namespaces.h"
 #include "dev/readiness.h"
 #include "dev/socket_probe.h"
-#include "security/files.h"
 
 namespace bulkhead {
 namespace {

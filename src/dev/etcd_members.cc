@@ -2,12 +2,12 @@
 
 #include <absl/strings/escaping.h>
 
+#include "common/files.h"
 #include "deployment/provisioner.h"
 #include "dev/namespaces.h"
 #include "dev/polling.h"
 #include "etcd_admin/member_replacement.h"
 #include "security/crypto.h"
-#include "security/files.h"
 
 namespace bulkhead {
 namespace {

@@ -14,7 +14,7 @@
 #include <sstream>
 
 #include "common/file_descriptor.h"
-#include "security/files.h"
+#include "common/files.h"
 
 namespace bulkhead {
 namespace {

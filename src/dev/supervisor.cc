@@ -7,12 +7,12 @@
 #include <deque>
 #include <fstream>
 
+#include "common/files.h"
 #include "common/units.h"
 #include "deployment/provisioner.h"
 #include "dev/namespaces.h"
 #include "dev/polling.h"
 #include "dev/socket_probe.h"
-#include "security/files.h"
 
 namespace bulkhead {
 namespace {

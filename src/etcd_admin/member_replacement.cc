@@ -5,8 +5,8 @@
 
 #include <thread>
 
+#include "common/files.h"
 #include "controller/etcd_keys.h"
-#include "security/files.h"
 
 namespace bulkhead {
 namespace {

@@ -6,9 +6,9 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include "common/files.h"
 #include "io/file_disk.h"
 #include "io/release_wait.h"
-#include "security/files.h"
 
 namespace bulkhead {
 namespace {

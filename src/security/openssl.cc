@@ -5,7 +5,7 @@
 #include <system_error>
 
 #include "common/check.h"
-#include "security/files.h"
+#include "common/files.h"
 
 namespace bulkhead {
 namespace {

@@ -3,9 +3,9 @@
 #include <map>
 
 #include "common/file_descriptor.h"
+#include "common/files.h"
 #include "common/names.h"
 #include "security/certificate.h"
-#include "security/files.h"
 
 namespace bulkhead {
 

@@ -1,6 +1,6 @@
 #include <functional>
 
-#include "security/files.h"
+#include "common/files.h"
 #include "workloads.h"
 
 namespace bulkhead::api_load {

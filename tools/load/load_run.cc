@@ -8,8 +8,8 @@
 #include <list>
 #include <thread>
 
+#include "common/files.h"
 #include "security/crypto.h"
-#include "security/files.h"
 #include "tools/load/libnbd_volume.h"
 #include "tools/load/report.h"
 #include "tools/load/volume_list.h"

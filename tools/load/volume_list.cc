@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/attachment_document.h"
-#include "security/files.h"
+#include "common/files.h"
 #include "tools/load/workload.h"
 
 namespace bulkhead::load {

@@ -5,10 +5,10 @@
 #include <map>
 #include <set>
 
+#include "common/files.h"
 #include "protocol/leader_link.h"
 #include "protocol/placement.pb.h"
 #include "protocol/recovery.pb.h"
-#include "security/files.h"
 #include "tools/placement_driver/driver.h"
 
 namespace bulkhead::placement_driver {

@@ -6,8 +6,8 @@
 #include <csignal>
 #include <sstream>
 
+#include "common/files.h"
 #include "daemon/logging.h"
-#include "security/files.h"
 #include "tests/unit/security/test_pki.h"
 
 namespace bulkhead {

@@ -1,32 +1,14 @@
 #pragma once
 
-#include <cstdlib>
 #include <filesystem>
 #include <memory>
 #include <string>
 
-#include "common/check.h"
 #include "security/pki.h"
 #include "security/tls_context.h"
+#include "tests/unit/common/temporary_directory.h"
 
 namespace bulkhead {
-
-class TemporaryDirectory {
- public:
-  explicit TemporaryDirectory(
-      const std::filesystem::path& parent = std::filesystem::temp_directory_path()) {
-    std::string pattern = parent / "bulkhead-test-XXXXXX";
-    BULKHEAD_CHECK(::mkdtemp(pattern.data()) != nullptr);
-    path_ = pattern;
-  }
-  TemporaryDirectory(const TemporaryDirectory&) = delete;
-  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
-
-  std::filesystem::path operator/(const std::string& name) const { return path_ / name; }
-
- private:
-  std::filesystem::path path_;
-};
 
 // A region with the zones "a" and "b".
 struct TestPki {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "common/files.h"
 #include "security/certificate.h"
-#include "security/files.h"
 #include "security/tls_session.h"
 #include "tests/unit/security/test_pki.h"
 

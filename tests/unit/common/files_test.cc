@@ -1,8 +1,8 @@
-#include "security/files.h"
+#include "common/files.h"
 
 #include <gmock/gmock.h>
 
-#include "tests/unit/security/test_pki.h"
+#include "tests/unit/common/temporary_directory.h"
 
 namespace bulkhead {
 namespace {

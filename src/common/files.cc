@@ -1,4 +1,4 @@
-#include "security/files.h"
+#include "common/files.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -8,12 +8,9 @@
 #include <cstdlib>
 
 #include "common/file_descriptor.h"
-#include "common/types.h"
 
 namespace bulkhead {
 namespace {
-
-constexpr std::size_t kMaxFileSize = 256 * kMiB;
 
 bool write_all(int descriptor, std::string_view content) {
   while (!content.empty()) {
@@ -50,19 +47,19 @@ Status sync_parent_directory(const std::filesystem::path& path) {
   return {};
 }
 
-Result<std::string> read_file(const std::filesystem::path& path) {
+Result<std::string> read_file(const std::filesystem::path& path, std::size_t max_size) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open()) return make_system_error(errno, "cannot open {}", path.string());
   std::string content;
   std::array<char, 16 * kKiB> chunk;
-  while (content.size() <= kMaxFileSize) {
+  while (content.size() <= max_size) {
     const ssize_t size = TEMP_FAILURE_RETRY(::read(file.get(), chunk.data(), chunk.size()));
     if (size < 0) return make_system_error(errno, "cannot read {}", path.string());
     if (size == 0) return content;
     content.append(chunk.data(), size);
   }
   return make_error(StatusCode::kInvalidArgument, "{} is larger than the limit of {} bytes",
-                    path.string(), kMaxFileSize);
+                    path.string(), max_size);
 }
 
 Result<std::string> read_secret_file(const std::filesystem::path& path) {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "common/status.h"
+#include "common/types.h"
 
 namespace bulkhead {
 
@@ -16,8 +17,8 @@ Status write_file_atomically(const std::filesystem::path& path, std::string_view
 // Makes the creation, renaming or removal of `path` durable.
 Status sync_parent_directory(const std::filesystem::path& path);
 
-// Fails with kNotFound if `path` does not exist.
-Result<std::string> read_file(const std::filesystem::path& path);
+// Reads from pipes too. Fails with kNotFound if `path` does not exist.
+Result<std::string> read_file(const std::filesystem::path& path, std::size_t max_size = 256 * kMiB);
 // Also refuses a file that every user can read or write.
 Result<std::string> read_secret_file(const std::filesystem::path& path);
 
