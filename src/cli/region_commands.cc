@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "deployment/config_files.h"
 #include "deployment/inventory.h"
 #include "deployment/provisioner.h"
 
@@ -44,19 +45,44 @@ bool has_new_zone(const fs::path& directory, const RegionSpec& region) {
   });
 }
 
+// New ones would be trusted by no running process, and would void all tokens.
+Status check_secrets_exist(const fs::path& directory) {
+  for (const auto& [name, description] :
+       {std::pair<std::string_view, std::string_view>{"pki", "certificate authorities"},
+        {kTokenKeyFileName, "token key"}}) {
+    if (fs::exists(directory / name)) continue;
+    return make_error(
+        StatusCode::kNotFound,
+        "{} has no {}\nGive the --dir of the first `bulkhead region generate`, or restore its {}.",
+        directory.string(), description, name);
+  }
+  return {};
+}
+
+// Copying the hosts' files would otherwise start a removed process again.
+void remove_unlisted_processes(const fs::path& directory, const RegionSpec& region) {
+  std::set<fs::path> listed_paths;
+  for (const ProcessSpec& process : region.processes)
+    listed_paths.insert(directory / process.config_directory);
+  for (const fs::path& host :
+       std::vector<fs::path>(fs::directory_iterator(directory / "hosts"), {})) {
+    if (!fs::is_directory(host)) continue;
+    for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(host), {})) {
+      if (!find_role(path.filename().string()) || listed_paths.contains(path)) continue;
+      fs::remove_all(path);
+      print_note(fmt::format("note: removed {}, which is not in the inventory", path.string()));
+    }
+    if (fs::is_empty(host)) fs::remove(host);
+  }
+}
+
 template <CertificatePolicy kPolicy>
 Status generate_files(const Arguments& arguments) {
   const fs::path directory = fs::absolute(arguments.get_text("--dir")).lexically_normal();
   BULKHEAD_ASSIGN_OR_RETURN(region, load_inventory(arguments.get_text("--inventory")));
   BULKHEAD_ASSIGN_OR_RETURN(processes, select_hosts(region, arguments.get_list("--host")));
-  // New authorities would issue certificates that no running process trusts.
-  const bool needs_authorities =
-      kPolicy == CertificatePolicy::kReissue || fs::exists(directory / "hosts");
-  if (needs_authorities && !fs::exists(directory / "pki")) {
-    return make_error(StatusCode::kNotFound,
-                      "{} has no certificate authorities\nGive the --dir of the first `bulkhead "
-                      "region generate`, or restore its pki directory.",
-                      directory.string());
+  if (kPolicy == CertificatePolicy::kReissue || fs::exists(directory / "hosts")) {
+    BULKHEAD_RETURN_IF_ERROR(check_secrets_exist(directory));
   }
   BULKHEAD_ASSIGN_OR_RETURN(provisioner, Provisioner::open(directory, region));
   if (has_new_zone(directory, region)) {
@@ -67,6 +93,7 @@ Status generate_files(const Arguments& arguments) {
   }
   BULKHEAD_RETURN_IF_ERROR(provisioner.provision_processes(processes, kPolicy));
   BULKHEAD_RETURN_IF_ERROR(write_missing_client_config(provisioner, directory, region));
+  remove_unlisted_processes(directory, region);
 
   json descriptions = json::array();
   std::set<std::string> hosts;

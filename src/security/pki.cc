@@ -11,7 +11,7 @@ namespace bulkhead {
 
 struct Pki::State {
   std::filesystem::path directory;
-  std::map<std::string, CertifiedKey> authorities;  // By scope.
+  std::map<std::string, CertifiedKey> authorities;  // By the file name's stem.
 };
 
 namespace {
@@ -96,7 +96,8 @@ Result<TlsFiles> Pki::issue_credentials(const Identity& identity,
   }
   BULKHEAD_ASSIGN_OR_RETURN(issued, issue_certificate(issuer->second, identity, hosts, validity));
   std::string bundle;
-  for (const auto& [scope, authority] : state_->authorities) {
+  for (const auto& [name, authority] : state_->authorities) {
+    const std::string scope = name.substr(0, name.find('@'));
     if (is_trusted_by(identity, scope)) bundle += encode_pem(*authority.certificate);
   }
 

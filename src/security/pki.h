@@ -27,6 +27,7 @@ struct TlsFiles {
 //
 // A CA's certificate names its scope, and a peer is refused if its identity is outside the scope of
 // its issuer. etcd trusts only ZONE.control, so a server's key does not open it.
+// During a rotation, a CA named SCOPE@ANYTHING is trusted like SCOPE, and issues nothing.
 class Pki {
  public:
   static constexpr Duration kDefaultValidity = std::chrono::days(365);

@@ -98,6 +98,46 @@ def test_adding_a_zone_changes_only_the_regional_credentials(tmp_path):
     assert new_authority in (tmp_path / "region/hosts/compute-1/agent/ca.pem").read_text()
 
 
+def test_generate_removes_unlisted_hosts_and_never_replaces_the_token_key(tmp_path):
+    options = ("--inventory", tmp_path / "inventory.toml", "--dir", tmp_path / "region")
+    for zones in ("ab", "a"):
+        write_inventory(tmp_path / "inventory.toml", "127.1.1", zones)
+        region = Cli().run("region", "generate", *options)
+        assert ({path.name for path in tmp_path.glob("region/hosts/*")}
+                == {process["host"] for process in region["processes"]})
+    (tmp_path / "region/token.key").unlink()
+    assert "no token key" in Cli().run_failing("region", "generate", *options)
+
+
+def test_every_step_of_a_ca_rotation_trusts_the_certificates_of_the_step_before(tmp_path):
+    write_inventory(tmp_path / "inventory.toml", "127.1.1")
+    for name in ("region", "scratch"):
+        Cli().run("region", "generate", "--inventory", tmp_path / "inventory.toml",
+                  "--dir", tmp_path / name)
+    server_path = tmp_path / "region/hosts/127.1.1.14/server"
+
+    def is_trusted(certificate, authorities):
+        (tmp_path / "ca.pem").write_text(authorities)
+        return subprocess.run(["openssl", "verify", "-CAfile", tmp_path / "ca.pem"],
+                              input=certificate, text=True).returncode == 0
+
+    def read_credentials():
+        return [(server_path / name).read_text() for name in ("certificate.pem", "ca.pem")]
+
+    first_certificate = read_credentials()[0]
+    for step in ("cp ../../scratch/pki/a.servers.$e a.servers@new.$e",
+                 "mv a.servers.$e a.servers@old.$e; mv a.servers@new.$e a.servers.$e",
+                 "rm a.servers@old.$e"):
+        old_certificate, old_authorities = read_credentials()
+        subprocess.run(f"for e in crt key; do {step}; done", shell=True, check=True,
+                       cwd=tmp_path / "region/pki")
+        Cli().run("region", "reissue", "--inventory", tmp_path / "inventory.toml",
+                  "--dir", tmp_path / "region")
+        certificate, authorities = read_credentials()
+        assert is_trusted(certificate, old_authorities) and is_trusted(old_certificate, authorities)
+    assert not is_trusted(first_certificate, authorities)
+
+
 def test_server_group_overrides_only_its_keys_on_its_hosts(tmp_path):
     Cli().run("region", "generate", "--inventory", REPOSITORY_ROOT / "deploy/inventory.toml",
               "--dir", tmp_path)
