@@ -22,6 +22,7 @@ class DurabilityChecker {
   // Recovers a copy of the server's disk after a simulated power loss. Each volume that names the
   // server must have everything that its clients have had acknowledged or have read.
   void audit_server(ServerHost& server);
+  [[nodiscard]] bool has_reinstated_members() const { return !reinstated_members_.empty(); }
   [[nodiscard]] std::uint64_t get_audit_count() const { return audit_count_; }
 
  private:

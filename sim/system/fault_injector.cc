@@ -101,7 +101,8 @@ void FaultInjector::stop() {
   is_active_ = false;
   for (auto& [id, undo] : std::exchange(undo_callbacks_, {})) undo();
   zone_.start();
-  if (is_victim_lost_ && (zone_.is_rebuilding() || random_.draw_chance(0.3))) force_removal();
+  const bool was_restored = zone_.get_etcd().get_erase_count() > 0;
+  if (is_victim_lost_ && (was_restored || random_.draw_chance(0.3))) force_removal();
 }
 
 // A rebuild waits for every node, and a late report may name a further one of the lost server.
@@ -112,7 +113,12 @@ void FaultInjector::force_removal() {
   request.mutable_remove_server()->set_is_forced(true);
   zone_.call_until_answered(request);
   world_.schedule(10s, [this] {
-    if (zone_.is_rebuilding()) force_removal();
+    if (zone_.is_rebuilding()) return force_removal();
+    if (!workload_.durability.has_reinstated_members()) return;
+    // Such a member is stale, so the volume needs a target besides it.
+    damager_.install_empty_disk();
+    damager_.get_victim().set_disabled(false);
+    damager_.get_victim().start();
   });
 }
 

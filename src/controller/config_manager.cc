@@ -191,6 +191,7 @@ void ConfigManager::commit_cutover(const pb::VolumeRecord& current, NodeId sourc
   pb::VolumeRecord record = current;
   record.set_primary_node_id(source_id);
   record.set_mirror_node_id(candidate_id);
+  record.set_were_replicas_created(true);
   // An earlier retained replica has the blocks behind the earlier markers, so it stays.
   if (!proposal.retains_removed_member() || is_member(record, record.retained_node_id())) {
     record.clear_retained_node_id();

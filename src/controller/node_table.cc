@@ -115,7 +115,7 @@ void NodeTable::fill_config(const pb::VolumeRecord& record, pb::VolumeConfig& co
   config.set_tenant(record.tenant());
   config.set_name(record.name());
   config.set_created_unix_seconds(record.created_unix_seconds());
-  config.set_is_rebuilt(record.is_rebuilt());
+  config.set_were_replicas_created(record.were_replicas_created());
   config.set_is_deleted(record.is_deleted());
   config.set_retained_node_id(record.retained_node_id());
   config.set_attachment_number(record.attachment_number());

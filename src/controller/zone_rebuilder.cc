@@ -226,7 +226,7 @@ void ZoneRebuilder::store_volumes() {
     Etcd::Operation operation{.key = get_volume_key(id), .is_delete = was_deleted(volume)};
     if (!operation.is_delete) {
       pb::VolumeRecord& record = volume.record;
-      record.set_is_rebuilt(true);
+      record.set_were_replicas_created(true);
       record.set_version(record.version() + kCounterGap);
       record.set_epoch(record.epoch() + kCounterGap);
       operation.value = record.SerializeAsString();

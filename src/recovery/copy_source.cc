@@ -159,6 +159,8 @@ void CopySource::run_step() {
   }
   if (state_ == State::kSealed &&
       (has_sent_everything() || is_bug_injected("promote_incomplete_copy"))) {
+    // The final pass may find further bad blocks, and a sealed replica repairs none.
+    if (is_peer_last_copy(replica) && wait_for_repairs(replica)) return restart_copy(kRetryDelay);
     if (!sender_->get_bad_blocks().empty()) {
       context_.replicas.record_markers(replica, sender_->get_bad_blocks());
     }
@@ -258,29 +260,32 @@ bool CopySource::should_seal(const Replica& replica) {
   return acknowledged_count_ >= *first_pass_count_;
 }
 
+// Whether the cutover would make a block unreadable that the peer may have. The controller retains
+// only one replica, and only the listed blocks are fetched from it.
+bool CopySource::is_peer_last_copy(const Replica& replica) const {
+  const auto& bad_blocks = sender_->get_bad_blocks();
+  if (replica.get_config().retained_node_id() == 0) return !can_list_markers(bad_blocks);
+  return !replica.record.markers().is_incomplete() &&
+         !std::ranges::all_of(bad_blocks, std::bind_front(&Replica::is_block_retained, &replica));
+}
+
 // A repaired block is sent again, which is better than an error marker.
 bool CopySource::wait_for_repairs(Replica& replica) {
   const auto& bad_blocks = sender_->get_bad_blocks();
   if (bad_blocks.empty()) return false;
   const Time now = context_.runtime.get_time();
-  if (std::exchange(requested_repair_count_, bad_blocks.size()) != bad_blocks.size()) {
+  if (requested_repairs_ != bad_blocks) {
+    requested_repairs_ = bad_blocks;
     repairs_requested_at_ = now;
     const auto count = static_cast<std::ptrdiff_t>(std::min(bad_blocks.size(), kMaxRepairCount));
     context_.repairer.repair_blocks(
         replica, {bad_blocks.begin(), std::next(bad_blocks.begin(), count)}, nullptr);
   }
-  // The controller retains only one replica, and only the listed blocks are fetched from it.
-  const bool is_peer_last_copy =
-      replica.get_config().retained_node_id() == 0
-          ? !can_list_markers(bad_blocks)
-          : !replica.record.markers().is_incomplete() &&
-                !std::ranges::all_of(bad_blocks,
-                                     std::bind_front(&Replica::is_block_retained, &replica));
   const Duration waited = now - repairs_requested_at_;
   const bool is_waiting =
       !replica.is_peer_unusable &&
-      (is_peer_last_copy ? waited < kLastCopyTimeout
-                         : waited < kRepairTimeout && !replica.link->is_failing());
+      (is_peer_last_copy(replica) ? waited < kLastCopyTimeout
+                                  : waited < kRepairTimeout && !replica.link->is_failing());
   if (is_waiting) schedule_step(kPollInterval);
   return is_waiting;
 }

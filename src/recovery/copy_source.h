@@ -66,6 +66,7 @@ class CopySource {
   void send_data();
   [[nodiscard]] bool should_wait_for_commit() const;
   [[nodiscard]] bool should_seal(const Replica& replica);
+  [[nodiscard]] bool is_peer_last_copy(const Replica& replica) const;
   bool wait_for_repairs(Replica& replica);
   void seal_epoch(Replica& replica);
   void complete_copy();
@@ -101,7 +102,7 @@ class CopySource {
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t written_bytes_per_second_ = 0;
   Time write_rate_sampled_at_;
-  std::size_t requested_repair_count_ = 0;
+  absl::btree_set<std::uint64_t> requested_repairs_;
   Time repairs_requested_at_;
   Timer step_timer_;
 };

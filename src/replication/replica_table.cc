@@ -127,8 +127,8 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
 void ReplicaTable::create_member(const pb::VolumeConfig& config) {
   pb::ReplicaRecord record;
   *record.mutable_config() = config;
-  // A member without a replica has acknowledged no write, unless its disk or etcd has gone back.
-  record.set_is_suspect(was_rolled_back_ || config.is_rebuilt());
+  // A first member without a replica has acknowledged no write, unless its disk was rolled back.
+  record.set_is_suspect(was_rolled_back_ || config.were_replicas_created());
   if (const auto replica = create_replica(std::move(record), Eviction::kAllCandidates);
       !replica.ok()) {
     missing_replicas_[config.volume_id()] = config;

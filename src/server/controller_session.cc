@@ -47,6 +47,7 @@ Status ControllerSession::start() {
     durable_state_.set_end_position(store_.get_durable_position());
     store_.set_node_metadata(durable_state_.SerializeAsString());
   }
+  if (durable_state_.has_unreplaced_losses()) replicas_.inherit_rollback();
   link_.start();
   wait_for_witness(kWitnessTimeout);
   return {};
@@ -117,6 +118,7 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
   pb::NodeState state;
   state.set_incarnation(registered.incarnation());
   state.set_zone(zone_);
+  state.set_has_unreplaced_losses(replicas_.has_unreplaced_losses());
   store_.set_node_metadata(state.SerializeAsString());
   store_.flush([this, state] { durable_state_ = state; });
   run_after_flush([this] {

@@ -238,6 +238,7 @@ TEST_F(FailoverTest, RemovedMemberIsRetainedUntilAMemberReleasesIt) {
   cutover.set_retains_removed_member(true);
   primary_.send(message);
   wait_until([&] { return mirror_.configs.at(id_).retained_node_id() == 2; });
+  EXPECT_TRUE(mirror_.configs.at(id_).were_replicas_created());
   primary_.propose(pb::Proposal::RELEASE_RETAINED, id_, 2);
   wait_until([&] { return mirror_.configs.at(id_).retained_node_id() == 0; });
   EXPECT_EQ(mirror_.configs.at(id_).epoch(), 3);

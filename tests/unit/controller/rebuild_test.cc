@@ -56,7 +56,7 @@ TEST_F(RebuildTest, RedoesACutoverOfWhichOnlyTheRemovedMemberHeard) {
   const pb::VolumeConfig config = get_volume("v").config();
   EXPECT_EQ(config.primary().node_id(), 2);
   EXPECT_EQ(config.mirror().node_id(), 3);
-  EXPECT_TRUE(config.is_rebuilt());
+  EXPECT_TRUE(config.were_replicas_created());
 }
 
 TEST_F(RebuildTest, DoesNotWaitForTheFormerDiskOfAServerThatHasReported) {

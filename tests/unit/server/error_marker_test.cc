@@ -53,6 +53,26 @@ TEST_F(ErrorMarkerTest, PrimaryThatHasLostTheListReleasesOnlyAfterItsPeerHasHeal
   EXPECT_EQ(read_value(volume_, kAllBlocks), 'a');
 }
 
+TEST_F(ErrorMarkerTest, MoveThatFindsABadBlockAfterItsSealKeepsThePeersCopy) {
+  servers[0].grants.clear_copies();
+  ASSERT_TRUE(write_value(volume_, {0, kBlockSize}, 'b'));
+  world.run_for(10s);
+  corrupt_blocks(0, 'b');
+  // Node 1 stands in for a fourth server.
+  servers[1].medium->restore({});
+  start_server(1);
+  world.run_for(1s);
+  proposals.clear();
+  // The whole volume fits into the final pass.
+  grant_copy(0, 1, pb::CopyGrant::MOVE, 100 * kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::UNSEAL));
+  EXPECT_FALSE(has_proposal(pb::Proposal::CUTOVER));
+  commit_epoch(0, 2, {0, 2});
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  commit_epoch(0, 1, {0, 1, 2});
+  EXPECT_EQ(read_value(volume_, {0, kBlockSize}), 'b');
+}
+
 // Some of these writes begin or end a log batch.
 TEST_F(ErrorMarkerTest, PowerLossKeepsABlockListedExactlyIfItLosesTheWrite) {
   for (std::uint64_t offset = 0; offset < kVolumeSize; offset += kMiB) {

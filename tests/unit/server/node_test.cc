@@ -289,13 +289,30 @@ TEST_F(NodeTest, OldDiskWithAnUncommittedWriteIsStale) {
   EXPECT_FALSE(find_replica(1)->record.is_stale());
 }
 
-TEST_F(NodeTest, RemovedMemberThatARebuildNamesAgainServesNoEmptyReplica) {
+TEST_F(NodeTest, MemberThatHasDeletedItsReplicaServesNoEmptyOne) {
   commit_epoch(0, 2, {1});
   world.run_for(1s);
   ASSERT_EQ(find_replica(1), nullptr);
   kill_server(0);
-  config.set_is_rebuilt(true);
+  config.set_were_replicas_created(true);
   commit_epoch(1, 0, {1});
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), std::nullopt);
+}
+
+TEST_F(NodeTest, ReplicaLostInARollbackIsSuspectIfOnlyALaterProcessHasSpaceForIt) {
+  commit_epoch(0, 2, {1});
+  world.run_for(1s);
+  kill_server(0);
+  kill_server(1);
+  config.set_size_bytes(kGiB);
+  commit_epoch(1, 0, {});
+  servers[1].is_rolled_back = true;
+  start_server(1);
+  world.run_for(1s);
+  ASSERT_EQ(find_replica(1), nullptr);
+  kill_server(1);
+  config.set_size_bytes(kVolumeSize);
+  start_server(1);
   EXPECT_EQ(read_value(open_client(), kFirstBlock), std::nullopt);
 }
 
