@@ -47,17 +47,18 @@ its former peer, which was ahead by an unacknowledged write. The new pair then h
 numbers and different data, and a read returned that write before a failover and not after it. A
 sealed replica now installs no repair, and asks again in the next epoch.
 
+Seed 340112 lost one of a write's two copies. A primary logged sequence 29, which its mirror never got.
+Its disk went back to 28, the pair rejoined, and a new write took sequence 29. The disk then went back
+to the image with the first 29. Rejoin compares only sequence numbers, so it took the old write for the
+new one, which was acknowledged. A suspect replica with uncommitted writes is now stale, and a restarted
+node waits for the controller's check before it rejoins.
+
+[simulator.md](simulator.md#error-markers) has the causes of the `leaked_space` and `io_error` seeds. In
+196775 and 203591 the fenced client succeeds within 0.4 s of an old-disk fault: the disk had probably
+forgotten the detach and rejoined before that check.
+
 ## Not fixed
 
-- **Seed 340112 loses one of a write's two copies; fixed only where the controller has noticed the rollback.** A primary logged sequence 29, which its mirror never
-  got. Its disk went back to 28, the pair rejoined, and a new write took sequence 29. The disk then went
-  back to the image with the first 29. Rejoin compares only sequence numbers, so it took the old write
-  for the new one, which was acknowledged. This needs two rollbacks of one disk, the second to a later
-  image than the first. A suspect replica with uncommitted writes is now stale. The million seeds
-  were not run again.
-- **The `fenced_io`, `leaked_space` and `io_error` seeds** are not diagnosed, except `leaked_space` 3471.
-  In 196775 and 203591 the fenced client succeeds within 0.4 s of an old-disk fault, so the disk has
-  probably forgotten the detach and rejoined before the controller's check.
 - **The heal takes over 1 s.** About 1 s of the 2.3 s is the time for the heal to reach all machines,
   which was not measured apart from the reconnection backoff of up to 500 ms.
 - **Writers wait through a flap of 1,000 servers** with the budget unused, mostly for `target_busy` and

@@ -18,6 +18,9 @@ the same faults and more, with failures that replay.
   zone is healthy, cannot know that latent rot in metadata has been overwritten.
 - **A subset of faults per seed**, and faults right after commits and a copy's last message, whose
   windows last milliseconds.
+- **Sweeps with named faults** (`--faults`) besides the mixed ones. Four to six kinds at once found the
+  empty replica after a rollback in 8,000 seeds, which about 500,000 mixed seeds had missed. They also keep
+  the tests of rare injected bugs fast: `forget_seal` fell to 2 in 10,000 mixed seeds as kinds were added.
 - **Worker processes, not threads**, so that an abort fails one seed.
 
 ## Bugs found
@@ -37,15 +40,52 @@ Each is fixed. The seeds replay only on the commits of the time, so they are not
 | `leaked_space` | A source proposed a cutover before its list of error markers was durable. After a power loss it never released the retained replica |
 | `nondeterminism` | A clean stop closed client connections in hash order |
 
+### Error markers
+
+The first million seeds left 15 `leaked_space` failures, and an earlier sweep one `io_error`. Printing
+each holder's record at the failure sorted them at once: every one had a retained replica.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `leaked_space`, 12 seeds | The primary had lost its list of markers, and only a primary with a list proposed the release. The flush before the cutover closed this for a power loss, but not for an old disk | A primary without a list proposes the release once its paired peer has no marker |
+| `leaked_space`, 3 seeds | The list held 256 blocks, and one bad checksum page takes up to 1,024. The rest stayed unreadable and the retained replica stayed | A mask for each of 256 chunks. Beyond that, the cutover waits for repairs as it does for any last copy |
+| `io_error` | A block left the list before the write to it was logged. A power loss kept only the removal, and the primary's copy of the write then rotted | The write is logged first. A restart removes the blocks of the uncommitted writes that came after the list |
+| `io_error` | A move's final pass found a bad block after the seal, while another replica was already retained. Only the check before the seal protected a last copy | The attempt ends, the epoch is unsealed, and the block is repaired |
+
+Ranges instead of masks were rejected, because each write can split one and the record is bounded.
+Using the store's own error markers as the list was rejected too: a later cutover adds markers for
+blocks that the retained replica holds in an older state.
+
+The marker healer had its own requests, replies and pacing. It now only names the blocks, and the
+repairer asks the retained replica. Repairs take turns, because in address order those that waited
+for the peer could use up the pacer on both members.
+
+### Empty replicas
+
+A node creates a replica when a config names it and it has none. That is right for a new volume, and
+the replica was trusted unless the same process had been told of a rollback.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `lost_write`: a copy of zeros replaced the volume | An old disk was told of its rollback and of an earlier config, because the one that named it was still withheld. It restarted, got that config, and trusted its new, empty replica | A cutover sets `were_replicas_created`, and a replica created for such a config is suspect. A rollback also outlasts a restart while a lost replica waits for space |
+| `lost_write` in 1 of 2,400 seeds, as soon as the loss of etcd was simulated | Only the removed member had heard of a cutover, and had deleted its replica and config. The rebuild named it again | The rebuild takes the complete candidate in its place, and sets the same flag |
+| `fenced_io`, `early_acknowledgement` | A deleted volume came back from the backup, and a member served it from an empty replica | The same flag |
+| `unhealthy_volume` | The backup had two disks of one server in service, and the rebuild waited for the former one | It waits for no node whose server has reported with another disk |
+
+Keeping a removed replica until a new member has stored the cutover would prevent the second row at
+its source. It was rejected because every move would hold its space for another round trip through
+the controller, for a case that needs the loss of etcd.
+
 ## Failures that narrowed the fault model
 
-These are not fixed. They are limits in `docs/guarantees.md`, and the simulator no longer causes them.
-
 - An old disk forgot its seal and rejoined its former peer before either had heard of the cutover,
-  which lost an acknowledged write in 2 of 40,000 seeds. In another, repeated rollbacks let one
-  candidate complete twice in an epoch, which left the volume unavailable. An old disk is now installed
-  only after the other servers have stored the outcome of the victim's cutovers.
-- With three servers in two racks, a stale replica had no target. Every zone now has a spare.
+  which lost an acknowledged write in 2 of 40,000 seeds. At first the simulator installed no old disk
+  until the outcome of the victim's cutovers was stored. A restarted node now waits 5 s for the
+  controller, and old disks are installed at any time. The simulator only restarts such a node before
+  those 5 s end, and only while one of its peers has missed a cutover or a detach.
+- With three servers in two racks, a stale replica had no target. Every zone now has a spare. For the
+  same reason a lost server is replaced if a rebuild has named a removed member again. Rebuilding a
+  stale replica in place would lift both restrictions; it is not implemented.
 
 ## Wrong alarms
 
@@ -53,6 +93,10 @@ These are not fixed. They are limits in `docs/guarantees.md`, and the simulator 
 - Zeros do not name their write. Twice the check blamed the wrong one.
 - A lease that was sent is not one that arrived, and a restarted server has none.
 - The primary's role can leave a server and return while a read waits.
+- A delayed registration of a dead process is answered with "rolled back". Only an answer that is
+  delivered counts.
+- A second rebuild may reuse the version of a first one that no server saw. A rebuilt record is
+  compared with the servers' configs instead.
 - The network lacked TCP's keepalive, so a half-open connection held a candidate for good.
 
 ## Review of these changes
@@ -68,15 +112,20 @@ reasons, and are now narrower:
 | A superseded read passed if its server had no role at the reply | It passes only if the role has returned |
 | After a cutover, any stopped or unflushed server prevented an old disk | Only a member of the sealed config does |
 
-The narrowing of the old-disk fault is no correction of a false alarm: it excludes a real loss, which
-`docs/guarantees.md` states as a limit. `early_acknowledgement` cannot judge a write of zeros, or a
-write that a pending one replaces with zeros; the audits and reads cover those.
+`early_acknowledgement` cannot judge a write of zeros, or a write that a pending one replaces with
+zeros; the audits and reads cover those.
 
-## Not caught
+## Bugs that were hard to catch
 
-`reuse_segment_early`, `treat_corruption_as_torn_tail` and `skip_grant_wait` each passed 1,000 seeds,
-so these runs say nothing about those mechanisms. `skip_seal` is tested by the liveness check that it
-fails; `forget_seal` covers the seal's safety. The loss and restore of etcd is not simulated.
+Each of these passed 1,000 seeds at first.
+
+| Injected bug | Why | Change | With its faults |
+|---|---|---|---|
+| `reuse_segment_early` | A slow or hung disk delays the log as much as the checkpoint, so the log never filled | Hang only the flushes, and audit the disk before they resume | 1 in 7 seeds |
+| `treat_corruption_as_torn_tail` | Rot hit only old parts of the log, and the peer or the controller covered the truncation | Rot in the live log; a rollback without an old disk is a failure | 1 in 45 |
+| `skip_grant_wait` | Volumes of 1 MiB end before two leaders' grants fill a second | Add up the grants in force; a leader handover that a source misses | 1 in 110 |
+
+`skip_seal` is tested by the liveness check that it fails; `forget_seal` covers the seal's safety.
 
 ## Runs
 
