@@ -17,6 +17,8 @@ from scenarios.testbed import Testbed, wait_for_api
 API_P99_LIMIT_MS = 200
 # A server rounds a replica's size up to this.
 CHUNK_SIZE = 256 * KIB
+# What a server did this long ago is in placement's status: a grant's term and a report's interval.
+STATUS_AGE_SECONDS = 2
 
 
 def start_api_probe(testbed: Testbed, seconds: float = 1e7) -> ApiLoad:
@@ -68,13 +70,20 @@ def check_budget(run: Run) -> None:
 
 
 def wait_for_no_surplus(run: Run) -> None:
-    """Waits until the servers of zone a report no space beyond two replicas of each volume."""
-    expected_bytes = sum(2 * math.ceil(volume["size_bytes"] / CHUNK_SIZE) * CHUNK_SIZE
-                         for volume in run.testbed.list_volumes().volumes.values())
+    """Waits until no zone's servers report space beyond two replicas of each volume."""
+    expected_bytes = {
+        zone: sum(2 * math.ceil(volume["size_bytes"] / CHUNK_SIZE) * CHUNK_SIZE
+                  for volume in run.testbed.list_volumes(zone).volumes.values())
+        for zone in ZONES}
+
+    def has_no_surplus() -> bool:
+        time.sleep(STATUS_AGE_SECONDS)
+        statuses = {zone: run.testbed.api.get_recovery_status(zone) for zone in ZONES}
+        return all(status["provisioned_bytes"] == expected_bytes[zone]
+                   and status["active_count"] == 0 for zone, status in statuses.items())
+
     try:
-        wait_for_api(
-            lambda: run.testbed.api.get_recovery_status()["provisioned_bytes"] == expected_bytes,
-            "abandoned copies are deleted")
+        wait_for_api(has_no_surplus, "abandoned copies are deleted")
     except TimeoutError as error:
         run.record_event(str(error))
 
@@ -99,8 +108,10 @@ def check_recovery(run: Run) -> None:
 def check_disks(run: Run) -> None:
     """Stops the cluster, and compares the replicas on its disks with each other and the records."""
     testbed = run.testbed
-    # Standby copies and moves under way are not leaks, and end with these settings.
-    testbed.update_recovery_settings(is_standby_enabled=False, is_rebalancing_enabled=False)
+    # Standby copies and moves under way are not leaks, and end with these settings. The pause
+    # also ends the moves off a server that was slow, which go on for 30 s.
+    testbed.update_recovery_settings(
+        is_standby_enabled=False, is_rebalancing_enabled=False, is_paused=True)
     wait_for_no_surplus(run)
     listing = Listing(time.monotonic(), {})
     for zone in ZONES:
@@ -112,15 +123,16 @@ def check_disks(run: Run) -> None:
     run.result.measures["crashes"] = failures[:10]
 
     digests: dict[str, list[str]] = defaultdict(list)
-    leaked_count = 0
+    leaked_replicas = []
     for replica in testbed.read_replica_digests():
         server = replica["server"]
         volume_id = f"vol-{server.zone}-0-{replica['volume_id']:016x}"
         if volume_id in listing.volumes and server.name in listing.get_members(volume_id):
             digests[volume_id].append(replica["digest"])
         else:
-            leaked_count += 1
-    run.result.add_check("replicas on disk that no volume names", leaked_count)
+            leaked_replicas.append(f"{volume_id} on {server.name}")
+    run.result.add_check("replicas on disk that no volume names", len(leaked_replicas))
+    run.result.measures["leaked_replicas"] = leaked_replicas[:10]
     run.result.add_check("P1: volumes without two identical replicas on disk", sum(
         len(digests[volume_id]) != 2 or len(set(digests[volume_id])) != 1
         for volume_id in run.volume_reports))
