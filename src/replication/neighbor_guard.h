@@ -7,8 +7,8 @@
 namespace bulkhead {
 
 // Keeps a hot volume from filling the queues that it shares with a node's other volumes: the log,
-// the disk and the link to the mirror. While a volume with few requests is active on the node, every
-// other volume's requests beyond a small window wait in that volume's own queue
+// the disk and the link to the mirror. While a volume with few requests is active on the node,
+// every other volume's requests beyond a small window wait in that volume's own queue
 // (journal/io-performance.md).
 class NeighborGuard {
  public:
