@@ -205,9 +205,9 @@ void SocketStream::process_input() {
 Buffer SocketStream::take_unit() {
   while (true) {
     Buffer unit = assembler_.take_unit(tls_ ? decrypted_ : received_, read_size_);
-    if (!unit.empty() || !tls_ || tls_->has_peer_exited() ||
+    if (!unit.empty() || !tls_ || tls_->is_closed_by_peer() ||
         (received_.empty() && !tls_->has_buffered_plaintext())) {
-      has_input_ended_ |= tls_ && tls_->has_peer_exited();
+      has_input_ended_ |= tls_ && tls_->is_closed_by_peer();
       return unit;
     }
     if (const Status status = decrypt_input(); !status.ok()) {

@@ -120,8 +120,8 @@ Result<std::size_t> TlsSession::decrypt(Buffer& input, std::span<std::uint8_t> p
   input_ = nullptr;
   if (result == 1) return size;
   const int error = SSL_get_error(ssl_.get(), result);
-  has_peer_exited_ = error == SSL_ERROR_ZERO_RETURN;
-  if (has_peer_exited_ || error == SSL_ERROR_WANT_READ) return 0;
+  is_closed_by_peer_ = error == SSL_ERROR_ZERO_RETURN;
+  if (is_closed_by_peer_ || error == SSL_ERROR_WANT_READ) return 0;
   return describe_failure("connection");
 }
 

@@ -45,7 +45,7 @@ class TlsSession {
   void send_close_notify();
 
   [[nodiscard]] bool has_buffered_plaintext() const { return SSL_pending(ssl_.get()) > 0; }
-  [[nodiscard]] bool has_peer_exited() const { return has_peer_exited_; }
+  [[nodiscard]] bool is_closed_by_peer() const { return is_closed_by_peer_; }
   [[nodiscard]] bool is_resumed() const { return SSL_session_reused(ssl_.get()) == 1; }
   [[nodiscard]] std::optional<Identity> get_peer_identity() const;
 
@@ -63,7 +63,7 @@ class TlsSession {
   Output output_;
   Buffer* input_ = nullptr;  // Set during a call that reads.
   std::string cache_key_;
-  bool has_peer_exited_ = false;
+  bool is_closed_by_peer_ = false;
 };
 
 }  // namespace bulkhead
