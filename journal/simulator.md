@@ -38,6 +38,7 @@ Each is fixed. The seeds replay only on the commits of the time, so they are not
 | `leaked_space` | A replica that appeared between `Register` and `Registered` missed its tombstone. It could also have missed its removal, and then held a lease with an outdated config |
 | `leaked_space` | A copy that ended between two attempts never told its target |
 | `leaked_space` | A source proposed a cutover before its list of error markers was durable. After a power loss it never released the retained replica |
+| `leaked_space` | After a tombstone, one delayed message created a candidate and another made it a member, and members never ask for their config. A candidate that only peers have promoted now does |
 | `nondeterminism` | A clean stop closed client connections in hash order |
 
 ### Error markers

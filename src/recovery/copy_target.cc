@@ -177,7 +177,10 @@ void CopyTarget::handle_inbound_closed(NodeId node_id) {
 void CopyTarget::update_replica(VolumeId id) {
   const Replica* replica = replicas_.find_replica(id);
   if (replica == nullptr || replica->role != ReplicaRole::kCandidate) {
-    candidates_.erase(id);
+    // Delayed messages of peers may have created and promoted it after its deletion or removal.
+    if (candidates_.erase(id) != 0 && replica != nullptr && !replica->has_controller_config) {
+      query_configs_({id});
+    }
     return;
   }
   candidates_.try_emplace(

@@ -52,6 +52,8 @@ struct Replica {
   // Of the last config that is known to be on disk.
   Epoch durable_epoch = 0;
   std::uint64_t durable_version = 0;
+  bool has_controller_config =
+      false;  // The controller has sent one since it was created or loaded.
 
   std::shared_ptr<PeerLink> link;  // To the other member. Null unless this is a member.
   Pairing pairing;

@@ -110,6 +110,7 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
     if (is_named_by(config)) create_member(config);
     return;
   }
+  replica->has_controller_config |= source == ConfigSource::kController;
   const pb::VolumeConfig& current = replica->get_config();
   if (config.version() < current.version() || config.epoch() < current.epoch()) return;
   // The controller repeats a version when a member's address has changed.

@@ -316,6 +316,16 @@ TEST_F(NodeTest, ReplicaLostInARollbackIsSuspectIfOnlyALaterProcessHasSpaceForIt
   EXPECT_EQ(read_value(open_client(), kFirstBlock), std::nullopt);
 }
 
+TEST_F(NodeTest, CandidateThatAPeerPromotesLearnsOfAnEarlierDeletion) {
+  grant_copy(0, 2, pb::CopyGrant::MOVE, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  commit_epoch(0, 2, {0});
+  config.set_is_deleted(true);
+  commit_epoch(0, 2, {});
+  world.run_for(10s);
+  EXPECT_EQ(find_replica(2), nullptr);
+}
+
 TEST_F(NodeTest, ReadRepairsACorruptBlock) {
   write_cold_block('b');
   corrupt_blocks(0, 'b');

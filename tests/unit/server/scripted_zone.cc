@@ -59,6 +59,8 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
     // An empty reply keeps the connection.
     if (server.gets_leases)
       reply.mutable_lease()->set_heartbeat_number(message.heartbeat().number());
+  } else if (message.has_query() && config.is_deleted()) {
+    *reply.mutable_update()->add_configs() = config;
   } else if (message.has_proposal()) {
     proposals.push_back(message.proposal());
   }
