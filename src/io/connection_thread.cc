@@ -18,10 +18,12 @@ class ConnectionThread::Proxy final : public Connection {
  public:
   using Event = absl::AnyInvocable<void(Proxy&)>;
 
-  Proxy(std::shared_ptr<ConnectionThread> thread, ConnectionId id, Identity peer)
+  Proxy(std::shared_ptr<ConnectionThread> thread, ConnectionId id, Identity peer,
+        std::string client_address)
       : thread_(std::move(thread)),
         id_(id),
         peer_(std::move(peer)),
+        client_address_(std::move(client_address)),
         resume_timer_(thread_->owner_loop_) {
     thread_->proxies_[id_] = this;
   }
@@ -49,6 +51,8 @@ class ConnectionThread::Proxy final : public Connection {
   }
   [[nodiscard]] std::size_t get_unsent_bytes() const override { return unsent_bytes_; }
   [[nodiscard]] const Identity& get_peer() const override { return peer_; }
+  [[nodiscard]] bool has_peer_exited() const override { return has_peer_exited_; }
+  [[nodiscard]] std::string get_client_address() const override { return client_address_; }
 
   void handle_event(Event event) {
     is_paused_ || !held_events_.empty() ? held_events_.push_back(std::move(event)) : event(*this);
@@ -58,7 +62,8 @@ class ConnectionThread::Proxy final : public Connection {
     const auto handlers = handlers_;  // The callback may destroy the proxy.
     if (handlers && handlers->on_frame) handlers->on_frame(std::move(frame));
   }
-  void handle_closed(const Status& status) {
+  void handle_closed(const Status& status, bool has_peer_exited) {
+    has_peer_exited_ = has_peer_exited;
     const auto handlers = std::move(handlers_);
     if (handlers && handlers->on_closed) handlers->on_closed(status);
   }
@@ -75,6 +80,8 @@ class ConnectionThread::Proxy final : public Connection {
   const std::shared_ptr<ConnectionThread> thread_;
   const ConnectionId id_;
   const Identity peer_;
+  const std::string client_address_;
+  bool has_peer_exited_ = false;
   std::shared_ptr<ConnectionHandlers> handlers_;
   std::size_t unsent_bytes_ = 0;
   bool is_paused_ = false;
@@ -147,14 +154,14 @@ void ConnectionThread::add_connection(std::unique_ptr<FrameConnection> connectio
       {.on_frame = [this, id](const Frame& frame) { forward_frame(id, frame); },
        .on_closed =
            [this, id](const Status& status) {
-             run_on_owner([this, id, status] {
-               dispatch_to_proxy(id, [status](Proxy& proxy) { proxy.handle_closed(status); });
+             run_on_owner([this, id, status, has_exited = connections_.at(id)->has_peer_exited()] {
+               dispatch_to_proxy(id,
+                                 [=](Proxy& proxy) { proxy.handle_closed(status, has_exited); });
              });
            }});
-  const Identity peer = connection->get_peer();
-  connections_[id] = std::move(connection);
-  run_on_owner([this, id, peer] {
-    auto proxy = std::make_unique<Proxy>(shared_from_this(), id, peer);
+  const Connection& added = *(connections_[id] = std::move(connection));
+  run_on_owner([this, id, peer = added.get_peer(), address = added.get_client_address()] {
+    auto proxy = std::make_unique<Proxy>(shared_from_this(), id, peer, address);
     if (is_listening_) on_accept_(std::move(proxy));
   });
 }

@@ -81,6 +81,8 @@ TEST_F(ThreadedNetworkTest, DeliversFramesInOrderInBothDirections) {
       EXPECT_EQ(endpoint.connection->get_peer().name, "a-1");
     }
   }
+  EXPECT_EQ(servers_.back().connection->get_client_address(),
+            clients_.back().connection->get_client_address());
 }
 
 TEST_F(ThreadedNetworkTest, CompletesAHandshakeWhileTheOwnerLoopDoesNotRun) {
