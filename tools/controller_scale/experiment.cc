@@ -149,7 +149,7 @@ Result<Experiment::Json> Experiment::connect_servers() {
   for (std::int64_t count = 0; count < options_.server_count;) {
     count =
         std::min(count + options_.start_rate / kStartGroupsPerSecond + 1, options_.server_count);
-    fleet_.visit_servers(count, &SyntheticServer::start);
+    fleet_.visit_servers(0, count, &SyntheticServer::start);
     std::this_thread::sleep_for(Duration(1s) / kStartGroupsPerSecond);
   }
   BULKHEAD_RETURN_IF_ERROR(wait_for("all servers are connected", [&] {
@@ -221,22 +221,24 @@ Result<Experiment::Json> Experiment::measure_idle_load() {
 }
 
 // The time runs from the kill until every mirror knows that it is the primary, so it includes the
-// lease term. Each round stops the shortest prefix of the servers that has enough primaries.
+// lease term. Each round stops the next servers, as few as have enough primaries.
 Result<Experiment::Json> Experiment::fail_servers() {
   std::atomic<std::int64_t> primary_count = 0;
-  std::size_t failed_count = 0;
+  const std::size_t begin = next_victim_index_;
+  std::size_t& end = next_victim_index_;
   while (primary_count < options_.failover_count) {
-    if (2 * ++failed_count > static_cast<std::size_t>(options_.server_count)) {
-      return absl::InvalidArgumentError("--failovers needs more than half of the servers");
+    if (++end > static_cast<std::size_t>(options_.server_count)) {
+      return absl::InvalidArgumentError(
+          "the servers have too few primaries for --failovers and --repeats");
     }
     primary_count = 0;
-    fleet_.visit_servers(failed_count, [&](const SyntheticServer& server) {
-      primary_count += server.count_primaries_with_peers_from(failed_count);
+    fleet_.visit_servers(begin, end, [&](const SyntheticServer& server) {
+      primary_count += server.count_failovers(begin, end);
     });
   }
   const std::int64_t promotion_count = counters_.promotion_count;
   const Time start = api_.loop->get_time();
-  fleet_.visit_servers(failed_count, &SyntheticServer::stop);
+  fleet_.visit_servers(begin, end, &SyntheticServer::stop);
   BULKHEAD_RETURN_IF_ERROR(
       wait_for("a failover", [&] { return counters_.promotion_count > promotion_count; }));
   const double first_seconds = get_seconds_since(start);
@@ -244,10 +246,10 @@ Result<Experiment::Json> Experiment::fail_servers() {
     return counters_.promotion_count >= promotion_count + primary_count;
   }));
   const double seconds = get_seconds_since(start);
-  fleet_.visit_servers(failed_count, &SyntheticServer::start);
+  fleet_.visit_servers(begin, end, &SyntheticServer::start);
   BULKHEAD_RETURN_IF_ERROR(wait_until_healthy());
   return Json{
-      {"server_count", failed_count}, {"first_seconds", first_seconds}, {"seconds", seconds}};
+      {"server_count", end - begin}, {"first_seconds", first_seconds}, {"seconds", seconds}};
 }
 
 template <typename Request, typename Reply>

@@ -61,6 +61,7 @@ class Experiment {
   // The standbys of the controller and of placement run in turn, because a fourth connection for
   // each server would need more descriptors than this process may have.
   const ProcessSpec* stopped_standby_;
+  std::size_t next_victim_index_ = 0;
 };
 
 }  // namespace bulkhead

@@ -49,13 +49,13 @@ Fleet::~Fleet() {
   for (Worker& worker : workers_) worker.io.loop->stop();
 }
 
-void Fleet::visit_servers(std::size_t count,
+void Fleet::visit_servers(std::size_t begin, std::size_t end,
                           const std::function<void(SyntheticServer&)>& function) {
   std::latch unfinished(static_cast<std::ptrdiff_t>(workers_.size()));
   for (std::size_t first_index = 0; first_index < workers_.size(); ++first_index) {
     workers_[first_index].io.loop->post([&, first_index] {
-      for (std::size_t index = first_index; index < count; index += workers_.size()) {
-        function(workers_[first_index].servers[index / workers_.size()]);
+      for (std::size_t index = first_index; index < end; index += workers_.size()) {
+        if (index >= begin) function(workers_[first_index].servers[index / workers_.size()]);
       }
       unfinished.count_down();
     });

@@ -29,8 +29,10 @@ class Fleet {
                                                std::size_t thread_count);
   ~Fleet();
 
-  // Calls `function` for servers 0 to `count` - 1, each on its own thread, and waits for that.
-  void visit_servers(std::size_t count, const std::function<void(SyntheticServer&)>& function);
+  // Calls `function` for each server from index `begin` to before `end`, on the server's thread,
+  // and waits for that.
+  void visit_servers(std::size_t begin, std::size_t end,
+                     const std::function<void(SyntheticServer&)>& function);
   [[nodiscard]] const FleetCounters& get_counters() const { return counters_; }
 
  private:

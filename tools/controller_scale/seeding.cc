@@ -65,7 +65,7 @@ Status seed_zone(const Supervisor& cluster, Fleet& fleet, std::size_t server_cou
     operations.push_back(
         {get_volume_key(placement.volume_id), make_record(placement, index).SerializeAsString()});
   }
-  fleet.visit_servers(server_count, [&](SyntheticServer& server) {
+  fleet.visit_servers(0, server_count, [&](SyntheticServer& server) {
     const NodeId id = server.get_description().member().node_id();
     for (const Placement& placement : placements_by_server[id - kFirstNodeId]) {
       server.apply_config(make_config(placement));

@@ -54,9 +54,10 @@ void SyntheticServer::stop() {
   end_placement_session();
 }
 
-std::int64_t SyntheticServer::count_primaries_with_peers_from(std::size_t first_index) const {
+std::int64_t SyntheticServer::count_failovers(std::size_t begin, std::size_t end) const {
   return std::ranges::count_if(replicas_, [&](const auto& entry) {
-    return entry.second.is_primary && entry.second.peer_id >= kFirstNodeId + first_index;
+    const std::size_t peer_index = entry.second.peer_id - kFirstNodeId;
+    return entry.second.is_primary && (peer_index < begin || peer_index >= end);
   });
 }
 

@@ -40,8 +40,9 @@ class SyntheticServer {
   void start();
   // Closes the connections, like a killed process.
   void stop();
-  // Counts the volumes that would fail over if the servers before `first_index` failed.
-  [[nodiscard]] std::int64_t count_primaries_with_peers_from(std::size_t first_index) const;
+  // Counts the volumes that would fail over if the servers from index `begin` to before `end`
+  // failed.
+  [[nodiscard]] std::int64_t count_failovers(std::size_t begin, std::size_t end) const;
 
  private:
   struct Replica {
