@@ -21,7 +21,11 @@ constexpr std::size_t kMaxWaitingProposalCount = 4;
 }  // namespace
 
 ConfigManager::ConfigManager(Runtime& runtime, ZoneState& zone, NodeService& nodes)
-    : runtime_(runtime), zone_(zone), nodes_(nodes), tombstone_timer_(runtime) {
+    : runtime_(runtime),
+      zone_(zone),
+      nodes_(nodes),
+      deferred_writer_(runtime, zone, std::bind_front(&ConfigManager::rewrite_record, this)),
+      tombstone_timer_(runtime) {
   const Time now = runtime_.get_time();
   for (const VolumeId id : zone_.volumes.get_tombstone_ids()) tombstones_.emplace_back(now, id);
   tombstone_timer_.start(kTombstoneScanInterval, [this] { drop_tombstones(); });
@@ -39,11 +43,26 @@ void ConfigManager::commit_record(pb::VolumeRecord record, Priority priority,
   BULKHEAD_CHECK(was_idle, "volume {:016x} is already changing", record.volume_id());
   record.set_version(record.version() + 1);
   Etcd::Operation operation{get_volume_key(record.volume_id()), record.SerializeAsString()};
-  zone_.writer.write(
-      priority, std::move(operation),
-      [this, record = std::move(record), on_published = std::move(on_published)]() mutable {
-        handle_committed(std::move(record), std::move(on_published));
-      });
+  const VolumeId id = record.volume_id();
+  auto on_committed = [this, record = std::move(record),
+                       on_published = std::move(on_published)]() mutable {
+    handle_committed(std::move(record), std::move(on_published));
+  };
+  if (priority == Priority::kReconfiguration && deferred_writer_.is_storm()) {
+    return deferred_writer_.write(id, std::move(operation.value), std::move(on_committed));
+  }
+  zone_.writer.write(priority, std::move(operation), std::move(on_committed));
+}
+
+// It counts as a change, so that it cannot overwrite a later one.
+void ConfigManager::rewrite_record(VolumeId id, Callback on_written) {
+  run_when_idle(id, [this, id, on_written = std::move(on_written)]() mutable {
+    const pb::VolumeRecord* record = zone_.volumes.find(id);
+    if (record == nullptr || record->is_deleted()) return on_written();
+    changes_.try_emplace(id).first->second.waiters.push_back(std::move(on_written));
+    zone_.writer.write(Priority::kBulk, {get_volume_key(id), record->SerializeAsString()},
+                       [this, id] { finish_change(id); });
+  });
 }
 
 void ConfigManager::handle_committed(pb::VolumeRecord record, Callback on_published) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <vector>
 
+#include "controller/deferred_writer.h"
 #include "controller/node_service.h"
 
 namespace bulkhead {
@@ -27,7 +28,8 @@ class ConfigManager {
   [[nodiscard]] bool is_changing(VolumeId id) const { return changes_.contains(id); }
   // Runs `callback` at a moment when the volume is not changing: now, or after waiting failovers.
   void run_when_idle(VolumeId id, Callback callback);
-  // Replaces the record of a volume that is not changing, and assigns its version.
+  // Replaces the record of a volume that is not changing, and assigns its version. A new volume
+  // must not have kReconfiguration.
   void commit_record(pb::VolumeRecord record, RecordWriter::Priority priority,
                      Callback on_published);
   // Calls back once no member can serve an attachment that ended before this call.
@@ -47,6 +49,7 @@ class ConfigManager {
     std::vector<Callback> waiters;
   };
 
+  void rewrite_record(VolumeId id, Callback on_written);
   void handle_committed(pb::VolumeRecord record, Callback on_published);
   void publish_record(pb::VolumeRecord record, Callback on_published);
   void finish_change(VolumeId id);
@@ -60,6 +63,7 @@ class ConfigManager {
   Runtime& runtime_;
   ZoneState& zone_;
   NodeService& nodes_;
+  DeferredWriter deferred_writer_;
   absl::flat_hash_map<VolumeId, Change> changes_;
   // Tombstones, with the time of their deletion or of the start of this term.
   std::deque<std::pair<Time, VolumeId>> tombstones_;

@@ -37,6 +37,17 @@ Status check_format(const std::string& value) {
                     value, kFormatVersion);
 }
 
+Result<std::vector<pb::VolumeRecord>> parse_deferred_batch(const std::string& key,
+                                                           const std::string& value) {
+  pb::DeferredBatch batch;
+  if (!batch.ParseFromString(value)) return make_malformed_key_error(key);
+  std::vector<pb::VolumeRecord> records;
+  for (const std::string& bytes : batch.records()) {
+    if (!records.emplace_back().ParseFromString(bytes)) return make_malformed_key_error(key);
+  }
+  return records;
+}
+
 Status make_malformed_key_error(const std::string& key) {
   return make_error(StatusCode::kDataLoss, "etcd key {} is malformed: restore etcd from a backup",
                     key);

@@ -6,6 +6,7 @@
 
 #include "common/status.h"
 #include "common/types.h"
+#include "protocol/controller_record.pb.h"
 
 namespace bulkhead {
 
@@ -21,6 +22,7 @@ inline constexpr char kWriteSlotPrefix[] = "controller/slots/";
 inline constexpr char kRevocationPrefix[] = "revocations/";
 inline constexpr char kNodePrefix[] = "nodes/";
 inline constexpr char kVolumePrefix[] = "volumes/";
+inline constexpr char kDeferredPrefix[] = "deferred/";  // See DeferredWriter.
 
 std::string get_node_key(NodeId id);
 std::string get_volume_key(VolumeId id);
@@ -34,6 +36,8 @@ std::vector<std::string> list_volume_partitions();
 
 // Succeeds if this release can read an etcd whose kFormatKey has `value`.
 Status check_format(const std::string& value);
+Result<std::vector<pb::VolumeRecord>> parse_deferred_batch(const std::string& key,
+                                                           const std::string& value);
 Status make_malformed_key_error(const std::string& key);
 
 }  // namespace bulkhead

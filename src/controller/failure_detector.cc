@@ -16,8 +16,8 @@ constexpr Duration kMaxCountedTick = 200ms;
 constexpr Duration kLongPause = 1s;
 constexpr Duration kReconnectionGrace = 2s;
 constexpr Duration kMaxGrace = 20s;
-// About 30 ms of work (journal/separate-machines.md).
-constexpr std::size_t kMaxJudgedReplicaCount = 20'000;
+// About 40 ms of work (journal/controller-scale.md).
+constexpr std::size_t kMaxJudgedReplicaCount = 8000;
 
 }  // namespace
 

@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 using Priority = RecordWriter::Priority;
 
 constexpr Duration kTransactionTimeout = 2s;
-constexpr std::size_t kBatchSize = Etcd::kMaxOperationCount - 2;
+// A transaction has its values twice, and etcd accepts 1.5 MiB.
+constexpr std::size_t kMaxBatchBytes = 256 * kKiB;
 // A priority's other slots take only full batches.
 constexpr std::size_t kPartialBatchSlotCount = 2;
 // More would not commit faster, and leadership checks wait behind them in etcd.
@@ -91,9 +92,12 @@ void RecordWriter::fill_slot(Slot& slot) {
   batch.set_previous_revision(slot.mod_revision);
   batch.set_previous_transaction_id(slot.transaction_id);
   std::deque<Write>& queue = get_queue(slot.priority);
-  for (; !queue.empty() && slot.callbacks.size() < kBatchSize; queue.pop_front()) {
+  for (std::size_t size = 0;
+       !queue.empty() && slot.callbacks.size() < kBatchSize && size < kMaxBatchBytes;
+       queue.pop_front()) {
     Etcd::Operation& operation = queue.front().operation;
-    if (operation.key.starts_with(kVolumePrefix)) {
+    size += operation.value.size();
+    if (operation.key.starts_with(kVolumePrefix) || operation.key.starts_with(kDeferredPrefix)) {
       pb::EtcdEntry& change = *batch.add_changes();
       change.set_key(operation.key);
       change.set_value(operation.value);

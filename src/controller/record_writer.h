@@ -21,6 +21,7 @@ class RecordWriter {
  public:
   // A priority has its own queue and slots, so it never waits for a lower one.
   enum class Priority { kReconfiguration, kRequest, kBulk };
+  static constexpr std::size_t kBatchSize = Etcd::kMaxOperationCount - 2;
 
   // `on_fenced` reports that the term has ended. It must not destroy the writer.
   RecordWriter(Runtime& runtime, Etcd& etcd, Etcd::Condition fence, Callback on_fenced);
@@ -29,6 +30,7 @@ class RecordWriter {
   void load_slot(const Etcd::Entry& entry);
   // Writes are not ordered: wait for `on_committed` before writing the same key again.
   void write(Priority priority, Etcd::Operation operation, Callback on_committed);
+  [[nodiscard]] std::size_t get_queue_size(Priority priority) { return get_queue(priority).size(); }
 
   // Each used slot's key as of the last transaction whose callbacks have run.
   [[nodiscard]] std::vector<Etcd::Entry> list_slots() const;

@@ -39,11 +39,14 @@ class VolumeFollower {
   void poll_slots();
   void handle_slots(const Etcd::RangeReply& reply);
   void start_load();
+  void load_partitions();
+  void finish_load();
   void read_volumes(const std::string& prefix, Callback on_read);
   void read_next_partition();
   void read_changes(const std::string& slot_key, std::int64_t revision);
   void apply_changes();
   Status apply_entry(const std::string& key, const std::string& value);
+  Status apply_deferred_batch(const std::string& key, const std::string& value);
   void finish_round();
   void abandon_round(const Status& failure, bool is_table_valid);
 
@@ -58,6 +61,7 @@ class VolumeFollower {
   bool is_last_round_ = false;
   Slots next_slots_;
   std::size_t pending_read_count_ = 0;
+  std::vector<Etcd::Entry> deferred_batches_;
   std::vector<std::string> unread_partitions_;
   std::vector<std::unique_ptr<PrefixReader>> readers_;
   std::map<std::int64_t, pb::ChangeBatch> batches_by_revision_;

@@ -1,5 +1,8 @@
 #include "controller/volume_table.h"
 
+#include <algorithm>
+#include <tuple>
+
 namespace bulkhead {
 namespace {
 
@@ -12,6 +15,16 @@ std::uint64_t mix_bits(std::uint64_t value) {
 
 std::uint64_t hash_version(VolumeId id, std::uint64_t version) {
   return mix_bits(mix_bits(id) + version);
+}
+
+// True for a failover, which then touches none of the large indexes.
+bool have_same_index_keys(const pb::VolumeRecord& left, const pb::VolumeRecord& right) {
+  const auto get_keys = [](const pb::VolumeRecord& record) {
+    return std::tuple(std::minmax({record.primary_node_id(), record.mirror_node_id()}),
+                      std::string_view(record.tenant()), std::string_view(record.name()),
+                      record.size_bytes(), record.create_fingerprint());
+  };
+  return !left.is_deleted() && !right.is_deleted() && get_keys(left) == get_keys(right);
 }
 
 template <typename Map, typename Key>
@@ -32,10 +45,21 @@ const typename Map::mapped_type& get_value_or_empty(const Map& map, const Key& k
 const pb::VolumeRecord& VolumeTable::publish(pb::VolumeRecord record) {
   withheld_records_.erase(record.volume_id());
   const auto [iterator, is_new] = records_.try_emplace(record.volume_id());
-  if (!is_new) remove_from_indexes(iterator->second);
-  iterator->second = std::move(record);
-  add_to_indexes(iterator->second);
-  return iterator->second;
+  pb::VolumeRecord& stored = iterator->second;
+  if (!is_new && have_same_index_keys(stored, record)) {
+    for (const NodeId node_id : {record.primary_node_id(), record.mirror_node_id()}) {
+      NodeUsage& node = nodes_.at(node_id);
+      node.version_digest += hash_version(record.volume_id(), record.version()) -
+                             hash_version(record.volume_id(), stored.version());
+      node.primary_count += node_id == record.primary_node_id() ? 1 : 0;
+      node.primary_count -= node_id == stored.primary_node_id() ? 1 : 0;
+    }
+    return stored = std::move(record);
+  }
+  if (!is_new) remove_from_indexes(stored);
+  stored = std::move(record);
+  add_to_indexes(stored);
+  return stored;
 }
 
 void VolumeTable::withhold(pb::VolumeRecord record) {

@@ -13,6 +13,7 @@ ZoneLoader::ZoneLoader(Etcd& etcd, std::unique_ptr<VolumeFollower> follower, Zon
     CompletionCounter counter([this] { store_format(); });
     read_prefix(kRevocationPrefix, &ZoneLoader::load_revocation, counter.add_callback());
     read_prefix(kNodePrefix, &ZoneLoader::load_node, counter.add_callback());
+    read_prefix(kDeferredPrefix, &ZoneLoader::load_deferred_batch, counter.add_callback());
     follower_->take_table([this, on_taken = counter.add_callback()](VolumeTable table) mutable {
       zone_.volumes = std::move(table);
       on_taken();
@@ -55,6 +56,15 @@ Status ZoneLoader::load_revocation(const Etcd::Entry& entry) {
   pb::Revocation revocation;
   if (!revocation.ParseFromString(entry.value)) return make_malformed_key_error(entry.key);
   zone_.revocations.load_revocation(revocation);
+  return {};
+}
+
+Status ZoneLoader::load_deferred_batch(const Etcd::Entry& entry) {
+  BULKHEAD_ASSIGN_OR_RETURN(records, parse_deferred_batch(entry.key, entry.value));
+  zone_.deferred_batches.push_back({.key = entry.key});
+  for (const pb::VolumeRecord& record : records) {
+    zone_.deferred_batches.back().volume_ids.push_back(record.volume_id());
+  }
   return {};
 }
 

@@ -24,6 +24,7 @@ class ZoneLoader {
   void finish(Status status);
   Status load_controller_entry(const Etcd::Entry& entry);
   Status load_revocation(const Etcd::Entry& entry);
+  Status load_deferred_batch(const Etcd::Entry& entry);
   Status load_node(const Etcd::Entry& entry);
 
   Etcd& etcd_;

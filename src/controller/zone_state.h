@@ -14,10 +14,16 @@ struct ZoneState {
         nodes(writer),
         revocations(runtime, writer) {}
 
+  struct DeferredBatch {
+    std::string key;
+    std::vector<VolumeId> volume_ids;  // Those whose own keys may be outdated.
+  };
+
   RecordWriter writer;
   NodeTable nodes;
   VolumeTable volumes;
   RevocationSet revocations;
+  std::deque<DeferredBatch> deferred_batches;
   std::int64_t format_revision = 0;  // Of kFormatKey when it was loaded; 0 if it was absent.
   bool needs_rebuild = false;
 };

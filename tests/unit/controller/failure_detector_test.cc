@@ -16,7 +16,7 @@ int count_admitted_verdicts(FailureDetector& detector, int node_count, std::size
 TEST(FailureDetectorTest, SpreadsTheVerdictsOfMassFailureOverTicks) {
   Time now;
   FailureDetector detector(now);
-  EXPECT_EQ(count_admitted_verdicts(detector, 6000, 500), 40);
+  EXPECT_EQ(count_admitted_verdicts(detector, 6000, 500), 16);
   detector.advance(now += FailureDetector::kTickInterval, true);
   EXPECT_EQ(count_admitted_verdicts(detector, 100, 80), 100);
   detector.advance(now += FailureDetector::kTickInterval, true);

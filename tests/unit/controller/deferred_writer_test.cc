@@ -1,0 +1,80 @@
+#include "controller/etcd_keys.h"
+#include "tests/unit/controller/test_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kVolumeCount = 3000;
+
+class DeferredWriterTest : public ZoneTest {
+ protected:
+  // All volumes fail over from node 1 to node 2.
+  void SetUp() override {
+    for (std::size_t index = 0; index < kVolumeCount; ++index) {
+      start_call(fmt::format("create_volume {{name: 'v{}' size_bytes: 4096}}", index));
+    }
+    wait_until([&] { return get_node(2).configs.size() == kVolumeCount; });
+    get_node(1).process.crash();
+    wait_until([&] { return get_primary_count(get_leader()) == kVolumeCount; });
+  }
+
+  static std::size_t get_primary_count(const ControllerProcess& leader) {
+    return leader.controller.get_term()->get_zone().volumes.get_node_usage(2).primary_count;
+  }
+
+  std::vector<Etcd::Entry> read_prefix(const std::string& prefix) {
+    return etcd_.read_range({prefix, get_prefix_end(prefix)})->entries;
+  }
+
+  std::size_t count_stored_failovers() {
+    return std::ranges::count_if(read_prefix(kVolumePrefix), [](const Etcd::Entry& entry) {
+      pb::VolumeRecord record;
+      return record.ParseFromString(entry.value) && record.primary_node_id() == 2;
+    });
+  }
+
+  // Node 2 stops too, so that the successor cannot repeat a failover that it has missed.
+  void expect_complete_takeover(const ControllerProcess& successor) {
+    get_node(2).process.crash();
+    wait_until([&] { return successor.controller.is_serving(); });
+    EXPECT_EQ(get_primary_count(successor), kVolumeCount);
+    wait_until([&] { return read_prefix(kDeferredPrefix).empty(); });
+    EXPECT_EQ(count_stored_failovers(), kVolumeCount);
+  }
+};
+
+TEST_F(DeferredWriterTest, StormWritesFewKeysAtOnceAndTheOthersLater) {
+  EXPECT_LT(count_stored_failovers() + read_prefix(kDeferredPrefix).size(), 300);
+  wait_until([&] { return read_prefix(kDeferredPrefix).empty(); });
+  EXPECT_EQ(count_stored_failovers(), kVolumeCount);
+}
+
+TEST_F(DeferredWriterTest, StandbyFollowsTheBatches) {
+  ControllerProcess& leader = get_leader();
+  leader.process.crash();
+  expect_complete_takeover(controllers_[&leader == &controllers_[0] ? 1 : 0]);
+}
+
+TEST_F(DeferredWriterTest, NewProcessLoadsTheBatches) {
+  for (ControllerProcess& controller : controllers_) controller.process.crash();
+  expect_complete_takeover(controllers_.emplace_back(world_, etcd_, "controller-3"));
+}
+
+TEST_F(DeferredWriterTest, NeitherABatchNorARewriteUndoesALaterChange) {
+  etcd_.get_options().late_request_probability = 0.1;
+  std::vector<PendingReply> replies;
+  for (std::size_t index = 0; index < kVolumeCount; ++index) {
+    replies.push_back(start_call(fmt::format("volume {{name: 'v{}'}} delete_volume {{}}", index)));
+    world_.run_for(2ms);
+  }
+  for (const PendingReply& reply : replies) ASSERT_TRUE(wait_for_reply(reply).ok());
+  for (ControllerProcess& controller : controllers_) controller.process.crash();
+  const Controller& successor = controllers_.emplace_back(world_, etcd_, "controller-3").controller;
+  wait_until([&] { return successor.is_serving(); });
+  EXPECT_EQ(successor.get_term()->get_zone().volumes.get_volume_count(), 0);
+}
+
+}  // namespace
+}  // namespace bulkhead
