@@ -60,7 +60,7 @@ void PrimaryChecker::check_leases(VolumeId id) {
   for (const auto& [epoch, server] : primaries) {
     const auto& [latest_epoch, latest_server] = *primaries.rbegin();
     if (epoch != latest_epoch &&
-        server->get_node()->get_lease().is_valid(server->get_process()->get_time())) {
+        server->get_node()->get_lease().covers_volume(id, server->get_process()->get_time())) {
       verdict_.report("two_primaries", "volume {}: {} has a lease in epoch {}, and {} is in {}", id,
                       server->get_name(), epoch, latest_server->get_name(), latest_epoch);
     }

@@ -138,7 +138,10 @@ void Zone::restore_etcd(const std::vector<Etcd::Operation>& operations) {
   for (const auto& observer : restore_observers_) observer();
 }
 
-bool Zone::is_rebuilding() { return !etcd_.read_range({kRebuildKey})->entries.empty(); }
+bool Zone::is_rebuilding() {
+  return !etcd_.read_range({kRebuildKey})->entries.empty() ||
+         std::ranges::any_of(nodes_, [](const auto& node) { return node.second.is_unreported(); });
+}
 
 const pb::NodeRecord* Zone::find_node_record(NodeId id) const {
   const auto entry = nodes_.find(id);
@@ -175,6 +178,7 @@ void Zone::record_commit(const Etcd::Operation& operation) {
   } else if (operation.key.starts_with(kVolumePrefix) && !is_restoring_) {
     pb::VolumeRecord record;
     BULKHEAD_CHECK(record.ParseFromString(operation.value));
+    if (record.is_unverified()) return;  // It is a note of the rebuild, not a config.
     if (was_deleted_before_restore(record.volume_id())) {
       if (!record.is_deleted()) resurrection_observer_(record);
       return;

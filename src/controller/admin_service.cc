@@ -134,6 +134,7 @@ void AdminService::change_volume(const AdminCallPointer& call, const pb::VolumeR
   const auto found = find_volume(request);
   if (!found.ok()) return reply_after_confirmation(call, found.status());
   const pb::VolumeRecord& current = **found;
+  if (current.is_unverified()) return call->send_reply(make_unverified_error(zone_, current));
   const VolumeId id = current.volume_id();
   if (configs_.is_changing(id)) {
     return configs_.run_when_idle(id, [this, call] { change_volume(call); });
@@ -192,6 +193,12 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
 void AdminService::locate_volume(const AdminCallPointer& call) {
   const Request& request = call->get_request();
   const pb::VolumeRecord* record = zone_.volumes.find(request.volume().volume_id());
+  if (record != nullptr && record->is_unverified()) {
+    return call->send_reply(make_unverified_error(zone_, *record));
+  }
+  if (record == nullptr && zone_.nodes.find_unreported_node() != nullptr) {
+    return call->send_reply(make_unverified_error(zone_));
+  }
   if (record != nullptr && is_current_attachment(*record, request.locate_volume())) {
     return call->send_reply(make_volume_reply(request, *record));
   }
@@ -256,6 +263,8 @@ Result<const pb::VolumeRecord*> AdminService::find_volume(const Request& request
         request.has_detach_volume() && has_applied_request(*record, fingerprint);
     if (!record->is_deleted() || request.has_delete_volume() || is_repeated_detach) return record;
   }
+  // Another tenant's volume gets the same answer as one without a record.
+  if (zone_.nodes.find_unreported_node() != nullptr) return make_unverified_error(zone_);
   return make_error(StatusCode::kNotFound, "there is no volume {} in this zone",
                     reference.volume_id() != 0 ? "with this id" : reference.name());
 }

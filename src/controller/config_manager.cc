@@ -41,6 +41,7 @@ void ConfigManager::commit_record(pb::VolumeRecord record, Priority priority,
                                   Callback on_published) {
   const bool was_idle = changes_.try_emplace(record.volume_id()).second;
   BULKHEAD_CHECK(was_idle, "volume {:016x} is already changing", record.volume_id());
+  BULKHEAD_CHECK(!record.is_unverified(), "volume {:016x} is unverified", record.volume_id());
   record.set_version(record.version() + 1);
   Etcd::Operation operation{get_volume_key(record.volume_id()), record.SerializeAsString()};
   const VolumeId id = record.volume_id();
@@ -127,7 +128,8 @@ void ConfigManager::fence_attachment(VolumeId id, Callback on_fenced) {
 
 void ConfigManager::check_failover(VolumeId id) {
   const pb::VolumeRecord* record = zone_.volumes.find(id);
-  if (record == nullptr || record->is_deleted() || is_changing(id)) return;
+  if (record == nullptr || record->is_deleted() || record->is_unverified() || is_changing(id))
+    return;
   if (should_fail_over(id, zone_.nodes.get_node(record->primary_node_id()),
                        zone_.nodes.get_node(record->mirror_node_id()))) {
     commit_swap(*record);
@@ -137,7 +139,7 @@ void ConfigManager::check_failover(VolumeId id) {
 void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& proposal) {
   const VolumeId id = proposal.volume_id();
   const pb::VolumeRecord* record = zone_.volumes.find(id);
-  if (record == nullptr) return;
+  if (record == nullptr || record->is_unverified()) return;
   if (const auto iterator = changes_.find(id); iterator != changes_.end()) {
     auto& proposals = iterator->second.proposals;
     if (proposals.size() < kMaxWaitingProposalCount) proposals.emplace_back(sender_id, proposal);

@@ -28,7 +28,8 @@ LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderEle
       timer_(runtime) {}
 
 void LeaderTerm::handle_call(const AdminCallPointer& call) {
-  admin_ ? admin_->handle_call(call) : rebuilder_->handle_call(call);
+  if (admin_) return admin_->handle_call(call);
+  call->send_reply(absl::UnavailableError("the zone's records are being rebuilt: retry"));
 }
 
 void LeaderTerm::pass_volumes_to(VolumeFollower& follower) {
@@ -76,15 +77,16 @@ void LeaderTerm::start_services() {
                          [this](NodeId id, Callback on_settled) {
                            configs_->settle_proposals(id, std::move(on_settled));
                          },
-                     .on_lost_records = [this] { request_rebuild(); }});
+                     .on_lost_records = [this] { request_rebuild(""); },
+                     .on_late_report = [this] { request_rebuild(kResumedRebuild); }});
   configs_.emplace(runtime_, zone_, *nodes_);
   admin_.emplace(runtime_, network_, placement_, election_, zone_, *nodes_, *configs_);
   nodes_->start();
 }
 
-void LeaderTerm::request_rebuild() {
+void LeaderTerm::request_rebuild(const char* scope) {
   if (std::exchange(zone_.needs_rebuild, true)) return;
-  zone_.writer.write(RecordWriter::Priority::kReconfiguration, {kRebuildKey, ""},
+  zone_.writer.write(RecordWriter::Priority::kReconfiguration, {kRebuildKey, scope},
                      [this] { end_term(); });
 }
 

@@ -31,7 +31,8 @@ class LeaderTerm {
   void handle_loaded(const Status& status);
   void confirm_load();
   void start_services();
-  void request_rebuild();
+  // `scope` is the value of kRebuildKey.
+  void request_rebuild(const char* scope);
   // The next term, here or on the standby, starts from what etcd holds.
   void end_term(Duration delay = Duration::zero());
 

@@ -23,6 +23,11 @@ void NodeChannel::open(Connection& connection, const pb::Register& registration,
   close();
   connection_ = &connection;
   add_missing_configs(registration, registered);
+  if (const auto& unverified_ids = zone_.volumes.get_unverified_ids(); !unverified_ids.empty()) {
+    for (const VolumeId id : registration.volume_ids()) {
+      if (unverified_ids.contains(id)) registered.add_unverified_volume_ids(id);
+    }
+  }
   registered.mutable_down_node_ids()->Add(down_peer_ids_.begin(), down_peer_ids_.end());
   pb::ControllerToNode message;
   *message.mutable_registered() = std::move(registered);

@@ -39,7 +39,10 @@ NodeService::NodeService(Runtime& runtime, LeaderElection& election, ZoneState& 
       mark_timer_(runtime) {}
 
 void NodeService::start() {
-  for (const auto& [id, node] : zone_.nodes.get_nodes()) get_session(id);
+  for (const auto& [id, node] : zone_.nodes.get_nodes()) {
+    get_session(id);
+    if (node.record.is_unreported() && node.record.is_replaced()) handlers_.on_late_report();
+  }
   tick_timer_.start(FailureDetector::kTickInterval, [this] { run_tick(); });
   store_some_marks();
   listener_.start({.on_register = std::bind_front(&NodeService::handle_register, this),
@@ -59,7 +62,10 @@ void NodeService::retire_node(NodeId id, Callback on_stored) {
   listener_.disconnect_node(id);
   Session& session = get_session(id);
   session.node.record.set_is_replaced(true);
-  zone_.nodes.store_record(id, std::move(on_stored));
+  zone_.nodes.store_record(id, [this, &session, on_stored = std::move(on_stored)]() mutable {
+    if (on_stored) on_stored();
+    if (session.node.record.is_unreported()) handlers_.on_late_report();
+  });
   set_liveness(session, Liveness::kDown);
 }
 
@@ -80,6 +86,7 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
   NodeState& node = session.node;
   session.channel.close();
   session.phase = Phase::kDisconnected;
+  if (node.record.is_unreported()) return handlers_.on_late_report();
   if (is_ahead_of_etcd(node, registration)) {
     spdlog::error("server {} has seen changes that etcd lacks", member.server_name());
     return handlers_.on_lost_records();

@@ -23,6 +23,8 @@ class NodeService {
     absl::AnyInvocable<void(NodeId, Callback)> settle_proposals;
     // A node has proved that etcd lost committed changes.
     Callback on_lost_records;
+    // A node that the last rebuild lacked is ready to report, or was taken out of service.
+    Callback on_late_report;
   };
 
   NodeService(Runtime& runtime, LeaderElection& election, ZoneState& zone, NodeListener& listener,

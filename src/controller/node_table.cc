@@ -22,6 +22,7 @@ void NodeTable::load_record(pb::NodeRecord record) {
   NodeState& node = get_node(record.description().member().node_id());
   node.stored_mark = record.mark();
   node.liveness = record.is_replaced() ? Liveness::kDown : Liveness::kUnknown;
+  if (record.is_unreported()) unreported_node_ = &node;
   node.record = std::move(record);
 }
 

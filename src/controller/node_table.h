@@ -50,6 +50,8 @@ class NodeTable {
   [[nodiscard]] bool is_in_service(NodeId id) const;
   [[nodiscard]] const std::map<NodeId, NodeState>& get_nodes() const { return nodes_; }
 
+  // One of the nodes that were unreported when this term began, or null.
+  [[nodiscard]] const NodeState* find_unreported_node() const { return unreported_node_; }
   [[nodiscard]] std::vector<NodeId> list_server_nodes(const std::string& server_name) const;
 
   // Puts the node in service. Returns the nodes that it replaces: earlier disks of its shard.
@@ -66,6 +68,7 @@ class NodeTable {
   RecordWriter& writer_;
   std::map<NodeId, NodeState> nodes_;
   absl::flat_hash_map<NodeId, NodeState*> index_;
+  const NodeState* unreported_node_ = nullptr;
   // For each node with a write in flight, the callbacks of the next one.
   std::map<NodeId, std::vector<Callback>> next_writes_;
 };

@@ -22,7 +22,7 @@ bool have_same_index_keys(const pb::VolumeRecord& left, const pb::VolumeRecord& 
   const auto get_keys = [](const pb::VolumeRecord& record) {
     return std::tuple(std::minmax({record.primary_node_id(), record.mirror_node_id()}),
                       std::string_view(record.tenant()), std::string_view(record.name()),
-                      record.size_bytes(), record.create_fingerprint());
+                      record.size_bytes(), record.create_fingerprint(), record.is_unverified());
   };
   return !left.is_deleted() && !right.is_deleted() && get_keys(left) == get_keys(right);
 }
@@ -92,7 +92,8 @@ const pb::VolumeRecord* VolumeTable::find(VolumeId id) const { return find_value
 
 const pb::VolumeRecord* VolumeTable::find_for_node(VolumeId id, NodeId node_id) const {
   const pb::VolumeRecord* published = find(id);
-  if (published == nullptr || published->primary_node_id() != node_id) return published;
+  if (published == nullptr || published->is_unverified()) return nullptr;
+  if (published->primary_node_id() != node_id) return published;
   const pb::VolumeRecord* withheld = find_value(withheld_records_, id);
   return withheld != nullptr ? withheld : published;
 }
@@ -126,6 +127,7 @@ const VolumeTable::TenantUsage& VolumeTable::get_tenant_usage(const std::string&
 void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
   const VolumeId id = record.volume_id();
   if (record.create_fingerprint() != 0) ids_by_fingerprint_[record.create_fingerprint()] = id;
+  if (record.is_unverified()) unverified_ids_.insert(id);
   if (record.is_deleted()) {
     tombstone_ids_.insert(id);
     for (const std::uint64_t fingerprint : record.request_fingerprints()) {
@@ -148,6 +150,7 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
 
 void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
   ids_by_fingerprint_.erase(record.create_fingerprint());
+  if (record.is_unverified()) unverified_ids_.erase(record.volume_id());
   if (record.is_deleted()) {
     tombstone_ids_.erase(record.volume_id());
     for (const std::uint64_t fingerprint : record.request_fingerprints()) {

@@ -50,7 +50,8 @@ class VolumeTable {
   // For a follower, which publishes nothing to anyone.
   void release_withheld_records();
 
-  // These return null if there is no such record. Only find_by_name() skips tombstones.
+  // These return null if there is no such record. Only find_by_name() skips tombstones, and only
+  // find_for_node() skips unverified records.
   [[nodiscard]] const pb::VolumeRecord* find(VolumeId id) const;
   [[nodiscard]] const pb::VolumeRecord* find_for_node(VolumeId id, NodeId node_id) const;
   [[nodiscard]] const pb::VolumeRecord* find_by_name(const std::string& tenant,
@@ -70,6 +71,9 @@ class VolumeTable {
   [[nodiscard]] const absl::btree_set<VolumeId>& get_tombstone_ids() const {
     return tombstone_ids_;
   }
+  [[nodiscard]] const absl::btree_set<VolumeId>& get_unverified_ids() const {
+    return unverified_ids_;
+  }
   [[nodiscard]] std::size_t get_volume_count() const {
     return records_.size() - tombstone_ids_.size();
   }
@@ -85,6 +89,7 @@ class VolumeTable {
   absl::node_hash_map<NodeId, NodeUsage> nodes_;
   std::map<std::string, TenantUsage> tenants_;
   absl::btree_set<VolumeId> tombstone_ids_;
+  absl::btree_set<VolumeId> unverified_ids_;
 };
 
 }  // namespace bulkhead

@@ -47,7 +47,10 @@ Status ZoneLoader::load_controller_entry(const Etcd::Entry& entry) {
     zone_.format_revision = entry.mod_revision;
     return check_format(entry.value);
   }
-  if (entry.key == kRebuildKey) zone_.needs_rebuild = true;
+  if (entry.key == kRebuildKey) {
+    zone_.needs_rebuild = true;
+    zone_.is_rebuild_resumed = entry.value == kResumedRebuild;
+  }
   if (entry.key.starts_with(kWriteSlotPrefix)) zone_.writer.load_slot(entry);
   return {};
 }

@@ -1,6 +1,5 @@
 #include "controller/zone_rebuilder.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "common/names.h"
@@ -12,7 +11,6 @@ namespace bulkhead {
 namespace {
 
 constexpr auto kPriority = RecordWriter::Priority::kReconfiguration;
-constexpr std::size_t kMaxNamedServerCount = 10;
 
 // Keeps the record's idempotency keys, which configs lack.
 void copy_config(const pb::VolumeConfig& config, pb::VolumeRecord& record) {
@@ -41,18 +39,31 @@ ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& li
                              Callback on_done)
     : zone_(zone), listener_(listener), on_done_(std::move(on_done)), timer_(runtime) {
   spdlog::warn("rebuilding the zone's records from the servers' reports");
-  for (const VolumeId id : zone_.volumes.get_tombstone_ids()) {
-    volumes_[id].record = *zone_.volumes.find(id);
-  }
-  for (const auto& [node_id, node] : zone_.nodes.get_nodes()) {
-    for (const VolumeId id : zone_.volumes.get_node_usage(node_id).volume_ids) {
-      volumes_[id].record = *zone_.volumes.find(id);
+  const auto add_volumes = [this](const absl::btree_set<VolumeId>& ids) {
+    for (const VolumeId id : ids) volumes_[id].record = *zone_.volumes.find(id);
+  };
+  if (zone_.is_rebuild_resumed) {
+    add_volumes(zone_.volumes.get_unverified_ids());
+  } else {
+    add_volumes(zone_.volumes.get_tombstone_ids());
+    for (const auto& [id, node] : zone_.nodes.get_nodes()) {
+      add_volumes(zone_.volumes.get_node_usage(id).volume_ids);
+      zone_.nodes.get_node(id).record.set_is_unreported(true);
     }
   }
-  timer_.start(kQuietPeriod, [this] { check_progress(); });
+  wait_for_reports();
   listener.start({.on_register = std::bind_front(&ZoneRebuilder::handle_register, this),
                   .on_message = [](NodeId, const pb::NodeToController&) {},
                   .on_closed = [](NodeId, bool) {}});
+}
+
+// Nodes come first, so that an interrupted rebuild knows the members of every stored volume.
+void ZoneRebuilder::wait_for_reports() {
+  timer_.start(kQuietPeriod, [this] {
+    is_storing_ = true;
+    retire_replaced_disks();
+    store_nodes([this] { store_volumes(); });
+  });
 }
 
 void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& registration) {
@@ -65,19 +76,24 @@ void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& 
   }
   reported_node_ids_.insert(id);
   listener_.refuse_node(id);
-  for (const NodeId replaced_id : zone_.nodes.update_description(registration.description())) {
-    zone_.nodes.get_node(replaced_id).record.set_is_replaced(true);
-  }
-  NodeState& node = zone_.nodes.get_node(id);
-  node.raise_mark(registration.mark());
-  node.record.set_issued_incarnation(
-      std::max(node.record.issued_incarnation(), registration.mark().incarnation()) + kCounterGap);
+  const NodeState* node = zone_.nodes.find(id);
+  if (node == nullptr || node->record.is_unreported()) merge_node(registration);
   const std::set<VolumeId> complete_ids(registration.complete_candidate_ids().begin(),
                                         registration.complete_candidate_ids().end());
   for (const pb::VolumeConfig& config : registration.configs()) {
     merge_config(id, config, complete_ids.contains(config.volume_id()));
   }
-  timer_.start(kQuietPeriod, [this] { check_progress(); });
+  wait_for_reports();
+}
+
+void ZoneRebuilder::merge_node(const pb::Register& registration) {
+  for (const NodeId replaced_id : zone_.nodes.update_description(registration.description())) {
+    zone_.nodes.get_node(replaced_id).record.set_is_replaced(true);
+  }
+  NodeState& node = zone_.nodes.get_node(registration.description().member().node_id());
+  node.raise_mark(registration.mark());
+  node.record.set_issued_incarnation(
+      std::max(node.record.issued_incarnation(), registration.mark().incarnation()) + kCounterGap);
 }
 
 void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config,
@@ -86,6 +102,9 @@ void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config,
       config.mirror().node_id() == 0) {
     return;
   }
+  const bool is_verified =
+      !volumes_.contains(config.volume_id()) && zone_.volumes.find(config.volume_id()) != nullptr;
+  if (is_verified) return;
   Volume& volume = volumes_[config.volume_id()];
   volume.holder_ids.insert(node_id);
   if (config.epoch() > volume.record.epoch()) volume.complete_candidate_ids.clear();
@@ -98,6 +117,7 @@ void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config,
     NodeState& node = zone_.nodes.get_node(member->node_id());
     if (node.get_member().server_name().empty()) {
       *node.record.mutable_description()->mutable_member() = *member;
+      node.record.set_is_unreported(true);
     }
   }
 }
@@ -117,47 +137,16 @@ void ZoneRebuilder::retire_replaced_disks() {
   }
 }
 
-std::set<std::string> ZoneRebuilder::list_missing_servers() const {
-  std::set<std::string> names;
-  for (const auto& [id, node] : zone_.nodes.get_nodes()) {
-    if (!node.record.is_replaced() && !reported_node_ids_.contains(id)) {
-      names.insert(node.get_member().server_name());
-    }
-  }
-  return names;
+bool ZoneRebuilder::is_missing(const NodeState& node) const {
+  return node.record.is_unreported() && !node.record.is_replaced() &&
+         !reported_node_ids_.contains(node.get_id());
 }
 
-std::string ZoneRebuilder::explain_wait() const {
-  const std::set<std::string> names = list_missing_servers();
-  if (names.empty()) return "the zone's records are being rebuilt from its servers";
-  const auto named_count =
-      static_cast<std::ptrdiff_t>(std::min(names.size(), kMaxNamedServerCount));
-  return fmt::format(
-      "the zone's records are being rebuilt and {} servers have not reported ({}): start them, or "
-      "force the removal of those that are lost",
-      names.size(), fmt::join(names.begin(), std::next(names.begin(), named_count), ", "));
-}
-
-void ZoneRebuilder::handle_call(const AdminCallPointer& call) {
-  const pb::RemoveServer& removal = call->get_request().remove_server();
-  if (is_storing_ || !removal.is_forced() ||
-      !list_missing_servers().contains(removal.server_name())) {
-    return call->send_reply(absl::UnavailableError(explain_wait()));
-  }
-  CompletionCounter counter([call] { call->send_reply(pb::ControllerReply()); });
-  for (const NodeId id : zone_.nodes.list_server_nodes(removal.server_name())) {
-    if (reported_node_ids_.contains(id)) continue;
-    zone_.nodes.get_node(id).record.set_is_replaced(true);
-    zone_.nodes.store_record(id, counter.add_callback());
-  }
-  counter.finish();
-}
-
-void ZoneRebuilder::check_progress() {
-  retire_replaced_disks();
-  if (list_missing_servers().empty()) return store_nodes();
-  spdlog::warn("{}", explain_wait());
-  timer_.start(kQuietPeriod, [this] { check_progress(); });
+// Any later members took over from one of these two, who then either holds the later config, or has
+// not heard of it and so let it acknowledge no write, or was replaced in turn and holds no replica.
+bool ZoneRebuilder::is_held_by_both_members(const Volume& volume) {
+  return volume.holder_ids.contains(volume.record.primary_node_id()) &&
+         volume.holder_ids.contains(volume.record.mirror_node_id());
 }
 
 bool ZoneRebuilder::lacks_replica(const Volume& volume, NodeId id) const {
@@ -181,8 +170,8 @@ void ZoneRebuilder::redo_lost_cutover(Volume& volume) {
   }
 }
 
-// A holder of a later config would have reported it, so two members without a replica mean that
-// the volume was deleted. Its record is then dropped; a tombstone could destroy data.
+// The volume was deleted, or has moved to missing nodes, whose reports will bring it back. Its
+// record is dropped; a tombstone could destroy data.
 bool ZoneRebuilder::was_deleted(const Volume& volume) const {
   return !volume.record.is_deleted() && lacks_replica(volume, volume.record.primary_node_id()) &&
          lacks_replica(volume, volume.record.mirror_node_id());
@@ -196,19 +185,20 @@ void ZoneRebuilder::rename_duplicates() {
     pb::VolumeRecord* record = &volume.record;
     const auto [entry, is_unique] =
         records_by_name.try_emplace({record->tenant(), record->name()}, record);
-    if (is_unique) continue;
-    if (record->created_unix_seconds() > entry->second->created_unix_seconds()) {
-      std::swap(record, entry->second);
+    const pb::VolumeRecord* owner = zone_.volumes.find_by_name(record->tenant(), record->name());
+    if (owner == nullptr || volumes_.contains(owner->volume_id())) {
+      if (is_unique) continue;
+      if (record->created_unix_seconds() > entry->second->created_unix_seconds()) {
+        std::swap(record, entry->second);
+      }
     }
     const std::string suffix = fmt::format("-{:016x}", record->volume_id());
     record->set_name(record->name().substr(0, kMaxNameSize - suffix.size()) + suffix);
   }
 }
 
-// Nodes come first, so that an interrupted rebuild knows the members of every stored volume.
-void ZoneRebuilder::store_nodes() {
-  is_storing_ = true;
-  CompletionCounter counter([this] { store_volumes(); });
+void ZoneRebuilder::store_nodes(Callback on_stored) {
+  CompletionCounter counter(std::move(on_stored));
   for (const auto& [id, node] : zone_.nodes.get_nodes()) {
     zone_.nodes.store_record(id, counter.add_callback());
   }
@@ -216,24 +206,44 @@ void ZoneRebuilder::store_nodes() {
 }
 
 void ZoneRebuilder::store_volumes() {
-  for (auto& [id, volume] : volumes_) redo_lost_cutover(volume);
+  const auto missing_count = std::ranges::count_if(
+      zone_.nodes.get_nodes(), [this](const auto& entry) { return is_missing(entry.second); });
+  if (missing_count == 0) {
+    for (auto& [id, volume] : volumes_) redo_lost_cutover(volume);
+  }
   rename_duplicates();
-  CompletionCounter counter([this] {
-    spdlog::info("rebuilt the zone's records from {} nodes", reported_node_ids_.size());
-    zone_.writer.write(kPriority, {.key = kRebuildKey, .is_delete = true}, std::move(on_done_));
-  });
+  std::size_t unverified_count = 0;
+  CompletionCounter counter([this] { finish_rebuild(); });
   for (auto& [id, volume] : volumes_) {
     Etcd::Operation operation{.key = get_volume_key(id), .is_delete = was_deleted(volume)};
     if (!operation.is_delete) {
       pb::VolumeRecord& record = volume.record;
-      record.set_were_replicas_created(true);
-      record.set_version(record.version() + kCounterGap);
-      record.set_epoch(record.epoch() + kCounterGap);
+      record.set_is_unverified(missing_count > 0 && !record.is_deleted() &&
+                               !is_held_by_both_members(volume));
+      if (record.is_unverified()) {
+        ++unverified_count;
+      } else {
+        record.set_were_replicas_created(true);
+        record.set_version(record.version() + kCounterGap);
+        record.set_epoch(record.epoch() + kCounterGap);
+      }
       operation.value = record.SerializeAsString();
     }
     zone_.writer.write(kPriority, std::move(operation), counter.add_callback());
   }
+  spdlog::warn("{} nodes have reported; {} volumes wait for {} that have not",
+               reported_node_ids_.size(), unverified_count, missing_count);
   counter.finish();
+}
+
+// A node counts as reported only once the volume records hold what it reported.
+void ZoneRebuilder::finish_rebuild() {
+  for (const auto& [id, node] : zone_.nodes.get_nodes()) {
+    zone_.nodes.get_node(id).record.set_is_unreported(is_missing(node));
+  }
+  store_nodes([this] {
+    zone_.writer.write(kPriority, {.key = kRebuildKey, .is_delete = true}, std::move(on_done_));
+  });
 }
 
 }  // namespace bulkhead

@@ -3,28 +3,24 @@
 #include <map>
 #include <set>
 
-#include "controller/admin_server.h"
 #include "controller/node_listener.h"
 #include "controller/zone_state.h"
 
 namespace bulkhead {
 
 // Brings etcd up to date from the nodes' stored configs, after etcd was restored or lost. It grants
-// nothing meanwhile. It waits for every recorded node and every node that a reported config names,
-// because any of them may hold a volume's latest config; an operator removes the ones that are
-// lost.
+// nothing meanwhile, and ends when the reports cease. Nodes that have not reported by then are
+// marked as unreported, and the volumes of which they may hold a later config as unverified. The
+// rebuild is resumed for those volumes when such a node returns or is removed.
 class ZoneRebuilder {
  public:
-  // It also waits until no further node has reported for this long.
+  // The reports have ceased when no further node has reported for this long.
   static constexpr Duration kQuietPeriod = std::chrono::seconds(3);
   // Added to versions, epochs and incarnations, to pass any that no report showed.
   static constexpr std::uint64_t kCounterGap = 1024;
 
   // After `on_done`, which must not destroy the rebuilder, `zone` has to be loaded again.
   ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& listener, Callback on_done);
-
-  // Accepts only the forced removal of a server.
-  void handle_call(const AdminCallPointer& call);
 
  private:
   struct Volume {
@@ -33,23 +29,25 @@ class ZoneRebuilder {
     std::set<NodeId> complete_candidate_ids;  // In the epoch of `record`.
   };
 
+  void wait_for_reports();
   void handle_register(Connection& connection, const pb::Register& registration);
+  void merge_node(const pb::Register& registration);
   void merge_config(NodeId node_id, const pb::VolumeConfig& config, bool is_complete_candidate);
   void retire_replaced_disks();
-  [[nodiscard]] std::set<std::string> list_missing_servers() const;
-  [[nodiscard]] std::string explain_wait() const;
-  void check_progress();
   [[nodiscard]] bool lacks_replica(const Volume& volume, NodeId id) const;
   void redo_lost_cutover(Volume& volume);
+  [[nodiscard]] bool is_missing(const NodeState& node) const;
+  [[nodiscard]] static bool is_held_by_both_members(const Volume& volume);
   [[nodiscard]] bool was_deleted(const Volume& volume) const;
   void rename_duplicates();
-  void store_nodes();
+  void store_nodes(Callback on_stored);
   void store_volumes();
+  void finish_rebuild();
 
   ZoneState& zone_;
   NodeListener& listener_;
   Callback on_done_;
-  std::map<VolumeId, Volume> volumes_;
+  std::map<VolumeId, Volume> volumes_;  // Those in doubt.
   std::set<NodeId> reported_node_ids_;
   bool is_storing_ = false;
   Timer timer_;

@@ -26,6 +26,7 @@ struct ZoneState {
   std::deque<DeferredBatch> deferred_batches;
   std::int64_t format_revision = 0;  // Of kFormatKey when it was loaded; 0 if it was absent.
   bool needs_rebuild = false;
+  bool is_rebuild_resumed = false;  // See kResumedRebuild.
 };
 
 }  // namespace bulkhead

@@ -20,6 +20,19 @@ std::pair<const NodeState&, const NodeState&> get_members(const ZoneState& zone,
 
 }  // namespace
 
+Status make_unverified_error(const ZoneState& zone, const pb::VolumeRecord& record) {
+  const auto [primary, mirror] = get_members(zone, record);
+  const NodeState* missing = zone.nodes.find_unreported_node();
+  for (const NodeState* member : {&primary, &mirror}) {
+    if (member->record.is_unreported()) missing = member;
+  }
+  return make_error(StatusCode::kUnavailable,
+                    "server {} has not reported since the zone's records were rebuilt, and may "
+                    "hold the volume's latest config: start it, or force its removal if it is "
+                    "lost",
+                    missing != nullptr ? missing->get_member().server_name() : "(unknown)");
+}
+
 pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record,
                            bool includes_secret) {
   pb::Volume volume;
@@ -29,6 +42,10 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
   const auto [primary, mirror] = get_members(zone, record);
   volume.set_health(get_health(record.volume_id(), primary, mirror));
   volume.set_health_reason(explain_health(record.volume_id(), primary, mirror));
+  if (record.is_unverified()) {
+    volume.set_health(pb::Volume::UNAVAILABLE);
+    volume.set_health_reason(get_message(make_unverified_error(zone, record)));
+  }
   volume.set_is_attached(!record.attachment_secret().empty());
   volume.set_attached_host(record.attached_host());
   volume.set_created_unix_seconds(record.created_unix_seconds());
@@ -66,7 +83,8 @@ pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& 
 
 pb::ZoneStatus describe_zone(const ZoneState& zone) {
   pb::ZoneStatus status;
-  absl::flat_hash_set<VolumeId> affected_ids;
+  const auto& unverified_ids = zone.volumes.get_unverified_ids();
+  absl::flat_hash_set<VolumeId> affected_ids(unverified_ids.begin(), unverified_ids.end());
   for (const auto& [id, node] : zone.nodes.get_nodes()) {
     const VolumeTable::NodeUsage& usage = zone.volumes.get_node_usage(id);
     if (!zone.nodes.is_in_service(id) && usage.volume_ids.empty()) continue;
@@ -84,8 +102,11 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
   }
   std::uint64_t unavailable_count = 0;
   for (const VolumeId id : affected_ids) {
-    const auto [primary, mirror] = get_members(zone, *zone.volumes.find(id));
-    unavailable_count += get_health(id, primary, mirror) == pb::Volume::UNAVAILABLE ? 1 : 0;
+    const pb::VolumeRecord& record = *zone.volumes.find(id);
+    const auto [primary, mirror] = get_members(zone, record);
+    if (record.is_unverified() || get_health(id, primary, mirror) == pb::Volume::UNAVAILABLE) {
+      ++unavailable_count;
+    }
   }
   status.set_healthy_count(zone.volumes.get_volume_count() - affected_ids.size());
   status.set_degraded_count(affected_ids.size() - unavailable_count);

@@ -245,7 +245,7 @@ bool CopySource::should_wait_for_commit() const {
 bool CopySource::should_seal(const Replica& replica) {
   // Only the controller lifts a seal, so without it a seal would block a rejoin.
   if (grant_.purpose() == pb::CopyGrant::STANDBY || !has_grant() || replica.is_sealed() ||
-      !context_.lease.is_valid(context_.runtime.get_time()) ||
+      !context_.lease.covers_volume(replica.id, context_.runtime.get_time()) ||
       link_->get_state() != PeerLink::State::kUp) {
     return false;
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "common/types.h"
 
 namespace bulkhead {
@@ -8,8 +10,12 @@ namespace bulkhead {
 // this node has not applied has returned.
 struct Lease {
   Time expires_at = Time::min();
+  absl::flat_hash_set<VolumeId> excluded_volume_ids;
 
   [[nodiscard]] bool is_valid(Time now) const { return now < expires_at; }
+  [[nodiscard]] bool covers_volume(VolumeId id, Time now) const {
+    return is_valid(now) && !excluded_volume_ids.contains(id);
+  }
 };
 
 }  // namespace bulkhead

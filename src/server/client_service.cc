@@ -74,7 +74,8 @@ ClientService::Access ClientService::check_access(const Replica& replica, const 
 // A degraded primary without a lease can prove nothing, so its clients should look elsewhere.
 bool ClientService::can_serve(const Replica& replica) const {
   return replica.is_primary() && context_.replicas.is_trusted(replica) &&
-         (!replica.degraded_at || context_.lease.is_valid(context_.runtime.get_time()) ||
+         (!replica.degraded_at ||
+          context_.lease.covers_volume(replica.id, context_.runtime.get_time()) ||
           is_bug_injected("skip_primary_proof"));
 }
 

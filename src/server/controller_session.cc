@@ -104,7 +104,8 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
   link_.reset_backoff();
   link_.keep_spare_connections();
   // A lease is valid only for the configs of its own connection.
-  lease_ = {};
+  lease_ = {.excluded_volume_ids = {registered.unverified_volume_ids().begin(),
+                                    registered.unverified_volume_ids().end()}};
   if (registered.is_rolled_back()) {
     spdlog::warn("this disk is older than the controller has seen it; its replicas are suspect");
   }

@@ -257,7 +257,7 @@ void Session::finish_read(Replica& replica, Request request) {
 }
 
 bool Session::check_proof(Replica& replica, const Request& request, Time now) {
-  if (context_.lease.is_valid(now) ||
+  if (context_.lease.covers_volume(replica.id, now) ||
       replica.received_confirmation >= request.confirmation_number ||
       is_bug_injected("skip_primary_proof")) {
     return true;

@@ -1,4 +1,5 @@
 import contextlib
+import itertools
 import json
 import shlex
 import shutil
@@ -7,6 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import nbd
 import pytest
 
 from harness import (
@@ -90,21 +92,40 @@ def test_restore_recovers_changes_made_after_the_backup(cluster: Cluster, tmp_pa
         cluster.wait_for_health(name)
 
 
-def test_rebuild_without_a_backup_waits_for_a_missing_server(cluster: Cluster) -> None:
+@pytest.mark.parametrize("remedy", ["remove", "start"])
+def test_missing_server_blocks_only_its_own_volumes_after_a_rebuild(
+        cluster: Cluster, remedy: str) -> None:
     uri = create_written_volume(cluster, "data", 0)
-    lost_server = cluster.get_volume("data")["primary"]
+    lost_server = cluster.get_volume("data")["mirror"]
+    for index in itertools.count():
+        other_name = f"other-{index}"
+        cluster.create_volume(other_name)
+        other = cluster.get_volume(other_name)
+        if lost_server not in (other["primary"], other["mirror"]):
+            break
+    handle = connect_nbd(uri)
     lose_etcd(cluster)
     cluster.kill_processes(lost_server)
     cluster.start_processes(*list_names(cluster, "controller", "placement"))
-    wait_until(lambda: lost_server in cluster.cli.run_failing("volume", "show", "a/data"),
-               "the controller names the missing server", 60)
+    wait_until(lambda: lost_server in cluster.cli.try_run("volume", "show", "a/data").stdout,
+               "the controller has rebuilt the records", 60)
 
-    cluster.cli.run("server", "remove", lost_server, "--zone", "a", "--force")
-    wait_until_serving(cluster)
-    handle = connect_nbd(uri)
+    write_range(connect_nbd(cluster.attach_volume(other_name)), generate_data(4096))
+    assert cluster.get_volume("data")["health"] == "unavailable"
+    assert lost_server in cluster.cli.run_failing("volume", "resize", "a/data", "--size", "1GiB")
+    # The primary has a lease, which must not cover this volume.
+    read_cookie = handle.aio_pread(buffer := nbd.Buffer(4096), 0)
+    handle.poll(1000)
+    assert not handle.aio_command_completed(read_cookie)
+
+    if remedy == "remove":
+        cluster.cli.run("server", "remove", lost_server, "--zone", "a", "--force")
+    else:
+        cluster.start_processes(lost_server)
     write_range(handle, generate_data(4096), DATA_SIZE)
     assert read_range(handle, DATA_SIZE) == generate_data(DATA_SIZE, 0)
-    cluster.wait_for_health("data", excluded_server=lost_server)
+    assert buffer.to_bytearray() == generate_data(DATA_SIZE, 0)[:4096]
+    cluster.wait_for_health("data", excluded_server=lost_server if remedy == "remove" else "")
 
 
 def test_restore_refuses_a_live_etcd_and_a_damaged_backup(cluster: Cluster, tmp_path: Path) -> None:

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "controller/etcd_keys.h"
 #include "tests/unit/controller/test_zone.h"
 
@@ -10,6 +12,12 @@ class RebuildTest : public ZoneTest {
  protected:
   std::vector<Etcd::Entry> read_all_keys() {
     return etcd_.read_range({.start_key = "a", .end_key = "z"})->entries;
+  }
+
+  void move_mirror(VolumeId id, NodeId source_id, NodeId candidate_id) {
+    FakeNode& source = get_node(source_id);
+    source.propose(pb::Proposal::CUTOVER, id, source.configs.at(id).epoch(), candidate_id);
+    world_.run_for(2s);
   }
 
   // Like a restore by hand, it leaves no kRebuildKey.
@@ -70,22 +78,64 @@ TEST_F(RebuildTest, DoesNotWaitForTheFormerDiskOfAServerThatHasReported) {
   roll_back_etcd(backup);
   world_.run_for(15s);
   EXPECT_EQ(get_volume("v").health(), pb::Volume::HEALTHY);
+  EXPECT_FALSE(
+      get_leader().controller.get_term()->get_zone().nodes.find(9)->record.is_unreported());
 }
 
-TEST_F(RebuildTest, GrantsNothingUntilEveryNamedServerReportsOrIsRemoved) {
+TEST_F(RebuildTest, MissingServerBlocksOnlyItsVolumesUntilItIsRemoved) {
   const VolumeId id = create_volume("v");
+  const VolumeId other_id = create_volume("other");
+  move_mirror(other_id, 1, 3);
   get_node(2).process.crash();
-  roll_back_etcd({});
   world_.run_for(2s);
-  EXPECT_FALSE(world_.run_until([&] { return get_node(1).has_lease(); }, 30s));
-  const Status status = call("volume {name: 'v'} get_volume {}").status();
-  EXPECT_NE(get_message(status).find("server-2"), std::string::npos) << status;
+  const pb::VolumeConfig config = get_node(1).configs.at(id);
+  roll_back_etcd({});
+  world_.run_for(15s);
+  EXPECT_TRUE(get_node(1).has_lease());
+  EXPECT_EQ(get_volume("other").health(), pb::Volume::HEALTHY);
+  EXPECT_EQ(get_code("volume {name: 'other'} attach_volume {host: 'h'}"), StatusCode::kOk);
+  const Epoch other_epoch = get_volume("other").config().epoch();
+
+  EXPECT_THAT(get_node(1).last_registered.unverified_volume_ids(), testing::ElementsAre(id));
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::UNAVAILABLE);
+  const Status status = call("volume {name: 'v'} attach_volume {host: 'h'}").status();
+  EXPECT_THAT(get_message(status), testing::HasSubstr("server-2"));
+  EXPECT_EQ(get_code("volume {name: 'unknown'} get_volume {}"), StatusCode::kUnavailable);
+  move_mirror(id, 1, 4);
+  EXPECT_EQ(get_volume("v").config().version(), config.version());
 
   EXPECT_EQ(get_code("is_operator: true remove_server {server_name: 'server-2' is_forced: true}"),
             StatusCode::kOk);
-  wait_until([&] { return get_node(1).has_lease(); });
+  world_.run_for(15s);
+  EXPECT_THAT(get_node(1).last_registered.unverified_volume_ids(), testing::IsEmpty());
   EXPECT_EQ(get_volume("v").config().volume_id(), id);
   EXPECT_EQ(get_volume("v").health(), pb::Volume::DEGRADED);
+  EXPECT_EQ(get_volume("other").config().epoch(), other_epoch);
+}
+
+// Both recorded members report, but node 1 has no replica and node 2 an outdated one.
+TEST_F(RebuildTest, VolumeThatMovedToMissingServersWaitsForThem) {
+  const VolumeId id = create_volume("v");
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  const pb::VolumeConfig old_config = get_node(2).configs.at(id);
+  move_mirror(id, 1, 3);
+  move_mirror(id, 3, 4);
+  get_node(1).configs.clear();
+  get_node(2).configs[id] = old_config;
+  for (const NodeId node_id : {3, 4}) get_node(node_id).process.pause();
+  roll_back_etcd(backup);
+  ASSERT_TRUE(etcd_.commit({.operations = {{kRebuildKey, ""}}}).ok());
+  world_.run_for(15s);
+  EXPECT_TRUE(get_node(1).has_lease());
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::UNAVAILABLE);
+  EXPECT_TRUE(get_node(1).configs.empty());
+  EXPECT_EQ(get_node(2).configs.at(id).version(), old_config.version());
+
+  for (const NodeId node_id : {3, 4}) get_node(node_id).process.resume();
+  world_.run_for(15s);
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::HEALTHY);
+  EXPECT_EQ(get_volume("v").config().primary().node_id(), 3);
+  EXPECT_EQ(get_volume("v").config().mirror().node_id(), 4);
 }
 
 TEST_F(RebuildTest, VolumeThatAServerBringsBackYieldsItsReusedName) {
