@@ -30,6 +30,8 @@ PlacementSession::PlacementSession(Runtime& runtime, Network& network, LeaderOpt
             {.on_connecting =
                  [this] {
                    is_first_report_ = true;
+                   has_leader_answered_ = false;
+                   has_sent_inventory_ = false;
                    applied_grants_number_ = 0;
                    reports_.start();
                  },
@@ -63,16 +65,19 @@ void PlacementSession::send_report(std::uint64_t number) {
       *report.add_degraded_replicas() = describe_replica(*replica, now);
     }
   }
-  const Duration inventory_age = now - inventory_sent_at_;
-  if (is_first_report_ || (has_replica_changed_ && inventory_age >= kChangedInventoryInterval) ||
-      (store_.get_durable_position() != inventory_position_ &&
-       inventory_age >= kWrittenInventoryInterval)) {
-    add_inventory(report, now);
-  }
+  if (is_inventory_due(now)) add_inventory(report, now);
   if (std::exchange(is_first_report_, false)) *report.mutable_description() = description_;
   handlers_.fill_report(report);
   link_.send(message);
   link_.expect_frame();
+}
+
+// During a takeover, every node tries the standby several times, and it need not parse them all.
+bool PlacementSession::is_inventory_due(Time now) const {
+  if (!has_sent_inventory_) return has_leader_answered_;
+  const Duration age = now - inventory_sent_at_;
+  return (has_replica_changed_ && age >= kChangedInventoryInterval) ||
+         (store_.get_durable_position() != inventory_position_ && age >= kWrittenInventoryInterval);
 }
 
 void PlacementSession::add_inventory(pb::NodeReport& report, Time now) {
@@ -82,6 +87,7 @@ void PlacementSession::add_inventory(pb::NodeReport& report, Time now) {
     *inventory.add_replicas() = describe_replica(replica, now);
     replica.write_count = 0;
   }
+  has_sent_inventory_ = true;
   has_replica_changed_ = false;
   inventory_position_ = store_.get_durable_position();
   inventory_sent_at_ = now;
@@ -114,7 +120,7 @@ void PlacementSession::handle_frame(const Frame& frame) {
   if (message.is_not_leader()) return link_.redirect();
   if (!message.has_grants()) return;
   link_.reset_backoff();
-  link_.keep_spare_connections();
+  if (!std::exchange(has_leader_answered_, true)) link_.keep_spare_connections();
   const pb::Grants& grants = message.grants();
   const std::optional<Time> sent_at = reports_.find_sending_time(grants.report_number());
   handlers_.on_grants(grants, sent_at ? *sent_at + kGrantTerm : Time::min());

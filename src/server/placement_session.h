@@ -37,6 +37,7 @@ class PlacementSession {
   };
 
   void send_report(std::uint64_t number);
+  [[nodiscard]] bool is_inventory_due(Time now) const;
   void add_inventory(pb::NodeReport& report, Time now);
   [[nodiscard]] pb::ReplicaReport describe_replica(const Replica& replica, Time now) const;
   void handle_frame(const Frame& frame);
@@ -51,6 +52,8 @@ class PlacementSession {
 
   std::map<VolumeId, Urgency> degraded_replicas_;
   bool is_first_report_ = true;
+  bool has_leader_answered_ = false;
+  bool has_sent_inventory_ = false;  // To this leader.
   bool has_replica_changed_ = false;
   std::uint64_t inventory_position_ = 0;
   Time inventory_sent_at_;

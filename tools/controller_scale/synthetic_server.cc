@@ -174,7 +174,7 @@ void SyntheticServer::send_report() {
   for (const VolumeId id : degraded_ids_) {
     describe_replica(id, replicas_.at(id), *report.add_degraded_replicas());
   }
-  if (const Time now = runtime_.get_time(); is_first || inventory_due_at_ <= now) {
+  if (const Time now = runtime_.get_time(); has_placement_reply_ && inventory_due_at_ <= now) {
     inventory_due_at_ = now + kInventoryInterval;
     for (const auto& [id, replica] : replicas_) {
       describe_replica(id, replica, *report.mutable_inventory()->add_replicas());
@@ -189,7 +189,7 @@ void SyntheticServer::describe_replica(VolumeId id, const Replica& replica,
                                        pb::ReplicaReport& report) const {
   report.set_volume_id(id);
   report.set_epoch(replica.epoch);
-  report.set_tenant(fmt::format("tenant-{}", id % kTenantCount));
+  report.set_tenant("tenant-" + std::to_string(id % kTenantCount));
   report.set_size_bytes(replica.size_bytes);
   report.set_stored_bytes(replica.size_bytes);
   report.set_is_primary(replica.is_primary);
@@ -206,9 +206,10 @@ void SyntheticServer::handle_placement_frame(const Frame& frame) {
   BULKHEAD_CHECK(frame.parse_into(message));
   if (message.is_not_leader()) return placement_.redirect();
   placement_.reset_backoff();
-  placement_.keep_spare_connections();
   applied_grants_number_ = message.grants().number();
   if (std::exchange(has_placement_reply_, true)) return;
+  placement_.keep_spare_connections();
+  inventory_due_at_ = runtime_.get_time();
   ++counters_.placement_count;
   ++counters_.first_grant_count;
 }
