@@ -13,7 +13,7 @@ using Priority = RecordWriter::Priority;
 
 constexpr Duration kTransactionTimeout = 2s;
 // A transaction has its values twice, and etcd accepts 1.5 MiB.
-constexpr std::size_t kMaxBatchBytes = 256 * kKiB;
+constexpr std::size_t kMaxTransactionBytes = 256 * kKiB;
 // A priority's other slots take only full batches.
 constexpr std::size_t kPartialBatchSlotCount = 2;
 // More would not commit faster, and leadership checks wait behind them in etcd.
@@ -93,7 +93,7 @@ void RecordWriter::fill_slot(Slot& slot) {
   batch.set_previous_transaction_id(slot.transaction_id);
   std::deque<Write>& queue = get_queue(slot.priority);
   for (std::size_t size = 0;
-       !queue.empty() && slot.callbacks.size() < kBatchSize && size < kMaxBatchBytes;
+       !queue.empty() && slot.callbacks.size() < kBatchSize && size < kMaxTransactionBytes;
        queue.pop_front()) {
     Etcd::Operation& operation = queue.front().operation;
     size += operation.value.size();
