@@ -112,6 +112,7 @@ void FluidZone::describe_replica(std::size_t server, VolumeId id, pb::ReplicaRep
   if (volume.degraded_at) {
     const Time restarted_at = servers_[server].restarted_at.value_or(Time::min());
     report.set_degraded_ms(to_milliseconds(now_ - std::max(*volume.degraded_at, restarted_at)));
+    report.set_is_unpaired_since_start(*volume.degraded_at <= restarted_at);
   }
   if (is_primary && volume.writer_at && *volume.writer_at <= now_) {
     report.set_has_waiting_writer(true);
