@@ -12,9 +12,6 @@ struct ErrorKind {
   std::string_view remedy;
 };
 
-constexpr std::string_view kUnavailableRemedy =
-    "Repeat the command later. `bulkhead status` shows an operator the zone's state.";
-
 constexpr auto kErrorKinds = std::to_array<ErrorKind>({
     {"invalid_argument", StatusCode::kInvalidArgument, ""},
     {"not_found", StatusCode::kNotFound, ""},
@@ -29,8 +26,10 @@ constexpr auto kErrorKinds = std::to_array<ErrorKind>({
     {"zone_full", StatusCode::kResourceExhausted,
      "`bulkhead status` shows an operator each zone's space."},
     {"overloaded", StatusCode::kUnavailable, "Run fewer commands at once, or raise --retries."},
-    {"unavailable", StatusCode::kUnavailable, kUnavailableRemedy},
-    {"timeout", StatusCode::kUnavailable, kUnavailableRemedy},
+    {"unavailable", StatusCode::kUnavailable,
+     "Repeat the command later. `bulkhead status` shows an operator the zone's state."},
+    {"timeout", StatusCode::kUnavailable,
+     "A change may have taken effect. Repeat the command once `bulkhead status` shows the zone."},
 });
 
 }  // namespace

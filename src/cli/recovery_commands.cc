@@ -13,10 +13,6 @@ namespace {
 using nlohmann::json;
 using enum Parameter::Kind;
 
-bool is_budget_at_minimum(const json& status) {
-  return status.at("budget_bytes_per_second") <= status.at("rejoin_bytes_per_second");
-}
-
 Status show_recovery_status(const CliSession& session) {
   int entry_limit = 20;
   BULKHEAD_RETURN_IF_ERROR(

@@ -6,6 +6,10 @@ namespace bulkhead {
 
 using nlohmann::json;
 
+bool is_budget_at_minimum(const json& status) {
+  return status.at("budget_bytes_per_second") <= status.at("rejoin_bytes_per_second");
+}
+
 std::string format_recovery_entries(const json& entries) {
   std::vector<Row> rows{
       {"VOLUME", "STATE", "WRITER WAITS", "DEGRADED", "REMAINING", "RATE", "SOURCE", "TARGET"}};

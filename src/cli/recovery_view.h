@@ -5,6 +5,9 @@
 
 namespace bulkhead {
 
+// Whether the budget leaves only the share of rejoin, so that nothing is copied.
+bool is_budget_at_minimum(const nlohmann::json& status);
+
 // The arguments are the API's RecoveryStatus, and an array of RecoveryEntry.
 std::string format_recovery_status(const nlohmann::json& status);
 std::string format_recovery_entries(const nlohmann::json& entries);

@@ -1,11 +1,18 @@
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/recovery_view.h"
 #include "cli/session.h"
 
 namespace bulkhead {
 namespace {
 
 using nlohmann::json;
+
+std::string format_budget(const json& recovery) {
+  if (recovery.at("settings").at("is_paused")) return "paused";
+  if (is_budget_at_minimum(recovery)) return "rejoin only";
+  return format_rate_field(recovery, "budget_bytes_per_second");
+}
 
 Row format_zone(const json& zone) {
   Row row{format_field(zone, "zone")};
@@ -20,12 +27,9 @@ Row format_zone(const json& zone) {
   }
   row.resize(6, "?");
   if (const json& recovery = zone.at("recovery"); !recovery.is_null()) {
-    row.insert(row.end(),
-               {format_field(recovery, "waiting_writer_count"),
-                format_field(recovery, "active_count"), format_field(recovery, "queued_count"),
-                recovery.at("settings").at("is_paused")
-                    ? "paused"
-                    : format_rate_field(recovery, "budget_bytes_per_second")});
+    row.insert(row.end(), {format_field(recovery, "waiting_writer_count"),
+                           format_field(recovery, "active_count"),
+                           format_field(recovery, "queued_count"), format_budget(recovery)});
   }
   row.resize(10, "?");
   return row;

@@ -143,6 +143,7 @@ def test_paused_recovery_is_explained_and_resumes(cluster):
     cli = cluster.cli
     volume = cluster.create_volume("volume", MIB)
     assert "rejoin needs" in cli.run_text("recovery", "set-budget", "--zone", "a", "0")
+    assert "rejoin only" in cli.run_text("status")
     assert "rejoin needs" not in cli.run_text("recovery", "set-budget", "--zone", "a", "50MiB/s")
     settings = cli.run("recovery", "configure", "--zone", "a", "--rebalancing", "Off")["settings"]
     assert settings["is_rebalancing_enabled"] is False

@@ -125,7 +125,7 @@ class ZoneView {
       this.findPart(`from-${name}`).classList.toggle("stale", Boolean(feed.error));
       if (!feed.error) continue;
       const age = feed.receivedAt ? ` since ${feed.receivedAt.toLocaleTimeString("en-GB")}` : "";
-      messages.push(createElement("p", "", `No ${name} data${age}: ${feed.error}`));
+      messages.push(createElement("p", "", `No ${name} data${age}`, createElement("br", ""), feed.error));
     }
     this.findPart("zone-errors").replaceChildren(...messages);
   }
@@ -229,10 +229,11 @@ function renderRegion(zones) {
     .map((zone) => zone.controller.data.summary);
   const formatSum = (...keys) => formatCount(
     summaries.flatMap((summary) => keys.map((key) => summary[key])).reduce((sum, value) => sum + value, 0));
+  const volumeCount = formatSum("healthy_count", "degraded_count", "unavailable_count");
   document.getElementById("region-summary").textContent =
     `${summaries.length} of ${zones.length} zones answer, with ${formatSum("up_server_count")} of ` +
     `${formatSum("server_count")} servers up and ` +
-    `${formatSum("healthy_count", "degraded_count", "unavailable_count")} volumes`;
+    `${volumeCount} ${volumeCount === "1" ? "volume" : "volumes"}`;
 }
 
 function signOut(reason) {
