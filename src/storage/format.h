@@ -13,7 +13,7 @@
 
 namespace bulkhead::storage {
 
-inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::uint32_t kFormatVersion = 2;
 inline constexpr std::uint64_t kBlocksPerChunk = kChunkSize / kBlockSize;
 inline constexpr std::uint64_t kSuperblockAreaSize = 2 * kBlockSize;
 inline constexpr std::uint64_t kSegmentCount = 3;

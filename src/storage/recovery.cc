@@ -63,8 +63,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Status check_disk_size(std::uint64_t required_size) const {
     if (disk_.get_size() >= required_size) return {};
     return make_error(StatusCode::kFailedPrecondition,
-                      "the disk has {} bytes, and the store needs at least {}", disk_.get_size(),
-                      required_size);
+                      "the disk has {} bytes, and the store needs at least {} with its tables; "
+                      "lower `capacity` or use a larger disk",
+                      disk_.get_size(), required_size);
   }
 
   Status read_superblock() {

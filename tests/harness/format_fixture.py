@@ -1,6 +1,6 @@
 """Writes and unpacks archives of the stored state of a small zone, which later versions must open.
 
-PYTHONPATH=tests /usr/bin/python3 -m harness.format_fixture tests/fixtures/format-1.tar.xz
+PYTHONPATH=tests /usr/bin/python3 -m harness.format_fixture tests/fixtures/format-2.tar.xz
 """
 
 import argparse

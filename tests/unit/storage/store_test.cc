@@ -266,8 +266,8 @@ TEST(StoreLimitTest, CheckpointsTheLargestPossibleCatalog) {
 
 TEST(StoreOpenTest, RefusesAnUnknownFormatVersion) {
   SimulatedStore store(kCapacity);
-  store.medium.write(0, encode_superblock({.format_version = 2}).as_span());
-  EXPECT_THAT(get_message(store.open()), HasSubstr("format version 2"));
+  store.medium.write(0, encode_superblock({.format_version = 1}).as_span());
+  EXPECT_THAT(get_message(store.open()), HasSubstr("format version 1"));
 }
 
 TEST(StoreOpenTest, RefusesForeignData) {
