@@ -141,6 +141,13 @@ Status remove_server(const CliSession& session) {
       add_remedy(session.api.call({"DELETE", get_server_target(session, name) + query}),
                  StatusCode::kFailedPrecondition, remedy)
           .status());
+  // A later server with this name would inherit the drain. Placement knows no mode if there was
+  // none.
+  if (const Status status = set_mode(session, name, "in_service");
+      !status.ok() && !absl::IsNotFound(status)) {
+    print_note(fmt::format(
+        "warning: if a server named {} joins again, run `bulkhead server resume` for it", name));
+  }
   return print_result(session.arguments, {{"name", name}}, fmt::format("Removed {}.", name));
 }
 

@@ -194,6 +194,8 @@ def test_server_is_maintained_drained_and_removed(cluster):
         lambda: cli.try_run("server", "remove", server, "--zone", "a").returncode == 0,
         "the controller knows that the server is stopped")
     assert server not in get_modes()
+    cluster.start_processes(server)
+    assert wait_until(lambda: get_modes().get(server), "it has joined again") == "in_service"
     assert read_range(handle, len(data)) == data
 
 
