@@ -12,9 +12,10 @@ from pathlib import Path
 
 from independent.checks import (
     API_LATENCY_LIMIT_SECONDS, check_record, get_api_p99_seconds, get_undisrupted_calls)
-from independent.faults import EPISODES
+from independent.faults import PROCESS_EPISODES
+from independent.network_faults import NETWORK_EPISODES
 from independent.record import Record
-from independent.runner import RunOptions, draw_episodes, run_episodes
+from independent.runner import EPISODES, RunOptions, draw_episodes, run_episodes
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -30,8 +31,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--rate", type=float, default=300, help="requests per second and volume")
     parser.add_argument("--api-limit-seconds", type=float, default=API_LATENCY_LIMIT_SECONDS)
-    parser.add_argument("--episodes", nargs="+", choices=EPISODES, default=list(EPISODES))
-    return parser.parse_args()
+    parser.add_argument("--netns", action="store_true",
+                        help="adds the network episodes; needs root")
+    parser.add_argument("--episodes", nargs="+", choices=EPISODES)
+    arguments = parser.parse_args()
+    if not arguments.episodes:
+        arguments.episodes = list(EPISODES if arguments.netns else PROCESS_EPISODES)
+    if not arguments.netns and NETWORK_EPISODES.keys() & arguments.episodes:
+        parser.error(f"the episodes {', '.join(NETWORK_EPISODES)} need --netns")
+    return arguments
 
 
 def summarize_record(record: Record) -> dict[str, object]:
@@ -52,7 +60,7 @@ def main() -> int:
     directory = Path(
         tempfile.mkdtemp(prefix=f"check-{arguments.seed}-", dir=arguments.parent_directory))
     options = RunOptions(arguments.bulkhead.resolve(), directory, arguments.seed, arguments.zones,
-                         arguments.servers, arguments.shards, arguments.rate)
+                         arguments.servers, arguments.shards, arguments.rate, arguments.netns)
     record = run_episodes(
         options, draw_episodes(arguments.seed, arguments.episodes, arguments.seconds))
     violations = check_record(record, arguments.api_limit_seconds)

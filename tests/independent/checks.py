@@ -108,6 +108,17 @@ def check_copy_rate(record: Record) -> Iterator[str]:
                 break
 
 
+def check_wire_rate(record: Record) -> Iterator[str]:
+    for period in record.wire_periods:
+        for first, last in itertools.combinations(period.samples, 2):
+            seconds = math.ceil(last.end - first.start)
+            sent_bytes = last.copied_bytes - first.copied_bytes
+            if sent_bytes > period.bytes_per_second * seconds:
+                yield (f"the recovery ports carried {sent_bytes} bytes within {seconds} s of "
+                       f"{first.start:.4f}, at a budget of {period.bytes_per_second} bytes/s")
+                break
+
+
 def get_undisrupted_calls(record: Record) -> list[ApiCall]:
     return [call for call in record.healthy_zone_calls
             if not overlaps_disruption(record, "api", call.start, call.end)]
@@ -144,6 +155,7 @@ def check_record(record: Record,
         "fencing": check_fencing(record),
         "io_errors": check_io_errors(record),
         "copy_rate": check_copy_rate(record),
+        "wire_rate": check_wire_rate(record),
         "api_latency": check_api_latency(record, api_limit_seconds),
         "recovery": check_recovery(record),
     }

@@ -18,7 +18,6 @@ from independent.record import DISCONNECTED, UPDATE_KINDS, ZERO_VALUE, Kind, Ope
 
 CONTEXT = multiprocessing.get_context("spawn")
 CONNECTION_COUNT = 2
-QUEUE_DEPTH = 6
 # A full queue still takes a request at this interval, so that some are sent during every fault.
 OVERFLOW_INTERVAL_SECONDS = 0.2
 DRAIN_TIMEOUT_SECONDS = 120
@@ -37,6 +36,7 @@ class ClientOptions:
     layout: Layout
     size_bytes: int
     requests_per_second: float
+    queue_depth: int
     should_fill: bool
     output_path: Path
 
@@ -110,7 +110,7 @@ class Workload:
         is_update = kind in UPDATE_KINDS
         depth = sum((operation.kind in UPDATE_KINDS) == is_update
                     for operation in self.pending.values())
-        return (depth < QUEUE_DEPTH or
+        return (depth < self.options.queue_depth or
                 time.monotonic() > self.last_send_times[is_update] + OVERFLOW_INTERVAL_SECONDS)
 
     def send_next_request(self) -> None:
@@ -201,7 +201,7 @@ def run_workload(options: ClientOptions, should_stop: Any, acknowledged_start: A
         try:
             workload.open_connections()
             if time.monotonic() >= next_burst_time:
-                burst_size = workload.random.randint(1, 2 * QUEUE_DEPTH)
+                burst_size = workload.random.randint(1, 2 * options.queue_depth)
                 next_burst_time = time.monotonic() + burst_size / options.requests_per_second
                 for _ in range(burst_size):
                     workload.send_next_request()

@@ -1,5 +1,6 @@
 """Drives a local cluster through the command line, the HTTPS API and signals."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -11,6 +12,8 @@ import tomllib
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+
+from scenarios.network import enter_namespace
 
 COMMAND_TIMEOUT_SECONDS = 180
 AGENTS = ("agent-1", "agent-2")
@@ -50,6 +53,7 @@ class Cluster:
     def __init__(self, program: Path, directory: Path) -> None:
         self.program = program
         self.directory = directory
+        self.router_namespace: str | None = None
 
     def run_program(self, *arguments: str) -> Any:
         result = subprocess.run([self.program, *arguments, "--json"], capture_output=True,
@@ -66,11 +70,13 @@ class Cluster:
         return self.run_program(*arguments, "--config", str(self.directory / f"{agent}.toml"),
                                 "--retries", "60", "--timeout", "90s")
 
-    def create(self, zone_count: int, server_count: int, shard_count: int) -> None:
+    def create(self, zone_count: int, server_count: int, shard_count: int,
+               has_namespaces: bool) -> None:
         self.run_dev("up", "--zones", str(zone_count), "--agents", str(len(AGENTS)),
                      "--servers-per-zone", ",".join([str(server_count)] + ["2"] * (zone_count - 1)),
                      "--shards", str(shard_count), "--server-capacity", "1GiB",
-                     "--server-bandwidth", "1Gbit")
+                     "--server-bandwidth", "1Gbit", *["--netns"] * has_namespaces)
+        self.router_namespace = self.run_dev("status")["router_namespace"]
         config = tomllib.loads((self.directory / "client.toml").read_text())
         for agent in AGENTS:
             config["agent_socket"] = self.get_processes()[agent]["control_socket"]
@@ -86,6 +92,7 @@ class ApiConnection:
 
     def __init__(self, cluster: Cluster) -> None:
         config = tomllib.loads((cluster.directory / "client.toml").read_text())
+        self.namespace = cluster.router_namespace
         self.headers = {"Authorization": f"Bearer {config['token']}"}
         self.connection = http.client.HTTPSConnection(
             config["api"][0], timeout=15, context=ssl.create_default_context(cafile=config["ca"]))
@@ -93,8 +100,9 @@ class ApiConnection:
     def call(self, method: str, path: str, body: object = None) -> Any:
         """Returns the reply's JSON document, or None if the call failed."""
         try:
-            self.connection.request(
-                method, path, None if body is None else json.dumps(body), self.headers)
+            with enter_namespace(self.namespace) if self.namespace else contextlib.nullcontext():
+                self.connection.request(
+                    method, path, None if body is None else json.dumps(body), self.headers)
             response = self.connection.getresponse()
             content = response.read()
         except (OSError, http.client.HTTPException):

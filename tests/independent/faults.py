@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -24,6 +25,7 @@ METHODS = ("kill", "kill", "pause", "pause", "pause_and_kill", "stop")
 GRANT_SECONDS = 1.5
 
 Fault = Callable[[random.Random], None]
+Episode = Callable[[Testbed, random.Random], None]
 
 
 def get_names(testbed: Testbed, role: str) -> list[str]:
@@ -120,10 +122,47 @@ def corrupt_disk(testbed: Testbed, name: str, generator: random.Random) -> None:
                 while True:
                     start = disk.seek(disk.tell(), os.SEEK_DATA)
                     offsets += range(start, disk.seek(start, os.SEEK_HOLE), BLOCK_SIZE)
+            if generator.random() < 0.8:
+                # The end of the disk is data. Damage to the log only makes the server refuse it.
+                del offsets[:len(offsets) * 3 // 4]
             for block_offset in generator.sample(offsets, generator.choice((1, 10, 100))):
                 offset = block_offset + generator.randrange(BLOCK_SIZE)
                 os.pwrite(disk.fileno(), bytes([os.pread(disk.fileno(), 1, offset)[0] ^ 0xFF]),
                           offset)
+
+
+def corrupt_or_erase_disk(testbed: Testbed, name: str, generator: random.Random) -> bool:
+    """Returns whether the server accepted its corrupt disk."""
+    try:
+        corrupt_disk(testbed, name, generator)
+    except CommandError as error:
+        if "erase the disk" not in str(error):
+            raise
+        log_event(f"{name} refuses its corrupt disk")
+        erase_directory(testbed, name)
+        testbed.cluster.run_dev("start", name)
+        return False
+    return True
+
+
+def change_address(testbed: Testbed, name: str, generator: random.Random) -> None:
+    """Exchanges the server's two ports, so that its former address answers in another protocol."""
+    with interrupt_process(testbed, name, generator.choice(("kill", "stop"))):
+        testbed.record.fault_names.append("change_address")
+        path = Path(testbed.cluster.get_processes()[name]["config_path"])
+        path.write_text(re.sub(
+            "^(recovery_)?address", lambda key: "address" if key[1] else "recovery_address",
+            path.read_text(), flags=re.MULTILINE))
+        time.sleep(generator.choice(HOLD_SECONDS))
+
+
+def empty_server(testbed: Testbed, name: str, generator: random.Random) -> None:
+    command = generator.choice(("drain", "drain", "maintenance"))
+    testbed.record.fault_names.append(command)
+    log_event(f"{command} {name}")
+    testbed.cluster.run_client("server", command, name, "--zone", ZONE, "--no-wait")
+    time.sleep(generator.uniform(1, 4))
+    testbed.cluster.run_client("server", "resume", name, "--zone", ZONE)
 
 
 def change_budget(testbed: Testbed, generator: random.Random) -> None:
@@ -134,14 +173,17 @@ def change_budget(testbed: Testbed, generator: random.Random) -> None:
 
 
 def move_attachment(testbed: Testbed, volume: Volume, is_controller_reachable: bool,
-                    generator: random.Random) -> None:
+                    generator: random.Random,
+                    partition: contextlib.AbstractContextManager[None] | None = None) -> None:
     """Detaches by force and attaches on the other agent, while the former client keeps sending."""
     testbed.record.fault_names.append("force_detach")
     history = testbed.record.volumes[volume.id]
     former_client = volume.client
     assert former_client
     with contextlib.ExitStack() as stack:
-        if generator.random() < 0.6:
+        if partition:
+            stack.enter_context(partition)
+        elif generator.random() < 0.6:
             stack.enter_context(interrupt_process(testbed, volume.agent, "pause"))
         volume.agent = AGENTS[1 - AGENTS.index(volume.agent)]
         log_event(f"force detach {volume.id}")
@@ -247,14 +289,7 @@ def run_old_disk_episode(testbed: Testbed, generator: random.Random) -> None:
 def run_bit_rot_episode(testbed: Testbed, generator: random.Random) -> None:
     """Ends by erasing the disk, so that no later episode meets a second damaged copy."""
     name = choose_member(testbed, generator, generator.choice(testbed.volumes))
-    try:
-        corrupt_disk(testbed, name, generator)
-    except CommandError as error:
-        if "erase the disk" not in str(error):
-            raise
-        log_event(f"{name} refuses its corrupt disk")
-        erase_directory(testbed, name)
-        testbed.cluster.run_dev("start", name)
+    if not corrupt_or_erase_disk(testbed, name, generator):
         return
     for volume in testbed.volumes:
         if volume.client:
@@ -265,6 +300,34 @@ def run_bit_rot_episode(testbed: Testbed, generator: random.Random) -> None:
         time.sleep(generator.choice(HOLD_SECONDS))
     testbed.wait_for_recovery()
     erase_data(testbed, name, generator)
+
+
+def run_error_marker_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Corrupts a member while its peer is paused, so that the copy has to take error markers."""
+    configuration = testbed.cluster.run_client("volume", "show", testbed.volumes[0].id)
+    name, peer = generator.sample((configuration["primary"], configuration["mirror"]), 2)
+    testbed.set_budget("0")
+    if corrupt_or_erase_disk(testbed, name, generator):
+        time.sleep(generator.choice((0, 0.5, 1)))
+        with interrupt_process(testbed, peer, generator.choice(("pause", "kill"))):
+            testbed.set_budget(DEFAULT_BUDGET)
+            time.sleep(generator.uniform(2, 5))
+        testbed.wait_for_recovery()
+        testbed.measure_leaked_space()
+        erase_data(testbed, name, generator)
+    testbed.set_budget(DEFAULT_BUDGET)
+
+
+def run_address_episode(testbed: Testbed, generator: random.Random) -> None:
+    name = choose_member(testbed, generator, generator.choice(testbed.volumes))
+    flaps = choose_flaps(testbed, generator, choose_roles(generator, "agent"), name)
+    run_concurrently([partial(change_address, testbed, name), *flaps], generator)
+
+
+def run_move_episode(testbed: Testbed, generator: random.Random) -> None:
+    name = choose_member(testbed, generator, generator.choice(testbed.volumes))
+    flaps = choose_flaps(testbed, generator, choose_roles(generator, "agent"))
+    run_concurrently([partial(empty_server, testbed, name), *flaps], generator)
 
 
 def run_etcd_disk_episode(testbed: Testbed, generator: random.Random) -> None:
@@ -319,13 +382,16 @@ def run_outage_episode(testbed: Testbed, generator: random.Random) -> None:
 
 
 # Each episode with its weight in a random schedule.
-EPISODES: dict[str, tuple[Callable[[Testbed, random.Random], None], int]] = {
+PROCESS_EPISODES: dict[str, tuple[Episode, int]] = {
     "crash": (run_crash_episode, 6),
     "fencing": (run_fencing_episode, 4),
     "life_cycle": (run_life_cycle_episode, 3),
     "empty_disk": (run_empty_disk_episode, 3),
     "old_disk": (run_old_disk_episode, 4),
     "bit_rot": (run_bit_rot_episode, 1),
+    "error_marker": (run_error_marker_episode, 2),
+    "address": (run_address_episode, 2),
+    "move": (run_move_episode, 3),
     "etcd_disk": (run_etcd_disk_episode, 1),
     "budget": (run_budget_episode, 1),
     "outage": (run_outage_episode, 1),

@@ -86,7 +86,7 @@ class CounterSample:
 
 @dataclass
 class BudgetPeriod:
-    """Samples of `copied_bytes_total` while the budget left copies `bytes_per_second`."""
+    """Samples of a byte counter while its limit was `bytes_per_second`."""
 
     bytes_per_second: int
     samples: list[CounterSample] = field(default_factory=list)
@@ -108,6 +108,8 @@ class Record:
     # The process may have been stopped, paused or starting during these.
     disruptions: list[Interval] = field(default_factory=list)
     budget_periods: list[BudgetPeriod] = field(default_factory=list)
+    # The samples count the bytes on the recovery ports, and the limit is the whole budget.
+    wire_periods: list[BudgetPeriod] = field(default_factory=list)
     healthy_zone_calls: list[ApiCall] = field(default_factory=list)
     recovery_seconds: list[float] = field(default_factory=list)
     unexpected_exits: list[str] = field(default_factory=list)

@@ -11,9 +11,12 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from independent.cluster import Cluster, halt_process
-from independent.faults import EPISODES
+from independent.faults import PROCESS_EPISODES
+from independent.network_faults import NETWORK_EPISODES
 from independent.record import Interval, Record
 from independent.testbed import Testbed, log_event
+
+EPISODES = PROCESS_EPISODES | NETWORK_EPISODES
 
 
 @dataclass
@@ -25,6 +28,7 @@ class RunOptions:
     server_count: int = 4
     shard_count: int = 1
     requests_per_second: float = 300
+    has_namespaces: bool = False
 
 
 def draw_episodes(seed: int, names: list[str], duration_seconds: float) -> Iterator[str]:
@@ -54,7 +58,8 @@ def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
     if options.zone_count > 1:
         observers.append(threading.Thread(target=testbed.probe_healthy_zone, daemon=True))
     try:
-        cluster.create(options.zone_count, options.server_count, options.shard_count)
+        cluster.create(options.zone_count, options.server_count, options.shard_count,
+                       options.has_namespaces)
         for volume in testbed.volumes:
             testbed.create_volume(volume)
         for observer in observers:

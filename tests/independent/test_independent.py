@@ -15,8 +15,8 @@ from independent.checks import (
 from independent.layout import UNALIGNED_LAYOUT
 from independent.linearizability import find_cell_violation
 from independent.record import (
-    CORRUPT_VALUE, DISCONNECTED, ZERO_VALUE, ApiCall, Fence, Interval, Kind, Membership, Operation,
-    Record, VolumeHistory)
+    CORRUPT_VALUE, DISCONNECTED, ZERO_VALUE, ApiCall, BudgetPeriod, CounterSample, Fence, Interval,
+    Kind, Membership, Operation, Record, VolumeHistory)
 from independent.runner import RunOptions, run_episodes
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -140,6 +140,8 @@ CONTROLS = {
     "read_after_detach": ("fencing", make_record(
         make_read(0, 2, 3), fences=[Fence(1, 0, 1, True)])),
     "unexplained_disconnection": ("io_errors", make_record(make_read(0, 0, 1, DISCONNECTED))),
+    "burst_on_the_wire": ("wire_rate", make_record(wire_periods=[BudgetPeriod(100, [
+        CounterSample(0, 0, 0), CounterSample(2, 2, 0), CounterSample(2.9, 2.9, 101)])])),
     "slow_call": ("api_latency", make_record(healthy_zone_calls=[ApiCall("show", 0, 0.3, True)])),
     "failed_call": ("api_latency", make_record(healthy_zone_calls=[ApiCall("show", 0, 0, False)])),
     "leaked_space": ("recovery", make_record(leaked_bytes=4096)),

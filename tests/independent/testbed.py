@@ -17,8 +17,9 @@ from independent.record import ApiCall, Kind, Membership, Operation, Record, Vol
 
 MIB = 1 << 20
 CHUNK_SIZE = 256 << 10
-VOLUME_SHAPES = ((BLOCK_LAYOUT, 16 * MIB), (SECTOR_LAYOUT, MIB), (UNALIGNED_LAYOUT, MIB),
-                 (BLOCK_LAYOUT, 4 * MIB))
+# Layout, size and queue depth. The last volume exceeds the window of a hot volume.
+VOLUME_SHAPES = ((BLOCK_LAYOUT, 16 * MIB, 6), (SECTOR_LAYOUT, MIB, 6), (UNALIGNED_LAYOUT, MIB, 6),
+                 (BLOCK_LAYOUT, 4 * MIB, 48))
 ZONE = "a"
 HEALTHY_ZONE = "b"
 PROBE_INTERVAL_SECONDS = 0.05
@@ -33,6 +34,7 @@ class Volume:
     name: str
     layout: Layout
     size_bytes: int
+    queue_depth: int
     agent: str
     id: str = ""
     attachment: int = 0
@@ -46,8 +48,8 @@ class Testbed:
         self.seed = seed
         self.requests_per_second = requests_per_second
         self.record = Record()
-        self.volumes = [Volume(f"volume-{index}", layout, size_bytes, AGENTS[index % len(AGENTS)])
-                        for index, (layout, size_bytes) in enumerate(VOLUME_SHAPES)]
+        self.volumes = [Volume(f"volume-{index}", *shape, AGENTS[index % len(AGENTS)])
+                        for index, shape in enumerate(VOLUME_SHAPES)]
         self.client_indexes = itertools.count(1)
         self.is_finished = threading.Event()
         self.disk_images: dict[str, Path] = {}
@@ -70,7 +72,7 @@ class Testbed:
         index = next(self.client_indexes)
         volume.client = Client(ClientOptions(
             index, self.seed * 1000 + index, volume.uri, volume.attachment, volume.layout,
-            volume.size_bytes, self.requests_per_second, should_fill,
+            volume.size_bytes, self.requests_per_second, volume.queue_depth, should_fill,
             self.cluster.directory / f"client-{index}.pickle"))
 
     def stop_client(self, volume: Volume) -> None:

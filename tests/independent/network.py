@@ -1,0 +1,63 @@
+"""Cuts links and counts recovery bytes, in the router namespace of a `dev up --netns` cluster."""
+
+import contextlib
+import itertools
+import json
+import subprocess
+from collections.abc import Iterator
+
+from independent.cluster import Cluster
+
+CHAIN = "chain forward { type filter hook forward priority 0;"
+RECOVERY_PORTS = "7100-7163"
+ZONE_SERVERS = "10.1.1.0/24"
+ETHERNET_HEADER_SIZE = 14
+VERDICTS = {
+    "drop": "drop",
+    "reset": "meta l4proto tcp reject with tcp reset",
+    "lose": "numgen random mod 100 < 30 drop",
+}
+TABLE_INDEXES = itertools.count()
+
+
+def run_nft(cluster: Cluster, *arguments: str) -> str:
+    assert cluster.router_namespace
+    return subprocess.run(["ip", "netns", "exec", cluster.router_namespace, "nft", *arguments],
+                          check=True, capture_output=True, text=True).stdout
+
+
+@contextlib.contextmanager
+def install_rules(cluster: Cluster, rules: list[str], objects: str = "") -> Iterator[str]:
+    """Yields the name of a new table, whose rules all take effect at one instant."""
+    table = f"checker_{next(TABLE_INDEXES)}"
+    run_nft(cluster, "\n".join([f"table ip {table} {{", objects, CHAIN, *rules, "}", "}"]))
+    try:
+        yield table
+    finally:
+        run_nft(cluster, f"delete table ip {table}")
+
+
+def make_cut_rules(cluster: Cluster, senders: list[str], receivers: list[str], verdict: str,
+                   is_two_way: bool) -> list[str]:
+    processes = cluster.get_processes()
+    sources, targets = (", ".join(processes[name]["host"] for name in names)
+                        for names in (senders, receivers))
+    directions = [(sources, targets), (targets, sources)][:1 + is_two_way]
+    return [f"ip saddr {{ {source} }} ip daddr {{ {target} }} {VERDICTS[verdict]}"
+            for source, target in directions]
+
+
+class RecoveryMeter(contextlib.ExitStack):
+    """Counts the Ethernet frames on the recovery ports of the first zone."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        super().__init__()
+        self.cluster = cluster
+        rules = [f"ip saddr {ZONE_SERVERS} ip daddr {ZONE_SERVERS} tcp {port} {RECOVERY_PORTS} "
+                 "counter name recovery" for port in ("sport", "dport")]
+        self.table = self.enter_context(install_rules(cluster, rules, "counter recovery { }"))
+
+    def read_byte_count(self) -> int:
+        output = run_nft(self.cluster, "--json", f"list counter ip {self.table} recovery")
+        counter = json.loads(output)["nftables"][-1]["counter"]
+        return int(counter["bytes"] + ETHERNET_HEADER_SIZE * counter["packets"])

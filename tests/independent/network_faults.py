@@ -1,0 +1,100 @@
+"""Episodes that need a network namespace for each process."""
+
+import contextlib
+import random
+import time
+from collections.abc import Iterator
+from functools import partial
+
+from independent.faults import (
+    DEFAULT_BUDGET, GRANT_SECONDS, HOLD_SECONDS, Episode, Fault, choose_flaps, choose_member,
+    choose_roles, get_names, interrupt_process, move_attachment, run_concurrently)
+from independent.network import VERDICTS, RecoveryMeter, install_rules, make_cut_rules
+from independent.record import BudgetPeriod, CounterSample, Interval
+from independent.testbed import MIB, Testbed, log_event
+
+ROLES = ("server", "controller", "placement", "etcd", "agent")
+
+
+def get_other_names(testbed: Testbed, names: list[str]) -> list[str]:
+    return [name for role in ROLES for name in get_names(testbed, role) if name not in names]
+
+
+@contextlib.contextmanager
+def cut_links(testbed: Testbed, senders: list[str], receivers: list[str], verdict: str,
+              is_two_way: bool) -> Iterator[None]:
+    testbed.record.fault_names.append(f"partition_{verdict}")
+    log_event(f"{verdict} {senders} {'<->' if is_two_way else '->'} {receivers}")
+    with install_rules(testbed.cluster,
+                       make_cut_rules(testbed.cluster, senders, receivers, verdict, is_two_way)):
+        yield
+    log_event(f"heal {senders} {receivers}")
+
+
+def isolate_server(testbed: Testbed, name: str, generator: random.Random) -> None:
+    """A server that no other one reaches can store no update, so it counts as down for P3."""
+    others = (get_other_names(testbed, [name]) if generator.random() < 0.5
+              else [other for other in get_names(testbed, "server") if other != name])
+    with cut_links(testbed, others, [name], generator.choice(("drop", "reset")),
+                   generator.random() < 0.7):
+        start = time.monotonic()
+        time.sleep(generator.choice(HOLD_SECONDS))
+        testbed.record.downtimes.append(Interval(name, start, time.monotonic()))
+
+
+def flap_random_links(testbed: Testbed, generator: random.Random) -> None:
+    for _ in range(generator.randint(1, 3)):
+        names = get_names(testbed, generator.choice((*ROLES, "server", "controller")))
+        side = generator.sample(names, generator.randint(1, len(names) - 1))
+        others = get_other_names(testbed, side)
+        sides = [side, generator.sample(others, generator.randint(1, len(others)))]
+        generator.shuffle(sides)
+        with cut_links(testbed, sides[0], sides[1], generator.choice(list(VERDICTS)),
+                       generator.random() < 0.5):
+            time.sleep(generator.choice(HOLD_SECONDS))
+
+
+def run_partition_episode(testbed: Testbed, generator: random.Random) -> None:
+    faults: list[Fault] = [partial(flap_random_links, testbed)] * generator.randint(0, 2)
+    name = choose_member(testbed, generator, generator.choice(testbed.volumes))
+    faults.append(partial(isolate_server, testbed, name))
+    if generator.random() < 0.4:
+        faults += choose_flaps(testbed, generator, choose_roles(generator, "agent"))
+    run_concurrently(faults, generator)
+
+
+def run_split_brain_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Leaves a primary with only its client, while the volume is attached and written elsewhere."""
+    volume = generator.choice(testbed.volumes)
+    side = [testbed.cluster.run_client("volume", "show", volume.id)["primary"], volume.agent]
+    partition = cut_links(testbed, side, get_other_names(testbed, side),
+                          generator.choice(("drop", "reset")), True)
+    move_attachment(testbed, volume, True, generator, partition)
+
+
+def run_wire_budget_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Meters a slow copy on the wire, through a failure of either placement instance."""
+    testbed.record.fault_names.append("budget")
+    status = testbed.set_budget(f"{generator.choice((5, 6)) * MIB}B/s")
+    time.sleep(GRANT_SECONDS + 0.5)
+    period = BudgetPeriod(status["budget_bytes_per_second"])
+    testbed.record.wire_periods.append(period)
+
+    def sample_wire(generator: random.Random) -> None:
+        name = choose_member(testbed, generator, testbed.volumes[0])
+        with RecoveryMeter(testbed.cluster) as meter, interrupt_process(testbed, name, "kill"):
+            deadline = time.monotonic() + 8
+            while (start := time.monotonic()) < deadline:
+                byte_count = meter.read_byte_count()
+                period.samples.append(CounterSample(start, time.monotonic(), byte_count))
+                time.sleep(0.05)
+
+    run_concurrently([sample_wire, *choose_flaps(testbed, generator, ["placement"])], generator)
+    testbed.set_budget(DEFAULT_BUDGET)
+
+
+NETWORK_EPISODES: dict[str, tuple[Episode, int]] = {
+    "partition": (run_partition_episode, 8),
+    "split_brain": (run_split_brain_episode, 4),
+    "wire_budget": (run_wire_budget_episode, 1),
+}
