@@ -18,8 +18,10 @@ class InboundPeers {
     absl::AnyInvocable<void(NodeId)> on_disconnected;
   };
 
-  InboundPeers(NodeId node_id, Handlers handlers)
-      : node_id_(node_id), handlers_(std::move(handlers)) {}
+  enum class Port { kReplication, kRecovery };
+
+  InboundPeers(NodeId node_id, Port port, Handlers handlers)
+      : node_id_(node_id), port_(port), handlers_(std::move(handlers)) {}
 
   void add_connection(std::unique_ptr<Connection> connection);
   // Drops the message if the peer is not connected.
@@ -35,6 +37,7 @@ class InboundPeers {
   void close_connection(std::uint64_t connection_id);
 
   NodeId node_id_;
+  Port port_;
   Handlers handlers_;
   std::uint64_t last_connection_id_ = 0;
   std::map<std::uint64_t, Peer> peers_;

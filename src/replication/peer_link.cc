@@ -76,6 +76,7 @@ void PeerLink::connect() {
   pb::PeerMessage message;
   message.mutable_hello()->set_from_node_id(owner_.node_id_);
   message.mutable_hello()->set_to_node_id(node_id_);
+  message.mutable_hello()->set_is_for_recovery_port(!owner_.is_unmetered_);
   connection_->send(message);
   unanswered_ping_count_ = 1;
   silent_since_ = attempted_at_ = owner_.runtime_.get_time();

@@ -38,12 +38,12 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                              catch_up_.handle_link_change(link);
                              copies_.handle_link_change(link);
                            }}),
-      inbound_peers_(store.get_node_id(),
+      inbound_peers_(store.get_node_id(), InboundPeers::Port::kReplication,
                      {.on_message = std::bind_front(&Node::handle_primary_message, this),
                       .on_connected = [this](NodeId id) { peer_links_.retry_peer(id); },
                       .on_disconnected = [this](NodeId id) { pairs_.handle_inbound_closed(id); }}),
       inbound_recovery_(
-          store.get_node_id(),
+          store.get_node_id(), InboundPeers::Port::kRecovery,
           {.on_message = std::bind_front(&Node::handle_recovery_request, this),
            .on_connected = [this](NodeId id) { recovery_links_.retry_peer(id); },
            .on_disconnected = [this](NodeId id) { copy_target_.handle_inbound_closed(id); }}),

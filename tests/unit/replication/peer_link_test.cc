@@ -18,9 +18,9 @@ constexpr NodeId kPeerCount = 64;
 
 // Answers pings.
 struct Peer {
-  Peer(sim::World& world, NodeId id)
+  Peer(sim::World& world, NodeId id, InboundPeers::Port port = InboundPeers::Port::kReplication)
       : process(world, {Role::kServer, "a", fmt::format("peer-{}", id)}),
-        inbound(id, {.on_connected = [](NodeId) {}, .on_disconnected = [](NodeId) {}}),
+        inbound(id, port, {.on_connected = [](NodeId) {}, .on_disconnected = [](NodeId) {}}),
         listener(
             process
                 .listen(fmt::format("peer-{}:1", id),
@@ -50,6 +50,13 @@ class PeerLinkTest : public testing::Test {
   PeerLinks owner_{process_, process_, kLocalId, "a", {.on_state_change = [](PeerLink&) {}}};
   std::vector<std::shared_ptr<PeerLink>> links_;
 };
+
+// A link that is connected keeps its address, so it would never reach the right port.
+TEST_F(PeerLinkTest, FormerAddressThatIsNowTheRecoveryPortIsRefused) {
+  const Peer peer(world_, kPeerCount + 1, InboundPeers::Port::kRecovery);
+  const auto link = owner_.acquire_link(kPeerCount + 1, fmt::format("peer-{}:1", kPeerCount + 1));
+  EXPECT_FALSE(world_.run_until([&] { return link->is_connected(); }, seconds(5)));
+}
 
 TEST_F(PeerLinkTest, IdleLinksSendFewFramesAndStillFindOneCutLink) {
   const std::uint64_t frame_count = fabric_.get_frame_count();
