@@ -286,6 +286,22 @@ def run_old_disk_episode(testbed: Testbed, generator: random.Random) -> None:
     run_concurrently([partial(restore_disk_image, testbed, name), *flaps], generator)
 
 
+def run_lone_old_disk_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Leaves the controller as the only witness: the peer is down and the agent has restarted."""
+    volume = generator.choice(testbed.volumes)
+    testbed.set_budget("0")
+    configuration = testbed.cluster.run_client("volume", "show", volume.id)
+    name, peer = generator.sample((configuration["primary"], configuration["mirror"]), 2)
+    save_disk_image(testbed, name, generator)
+    testbed.wait_for_recovery()
+    time.sleep(1)
+    with interrupt_process(testbed, peer, "kill"):
+        with interrupt_process(testbed, volume.agent, "kill"):
+            restore_disk_image(testbed, name, generator)
+        testbed.set_budget(DEFAULT_BUDGET)
+        time.sleep(generator.uniform(2, 4))
+
+
 def run_bit_rot_episode(testbed: Testbed, generator: random.Random) -> None:
     """Ends by erasing the disk, so that no later episode meets a second damaged copy."""
     name = choose_member(testbed, generator, generator.choice(testbed.volumes))
@@ -388,6 +404,7 @@ PROCESS_EPISODES: dict[str, tuple[Episode, int]] = {
     "life_cycle": (run_life_cycle_episode, 3),
     "empty_disk": (run_empty_disk_episode, 3),
     "old_disk": (run_old_disk_episode, 4),
+    "lone_old_disk": (run_lone_old_disk_episode, 2),
     "bit_rot": (run_bit_rot_episode, 1),
     "error_marker": (run_error_marker_episode, 2),
     "address": (run_address_episode, 2),
