@@ -177,6 +177,15 @@ void SocketStream::start_receive() {
 }
 
 void SocketStream::handle_receive(int result) {
+  const bool is_anonymous_caller = is_accepted_ && tls_ && !peer_identity_;
+  if (result > 0 || !is_anonymous_caller || state_ == State::kClosed)
+    return process_receive(result);
+  // Callers of the API can close by the thousand at once, and like their handshakes this must not
+  // delay the other connections (journal/api-bulkheads.md).
+  loop_.schedule_background([self = shared_from_this(), result] { self->process_receive(result); });
+}
+
+void SocketStream::process_receive(int result) {
   receive_id_ = 0;
   if (state_ == State::kClosed) return release_idle_socket();
   if (is_retryable(result)) return start_receive();

@@ -68,6 +68,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
 
   void start_receive();
   void handle_receive(int result);
+  void process_receive(int result);
   void process_input();
   Buffer take_unit();
   Status decrypt_input();
