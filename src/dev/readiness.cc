@@ -40,9 +40,12 @@ Status check_zone(const RegionSpec& region, const json& zone) {
   return {};
 }
 
-Status check_region(const RegionSpec& region, ApiClient& client) {
-  BULKHEAD_ASSIGN_OR_RETURN(status, client.call({"GET", "/v1/status"}));
-  for (const json& zone : status.at("zones")) BULKHEAD_RETURN_IF_ERROR(check_zone(region, zone));
+Status check_region(const RegionSpec& region,
+                    const std::vector<std::unique_ptr<ApiClient>>& clients) {
+  for (const auto& client : clients) {
+    BULKHEAD_ASSIGN_OR_RETURN(status, client->call({"GET", "/v1/status"}));
+    for (const json& zone : status.at("zones")) BULKHEAD_RETURN_IF_ERROR(check_zone(region, zone));
+  }
   return {};
 }
 
@@ -69,14 +72,22 @@ Status wait_until_ready(const Supervisor& supervisor) {
   BULKHEAD_ASSIGN_OR_RETURN(config, load_client_config(get_client_config_path(directory)));
   const auto scope = NamespaceScope::enter(config.network_namespace);
   BULKHEAD_RETURN_IF_ERROR(scope.status());
-  BULKHEAD_ASSIGN_OR_RETURN(
-      client, ApiClient::create(config, {.timeout = std::chrono::seconds(2), .retry_count = 0}));
+  // Each instance serves a zone only after it has reached that zone itself.
+  std::vector<std::unique_ptr<ApiClient>> clients;
+  for (const std::string& address : config.api_addresses) {
+    ClientConfig instance_config = config;
+    instance_config.api_addresses = {address};
+    BULKHEAD_ASSIGN_OR_RETURN(
+        client,
+        ApiClient::create(instance_config, {.timeout = std::chrono::seconds(2), .retry_count = 0}));
+    clients.push_back(std::move(client));
+  }
 
   Status process_status;
   Status region_status;
   const auto has_settled = [&] {
     process_status = check_processes(supervisor);
-    region_status = check_region(supervisor.get_layout().region, *client);
+    region_status = check_region(supervisor.get_layout().region, clients);
     return !process_status.ok() || region_status.ok();
   };
   if (!wait_until(kReadyTimeout, has_settled, kPollInterval)) {
@@ -86,7 +97,7 @@ Status wait_until_ready(const Supervisor& supervisor) {
   }
   BULKHEAD_RETURN_IF_ERROR(process_status);
   wait_until(
-      kRejoinTimeout, [&] { return are_all_volumes_healthy(*client); }, kPollInterval);
+      kRejoinTimeout, [&] { return are_all_volumes_healthy(*clients.front()); }, kPollInterval);
   return {};
 }
 
