@@ -59,6 +59,26 @@ With the final design and callers that honor `Retry-After`, p99 was 52, 41 and 1
 of 115 to 131, against 38, 38 and 44 ms with no sick zone. That floor was detach, which waits for the
 server's next heartbeat: p99 38 ms, where the other four calls took 4 to 8 ms.
 
+## Callers that close at once
+
+With the API pinned to one core and one connection thread, healthy p99 was 15 to 26 ms without a sick
+zone and 330 to 420 ms with one. The first guess was the handshakes. But in every run p99 was about
+135 ms below the maximum, which at 1,000 calls/s is the signature of a single pause. It was the end of
+the run: the 10,000 callers closed together, and one iteration of the loop closed all their sockets and
+TLS sessions. Eight threads had divided that pause and hidden it.
+
+The end of a connection without a client certificate is now background work, like its handshake.
+Connections between daemons still close at once, because failure detection depends on it.
+
+| Healthy p99 and maximum in ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before | 401, 537 | 365, 500 | 299, 437 |
+| After | 26, 83 | 33, 92 | 84, 150 |
+
+The runs alternated, at load averages of 67 to 170 with all processes of the run at nice -20: `rate` for
+14 s, and 1.5 s in, `retry` for 12 s. One of three still misses the target of 50 ms. The one-core
+machines, where p99 was 62 to 64 ms, were not measured again.
+
 ## What remains
 
 - The API needs 1 to 2 cores during such a flood. In runs at load averages of 116 to 243, where it got
