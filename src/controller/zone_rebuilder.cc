@@ -77,11 +77,18 @@ void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& 
   reported_node_ids_.insert(id);
   listener_.refuse_node(id);
   const NodeState* node = zone_.nodes.find(id);
+  const bool is_rolled_back =
+      node != nullptr && is_lower_mark(registration.mark(), node->record.mark());
   if (node == nullptr || node->record.is_unreported()) merge_node(registration);
   const std::set<VolumeId> complete_ids(registration.complete_candidate_ids().begin(),
                                         registration.complete_candidate_ids().end());
   for (const pb::VolumeConfig& config : registration.configs()) {
     merge_config(id, config, complete_ids.contains(config.volume_id()));
+  }
+  for (const VolumeId volume_id :
+       is_rolled_back ? registration.volume_ids() : registration.sealed_volume_ids()) {
+    const auto found = volumes_.find(volume_id);
+    if (found != volumes_.end()) found->second.sealed_holder_ids.insert(id);
   }
   wait_for_reports();
 }
@@ -142,11 +149,14 @@ bool ZoneRebuilder::is_missing(const NodeState& node) const {
          !reported_node_ids_.contains(node.get_id());
 }
 
-// Any later members took over from one of these two, who then either holds the later config, or has
-// not heard of it and so let it acknowledge no write, or was replaced in turn and holds no replica.
-bool ZoneRebuilder::is_held_by_both_members(const Volume& volume) {
-  return volume.holder_ids.contains(volume.record.primary_node_id()) &&
-         volume.holder_ids.contains(volume.record.mirror_node_id());
+// Any later members took over from one of these two, which sealed its epoch first. It then is still
+// sealed, or has heard of a later config and reported that or deleted its replica.
+bool ZoneRebuilder::has_current_members(const Volume& volume) {
+  const auto is_unsealed_holder = [&volume](NodeId id) {
+    return volume.holder_ids.contains(id) && !volume.sealed_holder_ids.contains(id);
+  };
+  return is_unsealed_holder(volume.record.primary_node_id()) &&
+         is_unsealed_holder(volume.record.mirror_node_id());
 }
 
 bool ZoneRebuilder::lacks_replica(const Volume& volume, NodeId id) const {
@@ -219,7 +229,7 @@ void ZoneRebuilder::store_volumes() {
     if (!operation.is_delete) {
       pb::VolumeRecord& record = volume.record;
       record.set_is_unverified(missing_count > 0 && !record.is_deleted() &&
-                               !is_held_by_both_members(volume));
+                               !has_current_members(volume));
       if (record.is_unverified()) {
         ++unverified_count;
       } else {

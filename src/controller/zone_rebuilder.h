@@ -26,6 +26,7 @@ class ZoneRebuilder {
   struct Volume {
     pb::VolumeRecord record;
     std::set<NodeId> holder_ids;
+    std::set<NodeId> sealed_holder_ids;       // And those whose old disk may have forgotten a seal.
     std::set<NodeId> complete_candidate_ids;  // In the epoch of `record`.
   };
 
@@ -37,7 +38,7 @@ class ZoneRebuilder {
   [[nodiscard]] bool lacks_replica(const Volume& volume, NodeId id) const;
   void redo_lost_cutover(Volume& volume);
   [[nodiscard]] bool is_missing(const NodeState& node) const;
-  [[nodiscard]] static bool is_held_by_both_members(const Volume& volume);
+  [[nodiscard]] static bool has_current_members(const Volume& volume);
   [[nodiscard]] bool was_deleted(const Volume& volume) const;
   void rename_duplicates();
   void store_nodes(Callback on_stored);

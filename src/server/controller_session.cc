@@ -85,6 +85,7 @@ void ControllerSession::send_registration(bool includes_configs) {
     if (!includes_configs) continue;
     *registration.add_configs() = replica.get_config();
     if (replica.record.completed_epoch() != 0) registration.add_complete_candidate_ids(id);
+    if (replica.is_sealed()) registration.add_sealed_volume_ids(id);
   }
   link_.send(message);
   link_.expect_frame();

@@ -67,6 +67,20 @@ TEST_F(RebuildTest, RedoesACutoverOfWhichOnlyTheRemovedMemberHeard) {
   EXPECT_TRUE(config.were_replicas_created());
 }
 
+TEST_F(RebuildTest, VolumeWithASealedMemberWaitsForAMissingServer) {
+  const VolumeId sealed_id = create_volume("sealed");
+  create_volume("unsealed");
+  world_.run_for(1s);
+  std::vector<Etcd::Entry> backup = read_all_keys();
+  backup.push_back({kRebuildKey, ""});
+  get_node(1).sealed_volume_ids = {sealed_id};
+  get_node(3).process.crash();
+  roll_back_etcd(backup);
+  world_.run_for(15s);
+  EXPECT_EQ(get_code("volume {name: 'unsealed'} attach_volume {host: 'h'}"), StatusCode::kOk);
+  EXPECT_NE(get_code("volume {name: 'sealed'} attach_volume {host: 'h'}"), StatusCode::kOk);
+}
+
 TEST_F(RebuildTest, DoesNotWaitForTheFormerDiskOfAServerThatHasReported) {
   create_volume("v");
   std::vector<Etcd::Entry> backup = read_all_keys();

@@ -39,6 +39,7 @@ void FakeNode::send_registration(bool includes_configs) {
   *registration.mutable_mark() = mark;
   registration.set_is_restart(is_restart);
   for (const VolumeId id : complete_candidate_ids) registration.add_complete_candidate_ids(id);
+  for (const VolumeId id : sealed_volume_ids) registration.add_sealed_volume_ids(id);
   for (const auto& [id, config] : configs) {
     registration.add_volume_ids(id);
     registration.add_versions(config.version());

@@ -29,6 +29,7 @@ class FakeNode {
   pb::DiskMark mark;
   std::map<VolumeId, pb::VolumeConfig> configs;
   std::vector<VolumeId> complete_candidate_ids;
+  std::vector<VolumeId> sealed_volume_ids;
   std::set<NodeId> down_node_ids;
   pb::Registered last_registered;
   bool is_restart = false;
