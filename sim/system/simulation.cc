@@ -49,6 +49,7 @@ ZoneOptions draw_zone_options(Random& random) {
     options.policy.standby_minimum_copy_time = {};
   }
   if (random.draw_chance(0.3)) options.policy.rebalance_delay = 1s;
+  if (random.draw_chance(0.3)) options.storm_queue_size = 0;
   return options;
 }
 

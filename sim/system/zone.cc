@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "controller/controller.h"
 #include "controller/etcd_keys.h"
 #include "placement/placement_service.h"
 
@@ -81,7 +80,8 @@ Zone::Zone(World& world, Verdict& verdict, const ZoneOptions& options)
   for (const char* name : kControllerNames) {
     control_hosts_.push_back(std::make_unique<ControlHost<Controller, ControllerOptions>>(
         world, etcd_, Role::kController,
-        ControllerOptions{name, kZoneName, get_address(name), list_placement_addresses()}));
+        ControllerOptions{name, kZoneName, get_address(name), list_placement_addresses(),
+                          options.storm_queue_size}));
   }
   for (const char* name : kPlacementNames) {
     const std::string budget = fmt::format("{}B/s", options.budget_bytes_per_second);
@@ -178,15 +178,25 @@ void Zone::record_commit(const Etcd::Operation& operation) {
   } else if (operation.key.starts_with(kVolumePrefix) && !is_restoring_) {
     pb::VolumeRecord record;
     BULKHEAD_CHECK(record.ParseFromString(operation.value));
-    if (record.is_unverified()) return;  // It is a note of the rebuild, not a config.
-    if (was_deleted_before_restore(record.volume_id())) {
-      if (!record.is_deleted()) resurrection_observer_(record);
-      return;
-    }
-    RecordHistory& history = volumes_[record.volume_id()];
-    history.push_back(std::move(record));
-    for (const auto& observer : record_observers_) observer(history);
+    record_volume(std::move(record));
+  } else if (operation.key.starts_with(kDeferredPrefix)) {
+    auto records = parse_deferred_batch(operation.key, operation.value);
+    BULKHEAD_CHECK(records.ok());
+    for (pb::VolumeRecord& record : *records) record_volume(std::move(record));
   }
+}
+
+void Zone::record_volume(pb::VolumeRecord record) {
+  if (record.is_unverified()) return;  // It is a note of the rebuild, not a config.
+  if (was_deleted_before_restore(record.volume_id())) {
+    if (!record.is_deleted()) resurrection_observer_(record);
+    return;
+  }
+  RecordHistory& history = volumes_[record.volume_id()];
+  // A deferred record is later written again, to its own key.
+  if (!history.empty() && history.back().SerializeAsString() == record.SerializeAsString()) return;
+  history.push_back(std::move(record));
+  for (const auto& observer : record_observers_) observer(history);
 }
 
 bool is_transient(const Status& status) {

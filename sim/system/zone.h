@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "controller/controller.h"
 #include "placement/policy.h"
 #include "protocol/admin.pb.h"
 #include "protocol/controller_record.pb.h"
@@ -27,6 +28,7 @@ struct ZoneOptions {
   std::uint64_t server_bytes_per_second = 16 * kMiB;
   std::uint64_t budget_bytes_per_second = 4 * kMiB;
   std::uint64_t pending_write_limit = NodeOptions().pending_write_limit;
+  std::size_t storm_queue_size = ControllerOptions().storm_queue_size;
   Scrubber::Options scrub;
   placement::Policy policy;
 };
@@ -83,6 +85,7 @@ class Zone {
 
  private:
   void record_commit(const Etcd::Operation& operation);
+  void record_volume(pb::VolumeRecord record);
 
   World& world_;
   ZoneOptions options_;

@@ -50,7 +50,7 @@ void Controller::start_term() {
                                        LeaderOptions{.addresses = options_.placement_addresses,
                                                      .role = Role::kPlacement,
                                                      .zone = options_.zone},
-                                       std::move(follower_));
+                                       std::move(follower_), options_.storm_queue_size);
 }
 
 void Controller::end_term() {

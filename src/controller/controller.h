@@ -13,6 +13,9 @@ struct ControllerOptions {
   std::string zone;
   std::string address;
   std::vector<std::string> placement_addresses;
+  // Reconfigurations are committed as deferred batches while this many wait for etcd. It is more
+  // than the primaries of one server; the simulator's zones need less.
+  std::size_t storm_queue_size = 2 * RecordWriter::kBatchSize;
 };
 
 // A zone's controller, leader or standby. It owns membership, volume configs, attachments and read

@@ -8,8 +8,6 @@ namespace {
 
 using Priority = RecordWriter::Priority;
 
-// More than the primaries of one server.
-constexpr std::size_t kStormQueueSize = 2 * RecordWriter::kBatchSize;
 constexpr std::size_t kMaxBatchBytes = 128 * kKiB;
 // The rewrites would slow the rest of the storm.
 constexpr Duration kRewriteDelay = std::chrono::seconds(5);
@@ -26,7 +24,7 @@ DeferredWriter::DeferredWriter(Runtime& runtime, ZoneState& zone, Rewriter rewri
 }
 
 bool DeferredWriter::is_storm() const {
-  return zone_.writer.get_queue_size(Priority::kReconfiguration) >= kStormQueueSize;
+  return zone_.writer.get_queue_size(Priority::kReconfiguration) >= zone_.storm_queue_size;
 }
 
 void DeferredWriter::write(VolumeId id, std::string record, Callback on_committed) {

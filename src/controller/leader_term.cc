@@ -15,7 +15,7 @@ constexpr Duration kLoadRetryDelay = std::chrono::milliseconds(500);
 
 LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
                        NodeListener& listener, LeaderOptions placement,
-                       std::unique_ptr<VolumeFollower> follower)
+                       std::unique_ptr<VolumeFollower> follower, std::size_t storm_queue_size)
     : runtime_(runtime),
       network_(network),
       election_(election),
@@ -25,7 +25,9 @@ LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderEle
       listener_(listener),
       loader_(etcd, std::move(follower), zone_,
               [this](const Status& status) { handle_loaded(status); }),
-      timer_(runtime) {}
+      timer_(runtime) {
+  zone_.storm_queue_size = storm_queue_size;
+}
 
 void LeaderTerm::handle_call(const AdminCallPointer& call) {
   if (admin_) return admin_->handle_call(call);

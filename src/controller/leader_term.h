@@ -14,7 +14,7 @@ class LeaderTerm {
  public:
   LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
              NodeListener& listener, LeaderOptions placement,
-             std::unique_ptr<VolumeFollower> follower);
+             std::unique_ptr<VolumeFollower> follower, std::size_t storm_queue_size);
 
   [[nodiscard]] bool is_ready() const { return admin_ || rebuilder_; }
   // Only when it is ready.

@@ -24,6 +24,7 @@ struct ZoneState {
   VolumeTable volumes;
   RevocationSet revocations;
   std::deque<DeferredBatch> deferred_batches;
+  std::size_t storm_queue_size = 0;  // See ControllerOptions.
   std::int64_t format_revision = 0;  // Of kFormatKey when it was loaded; 0 if it was absent.
   bool needs_rebuild = false;
   bool is_rebuild_resumed = false;  // See kResumedRebuild.
