@@ -194,7 +194,10 @@ void Zone::record_volume(pb::VolumeRecord record) {
   }
   RecordHistory& history = volumes_[record.volume_id()];
   // A deferred record is later written again, to its own key.
-  if (!history.empty() && history.back().SerializeAsString() == record.SerializeAsString()) return;
+  if (!history.empty() && history.back().SerializeAsString() == record.SerializeAsString() &&
+      etcd_.read_range({kRebuildKey})->entries.empty()) {
+    return;
+  }
   history.push_back(std::move(record));
   for (const auto& observer : record_observers_) observer(history);
 }

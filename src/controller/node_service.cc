@@ -134,7 +134,10 @@ bool NodeService::is_ahead_of_etcd(const NodeState& node, const pb::Register& re
   if (zone_.volumes.has_current_versions(registration)) return false;
   const int count = std::min(registration.volume_ids_size(), registration.versions_size());
   for (int index = 0; index < count; ++index) {
-    const auto version = zone_.volumes.find_committed_version(registration.volume_ids(index));
+    const VolumeId id = registration.volume_ids(index);
+    // An unverified record is known to be outdated, and its rebuild asks all nodes again.
+    if (zone_.volumes.get_unverified_ids().contains(id)) continue;
+    const auto version = zone_.volumes.find_committed_version(id);
     if (version && registration.versions(index) > *version) return true;
   }
   return false;

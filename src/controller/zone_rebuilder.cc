@@ -152,11 +152,8 @@ bool ZoneRebuilder::is_missing(const NodeState& node) const {
 // Any later members took over from one of these two, which sealed its epoch first. It then is still
 // sealed, or has heard of a later config and reported that or deleted its replica.
 bool ZoneRebuilder::has_current_members(const Volume& volume) {
-  const auto is_unsealed_holder = [&volume](NodeId id) {
-    return volume.holder_ids.contains(id) && !volume.sealed_holder_ids.contains(id);
-  };
-  return is_unsealed_holder(volume.record.primary_node_id()) &&
-         is_unsealed_holder(volume.record.mirror_node_id());
+  return volume.is_unsealed_holder(volume.record.primary_node_id()) &&
+         volume.is_unsealed_holder(volume.record.mirror_node_id());
 }
 
 bool ZoneRebuilder::lacks_replica(const Volume& volume, NodeId id) const {
@@ -170,6 +167,8 @@ void ZoneRebuilder::redo_lost_cutover(Volume& volume) {
   const bool is_primary_removed = lacks_replica(volume, record.primary_node_id());
   if (!is_primary_removed && !lacks_replica(volume, record.mirror_node_id())) return;
   const NodeId source_id = is_primary_removed ? record.mirror_node_id() : record.primary_node_id();
+  // No cutover came from this member, and a candidate of the other one's may be outdated.
+  if (volume.is_unsealed_holder(source_id)) return;
   const auto get_rack = [this](NodeId id) {
     return zone_.nodes.get_node(id).record.description().rack();
   };

@@ -28,6 +28,10 @@ class ZoneRebuilder {
     std::set<NodeId> holder_ids;
     std::set<NodeId> sealed_holder_ids;       // And those whose old disk may have forgotten a seal.
     std::set<NodeId> complete_candidate_ids;  // In the epoch of `record`.
+
+    [[nodiscard]] bool is_unsealed_holder(NodeId id) const {
+      return holder_ids.contains(id) && !sealed_holder_ids.contains(id);
+    }
   };
 
   void wait_for_reports();

@@ -52,15 +52,19 @@ TEST_F(RebuildTest, RecoversEveryChangeSinceTheBackup) {
   EXPECT_FALSE(get_node(1).last_registered.is_rolled_back());
 }
 
-TEST_F(RebuildTest, RedoesACutoverOfWhichOnlyTheRemovedMemberHeard) {
+TEST_F(RebuildTest, RedoesACutoverOfASealedSourceOfWhichOnlyTheRemovedMemberHeard) {
   const VolumeId id = create_volume("v");
+  const VolumeId unsealed_id = create_volume("unsealed");
   world_.run_for(1s);
-  get_node(3).configs[id] = get_node(1).configs.at(id);
-  get_node(3).complete_candidate_ids = {id};
+  for (const VolumeId volume_id : {id, unsealed_id}) {
+    get_node(3).configs.insert(get_node(1).configs.extract(volume_id));
+    get_node(3).complete_candidate_ids.push_back(volume_id);
+  }
   get_node(3).description.set_rack("other");
-  get_node(1).configs.erase(id);
+  get_node(2).sealed_volume_ids = {id};
   roll_back_etcd({{kRebuildKey, ""}});
   world_.run_for(15s);
+  EXPECT_EQ(get_volume("unsealed").config().mirror().node_id(), 2);
   const pb::VolumeConfig config = get_volume("v").config();
   EXPECT_EQ(config.primary().node_id(), 2);
   EXPECT_EQ(config.mirror().node_id(), 3);
@@ -79,6 +83,19 @@ TEST_F(RebuildTest, VolumeWithASealedMemberWaitsForAMissingServer) {
   world_.run_for(15s);
   EXPECT_EQ(get_code("volume {name: 'unsealed'} attach_volume {host: 'h'}"), StatusCode::kOk);
   EXPECT_NE(get_code("volume {name: 'sealed'} attach_volume {host: 'h'}"), StatusCode::kOk);
+}
+
+TEST_F(RebuildTest, LaterVersionOfAnUnverifiedVolumeStartsNoFurtherRebuild) {
+  const VolumeId id = create_volume("v");
+  world_.run_for(1s);
+  get_node(2).process.crash();
+  roll_back_etcd({{kRebuildKey, ""}});
+  world_.run_for(15s);
+  get_node(1).configs.at(id).set_version(100);
+  world_.get_fabric().reset_connections("server-1");
+  const auto is_rebuilding = [&] { return !etcd_.read_range({kRebuildKey})->entries.empty(); };
+  EXPECT_FALSE(world_.run_until(is_rebuilding, 5s));
+  EXPECT_TRUE(get_node(1).has_lease());
 }
 
 TEST_F(RebuildTest, DoesNotWaitForTheFormerDiskOfAServerThatHasReported) {
