@@ -72,6 +72,9 @@ the replica was trusted unless the same process had been told of a rollback.
 | `lost_write` in 1 of 2,400 seeds, as soon as the loss of etcd was simulated | Only the removed member had heard of a cutover, and had deleted its replica and config. The rebuild named it again | The rebuild takes the complete candidate in its place, and sets the same flag |
 | `fenced_io`, `early_acknowledgement` | A deleted volume came back from the backup, and a member served it from an empty replica | The same flag |
 | `unhealthy_volume` | The backup had two disks of one server in service, and the rebuild waited for the former one | It waits for no node whose server has reported with another disk |
+| `lost_write`, caused by the second fix | A source forgot its seal with an old disk, and the pair took more writes. The rebuild then took that source's outdated candidate | Only a sealed source's cutover is redone |
+| `io_error` | An old disk showed a later version of a record that still waited for a server. That started a full rebuild, which dropped a new volume that no member had stored | Such a record proves no loss |
+| None; found by reading | A rebuild without some servers trusted a config that both its members held. One of them may have sealed it, and the volume may have moved twice since without them | A volume with a sealed or rolled-back member waits for the missing servers |
 
 Keeping a removed replica until a new member has stored the cutover would prevent the second row at
 its source. It was rejected because every move would hold its space for another round trip through
