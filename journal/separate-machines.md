@@ -57,7 +57,11 @@ node waits for the controller's check before it rejoins.
 196775 and 203591 the fenced client succeeds within 0.4 s of an old-disk fault: the disk had probably
 forgotten the detach and rejoined before that check.
 
-## Not fixed
+## Not fixed at the time
+
+The simulator's seeds are explained in [simulator.md](simulator.md) and
+[replication-protocol.md](replication-protocol.md), and the storm in
+[thousand-servers.md](thousand-servers.md).
 
 - **The heal takes over 1 s.** About 1 s of the 2.3 s is the time for the heal to reach all machines,
   which was not measured apart from the reconnection backoff of up to 500 ms.

@@ -117,6 +117,8 @@ TEST_F(NodeTest, LoneMirrorWithholdsReadsAfterForcedDetach) {
   force_new_attachment({1});
   AttachedVolume& successor = open_client();
   EXPECT_EQ(read_value(successor, kFirstBlock), std::nullopt);
+  ASSERT_EQ(servers[1].report.degraded_replicas_size(), 1);
+  EXPECT_TRUE(servers[1].report.degraded_replicas(0).has_waiting_writer());
   world.get_fabric().heal();
   start_server(0);
   EXPECT_EQ(read_value(successor, kFirstBlock), 'b');
