@@ -1,7 +1,7 @@
 # Write stall
 
-Figures are from `python3 -m bench.stall` on a machine whose load average was 80 to 280 from other
-work. docs/results-stall.md has the alternating runs. Those here are single runs unless stated, so
+Figures are from `python3 -m bench.stall`. Up to "A shorter lease", the machine's load average was 80
+to 280 from other work; from "The lease of a dead process" on, they are from idle 8-core machines. docs/results-stall.md has the alternating runs. Those here are single runs unless stated, so
 bytes are better evidence than seconds.
 
 ## The parts and their floors
@@ -77,10 +77,77 @@ second renewal to keep up. That buys 0.4 s of a stall which for real volumes is 
 Untried: a short lease only for a busy node whose replicas are all paired, where a lapse costs just
 a confirmation from the mirror, with the failure timeout left at 1 s.
 
+## The lease of a dead process
+
+A killed primary's 64 MiB volume was copied in 0.15 s and then waited 0.6 s more for a lease that
+nobody held. Ending the lease needs proof, not suspicion.
+
+| Evidence | Verdict |
+|---|---|
+| A reset, or a refused connection | No proof: a firewall's reject rule causes both while the primary serves |
+| A watchdog process that reports the exit | Proof, at the price of a second process and a TLS client for each server |
+| A FIN, with the node dropping its lease before any close | Built first. Safe, but a node that only reconnected lost its primaries, which three controller tests showed |
+| A FIN that only an exit sends (chosen) | The socket lingers normally, and a deliberate close sets `SO_LINGER` to 0 first |
+
+Three details matter. `recv` also returns 0 after a reset whose error a `send` has consumed, so the
+controller checks for `CLOSE_WAIT`. A proxy makes its own FINs, so both ends must see the same client
+address. And only a session with a heartbeat counts, because a delayed Register can displace a newer
+session whose lease is live. The simulator catches `release_lease_on_reset` at seed 17.
+
+The gain by itself: 0.82-0.93 s to 0.15 s for writes, and to 0.04 s for reads. A kill falls back to the
+lease if the socket has unread bytes, or if the controller's next message draws a reset first. Two
+of about 25 kills took a lease's time, probably for that reason. A second,
+idle connection would avoid it, at twice the controller's connections. A failed disk ended the process
+with a reset, so the node now announces its stop first; that gain was not timed.
+
+A paused or cut-off primary stays at its floor, the rest of its lease.
+
+## The stall of a drain (`bench.planned_changes`)
+
+I took the 171-331 ms for overload, but an idle machine gave 318 ms against a control of 18. Timestamps
+of each copy's states showed three queues between the seal and the new pair:
+
+- The source sealed when little was left to *send*, with up to 11 MB unacknowledged.
+- The target kept all copies in one order, so a FinishCopy waited for other volumes' chunks.
+- Each copy had its own 4 MiB of read-ahead, and each of the cutover's six flushes waited behind them.
+
+| Build | Disk, ms | tmpfs, ms |
+|---|---|---|
+| Before | 158, 182, 198 | 305, 332 |
+| Seal after the backlog, order by volume, and a node-wide queue of 2 chunks for moves | 27, 40, 41 | 190, 244, 278 |
+| And a window of 10 ms of the rate, not 50 | 53, 54, 56 | 22, 67, 80; earlier 83, 106, 120 |
+| And 5 ms (chosen) | 37, 43, 51 | 50, 66, 84 |
+
+The three changes of the second row were not measured apart. They did little on tmpfs, where the
+target's thread is the limit and the backlog therefore sits in the socket, which only the window
+bounds. The last step is within the noise. A drain takes about a quarter longer.
+
+## Queue depth against the neighbors (`copy-625`, one run each)
+
+| Reads, writes in progress | Stall, s | Neighbors' p99, quiet, ms | During the copy, ms |
+|---|---|---|---|
+| 16, 8 (chosen for degraded volumes) | 3.92 | 3.7 | 13.6 |
+| 4, 4 | 4.56 | 3.4 | 10.8 |
+| 3, 3 | 4.58 | 2.2 | 6.7 |
+| 2, 2 (chosen for moves and standbys) | 5.39, 5.22 | 4.1, 2.2 | 5.9, 5.1 |
+
+No depth meets both targets on one shared disk. 1.4 s more of a full stall is worse than 8 ms more of a
+neighbor's p99, so a waiting writer gets the deep queue and nothing else does. A depth that follows the
+disk's latency was not built: on these disks it would settle at the last row. These runs were paced for
+an MTU of 1,500, which by itself limits payload to 93% of a grant.
+
+## Sparse and crowded servers
+
+A chunk with one written block cost the allocation, zeroing and scanning of 256 KiB, and a sixteenth of
+the read-ahead. Reading only the written span took `sparse` from 5.4 and 6.9 s to 3.7 and 3.1 s, with
+the disk as the limit. The node-wide queue took `crowded-paused` with 300 replicas of 1 MiB from 1.57 to
+1.34 s; with 200 of 4 MiB it gained nothing (1.86, 2.07 s), since the disk is saturated either way.
+
+Left: below 13 MB/s a copy's pieces are smaller than a chunk, so they pass through the target's log. And
+placement takes a sparse volume for 256 KiB a chunk, so it ranks it too low.
+
 ## Weighed and left
 
-- **Ending the lease when the connection is reset.** A reset does not prove that the process is
-  dead, and a live primary would serve stale reads.
 - **Copying from 100 ms of silence,** and sealing only at 500 ms. It gains 0.4 s at most, and every
   scheduling delay would start copies.
 - **Parallel streams for one copy.** On tmpfs, with 5,000 MB/s granted, a copy reached 440 and 550
