@@ -38,11 +38,10 @@ class ReplicaTable {
   [[nodiscard]] bool is_trusted(const Replica& replica) const;
   // Records the controller's check of this disk.
   void set_disk_verified(bool is_rolled_back);
-  // Whether a replica for which there is no space yet may have been lost in a rollback.
-  [[nodiscard]] bool has_unreplaced_losses() const {
-    return was_rolled_back_ && !missing_replicas_.empty();
-  }
-  // Call if has_unreplaced_losses() held for an earlier process.
+  // Call once a registration's configs are applied: later volumes are new, and lost nothing.
+  // Returns whether a replica for which there is no space yet may have been lost in a rollback.
+  bool settle_rollback() { return was_rolled_back_ &= !missing_replicas_.empty(); }
+  // Call if settle_rollback() returned true in an earlier process.
   void inherit_rollback() { was_rolled_back_ = true; }
   [[nodiscard]] bool is_disk_verified() const { return is_disk_verified_; }
   // Lets the replicas that load_replicas() found rejoin their peers.

@@ -120,7 +120,7 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
   pb::NodeState state;
   state.set_incarnation(registered.incarnation());
   state.set_zone(zone_);
-  state.set_has_unreplaced_losses(replicas_.has_unreplaced_losses());
+  state.set_has_unreplaced_losses(replicas_.settle_rollback());
   store_.set_node_metadata(state.SerializeAsString());
   store_.flush([this, state] { durable_state_ = state; });
   run_after_flush([this] {

@@ -318,6 +318,21 @@ TEST_F(NodeTest, ReplicaLostInARollbackIsSuspectIfOnlyALaterProcessHasSpaceForIt
   EXPECT_EQ(read_value(open_client(), kFirstBlock), std::nullopt);
 }
 
+// Two suspect replicas never pair, so the volume would stay unavailable.
+TEST_F(NodeTest, VolumeCreatedAfterARollbackIsNotSuspect) {
+  kill_server(0);
+  servers[0].is_rolled_back = true;
+  start_server(0);
+  world.run_for(1s);
+  config.set_volume_id(kVolumeId + 1);
+  commit_epoch(0, 1, {0});
+  kill_server(1);
+  world.run_for(1s);
+  const Replica* replica = servers[0].shard->get_node()->get_replicas().find_replica(kVolumeId + 1);
+  ASSERT_NE(replica, nullptr);
+  EXPECT_FALSE(replica->record.is_suspect());
+}
+
 TEST_F(NodeTest, CandidateThatAPeerPromotesLearnsOfAnEarlierDeletion) {
   grant_copy(0, 2, pb::CopyGrant::MOVE, kGiB);
   ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
