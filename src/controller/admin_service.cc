@@ -202,6 +202,12 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
   if (record != nullptr && is_current_attachment(*record, request.locate_volume())) {
     return call->send_reply(make_volume_reply(request, *record));
   }
+  // A refusal ends the attachment for good, and only a node's registration reveals a loss of etcd.
+  const auto is_up = [](const auto& entry) { return entry.second.is_up(); };
+  if (record != nullptr ? record->attachment_number() < request.locate_volume().attachment_number()
+                        : std::ranges::none_of(zone_.nodes.get_nodes(), is_up)) {
+    return call->send_reply(absl::UnavailableError("etcd has no record of this attachment"));
+  }
   reply_after_confirmation(call, absl::PermissionDeniedError("the attachment has ended"));
 }
 

@@ -149,6 +149,15 @@ TEST_F(AdminTest, AgentCanOnlyLocateItsCurrentAttachment) {
   EXPECT_EQ(call_as_agent(request), StatusCode::kOk);
   call_for_volume(kDetach);
   EXPECT_EQ(call_as_agent(request), StatusCode::kPermissionDenied);
+
+  // An attachment that etcd may have lost is not reported as ended.
+  request.mutable_locate_volume()->set_attachment_number(config.attachment_number() + 2);
+  EXPECT_NE(call_as_agent(request), StatusCode::kPermissionDenied);
+  request.mutable_volume()->set_volume_id(config.volume_id() + 1);
+  EXPECT_EQ(call_as_agent(request), StatusCode::kPermissionDenied);
+  for (const NodeId id : {1, 2, 3, 4}) get_node(id).process.crash();
+  world_.run_for(5s);
+  EXPECT_NE(call_as_agent(request), StatusCode::kPermissionDenied);
 }
 
 TEST_F(AdminTest, QuotaCountsConcurrentCreatesAndGrowth) {
