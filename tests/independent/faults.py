@@ -357,6 +357,33 @@ def run_etcd_disk_episode(testbed: Testbed, generator: random.Random) -> None:
         save_disk_image(testbed, name, generator)
 
 
+def lose_etcd(testbed: Testbed, generator: random.Random) -> None:
+    testbed.record.fault_names.append("lose_etcd")
+    members = get_names(testbed, "etcd")
+    services = get_names(testbed, "controller") + get_names(testbed, "placement")
+    processes = testbed.cluster.get_processes()
+    for name in generator.sample(members + services, len(members + services)):
+        halt_process(processes[name]["pid"], signal.SIGKILL)
+    for name in members:
+        erase_directory(testbed, name)
+    testbed.cluster.run_dev("start", *members, *services)
+
+
+def run_etcd_loss_episode(testbed: Testbed, generator: random.Random) -> None:
+    """The records are rebuilt without a backup, while a server may stay away."""
+    # The tombstones are lost too, so no replica of a deleted volume may be left, even in an image.
+    testbed.measure_leaked_space()
+    testbed.disk_images.clear()
+    name = choose_member(testbed, generator, generator.choice(testbed.volumes))
+
+    def keep_server_away(generator: random.Random) -> None:
+        with interrupt_process(testbed, name, generator.choice(METHODS)):
+            time.sleep(generator.choice((1, 12)))
+
+    run_concurrently([partial(lose_etcd, testbed), keep_server_away,
+                      *choose_flaps(testbed, generator, ["server", "agent"], name)], generator)
+
+
 def run_budget_episode(testbed: Testbed, generator: random.Random) -> None:
     """Stops a member of the largest volume at budget 0, and then allows a slow copy."""
     api = ApiConnection(testbed.cluster)
@@ -410,6 +437,7 @@ PROCESS_EPISODES: dict[str, tuple[Episode, int]] = {
     "address": (run_address_episode, 2),
     "move": (run_move_episode, 3),
     "etcd_disk": (run_etcd_disk_episode, 1),
+    "etcd_loss": (run_etcd_loss_episode, 1),
     "budget": (run_budget_episode, 1),
     "outage": (run_outage_episode, 1),
 }
