@@ -1,6 +1,7 @@
 #include "sim/system/disk_damager.h"
 
 #include "common/check.h"
+#include "protocol/membership.pb.h"
 #include "protocol/node_state.pb.h"
 #include "protocol/timing.h"
 #include "storage/format.h"
@@ -26,10 +27,22 @@ DiskDamager::DiskDamager(World& world, Zone& zone)
       zone_(zone),
       victim_(*random_.draw_element(zone.get_servers())),
       log_end_offset_(
-          storage::Geometry::compute(zone.get_options().server_capacity).get_snapshot_offset(0)) {}
+          storage::Geometry::compute(zone.get_options().server_capacity).get_snapshot_offset(0)) {
+  zone.add_frame_observer([this](const SentFrame& frame) {
+    pb::NodeToController message;
+    if (frame.receiver.role == Role::kController && frame.sender.name == victim_.get_name() &&
+        frame.frame.parse_into(message) && message.has_proposal() &&
+        message.proposal().kind() == pb::Proposal::CUTOVER) {
+      proposed_epochs_.emplace(message.proposal().volume_id(), message.proposal().epoch());
+    }
+  });
+}
 
 bool DiskDamager::do_peers_know_all_changes() const {
   for (const auto& [id, history] : zone_.get_volumes()) {
+    // A proposal that the network has delayed may yet commit.
+    if (!history.back().is_deleted() && proposed_epochs_.contains({id, history.back().epoch()}))
+      return false;
     for (std::size_t index = 1; index < history.size(); ++index) {
       const pb::VolumeRecord& record = history[index];
       const pb::VolumeRecord& previous = history[index - 1];

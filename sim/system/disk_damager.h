@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "sim/system/zone.h"
@@ -37,7 +39,7 @@ class DiskDamager {
 
   [[nodiscard]] bool do_peers_know_all_changes() const;
   // Until it has a lease, restarts the victim whenever it is about to give up on the controller
-  // while a peer lacks a committed cutover or detach. This excludes the second limit in
+  // while a peer lacks a cutover or a detach. This excludes the second limit in
   // docs/guarantees.md.
   void prevent_unwitnessed_rejoin();
 
@@ -48,6 +50,7 @@ class DiskDamager {
   // Damage to the end of the log looks like a torn write, so it is a rollback.
   std::uint64_t log_end_offset_;
   std::vector<Snapshot> snapshots_;
+  std::set<std::pair<VolumeId, Epoch>> proposed_epochs_;  // Of the victim's cutovers.
 };
 
 }  // namespace bulkhead::sim

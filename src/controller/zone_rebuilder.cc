@@ -48,8 +48,11 @@ ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& li
     add_volumes(zone_.volumes.get_tombstone_ids());
     for (const auto& [id, node] : zone_.nodes.get_nodes()) {
       add_volumes(zone_.volumes.get_node_usage(id).volume_ids);
-      zone_.nodes.get_node(id).record.set_is_unreported(true);
     }
+  }
+  // A resumed rebuild needs every report again: the records do not name the complete candidates.
+  for (const auto& [id, node] : zone_.nodes.get_nodes()) {
+    zone_.nodes.get_node(id).record.set_is_unreported(true);
   }
   wait_for_reports();
   listener.start({.on_register = std::bind_front(&ZoneRebuilder::handle_register, this),

@@ -98,6 +98,24 @@ TEST_F(RebuildTest, LaterVersionOfAnUnverifiedVolumeStartsNoFurtherRebuild) {
   EXPECT_TRUE(get_node(1).has_lease());
 }
 
+TEST_F(RebuildTest, ResumedRebuildWaitsForACandidateThatReportedOnlyEarlier) {
+  const VolumeId id = create_volume("v");
+  world_.run_for(1s);
+  get_node(3).configs.insert(get_node(1).configs.extract(id));
+  get_node(3).complete_candidate_ids = {id};
+  get_node(3).description.set_rack("other");
+  get_node(2).sealed_volume_ids = {id};
+  get_node(1).process.pause();
+  roll_back_etcd({{kRebuildKey, ""}});
+  world_.run_for(15s);
+  get_node(3).process.pause();
+  get_node(1).process.resume();
+  world_.run_for(15s);
+  get_node(3).process.resume();
+  world_.run_for(15s);
+  EXPECT_EQ(get_volume("v").config().mirror().node_id(), 3);
+}
+
 TEST_F(RebuildTest, DoesNotWaitForTheFormerDiskOfAServerThatHasReported) {
   create_volume("v");
   std::vector<Etcd::Entry> backup = read_all_keys();
