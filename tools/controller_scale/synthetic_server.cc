@@ -113,6 +113,7 @@ void SyntheticServer::handle_lease(const pb::Lease& lease) {
 void SyntheticServer::set_peer_down(NodeId peer_id, bool is_down) {
   for (auto& [id, replica] : replicas_) {
     if (replica.peer_id != peer_id || replica.degraded_at.has_value() == is_down) continue;
+    inventory_.Clear();
     if (is_down) {
       replica.degraded_at = runtime_.get_time();
       degraded_ids_.insert(id);
@@ -128,6 +129,7 @@ void SyntheticServer::set_peer_down(NodeId peer_id, bool is_down) {
 }
 
 void SyntheticServer::end_controller_session() {
+  if (!degraded_ids_.empty()) inventory_.Clear();
   for (const VolumeId id : std::exchange(degraded_ids_, {})) replicas_.at(id).degraded_at.reset();
   heartbeat_.clear_conditions();
   heartbeat_timer_.stop();
@@ -136,6 +138,7 @@ void SyntheticServer::end_controller_session() {
 
 void SyntheticServer::apply_config(const pb::VolumeConfig& config) {
   const auto [iterator, is_new] = replicas_.try_emplace(config.volume_id());
+  inventory_.Clear();
   const bool is_primary = config.primary().node_id() == description_.member().node_id();
   if (is_new) {
     ++counters_.replica_count;
@@ -174,13 +177,18 @@ void SyntheticServer::send_report() {
   for (const VolumeId id : degraded_ids_) {
     describe_replica(id, replicas_.at(id), *report.add_degraded_replicas());
   }
-  if (const Time now = runtime_.get_time(); has_placement_reply_ && inventory_due_at_ <= now) {
-    inventory_due_at_ = now + kInventoryInterval;
-    for (const auto& [id, replica] : replicas_) {
-      describe_replica(id, replica, *report.mutable_inventory()->add_replicas());
+  const bool has_inventory = has_placement_reply_ && inventory_due_at_ <= runtime_.get_time();
+  if (has_inventory) {
+    inventory_due_at_ = runtime_.get_time() + kInventoryInterval;
+    if (inventory_.replicas().empty()) {
+      for (const auto& [id, replica] : replicas_) {
+        describe_replica(id, replica, *inventory_.add_replicas());
+      }
     }
+    report.mutable_inventory()->Swap(&inventory_);
   }
   placement_.send(message);
+  if (has_inventory) report.mutable_inventory()->Swap(&inventory_);
   placement_.expect_frame();
   report_timer_.start(kReportInterval, [this] { send_report(); });
 }

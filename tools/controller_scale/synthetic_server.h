@@ -81,6 +81,8 @@ class SyntheticServer {
   std::uint64_t report_number_ = 0;
   std::uint64_t applied_grants_number_ = 0;
   bool has_placement_reply_ = false;
+  // Empty if outdated. Building all at once would delay the heartbeats of the thread's servers.
+  pb::Inventory inventory_;
   Time inventory_due_at_;
   LeaderLink placement_;
   Timer report_timer_;
