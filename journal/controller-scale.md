@@ -1,11 +1,11 @@
 # One controller for 6,000 servers and 1.4 million volumes
 
-Targets: 40,000 failovers in 3 s, and a takeover in 5 s. **Neither has been shown at this size.**
-`controller-scale` ran on a shared 32-core machine at load averages of 50 to 300, where a saturated
-controller often got less than half a core. Every figure is from one run, so it shows what broke and
-is not a benchmark. The runs with volumes had etcd on tmpfs.
+Targets: 40,000 failovers in 3 s, and a takeover in 5 s. The current figures are in
+[the results](../docs/results-scale.md).
 
-Later runs on an idle machine are in [separate machines](separate-machines.md).
+The first two sections date from a shared 32-core machine at load averages of 50 to 300, where a
+saturated controller often got less than half a core, with etcd on tmpfs. The later ones are from
+8-core machines that ran nothing else. Unless a range is given, a figure is from one run.
 
 ## What broke, in order
 
@@ -30,13 +30,58 @@ Later runs on an idle machine are in [separate machines](separate-machines.md).
 | Idle placement leader | 0.14 cores, 51 MiB | 0.52 cores, 393 MiB |
 | Idle etcd, three members | 0.65 cores, 110 MiB each | 0.67 cores, 1.3 to 1.8 GiB each |
 
+## Sockets took the leader's thread
+
+The starting point, at 6,000 servers: an idle leader used 0.96 cores and 312,000 leases lapsed in
+20 s; 40,770 failovers took 20.7 s and the takeover 5.4 s. Of the thread's time, 58% was in the
+kernel and 15% in OpenSSL, for 24,000 heartbeats and 12,000 leases a second.
+
+| Option | Outcome |
+|---|---|
+| Cells of 2,000 servers | Not tried: they divide the budget and the spare space, and add routing |
+| Fewer heartbeats in a large zone | Not tried: it slows detection, which is the write stall |
+| Network threads in every zone | Not tried. A timer could then fire before frames that arrived earlier, so an overloaded small machine would see false failovers |
+| Network threads from 1,500 connections on | Chosen. No lapse while idle; the main thread uses 0.26 to 0.5 cores, busy polling included. Failovers 4.6 to 6.7 s, takeover 3.4 to 3.9 s |
+
+The protocol logic is unchanged, because the threads are behind `Network`.
+
+**The threads alone made things worse.** With all 6,000 servers started at once, none of two runs had
+connected after 75 s, on machines that were 92% busy. Each of the tool's threads does the client's half of
+3,000 handshakes, so they outlast the 2 s silence timeout and begin again; and the placement standby
+completed handshakes only to close the connection. That is probably the "few per second" of
+[separate machines](separate-machines.md). The tool now starts 500 servers a second, and the standby
+keeps its connections. On 32 cores, 1,500 a second connect in 4.7 s. A simultaneous start of 6,000
+real servers has not been shown.
+
+## etcd commits 14,000 keys a second
+
+A timeline of the 4.6 s showed 1 s of lease, 0.5 s of verdicts and 2.9 s of etcd, with no thread
+saturated. The guess was that six transactions in flight were too few.
+
+| Option | 40,000 failovers |
+|---|---|
+| A key for each volume, 6 transactions in flight | 4.6 to 6.7 s; 6.1 s on 32 cores |
+| 16 or 32 in flight, with 48 connections and 5,000 replicas judged in a tick | 4.5 and 5.7 s; 5.0 s. Members stalled for over 300 ms |
+| A thousand records in one key, rewritten to their own keys later (chosen) | 2.5 to 3.6 s |
+
+The last two rows also include a shortcut that leaves the indexes alone when only roles change. Batches
+are used only behind a queue of 252, so one server's failure takes the plain path. The simulator's zones
+are too small to reach that; `deferred_writer_test.cc` and `controller-scale` cover it. The highest
+version wins, so batches need no order, and a batch never creates a record, so it cannot bring back a
+deleted one.
+
+## Placement's takeover
+
+| State | Until every server is answered |
+|---|---|
+| The standby keeps connections, and answers that it does not lead | 4.2 to 5.7 s, and once each 14 and 26 s |
+| The spare connection's timer is no longer restarted by every grant, and the inventory waits for the leader's first answer | 3.4 to 3.9 s, and once 7.1 s |
+
+Each refused attempt had carried an inventory of 470 replicas. The two changes were not measured apart.
+
 ## What is left
 
-etcd took 1.4 million records in 130 s in random order, and in 22 to 246 s sorted. At 11,000 a second,
-40,000 failovers need 3.6 s after the 1 s lease. If a quiet machine confirms that, a failover should
-commit only its transaction's `ChangeBatch` (one key for 126 volumes), and the records be written later.
-
-Heartbeats alone take two thirds of the leader's only thread, which leaves little for a storm. Cells
-of 2,000 to 3,000 servers, or heartbeats on threads of their own, are the alternatives.
-
-Placement has no spare connections, so its takeover still costs a handshake for each node.
+- Leases lapse during a storm, on a machine that the tool, etcd and both leaders share.
+- A controller needs 17 to 36 s after its start before it can lead, nearly all for etcd's JSON.
+- A starved network thread makes its servers look silent. The failure detector could count only the
+  time in which all threads ran.

@@ -4,8 +4,8 @@ A write to a degraded volume waits for a whole copy, and copies share a budget. 
 queue and the use of the budget are the write stall. Unless stated, figures are from
 `bulkhead-region`: 600 servers at 10 Gbit/s, 140,000 log-normal volumes (mean 4.8 GB), 92% full, 20%
 written, budget 20%, no standbys, one seed. `sim/region/compare_policies.py NAME` reruns a table.
-They date from the commit "Run small copies side by side". The model is not calibrated against real
-servers.
+They date from the commit "Run small copies side by side". [The results](../docs/results-scale.md)
+have the model's current figures and its error.
 
 ## Planning from nothing in every pass
 
@@ -76,7 +76,7 @@ killed and 0.05 s when its mirror was (one run each, `test_recovery_plane.py`). 
 20 s is cheaper and has the shorter tail when one server fails. 5 s stays for its lower mean, and
 because it is clearly better in a mass loss. Why its tail is longer was not examined.
 
-## Ten times the zone (`scale`: 6,000 servers, 1.4 million volumes, no standbys)
+## Ten times the zone (6,000 servers, 1.4 million volumes, no standbys)
 
 | Scenario | Writers | Mean stall, s | Over 30 s | Peak budget use | Scheduler, cores |
 |---|---|---|---|---|---|
@@ -105,8 +105,9 @@ eight cores with the other comparisons.
   multiply. Nodes pay first, so only concurrent copies need an allowance.
 - **A rejoin share of 1%** left copies at most 91.3% of a 20% budget. At 0.5% it is 93.6%.
 
-## Ten times the region (`scale`)
+## Calibration
 
-`server-failure` with 6,000 servers and 1.4 million volumes: mean stall 8.0 s, no violation, 0.10
-scheduler cores on a loaded machine. `link-flap` and `mass-loss` at that size have not been run to
-the end; both were under 1 GB of memory when stopped.
+`sim/region/calibrate.py` gives the model a measured run's sizes, load and fault times. No constant of
+the model was fitted. For that the model gained stored bytes apart from sizes, each server's own flap
+periods, and a change of leader in `mass-loss`; its exposure no longer counts volumes with no live
+copy. The `link-flap` figures above are from the earlier schedule, in which all links changed together.

@@ -73,7 +73,8 @@ def read_measured_figures(result: Any) -> dict[str, float]:
     for target in result["targets"]:
         if target["name"].startswith("budget used while") and target["value"] is not None:
             figures["budget_use_while_waiting"] = target["value"] / 100
-    return figures
+    # A zone without a controller measures no exposure.
+    return {name: value for name, value in figures.items() if value}
 
 
 def run_model(program: Path, result: Any, seed: int) -> Any:
@@ -95,7 +96,7 @@ def main() -> None:
         runs = [run_model(options.program, result, seed) for seed in range(1, SEED_COUNT + 1)]
         for name, measured in read_measured_figures(result).items():
             modeled = statistics.mean(run.get(name, float("nan")) for run in runs)
-            error = f"{modeled / measured - 1:+.0%}" if measured else ""
+            error = f"{modeled / measured - 1:+.0%}"
             print(f"| {result['scenario']} | {name} | {measured:.3g} | {modeled:.3g} | {error} |")
 
 
