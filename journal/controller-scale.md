@@ -79,6 +79,11 @@ deleted one.
 
 Each refused attempt had carried an inventory of 470 replicas. The two changes were not measured apart.
 
+## The tool's own load
+
+With these changes failovers took 2.4 to 3.6 s. Building 2.8 million inventory entries every 5 s was
+part of the tool's load, so it now keeps them. The same daemons then took 2.1 to 2.8 s.
+
 ## What is left
 
 - Leases lapse during a storm, on a machine that the tool, etcd and both leaders share.

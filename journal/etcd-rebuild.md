@@ -9,7 +9,8 @@ gave up the server's replicas.
 | Serve a volume once its recorded members have reported | Unsafe. After two cutovers, from (A, B) to (A, C) to (C, D), A has no replica and B an old one. With C and D missing, B's data would be served, and C and D would later delete theirs |
 | Name the missing member as the primary, so that the other serves nothing | Rejected: that commits a config, which peers would pass on over the true one |
 | Merge late reports while serving | Not built: a second copy of the merge, racing with failovers |
-| Serve a volume if both members **hold** it or no node is missing; resume the rebuild for the rest | Chosen |
+| Serve a volume if both members hold it | Tried, and unsafe. If A seals and never hears of (A, C), C can fail over and be copied to D, while A and B still hold the old config |
+| Serve a volume if both members hold it **unsealed**, or no node is missing; resume the rebuild for the rest | Chosen |
 
 A lease is for a whole node, so `Registered` lists the volumes that it does not cover. A late server
 costs the zone about 6 s without a controller (a new term, 3 s for reports, another term), and only the
