@@ -5,7 +5,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from threading import Event
 
@@ -94,18 +94,15 @@ def impair_server(testbed: Testbed, server: Process, kind: str) -> Iterator[None
         yield
 
 
-def wait_for_evacuation(run: Run, server: Process, volume_ids: set[str], deadline: float) -> bool:
+def wait_for_evacuation(run: Run, server: Process, volume_ids: set[str], deadline: float) -> None:
     """Polls the volumes one by one, because listing a large zone takes seconds."""
     def has_left(volume_id: str) -> bool:
         volume = run.testbed.api.call("GET", f"/v1/volumes/{volume_id}")
         return server.name not in (volume["primary"], volume["mirror"])
 
-    try:
+    with suppress(TimeoutError):
         wait_for_api(lambda: all(map(has_left, volume_ids)), f"{server.name} is evacuated",
                      deadline - time.monotonic())
-    except TimeoutError:
-        return False
-    return True
 
 
 @dataclass(frozen=True)
@@ -115,7 +112,7 @@ class Impairment:
     start: float
     end: float
     affected_ids: set[str]
-    # Until no written volume had a member on the server. None if one still had at the end.
+    # Until no written volume had a member on the server. None if one had at the end.
     evacuation_seconds: float | None
     limit_seconds: float
 
@@ -145,12 +142,14 @@ class GrayFailure(Scenario):
         with impair_server(run.testbed, server, kind):
             mark_index = run.add_mark()
             deadline = start + limit_seconds + run.scale_duration(20, minimum_seconds=1)
-            is_evacuated = wait_for_evacuation(run, server, affected_ids & run.writer_ids, deadline)
-            evacuation_seconds = time.monotonic() - start if is_evacuated else None
+            wait_for_evacuation(run, server, affected_ids & run.writer_ids, deadline)
+            waited_seconds = time.monotonic() - start
             time.sleep(max(0, deadline - time.monotonic()))
-            if kind == "hung disk":
-                run.record_write_gate(mark_index, [server])
+            last_listing = (run.record_write_gate(mark_index, [server]) if kind == "hung disk"
+                            else run.testbed.list_volumes())
             end = time.monotonic()
+        remaining_ids = last_listing.find_volumes_on([server.name]) & run.writer_ids
+        evacuation_seconds = None if remaining_ids else waited_seconds
         return Impairment(kind, server, start, end, affected_ids, evacuation_seconds, limit_seconds)
 
     def evaluate(self, run: Run) -> None:
