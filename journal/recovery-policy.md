@@ -87,6 +87,37 @@ because it is clearly better in a mass loss. Why its tail is longer was not exam
 The scheduler has one thread, so it would fall behind in a storm of this size. These runs shared
 eight cores with the other comparisons.
 
+## Writers that wait beside an unused budget
+
+On separate machines, writers waited through a flap for `target_busy` and `migration_limit`. The
+stand-in hides that, because its budget is the limit. It showed on 70 real servers with 2,800 volumes of
+256 KiB, 4 MB/s each and a 20% budget, in a flap of 90 s (one run each):
+
+| | Stalled writers in the flap | Stall p99 | Over 30 s |
+|---|---|---|---|
+| Before | about 45 | 66 s | 2.9% |
+| A probe ends when the target answers | 15 to 35 | 20 s | 0.6% |
+
+A probing copy kept its low rate until its remaining bytes fell, and they fall by whole chunks: 64 s at
+the lowest rate, and 46 s on the stand-in. The probes also filled their 2% of the budget, which is the
+`target_busy`. The region model moves data as a fluid, and so never showed it.
+
+The writers that still wait have used their two copies. The stable servers had 343 free slots for 356
+writers, some of which need two, so the last ones move to servers that flap again. A third copy would
+go to such a server too.
+
+**The limit for a peer that is gone** delayed the fifth copy in 330 s by up to 64 s, and so held writers
+for 25 to 56 s after repeated disk losses.
+
+| Option | Outcome |
+|---|---|
+| Cap the delay at 8 s | A volume that crashes its servers could take one down every 8 s |
+| Count only servers that failed soon after the cutover | Misses a volume whose fatal request is rare |
+| Count only former servers that are still down | Chosen. A server that is up again, with any disk, is no lasting damage, and a rejoin would crash it just as often |
+
+The limit of two copies held a writer for up to 330 s if its peer stayed cut off but kept reporting. It
+now ends after 60 s of one outage. Both rules have unit tests, and were not timed on real processes.
+
 ## What went wrong
 
 - **Equal nodes formed equal pairs.** Ties went to the lowest index, so in a small zone a server had

@@ -28,6 +28,14 @@ policy.
 The second change is within the noise. The target of 2 is missed: 6 messages a second and their
 answers cost 1.4 cores, and three control planes cost 1.
 
+It is no artifact of measuring too early: seven 5 s windows after the creates read 2.7 to 3.4 cores
+without a trend. The profile has no busy loop. It is wakeups with cold caches and `sendmsg` through a
+veth pair and the router, about 170 us of all processes' time per message, and it grows with the other work on the
+machine. Nine etcd members take 0.5 to 0.7 cores for about 70 requests a second at any cluster size,
+which is most of what the small cluster reads; `GOMAXPROCS` of 1 or 2 changed nothing. Halving the
+idle reports would save about 0.35 cores (an estimate). The rest would have to come from the
+heartbeats, whose interval is part of the write stall, so neither was done.
+
 ## Copies under flapping links
 
 The budget allowed about 5 copies a second, and 1 finished.
@@ -52,6 +60,40 @@ proportion to the number of failing links, and those with one retry four times s
 simulated unit test shows at most 40 attempts a second per server instead of 128. `link-cut` was not
 repeated at this size. The price is redundancy for idle volumes: 3.5 s after a heal instead of 0.9 s.
 
+### Keeping idle connections
+
+Repeated, `link-cut` collapsed: the servers took 24 cores during the cut, etcd starved, the controller
+lost its term, and the zone could not list its volumes for 60 s. The flap's heal had a p50 of 0.90 s
+and a p99 of 1.10 s. So narrow a distribution is not the backoff, which was the first suspect, but
+12,000 handshakes that share the processors and finish together.
+
+| Change | `link-flap`, 75 s: heal p50 / p99 | `link-cut` |
+|---|---|---|
+| Start | 0.90 / 1.10 s | Collapses |
+| Idle links stay open; recovery links resume the replication link's TLS session; two failed links probe the rest | 0.25 / 0.59 s | Collapses |
+| Awaited links share 8 attempts a second | | 12 cores during the cut; heal p99 2.06 s; 0.51% copied (1.18% before) |
+
+The second row's run also had a higher priority for the load generator, and the third's for the control
+plane, so the gains are upper bounds. The three changes of the second row were not measured apart.
+
+- **An open connection costs nothing in an outage** if the kernel caps its retransmission timeout
+  (`TCP_RTO_MAX_MS`, Linux 6.15). The pair stays in sync too, and full redundancy returns 1.8 s after
+  the heal instead of 3.5 s. Without the cap a 52 s outage could last 90 s and outlast the hold-down,
+  so older kernels still close the link.
+- **Awaited links cannot do the same.** The smallest cap is 1 s, which is the whole target. Racing the
+  old connection against a new one was not built.
+- **The cost of an attempt is its two wakeups,** not the socket or `SSL_new`. The first version also
+  checked each open link every 1.5 s, which was a third of the remaining wakeups. The sweep does it now.
+- **Probing at the second failure** stops writers from logging a write on a link that is already cut.
+  Such writes were most of the traffic after the heal.
+- **Refused connections** were retried 16 times a second by each awaited link, because no timeout spaced
+  them. In `mass-loss` the unaffected volumes' write p99 was 28 times the quiet one, and 1.4 times after
+  all these changes and the priorities.
+
+What remains in `link-cut` is processor time. A heal costs a server about 50 ms, a third of it in
+OpenSSL, and 1,000 of them share 32 cores. 70 servers with the same volumes and load each heal with a
+p99 of 0.38 s.
+
 ## Gray links, and a feedback loop
 
 At this size a link carries one volume, so no link ever collected the 3 s of waiting that make a
@@ -64,8 +106,22 @@ every reply was late, a server in a healthy zone exchanged 1,800 packets a secon
 average stayed at 1,800 until the cluster was stopped. Now one link per node tests itself at a time.
 The longer `link-flap` and the `mass-loss` figures were taken with the first version.
 
+With a slow disk added and evacuations timed by polling each volume (a listing took 3 s):
+
+| Seconds until no writer is left; target 10 | Lossy link | Slow link | Hung disk | Slow disk |
+|---|---|---|---|---|
+| A resigning server is evacuated after 1.5 s instead of 3 s | 10.5 | 7.0 | 6.2 | 10.2 |
+| The slowness score decays only while nothing waits | 8.1 | 8.4 | 4.8 | 6.0 |
+
 ## Smaller findings
 
+- **`power-blip` copied 120 volumes.** The startup hold-down applied if a replica had been degraded since
+  the first second of its process. A link that came up cleared that, and a rejoin that then took over a
+  second set it again, too late. The server now reports whether the pair has been in sync, and the
+  hold-down doubles if the peer is up: no copy in two runs.
+- **The kernel schedules by session** (autogroups), and each daemon is one. All load generators together
+  had the weight of one server, and `nice` alone changes nothing. The stand-in now sets the weight of
+  their session and of the control plane's. P5 in `power-blip` went from 810 ms to 26 ms.
 - One of 10,000 racing moves never finished. A move that its writer outruns was sealed after four
   times the volume's size, which for 512 KiB stored in 64 MiB took minutes. It is now four times the
   stored bytes.
@@ -75,4 +131,5 @@ The longer `link-flap` and the `mass-loss` figures were taken with the first ver
   moment while per-server caps are the limit. Admissible work now means at least 1 s of budget. At
   500 kB/s per server, one block of rejoin allowance each was 7% of the budget, so the scenario moved
   to 2 MB/s. It then read 77% at load average 251. The likely cause is that a sender that is
-  scheduled late loses all tokens beyond 10 ms; that is not confirmed.
+  scheduled late loses all tokens beyond 10 ms. With no change to the pacer it read 89.9% at load
+  average 163 and 91.1% at 85, of a possible 92.6%.
