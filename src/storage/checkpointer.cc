@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kMaxBlocksPerWrite = 64;
 constexpr std::size_t kMaxCollectedPages = 64;
 constexpr std::size_t kMinQueueDepth = 2;
-constexpr std::size_t kMaxQueueDepth = 16;
+constexpr std::size_t kMaxQueueDepth = 32;
 
 }  // namespace
 
@@ -59,10 +59,14 @@ void Checkpointer::advance() {
   }
 }
 
-// Tenant I/O queues behind checkpoint writes, so the depth rises only as the log fills.
+// Tenant I/O queues behind checkpoint writes, so the depth rises only as the log gets ahead.
 std::size_t Checkpointer::compute_queue_depth() const {
-  if (state_.table.get_sealed_generation_count() > 1) return kMaxQueueDepth;
-  return kMinQueueDepth;
+  const double logged_generation_count =
+      static_cast<double>(state_.table.get_sealed_generation_count() - 1) +
+      static_cast<double>(state_.log_end.segment_offset) /
+          static_cast<double>(state_.get_geometry().segment_size);
+  const double lag = std::clamp(logged_generation_count - state_.checkpoint_progress, 0.0, 1.0);
+  return kMinQueueDepth + static_cast<std::size_t>(lag * (kMaxQueueDepth - kMinQueueDepth));
 }
 
 void Checkpointer::start_next_checksum_page() {
