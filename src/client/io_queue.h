@@ -50,6 +50,7 @@ class IoQueue {
   void fail_all(const Status& status);
 
   [[nodiscard]] bool is_empty() const { return operation_count_ == 0; }
+  [[nodiscard]] std::ptrdiff_t get_in_flight_count() const { return std::ssize(in_flight_); }
   [[nodiscard]] bool has_write() const { return !latest_writes_.empty(); }
   // 0 if no request is in flight.
   [[nodiscard]] std::uint64_t get_oldest_request_id() const {

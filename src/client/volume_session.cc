@@ -38,6 +38,7 @@ VolumeSession::VolumeSession(ClientContext& context, VolumeAttachment attachment
 }
 
 VolumeSession::~VolumeSession() {
+  report_request_count(0);
   if (end_status_.ok()) context_.sessions.erase({attachment_.zone, attachment_.config.volume_id()});
 }
 
@@ -47,12 +48,17 @@ void VolumeSession::advance() {
     return;
   }
   advance_primary();
+  report_request_count(queue_.get_in_flight_count());
   advance_mirror();
   if (!queue_.is_empty() && !progress_timer_.is_pending()) {
     const Duration delay = kProgressInterval + draw_jitter(context_.runtime, kProgressInterval);
     progress_timer_.start(delay,
                           [this, id = queue_.get_oldest_request_id()] { check_progress(id); });
   }
+}
+
+void VolumeSession::report_request_count(std::ptrdiff_t count) {
+  context_.runtime.add_remote_requests(count - std::exchange(reported_request_count_, count));
 }
 
 void VolumeSession::advance_primary() {
@@ -270,6 +276,7 @@ void VolumeSession::end_attachment(Status status) {
 }
 
 void VolumeSession::report_end() {
+  report_request_count(0);
   queue_.fail_all(end_status_);
   if (auto on_ended = std::exchange(handlers_.on_ended, nullptr)) on_ended(end_status_);
 }

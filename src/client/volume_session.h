@@ -39,6 +39,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   void end_attachment(Status status);
   void report_end();
 
+  void report_request_count(std::ptrdiff_t count);
   void advance_primary();
   void advance_mirror();
   void send_watch(MemberRoute& route);
@@ -66,6 +67,7 @@ class VolumeSession final : private NodeLink::Subscriber {
 
   // A deposed primary that is cut off from the zone still answers pings, so a request that stays
   // unanswered is also a reason to look for a later config.
+  std::ptrdiff_t reported_request_count_ = 0;
   Timer progress_timer_;
   std::uint64_t stalled_interval_count_ = 0;
   Time stalled_at_;

@@ -31,6 +31,10 @@ constexpr Duration kMinBackgroundBudget = std::chrono::microseconds(500);
 constexpr Duration kMaxBackgroundBudget = std::chrono::milliseconds(25);
 // Behind a longer disk queue, a wakeup is a negligible part of the latency.
 constexpr int kMaxPolledDiskOperationCount = 8;
+// Likewise behind this many requests to other processes. A brief poll still saves their senders the
+// wakeup if replies are frequent.
+constexpr std::ptrdiff_t kMaxPolledRemoteRequestCount = 8;
+constexpr Duration kBriefPollLimit = std::chrono::microseconds(50);
 constexpr Duration kTrimInterval = std::chrono::seconds(2);
 
 Time read_clock() {
@@ -135,7 +139,10 @@ struct EventLoop::State {
     }
     ring->submit_and_wait(Duration::zero());
     if (ring->has_pending_completions()) return;
-    const Time poll_end = std::min(read_clock() + options.busy_poll_limit, now + timeout);
+    const Duration poll_limit = remote_request_count > kMaxPolledRemoteRequestCount
+                                    ? std::min(options.busy_poll_limit, kBriefPollLimit)
+                                    : options.busy_poll_limit;
+    const Time poll_end = std::min(read_clock() + poll_limit, now + timeout);
     while (!ring->has_pending_completions() && read_clock() < poll_end) {
       // The kernel finishes a durable write on a worker that is bound to this processor.
       ::sched_yield();
@@ -166,6 +173,7 @@ struct EventLoop::State {
   std::ptrdiff_t urgent_background_count = 0;  // They are at the front.
   BusyPollPolicy poll_policy{has_idle_processors};
   int disk_operation_count = 0;
+  std::ptrdiff_t remote_request_count = 0;
   Time next_trim;
   std::size_t peak_pooled_bytes = 0;
   std::array<std::uint64_t, 32> random_values{};
@@ -236,6 +244,8 @@ Runtime::TimerId EventLoop::schedule(Duration delay, Callback callback) {
 }
 
 void EventLoop::cancel(TimerId id) { state_->timers.cancel(id); }
+
+void EventLoop::add_remote_requests(std::ptrdiff_t count) { state_->remote_request_count += count; }
 
 Ring& EventLoop::get_ring() { return *state_->ring; }
 

@@ -35,6 +35,7 @@ class EventLoop final : public Runtime {
   std::uint64_t get_random() override;
   TimerId schedule(Duration delay, Callback callback) override;
   void cancel(TimerId id) override;
+  void add_remote_requests(std::ptrdiff_t count) override;
 
   // For the implementations of streams and disks.
   Ring& get_ring();

@@ -27,6 +27,8 @@ class Runtime {
   virtual TimerId schedule(Duration delay, Callback callback) = 0;
   // Does nothing if the timer has fired.
   virtual void cancel(TimerId id) = 0;
+  // Adds `count`, which may be negative, to the requests that await another process. Only a hint.
+  virtual void add_remote_requests(std::ptrdiff_t /*count*/) {}
 };
 
 // A duration drawn uniformly from [0, limit].
