@@ -65,9 +65,10 @@ class VolumeSession final : private NodeLink::Subscriber {
   // The primary refused the last Open, so it is watched until it can serve.
   bool is_primary_refusing_ = false;
 
+  std::ptrdiff_t reported_request_count_ = 0;
+
   // A deposed primary that is cut off from the zone still answers pings, so a request that stays
   // unanswered is also a reason to look for a later config.
-  std::ptrdiff_t reported_request_count_ = 0;
   Timer progress_timer_;
   std::uint64_t stalled_interval_count_ = 0;
   Time stalled_at_;

@@ -51,9 +51,7 @@ Status ReplicaTable::load_replicas() {
 // A crash may keep a write and lose the removal of its markers, which was logged after it. The
 // write's commit was logged later still, so the write is then uncommitted.
 void ReplicaTable::load_markers(Replica& replica) {
-  pb::ErrorMarkers& markers = *replica.record.mutable_markers();
-  for (const std::uint64_t offset : markers.offsets()) add_marker(markers, offset);
-  markers.clear_offsets();
+  const pb::ErrorMarkers& markers = replica.record.markers();
   for (const UncommittedWrite& write : replica.stored->uncommitted_writes) {
     if (write.sequence > markers.last_sequence()) remove_markers(replica, write.range);
   }

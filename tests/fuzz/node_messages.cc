@@ -22,8 +22,9 @@ const BodyNames kClientRequests = {"open", "io", "watch", "release"};
 const BodyNames kPairRequests = {"write", "confirm", "committed_sequence", "config",
                                  "sync_request"};
 const BodyNames kPairReplies = {"sync_reply", "durable_sequence", "confirmed_number", "unpaired"};
-const BodyNames kRecoveryRequests = {"copy_data",        "catch_up",    "fetch_block",
-                                     "list_chunks_from", "finish_copy", "begin_copy"};
+const BodyNames kRecoveryRequests = {"copy_data",           "catch_up",    "fetch_block",
+                                     "list_chunks_from",    "finish_copy", "begin_copy",
+                                     "fetch_retained_block"};
 const BodyNames kRecoveryReplies = {"chunk_list", "copied_count", "copy_completed",
                                     "fetched_block"};
 
@@ -144,7 +145,9 @@ class ScriptedSender {
       case FieldDescriptor::CPPTYPE_STRING:
         return fields.SetString(&message, field, read_byte() < 128 ? "secret" : "");
       case FieldDescriptor::CPPTYPE_MESSAGE:
-        return fill_message(*fields.MutableMessage(&message, field), channel);
+        return fill_message(field->is_repeated() ? *fields.AddMessage(&message, field)
+                                                 : *fields.MutableMessage(&message, field),
+                            channel);
       default:
         return;
     }
