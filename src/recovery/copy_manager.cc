@@ -110,8 +110,13 @@ void CopyManager::repeat_proposals() {
 
 void CopyManager::handle_message(NodeId sender, const pb::PeerMessage& message) {
   const auto copy = copies_.find(message.volume_id());
-  if (copy != copies_.end() && copy->second.get_target_node_id() == sender) {
+  if (copy != copies_.end() && copy->second.get_target_node_id() == sender &&
+      copy->second.get_copy_id() == message.exchange_id()) {
     copy->second.handle_message(message);
+  } else if (message.has_probe_copy()) {
+    pb::PeerMessage reply = make_peer_message(message.volume_id(), message.exchange_id());
+    reply.set_end_copy(true);
+    context_.links.send(sender, reply);
   }
 }
 

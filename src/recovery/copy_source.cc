@@ -314,7 +314,7 @@ void CopySource::complete_copy() {
 }
 
 void CopySource::handle_message(const pb::PeerMessage& message) {
-  if (state_ == State::kIdle || message.exchange_id() != copy_id_ || is_obsolete()) return;
+  if (state_ == State::kIdle || is_obsolete()) return;
   if (message.has_copy_failure()) {
     failure_ = message.copy_failure();
     return restart_copy(kRetryDelay);

@@ -9,6 +9,7 @@ constexpr std::size_t kChunkListSize = 1024;
 constexpr Duration kReclaimInterval = std::chrono::seconds(2);
 // Long enough for a copy to resume after a failover or a change of the placement leader.
 constexpr Duration kCandidateLifetime = std::chrono::seconds(15);
+constexpr Duration kProbeInterval = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -39,6 +40,7 @@ void CopyTarget::apply_message(CopyInbox::Entry& entry) {
     return;
   }
   bool is_accepted = replica != nullptr;
+  if (is_accepted) candidates_.at(replica->id).idle_since = runtime_.get_time();
   if (is_accepted && message.has_list_chunks_from()) {
     send_chunk_list(*replica, message.list_chunks_from());
   } else if (is_accepted && message.has_copy_data()) {
@@ -67,8 +69,10 @@ void CopyTarget::begin_copy(NodeId sender, const pb::PeerMessage& message) {
     const bool is_full = absl::IsResourceExhausted(replica.status());
     return send_failure(sender, message, is_full ? pb::COPY_NO_SPACE : pb::COPY_REFUSED);
   }
-  candidates_[config.volume_id()] = {
-      .instance = (*replica)->instance, .source = sender, .copy_id = message.exchange_id()};
+  candidates_[config.volume_id()] = {.instance = (*replica)->instance,
+                                     .source = sender,
+                                     .copy_id = message.exchange_id(),
+                                     .idle_since = runtime_.get_time()};
   send_chunk_list(**replica, 0);
 }
 
@@ -164,7 +168,7 @@ void CopyTarget::send_failure(NodeId source, const pb::PeerMessage& request,
 
 void CopyTarget::abandon_candidate(Candidate& candidate) {
   candidate.source = 0;
-  candidate.abandoned_at = runtime_.get_time();
+  candidate.idle_since = runtime_.get_time();
 }
 
 void CopyTarget::handle_inbound_closed(NodeId node_id) {
@@ -184,7 +188,7 @@ void CopyTarget::update_replica(VolumeId id) {
     return;
   }
   candidates_.try_emplace(
-      id, Candidate{.instance = replica->instance, .abandoned_at = runtime_.get_time()});
+      id, Candidate{.instance = replica->instance, .idle_since = runtime_.get_time()});
   if (!reclaim_timer_.is_pending()) {
     reclaim_timer_.start(kReclaimInterval, [this] { reclaim_candidates(); });
   }
@@ -202,13 +206,27 @@ void CopyTarget::release_candidate(VolumeId id) {
   send_proposal_(proposal);
 }
 
+// The end of a copy, and the reset of its connection, may both be lost in a partition. A probe gets
+// either again, long before TCP's keepalive would.
+void CopyTarget::probe_source(VolumeId id, Candidate& candidate) {
+  const Time now = runtime_.get_time();
+  if (now - candidate.idle_since < kProbeInterval) return;
+  candidate.idle_since = now;
+  pb::PeerMessage message = make_peer_message(id, candidate.copy_id);
+  message.set_probe_copy(true);
+  inbound_.send(candidate.source, message);
+}
+
 void CopyTarget::reclaim_candidates() {
   const Time now = runtime_.get_time();
   std::vector<VolumeId> abandoned_ids;
-  for (const auto& [id, candidate] : candidates_) {
-    if (candidate.source != 0) continue;
+  for (auto& [id, candidate] : candidates_) {
+    if (candidate.source != 0) {
+      probe_source(id, candidate);
+      continue;
+    }
     abandoned_ids.push_back(id);
-    if (now - candidate.abandoned_at >= kCandidateLifetime) release_candidate(id);
+    if (now - candidate.idle_since >= kCandidateLifetime) release_candidate(id);
   }
   if (!abandoned_ids.empty()) query_configs_(abandoned_ids);
   if (!candidates_.empty()) {

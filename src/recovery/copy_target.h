@@ -33,7 +33,7 @@ class CopyTarget {
     std::uint64_t copy_id = 0;
     std::uint64_t received_count = 0;
     bool is_flush_pending = false;
-    Time abandoned_at;
+    Time idle_since;  // The last message or probe of a running copy, or its end.
   };
 
   void apply_message(CopyInbox::Entry& entry);
@@ -46,6 +46,7 @@ class CopyTarget {
   bool finish_copy(Replica& replica, const pb::FinishCopy& finish);
   void send_failure(NodeId source, const pb::PeerMessage& request, pb::CopyFailure failure);
   void abandon_candidate(Candidate& candidate);
+  void probe_source(VolumeId id, Candidate& candidate);
   void reclaim_candidates();
   void release_candidate(VolumeId id);
 

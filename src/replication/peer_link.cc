@@ -215,6 +215,10 @@ std::shared_ptr<PeerLink> PeerLinks::acquire_link(NodeId node_id, const std::str
   return link;
 }
 
+void PeerLinks::send(NodeId node_id, const pb::PeerMessage& message) {
+  if (const auto found = links_.find(node_id); found != links_.end()) found->second->send(message);
+}
+
 void PeerLinks::suspect_peer(NodeId node_id) {
   const auto found = links_.find(node_id);
   if (found == links_.end()) return;

@@ -104,6 +104,8 @@ class PeerLinks {
             Handlers handlers);
 
   std::shared_ptr<PeerLink> acquire_link(NodeId node_id, const std::string& address);
+  // Drops the message unless there is a connected link to the node.
+  void send(NodeId node_id, const pb::PeerMessage& message);
   // Lets links test themselves after a late reply, and retransmit through an outage. Not for
   // recovery links, whose bytes count against the budget.
   void allow_unmetered_traffic() { is_unmetered_ = true; }

@@ -25,8 +25,8 @@ const BodyNames kPairReplies = {"sync_reply", "durable_sequence", "confirmed_num
 const BodyNames kRecoveryRequests = {"copy_data",           "catch_up",    "fetch_block",
                                      "list_chunks_from",    "finish_copy", "begin_copy",
                                      "fetch_retained_block"};
-const BodyNames kRecoveryReplies = {"chunk_list", "copied_count", "copy_completed",
-                                    "fetched_block"};
+const BodyNames kRecoveryReplies = {"chunk_list", "copied_count", "copy_completed", "fetched_block",
+                                    "probe_copy"};
 
 // In the input, a zero byte selects the value that a correct sender would most likely use.
 class ScriptedSender {

@@ -343,6 +343,23 @@ TEST_F(NodeTest, CandidateThatAPeerPromotesLearnsOfAnEarlierDeletion) {
   EXPECT_EQ(find_replica(2), nullptr);
 }
 
+TEST_F(NodeTest, CandidateOfAnIdleCopyStaysUntilItsSourceHasVanished) {
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(2s);
+  ASSERT_NE(find_replica(2), nullptr);
+  const std::uint64_t instance = find_replica(2)->instance;
+  world.run_for(60s);
+  ASSERT_NE(find_replica(2), nullptr);
+  EXPECT_EQ(find_replica(2)->instance, instance);
+
+  // A power loss leaves the target's connection half open.
+  servers[0].process->power_off();
+  kill_server(0);
+  world.get_fabric().set_powered(world.get_fabric().get_host(get_host(0)), true);
+  world.run_for(30s);
+  EXPECT_EQ(find_replica(2), nullptr);
+}
+
 TEST_F(NodeTest, ReadRepairsACorruptBlock) {
   write_cold_block('b');
   corrupt_blocks(0, 'b');
