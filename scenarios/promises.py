@@ -147,6 +147,12 @@ def evaluate_stalls(run: Run, report: Any, fault_started_at: float) -> None:
         run.result.measures[f"{group} volumes"] = {
             kind: measures.summarize_stalls([volume[kind]["seconds"] for volume in volumes])
             for kind in ("write_stall", "read_stall")}
+    run.result.measures["most_stalled_unaffected_volumes"] = [
+        {"id": volume["id"], "stall_seconds": volume["write_stall"]["seconds"],
+         "start_seconds": volume["write_stall"]["start"] - run.started_at,
+         "writes_per_second": volume["write_count"] / (report["stop"] - report["start"])}
+        for volume in sorted(by_group["unaffected"],
+                             key=lambda volume: -float(volume["write_stall"]["seconds"]))[:10]]
     run.result.measures["exposure_volume_seconds"] = measures.compute_exposure(run.monitor.zone)
 
     run.result.add_target("unaffected volumes: stall max, s", max(

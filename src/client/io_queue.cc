@@ -99,6 +99,47 @@ IoQueue::Handle IoQueue::add_write(pb::IoRequest::Kind kind, ByteRange range) {
   return write;
 }
 
+// Extends `write` by the writes that wait for nothing else, directly or through each other. A hot
+// block would otherwise take one round trip for each write, and its queue could grow without bound.
+void IoQueue::merge_dependents(Handle write, std::uint64_t max_length) {
+  OperationList merged;  // Each follows the writes that it overwrites.
+  ByteRange range = write->range;
+  std::vector<Handle> dependents = std::exchange(write->dependents, {});
+  for (std::size_t index = 0; index < dependents.size(); ++index) {
+    const Handle next = dependents[index];
+    if (--next->blocker_count > 0 || !next->can_merge()) continue;
+    const std::uint64_t offset = std::min(range.offset, next->range.offset);
+    const std::uint64_t length = std::max(range.get_end(), next->range.get_end()) - offset;
+    if (length > max_length) continue;
+    range = {offset, length};
+    next->is_content_sent = true;
+    merged.splice(merged.end(), blocked_, next);
+    std::ranges::copy(next->dependents, std::back_inserter(dependents));
+  }
+  std::erase_if(dependents, [](Handle dependent) { return dependent->is_content_sent; });
+  for (const Handle dependent : dependents) ++dependent->blocker_count;
+  write->dependents = std::move(dependents);
+  if (merged.empty()) return;
+
+  Buffer data = Buffer::allocate(range.length);
+  const auto overlay_data = [&](const Operation& part) {
+    std::memcpy(data.data() + (part.range.offset - range.offset), part.data.data(),
+                part.data.size());
+  };
+  overlay_data(*write);
+  for (Operation& part : merged) {
+    overlay_data(part);
+    std::ranges::move(part.completions, std::back_inserter(write->completions));
+    --operation_count_;
+  }
+  write->range = range;
+  write->data = std::move(data);
+  for (auto segment = latest_writes_.lower_bound(range.offset);
+       segment != latest_writes_.end() && segment->first < range.get_end(); ++segment) {
+    if (segment->second.write->is_content_sent) segment->second.write = write;
+  }
+}
+
 // Finds a write of exactly `range` whose content can still change and which no later write follows.
 std::optional<IoQueue::Handle> IoQueue::find_unsent_write(ByteRange range) {
   const auto found = latest_writes_.find(range.offset);
@@ -123,13 +164,17 @@ std::optional<IoQueue::Request> IoQueue::start_next(std::uint64_t request_id) {
     if (window.ready.empty() || window.request_count == window.max_request_count) continue;
     const auto operation = window.ready.begin();
     if (window.payload_size + operation->get_payload_size() > window.max_payload_size) continue;
+    operation->apply_patches();
+    if (operation->can_merge() && !operation->dependents.empty()) {
+      merge_dependents(operation,
+                       std::min(kMaxIoSize, window.max_payload_size - window.payload_size));
+    }
     ++window.request_count;
     window.payload_size += operation->get_payload_size();
     operation->request_id = request_id;
     in_flight_.splice(in_flight_.end(), window.ready, operation);
     in_flight_by_id_.emplace(request_id, operation);
 
-    operation->apply_patches();
     if (operation->needs_base_read()) {
       return Request{.kind = pb::IoRequest::READ, .range = operation->range, .is_base_read = true};
     }

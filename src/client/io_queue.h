@@ -88,6 +88,9 @@ class IoQueue {
     [[nodiscard]] bool needs_base_read() const {
       return kind == pb::IoRequest::WRITE && data.empty();
     }
+    [[nodiscard]] bool can_merge() const {
+      return kind == pb::IoRequest::WRITE && !data.empty() && patches.empty() && !is_content_sent;
+    }
     [[nodiscard]] std::uint64_t get_payload_size() const;
     void apply_patches();
   };
@@ -109,6 +112,7 @@ class IoQueue {
   Handle add_operation(pb::IoRequest::Kind kind, ByteRange range, WindowIndex window_index);
   void push_query(pb::IoRequest::Kind kind, ByteRange range, Completion completion);
   Handle add_write(pb::IoRequest::Kind kind, ByteRange range);
+  void merge_dependents(Handle write, std::uint64_t max_length);
   std::optional<Handle> find_unsent_write(ByteRange range);
   SegmentMap::iterator find_first_segment_after(std::uint64_t offset);
   void release_window(const Operation& operation);

@@ -115,6 +115,33 @@ TEST(IoQueueTest, SectorWritesThatCoverABlockBecomeOneWriteWithoutARead) {
   EXPECT_EQ(driver.pending_count, 0);
 }
 
+TEST(IoQueueTest, QueuedOverlappingWritesBecomeOneRequest) {
+  QueueDriver driver;
+  for (std::uint8_t value = 1; value <= 100; ++value) {
+    driver.queue.push_write((value % 2) * kBlockSize, make_data(2 * kBlockSize, value),
+                            driver.count_completion());
+    driver.send_requests();
+  }
+  driver.answer(0);
+  driver.answer(0);
+  EXPECT_EQ(driver.last_id, 2);
+  EXPECT_EQ(driver.pending_count, 0);
+  EXPECT_EQ(driver.content[kBlockSize], 100);
+  EXPECT_EQ(driver.content[2 * kBlockSize], 99);
+}
+
+TEST(IoQueueTest, MergedWriteStaysWithinTheRequestLimit) {
+  QueueDriver driver;
+  driver.content.resize(kMaxIoSize + kBlockSize);
+  driver.queue.push_write(0, make_data(kMaxIoSize, 1), driver.count_completion());
+  driver.queue.push_write(kBlockSize, make_data(kMaxIoSize, 2), driver.count_completion());
+  driver.send_requests();
+  EXPECT_EQ(driver.in_flight.at(1).range.length, kMaxIoSize);
+  driver.answer(0);
+  driver.answer(0);
+  EXPECT_EQ(driver.content[kBlockSize], 2);
+}
+
 TEST(IoQueueTest, WholeBlockWriteSucceedsAfterAFailedBaseRead) {
   QueueDriver driver;
   driver.queue.push_write(0, make_data(512, 1), driver.count_completion());
