@@ -16,6 +16,7 @@ from scenarios.run import Run
 from scenarios.testbed import get_names
 
 DRIVER_TIMEOUT_SECONDS = 600
+MINIMUM_PLACED_DUPLICATE_COUNT = 100
 
 
 def run_driver(namespace: str | None, *arguments: object) -> Any:
@@ -40,6 +41,9 @@ class PlacementOutage(Scenario):
         testbed = run.testbed
         placements = testbed.select_processes("placement")
         testbed.kill_processes(placements)
+        # A zone in a mass loss has no room, so only these creates can succeed.
+        self.create_backlog = self._send_backlog(run, placements, {})
+        testbed.kill_processes(placements)
         self._race_recoveries(run, placements[0])
         testbed.start_processes(placements)
         run.wait_for_redundancy()
@@ -52,7 +56,9 @@ class PlacementOutage(Scenario):
         with ApiLoad(testbed.cluster.config_path, "retry", "--zone", "a", "--seconds", 3600,
                      "--callers", self._get_caller_count(run)) as callers:
             time.sleep(run.scale_duration(90))
-            self._send_backlog(run, placements, run.record_write_gate(mark_index, self.victims))
+            listing = run.record_write_gate(mark_index, self.victims)
+            self.storm_backlog = self._send_backlog(run, placements, {
+                server: self._make_report(run, server, listing) for server in self.victims})
             time.sleep(run.scale_duration(10, minimum_seconds=2))
             run.record_event("the killed servers return")
             testbed.start_processes(self.victims)
@@ -73,13 +79,15 @@ class PlacementOutage(Scenario):
             "--count", run.parameters.race_count,
             "--bytes-per-second", int(0.8 * run.parameters.copy_bytes_per_second))
 
-    def _send_backlog(self, run: Run, placements: list[Process], listing: Listing) -> None:
+    def _send_backlog(
+        self, run: Run, placements: list[Process], reports: dict[Process, Any]
+    ) -> Any:
+        """Starts placement. Half of the backlog is creates, and half repeats `reports`."""
         testbed = run.testbed
         report_path = testbed.cluster.directory / "reports.jsonl"
         report_path.write_text("".join(
-            json.dumps({"tls_directory": str(server.config_path.parent),
-                        "report": self._make_report(run, server, listing)}) + "\n"
-            for server in self.victims))
+            json.dumps({"tls_directory": str(server.config_path.parent), "report": report}) + "\n"
+            for server, report in reports.items()))
         controller = testbed.select_processes("controller")[0]
         with ThreadPoolExecutor() as executor:
             backlog = executor.submit(
@@ -89,14 +97,15 @@ class PlacementOutage(Scenario):
                 "--count", run.parameters.backlog_request_count, "--zone", "a",
                 "--addresses", ",".join(str(process.address) for process in placements))
             time.sleep(1)
-            self.restarted_at = run.record_event("placement restarted")
+            restarted_at = run.record_event("placement restarted")
             testbed.start_processes(placements)
-            self.peak_resident_bytes = 0
+            peak_resident_bytes = 0
             while not backlog.done():
-                self.peak_resident_bytes = max(self.peak_resident_bytes, *(
+                peak_resident_bytes = max(peak_resident_bytes, *(
                     testbed.read_usage(process).resident_bytes for process in placements))
                 time.sleep(0.02)
-            self.backlog = backlog.result()
+            return backlog.result() | {
+                "restarted_at": restarted_at, "peak_resident_bytes": peak_resident_bytes}
 
     def _make_report(self, run: Run, server: Process, listing: Listing) -> Any:
         """Returns the NodeReport that a victim would have queued as the others failed."""
@@ -121,18 +130,26 @@ class PlacementOutage(Scenario):
 
     def evaluate(self, run: Run) -> None:
         result = run.result
-        result.measures |= {"races": self.races, "backlog": self.backlog}
+        result.measures["races"] = self.races
         result.add_check("races that overlapped", self.races["overlapped_count"], ">=",
                          run.parameters.race_count)
         result.add_check("races with two winners", self.races["double_winner_count"])
-        result.add_check("duplicate creates that got different servers",
-                         self.backlog["inconsistent_reply_count"])
         result.add_check("duplicate volumes", len(self.final_names) - len(set(self.final_names)))
-        result.add_check("backlog requests without an answer", self.backlog["unanswered_count"])
-        result.add_target("backlog answered or shed, s after the restart",
-                          self.backlog["finished_at"] - self.restarted_at, "<=", 5)
-        grant_times = [sampled_at - self.restarted_at for sampled_at, status in run.monitor.recovery
-                       if sampled_at > self.restarted_at and status["granted_bytes_per_second"] > 0]
+        result.add_check("duplicate creates that were placed",
+                         self.create_backlog["placed_duplicate_count"], ">=",
+                         MINIMUM_PLACED_DUPLICATE_COUNT)
+        backlogs = {"create backlog": self.create_backlog, "storm backlog": self.storm_backlog}
+        for name, backlog in backlogs.items():
+            result.measures[name] = backlog
+            result.add_check(f"{name}: duplicate creates that got different servers",
+                             backlog["inconsistent_reply_count"])
+            result.add_check(f"{name}: requests without an answer", backlog["unanswered_count"])
+            result.add_target(f"{name}: answered or shed, s after the restart",
+                              backlog["finished_at"] - backlog["restarted_at"], "<=", 5)
+            result.add_target(f"{name}: placement's peak memory, MiB",
+                              backlog["peak_resident_bytes"] / MIB, "<=", 512)
+        restarted_at = self.storm_backlog["restarted_at"]
+        grant_times = [sampled_at - restarted_at for sampled_at, status in run.monitor.recovery
+                       if sampled_at > restarted_at and status["granted_bytes_per_second"] > 0]
         result.add_target("first grant, s after the restart", min(grant_times, default=None),
                           "<=", 3)
-        result.add_target("placement's peak memory, MiB", self.peak_resident_bytes / MIB, "<=", 512)

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/injected_bug.h"
+
 namespace bulkhead::placement {
 namespace {
 
@@ -99,6 +101,7 @@ Status VolumePlacer::check_reserve(std::uint64_t size_bytes, std::uint64_t neede
 }
 
 void VolumePlacer::remember_pair(VolumeId volume_id, const Pair& pair) {
+  if (is_bug_injected("forget_placed_pairs")) return;
   if (recent_pairs_.insert_or_assign(volume_id, pair).second) {
     recent_volume_ids_.push_back(volume_id);
   }

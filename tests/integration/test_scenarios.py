@@ -53,16 +53,18 @@ def test_scenario_violates_no_promise(data_directory, name):
     assert (exit_code, violated) == (0, [])
 
 
-@pytest.mark.parametrize("name, bug, expected_prefixes", [
+@pytest.mark.parametrize("name, bugs, expected_prefixes", [
     ("link-flap", "naive_recovery", ["P4", "recovery traffic after the heal"]),
     ("mass-loss", "ignore_grant_rate", ["P4"]),
     ("sick-zone", "shared_worker_pool", ["P5"]),
     ("server-failure", "acknowledge_without_mirror", ["P3"]),
-    ("placement-outage", "promote_incomplete_copy", ["P1"]),
+    ("placement-outage", "promote_incomplete_copy forget_placed_pairs",
+     ["P1", "create backlog: duplicate creates"]),
     ("link-cut", "catch_up_without_data", ["P1"]),
 ])
-def test_injected_bug_fails_its_check(data_directory, tmp_path, name, bug, expected_prefixes):
-    exit_code, violated, missed = run_scenario(name, data_directory, tmp_path, "--inject-bug", bug)
+def test_injected_bug_fails_its_check(data_directory, tmp_path, name, bugs, expected_prefixes):
+    options = [f"--inject-bug={bug}" for bug in bugs.split()]
+    exit_code, violated, missed = run_scenario(name, data_directory, tmp_path, *options)
     assert exit_code == 1
     for prefix in expected_prefixes:
         assert any(criterion.startswith(prefix) for criterion in violated + missed)

@@ -112,6 +112,8 @@ class Backlog {
         {"request_count", request_count_},
         {"unanswered_count", unanswered_count},
         {"create_count_by_outcome", create_count_by_outcome_},
+        {"placed_volume_count", placed_nodes_.size()},
+        {"placed_duplicate_count", placed_duplicate_count_},
         {"inconsistent_reply_count", inconsistent_reply_count_},
         {"finished_at", to_seconds(std::chrono::steady_clock::now().time_since_epoch())}};
   }
@@ -177,9 +179,9 @@ class Backlog {
                                          static_cast<StatusCode>(reply.error().code()))];
     if (!reply.has_placed()) return;
     const std::pair nodes(reply.placed().primary_node_id(), reply.placed().mirror_node_id());
-    if (placed_nodes_.try_emplace(volume_id, nodes).first->second != nodes) {
-      ++inconsistent_reply_count_;
-    }
+    const auto [first_reply, is_new] = placed_nodes_.try_emplace(volume_id, nodes);
+    if (!is_new) ++placed_duplicate_count_;
+    if (first_reply->second != nodes) ++inconsistent_reply_count_;
   }
 
   Status add_sender(const std::filesystem::path& tls_directory, std::uint64_t request_count,
@@ -203,6 +205,7 @@ class Backlog {
   std::uint64_t request_count_ = 0;
   std::map<std::string, std::uint64_t> create_count_by_outcome_;
   std::map<VolumeId, std::pair<NodeId, NodeId>> placed_nodes_;
+  std::uint64_t placed_duplicate_count_ = 0;
   std::uint64_t inconsistent_reply_count_ = 0;
 };
 
