@@ -27,7 +27,7 @@ void CatchUp::start_sending(Replica& replica, Sequence peer_sequence) {
   jobs_[replica.id] = {.serial = ++last_serial_,
                        .epoch = replica.get_epoch(),
                        .next_sequence = peer_sequence + 1,
-                       .link = links_.acquire_link(peer.node_id(), peer.recovery_address())};
+                       .link = links_.acquire_link(peer)};
   // The peer has just answered on its other port, so a backoff from the outage is obsolete.
   links_.retry_peer(peer.node_id());
   schedule_sending(Duration::zero());

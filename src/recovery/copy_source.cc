@@ -33,8 +33,7 @@ CopySource::CopySource(CopyContext& context, const Replica& replica, const pb::C
       volume_id_(replica.id),
       instance_(replica.instance),
       grant_(grant),
-      link_(
-          context.links.acquire_link(grant.target().node_id(), grant.target().recovery_address())),
+      link_(context.links.acquire_link(grant.target())),
       pacer_(context.mtu),
       step_timer_(context.runtime) {}
 

@@ -113,7 +113,7 @@ bool Repairer::request_block(Replica& replica, Repair& repair, bool is_from_reta
   if (now < request.sent_at + kRetryInterval) return true;
   const pb::ErrorMarkers& markers = replica.record.markers();
   const pb::Member& member = is_from_retained ? markers.removed_member() : replica.get_peer();
-  request.link = links_.acquire_link(member.node_id(), member.recovery_address());
+  request.link = links_.acquire_link(member);
   if (request.link->is_failing()) return true;
   // In a pair, an uncommitted write is about to reach both members.
   if (!request.link->is_connected() || pacer_.get_delay(now) > Duration::zero() ||

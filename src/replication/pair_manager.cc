@@ -61,7 +61,7 @@ void PairManager::update_replica(VolumeId id) {
   if (!replica->link || replica->link->get_node_id() != peer.node_id()) {
     replica->unpaired_at = runtime_.get_time();
   }
-  replica->link = links_.acquire_link(peer.node_id(), peer.address());
+  replica->link = links_.acquire_link(peer);
   update_degradation(*replica);
 
   if (replica->is_paired() && !replica->degraded_at) {

@@ -30,15 +30,21 @@ constexpr Duration kSampleGap = milliseconds(20);
 
 }  // namespace
 
-PeerLink::PeerLink(PeerLinks& owner, NodeId node_id, std::string address)
+PeerLink::PeerLink(PeerLinks& owner, const pb::Member& peer)
     : owner_(owner),
-      node_id_(node_id),
-      address_(std::move(address)),
+      node_id_(peer.node_id()),
       backoff_(milliseconds(20), milliseconds(500)),
       retry_timer_(owner.runtime_),
       silence_timer_(owner.runtime_),
       sample_timer_(owner.runtime_) {
+  set_addresses(peer);
   connect();
+}
+
+void PeerLink::set_addresses(const pb::Member& peer) {
+  address_ = owner_.is_unmetered_ ? peer.address() : peer.recovery_address();
+  // Not the node id, which changes with the disk: each replaced disk would leave a session behind.
+  session_key_ = peer.address();
 }
 
 std::size_t PeerLink::get_unsent_bytes() const {
@@ -70,7 +76,7 @@ void PeerLink::connect() {
                                          .role = Role::kServer,
                                          .zone = owner_.zone_,
                                          .timeout = kConnectTimeout,
-                                         .session_key = std::to_string(node_id_)});
+                                         .session_key = session_key_});
   connection_->set_handlers({.on_frame = [this](Frame frame) { handle_frame(std::move(frame)); },
                              .on_closed = [this](const Status&) { disconnect(); }});
   pb::PeerMessage message;
@@ -203,11 +209,11 @@ PeerLinks::PeerLinks(Runtime& runtime, Network& network, NodeId node_id, std::st
       handlers_(std::move(handlers)),
       sweep_timer_(runtime) {}
 
-std::shared_ptr<PeerLink> PeerLinks::acquire_link(NodeId node_id, const std::string& address) {
-  std::shared_ptr<PeerLink>& link = links_[node_id];
-  if (!link) link = std::make_shared<PeerLink>(*this, node_id, address);
+std::shared_ptr<PeerLink> PeerLinks::acquire_link(const pb::Member& peer) {
+  std::shared_ptr<PeerLink>& link = links_[peer.node_id()];
+  if (!link) link = std::make_shared<PeerLink>(*this, peer);
   // A connected link has proved its address; the caller's may be from an old config.
-  if (!link->is_connected()) link->address_ = address;
+  if (!link->is_connected()) link->set_addresses(peer);
   if (!sweep_timer_.is_pending()) {
     sweep_timer_.start(kSweepInterval / 2 + draw_jitter(runtime_, kSweepInterval),
                        [this] { sweep_links(); });

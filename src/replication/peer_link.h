@@ -37,7 +37,7 @@ class PeerLink {
     kDown,       // Whatever was sent before may be lost.
   };
 
-  PeerLink(PeerLinks& owner, NodeId node_id, std::string address);
+  PeerLink(PeerLinks& owner, const pb::Member& peer);
 
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] bool is_connected() const {
@@ -60,6 +60,7 @@ class PeerLink {
  private:
   friend class PeerLinks;
 
+  void set_addresses(const pb::Member& peer);
   void connect();
   void disconnect();
   Duration draw_retry_delay();
@@ -74,6 +75,7 @@ class PeerLink {
   PeerLinks& owner_;
   NodeId node_id_;
   std::string address_;
+  std::string session_key_;
   State state_ = State::kConnecting;
   bool is_awaited_ = false;
   // The link is suspected, and leaves its recovery to TCP's retransmission.
@@ -103,11 +105,11 @@ class PeerLinks {
   PeerLinks(Runtime& runtime, Network& network, NodeId node_id, std::string zone,
             Handlers handlers);
 
-  std::shared_ptr<PeerLink> acquire_link(NodeId node_id, const std::string& address);
+  std::shared_ptr<PeerLink> acquire_link(const pb::Member& peer);
   // Drops the message unless there is a connected link to the node.
   void send(NodeId node_id, const pb::PeerMessage& message);
-  // Lets links test themselves after a late reply, and retransmit through an outage. Not for
-  // recovery links, whose bytes count against the budget.
+  // Makes links use the replication port, test themselves after a late reply, and retransmit
+  // through an outage. Not for recovery links, whose bytes count against the budget.
   void allow_unmetered_traffic() { is_unmetered_ = true; }
   // Hints from the controller or from an incoming connection.
   void suspect_peer(NodeId node_id);

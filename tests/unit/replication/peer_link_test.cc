@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <list>
+#include <set>
 
 #include "replication/inbound_peers.h"
 #include "sim/process.h"
@@ -15,6 +16,33 @@ using std::chrono::seconds;
 
 constexpr NodeId kLocalId = 1000;
 constexpr NodeId kPeerCount = 64;
+
+pb::Member make_member(NodeId id) {
+  pb::Member member;
+  member.set_node_id(id);
+  member.set_address(fmt::format("peer-{}:1", id));
+  member.set_recovery_address(fmt::format("peer-{}:2", id));
+  return member;
+}
+
+struct RecordingNetwork final : Network {
+  explicit RecordingNetwork(Network& network) : inner(network) {}
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                           AcceptCallback on_accept) override {
+    return inner.listen(address, std::move(on_accept));
+  }
+  std::unique_ptr<Connection> connect(const ConnectOptions& options) override {
+    addresses.insert(options.address);
+    session_keys.insert(options.session_key);
+    return inner.connect(options);
+  }
+  [[nodiscard]] bool is_retransmission_prompt() const override { return false; }
+
+  Network& inner;
+  std::set<std::string> addresses;
+  std::set<std::string> session_keys;
+};
 
 // Answers pings.
 struct Peer {
@@ -38,7 +66,7 @@ class PeerLinkTest : public testing::Test {
     owner_.allow_unmetered_traffic();
     for (NodeId id = 1; id <= kPeerCount; ++id) {
       peers_.emplace_back(world_, id);
-      links_.push_back(owner_.acquire_link(id, fmt::format("peer-{}:1", id)));
+      links_.push_back(owner_.acquire_link(make_member(id)));
     }
     world_.run_for(seconds(1));
   }
@@ -54,8 +82,23 @@ class PeerLinkTest : public testing::Test {
 // A link that is connected keeps its address, so it would never reach the right port.
 TEST_F(PeerLinkTest, FormerAddressThatIsNowTheRecoveryPortIsRefused) {
   const Peer peer(world_, kPeerCount + 1, InboundPeers::Port::kRecovery);
-  const auto link = owner_.acquire_link(kPeerCount + 1, fmt::format("peer-{}:1", kPeerCount + 1));
+  const auto link = owner_.acquire_link(make_member(kPeerCount + 1));
   EXPECT_FALSE(world_.run_until([&] { return link->is_connected(); }, seconds(5)));
+}
+
+TEST_F(PeerLinkTest, BothPortsAndAllDisksOfAServerShareOneTlsSession) {
+  RecordingNetwork network(process_);
+  PeerLinks replication_links(process_, network, kLocalId, "a", {});
+  replication_links.allow_unmetered_traffic();
+  PeerLinks recovery_links(process_, network, kLocalId, "a", {});
+  pb::Member member = make_member(1);
+  for (const NodeId id : {1, 2, 3}) {
+    member.set_node_id(id);
+    replication_links.acquire_link(member);
+    recovery_links.acquire_link(member);
+  }
+  EXPECT_EQ(network.addresses, (std::set<std::string>{"peer-1:1", "peer-1:2"}));
+  EXPECT_EQ(network.session_keys.size(), 1);
 }
 
 TEST_F(PeerLinkTest, IdleLinksSendFewFramesAndStillFindOneCutLink) {
