@@ -1,14 +1,41 @@
 #include "api/json_reader.h"
 
+#include <map>
+#include <set>
+#include <tuple>
+
 namespace bulkhead {
+namespace {
 
 using nlohmann::json;
 
+// The parser would keep a repeated key's last value, and a reader of the audit log may keep its
+// first. This pass discards every value, because keeping them takes quadratic time with a callback.
+Status check_keys_are_unique(std::string_view text) {
+  Status status;
+  std::map<int, std::set<std::string>> keys_by_depth;
+  const auto check_key = [&](int depth, json::parse_event_t event, const json& key) {
+    if (event == json::parse_event_t::object_start) keys_by_depth.erase(depth + 1);
+    if (event == json::parse_event_t::key && status.ok() &&
+        !keys_by_depth[depth].insert(key).second) {
+      status = make_error(StatusCode::kInvalidArgument, "field '{}' appears twice",
+                          key.get<std::string>());
+    }
+    return false;
+  };
+  std::ignore = json::parse(text, check_key, false);
+  return status;
+}
+
+}  // namespace
+
 JsonReader JsonReader::parse(std::string_view text) {
   json value = text.empty() ? json::object() : json::parse(text, nullptr, false);
-  if (value.is_object()) return {std::move(value), ""};
-  JsonReader reader(json::object(), "");
-  reader.record_error(absl::InvalidArgumentError("the request body is not a JSON object"));
+  const Status status = value.is_object()
+                            ? check_keys_are_unique(text)
+                            : absl::InvalidArgumentError("the request body is not a JSON object");
+  JsonReader reader(status.ok() ? std::move(value) : json::object(), "");
+  reader.record_error(status);
   return reader;
 }
 

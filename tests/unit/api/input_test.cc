@@ -25,6 +25,14 @@ TEST(JsonReaderTest, ErrorsNameTheField) {
   }
 }
 
+TEST(JsonReaderTest, RefusesAKeyThatOneObjectHasTwice) {
+  EXPECT_THAT(get_size_error(R"({"size": 1, "size": 2})"), HasSubstr("'size' appears twice"));
+  EXPECT_THAT(get_size_error(R"({"size": 1, "s\u0069ze": 1})"), HasSubstr("'size' appears twice"));
+  EXPECT_THAT(get_size_error(R"({"a": {"b": 1, "b": 1}})"), HasSubstr("'b' appears twice"));
+  EXPECT_THAT(get_size_error(R"({"a": [{"size": 1}, {"size": 1}], "size": 1})"),
+              HasSubstr("'a' is unknown"));
+}
+
 TEST(JsonReaderTest, DeepNestingDoesNotOverflowTheStack) {
   const std::string nested = std::string(200'000, '[') + std::string(200'000, ']');
   JsonReader reader = JsonReader::parse(R"({"limits": {"deep": )" + nested + "}}");
