@@ -1,5 +1,7 @@
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "io/socket.h"
 #include "tests/unit/io/loop_test_base.h"
 #include "tests/unit/security/test_pki.h"
@@ -229,6 +231,30 @@ TEST_F(StreamTest, SilentPeerGivesWayAtTheLimit) {
   connect();
   connect({.tls = tls});
   EXPECT_TRUE(wait_for_servers(1));
+}
+
+TEST_F(StreamTest, AnonymousCallersThatCloseAtOnceDoNotDelayAnother) {
+  constexpr std::size_t kClosingCount = 40;
+  listen({.tls = create_context({Role::kApi, "", "api"}), .require_client_certificate = false});
+  const auto tls = TlsContext::load({.ca = pki.get_region_ca_path()}).value();
+  for (std::size_t index = 0; index <= kClosingCount; ++index) {
+    connect({.tls = tls}).stream->write(Buffer::copy_from("first"));
+    ASSERT_TRUE(run_until([&] { return servers_.size() > index && servers_[index]->unit_count; }));
+  }
+  std::size_t closed_count = 0;
+  const auto handle_close = [&](const Status&) {
+    if (++closed_count == 1) clients_.front()->stream->write(Buffer::copy_from("second"));
+    std::this_thread::sleep_for(1ms);  // Exceeds the background budget of one iteration.
+  };
+  std::optional<std::size_t> closed_count_at_delivery;
+  servers_.front()->stream->set_handlers(
+      {.on_data = [&](const Buffer&) { closed_count_at_delivery = closed_count; }});
+  for (std::size_t index = 1; index <= kClosingCount; ++index) {
+    servers_[index]->stream->set_handlers({.on_closed = handle_close});
+  }
+  clients_.resize(1);
+  ASSERT_TRUE(run_until([&] { return closed_count_at_delivery && closed_count == kClosingCount; }));
+  EXPECT_LT(*closed_count_at_delivery, kClosingCount / 2);
 }
 
 TEST_F(StreamTest, UnixSocketIsOwnerOnlyAndReplacesOnlyAStaleSocket) {
