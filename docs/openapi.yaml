@@ -555,7 +555,9 @@ components:
               recovery: {oneOf: [{$ref: "#/components/schemas/RecoveryStatus"}, {type: "null"}]}
               errors: {type: array, items: {$ref: "#/components/schemas/Error"}}
     Quota:
-      description: The tenant's limits in each zone. 0 or absent means no limit.
+      description: >-
+        The tenant's limits in each zone. 0 means no limit. The defaults are 5,000 volumes and 32 TiB,
+        and 0 for an operator.
       type: object
       additionalProperties: false
       properties:

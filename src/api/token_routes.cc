@@ -10,6 +10,9 @@ namespace {
 constexpr std::uint64_t kSecondsPerDay = 86'400;
 constexpr std::uint64_t kDefaultLifetimeSeconds = 30 * kSecondsPerDay;
 constexpr std::uint64_t kMaxLifetimeSeconds = 3650 * kSecondsPerDay;
+// About 5% of a zone of 600 servers, so that one tenant cannot fill it.
+constexpr std::uint64_t kDefaultQuotaVolumeCount = 5000;
+constexpr std::uint64_t kDefaultQuotaSize = 32 * kTiB;
 
 Result<TokenClaims> read_claims(const RoutedCall& call) {
   JsonReader body = JsonReader::parse(call.request.body);
@@ -18,10 +21,15 @@ Result<TokenClaims> read_claims(const RoutedCall& call) {
   const std::string role = body.get_string("role", "tenant");
   const std::uint64_t lifetime_seconds =
       body.get_count("lifetime_seconds", kDefaultLifetimeSeconds);
+  claims.is_operator = role == "operator";
+  if (!claims.is_operator) {
+    claims.quota_volume_count = kDefaultQuotaVolumeCount;
+    claims.quota_size_bytes = kDefaultQuotaSize;
+  }
   if (body.has_field("quota")) {
     JsonReader quota = body.get_object("quota");
-    claims.quota_volume_count = quota.get_count("volume_count", 0);
-    claims.quota_size_bytes = quota.get_count("size_bytes", 0);
+    claims.quota_volume_count = quota.get_count("volume_count", claims.quota_volume_count);
+    claims.quota_size_bytes = quota.get_count("size_bytes", claims.quota_size_bytes);
     body.record_error(quota.finish());
   }
   BULKHEAD_RETURN_IF_ERROR(body.finish());
@@ -33,7 +41,6 @@ Result<TokenClaims> read_claims(const RoutedCall& call) {
     return make_error(StatusCode::kInvalidArgument, "lifetime_seconds is {}, not from 1 to {}",
                       lifetime_seconds, kMaxLifetimeSeconds);
   }
-  claims.is_operator = role == "operator";
   claims.expires_at =
       std::chrono::ceil<std::chrono::seconds>(call.context.runtime.get_wall_time()) +
       std::chrono::seconds(lifetime_seconds);

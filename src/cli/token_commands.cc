@@ -28,16 +28,16 @@ std::string format_claims(const json& claims) {
 Status issue_token(const CliSession& session) {
   const Arguments& arguments = session.arguments;
   Duration lifetime = std::chrono::days(30);
-  int volume_count = 0;
-  std::uint64_t size = 0;
   BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--lifetime", parse_duration, lifetime));
-  BULKHEAD_RETURN_IF_ERROR(arguments.parse_into(
-      "--max-volumes", make_integer_parser(0, std::numeric_limits<int>::max()), volume_count));
-  BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--max-size", parse_size, size));
+  json quota;  // A null field selects the API's default.
+  BULKHEAD_RETURN_IF_ERROR(
+      arguments.parse_into("--max-volumes", make_integer_parser(0, std::numeric_limits<int>::max()),
+                           quota["volume_count"]));
+  BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--max-size", parse_size, quota["size_bytes"]));
   const json body{{"tenant", arguments.get_text("TENANT")},
                   {"role", arguments.has("--operator") ? "operator" : "tenant"},
                   {"lifetime_seconds", std::chrono::ceil<std::chrono::seconds>(lifetime).count()},
-                  {"quota", {{"volume_count", volume_count}, {"size_bytes", size}}}};
+                  {"quota", quota}};
   BULKHEAD_ASSIGN_OR_RETURN(issued, session.api.call({"POST", "/v1/tokens", body}));
   // Standard output has only the token, for $(bulkhead token issue ...).
   if (!arguments.has("--json")) print_note(format_claims(issued.at("claims")));
@@ -66,15 +66,17 @@ Status revoke_token(const CliSession& session) {
 CommandList list_token_commands() {
   return {
       {"token", "Issue and revoke API tokens", "token issue acme"},
-      make_api_command({"token issue",
-                        "Print a new token, which cannot be shown again",
-                        "token issue acme --lifetime 90d --max-size 10TiB",
-                        {{"TENANT", kRequired, "", "The tenant whose volumes the token manages"},
-                         {"--operator", kFlag, "", "Also manage zones and all tenants' volumes"},
-                         {"--lifetime", kOptional, "DURATION", "Such as 12h (default: 30d)"},
-                         {"--max-volumes", kOptional, "COUNT", "Quota in each zone"},
-                         {"--max-size", kOptional, "SIZE", "Quota in each zone"}}},
-                       issue_token),
+      make_api_command(
+          {"token issue",
+           "Print a new token, which cannot be shown again",
+           "token issue acme --lifetime 90d --max-size 10TiB",
+           {{"TENANT", kRequired, "", "The tenant whose volumes the token manages"},
+            {"--operator", kFlag, "",
+             "Also manage zones and all tenants' volumes; no default quota"},
+            {"--lifetime", kOptional, "DURATION", "Such as 12h (default: 30d)"},
+            {"--max-volumes", kOptional, "COUNT", "In each zone; 0 for no limit (default: 5000)"},
+            {"--max-size", kOptional, "SIZE", "In each zone; 0 for no limit (default: 32TiB)"}}},
+          issue_token),
       make_api_command({"token show", "Show the claims of the configured token", "token show"},
                        show_token),
       make_api_command({"token revoke",

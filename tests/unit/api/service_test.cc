@@ -182,6 +182,17 @@ TEST_F(ApiServiceTest, HungCreatesDoNotDelayDetachInTheSameZone) {
   }
 }
 
+TEST_F(ApiServiceTest, TenantHasAQuotaUnlessItIsLifted) {
+  const auto issue_quota = [&](const std::string& body) {
+    return send_request(make_request("POST", "/v1/tokens", body)).body["claims"]["quota"];
+  };
+  EXPECT_EQ(issue_quota(R"({"tenant": "t"})")["volume_count"], 5000);
+  EXPECT_EQ(issue_quota(R"({"tenant": "t", "quota": {"volume_count": 0}})")["volume_count"], 0);
+  EXPECT_EQ(issue_quota(R"({"tenant": "t", "quota": {"volume_count": 0}})")["size_bytes"],
+            32 * kTiB);
+  EXPECT_EQ(issue_quota(R"({"tenant": "t", "role": "operator"})")["size_bytes"], 0);
+}
+
 TEST_F(ApiServiceTest, PassesDeadlineKeyAndQuotaToTheZone) {
   const Outcome issued = send_request(
       make_request("POST", "/v1/tokens", R"({"tenant": "acme", "quota": {"volume_count": 7}})"));
