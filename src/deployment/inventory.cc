@@ -86,7 +86,7 @@ class InventoryReader {
       : reader_(reader),
         state_directory_(reader.get_string("state_directory", "/var/lib/bulkhead")),
         socket_directory_(reader.get_string("socket_directory", "/run/bulkhead")),
-        has_metrics_(reader.get_bool("metrics", false)) {}
+        has_metrics_(reader.get_bool("metrics", true)) {}
 
   RegionSpec read_region() {
     const std::vector<std::string> zones = reader_.list_keys("zones");

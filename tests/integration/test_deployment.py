@@ -24,7 +24,7 @@ def write_inventory(path, network, zones="a"):
     """Every machine is a loopback address, and keeps its state beside its configuration."""
     path.write_text(f"""
         api = ["{network}.1"]
-        agents = ["compute-1"]
+        agents = ["{network}.2"]
         state_directory = "state"
         socket_directory = "{path.parent}/run"
         server = {{data_path = "disk", capacity = "128MiB", bandwidth = "1Gbit"}}
@@ -69,6 +69,10 @@ def test_generated_region_serves_volumes_and_reloads_certificates():
         handle = connect_nbd(cli.run("volume", "attach", "db")["nbd_uri"])
         write_range(handle, generate_data(MIB))
         assert read_range(handle, MIB) == generate_data(MIB)
+        subprocess.run(
+            ["curl", "--fail", "--noproxy", "*", "--cacert", "ca.pem", "--cert", "certificate.pem",
+             "--key", "key.pem", f"https://{network}.1:7303/healthz"],
+            cwd=directory / "region/monitoring", check=True)
 
         before = read_certificates(directory / "region")
         Cli().run("region", "reissue", *options, "--host", f"{network}.1")
@@ -95,7 +99,7 @@ def test_adding_a_zone_changes_only_the_regional_credentials(tmp_path):
     after = read_certificates(tmp_path / "region")
     assert {path.parent.name for path in before if before[path] != after[path]} == {"api", "agent"}
     new_authority = (tmp_path / "region/pki/b.servers.crt").read_text()
-    assert new_authority in (tmp_path / "region/hosts/compute-1/agent/ca.pem").read_text()
+    assert new_authority in (tmp_path / "region/hosts/127.1.1.2/agent/ca.pem").read_text()
 
 
 def test_generate_removes_unlisted_hosts_and_never_replaces_the_token_key(tmp_path):
