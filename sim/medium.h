@@ -51,7 +51,6 @@ class Medium {
     std::uint64_t write_count = 0;
     std::uint64_t written_bytes = 0;
     std::uint64_t flush_count = 0;
-    std::uint64_t misdirected_write_count = 0;
   };
 
   Medium(World& world, std::uint64_t size) : random_(world.get_random().draw()), size_(size) {}

@@ -122,7 +122,6 @@ Status SimDisk::execute_write(const Operation& operation) {
   std::uint64_t offset = operation.offset;
   if (offset >= options.min_misdirected_offset &&
       random_.draw_chance(options.misdirected_write_probability)) {
-    ++counters.misdirected_write_count;
     // Most of a sparse disk is unused, so aim at a block that holds data.
     const Medium::Snapshot& blocks = medium_.get_snapshot();
     offset = blocks.empty() ? 0 : random_.draw_element(blocks).first;

@@ -152,10 +152,9 @@ Status remove_server(const CliSession& session) {
 }
 
 // Reports progress until the server `name` is up, with another incarnation than `old_incarnation`,
-// and every volume of the zone has two replicas. Returns the server's incarnation, or 0 if the
-// API is too old to report it, as during an upgrade.
+// and every volume of the zone has two replicas. Returns the server's incarnation.
 Result<std::uint64_t> wait_for_redundancy(const CliSession& session, const std::string& name,
-                                          std::uint64_t old_incarnation = 0) {
+                                          std::optional<std::uint64_t> old_incarnation = {}) {
   for (std::string last_progress;; std::this_thread::sleep_for(kPollInterval)) {
     BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
     const json* server = find_by_name(list.at("servers"), name);
@@ -164,13 +163,13 @@ Result<std::uint64_t> wait_for_redundancy(const CliSession& session, const std::
     std::string progress;
     if (server == nullptr || !server->at("is_up")) {
       progress = fmt::format("waiting for {} to be up", name);
-    } else if (old_incarnation != 0 && server->value("incarnation", 0UL) == old_incarnation) {
+    } else if (old_incarnation == server->at("incarnation").get<std::uint64_t>()) {
       progress = fmt::format("waiting for {} to restart", name);
     } else if (count != 0) {
       progress = fmt::format("waiting for {} to be healthy{}", format_count(count, "volume"),
                              describe_queue(session));
     } else {
-      return server->value("incarnation", 0UL);
+      return server->at("incarnation").get<std::uint64_t>();
     }
     if (std::exchange(last_progress, progress) != progress) print_note(progress);
   }

@@ -91,8 +91,7 @@ std::string format_explanation(const json& explanation) {
   if (volume.at("health") == "unavailable") {
     text += fmt::format("Reads wait too. There is no live copy to recover from. Start {} or {}.\n",
                         format_field(volume, "primary"), format_field(volume, "mirror"));
-  } else if (explanation.value("is_last_detach_forced", false) &&
-             volume.at("health") == "degraded") {
+  } else if (explanation.at("is_last_detach_forced") && volume.at("health") == "degraded") {
     text +=
         "Its last detach was forced. If the missing replica was the primary and has been away "
         "since then,\nreads wait too until it rejoins or the volume is copied: it may hold "
