@@ -71,24 +71,27 @@ Result<double> parse_percentage(const std::string& text) {
                     text);
 }
 
+std::string format_settings(const json& status) {
+  const json& settings = status.at("settings");
+  return format_table(
+      {{"Rebalancing", format_field(settings, "is_rebalancing_enabled")},
+       {"Standby copies", format_field(settings, "is_standby_enabled")},
+       {"Server cap", fmt::format("{:g}%", 100 * settings.at("server_cap").get<double>())}});
+}
+
 Status configure_recovery(const CliSession& session) {
   const Arguments& arguments = session.arguments;
-  BULKHEAD_ASSIGN_OR_RETURN(status,
-                            session.api.call({"GET", session.get_zone_target("/recovery")}));
-  json settings = status.at("settings");
-  settings.erase("is_paused");
+  json changes;  // The API ignores a null field.
   BULKHEAD_RETURN_IF_ERROR(
-      arguments.parse_into("--rebalancing", parse_switch, settings["is_rebalancing_enabled"]));
+      arguments.parse_into("--rebalancing", parse_switch, changes["is_rebalancing_enabled"]));
   BULKHEAD_RETURN_IF_ERROR(
-      arguments.parse_into("--standby", parse_switch, settings["is_standby_enabled"]));
+      arguments.parse_into("--standby", parse_switch, changes["is_standby_enabled"]));
   BULKHEAD_RETURN_IF_ERROR(
-      arguments.parse_into("--server-cap", parse_percentage, settings["server_cap"]));
-  return change_settings(
-      session, settings,
-      format_table(
-          {{"Rebalancing", format_field(settings, "is_rebalancing_enabled")},
-           {"Standby copies", format_field(settings, "is_standby_enabled")},
-           {"Server cap", fmt::format("{:g}%", 100 * settings.value("server_cap", 0.0))}}));
+      arguments.parse_into("--server-cap", parse_percentage, changes["server_cap"]));
+  ApiRequest request{"GET", session.get_zone_target("/recovery")};
+  if (!std::ranges::all_of(changes, &json::is_null)) request = {"PATCH", request.target, changes};
+  BULKHEAD_ASSIGN_OR_RETURN(status, session.api.call(request));
+  return print_result(arguments, status, format_settings);
 }
 
 Status prioritize_volume(const CliSession& session) {
