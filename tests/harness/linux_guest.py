@@ -19,19 +19,29 @@ PROGRAM_PATHS = ("/bin/busybox", "/sbin/nbd-client", "/usr/bin/socat")
 CONSOLE_TIMEOUT_SECONDS = 180
 
 
+def download_package(directory: Path) -> Path:
+    """Uses package lists of its own: the machine's may be absent or stale, and belong to root."""
+    (directory / "lists").mkdir()
+    options = ["-qq", "-o", f"Dir::State::Lists={directory}/lists", "-o", f"Dir::Cache={directory}",
+               "-o", "Acquire::Languages=none", "-o", "Acquire::Retries=3"]
+    # An unreachable third-party source fails the update, but not the download.
+    subprocess.run(["apt-get", *options, "update"])
+    dependencies = subprocess.check_output(
+        ["apt-cache", *options, "depends", "linux-image-cloud-amd64"], text=True)
+    package_name = re.findall(r"linux-image-\d\S+", dependencies)[0]
+    subprocess.run(["apt-get", *options, "download", package_name], cwd=directory, check=True)
+    return next(directory.glob("*.deb"))
+
+
 def download_kernel() -> None:
     """Unpacks the package once. Installing it would add a kernel to this machine's boot menu."""
     with open(KERNEL_DIRECTORY.with_suffix(".lock"), "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if KERNEL_DIRECTORY.exists():
             return
-        dependencies = subprocess.check_output(
-            ["apt-cache", "depends", "linux-image-cloud-amd64"], text=True)
-        package_name = re.findall(r"linux-image-\d\S+", dependencies)[0]
         with tempfile.TemporaryDirectory(dir=KERNEL_DIRECTORY.parent) as name:
             directory = Path(name)
-            subprocess.run(["apt-get", "-qq", "download", package_name], cwd=directory, check=True)
-            subprocess.run(["dpkg", "-x", *directory.glob("*.deb"), directory], check=True)
+            subprocess.run(["dpkg", "-x", download_package(directory), directory], check=True)
             (directory / "kernel/modules").mkdir(parents=True)
             next(directory.glob("boot/vmlinuz-*")).rename(directory / "kernel/vmlinuz")
             for module_name in MODULE_NAMES:
