@@ -1,8 +1,9 @@
-# find_package(Bulkhead) defines the target Bulkhead::client.
+# find_package(Bulkhead) defines the targets Bulkhead::client and Bulkhead::api_client.
 include(CMakeFindDependencyMacro)
 find_dependency(absl)
 find_dependency(Boost 1.81)
 find_dependency(fmt)
+find_dependency(nlohmann_json)
 find_dependency(OpenSSL 3)
 find_dependency(PkgConfig)
 find_dependency(Protobuf)
@@ -13,6 +14,8 @@ pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 
 if(NOT TARGET Bulkhead::client)
   include(${CMAKE_CURRENT_LIST_DIR}/BulkheadTargets.cmake)
-  target_compile_features(Bulkhead::client INTERFACE cxx_std_20)
-  target_link_libraries(Bulkhead::client INTERFACE $<TARGET_OBJECTS:Bulkhead::bugs_disabled>)
+  foreach(target Bulkhead::client Bulkhead::api_client)
+    target_compile_features(${target} INTERFACE cxx_std_20)
+    target_link_libraries(${target} INTERFACE $<TARGET_OBJECTS:Bulkhead::bugs_disabled>)
+  endforeach()
 endif()

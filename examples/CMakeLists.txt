@@ -4,5 +4,8 @@ project(bulkhead_examples LANGUAGES CXX)
 
 find_package(Bulkhead 0.1 REQUIRED)
 
+add_executable(attach_volume attach_volume.cc)
+target_link_libraries(attach_volume PRIVATE Bulkhead::api_client)
+
 add_executable(increment_counter increment_counter.cc)
 target_link_libraries(increment_counter PRIVATE Bulkhead::client)

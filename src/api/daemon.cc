@@ -10,9 +10,9 @@
 #include "api/request_scheduler.h"
 #include "api/service.h"
 #include "common/names.h"
-#include "daemon/config_values.h"
 #include "daemon/daemon.h"
 #include "http/threaded_server.h"
+#include "io/config_values.h"
 
 namespace bulkhead {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "common/config_reader.h"
-#include "daemon/config_values.h"
+#include "io/config_values.h"
 
 namespace bulkhead {
 

@@ -1,10 +1,10 @@
 #include "controller/daemon.h"
 
 #include "controller/metrics.h"
-#include "daemon/config_values.h"
 #include "daemon/daemon.h"
 #include "etcd/etcd_client.h"
 #include "etcd/space_monitor.h"
+#include "io/config_values.h"
 
 namespace bulkhead {
 

@@ -11,8 +11,8 @@
 
 #include "common/names.h"
 #include "common/volume_id.h"
-#include "daemon/config_values.h"
 #include "daemon/logging.h"
+#include "io/config_values.h"
 #include "io/ring.h"
 #include "io/threaded_network.h"
 

@@ -9,7 +9,7 @@
 
 #include "common/config_reader.h"
 #include "common/names.h"
-#include "daemon/config_values.h"
+#include "io/config_values.h"
 
 namespace bulkhead {
 namespace {

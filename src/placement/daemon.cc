@@ -1,8 +1,8 @@
 #include "placement/daemon.h"
 
-#include "daemon/config_values.h"
 #include "daemon/daemon.h"
 #include "etcd/etcd_client.h"
+#include "io/config_values.h"
 #include "placement/metrics.h"
 
 namespace bulkhead {

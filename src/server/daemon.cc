@@ -5,9 +5,9 @@
 #include <limits>
 #include <thread>
 
-#include "daemon/config_values.h"
 #include "daemon/daemon.h"
 #include "io/address.h"
+#include "io/config_values.h"
 #include "server/disk_label.h"
 #include "server/metrics.h"
 

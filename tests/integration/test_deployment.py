@@ -1,7 +1,6 @@
 """A region configured from an inventory, and the Debian packages."""
 
 import contextlib
-import json
 import os
 import random
 import signal
@@ -15,7 +14,6 @@ import pytest
 
 from harness import (BINARY_DIRECTORY, MIB, REPOSITORY_ROOT, Cli, connect_nbd, generate_data,
                      read_range, wait_until, write_range)
-from harness.api import Api
 
 NOBODY = 65534
 
@@ -197,10 +195,9 @@ def test_packages_run_the_demo_without_root_and_build_the_example(shared_cluster
             ["cmake", "-G", "Ninja", "-S", root / "usr/share/doc/libbulkhead-dev/examples",
              "-B", root / "build", f"-DCMAKE_PREFIX_PATH={root}/usr"], check=True)
         subprocess.run(["cmake", "--build", root / "build"], check=True)
-        shared_cluster.create_volume(volume_name, MIB)
-        attachment = Api.load(shared_cluster.config_path).call(
-            "POST", f"/v1/zones/a/volumes/{volume_name}/attach", {"host": "example"})
-        (root / "attachment.json").write_text(json.dumps(attachment))
+        volume = shared_cluster.create_volume(volume_name, MIB)
+        (root / "attachment.json").write_bytes(subprocess.check_output(
+            [root / "build/attach_volume", shared_cluster.config_path, volume["id"]]))
         command = [root / "build/increment_counter", root / "attachment.json",
                    shared_cluster.get_process("agent-1").config_path.parent]
         assert [subprocess.check_output(command) for _ in range(2)] == [b"1\n", b"2\n"]

@@ -1,4 +1,4 @@
-#include "daemon/config_values.h"
+#include "io/config_values.h"
 
 #include "common/units.h"
 #include "io/address.h"
