@@ -28,12 +28,7 @@ Result<pb::AttachmentDocument> load_attachment(const fs::path& path) {
 }  // namespace
 
 Result<FileDescriptor> lock_directory(const fs::path& directory, const std::string& lock_name) {
-  std::error_code error;
-  if (fs::create_directories(directory, error)) {
-    fs::permissions(directory, fs::perms::owner_all, error);
-    BULKHEAD_RETURN_IF_ERROR(sync_parent_directory(directory));
-  }
-  if (error) return make_system_error(error.value(), "cannot create {}", directory.string());
+  BULKHEAD_RETURN_IF_ERROR(create_private_directory(directory));
   const fs::path path = directory / lock_name;
   FileDescriptor lock(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!lock.is_open()) return make_system_error(errno, "cannot open {}", path.string());

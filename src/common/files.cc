@@ -38,6 +38,14 @@ Status write_file_atomically(const std::filesystem::path& path, std::string_view
   return sync_parent_directory(path);
 }
 
+Status create_private_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  const bool is_new = std::filesystem::create_directories(path, error);
+  if (is_new) std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  if (error) return make_system_error(error.value(), "cannot create directory {}", path.string());
+  return is_new ? sync_parent_directory(path) : Status();
+}
+
 Status sync_parent_directory(const std::filesystem::path& path) {
   const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
   const FileDescriptor directory(::open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

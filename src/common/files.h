@@ -14,6 +14,9 @@ enum class FileAccess { kOwnerOnly, kWorldReadable };
 // Replaces `path` atomically and durably: after a crash it has the old or the new content.
 Status write_file_atomically(const std::filesystem::path& path, std::string_view content,
                              FileAccess access = FileAccess::kOwnerOnly);
+// Creates `path` and its parents unless it exists. `path` itself is accessible to its owner only.
+Status create_private_directory(const std::filesystem::path& path);
+
 // Makes the creation, renaming or removal of `path` durable.
 Status sync_parent_directory(const std::filesystem::path& path);
 

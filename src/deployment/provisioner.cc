@@ -17,13 +17,6 @@ constexpr std::size_t kMaxThreadCount = 64;
 
 }  // namespace
 
-Status create_private_directory(const fs::path& path) {
-  std::error_code error;
-  if (fs::create_directories(path, error)) fs::permissions(path, fs::perms::owner_all, error);
-  if (error) return make_system_error(error.value(), "cannot create directory {}", path.string());
-  return {};
-}
-
 fs::path get_config_path(const fs::path& directory, const ProcessSpec& process) {
   return directory / process.config_directory / get_config_file_name(process.role);
 }

@@ -11,9 +11,6 @@
 
 namespace bulkhead {
 
-// Creates `path` and its parents. `path` itself is accessible to its owner only.
-Status create_private_directory(const std::filesystem::path& path);
-
 enum class CertificatePolicy { kIssueMissing, kReissue };
 
 // Writes a region's credentials and configuration files:

@@ -25,13 +25,6 @@ Status check_zone_name(const std::string& zone) {
                     kMaxZoneLength);
 }
 
-Status ensure_directory(const std::filesystem::path& directory) {
-  std::error_code error;
-  std::filesystem::create_directories(directory, error);
-  if (!error) return {};
-  return make_system_error(error.value(), "cannot create the directory {}", directory.string());
-}
-
 // The certificate is written last, so a CA whose certificate exists is complete.
 Status ensure_authority(const std::filesystem::path& directory, const std::string& scope) {
   const std::filesystem::path certificate_path = directory / (scope + ".crt");
@@ -55,7 +48,7 @@ bool is_trusted_by(const Identity& identity, const std::string& scope) {
 Result<Pki> Pki::open(const std::filesystem::path& directory,
                       const std::vector<std::string>& zones) {
   for (const std::string& zone : zones) BULKHEAD_RETURN_IF_ERROR(check_zone_name(zone));
-  BULKHEAD_RETURN_IF_ERROR(ensure_directory(directory));
+  BULKHEAD_RETURN_IF_ERROR(create_private_directory(directory));
   BULKHEAD_RETURN_IF_ERROR(ensure_authority(directory, get_issuer_scope(Role::kApi, "")));
   for (const std::string& zone : zones) {
     for (const Role role : {Role::kController, Role::kServer}) {
@@ -103,7 +96,7 @@ Result<TlsFiles> Pki::issue_credentials(const Identity& identity,
 
   TlsFiles files{output_directory / "ca.pem", output_directory / "certificate.pem",
                  output_directory / "key.pem"};
-  BULKHEAD_RETURN_IF_ERROR(ensure_directory(output_directory));
+  BULKHEAD_RETURN_IF_ERROR(create_private_directory(output_directory));
   BULKHEAD_RETURN_IF_ERROR(write_file_atomically(files.ca, bundle, FileAccess::kWorldReadable));
   BULKHEAD_RETURN_IF_ERROR(write_file_atomically(files.key, encode_pem(*issued.key)));
   BULKHEAD_RETURN_IF_ERROR(write_file_atomically(files.certificate, encode_pem(*issued.certificate),
