@@ -1,5 +1,6 @@
 """A Linux guest in QEMU on volumes, through virtio-blk and through the kernel's NBD client."""
 
+import contextlib
 import subprocess
 
 from harness import MIB, wait_until
@@ -42,13 +43,15 @@ def list_relay_options(uri):
             "-device", "virtio-net-pci,netdev=relay,romfile="]
 
 
-def write_through_a_stall(cluster, guest, name):
-    """Kills the primary, and lets the volume be copied only once a write of the guest waits."""
+@contextlib.contextmanager
+def stall_write(cluster, guest, name):
+    """Kills the primary, and keeps a write of the guest waiting until the context ends."""
     cluster.set_budget("0")
     primary = cluster.wait_for_health(name)["primary"]
     cluster.kill_processes(primary)
     guest.start_command(WRITE_ROUND)
     wait_until(lambda: cluster.get_recovery_status()["waiting_writer_count"], "a write waits", 120)
+    yield
     cluster.set_budget("20%")
     assert guest.finish_command() == (0, "")
     cluster.start_processes(primary)
@@ -66,12 +69,12 @@ def test_guest_keeps_its_files_through_a_failover_and_an_agent_restart(cluster, 
         guest.run_command("until [ -S /socket ]; do sleep 0.1; done; sleep 0.1")
         guest.run_command("/sbin/nbd-client -unix /socket /dev/nbd0 -block-size 4096 -timeout 0")
         guest.run_command(f"mount /dev/nbd0 /mnt && {WRITE_ROUND}")
-        write_through_a_stall(cluster, guest, "kernel")
+        with stall_write(cluster, guest, "kernel"):
+            pass
         assert guest.run_command(VERIFY_FILES).count("OK") == 2
         guest.run_command("umount /mnt && /sbin/nbd-client -d /dev/nbd0")
 
         guest.run_command(f"mount /dev/vda /mnt && {WRITE_ROUND}")
-        write_through_a_stall(cluster, guest, "virtio")
         write_control = "dd if=/dev/zero of=/dev/vdb bs=4096 count=1 oflag=direct"
         guest.run_command(write_control)
         cluster.kill_processes("agent-1")
@@ -80,6 +83,9 @@ def test_guest_keeps_its_files_through_a_failover_and_an_agent_restart(cluster, 
         guest.start_command(WRITE_ROUND)
         cluster.start_processes("agent-1")
         assert guest.finish_command() == (0, "")
+        with stall_write(cluster, guest, "virtio"):
+            cluster.kill_processes("agent-1")  # QEMU has to resend the write.
+            cluster.start_processes("agent-1")
         assert guest.run_command(VERIFY_FILES).count("OK") == 3
         guest.run_command("umount /mnt")
     for uri in uris.values():

@@ -18,6 +18,8 @@ TEST(FormatTest, EveryCapacityHasAValidGeometry) {
     const std::uint64_t limit = kMaxCapacity >> *rc::gen::inRange(0, 40);
     const Geometry geometry = Geometry::compute(*rc::gen::inRange<std::uint64_t>(1, limit + 1));
     RC_ASSERT(geometry.is_valid());
+    RC_ASSERT(geometry.get_replica_limit() ==
+              std::min<std::uint64_t>(geometry.get_row_count(), 65536));
     const std::uint64_t overhead = geometry.get_disk_size() - geometry.capacity;
     RC_ASSERT(overhead <= 7 * kMiB + geometry.capacity / 1000 * 132);
     RC_ASSERT(overhead <= 3 * kGiB + geometry.capacity / 400);
