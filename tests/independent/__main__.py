@@ -11,11 +11,12 @@ from collections import Counter
 from pathlib import Path
 
 from independent.checks import (
-    API_LATENCY_LIMIT_SECONDS, check_record, get_api_p99_seconds, get_undisrupted_calls)
-from independent.faults import PROCESS_EPISODES
+    API_LATENCY_LIMIT_SECONDS, check_record, get_p99_seconds, get_sick_period_calls,
+    get_undisrupted_calls)
+from independent.disk_faults import DISK_EPISODES
 from independent.network_faults import NETWORK_EPISODES
 from independent.record import Record
-from independent.runner import EPISODES, RunOptions, draw_episodes, run_episodes
+from independent.runner import EPISODES, ROOTLESS_EPISODES, RunOptions, draw_episodes, run_episodes
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -24,7 +25,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--bulkhead", type=Path, default=Path("build/bin/bulkhead"))
     parser.add_argument("--parent-directory", type=Path,
-                        help="where the cluster is created; it is kept only after a violation")
+                        help="where the cluster is created")
+    parser.add_argument("--keep", action="store_true",
+                        help="keeps the cluster's files even without a violation")
     parser.add_argument("--zones", type=int, choices=(1, 2), default=2,
                         help="1 omits the healthy zone and its latency check")
     parser.add_argument("--servers", type=int, choices=range(3, 17), default=4, metavar="3..16")
@@ -33,10 +36,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--api-limit-seconds", type=float, default=API_LATENCY_LIMIT_SECONDS)
     parser.add_argument("--netns", action="store_true",
                         help="adds the network episodes; needs root")
+    parser.add_argument("--disk-faults", action="store_true",
+                        help="adds power loss and hung and failing disks; needs root and nbdkit")
+    parser.add_argument("--standby", action="store_true",
+                        help="adds the standby episode, which stores up to 5 GiB")
     parser.add_argument("--episodes", nargs="+", choices=EPISODES)
     arguments = parser.parse_args()
     if not arguments.episodes:
-        arguments.episodes = list(EPISODES if arguments.netns else PROCESS_EPISODES)
+        arguments.episodes = [
+            *(name for name in ROOTLESS_EPISODES if name != "standby" or arguments.standby),
+            *(NETWORK_EPISODES if arguments.netns else ()),
+            *(DISK_EPISODES if arguments.disk_faults else ())]
     if not arguments.netns and NETWORK_EPISODES.keys() & arguments.episodes:
         parser.error(f"the episodes {', '.join(NETWORK_EPISODES)} need --netns")
     return arguments
@@ -50,7 +60,10 @@ def summarize_record(record: Record) -> dict[str, object]:
         "fault_counts": Counter(record.fault_names),
         "longest_recovery_seconds": round(max(record.recovery_seconds, default=0), 2),
         "healthy_zone_call_count": len(get_undisrupted_calls(record)),
-        "healthy_zone_p99_seconds": round(get_api_p99_seconds(record), 4),
+        "healthy_zone_p99_seconds": round(get_p99_seconds(get_undisrupted_calls(record)), 4),
+        "sick_period_p99_seconds": round(get_p99_seconds(get_sick_period_calls(record)), 4),
+        "rejection_count": len(record.rejections),
+        "outcome_count": len(record.outcomes),
     }
 
 
@@ -66,12 +79,12 @@ def main() -> int:
     violations = check_record(record, arguments.api_limit_seconds)
     summary = {"seed": arguments.seed, **summarize_record(record), "violations": violations}
     print(json.dumps(summary))
-    if not violations:
+    if not violations and not arguments.keep:
         shutil.rmtree(directory)
         return 0
     (directory / "record.pickle").write_bytes(pickle.dumps(record))
     print(f"The logs and record.pickle are in {directory}", file=sys.stderr)
-    return 1
+    return 1 if violations else 0
 
 
 if __name__ == "__main__":

@@ -13,6 +13,8 @@ API_LATENCY_LIMIT_SECONDS = 0.2
 RECOVERY_TIMEOUT_SECONDS = 90.0
 # `copied_bytes_total` trails the traffic by the servers' reporting interval.
 COUNTER_DELAY_SECONDS = 1.0
+# A call's default deadline of 5 s, and a margin.
+REJECTION_LIMIT_SECONDS = 6.0
 REPORTED_VIOLATION_LIMIT = 5
 
 
@@ -58,6 +60,29 @@ def check_two_live_copies(record: Record) -> Iterator[str]:
                         downtime, update, history.memberships):
                     yield (f"{volume_id}: the {update.kind.value} at {update.start:.4f} was "
                            f"acknowledged during {downtime}")
+
+
+def check_configurations(record: Record) -> Iterator[str]:
+    for volume_id, history in record.volumes.items():
+        for sample in history.memberships:
+            if len({record.racks.get(name, name) for name in sample.members}) != 2:
+                yield f"{volume_id}: both replicas are in one rack in {sample}"
+        for before, after in itertools.pairwise(history.memberships):
+            is_ordered = after.epoch > before.epoch or (
+                after.epoch == before.epoch and after.members == before.members)
+            # A rebuild cannot restore a configuration that only etcd had.
+            if not is_ordered and not any(
+                    before.start < loss_time < after.end for loss_time in record.etcd_loss_times):
+                yield f"{volume_id}: {after} follows {before}"
+
+
+def check_availability(record: Record) -> Iterator[str]:
+    for volume_id, history in record.volumes.items():
+        for period in history.service_periods:
+            if not any(operation.kind == period.kind and operation.error is None
+                       and period.start < operation.start and operation.end < period.end
+                       for operation in history.operations):
+                yield f"{volume_id}: no request succeeded in {period}"
 
 
 def check_fencing(record: Record) -> Iterator[str]:
@@ -124,16 +149,34 @@ def get_undisrupted_calls(record: Record) -> list[ApiCall]:
             if not overlaps_disruption(record, "api", call.start, call.end)]
 
 
-def get_api_p99_seconds(record: Record) -> float:
-    latencies = sorted(call.end - call.start if call.is_successful else math.inf
-                       for call in get_undisrupted_calls(record))
+def get_sick_period_calls(record: Record) -> list[ApiCall]:
+    return [call for call in record.healthy_zone_calls
+            if any(period.start < call.start < period.end for period in record.sick_periods)]
+
+
+def get_p99_seconds(calls: list[ApiCall]) -> float:
+    latencies = sorted(call.end - call.start if call.is_successful else math.inf for call in calls)
     return latencies[math.ceil(len(latencies) * 0.99) - 1] if latencies else 0.0
 
 
 def check_api_latency(record: Record, limit_seconds: float) -> Iterator[str]:
-    p99_seconds = get_api_p99_seconds(record)
-    if p99_seconds > limit_seconds:
-        yield f"the healthy zone's p99 is {p99_seconds:.3f} s, above {limit_seconds} s"
+    for scope, calls in (("the run", get_undisrupted_calls(record)),
+                         ("the sick periods", get_sick_period_calls(record))):
+        if (p99_seconds := get_p99_seconds(calls)) > limit_seconds:
+            yield f"the healthy zone's p99 in {scope} is {p99_seconds:.3f} s"
+
+
+def check_rejections(record: Record) -> Iterator[str]:
+    for rejection in record.rejections:
+        if (rejection.status not in (429, 503) or rejection.retry_after not in ("1", "2", "3", "4")
+                or rejection.seconds > REJECTION_LIMIT_SECONDS):
+            yield f"a call to the sick zone ended with {rejection}"
+
+
+def check_outcomes(record: Record) -> Iterator[str]:
+    for outcome in record.outcomes:
+        if outcome.actual != outcome.expected:
+            yield f"{outcome.description}: got {outcome.actual}, expected {outcome.expected}"
 
 
 def check_recovery(record: Record) -> Iterator[str]:
@@ -152,11 +195,15 @@ def check_record(record: Record,
         "linearizability": check_linearizability(record),
         "block_atomicity": check_block_atomicity(record),
         "two_live_copies": check_two_live_copies(record),
+        "configurations": check_configurations(record),
+        "availability": check_availability(record),
         "fencing": check_fencing(record),
         "io_errors": check_io_errors(record),
         "copy_rate": check_copy_rate(record),
         "wire_rate": check_wire_rate(record),
         "api_latency": check_api_latency(record, api_limit_seconds),
+        "rejections": check_rejections(record),
+        "outcomes": check_outcomes(record),
         "recovery": check_recovery(record),
     }
     results = {name: list(itertools.islice(violations, REPORTED_VIOLATION_LIMIT))

@@ -24,7 +24,9 @@ DRAIN_TIMEOUT_SECONDS = 120
 HOT_BLOCK_COUNT = 12
 SCAN_BLOCK_COUNT = 64
 WRITE_COUNTER_BITS = 22
-KIND_WEIGHTS = {Kind.READ: 45, Kind.WRITE: 47, Kind.ZERO: 3, Kind.TRIM: 3, Kind.FLUSH: 2}
+KIND_WEIGHTS = {Kind.READ: 45, Kind.WRITE: 47, Kind.ZERO: 3, Kind.TRIM: 3, Kind.FLUSH: 2,
+                Kind.BLOCK_STATUS: 3}
+KIND_INDEXES = {kind: index for index, kind in enumerate(Kind)}
 
 
 @dataclass
@@ -47,15 +49,16 @@ class Client:
     def __init__(self, options: ClientOptions) -> None:
         self.options = options
         self._should_stop = CONTEXT.RawValue("b", 0)
-        self._acknowledged_start = CONTEXT.RawValue("d", 0.0)
+        # For each kind, the latest start of a request that has succeeded.
+        self._success_starts = CONTEXT.RawArray("d", len(Kind))
         self._scan_count = CONTEXT.RawValue("i", 0)
         self._process = CONTEXT.Process(
             target=run_workload, daemon=True,
-            args=(options, self._should_stop, self._acknowledged_start, self._scan_count))
+            args=(options, self._should_stop, self._success_starts, self._scan_count))
         self._process.start()
 
-    def has_written_since(self, start: float) -> bool:
-        return bool(self._acknowledged_start.value > start)
+    def has_succeeded_since(self, kind: Kind, start: float) -> bool:
+        return bool(self._success_starts[KIND_INDEXES[kind]] > start)
 
     def request_scan(self) -> None:
         """Makes the client read the whole volume, among its other requests."""
@@ -72,10 +75,10 @@ class Client:
 
 
 class Workload:
-    def __init__(self, options: ClientOptions, acknowledged_start: Any) -> None:
+    def __init__(self, options: ClientOptions, success_starts: Any) -> None:
         self.options = options
         self.layout = options.layout
-        self.acknowledged_start = acknowledged_start
+        self.success_starts = success_starts
         self.random = random.Random(options.seed)
         self.cell_count = self.layout.get_cell_count(options.size_bytes)
         self.write_ids = itertools.count((options.index << WRITE_COUNTER_BITS) + 1)
@@ -136,6 +139,10 @@ class Workload:
             self.complete_operation(operation, error.value, data)
             return 1
 
+        def handle_extents(context: str, start: int, entries: list[int], error: Any) -> int:
+            self.record_zero_extents(operation, start, entries)
+            return 0
+
         connection = self.random.choice(self.connections)
         flags = self.random.choice((0, 0, nbd.CMD_FLAG_FUA))
         if kind == Kind.READ:
@@ -146,8 +153,21 @@ class Workload:
             connection.aio_zero(length, offset, handle_reply, flags)
         elif kind == Kind.TRIM:
             connection.aio_trim(length, offset, handle_reply, flags)
+        elif kind == Kind.BLOCK_STATUS:
+            connection.aio_block_status(length, offset, handle_extents, handle_reply)
         else:
             connection.aio_flush(handle_reply)
+
+    def record_zero_extents(self, request: Operation, offset: int, entries: list[int]) -> None:
+        """Records each extent that is reported as zeros as a read of zeros."""
+        for length, flags in zip(entries[::2], entries[1::2]):
+            cells = [cell for cell in request.cells if offset <= self.layout.get_offset(cell)
+                     and self.layout.get_offset(cell + 1) <= offset + length]
+            if cells and flags & nbd.STATE_ZERO:
+                self.operations.append(Operation(
+                    Kind.READ, request.attachment, cells[0], [ZERO_VALUE] * len(cells),
+                    request.start, time.monotonic()))
+            offset += length
 
     def complete_operation(self, operation: Operation, error_number: int, data: bytearray) -> None:
         if self.pending.pop(id(operation), None) is None:
@@ -160,12 +180,14 @@ class Workload:
         elif operation.kind == Kind.READ:
             operation.values = self.layout.decode_cells(
                 operation.first_cell, len(operation.values), bytes(data))
-        elif operation.kind == Kind.WRITE:
-            self.acknowledged_start.value = max(self.acknowledged_start.value, operation.start)
+        if not error_number:
+            index = KIND_INDEXES[operation.kind]
+            self.success_starts[index] = max(self.success_starts[index], operation.start)
 
     def open_connections(self) -> None:
         while len(self.connections) < CONNECTION_COUNT:
             connection = nbd.NBD()
+            connection.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
             connection.connect_uri(self.options.uri)
             if connection.get_size() < self.options.size_bytes:
                 raise RuntimeError(
@@ -186,9 +208,9 @@ class Workload:
             by_descriptor[descriptor].poll(0)
 
 
-def run_workload(options: ClientOptions, should_stop: Any, acknowledged_start: Any,
+def run_workload(options: ClientOptions, should_stop: Any, success_starts: Any,
                  scan_count: Any) -> None:
-    workload = Workload(options, acknowledged_start)
+    workload = Workload(options, success_starts)
     workload.queue_scan(Kind.READ)
     if options.should_fill:
         workload.queue_scan(Kind.WRITE)

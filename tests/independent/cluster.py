@@ -11,7 +11,7 @@ import time
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from scenarios.network import enter_namespace
 
@@ -21,6 +21,12 @@ AGENTS = ("agent-1", "agent-2")
 
 class CommandError(Exception):
     pass
+
+
+class Reply(NamedTuple):
+    status: int  # 0 if there was no response.
+    document: Any
+    retry_after: str | None
 
 
 def wait_until(condition: Callable[[], bool], timeout_seconds: float, description: str) -> None:
@@ -55,8 +61,9 @@ class Cluster:
         self.directory = directory
         self.router_namespace: str | None = None
 
-    def run_program(self, *arguments: str) -> Any:
-        result = subprocess.run([self.program, *arguments, "--json"], capture_output=True,
+    def run_program(self, *arguments: str, namespace: str | None = None) -> Any:
+        prefix = ["ip", "netns", "exec", namespace] if namespace else []
+        result = subprocess.run([*prefix, self.program, *arguments, "--json"], capture_output=True,
                                 text=True, timeout=COMMAND_TIMEOUT_SECONDS, check=False)
         if result.returncode != 0:
             raise CommandError(f"bulkhead {' '.join(arguments)}: {result.stderr.strip()}")
@@ -74,7 +81,7 @@ class Cluster:
                has_namespaces: bool) -> None:
         self.run_dev("up", "--zones", str(zone_count), "--agents", str(len(AGENTS)),
                      "--servers-per-zone", ",".join([str(server_count)] + ["2"] * (zone_count - 1)),
-                     "--shards", str(shard_count), "--server-capacity", "1GiB",
+                     "--shards", str(shard_count), "--server-capacity", "2GiB",
                      "--server-bandwidth", "1Gbit", *["--netns"] * has_namespaces)
         self.router_namespace = self.run_dev("status")["router_namespace"]
         config = tomllib.loads((self.directory / "client.toml").read_text())
@@ -90,22 +97,28 @@ class Cluster:
 class ApiConnection:
     """A persistent connection, without the CLI's start-up time and retries."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, token: str | None = None) -> None:
         config = tomllib.loads((cluster.directory / "client.toml").read_text())
         self.namespace = cluster.router_namespace
-        self.headers = {"Authorization": f"Bearer {config['token']}"}
+        self.headers = {"Authorization": f"Bearer {token or config['token']}"}
         self.connection = http.client.HTTPSConnection(
             config["api"][0], timeout=15, context=ssl.create_default_context(cafile=config["ca"]))
 
-    def call(self, method: str, path: str, body: object = None) -> Any:
-        """Returns the reply's JSON document, or None if the call failed."""
+    def send_request(self, method: str, path: str, body: object = None,
+                     idempotency_key: str | None = None) -> Reply:
+        headers = self.headers | ({"Idempotency-Key": idempotency_key} if idempotency_key else {})
         try:
             with enter_namespace(self.namespace) if self.namespace else contextlib.nullcontext():
                 self.connection.request(
-                    method, path, None if body is None else json.dumps(body), self.headers)
+                    method, path, None if body is None else json.dumps(body), headers)
             response = self.connection.getresponse()
             content = response.read()
         except (OSError, http.client.HTTPException):
             self.connection.close()
-            return None
-        return json.loads(content or "{}") if response.status < 300 else None
+            return Reply(0, None, None)
+        return Reply(response.status, json.loads(content), response.getheader("Retry-After"))
+
+    def call(self, method: str, path: str, body: object = None) -> Any:
+        """Returns the reply's JSON document, or None if the call failed."""
+        reply = self.send_request(method, path, body)
+        return reply.document if 200 <= reply.status < 300 else None

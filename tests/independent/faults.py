@@ -13,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from independent.cluster import AGENTS, ApiConnection, CommandError, halt_process
+from independent.checks import RECOVERY_TIMEOUT_SECONDS
+from independent.cluster import AGENTS, ApiConnection, CommandError, halt_process, wait_until
 from independent.layout import BLOCK_SIZE
 from independent.record import BudgetPeriod, CounterSample, Fence, Interval
 from independent.testbed import MIB, ZONE, Testbed, Volume, log_event
@@ -23,6 +24,7 @@ DEFAULT_BUDGET = "20%"
 HOLD_SECONDS = (0.0, 0.2, 0.6, 0.9, 1.1, 1.7, 2.5, 4.0)
 METHODS = ("kill", "kill", "pause", "pause", "pause_and_kill", "stop")
 GRANT_SECONDS = 1.5
+SCRUB_SECONDS = 4
 
 Fault = Callable[[random.Random], None]
 Episode = Callable[[Testbed, random.Random], None]
@@ -68,6 +70,16 @@ def interrupt_process(testbed: Testbed, name: str, method: str) -> Iterator[None
                 halt_process(pid, signal.SIGKILL)
             testbed.cluster.run_dev("start", name)
         testbed.record.disruptions.append(Interval(name, signal_time, time.monotonic()))
+
+
+@contextlib.contextmanager
+def interrupt_roles(testbed: Testbed, roles: list[str], method: str) -> Iterator[None]:
+    """Interrupts the roles' processes in this order. They return in the reverse order."""
+    with contextlib.ExitStack() as stack:
+        for role in roles:
+            for name in get_names(testbed, role):
+                stack.enter_context(interrupt_process(testbed, name, method))
+        yield
 
 
 def flap_process(testbed: Testbed, name: str, generator: random.Random) -> None:
@@ -334,6 +346,39 @@ def run_error_marker_episode(testbed: Testbed, generator: random.Random) -> None
     testbed.set_budget(DEFAULT_BUDGET)
 
 
+def run_scrub_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Corrupts a mirror, which no client reads, and erases its peer once it has been scrubbed."""
+    cluster = testbed.cluster
+    configuration = cluster.run_client("volume", "show", testbed.volumes[0].id)
+    name = configuration["mirror"]
+    path = Path(cluster.get_processes()[name]["config_path"])
+    config = path.read_text()
+
+    def is_scrubbed() -> bool:
+        time.sleep(SCRUB_SECONDS)
+        member_ids = [volume["id"] for volume
+                      in cluster.run_client("volume", "list", "--server", name)["volumes"]]
+        with interrupt_process(testbed, name, "stop"):
+            try:
+                for volume_id in member_ids:
+                    testbed.export_replica(volume_id, get_data_directory(testbed, name))
+            except CommandError as error:
+                log_event(str(error))
+                return False
+        return True
+
+    testbed.set_budget("0")
+    path.write_text(f'scrub_interval = "1s"\nscrub_rate = "100MiB/s"\n{config}')
+    is_accepted = corrupt_or_erase_disk(testbed, name, generator)
+    if is_accepted:
+        wait_until(is_scrubbed, RECOVERY_TIMEOUT_SECONDS, f"the scrub of {name}")
+    path.write_text(config)
+    testbed.set_budget(DEFAULT_BUDGET)
+    if is_accepted:
+        testbed.wait_for_recovery()
+        erase_data(testbed, configuration["primary"], generator)
+
+
 def run_address_episode(testbed: Testbed, generator: random.Random) -> None:
     name = choose_member(testbed, generator, generator.choice(testbed.volumes))
     flaps = choose_flaps(testbed, generator, choose_roles(generator, "agent"), name)
@@ -357,7 +402,15 @@ def run_etcd_disk_episode(testbed: Testbed, generator: random.Random) -> None:
         save_disk_image(testbed, name, generator)
 
 
-def lose_etcd(testbed: Testbed, generator: random.Random) -> None:
+def run_etcd_command(testbed: Testbed, command: str, backup_path: Path) -> None:
+    testbed.record.fault_names.append(f"etcd_{command}")
+    controller = testbed.cluster.get_processes()[get_names(testbed, "controller")[0]]
+    testbed.cluster.run_program(
+        "etcd", command, str(backup_path), "--controller-config", controller["config_path"],
+        namespace=testbed.cluster.router_namespace)
+
+
+def lose_etcd(testbed: Testbed, backup_path: Path | None, generator: random.Random) -> None:
     testbed.record.fault_names.append("lose_etcd")
     members = get_names(testbed, "etcd")
     services = get_names(testbed, "controller") + get_names(testbed, "placement")
@@ -366,11 +419,23 @@ def lose_etcd(testbed: Testbed, generator: random.Random) -> None:
         halt_process(processes[name]["pid"], signal.SIGKILL)
     for name in members:
         erase_directory(testbed, name)
+    testbed.record.etcd_loss_times.append(time.monotonic())
+    if backup_path:
+        testbed.cluster.run_dev("start", *members)
+        run_etcd_command(testbed, "restore", backup_path)
+        backup_path.unlink()
     testbed.cluster.run_dev("start", *members, *services)
 
 
 def run_etcd_loss_episode(testbed: Testbed, generator: random.Random) -> None:
-    """The records are rebuilt without a backup, while a server may stay away."""
+    """The records are rebuilt from an outdated backup or none, while a server may stay away."""
+    backup_path = generator.choice((None, testbed.cluster.directory / "etcd.backup"))
+    if backup_path:
+        run_etcd_command(testbed, "backup", backup_path)
+        for episode in generator.sample(
+                (run_fencing_episode, run_life_cycle_episode, run_empty_disk_episode), 2):
+            episode(testbed, generator)
+            testbed.wait_for_recovery()
     # The tombstones are lost too, so no replica of a deleted volume may be left, even in an image.
     testbed.measure_leaked_space()
     testbed.disk_images.clear()
@@ -380,7 +445,7 @@ def run_etcd_loss_episode(testbed: Testbed, generator: random.Random) -> None:
         with interrupt_process(testbed, name, generator.choice(METHODS)):
             time.sleep(generator.choice((1, 12)))
 
-    run_concurrently([partial(lose_etcd, testbed), keep_server_away,
+    run_concurrently([partial(lose_etcd, testbed, backup_path), keep_server_away,
                       *choose_flaps(testbed, generator, ["server", "agent"], name)], generator)
 
 
@@ -434,6 +499,7 @@ PROCESS_EPISODES: dict[str, tuple[Episode, int]] = {
     "lone_old_disk": (run_lone_old_disk_episode, 2),
     "bit_rot": (run_bit_rot_episode, 1),
     "error_marker": (run_error_marker_episode, 2),
+    "scrub": (run_scrub_episode, 1),
     "address": (run_address_episode, 2),
     "move": (run_move_episode, 3),
     "etcd_disk": (run_etcd_disk_episode, 1),

@@ -132,8 +132,9 @@ def find_cell_violation(cell: int, operations: list[Operation]) -> str | None:
 def find_register_violations(history: VolumeHistory) -> Iterator[str]:
     operations_by_cell = defaultdict(list)
     for operation in sorted(history.operations, key=lambda operation: operation.start):
-        for cell in range(operation.first_cell, operation.first_cell + len(operation.values)):
-            operations_by_cell[cell].append(operation)
+        if operation.kind != Kind.BLOCK_STATUS:  # Its extents of zeros are recorded as reads.
+            for cell in operation.cells:
+                operations_by_cell[cell].append(operation)
     for cell, operations in sorted(operations_by_cell.items()):
         if violation := find_cell_violation(cell, operations):
             yield f"cell {cell}: {violation}"
@@ -142,8 +143,7 @@ def find_register_violations(history: VolumeHistory) -> Iterator[str]:
 def find_torn_blocks(history: VolumeHistory) -> Iterator[str]:
     """Finds reads in which two writes each overwrote the other within one block."""
     cells_by_value = {
-        write.values[0]: range(write.first_cell, write.first_cell + len(write.values))
-        for write in history.operations if write.kind == Kind.WRITE}
+        write.values[0]: write.cells for write in history.operations if write.kind == Kind.WRITE}
     for read in history.operations:
         if read.kind != Kind.READ or read.error is not None:
             continue

@@ -14,6 +14,7 @@ class Kind(Enum):
     ZERO = "zero"
     TRIM = "trim"
     FLUSH = "flush"
+    BLOCK_STATUS = "block_status"
 
 
 UPDATE_KINDS = (Kind.WRITE, Kind.ZERO, Kind.TRIM)
@@ -36,6 +37,10 @@ class Operation:
     error: str | None = None
 
     @property
+    def cells(self) -> range:
+        return range(self.first_cell, self.first_cell + len(self.values))
+
+    @property
     def is_acknowledged_update(self) -> bool:
         return self.kind in UPDATE_KINDS and self.error is None
 
@@ -47,7 +52,7 @@ class Membership:
     start: float
     end: float
     epoch: int
-    members: frozenset[str]
+    members: tuple[str, str]  # The primary and the mirror.
 
 
 @dataclass
@@ -61,11 +66,22 @@ class Fence:
 
 
 @dataclass
+class ServicePeriod:
+    """A period during `fault` in which some request of this kind had to succeed."""
+
+    kind: Kind
+    start: float
+    end: float
+    fault: str
+
+
+@dataclass
 class VolumeHistory:
     cells_per_block: int
     operations: list[Operation] = field(default_factory=list)
     memberships: list[Membership] = field(default_factory=list)
     fences: list[Fence] = field(default_factory=list)
+    service_periods: list[ServicePeriod] = field(default_factory=list)
 
 
 @dataclass
@@ -101,6 +117,24 @@ class ApiCall:
 
 
 @dataclass
+class Rejection:
+    """The reply to a call to a zone whose control plane was hung. Status 0 means no reply."""
+
+    seconds: float
+    status: int
+    retry_after: str | None
+
+
+@dataclass
+class Outcome:
+    """The result of a management call, and the one that the documentation states."""
+
+    description: str
+    actual: object
+    expected: object
+
+
+@dataclass
 class Record:
     volumes: dict[str, VolumeHistory] = field(default_factory=dict)
     # The process certainly did not run during these.
@@ -111,6 +145,12 @@ class Record:
     # The samples count the bytes on the recovery ports, and the limit is the whole budget.
     wire_periods: list[BudgetPeriod] = field(default_factory=list)
     healthy_zone_calls: list[ApiCall] = field(default_factory=list)
+    # The first zone's control plane was hung and flooded with calls during these.
+    sick_periods: list[Interval] = field(default_factory=list)
+    rejections: list[Rejection] = field(default_factory=list)
+    outcomes: list[Outcome] = field(default_factory=list)
+    racks: dict[str, str] = field(default_factory=dict)
+    etcd_loss_times: list[float] = field(default_factory=list)
     recovery_seconds: list[float] = field(default_factory=list)
     unexpected_exits: list[str] = field(default_factory=list)
     leaked_bytes: int = 0

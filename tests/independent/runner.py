@@ -10,13 +10,17 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from independent.api_faults import API_EPISODES
+from independent.availability_faults import AVAILABILITY_EPISODES
 from independent.cluster import Cluster, halt_process
+from independent.disk_faults import DISK_EPISODES
 from independent.faults import PROCESS_EPISODES
 from independent.network_faults import NETWORK_EPISODES
 from independent.record import Interval, Record
 from independent.testbed import Testbed, log_event
 
-EPISODES = PROCESS_EPISODES | NETWORK_EPISODES
+ROOTLESS_EPISODES = PROCESS_EPISODES | AVAILABILITY_EPISODES | API_EPISODES
+EPISODES = ROOTLESS_EPISODES | NETWORK_EPISODES | DISK_EPISODES
 
 
 @dataclass
@@ -60,6 +64,8 @@ def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
     try:
         cluster.create(options.zone_count, options.server_count, options.shard_count,
                        options.has_namespaces)
+        testbed.record.racks = {name: process["rack"] for name, process
+                                in cluster.get_processes().items() if process["role"] == "server"}
         for volume in testbed.volumes:
             testbed.create_volume(volume)
         for observer in observers:

@@ -16,7 +16,7 @@ from independent.layout import UNALIGNED_LAYOUT
 from independent.linearizability import find_cell_violation
 from independent.record import (
     CORRUPT_VALUE, DISCONNECTED, ZERO_VALUE, ApiCall, BudgetPeriod, CounterSample, Fence, Interval,
-    Kind, Membership, Operation, Record, VolumeHistory)
+    Kind, Membership, Operation, Outcome, Record, Rejection, ServicePeriod, VolumeHistory)
 from independent.runner import RunOptions, run_episodes
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -108,13 +108,13 @@ def make_read(value, start, end, error=None, attachment=1):
     return Operation(Kind.READ, attachment, 0, [value], start, end, error)
 
 
-def make_record(*operations, memberships=(), fences=(), **fields):
-    history = VolumeHistory(8, list(operations), list(memberships), list(fences))
+def make_record(*operations, memberships=(), fences=(), periods=(), **fields):
+    history = VolumeHistory(8, list(operations), list(memberships), list(fences), list(periods))
     return Record(volumes={"volume": history}, **fields)
 
 
 AGENT_RESTART = [Interval("agent-1", 0, 2)]
-MEMBERS = frozenset(("a-server-1", "a-server-2"))
+MEMBERS = ("a-server-1", "a-server-2")
 CONTROLS = {
     "lost_write": ("linearizability", make_record(make_write(1, 0, 1), make_read(0, 2, 3))),
     "lost_zeroing": ("linearizability", make_record(
@@ -137,6 +137,14 @@ CONTROLS = {
     "one_copy_without_control_plane": ("two_live_copies", make_record(
         make_write(1, 3, 4), downtimes=[Interval("a-server-1", 2, 5)],
         memberships=[Membership(0, 1, 1, MEMBERS), Membership(6, 7, 2, MEMBERS)])),
+    "epoch_goes_back": ("configurations", make_record(
+        memberships=[Membership(0, 1, 2, MEMBERS), Membership(2, 3, 1, MEMBERS)])),
+    "two_primaries_in_an_epoch": ("configurations", make_record(
+        memberships=[Membership(0, 1, 1, MEMBERS), Membership(2, 3, 1, MEMBERS[::-1])])),
+    "shared_rack": ("configurations", make_record(
+        memberships=[Membership(0, 1, 1, MEMBERS)], racks=dict.fromkeys(MEMBERS, "rack"))),
+    "read_waits_for_the_end_of_a_fault": ("availability", make_record(
+        make_read(0, 1, 3), periods=[ServicePeriod(Kind.READ, 0, 2, "fault")])),
     "read_after_detach": ("fencing", make_record(
         make_read(0, 2, 3), fences=[Fence(1, 0, 1, True)])),
     "unexplained_disconnection": ("io_errors", make_record(make_read(0, 0, 1, DISCONNECTED))),
@@ -144,6 +152,12 @@ CONTROLS = {
         CounterSample(0, 0, 0), CounterSample(2, 2, 0), CounterSample(2.9, 2.9, 101)])])),
     "slow_call": ("api_latency", make_record(healthy_zone_calls=[ApiCall("show", 0, 0.3, True)])),
     "failed_call": ("api_latency", make_record(healthy_zone_calls=[ApiCall("show", 0, 0, False)])),
+    "slow_call_in_a_sick_period": ("api_latency", make_record(
+        healthy_zone_calls=[ApiCall("show", 0, 0, True)] * 200 + [ApiCall("show", 2, 3, True)],
+        sick_periods=[Interval("a", 1, 4)])),
+    "late_rejection": ("rejections", make_record(rejections=[Rejection(7, 503, "1")])),
+    "no_retry_after": ("rejections", make_record(rejections=[Rejection(0, 503, None)])),
+    "second_attachment": ("outcomes", make_record(outcomes=[Outcome("attach", 200, 409)])),
     "leaked_space": ("recovery", make_record(leaked_bytes=4096)),
     "crashed_process": ("recovery", make_record(unexpected_exits=["a-server-1"])),
     "timeout": ("recovery", make_record(abort_reason="timeout")),

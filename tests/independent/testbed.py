@@ -1,5 +1,6 @@
 """A cluster with volumes under load, and the observers that fill the record."""
 
+import contextlib
 import itertools
 import logging
 import math
@@ -13,7 +14,8 @@ from independent.checks import RECOVERY_TIMEOUT_SECONDS
 from independent.client import Client, ClientOptions
 from independent.cluster import AGENTS, ApiConnection, Cluster, wait_until
 from independent.layout import BLOCK_LAYOUT, SECTOR_LAYOUT, UNALIGNED_LAYOUT, Layout
-from independent.record import ApiCall, Kind, Membership, Operation, Record, VolumeHistory
+from independent.record import (
+    ApiCall, Kind, Membership, Operation, Outcome, Record, ServicePeriod, VolumeHistory)
 
 MIB = 1 << 20
 CHUNK_SIZE = 256 << 10
@@ -23,6 +25,7 @@ VOLUME_SHAPES = ((BLOCK_LAYOUT, 16 * MIB, 6), (SECTOR_LAYOUT, MIB, 6), (UNALIGNE
 ZONE = "a"
 HEALTHY_ZONE = "b"
 PROBE_INTERVAL_SECONDS = 0.05
+EXPLANATION_INTERVAL_SECONDS = 7
 
 
 def log_event(message: str) -> None:
@@ -84,6 +87,21 @@ class Testbed:
         log_event(f"budget {budget}")
         return self.cluster.run_client("recovery", "set-budget", "--zone", ZONE, budget)
 
+    def expect_outcome(self, description: str, actual: object, expected: object) -> None:
+        self.record.outcomes.append(Outcome(description, actual, expected))
+
+    def expect_service(self, kind: Kind, fault: str, volume_count: int | None = None) -> None:
+        """Waits for a new request of `kind` to succeed on the first `volume_count` volumes."""
+        volumes = self.volumes[:volume_count]
+        start = time.monotonic()
+        with contextlib.suppress(TimeoutError):  # check_availability reports it.
+            wait_until(lambda: all(volume.client and volume.client.has_succeeded_since(kind, start)
+                                   for volume in volumes), RECOVERY_TIMEOUT_SECONDS, fault)
+        period = ServicePeriod(kind, start, time.monotonic(), fault)
+        log_event(f"waited {period.end - start:.2f} s for a {kind.value} during {fault}")
+        for volume in volumes:
+            self.record.volumes[volume.id].service_periods.append(period)
+
     def observe_memberships(self) -> None:
         api = ApiConnection(self.cluster)
         while not self.is_finished.wait(0.1):
@@ -92,7 +110,7 @@ class Testbed:
                 if reply := api.call("GET", f"/v1/volumes/{volume_id}"):
                     self.record.volumes[volume_id].memberships.append(Membership(
                         start, time.monotonic(), reply["epoch"],
-                        frozenset((reply["primary"], reply["mirror"]))))
+                        (reply["primary"], reply["mirror"])))
 
     def probe_healthy_zone(self) -> None:
         """Takes volumes through their life cycle. A failed call skips the rest of its cycle."""
@@ -118,22 +136,26 @@ class Testbed:
     def wait_for_recovery(self) -> None:
         """Waits until every volume acknowledges a new write and is then reported healthy."""
         start = time.monotonic()
+        explanation_time = start + EXPLANATION_INTERVAL_SECONDS
         api = ApiConnection(self.cluster)
 
         def is_recovered(volume: Volume) -> bool:
-            if volume.client and not volume.client.has_written_since(start):
+            if volume.client and not volume.client.has_succeeded_since(Kind.WRITE, start):
                 return False
             reply = api.call("GET", f"/v1/volumes/{volume.id}")
             return bool(reply and reply["health"] == "healthy")
 
+        def are_all_recovered() -> bool:
+            nonlocal explanation_time
+            volume = next(itertools.filterfalse(is_recovered, self.volumes), None)
+            if volume and time.monotonic() > explanation_time:
+                explanation_time += EXPLANATION_INTERVAL_SECONDS
+                log_event(f"waiting for {api.call('GET', f'/v1/volumes/{volume.id}/explanation')}")
+            return volume is None
+
         try:
-            wait_until(lambda: all(map(is_recovered, self.volumes)), RECOVERY_TIMEOUT_SECONDS,
+            wait_until(are_all_recovered, RECOVERY_TIMEOUT_SECONDS,
                        "all volumes to be healthy and writable")
-        except TimeoutError:
-            for volume in self.volumes:
-                explanation = api.call("GET", f"/v1/volumes/{volume.id}/explanation")
-                log_event(f"{volume.id} is_recovered={is_recovered(volume)}: {explanation}")
-            raise
         finally:
             self.record.unexpected_exits += [
                 name for name, process in self.cluster.get_processes().items()
@@ -152,14 +174,19 @@ class Testbed:
 
         wait_until(is_space_released, RECOVERY_TIMEOUT_SECONDS, "the release of unused replicas")
 
+    def export_replica(self, volume_id: str, data_directory: Path) -> bytes:
+        image_path = self.cluster.directory / "export.raw"
+        try:
+            self.cluster.run_program("volume", "export", volume_id, "--output", str(image_path),
+                                     "--disk", str(data_directory / "disk"))
+            return image_path.read_bytes()
+        finally:
+            image_path.unlink(missing_ok=True)
+
     def read_replica(self, volume: Volume, data_directory: Path) -> None:
         """Records the image on a stopped server's disk as a read of the whole volume."""
-        image_path = self.cluster.directory / "export.raw"
         start = time.monotonic()
-        self.cluster.run_program("volume", "export", volume.id, "--output", str(image_path),
-                                 "--disk", str(data_directory / "disk"))
-        values = volume.layout.decode_cells(
-            0, volume.layout.get_cell_count(volume.size_bytes), image_path.read_bytes())
-        image_path.unlink()
+        values = volume.layout.decode_cells(0, volume.layout.get_cell_count(volume.size_bytes),
+                                            self.export_replica(volume.id, data_directory))
         self.record.volumes[volume.id].operations.append(
             Operation(Kind.READ, volume.attachment, 0, values, start, time.monotonic()))

@@ -1,0 +1,79 @@
+# The independent check
+
+The simulator and the scenarios share their authors' assumptions. `tests/independent` was written
+from the design, the command-line contract and `docs/` alone. It records what clients send and get
+while real processes fail under load, and checks the record afterwards.
+
+## Promises
+
+The checker's [README](../tests/independent/README.md#promises-and-their-checks) maps each promise
+that it checks to a check. These are the rest.
+
+| Promise | Why it is not checked here | Where it is |
+|---|---|---|
+| Leases hold at 1% clock drift; wall-clock steps do no harm | Processes on one machine share a clock | Simulator |
+| A delayed write or etcd transaction never lands on a newer one | Pauses and partitions cause both, but nothing outside can aim at them or confirm that they happened | Simulator, model |
+| A replica is deleted only on positive evidence | Only the consequence, lost data, is visible | Simulator's disk audits |
+| An etcd member with an old disk never votes early | Votes are not visible. `etcd_disk` checks only the volumes | `test_etcd_recovery.py` |
+| Stall bounds; queue order and fairness; behavior at 8% spare | They need a quiet machine or many volumes | Scenarios |
+| I/O limits | The client library merges writes, so NBD counts are no bound | `test_operations.py` |
+| Certificates, input limits, the audit log, metrics | They do not depend on faults | Integration tests |
+
+## Method
+
+Every write carries a unique id in each separately addressed range, so each range is a register
+whose linearizability is decided without a search. That test is compared with an exhaustive search
+on 2,000 small histories. A zero extent in a block-status reply counts as a read of zeros. At the end
+the servers are killed, and each member's disk is exported and counts as a last read.
+
+Signals drop no unflushed data, so the first version could not check the word "durable" in P1. The
+disk episodes put each server on a loop device over nbdfuse and an nbdkit plugin with a volatile
+cache: 30% of the sectors reach the file early, and the rest at a flush. Killing nbdkit is a power
+loss, and stopping it is a hung disk.
+
+## Findings in the product
+
+| Finding | Episode | Result |
+|---|---|---|
+| A server that restarted with its two ports exchanged answered a replication link on its recovery port, and the pair never rejoined. One recovery took 56.8 s, until the migration limit allowed a copy | `address` | Fixed in c75f3e9 |
+| After a rollback a node created every later replica as suspect, so a new volume on two such nodes stayed unavailable | `old_disk`, `life_cycle` | Fixed in bbfc702 |
+| With an emptied etcd, the controller told an agent that its attachment had ended, and the guest got `EPERM` | `etcd_loss` | Fixed in 0f5843f |
+| A volume that has been copied twice in 330 s stalls for 60 s when a third member falls silent, although the earlier two had crashed and returned | `server_loss` | The migration limit, as `docs/recovery.md` describes it |
+
+## Faults of the checker
+
+- A forced detach seemed to take two minutes. The checker had stopped the former client inside the
+  partition, and waited out that client's own 120 s drain timeout. The command's timeout is 90 s.
+- Calls to a hung zone seemed to outlast their 5 s deadline by over a second. The time included the
+  TLS handshakes of 600 Python threads. Each now connects before its first timed call.
+- A standby seemed to save nothing. `standby_count` counts it from its first byte, and no field says
+  how far it lags. The checker now waits until its grant falls.
+
+## Controls
+
+Each is `bulkhead-test` with one injected bug, and 30 s of one kind of episode unless stated.
+
+| Injected bug | Episode | Failed check |
+|---|---|---|
+| `skip_primary_proof` | `split_brain` | `linearizability` |
+| `release_lease_on_reset` | `split_brain` | `linearizability`, `fencing` |
+| `skip_detach_fencing` | `split_brain` | `fencing` |
+| `acknowledge_without_mirror` | `partition`, `failing_disk` | `two_live_copies` |
+| `catch_up_without_data` | `partition` | `linearizability` |
+| `copy_ignores_writes`, `promote_incomplete_copy` | `move` | `linearizability` |
+| `ignore_checksum` | `error_marker` | `linearizability` |
+| `ignore_grant_rate` | `wire_budget` | `wire_rate` |
+| `skip_rollback_check` | `lone_old_disk` | `linearizability` |
+| `skip_log_flush` | `power_loss` | `recovery`: a server refuses its log |
+| `acknowledge_before_mirror_flush` | `power_loss`, 130 s | `recovery`: a volume does not return |
+| `naive_recovery` | `rejoin` | `outcomes` |
+| `shared_worker_pool` | `sick_zone` | `api_latency` |
+| No bug, and the default scrub interval | `scrub` | `recovery` |
+
+`skip_rollback_check` first passed `old_disk`, because a peer or a client always knew better; that
+led to `lone_old_disk`. `acknowledge_before_mirror_flush` passed two runs of 30 s: it shows only when
+the mirror's disk is the slower one and the primary's is lost. `skip_checkpoint_flush` passed 30 s of
+`power_loss`, where the log's next flush closes its window within milliseconds.
+
+`configurations`, `availability`, `rejections`, `block_atomicity` and `io_errors` have only the
+falsified records of `test_independent.py` as controls.
