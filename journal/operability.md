@@ -50,7 +50,19 @@ The page now says to disconnect first. Surviving a restart would need the agent 
 connections to its successor, which is not built.
 
 The guest test downloads Debian's kernel package and unpacks it in the build directory. Listing it with
-the test packages would have added a kernel to a developer's boot menu.
+the test packages would have added a kernel to a developer's boot menu. It fetches
+package lists of its own, which takes 6 s with the download, and works without root.
+
+## libvirt, and growing a guest's disk
+
+The documented `<disk>` with `<reconnect>` fails `virt-xml-validate` on Debian 12's libvirt 9.0, and is
+valid without that element, which would make an agent restart an I/O error. `<qemu:commandline>`
+validates, and under `virt-qemu-run` a guest's write waited through a stop and start of the agent. That
+run used software emulation and no AppArmor.
+
+"Reconnect to see the new size" gave a running guest no way to do so: `block_resize` fails with "Cannot
+grow NBD nodes". Adding a second NBD node and setting the device's `drive` to it works in QEMU 7.2, and
+needs nothing from the agent. A test runs the page's commands.
 
 ## Watching etcd's size
 
