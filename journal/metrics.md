@@ -22,6 +22,12 @@ An agent's certificate could not serve TLS, so that it could not pose as the API
 now can, but its only host name is `agent.bulkhead.invalid`. The alternative was a second CA and a second
 certificate to rotate on every host.
 
+## Default
+
+A deployed region serves metrics unless its inventory says otherwise: the upgrade procedure and the
+runbooks need `/healthz`. It was off at first, so a new operator had to restart every daemon to follow
+them. A local cluster leaves them off, because its daemons share one range of loopback ports.
+
 ## What failed
 
 500 scrapes on new connections grew a server from 18.2 to 24.1 MiB: each left a resumable TLS session,

@@ -28,7 +28,11 @@ struct ClusterOptions {
   int shard_count = 1;
   int api_count = 1;
   int agent_count = 1;
+  // Makes every link one that a firewall rule can cut. It is off because it needs root; turn it on
+  // for network faults. See journal/local-cluster.md.
   bool has_namespaces = false;
+  // Serves /metrics and /healthz. It is off because it takes a port for each daemon; turn it on to
+  // run Prometheus against the cluster. See journal/metrics.md.
   bool has_metrics = false;
   // "ROLE.KEY" or "all.KEY" to a value for the configuration files.
   std::map<std::string, std::string> settings;

@@ -11,6 +11,9 @@ namespace bulkhead {
 enum class Encryption {
   // A loopback connection drops to plaintext after the mutual TLS handshake, if both ends agree.
   kBetweenMachines,
+  // Also protects loopback traffic. It is off because it costs two thirds of the bulk throughput.
+  // Turn it on if a local proxy forwards connections, or if another user can capture packets. See
+  // journal/transport-security.md.
   kAlways,
 };
 
