@@ -29,7 +29,9 @@ constexpr auto kErrorKinds = std::to_array<ErrorKind>({
     {"unavailable", StatusCode::kUnavailable,
      "Repeat the command later. `bulkhead status` shows an operator the zone's state."},
     {"timeout", StatusCode::kUnavailable,
-     "A change may have taken effect. Repeat the command once `bulkhead status` shows the zone."},
+     "Repeat the command once `bulkhead status` shows the zone. If it makes a change, that may "
+     "have "
+     "taken effect."},
 });
 
 }  // namespace

@@ -29,6 +29,6 @@ def test_running_guest_uses_the_space_of_a_grown_volume(shared_cluster, volume_n
         assert guest.run_command("blockdev --getsize64 /dev/vda") == str(MIB)
         shared_cluster.cli.run("volume", "resize", volume_name, "--size", 2 * MIB)
         run_monitor_commands(tmp_path / "qmp", re.findall(r'^{"execute".*', page, re.MULTILINE))
-        guest.run_command(f"until [ $(blockdev --getsize64 /dev/vda) != {MIB} ]; do sleep 0.1; done")
+        guest.run_command(f"while [ $(blockdev --getsize64 /dev/vda) = {MIB} ]; do sleep 0.1; done")
         guest.run_command("echo grown | dd of=/dev/vda bs=1M seek=1 conv=fsync")
     assert connect_nbd(uri).pread(5, MIB) == b"grown"
