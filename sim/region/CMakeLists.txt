@@ -1,4 +1,4 @@
-bulkhead_add_component(region DEPENDS bulkhead_placement)
+bulkhead_add_component(region DEPENDS bulkhead_api bulkhead_placement bulkhead_sim)
 target_include_directories(bulkhead_region PUBLIC ${PROJECT_SOURCE_DIR})
 
 add_executable(bulkhead-region main.cc)

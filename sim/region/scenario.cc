@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "placement/status_reporter.h"
+#include "sim/region/sick_zone.h"
 #include "sim/region/stall_bound.h"
 
 namespace bulkhead::region {
@@ -413,12 +414,13 @@ class Scenario {
 }  // namespace
 
 std::vector<std::string> list_scenario_names() {
-  std::vector<std::string> names;
+  std::vector<std::string> names{"sick-zone"};
   for (const auto& [name, definition] : Scenario::get_definitions()) names.push_back(name);
   return names;
 }
 
 Result<ScenarioResult> run_scenario(const ScenarioOptions& options) {
+  if (options.name == "sick-zone") return run_sick_zone(options);
   const auto definition = Scenario::get_definitions().find(options.name);
   if (definition == Scenario::get_definitions().end()) {
     return make_error(StatusCode::kInvalidArgument, "scenario \"{}\" is unknown; use one of {}",

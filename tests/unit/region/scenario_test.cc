@@ -25,6 +25,7 @@ TEST(ScenarioTest, EveryScenarioKeepsItsPromises) {
   const std::set<std::string> names_without_copies{"link-cut", "control-plane-outage",
                                                    "power-blip"};
   for (const std::string& name : list_scenario_names()) {
+    if (name == "sick-zone") continue;
     const ScenarioResult result = run_small_scenario(name);
     EXPECT_THAT(result.violations, testing::IsEmpty()) << name;
     EXPECT_EQ(result.figures.at("cutover_count") == 0, names_without_copies.contains(name)) << name;
@@ -36,6 +37,20 @@ TEST(ScenarioTest, NaivePolicyViolatesTheBudget) {
   const ScenarioResult result = run_small_scenario("mass-loss");
   set_injected_bugs("");
   EXPECT_THAT(result.violations, testing::Contains(testing::StartsWith("P4")));
+}
+
+TEST(ScenarioTest, SickZoneDelaysHealthyZonesOnlyWithASharedPool) {
+  const ScenarioOptions options{
+      .name = "sick-zone", .zone = {.server_count = 60}, .outage = std::chrono::seconds(7)};
+  const ScenarioResult result = run_scenario(options).value();
+  EXPECT_THAT(result.violations, testing::IsEmpty());
+  set_injected_bugs("shared_worker_pool");
+  const ScenarioResult control = run_scenario(options).value();
+  set_injected_bugs("");
+  for (const std::string phase : {"hung", "slow", "cut_off"}) {
+    EXPECT_LT(result.figures.at(phase + "_healthy_p99"), 0.05) << phase;
+    EXPECT_THAT(control.violations, testing::Contains(testing::StartsWith("P5: " + phase)));
+  }
 }
 
 TEST(StallBoundTest, ShortJobPreemptsLongOne) {
