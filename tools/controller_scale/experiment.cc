@@ -107,6 +107,8 @@ Status Experiment::run() {
     result.update(figures);
     result["failover_count"] = counters_.promotion_count - promotion_count;
     result["lease_lapse_count"] = counters_.lease_lapse_count - lapse_count;
+    result["longest_heartbeat_gap_seconds"] =
+        round_to_thousandths(to_seconds(counters_.longest_heartbeat_gap.exchange({})));
     std::cout << result << std::endl;
   }
   return {};

@@ -55,7 +55,7 @@ class Experiment {
   const ExperimentOptions options_;
   const Supervisor& cluster_;
   Fleet& fleet_;
-  const FleetCounters& counters_;
+  FleetCounters& counters_;
   BorrowedIdentity api_;
   RpcClient<pb::ControllerRequest, pb::ControllerReply> client_;
   // The standbys of the controller and of placement run in turn, because a fourth connection for

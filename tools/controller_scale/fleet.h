@@ -33,7 +33,7 @@ class Fleet {
   // and waits for that.
   void visit_servers(std::size_t begin, std::size_t end,
                      const std::function<void(SyntheticServer&)>& function);
-  [[nodiscard]] const FleetCounters& get_counters() const { return counters_; }
+  [[nodiscard]] FleetCounters& get_counters() { return counters_; }
 
  private:
   struct Worker {

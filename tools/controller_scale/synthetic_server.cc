@@ -16,21 +16,22 @@ constexpr Duration kInventoryInterval = 5s;
 
 }  // namespace
 
-SyntheticServer::SyntheticServer(Runtime& runtime, Network& network,
-                                 const LeaderOptions& controller, const LeaderOptions& placement,
-                                 std::size_t index, FleetCounters& counters)
-    : runtime_(runtime),
+SyntheticServer::SyntheticServer(EventLoop& loop, Network& network, const LeaderOptions& controller,
+                                 const LeaderOptions& placement, std::size_t index,
+                                 FleetCounters& counters)
+    : loop_(loop),
       counters_(counters),
-      controller_(runtime, network, controller,
+      controller_(loop, network, controller,
                   {.on_connecting = [this] { send_registration(); },
                    .on_frame = [this](const Frame& frame) { handle_controller_frame(frame); },
                    .on_disconnected = [this](const Status&) { end_controller_session(); }}),
-      heartbeat_timer_(runtime),
-      placement_(runtime, network, placement,
+      heartbeat_timer_(loop),
+      flush_timer_(loop),
+      placement_(loop, network, placement,
                  {.on_connecting = [this] { send_report(); },
                   .on_frame = [this](const Frame& frame) { handle_placement_frame(frame); },
                   .on_disconnected = [this](const Status&) { end_placement_session(); }}),
-      report_timer_(runtime) {
+      report_timer_(loop) {
   pb::Member& member = *description_.mutable_member();
   member.set_node_id(kFirstNodeId + index);
   member.set_server_name(fmt::format("synthetic-{}", index));
@@ -94,7 +95,7 @@ void SyntheticServer::handle_controller_frame(const Frame& frame) {
   if (message.has_registered() || !message.update().configs().empty() ||
       !heartbeat_.conditions().empty()) {
     const Time sent_at = heartbeat_times_.at(heartbeat_.number() % heartbeat_times_.size());
-    heartbeat_timer_.start(std::max(Duration::zero(), sent_at + kNewsDelay - runtime_.get_time()),
+    heartbeat_timer_.start(std::max(Duration::zero(), sent_at + kNewsDelay - loop_.get_time()),
                            [this] { send_heartbeat(); });
   }
 }
@@ -103,7 +104,7 @@ void SyntheticServer::handle_lease(const pb::Lease& lease) {
   if (!lease_expires_at_) {
     ++counters_.leased_count;
     ++counters_.first_lease_count;
-  } else if (*lease_expires_at_ < runtime_.get_time()) {
+  } else if (*lease_expires_at_ < loop_.get_time()) {
     ++counters_.lease_lapse_count;
   }
   lease_expires_at_ =
@@ -115,7 +116,7 @@ void SyntheticServer::set_peer_down(NodeId peer_id, bool is_down) {
     if (replica.peer_id != peer_id || replica.degraded_at.has_value() == is_down) continue;
     inventory_.Clear();
     if (is_down) {
-      replica.degraded_at = runtime_.get_time();
+      replica.degraded_at = loop_.get_time();
       degraded_ids_.insert(id);
     } else {
       replica.degraded_at.reset();
@@ -133,6 +134,8 @@ void SyntheticServer::end_controller_session() {
   for (const VolumeId id : std::exchange(degraded_ids_, {})) replicas_.at(id).degraded_at.reset();
   heartbeat_.clear_conditions();
   heartbeat_timer_.stop();
+  flush_timer_.stop();
+  heartbeat_flushed_at_.reset();
   if (std::exchange(lease_expires_at_, std::nullopt)) --counters_.leased_count;
 }
 
@@ -157,13 +160,36 @@ void SyntheticServer::apply_config(const pb::VolumeConfig& config) {
 void SyntheticServer::send_heartbeat() {
   heartbeat_.set_number(heartbeat_.number() + 1);
   heartbeat_.mutable_mark()->set_position(heartbeat_.number());  // As if the disk were busy.
-  heartbeat_times_.at(heartbeat_.number() % heartbeat_times_.size()) = runtime_.get_time();
+  heartbeat_times_.at(heartbeat_.number() % heartbeat_times_.size()) = loop_.get_time();
   pb::NodeToController message;
   *message.mutable_heartbeat() = heartbeat_;
   heartbeat_.clear_conditions();
   controller_.send(message);
   controller_.expect_frame();
   heartbeat_timer_.start(kHeartbeatInterval, [this] { send_heartbeat(); });
+  // Frames leave at the end of the loop's iteration, which all servers of the thread share.
+  flush_timer_.start(Duration::zero(), [this] { record_heartbeat_gap(); });
+}
+
+void SyntheticServer::record_heartbeat_gap() {
+  const Time now = loop_.get_time();
+  const Duration gap = now - std::exchange(heartbeat_flushed_at_, now).value_or(now);
+  Duration longest = counters_.longest_heartbeat_gap;
+  while (gap > longest && !counters_.longest_heartbeat_gap.compare_exchange_weak(longest, gap)) {
+  }
+}
+
+bool SyntheticServer::is_inventory_due() const {
+  return has_placement_reply_ && inventory_due_at_ <= loop_.get_time();
+}
+
+// A real server has its own thread. Here, the inventories for a new placement leader would hold up
+// the heartbeats of all the thread's servers for longer than their leases.
+void SyntheticServer::handle_report_timer() {
+  if (!is_inventory_due()) return send_report();
+  loop_.schedule_background([this] {
+    if (is_inventory_due()) send_report();
+  });
 }
 
 void SyntheticServer::send_report() {
@@ -177,9 +203,9 @@ void SyntheticServer::send_report() {
   for (const VolumeId id : degraded_ids_) {
     describe_replica(id, replicas_.at(id), *report.add_degraded_replicas());
   }
-  const bool has_inventory = has_placement_reply_ && inventory_due_at_ <= runtime_.get_time();
+  const bool has_inventory = is_inventory_due();
   if (has_inventory) {
-    inventory_due_at_ = runtime_.get_time() + kInventoryInterval;
+    inventory_due_at_ = loop_.get_time() + kInventoryInterval;
     if (inventory_.replicas().empty()) {
       for (const auto& [id, replica] : replicas_) {
         describe_replica(id, replica, *inventory_.add_replicas());
@@ -190,7 +216,7 @@ void SyntheticServer::send_report() {
   placement_.send(message);
   if (has_inventory) report.mutable_inventory()->Swap(&inventory_);
   placement_.expect_frame();
-  report_timer_.start(kReportInterval, [this] { send_report(); });
+  report_timer_.start(kReportInterval, [this] { handle_report_timer(); });
 }
 
 void SyntheticServer::describe_replica(VolumeId id, const Replica& replica,
@@ -203,7 +229,7 @@ void SyntheticServer::describe_replica(VolumeId id, const Replica& replica,
   report.set_is_primary(replica.is_primary);
   report.set_peer_node_id(replica.peer_id);
   if (!replica.degraded_at) return;
-  report.set_degraded_ms(to_milliseconds(runtime_.get_time() - *replica.degraded_at));
+  report.set_degraded_ms(to_milliseconds(loop_.get_time() - *replica.degraded_at));
   if (!replica.is_primary || id % kVolumesPerWriter != 0) return;
   report.set_has_waiting_writer(true);
   report.set_writer_wait_ms(report.degraded_ms());
@@ -217,7 +243,7 @@ void SyntheticServer::handle_placement_frame(const Frame& frame) {
   applied_grants_number_ = message.grants().number();
   if (std::exchange(has_placement_reply_, true)) return;
   placement_.keep_spare_connections();
-  inventory_due_at_ = runtime_.get_time();
+  inventory_due_at_ = loop_.get_time();
   ++counters_.placement_count;
   ++counters_.first_grant_count;
 }

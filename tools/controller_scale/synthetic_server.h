@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 
+#include "io/event_loop.h"
 #include "protocol/leader_link.h"
 #include "protocol/membership.pb.h"
 #include "protocol/recovery.pb.h"
@@ -25,13 +26,15 @@ struct FleetCounters {
   std::atomic<std::int64_t> first_grant_count;  // Of placement sessions.
   std::atomic<std::int64_t> replica_count;
   std::atomic<std::int64_t> promotion_count;
+  // The longest time between two heartbeats of a session. From kLeaseTerm on, failovers are due.
+  std::atomic<Duration> longest_heartbeat_gap;
 };
 
 // Speaks a server's side of the controller and placement protocols, with configs but no data. Its
 // replicas are degraded while the controller says that their peer is down. It makes no copies.
 class SyntheticServer {
  public:
-  SyntheticServer(Runtime& runtime, Network& network, const LeaderOptions& controller,
+  SyntheticServer(EventLoop& loop, Network& network, const LeaderOptions& controller,
                   const LeaderOptions& placement, std::size_t index, FleetCounters& counters);
 
   void apply_config(const pb::VolumeConfig& config);
@@ -60,12 +63,15 @@ class SyntheticServer {
   void set_peer_down(NodeId peer_id, bool is_down);
   void end_controller_session();
   void send_heartbeat();
+  void record_heartbeat_gap();
+  [[nodiscard]] bool is_inventory_due() const;
+  void handle_report_timer();
   void send_report();
   void describe_replica(VolumeId id, const Replica& replica, pb::ReplicaReport& report) const;
   void handle_placement_frame(const Frame& frame);
   void end_placement_session();
 
-  Runtime& runtime_;
+  EventLoop& loop_;
   FleetCounters& counters_;
   pb::NodeDescription description_;
   absl::flat_hash_map<VolumeId, Replica> replicas_;
@@ -77,12 +83,13 @@ class SyntheticServer {
   std::optional<Time> lease_expires_at_;
   LeaderLink controller_;
   Timer heartbeat_timer_;
+  std::optional<Time> heartbeat_flushed_at_;
+  Timer flush_timer_;
 
   std::uint64_t report_number_ = 0;
   std::uint64_t applied_grants_number_ = 0;
   bool has_placement_reply_ = false;
-  // Empty if outdated. Building all at once would delay the heartbeats of the thread's servers.
-  pb::Inventory inventory_;
+  pb::Inventory inventory_;  // Empty if outdated.
   Time inventory_due_at_;
   LeaderLink placement_;
   Timer report_timer_;
