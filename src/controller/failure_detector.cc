@@ -24,7 +24,8 @@ constexpr std::size_t kMaxJudgedReplicaCount = 8000;
 FailureDetector::FailureDetector(Time now)
     : ticked_at_(now), grace_starts_at_(now), grace_ends_at_(now + kReconnectionGrace) {}
 
-void FailureDetector::advance(Time now, bool is_etcd_responsive) {
+void FailureDetector::advance(Time delivered_until, bool is_etcd_responsive) {
+  const Time now = std::max(ticked_at_, delivered_until);
   const Duration elapsed = now - std::exchange(ticked_at_, now);
   judged_replica_count_ = 0;
   running_time_ += std::min(elapsed, kMaxCountedTick);

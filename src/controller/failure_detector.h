@@ -20,15 +20,17 @@ class FailureDetector {
   // Starts in a grace period, in which the nodes find the new leader.
   explicit FailureDetector(Time now);
 
-  // Call every kTickInterval. Without etcd the nodes get no replies and reconnect.
-  void advance(Time now, bool is_etcd_responsive);
+  // Call every kTickInterval, with the time before which all received frames have been handled.
+  // Without etcd the nodes get no replies and reconnect.
+  void advance(Time delivered_until, bool is_etcd_responsive);
   // Prolongs a grace period, within a limit: a large zone takes a while to register.
   void record_registration();
   // A verdict costs time for each of the node's replicas. False once this tick has had its share:
   // the node is then judged in a later one, and the leader renews its term in between.
   [[nodiscard]] bool try_admit_verdict(std::size_t replica_count);
 
-  // A clock that stands still while the controller is not running. Silence is measured on it.
+  // A clock that stands still while the controller does not run or receive. Silence is measured on
+  // it.
   [[nodiscard]] Duration get_running_time() const { return running_time_; }
   // Never improves on `current`: only a heartbeat does.
   [[nodiscard]] Liveness classify_node(Liveness current, Duration heard_at,

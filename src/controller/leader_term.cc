@@ -68,7 +68,7 @@ void LeaderTerm::start_services() {
     rebuilder_.emplace(runtime_, zone_, listener_, [this] { end_term(); });
     return;
   }
-  nodes_.emplace(runtime_, election_, zone_, listener_,
+  nodes_.emplace(runtime_, network_, election_, zone_, listener_,
                  NodeService::Handlers{
                      .on_member_changed = [this](VolumeId id) { configs_->check_failover(id); },
                      .on_proposal =

@@ -27,9 +27,10 @@ constexpr Duration kEtcdStallThreshold = 750ms;
 
 }  // namespace
 
-NodeService::NodeService(Runtime& runtime, LeaderElection& election, ZoneState& zone,
-                         NodeListener& listener, Handlers handlers)
+NodeService::NodeService(Runtime& runtime, const Network& network, LeaderElection& election,
+                         ZoneState& zone, NodeListener& listener, Handlers handlers)
     : runtime_(runtime),
+      network_(network),
       election_(election),
       zone_(zone),
       listener_(listener),
@@ -278,7 +279,7 @@ void NodeService::run_tick() {
   const Time now = runtime_.get_time();
   const Duration stall = now - unconfirmed_since_.value_or(now);
   const bool is_active = election_.is_active_leader() || is_bug_injected("skip_leadership_check");
-  detector_.advance(now, is_active && stall < kEtcdStallThreshold);
+  detector_.advance(now - network_.get_receive_delay(), is_active && stall < kEtcdStallThreshold);
   // The standby may lead by now. The nodes try it, and keep their connections to this process.
   listener_.set_refusing(!is_active || stall >= kRefusalThreshold);
 

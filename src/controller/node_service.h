@@ -27,8 +27,8 @@ class NodeService {
     Callback on_late_report;
   };
 
-  NodeService(Runtime& runtime, LeaderElection& election, ZoneState& zone, NodeListener& listener,
-              Handlers handlers);
+  NodeService(Runtime& runtime, const Network& network, LeaderElection& election, ZoneState& zone,
+              NodeListener& listener, Handlers handlers);
 
   // The handlers may be called from here on.
   void start();
@@ -90,6 +90,7 @@ class NodeService {
   void grant_leases(const std::vector<LeaseRequest>& requests);
 
   Runtime& runtime_;
+  const Network& network_;
   LeaderElection& election_;
   ZoneState& zone_;
   NodeListener& listener_;

@@ -11,6 +11,7 @@ constexpr std::size_t kMaxEventBatchBytes = 256 * kKiB;
 // With this much unhandled the thread blocks, and its peers meet TCP's flow control.
 constexpr std::size_t kMaxPostedBytes = 4 * kMiB;
 constexpr std::size_t kEventOverheadBytes = 256;
+constexpr Duration kWatermarkInterval = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -92,8 +93,10 @@ class ConnectionThread::Proxy final : public Connection {
 ConnectionThread::ConnectionThread(EventLoop& owner_loop, std::unique_ptr<EventLoop> loop)
     : owner_loop_(owner_loop),
       command_timer_(owner_loop),
+      delivered_until_(owner_loop.get_time()),
       loop_(std::move(loop)),
-      event_timer_(*loop_) {}
+      event_timer_(*loop_),
+      watermark_timer_(*loop_) {}
 
 ConnectionThread::~ConnectionThread() {
   {
@@ -115,6 +118,7 @@ Status ConnectionThread::start_listening(const StreamListenOptions& options, Enc
   on_accept_ = std::move(on_accept);
   is_listening_ = true;
   thread_ = std::thread([this] {
+    schedule_watermark();
     loop_->run();
     listener_.reset();
     connections_.clear();
@@ -184,6 +188,15 @@ void ConnectionThread::run_on_owner(Callback callback, std::size_t size) {
   event_bytes_ += size + kEventOverheadBytes;
   if (event_bytes_ >= kMaxEventBatchBytes) return post_events();
   if (!event_timer_.is_pending()) event_timer_.start(kEventBatchDelay, [this] { post_events(); });
+}
+
+// The timer fires after the socket data that had arrived by its deadline, and events stay in order.
+void ConnectionThread::schedule_watermark() {
+  const Time deadline = loop_->get_time() + kWatermarkInterval;
+  watermark_timer_.start(kWatermarkInterval, [this, deadline] {
+    run_on_owner([this, deadline] { delivered_until_ = deadline; });
+    schedule_watermark();
+  });
 }
 
 void ConnectionThread::post_events() {

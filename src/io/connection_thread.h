@@ -23,6 +23,8 @@ class ConnectionThread : public std::enable_shared_from_this<ConnectionThread> {
   Status start_listening(const StreamListenOptions& options, Encryption encryption,
                          Network::AcceptCallback on_accept);
   void stop_listening();
+  // The owner loop has handled all frames that reached the thread's sockets before this time.
+  [[nodiscard]] Time get_delivered_until() const { return delivered_until_; }
 
  private:
   class Proxy;
@@ -39,6 +41,7 @@ class ConnectionThread : public std::enable_shared_from_this<ConnectionThread> {
   void forward_frame(ConnectionId id, const Frame& frame);
   void run_on_owner(Callback callback, std::size_t size = 0);
   void post_events();
+  void schedule_watermark();
 
   EventLoop& owner_loop_;
   Network::AcceptCallback on_accept_;
@@ -46,6 +49,7 @@ class ConnectionThread : public std::enable_shared_from_this<ConnectionThread> {
   absl::flat_hash_map<ConnectionId, Proxy*> proxies_;
   std::vector<Callback> commands_;
   Timer command_timer_;
+  Time delivered_until_;
 
   const std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Listener> listener_;
@@ -54,6 +58,7 @@ class ConnectionThread : public std::enable_shared_from_this<ConnectionThread> {
   std::vector<Callback> events_;
   std::size_t event_bytes_ = 0;
   Timer event_timer_;
+  Timer watermark_timer_;
 
   std::mutex mutex_;
   std::condition_variable batch_handled_;

@@ -97,6 +97,9 @@ class Network {
   // Whether a connection resumes within about a second of its link healing, however long the
   // outage was. Otherwise the delay grows with the outage.
   [[nodiscard]] virtual bool is_retransmission_prompt() const = 0;
+  // Frames that reached this host within this time may not have been delivered yet, so it is no
+  // evidence of a peer's silence.
+  [[nodiscard]] virtual Duration get_receive_delay() const { return {}; }
 };
 
 }  // namespace bulkhead

@@ -8,15 +8,18 @@
 namespace bulkhead {
 namespace {
 
+using WeakThreadList = std::vector<std::weak_ptr<const ConnectionThread>>;
+
 // Binds its port exclusively at first, so that a second process with the same address fails to
 // start even when the threads share the port.
 class ThreadedListener final : public Listener {
  public:
   ThreadedListener(EventLoop& loop, Encryption encryption, const ThreadedNetworkOptions& options,
-                   Network::AcceptCallback on_accept)
+                   WeakThreadList& network_threads, Network::AcceptCallback on_accept)
       : loop_(loop),
         encryption_(encryption),
         options_(options),
+        network_threads_(network_threads),
         on_accept_(std::make_shared<Network::AcceptCallback>(std::move(on_accept))),
         start_timer_(loop) {}
   ~ThreadedListener() override {
@@ -56,6 +59,7 @@ class ThreadedListener final : public Listener {
     }
     spdlog::info("starting {} network threads for {}", threads.size(), shared_options_.address);
     threads_ = std::move(threads);
+    network_threads_.insert(network_threads_.end(), threads_.begin(), threads_.end());
     listener_.reset();
     for (const auto& thread : threads_) {
       const Status status = thread->start_listening(
@@ -68,6 +72,7 @@ class ThreadedListener final : public Listener {
   EventLoop& loop_;
   const Encryption encryption_;
   ThreadedNetworkOptions options_;
+  WeakThreadList& network_threads_;
   const std::shared_ptr<Network::AcceptCallback> on_accept_;
   StreamListenOptions shared_options_;
   std::unique_ptr<StreamListener> listener_;  // Null once the threads listen.
@@ -83,8 +88,8 @@ class ThreadedNetwork final : public Network {
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            AcceptCallback on_accept) override {
-    auto listener =
-        std::make_unique<ThreadedListener>(loop_, encryption_, options_, std::move(on_accept));
+    auto listener = std::make_unique<ThreadedListener>(loop_, encryption_, options_, threads_,
+                                                       std::move(on_accept));
     BULKHEAD_RETURN_IF_ERROR(listener->listen({.address = address, .tls = tls_}));
     return listener;
   }
@@ -97,11 +102,21 @@ class ThreadedNetwork final : public Network {
     return can_limit_retransmission_timeout();
   }
 
+  [[nodiscard]] Duration get_receive_delay() const override {
+    Duration delay{};
+    for (const auto& weak : threads_) {
+      const auto thread = weak.lock();
+      if (thread) delay = std::max(delay, loop_.get_time() - thread->get_delivered_until());
+    }
+    return delay;
+  }
+
  private:
   EventLoop& loop_;
   const std::shared_ptr<TlsContext> tls_;
   const Encryption encryption_;
   const ThreadedNetworkOptions options_;
+  WeakThreadList threads_;  // Their connections may outlive the listener.
 };
 
 }  // namespace

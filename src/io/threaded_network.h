@@ -17,7 +17,8 @@ struct ThreadedNetworkOptions {
 // all of `loop`'s time (journal/controller-scale.md). Every callback still runs on `loop`.
 //
 // The frames of such a connection arrive up to 1 ms later, and not always before a timer that
-// expired after they reached the socket. Its get_unsent_bytes() is as of its last received frame.
+// expired after they reached the socket: see get_receive_delay(). Its get_unsent_bytes() is as of
+// its last received frame. The network must outlive its listeners.
 std::unique_ptr<Network> create_threaded_network(EventLoop& loop, std::shared_ptr<TlsContext> tls,
                                                  Encryption encryption,
                                                  const ThreadedNetworkOptions& options = {});

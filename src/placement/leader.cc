@@ -26,8 +26,8 @@ constexpr std::size_t kMaxUnsentBytes = 16 * kMiB;
 
 }  // namespace
 
-Leader::Leader(Runtime& runtime, Etcd& etcd, LeaderElection& election, const Policy& policy,
-               std::string default_budget)
+Leader::Leader(Runtime& runtime, const Network& network, Etcd& etcd, LeaderElection& election,
+               const Policy& policy, std::string default_budget)
     : runtime_(runtime),
       election_(election),
       default_budget_(std::move(default_budget)),
@@ -41,7 +41,7 @@ Leader::Leader(Runtime& runtime, Etcd& etcd, LeaderElection& election, const Pol
                    has_nodes_ = true;
                    if (is_ready()) sessions_.request_run();
                  }),
-      sessions_(runtime, election, scheduler_, directory_),
+      sessions_(runtime, network, election, scheduler_, directory_),
       retry_timer_(runtime),
       totals_timer_(runtime) {
   status_bucket_.set_rate(kStatusTokensPerSecond, kStatusTokensPerSecond / 4, elected_at_);

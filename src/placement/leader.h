@@ -16,8 +16,8 @@ namespace bulkhead::placement {
 // `api`. Nothing survives the term but the placement record.
 class Leader {
  public:
-  Leader(Runtime& runtime, Etcd& etcd, LeaderElection& election, const Policy& policy,
-         std::string default_budget);
+  Leader(Runtime& runtime, const Network& network, Etcd& etcd, LeaderElection& election,
+         const Policy& policy, std::string default_budget);
 
   // Whether the settings and the node records are loaded. Until then, add no connection.
   [[nodiscard]] bool is_ready() const { return has_settings_ && has_nodes_; }

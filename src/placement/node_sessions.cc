@@ -14,9 +14,10 @@ constexpr std::size_t kMaxUnsentBytesPerNode = kMiB;
 
 }  // namespace
 
-NodeSessions::NodeSessions(Runtime& runtime, LeaderElection& election, Scheduler& scheduler,
-                           NodeDirectory& directory)
+NodeSessions::NodeSessions(Runtime& runtime, const Network& network, LeaderElection& election,
+                           Scheduler& scheduler, NodeDirectory& directory)
     : runtime_(runtime),
+      network_(network),
       election_(election),
       scheduler_(scheduler),
       directory_(directory),
@@ -76,10 +77,10 @@ void NodeSessions::close_session(SessionId id) {
 }
 
 void NodeSessions::close_silent_sessions() {
-  const Time now = runtime_.get_time();
+  const Time delivered_until = runtime_.get_time() - network_.get_receive_delay();
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     const auto& [id, session] = *entry++;
-    if (now - session.active_at > kSessionTimeout) close_session(id);
+    if (delivered_until - session.active_at > kSessionTimeout) close_session(id);
   }
   silence_timer_.start(kSessionTimeout, [this] { close_silent_sessions(); });
 }
@@ -99,7 +100,7 @@ void NodeSessions::run_scheduler() {
     session->pending_report.reset();
     if (!scheduler_.get_zone().get_node(*session->node).is_registered) directory_.request_refresh();
   }
-  const Time next_time = scheduler_.advance(now);
+  const Time next_time = scheduler_.advance(now, network_.get_receive_delay());
   for (const NodeIndex node : scheduler_.take_changed_nodes()) {
     const auto id = session_ids_.find(node);
     if (id != session_ids_.end()) send_grants(sessions_.at(id->second));

@@ -20,8 +20,8 @@ namespace bulkhead::placement {
 // it outlives no leader. A new grant names the last such report, and so needs no check of its own.
 class NodeSessions {
  public:
-  NodeSessions(Runtime& runtime, LeaderElection& election, Scheduler& scheduler,
-               NodeDirectory& directory);
+  NodeSessions(Runtime& runtime, const Network& network, LeaderElection& election,
+               Scheduler& scheduler, NodeDirectory& directory);
 
   void add_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
   // Runs the scheduler once the events that are ready have been handled.
@@ -54,6 +54,7 @@ class NodeSessions {
   Session* find_session(SessionId id);
 
   Runtime& runtime_;
+  const Network& network_;
   LeaderElection& election_;
   Scheduler& scheduler_;
   NodeDirectory& directory_;

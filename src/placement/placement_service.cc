@@ -46,8 +46,8 @@ std::optional<pb::RecoveryStatus> PlacementService::get_status(
 
 void PlacementService::start_term() {
   spdlog::info("leading placement of zone {}", options_.zone);
-  leader_ = std::make_unique<placement::Leader>(runtime_, etcd_, *election_, options_.policy,
-                                                options_.recovery_budget);
+  leader_ = std::make_unique<placement::Leader>(runtime_, network_, etcd_, *election_,
+                                                options_.policy, options_.recovery_budget);
 }
 
 void PlacementService::end_term() {

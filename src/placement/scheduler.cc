@@ -132,8 +132,8 @@ Status Scheduler::reserve_growth(const pb::ReserveGrowth& request, Time now) {
   return {};
 }
 
-Time Scheduler::advance(Time now) {
-  if (now >= next_check_at_) check_nodes(now);
+Time Scheduler::advance(Time now, Duration receive_delay) {
+  if (now >= next_check_at_) check_nodes(now, receive_delay);
   if (grants_start_at_ && now >= *grants_start_at_) {
     grants_start_at_.reset();
     are_limits_outdated_ = true;
@@ -160,10 +160,10 @@ Time Scheduler::advance(Time now) {
   return next_time;
 }
 
-void Scheduler::check_nodes(Time now) {
+void Scheduler::check_nodes(Time now, Duration receive_delay) {
   next_check_at_ = now + kCheckInterval;
   for (const Node& node : zone_.get_nodes()) {
-    if (node.is_reporting && now - *node.reported_at > kSilenceTimeout) {
+    if (node.is_reporting && now - *node.reported_at > kSilenceTimeout + receive_delay) {
       forget_reports(zone_.get_node(node.index), now);
     }
   }

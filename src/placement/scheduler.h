@@ -38,8 +38,8 @@ class Scheduler {
   Result<pb::Placed> place_volume(const pb::PlaceVolume& request, Time now);
   Status reserve_growth(const pb::ReserveGrowth& request, Time now);
 
-  // Does the work that is due, and returns when more will be.
-  Time advance(Time now);
+  // Does the work that is due, and returns when more will be. See Network::get_receive_delay().
+  Time advance(Time now, Duration receive_delay = {});
   std::vector<NodeIndex> take_changed_nodes();
   // The report must have arrived, at `received_at`, before a successful leadership check began.
   pb::Grants issue_grants(NodeIndex index, std::uint64_t report_number, Time received_at);
@@ -60,7 +60,7 @@ class Scheduler {
   void update_limits();
   void count_bytes(NodeIndex index, const pb::NodeReport& report);
   void forget_reports(Node& node, Time now);
-  void check_nodes(Time now);
+  void check_nodes(Time now, Duration receive_delay);
   void plan_moves(Time now);
   void plan_background_moves(Time now);
   void plan_copies(Time now);

@@ -77,6 +77,22 @@ TEST_F(FailoverTest, SilentPrimaryIsReportedEarlyAndReplacedWhenItsLeaseEnds) {
   EXPECT_EQ(primary_.configs.at(id_).epoch(), 2);
 }
 
+TEST_F(FailoverTest, StalledNetworkThreadIsNotSilence) {
+  ControllerProcess& leader = get_leader();
+  // The longer stall outlasts the node's own timeout, so that it reconnects.
+  for (const Duration stall : {1200ms, 5000ms}) {
+    world_.get_fabric().block_link("server-1", leader.process.get_identity().name);
+    leader.network.stalled_at = leader.process.get_time();
+    world_.run_for(stall);
+    world_.get_fabric().heal();
+    leader.network.stalled_at.reset();
+    world_.run_for(5s);
+    EXPECT_EQ(get_volume("v").config().epoch(), 1);
+  }
+  primary_.process.pause();
+  EXPECT_LT(wait_until([&] { return mirror_.is_primary(id_); }), 1100ms);
+}
+
 TEST_F(FailoverTest, ClosedConnectionIsReportedAtOnce) {
   primary_.process.crash();
   EXPECT_LT(wait_until([&] { return mirror_.down_node_ids.contains(1); }), 30ms);

@@ -122,7 +122,7 @@ ZoneTest::ControllerProcess::ControllerProcess(sim::World& world, sim::EtcdClust
                                                const std::string& name)
     : process(world, {Role::kController, "a", name}),
       etcd(process, cluster),
-      controller(process, process, etcd, {name, "a", name + ":1", {"placement:1"}}) {
+      controller(process, network, etcd, {name, "a", name + ":1", {"placement:1"}}) {
   EXPECT_TRUE(controller.start().ok());
 }
 

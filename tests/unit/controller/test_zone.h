@@ -50,12 +50,36 @@ class FakeNode {
   Time lease_expires_at_ = Time::min();
 };
 
+// A process's network, which can report that a network thread has stopped.
+class StallingNetwork final : public Network {
+ public:
+  explicit StallingNetwork(sim::Process& process) : process_(process) {}
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                           AcceptCallback on_accept) override {
+    return process_.listen(address, std::move(on_accept));
+  }
+  std::unique_ptr<Connection> connect(const ConnectOptions& options) override {
+    return process_.connect(options);
+  }
+  [[nodiscard]] bool is_retransmission_prompt() const override { return true; }
+  [[nodiscard]] Duration get_receive_delay() const override {
+    return stalled_at ? process_.get_time() - *stalled_at : Duration::zero();
+  }
+
+  std::optional<Time> stalled_at;
+
+ private:
+  sim::Process& process_;
+};
+
 // Two controllers, etcd, a scripted placement service, and nodes 1 to 4.
 class ZoneTest : public testing::Test {
  protected:
   struct ControllerProcess {
     ControllerProcess(sim::World& world, sim::EtcdCluster& cluster, const std::string& name);
     sim::Process process;
+    StallingNetwork network{process};
     sim::SimEtcd etcd;
     Controller controller;
   };

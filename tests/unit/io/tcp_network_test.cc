@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "io/frame_codec.h"
+#include "io/threaded_network.h"
 #include "tests/unit/io/loop_test_base.h"
 #include "tests/unit/security/test_pki.h"
 
@@ -185,7 +186,8 @@ TEST_F(TcpNetworkTest, EndsAgreeOnTheClientAddressUnlessAProxyIsBetweenThem) {
   }
 }
 
-class ExitTest : public TcpNetworkTest {
+// The parameter is whether a network thread serves the connection.
+class ExitTest : public TcpNetworkTest, public testing::WithParamInterface<bool> {
  protected:
   // Returns a controller's has_peer_exited() for a client that is killed, or that only closes.
   bool is_exit_reported(bool is_killed) {
@@ -205,14 +207,21 @@ class ExitTest : public TcpNetworkTest {
                },
            .on_closed = [&](const Status&) { has_peer_exited = server_->has_peer_exited(); }});
     };
-    listener_ =
-        create_tcp_network(*loop_, tls, Encryption::kAlways)->listen(address_, accept).value();
+    controller_network_ = create_threaded_network(
+        *loop_, tls, Encryption::kAlways, {.min_connection_count = GetParam() ? 1 : SIZE_MAX});
+    listener_ = controller_network_->listen(address_, accept).value();
+    // The first connection starts the threads.
+    const auto first = controller_network_->connect({address_, Role::kController, "a"});
+    EXPECT_TRUE(run_until([&] { return server_ != nullptr; }));
+    server_.reset();
+    run_for(std::chrono::milliseconds(1));
     child_id = ::fork();
     BULKHEAD_CHECK(child_id >= 0, "errno={}", errno);
     if (child_id == 0) run_client();
     EXPECT_TRUE(run_until([&] { return has_peer_exited.has_value(); }));
     ::kill(child_id, SIGKILL);
     ::waitpid(child_id, nullptr, 0);
+    listener_.reset();
     return has_peer_exited.value_or(false);
   }
 
@@ -226,11 +235,15 @@ class ExitTest : public TcpNetworkTest {
     loop->run();
     std::_Exit(1);
   }
+
+  std::unique_ptr<Network> controller_network_;
 };
 
-TEST_F(ExitTest, ControllerLearnsOfAKilledProcess) { EXPECT_TRUE(is_exit_reported(true)); }
+INSTANTIATE_TEST_SUITE_P(Threads, ExitTest, testing::Bool());
 
-TEST_F(ExitTest, ClosedConnectionIsNoExit) { EXPECT_FALSE(is_exit_reported(false)); }
+TEST_P(ExitTest, ControllerLearnsOfAKilledProcess) { EXPECT_TRUE(is_exit_reported(true)); }
+
+TEST_P(ExitTest, ClosedConnectionIsNoExit) { EXPECT_FALSE(is_exit_reported(false)); }
 
 }  // namespace
 }  // namespace bulkhead

@@ -98,6 +98,23 @@ TEST_F(ThreadedNetworkTest, CompletesAHandshakeWhileTheOwnerLoopDoesNotRun) {
   EXPECT_EQ(connection->get_unsent_bytes(), 0);
 }
 
+TEST_F(ThreadedNetworkTest, ReceiveDelayCoversEveryUndeliveredFrame) {
+  add_connection();
+  Endpoint& server = servers_.back();
+  server.send("ready");
+  ASSERT_TRUE(run_until([&] { return !clients_.back().texts.empty(); }));
+  clients_.back().send("heartbeat");
+  loop_->stop();
+  loop_->run();  // Submits the frame, and handles no event.
+  const Time sent_at = loop_->get_time();
+  constexpr Duration kPause = std::chrono::milliseconds(30);
+  std::this_thread::sleep_for(kPause);
+  EXPECT_GE(network_->get_receive_delay(), kPause);
+  ASSERT_TRUE(run_until(
+      [&] { return loop_->get_time() - network_->get_receive_delay() > sent_at + kPause; }));
+  EXPECT_THAT(server.texts, testing::ElementsAre("heartbeat"));
+}
+
 TEST_F(ThreadedNetworkTest, HoldsFramesWhilePaused) {
   add_connection();
   Endpoint& server = servers_.back();

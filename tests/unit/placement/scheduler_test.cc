@@ -53,7 +53,7 @@ class SchedulerTest : public testing::Test {
         report.set_uptime_ms(to_milliseconds(now_ - kStartTime));
         scheduler_.handle_report(index, report, now_);
       }
-      scheduler_.advance(now_);
+      scheduler_.advance(now_, receive_delay_);
     }
   }
 
@@ -64,10 +64,21 @@ class SchedulerTest : public testing::Test {
 
   static constexpr Time kStartTime{seconds(1000)};
   Time now_ = kStartTime;
+  Duration receive_delay_{};
   Scheduler scheduler_{Policy(), 1, now_};
   std::vector<pb::NodeDescription> descriptions_;
   std::map<NodeIndex, pb::NodeReport> reports_;
 };
+
+TEST_F(SchedulerTest, UndeliveredReportsAreNotSilence) {
+  reports_.erase(2);
+  receive_delay_ = seconds(3);
+  run_for(seconds(3));
+  EXPECT_TRUE(scheduler_.get_zone().get_node(2).is_reporting);
+  receive_delay_ = {};
+  run_for(milliseconds(100));
+  EXPECT_FALSE(scheduler_.get_zone().get_node(2).is_reporting);
+}
 
 TEST_F(SchedulerTest, WriterWaitsTenSecondsForFirstRejoinWithReportingPeer) {
   degrade_volume(true).set_is_unpaired_since_start(true);
