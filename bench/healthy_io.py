@@ -19,6 +19,8 @@ VOLUME_SIZE = 512 * MIB
 FILL_FRACTION = 0.92
 JOBS = [
     Job("write-qd1", "randwrite", 4 * KIB, 1, 1),
+    # The control for p99.9: its checkpoints have almost nothing to write.
+    Job("write-qd1-64k-range", "randwrite", 4 * KIB, 1, 1, range_size=64 * KIB),
     Job("read-qd1", "randread", 4 * KIB, 1, 1),
     Job("write-8x32", "randwrite", 4 * KIB, 8, 32),
     Job("write-8x32-zipf", "randwrite", 4 * KIB, 8, 32, is_skewed=True),
@@ -57,7 +59,7 @@ def measure_roofline(jobs: list[Job], options: argparse.Namespace) -> None:
                         "oflag=direct", "conv=fsync", "status=none"], check=True)
     targets = [f"--filename={path}" for path in paths]
     for job in jobs:
-        if job.request_size % (4 * KIB) != 0:
+        if not job.is_portable:
             continue
         engine = ["--ioengine=io_uring"] if job.queue_depth > 1 else ["--sync=dsync"]
         variants = {"file, one copy": (job, engine)}
@@ -127,7 +129,7 @@ def measure_cluster(cluster: Cluster, jobs: list[Job], options: argparse.Namespa
         # The load generator verifies every block, and accepts only those that it has written.
         prefill_volumes(cluster, attachments)
     for job in jobs if "library" in options.interfaces else []:
-        if job.request_size % (4 * KIB) == 0:
+        if job.is_portable:
             print_samples(job, "library", [
                 run_library_job(cluster, attachments, job, options)
                 for _ in range(options.repeat_count)])
@@ -137,7 +139,8 @@ def measure_cluster(cluster: Cluster, jobs: list[Job], options: argparse.Namespa
 
 def measure_healthy_io(options: argparse.Namespace) -> None:
     jobs = [job for job in JOBS + EXTRA_JOBS if job.name in options.jobs]
-    print(f"\nIn {options.directory}, {'with' if options.encrypt else 'without'} wire encryption\n")
+    print(f"\nIn {options.directory}: servers={options.servers}, shards={options.shards}, "
+          f"{'with' if options.encrypt else 'without'} wire encryption\n")
     print_header("Job", "Through", "IOPS", "MiB/s", "Mean, us", "p99, us", "p99.9, us",
                  "Server CPU, us")
     if "file" in options.interfaces:

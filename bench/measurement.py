@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness import MIB
+from harness import KIB, MIB
 
 
 @dataclass(frozen=True)
@@ -17,10 +17,16 @@ class Job:
     volume_count: int
     queue_depth: int
     is_skewed: bool = False
+    range_size: int | None = None  # Confines the job to the start of each volume.
 
     @property
     def is_write(self) -> bool:
         return "write" in self.pattern
+
+    @property
+    def is_portable(self) -> bool:
+        """Whether O_DIRECT files and the load generator can run it too."""
+        return self.request_size % (4 * KIB) == 0 and self.range_size is None
 
 
 @dataclass(frozen=True)
@@ -40,6 +46,8 @@ def run_fio(job: Job, targets: Sequence[str], seconds: float, *options: str) -> 
         f"--rw={job.pattern}", f"--bs={job.request_size}", f"--iodepth={job.queue_depth}", *options]
     if job.is_skewed:
         command.append("--random_distribution=zipf:0.99")
+    if job.range_size:
+        command.append(f"--size={job.range_size}")
     for index, target in enumerate(targets[:job.volume_count]):
         command += [f"--name=job{index}", target]
     output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
