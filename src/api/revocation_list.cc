@@ -5,8 +5,6 @@
 namespace bulkhead {
 namespace {
 
-// A token's id does not tell when it expires, so a revocation is kept until the year 2200.
-constexpr std::int64_t kRetainedUntilUnixSeconds = 7'258'118'400;
 // Fits one etcd transaction.
 constexpr int kMaxAddedCount = 64;
 
@@ -53,9 +51,7 @@ void RevocationList::sync_zone(ZoneCopy& zone) {
   sync.set_known_digest(zone.missing_ids.empty() ? zone.digest : 0);
   for (const std::string& token_id : zone.missing_ids) {
     if (sync.added_size() == kMaxAddedCount) break;
-    pb::Revocation& revocation = *sync.add_added();
-    revocation.set_token_id(token_id);
-    revocation.set_expires_unix_seconds(kRetainedUntilUnixSeconds);
+    sync.add_added()->set_token_id(token_id);
   }
   const std::uint64_t known_digest = sync.known_digest();
   zone.controller.call(std::move(request), kSyncTimeout,

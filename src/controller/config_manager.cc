@@ -150,7 +150,6 @@ void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& propos
       proposal.epoch() == record->epoch() &&
       (is_member(*record, sender_id) || proposal.kind() == pb::Proposal::UNSEAL);
   if (record->is_deleted() || !(is_current || is_bug_injected("rebase_proposal"))) {
-    ++counters_.rejected_proposal_count;
     push_config(sender_id, id);
     push_config(proposal.candidate_node_id(), id);
     return;
@@ -172,7 +171,7 @@ void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& propos
       }
       return;
     default:
-      ++counters_.rejected_proposal_count;
+      return;
   }
 }
 
@@ -205,7 +204,6 @@ void ConfigManager::commit_cutover(const pb::VolumeRecord& current, NodeId sourc
   const NodeId candidate_id = proposal.candidate_node_id();
   if (candidate_id == source_id || !zone_.nodes.is_in_service(candidate_id)) {
     // Only a later epoch lifts the source's seal.
-    ++counters_.rejected_proposal_count;
     return commit_next_epoch(
         current, [this, candidate_id, id = current.volume_id()] { push_config(candidate_id, id); });
   }

@@ -20,7 +20,6 @@ class ConfigManager {
   struct Counters {
     std::uint64_t failover_count = 0;
     std::uint64_t cutover_count = 0;
-    std::uint64_t rejected_proposal_count = 0;
   };
 
   ConfigManager(Runtime& runtime, ZoneState& zone, NodeService& nodes);

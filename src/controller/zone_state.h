@@ -12,7 +12,7 @@ struct ZoneState {
   ZoneState(Runtime& runtime, Etcd& etcd, Etcd::Condition fence, Callback on_fenced)
       : writer(runtime, etcd, std::move(fence), std::move(on_fenced)),
         nodes(writer),
-        revocations(runtime, writer) {}
+        revocations(writer) {}
 
   struct DeferredBatch {
     std::string key;

@@ -256,10 +256,7 @@ TEST_F(AdminTest, RemovesOnlyAStoppedServerWithoutReplicas) {
 
 TEST_F(AdminTest, RevocationsOutliveTheLeader) {
   const pb::RevocationList list =
-      call(
-          "sync_revocations {added {token_id: 't' expires_unix_seconds: 99999999999} "
-          "added {token_id: 'expired' expires_unix_seconds: 1}}")
-          ->revocation_list();
+      call("sync_revocations {added {token_id: 't'} added {token_id: 't'}}")->revocation_list();
   ASSERT_EQ(list.revocations_size(), 1);
   replace_leader();
   EXPECT_EQ(call("sync_revocations {}")->revocation_list().revocations(0).token_id(), "t");
