@@ -4,12 +4,11 @@
 #include <utility>
 
 #include "common/check.h"
+#include "io/frame_codec.h"
 #include "sim/process.h"
 
 namespace bulkhead::sim {
 namespace {
-
-constexpr std::size_t kFrameHeaderSize = 8;
 
 class SimConnection final : public Connection {
  public:

@@ -7,6 +7,7 @@
 #include "common/units.h"
 #include "deployment/provisioner.h"
 #include "dev/cluster.h"
+#include "io/config_values.h"
 
 namespace bulkhead {
 namespace {
@@ -84,7 +85,7 @@ Status edit_cluster_options(const Arguments& arguments, ClusterOptions& options)
            arguments.parse_into("--server-capacity", parse_size, options.server_capacity),
            arguments.parse_into("--server-bandwidth", parse_rate, options.server_bandwidth),
            arguments.parse_into("--recovery-budget", check_budget, options.recovery_budget),
-           arguments.parse_into("--shards", make_integer_parser(1, ClusterOptions::kMaxShardCount),
+           arguments.parse_into("--shards", make_integer_parser(1, kMaxShardCount),
                                 options.shard_count),
            arguments.parse_into("--apis", parse_instance_count, options.api_count),
            arguments.parse_into("--agents", parse_instance_count, options.agent_count),

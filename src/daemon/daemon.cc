@@ -4,11 +4,11 @@
 #include <poll.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <sys/signalfd.h>
 
 #include <csignal>
 
+#include "common/descriptor_limit.h"
 #include "common/names.h"
 #include "common/volume_id.h"
 #include "daemon/logging.h"
@@ -52,15 +52,6 @@ Status check_identity(const TlsContext& tls, const TlsFiles& files, Role role,
       StatusCode::kInvalidArgument, "the certificate {} proves {}; issue one for role {}{}{}",
       files.certificate.string(), identity ? format_identity(*identity) : "no Bulkhead identity",
       get_role_name(role), zone.empty() ? "" : " in zone ", zone);
-}
-
-Status raise_descriptor_limit() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    if (::setrlimit(RLIMIT_NOFILE, &limit) == 0) return {};
-  }
-  return make_system_error(errno, "cannot raise RLIMIT_NOFILE");
 }
 
 Result<FileDescriptor> redirect_signals() {
@@ -110,7 +101,7 @@ Result<std::unique_ptr<Daemon>> Daemon::create(ConfigReader& config, Role role,
       create_logger(daemon->name_, std::make_shared<spdlog::sinks::stderr_sink_mt>()));
   spdlog::set_level(log_level);
   if (!zone.empty()) set_logged_zone(zone);
-  BULKHEAD_RETURN_IF_ERROR(raise_descriptor_limit());
+  raise_descriptor_limit();
   BULKHEAD_ASSIGN_OR_RETURN(signals, redirect_signals());
   daemon->signals_ = std::move(signals);
   BULKHEAD_ASSIGN_OR_RETURN(context, daemon->create_io_context());

@@ -16,7 +16,6 @@ namespace {
 
 // A certificate's name has at most 64 characters, and starts with the role.
 constexpr std::size_t kMaxHostLength = 53;
-constexpr std::int64_t kMaxShardCount = 64;
 constexpr std::uint16_t kFirstMetricsPort = 7300;
 
 struct RolePorts {
@@ -69,7 +68,7 @@ ServerHardware read_hardware(ConfigReader& reader, const std::string& table,
       reader.get_size(table + ".capacity", defaults.capacity),
       reader.get_rate(table + ".bandwidth", defaults.bandwidth),
       reader.get_integer(table + ".shard_count", 1, kMaxShardCount, defaults.shard_count),
-      reader.get_integer(table + ".mtu", 576, 65536, defaults.mtu)};
+      read_mtu(reader, table + ".mtu", defaults.mtu)};
   if (hardware.capacity < hardware.shard_count * kMiB) {
     reader.reject_value(table + ".capacity", "it is below 1MiB per shard; write the unit");
   }

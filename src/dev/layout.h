@@ -18,7 +18,6 @@ inline constexpr int kNamespaceMtu = 9000;
 struct ClusterOptions {
   static constexpr int kMaxZoneCount = 26;
   static constexpr int kMaxServerCount = 6000;  // Per zone.
-  static constexpr int kMaxShardCount = 64;
   static constexpr int kMaxRegionalCount = 16;
 
   std::vector<int> server_counts = {4, 4, 4};  // Of zones a, b, c, ...

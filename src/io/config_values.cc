@@ -20,6 +20,10 @@ std::vector<std::string> read_addresses(ConfigReader& config, std::string_view k
   return addresses;
 }
 
+std::int64_t read_mtu(ConfigReader& config, std::string_view key, std::int64_t default_value) {
+  return config.get_integer(key, 576, 65536, default_value);
+}
+
 std::string read_budget(ConfigReader& config, std::string_view key, std::string default_value) {
   std::string budget = config.get_string(key, std::move(default_value));
   config.check_value(key, parse_budget(budget).status());

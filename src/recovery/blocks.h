@@ -1,18 +1,11 @@
 #pragma once
 
 #include <algorithm>
-#include <cstring>
 #include <ranges>
-#include <span>
 
 #include "common/types.h"
 
 namespace bulkhead {
-
-inline bool is_all_zeros(std::span<const std::uint8_t> bytes) {
-  return bytes.empty() ||
-         (bytes[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
-}
 
 // Whether `offsets` are increasing offsets of blocks in `range`.
 bool are_blocks_in_range(const std::ranges::forward_range auto& offsets, ByteRange range) {

@@ -2,6 +2,7 @@
 
 #include "common/injected_bug.h"
 #include "recovery/blocks.h"
+#include "storage/format.h"
 
 namespace bulkhead {
 namespace {
@@ -120,7 +121,8 @@ void CatchUp::handle_content(VolumeId id, std::uint64_t serial, ReadResult conte
                                      schedule_sending(Duration::zero());
                                    });
   }
-  if (content.bad_blocks.empty() && is_all_zeros(content.data.as_span())) content.data = {};
+  if (content.bad_blocks.empty() && storage::is_all_zeros(content.data.as_string_view()))
+    content.data = {};
   job->is_reading = false;
   job->content = std::move(content);
   schedule_sending(Duration::zero());

@@ -3,7 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "common/injected_bug.h"
-#include "recovery/blocks.h"
+#include "storage/format.h"
 
 namespace bulkhead {
 namespace {
@@ -111,7 +111,7 @@ void ChunkSender::skip_zero_blocks(ChunkRead& read) {
   const ReadResult& content = *read.content;
   for (std::uint64_t start = 0; start < read.range.length; start += kBlockSize) {
     const std::uint64_t offset = read.range.offset + start;
-    if (is_all_zeros(content.data.as_span().subspan(start, kBlockSize)) &&
+    if (storage::is_all_zeros(content.data.as_string_view().substr(start, kBlockSize)) &&
         !std::binary_search(content.bad_blocks.begin(), content.bad_blocks.end(), offset)) {
       read.mask &= ~DirtyBlocks::compute_mask(read.index, {offset, kBlockSize});
     }

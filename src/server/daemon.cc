@@ -14,8 +14,6 @@
 namespace bulkhead {
 namespace {
 
-constexpr std::int64_t kMaxShardCount = 64;
-
 struct ServerOptions {
   NodeOptions node;  // With the whole server's bandwidth and the first shard's addresses.
   std::filesystem::path data_path;
@@ -36,7 +34,7 @@ ServerOptions read_server_options(ConfigReader& config) {
   node.address = read_address(config, "address");
   node.recovery_address = read_address(config, "recovery_address");
   node.bandwidth_bytes_per_second = config.get_rate("bandwidth");
-  node.mtu = config.get_integer("mtu", 576, 65536, static_cast<std::int64_t>(node.mtu));
+  node.mtu = read_mtu(config, "mtu", static_cast<std::int64_t>(node.mtu));
   node.log_size_limit = config.get_size("log_size_limit", node.log_size_limit);
   node.prewrites_log = options.preallocate;
   node.controllers = read_addresses(config, "controllers");

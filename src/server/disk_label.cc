@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "common/buffer.h"
-#include "recovery/blocks.h"
+#include "storage/format.h"
 
 namespace bulkhead {
 namespace {
@@ -85,7 +85,8 @@ Result<std::vector<ByteRange>> read_shard_regions(const DiskFile& file) {
 Result<std::vector<ByteRange>> prepare_shard_regions(const DiskFile& file,
                                                      std::uint32_t shard_count) {
   BULKHEAD_ASSIGN_OR_RETURN(area, read_label_area(file));
-  if (is_all_zeros(area.as_span())) BULKHEAD_RETURN_IF_ERROR(write_label(file, shard_count));
+  if (storage::is_all_zeros(area.as_string_view()))
+    BULKHEAD_RETURN_IF_ERROR(write_label(file, shard_count));
   BULKHEAD_ASSIGN_OR_RETURN(regions, read_shard_regions(file));
   if (regions.size() != shard_count) {
     return make_error(StatusCode::kFailedPrecondition,

@@ -1,10 +1,9 @@
 // Generates load on the regional API, and prints the results as one JSON object.
 
-#include <sys/resource.h>
-
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "common/descriptor_limit.h"
 #include "dev/namespaces.h"
 #include "workloads.h"
 
@@ -45,13 +44,6 @@ void add_bulk_command(CLI::App& app, BulkOptions& options) {
                       "Attach the volumes, and write one attachment per line to this file");
   command->add_option("--host", options.host, "The host of the attachments");
   command->add_option("--concurrency", options.concurrency)->check(CLI::PositiveNumber);
-}
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 int run_main(int argument_count, char** arguments) {

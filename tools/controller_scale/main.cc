@@ -1,10 +1,10 @@
 // Drives one zone's real controller, placement service and etcd with synthetic servers.
 #include <absl/cleanup/cleanup.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "common/descriptor_limit.h"
 #include "dev/cluster.h"
 #include "tools/controller_scale/experiment.h"
 
@@ -27,13 +27,6 @@ Status run_experiment(const ExperimentOptions& options) {
   BULKHEAD_ASSIGN_OR_RETURN(
       api, BorrowedIdentity::open(cluster, *region.list_processes(Role::kApi).front()));
   return Experiment(options, cluster, *fleet, std::move(api)).run();
-}
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace

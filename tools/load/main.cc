@@ -1,10 +1,10 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "common/descriptor_limit.h"
 #include "common/units.h"
 #include "tools/load/load_run.h"
 
@@ -77,13 +77,6 @@ void add_options(CLI::App& app, RunOptions& options) {
 }
 
 // Each thread has a connection to each server.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 ExitCode run_program(int argument_count, char** arguments) {
   CLI::App app("Applies tenant load to volumes, verifies every read and measures stalls.");
   RunOptions options;

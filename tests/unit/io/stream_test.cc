@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "common/descriptor_limit.h"
 #include "io/socket.h"
 #include "tests/unit/io/loop_test_base.h"
 #include "tests/unit/security/test_pki.h"
@@ -153,10 +154,7 @@ TEST_F(StreamTest, DeliversDataOfAllSocketsBeforeAnOverdueTimer) {
   constexpr std::size_t kCount = 700;  // More than the ring has buffers or completion entries.
   listen({.address = make_unix_address(directory / "s")});
   const SocketAddress address = make_unix_socket_address(directory / "s").value();
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
+  raise_descriptor_limit();
   std::vector<FileDescriptor> sockets;
   while (sockets.size() < kCount) {
     ASSERT_EQ(
