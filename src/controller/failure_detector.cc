@@ -51,7 +51,10 @@ Liveness FailureDetector::classify_node(Liveness current, Duration heard_at,
                                         bool is_connected) const {
   if (ticked_at_ < grace_ends_at_) return current;
   const Duration silence = running_time_ - heard_at;
-  if (silence >= kLeaseTerm) return Liveness::kDown;
+  // A controller that is itself cut off hears no node, and would commit their failovers on its
+  // return.
+  const bool has_reached_etcd = reached_etcd_at_ - heard_at >= 2 * kHeartbeatInterval;
+  if (silence >= kLeaseTerm && has_reached_etcd) return Liveness::kDown;
   if (current == Liveness::kUp && (silence >= kSuspicionTimeout || !is_connected)) {
     return Liveness::kSuspected;
   }

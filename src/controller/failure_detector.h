@@ -23,6 +23,8 @@ class FailureDetector {
   // Call every kTickInterval, with the time before which all received frames have been handled.
   // Without etcd the nodes get no replies and reconnect.
   void advance(Time delivered_until, bool is_etcd_responsive);
+  // etcd has answered a request that was sent at the running time `sent_at`.
+  void record_etcd_reply(Duration sent_at) { reached_etcd_at_ = sent_at; }
   // Prolongs a grace period, within a limit: a large zone takes a while to register.
   void record_registration();
   // A verdict costs time for each of the node's replicas. False once this tick has had its share:
@@ -41,6 +43,7 @@ class FailureDetector {
   Time grace_starts_at_;
   Time grace_ends_at_;
   Duration running_time_{};
+  Duration reached_etcd_at_{};
   std::size_t judged_replica_count_ = 0;
 };
 

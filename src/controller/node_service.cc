@@ -306,18 +306,23 @@ void NodeService::run_tick() {
 
 void NodeService::request_leases(Time now) {
   std::vector<LeaseRequest> requests;
+  bool needs_verdict = false;  // It takes a recent reply from etcd.
   for (Session& session : sessions_) {
+    needs_verdict |= !session.node.is_up() && session.node.liveness != Liveness::kDown;
     if (session.can_get_lease()) requests.push_back(*std::exchange(session.lease_request, {}));
   }
-  if (requests.empty() && !unconfirmed_since_) return;
+  if (requests.empty() && !unconfirmed_since_ && !needs_verdict) return;
   leases_requested_at_ = now;
-  if (is_bug_injected("skip_leadership_check")) return grant_leases(requests);
   if (!unconfirmed_since_) unconfirmed_since_ = now;
-  election_.confirm_leadership([this, requests = std::move(requests)](bool is_confirmed) {
+  auto on_reply = [this, requests = std::move(requests),
+                   sent_at = detector_.get_running_time()](bool is_confirmed) {
     if (!is_confirmed) return;
+    detector_.record_etcd_reply(sent_at);
     unconfirmed_since_.reset();
     grant_leases(requests);
-  });
+  };
+  if (is_bug_injected("skip_leadership_check")) return on_reply(true);
+  election_.confirm_leadership(std::move(on_reply));
 }
 
 void NodeService::grant_leases(const std::vector<LeaseRequest>& requests) {

@@ -315,6 +315,21 @@ TEST_F(FailoverTest, TakeoverAndEtcdOutageNeedNoNewConnection) {
   EXPECT_EQ(world_.get_fabric().get_connect_count(), connect_count);
 }
 
+TEST_F(FailoverTest, IsolatedLeaderBlamesNoNode) {
+  // The mirror's last heartbeat arrives after the primary's.
+  for (Duration lead = 50ms; lead <= 250ms; lead += 50ms) {
+    world_.get_fabric().set_isolated("server-1", true);
+    world_.run_for(lead);
+    for (const char* host : {"controller-1", "controller-2"}) {
+      world_.get_fabric().set_isolated(host, true);
+    }
+    world_.run_for(5s);
+    world_.get_fabric().heal();
+    world_.run_for(5070ms);
+  }
+  EXPECT_EQ(get_volume("v").config().epoch(), 1);
+}
+
 TEST_F(FailoverTest, LeaderThatReturnsKnowsEveryCommittedChange) {
   const auto depose_leader = [&](const char* created_name) {
     sim::Process& process = get_leader().process;
