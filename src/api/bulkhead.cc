@@ -11,6 +11,11 @@ Bulkhead::Decisions Bulkhead::submit_call(CallId id, const CallTicket& ticket, T
     start_times_.emplace(id, now);
     return {{id, Admission::kProbe}};
   }
+  // A queue that has not moved for its whole delay would only postpone the rejection.
+  if (start_times_.size() >= limit_.get_limit() &&
+      now - progressed_at_ >= options_.max_queue_delay) {
+    return {{id, Admission::kQueueTimeout}};
+  }
   const Time expiry = std::min(ticket.deadline, now + options_.max_queue_delay);
   queue_.push(id, ticket.tenant, ticket.priority);
   expiry_by_call_.emplace(id, expiry);
@@ -24,6 +29,7 @@ Bulkhead::Decisions Bulkhead::finish_call(CallId id, bool is_answered, Time now)
   BULKHEAD_CHECK(!node.empty(), "call {} is not in flight", id);
   const Time started_at = node.mapped();
   if (probe_id_ == id) probe_id_.reset();
+  progressed_at_ = now;
 
   limit_.record_call(started_at, now, is_answered, in_flight_count);
   if (is_answered) {
@@ -60,7 +66,7 @@ Bulkhead::Decisions Bulkhead::advance_queue(Time now) {
 
 Decision Bulkhead::decide_queued_call(CallId id, Admission admission, Time now) {
   calls_by_expiry_.erase({expiry_by_call_.extract(id).mapped(), id});
-  if (admission == Admission::kStart) start_times_.emplace(id, now);
+  if (admission == Admission::kStart) start_times_[id] = progressed_at_ = now;
   return {id, admission};
 }
 

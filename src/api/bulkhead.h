@@ -74,6 +74,7 @@ class Bulkhead {
   std::set<std::pair<Time, CallId>> calls_by_expiry_;
   std::map<CallId, Time> start_times_;
   std::optional<CallId> probe_id_;
+  Time progressed_at_;  // When a call last started or finished.
 };
 
 }  // namespace bulkhead

@@ -52,6 +52,16 @@ TEST_F(BulkheadTest, QueuedCallIsRejectedAtTheDelayLimit) {
   EXPECT_THAT(bulkhead_.handle_timer(now_ + 1s), is_only(2, Admission::kQueueTimeout));
 }
 
+TEST_F(BulkheadTest, QueueThatHasNotMovedForItsDelayRejectsAtOnce) {
+  submit_call(1);
+  now_ += 1s;
+  EXPECT_THAT(submit_call(2), is_only(2, Admission::kQueueTimeout));
+  answer_call(1);
+  now_ += 1s;
+  EXPECT_THAT(submit_call(3), is_only(3, Admission::kStart));
+  EXPECT_THAT(submit_call(4), IsEmpty());
+}
+
 TEST_F(BulkheadTest, CircuitOpensAndClosesAfterOneProbeSucceeds) {
   for (CallId id = 1; id <= 2; ++id) {
     submit_call(id);
