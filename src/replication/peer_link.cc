@@ -96,7 +96,7 @@ void PeerLink::disconnect() {
   silence_timer_.stop();
   sample_timer_.stop();
   sample_sent_at_.reset();
-  remaining_sample_count_ = 0;
+  is_sampling_interrupted_ |= std::exchange(remaining_sample_count_, 0) > 0;
   retry_timer_.start(draw_retry_delay(), [this] { connect(); });
   set_state(State::kDown);
 }
@@ -128,7 +128,11 @@ void PeerLink::handle_frame(Frame frame) {
   if (!frame.parse_into(message)) return disconnect();
   silent_since_.reset();
   if (state_ != State::kUp) {
-    if (is_connected() && owner_.can_sample(*this)) remaining_sample_count_ = kPromptSampleCount;
+    // The end of an outage says nothing about the link's speed.
+    const bool was_late = is_connected() && !is_kept_open_;
+    if ((std::exchange(is_sampling_interrupted_, false) || was_late) && owner_.can_sample(*this)) {
+      remaining_sample_count_ = kPromptSampleCount;
+    }
     silence_timer_.stop();
     backoff_.reset();
     is_awaited_ = is_kept_open_ = false;
@@ -160,6 +164,8 @@ void PeerLink::check_silence() {
   const auto check_again = [this](Duration delay) {
     silence_timer_.start(delay, [this] { check_silence(); });
   };
+  // On a lossy link, the longest waits end with the connection and not with a reply.
+  if (sample_sent_at_) slowness_.record_wait(*sample_sent_at_, owner_.runtime_.get_time());
   // Each step waits its full time after the previous one, so that a pause of this process cannot
   // condemn a peer that was never pinged.
   switch (state_) {

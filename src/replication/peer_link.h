@@ -86,6 +86,7 @@ class PeerLink {
   SlownessDetector slowness_;
   int unanswered_ping_count_ = 0;
   int remaining_sample_count_ = 0;
+  bool is_sampling_interrupted_ = false;  // By the loss of the connection.
   std::optional<Time> sample_sent_at_;
   Backoff backoff_;
   Timer retry_timer_;

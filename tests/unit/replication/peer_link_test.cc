@@ -179,6 +179,22 @@ TEST_F(PeerLinkTest, OneLateReplyExposesSlowLinkWithoutWrites) {
   EXPECT_EQ(owner_.list_slow_peers(), std::vector<NodeId>{1});
 }
 
+TEST_F(PeerLinkTest, LinkThatKeepsLosingItsConnectionIsSlow) {
+  PeerLink& link = *links_.front();
+  peers_.front().process.pause();
+  link.expect_reply();
+  world_.run_for(milliseconds(200));
+  peers_.front().process.resume();
+  world_.run_for(milliseconds(10));
+  for (int round = 0; round < 3; ++round) {
+    fabric_.block_link("local", "peer-1");
+    ASSERT_TRUE(world_.run_until([&] { return !link.is_connected(); }, seconds(2)));
+    fabric_.heal();
+    ASSERT_TRUE(world_.run_until([&] { return link.is_connected(); }, seconds(1)));
+  }
+  EXPECT_EQ(owner_.list_slow_peers(), std::vector<NodeId>{1});
+}
+
 TEST_F(PeerLinkTest, LateRepliesOnAllLinksAddLittleLoad) {
   fabric_.get_options().latency = {milliseconds(80), milliseconds(90)};
   for (const auto& link : links_) link->expect_reply();
