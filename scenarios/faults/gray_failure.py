@@ -6,12 +6,13 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from threading import Event
 
 from harness import Process
 from scenarios.faults.base import Scenario
 from scenarios.measures import summarize_stalls
+from scenarios.parameters import Parameters
 from scenarios.run import Run
 from scenarios.testbed import Testbed, wait_for_api
 
@@ -119,6 +120,14 @@ class Impairment:
 
 class GrayFailure(Scenario):
     are_victims_unreadable = False
+
+    @classmethod
+    def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
+        if size != "small":
+            return parameters
+        # A server stays out of use for 30 s after its fault, so all four victims are out at once.
+        # They are 1% of the stand-in's zone but 29% of this one, which 8% spare cannot replace.
+        return replace(parameters, server_capacity=3 * parameters.server_capacity // 2)
 
     def choose_victims(self, servers: list[Process], generator: random.Random) -> list[Process]:
         return generator.sample(servers, len(IMPAIRMENT_KINDS))

@@ -289,7 +289,7 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Source& s
   const Node& source_node = zone_.get_node(source.node);
   const bool is_urgent = priority_ < Priority::kIdle || task.get_writer_waiting_since();
   if (!is_urgent && zone_.has_room(task.size_bytes, 0) &&
-      !zone_.has_room(task.size_bytes, policy_.writer_reserve)) {
+      !zone_.has_room(task.size_bytes + zone_.get_slow_free_bytes(), policy_.writer_reserve)) {
     return WaitReason::kSpaceReserved;
   }
 

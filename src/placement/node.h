@@ -90,6 +90,7 @@ struct Node {
   std::uint64_t mirrored_bytes = 0;
   std::optional<Time> mirrored_bytes_at;
   std::optional<Time> busy_at;
+  std::optional<Time> slow_while_busy_at;  // The last `busy_at` at which a peer found it slow.
   std::size_t unreachable_from_count = 0;
   // The degraded replicas, on other nodes, whose peer is this node.
   std::size_t missed_replica_count = 0;

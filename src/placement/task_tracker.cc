@@ -399,6 +399,7 @@ bool TaskTracker::can_peer_return(const Task& task, Time now) const {
   if (std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) return false;
   if (task.get_writer_waiting_since() && now - task.degraded_at >= kLongestFlap) return false;
   const Node& peer = zone_.get_node(task.survivors.front().peer);
+  if (peer.is_slow) return false;  // The volume must leave it anyway.
   return peer.is_reporting || (peer.is_flapping && !peer.has_exited && peer.reported_at &&
                                now - *peer.reported_at < kLongestFlap);
 }

@@ -30,8 +30,9 @@ constexpr Duration kSlowVerdictTime = seconds(30);
 constexpr double kMaxSlowNodeFraction = 0.1;
 // A node that mirrors this share of its bandwidth keeps its peers waiting because it is busy.
 constexpr double kBusyBandwidthFraction = 0.2;
+constexpr Duration kBusyTime = seconds(2);
 // SlownessDetector takes this long to forget those waits.
-constexpr Duration kBusyTime = seconds(12);
+constexpr Duration kBusyWaitExpiry = seconds(12);
 
 bool is_recent(const std::optional<Time>& time, Duration limit, Time now) {
   return time && now - *time < limit;
@@ -286,7 +287,9 @@ void ZoneMap::detect_slow_nodes(Time now) {
     }
   }
   for (const auto& [index, nodes] : reporters) {
-    if (is_recent(nodes_[index].busy_at, kBusyTime, now)) continue;
+    Node& reported = nodes_[index];
+    if (is_recent(reported.busy_at, kBusyTime, now)) reported.slow_while_busy_at = reported.busy_at;
+    if (is_recent(reported.slow_while_busy_at, kBusyWaitExpiry, now)) continue;
     // A node with a slow link finds all its peers slow. Its report counts only against a node that
     // more nodes complain about than it complains about.
     std::set<std::uint32_t> servers;
@@ -306,11 +309,13 @@ void ZoneMap::detect_slow_nodes(Time now) {
   // Verdicts on nodes that have recovered must not shield one that is slow now.
   const bool is_zone_slow = std::ranges::count_if(slow_until_, has_evidence) > slow_node_limit;
   const bool are_old_verdicts_valid = std::ssize(slow_until_) <= slow_node_limit;
+  slow_free_bytes_ = 0;
   for (const auto& verdict : slow_until_) {
     Node& node = nodes_[verdict.first];
     const bool was_slow = node.is_slow;
     node.is_slow = now < verdict.second && node.is_reporting && !is_zone_slow &&
                    (are_old_verdicts_valid || has_evidence(verdict));
+    if (node.is_slow) slow_free_bytes_ += indexed_spaces_[node.index].free_bytes;
     if (node.is_slow && !was_slow) {
       spdlog::warn("moving the volumes off server {}: {}", node.get_server_name(),
                    node.resigned_at ? "its disk is slow" : "its peers report it as slow");

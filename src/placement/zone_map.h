@@ -75,6 +75,8 @@ class ZoneMap {
     return static_cast<double>(free_bytes_) >=
            static_cast<double>(size_bytes) + reserve * static_cast<double>(capacity_bytes_);
   }
+  // The part of the free space that is on slow nodes, and grows as they are evacuated.
+  [[nodiscard]] std::uint64_t get_slow_free_bytes() const { return slow_free_bytes_; }
 
   // Of all registered nodes, up or not.
   [[nodiscard]] std::uint64_t get_bandwidth() const { return bandwidth_; }
@@ -113,6 +115,7 @@ class ZoneMap {
   std::vector<IndexedSpace> indexed_spaces_;
   FreeIndex free_index_;
   std::uint64_t free_bytes_ = 0;
+  std::uint64_t slow_free_bytes_ = 0;
   std::uint64_t capacity_bytes_ = 0;
   std::uint64_t bandwidth_ = 0;
   std::uint64_t rejoin_peak_rate_ = 0;

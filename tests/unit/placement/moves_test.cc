@@ -100,6 +100,16 @@ TEST_F(MovesTest, OnlyTheSlowServerIsEvacuated) {
   EXPECT_LT(get_copied_bytes(), 1.06 * replica_count * 64 * kMiB);
 }
 
+TEST_F(MovesTest, IdleVolumesOfASlowServerLeaveTheWriterReserveOnTheOthers) {
+  options_.server_capacity = 100 * 64 * kMiB;
+  auto& zone = create_zone();
+  create_volumes(552, 64 * kMiB);
+  zone.set_server_slow(0, true);
+  zone.run_for(seconds(60));
+  // The other 11 servers had 88 free slots, and 2% of the zone is 24.
+  EXPECT_NEAR(static_cast<double>(get_replica_count(0)), 92 - (88 - 24), 3);
+}
+
 TEST_F(MovesTest, RebalancingFillsNewServerAndThenStops) {
   auto& zone = create_zone();
   create_volumes(300, kGiB);

@@ -81,6 +81,19 @@ TEST_F(ZoneMapTest, BusyNodeIsSlowOnlyOnceItsThroughputHasCollapsed) {
   EXPECT_TRUE(get_node(1).is_slow);
 }
 
+TEST_F(ZoneMapTest, EarlierLoadDoesNotExplainWaitsThatBeginAfterIt) {
+  pb::NodeReport report;
+  for (int second = 0; second < 3; ++second) {
+    refresh_after(seconds(1));
+    report.set_mirrored_bytes_total(report.mirrored_bytes_total() + kBandwidth);
+    zone_.apply_report(get_node(1), report, now_);
+  }
+  refresh_after(seconds(3));
+  for (const NodeId reporter : {10, 11}) send_report(reporter, {}, {1});
+  refresh_after(seconds(1));
+  EXPECT_TRUE(get_node(1).is_slow);
+}
+
 TEST_F(ZoneMapTest, OldVerdictsDoNotShieldNodeThatIsSlowNow) {
   const auto report_slow_nodes = [this](NodeId slow_count) {
     for (NodeId id = 1; id <= 5; ++id) {
