@@ -62,6 +62,17 @@ def enter_namespace(name: str) -> Iterator[None]:
             switch_to(previous.fileno())
 
 
+def widen_client_ports(router_namespace: str) -> None:
+    """Every caller of the API has the router's address, where real ones have hosts of their own.
+
+    Linux searches for a free port linearly, so with 10,000 in use or in TIME_WAIT, each connect()
+    would take milliseconds.
+    """
+    with enter_namespace(router_namespace):
+        Path("/proc/sys/net/ipv4/ip_local_port_range").write_text("10000 65535")
+        Path("/proc/sys/net/ipv4/tcp_max_tw_buckets").write_text("0")
+
+
 class Firewall:
     """One connection to the router's nftables, for one thread.
 

@@ -13,7 +13,7 @@ from typing import Any
 from harness import BINARY_DIRECTORY, Cluster, Process, wait_until
 from harness.api import ApiLoad
 from harness.cluster import wait_until_paused
-from scenarios.network import Firewall
+from scenarios.network import Firewall, widen_client_ports
 from scenarios.operator_api import ApiUnavailableError, Listing, OperatorApi
 from scenarios.parameters import ZONES, Parameters
 from scenarios.resources import Usage, read_usage, set_session_niceness
@@ -57,6 +57,7 @@ class Testbed:
         self.parameters = parameters
         self.api = OperatorApi(cluster.config_path)
         self.router_namespace = str(cluster.get_router_namespace())
+        widen_client_ports(self.router_namespace)
         self.firewall = Firewall(self.router_namespace)
         self._refresh_processes()
         self._killed_names: set[str] = set()

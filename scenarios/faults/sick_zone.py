@@ -10,6 +10,7 @@ from harness.api import ApiLoad
 from scenarios.faults.base import Scenario, limit_bandwidth
 from scenarios.parameters import Parameters
 from scenarios.promises import check_api_latency, start_api_probe
+from scenarios.resources import set_session_niceness
 from scenarios.run import Run
 from scenarios.testbed import Testbed
 
@@ -30,6 +31,18 @@ def impair_control_plane(testbed: Testbed, kind: str) -> Iterator[None]:
         testbed.firewall.set_isolated(processes)
         yield
         testbed.firewall.set_isolated([])
+
+
+def start_callers(testbed: Testbed, seconds: float) -> ApiLoad:
+    """In the session of the other load generators, their own handshakes would be the bottleneck."""
+    parameters = testbed.parameters
+    callers = ApiLoad(
+        testbed.cluster.config_path, "retry", "--zone", "a", "--seconds", seconds,
+        "--callers", parameters.caller_count, "--threads", max(4, parameters.load_thread_count),
+        new_session=parameters.control_niceness != 0)
+    if parameters.control_niceness != 0:
+        set_session_niceness(callers.process.pid, parameters.control_niceness)
+    return callers
 
 
 class SickZone(Scenario):
@@ -58,8 +71,7 @@ class SickZone(Scenario):
         run.record_event(f"control plane {kind}")
         with (impair_control_plane(run.testbed, kind),
               start_api_probe(run.testbed, seconds) as healthy_calls,
-              ApiLoad(run.testbed.cluster.config_path, "retry", "--zone", "a", "--seconds", seconds,
-                      "--callers", run.parameters.caller_count) as sick_calls):
+              start_callers(run.testbed, seconds) as sick_calls):
             return healthy_calls.wait_for_result(), sick_calls.wait_for_result()
 
     def evaluate(self, run: Run) -> None:

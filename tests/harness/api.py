@@ -102,10 +102,11 @@ class Api:
 class ApiLoad:
     """One run of bulkhead-api-load. As a context manager, it is killed if it is still running."""
 
-    def __init__(self, config_path: Path, *arguments: object) -> None:
+    def __init__(self, config_path: Path, *arguments: object, new_session: bool = False) -> None:
         self.process = subprocess.Popen(
             [BINARY_DIRECTORY / "bulkhead-api-load", "--config", config_path, *map(str, arguments)],
-            stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+            stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
+            start_new_session=new_session)
 
     def __enter__(self) -> "ApiLoad":
         return self

@@ -14,7 +14,8 @@ struct StormStatistics {
   CallStatistics all_calls;
   // Calls on a connection that was already open, whose latency is the API's and no handshake's.
   CallStatistics established_calls;
-  std::size_t answered_caller_count = 0;
+  // From each caller's start, with its handshake and any failed attempts.
+  CallStatistics first_answers;
 };
 
 class Caller {
@@ -49,7 +50,9 @@ class Caller {
     statistics_.all_calls.record_call(response, latency);
     if (is_connected_) statistics_.established_calls.record_call(response, latency);
     is_connected_ = response.ok();
-    if (is_connected_ && !std::exchange(was_answered_, true)) ++statistics_.answered_caller_count;
+    if (is_connected_ && !std::exchange(was_answered_, true)) {
+      statistics_.first_answers.record_call(response, loop_.get_time() - started_at_);
+    }
   }
 
   [[nodiscard]] Duration choose_delay(const Result<HttpResponse>& response) const {
@@ -64,6 +67,7 @@ class Caller {
   std::unique_ptr<HttpClient> client_;
   std::vector<HttpRequest> requests_;
   Timer timer_;
+  Time started_at_ = loop_.get_time();
   std::size_t sent_count_ = 0;
   bool is_connected_ = false;
   bool was_answered_ = false;
@@ -105,11 +109,12 @@ Result<Json> run_retry_storm(const Target& target, const RetryStormOptions& opti
     BULKHEAD_ASSIGN_OR_RETURN(statistics, thread.get());
     total.all_calls.merge(statistics.all_calls);
     total.established_calls.merge(statistics.established_calls);
-    total.answered_caller_count += statistics.answered_caller_count;
+    total.first_answers.merge(statistics.first_answers);
   }
   Json result = total.all_calls.summarize(false);
   result["caller_count"] = options.caller_count;
-  result["answered_caller_count"] = total.answered_caller_count;
+  result["first"] = total.first_answers.summarize(false);
+  result["answered_caller_count"] = result["first"]["call_count"];
   result["established"] = total.established_calls.summarize(false);
   return result;
 }
