@@ -41,7 +41,7 @@ class Fabric {
     // A healed link resumes after up to this long, like TCP's retransmission timer.
     Duration max_retransmission_delay = std::chrono::milliseconds(200);
     Duration handshake_timeout = std::chrono::seconds(10);
-    // TCP's keepalive ends a connection this long after its peer has lost power.
+    // TCP's keepalive ends a connection this long after its peer has vanished.
     Duration keepalive_timeout = std::chrono::seconds(90);
   };
 

@@ -154,11 +154,17 @@ void Socket::close(bool is_exit) {
   unsent_packets_.clear();
   unsent_bytes_ = 0;
   const auto peer = std::exchange(peer_, nullptr);
-  if (peer != nullptr && fabric_.hosts_[host_].is_powered) {
+  // A live process closes with a reset, which is sent once. A blocked link may delay or lose it.
+  const auto is_close_lost = [&] {
+    return !fabric_.hosts_[host_].is_powered ||
+           (!is_exit && !fabric_.is_reachable(host_, peer_host_) &&
+            fabric_.random_.draw_chance(0.5));
+  };
+  if (peer != nullptr && !is_close_lost()) {
     // A kernel sends a reset instead of a FIN if the socket has unread bytes.
     peer->enqueue_incoming({.is_end_of_stream = true, .is_exit = is_exit && arrived_count_ == 0});
   } else if (peer != nullptr) {
-    // After a power loss nothing is retransmitted, and the peer is not told.
+    // Nothing is retransmitted, so the connection stays half open.
     peer->schedule_failure(fabric_.options_.keepalive_timeout,
                            absl::UnavailableError("connection timed out"));
     auto& packets = peer->incoming_packets_;
