@@ -103,6 +103,11 @@ void FaultInjector::stop() {
   zone_.start();
   const bool was_restored = zone_.get_etcd().get_erase_count() > 0;
   if (is_victim_lost_ && (was_restored || random_.draw_chance(0.3))) force_removal();
+  // A delayed duplicate of a drain call may take effect after the call that ended the drain.
+  world_.schedule(10s, [this] {
+    for (const Host* server : drained_servers_)
+      set_server_mode(*server, pb::SetServerMode::IN_SERVICE, [] {});
+  });
 }
 
 // A rebuild waits for every node, and a late report may name a further one of the lost server.
@@ -356,6 +361,7 @@ void FaultInjector::drain_server(Host& target) {
   // One call at a time, so that the last one that was sent decides the mode.
   if (pending_call_count_ > 0) return;
   ++pending_call_count_;
+  drained_servers_.push_back(&target);
   const auto mode =
       random_.draw_chance(0.8) ? pb::SetServerMode::DRAINING : pb::SetServerMode::MAINTENANCE;
   set_server_mode(target, mode, [this, &target] {

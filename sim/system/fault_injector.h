@@ -92,6 +92,7 @@ class FaultInjector {
   std::uint64_t undo_count_ = 0;
   std::uint64_t fault_count_ = 0;
   std::size_t pending_call_count_ = 0;
+  std::vector<const Host*> drained_servers_;
   bool is_victim_lost_ = false;
   bool is_active_ = false;
 };

@@ -10,44 +10,12 @@ namespace {
 constexpr Duration kRepairPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 
-const pb::FetchBlock& get_block_request(const pb::PeerMessage& message) {
-  return message.has_fetch_block() ? message.fetch_block() : message.fetch_retained_block();
-}
-
-// Whether the replica holds every acknowledged write to the block that `message` asks for.
-bool can_serve_block(ReplicaTable& replicas, NodeId sender, const pb::PeerMessage& message) {
-  const Replica* replica = replicas.find_replica(message.volume_id());
-  const pb::FetchBlock& request = get_block_request(message);
-  if (replica == nullptr || !replica->contains({request.offset(), kBlockSize}) ||
-      replica->stored->last_sequence < request.committed_sequence()) {
-    return false;
-  }
-  if (message.has_fetch_block()) {
-    return replica->has_peer(sender) && replicas.is_trusted(*replica) &&
-           replica->get_epoch() == request.epoch();
-  }
-  // A retained replica never changes. It must have been in the pair that the cutover ended,
-  // though it may have missed the commit of the cutover that formed that pair.
-  const pb::ReplicaRecord& record = replica->record;
-  return replica->role == ReplicaRole::kRetained && !record.is_stale() && !record.is_suspect() &&
-         (record.cutover_epoch() == request.epoch() || record.sealed_epoch() == request.epoch());
-}
-
-pb::FetchedBlock::Outcome derive_outcome(const Replica& replica, const ReadResult& content,
-                                         std::uint64_t offset) {
-  if (content.bad_blocks.empty()) return pb::FetchedBlock::FOUND;
-  return replica.is_block_retained(offset) ? pb::FetchedBlock::RETAINED : pb::FetchedBlock::BAD;
-}
-
 }  // namespace
 
-Repairer::Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-                   InboundPeers& inbound, Pacer& pacer)
+Repairer::Repairer(Runtime& runtime, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer)
     : runtime_(runtime),
-      store_(store),
       replicas_(replicas),
       links_(links),
-      inbound_(inbound),
       pacer_(pacer),
       request_timer_(runtime) {}
 
@@ -135,24 +103,6 @@ bool Repairer::request_block(Replica& replica, Repair& repair, bool is_from_reta
   pacer_.charge_message(kBlockSize, now);
   last_requested_address_ = {replica.id, repair.range.offset};
   return true;
-}
-
-void Repairer::handle_request(NodeId sender, const pb::PeerMessage& message) {
-  const std::uint64_t offset = get_block_request(message).offset();
-  pb::PeerMessage reply = make_peer_message(message.volume_id(), message.exchange_id());
-  reply.mutable_fetched_block()->set_offset(offset);
-  if (!can_serve_block(replicas_, sender, message)) return inbound_.send(sender, reply);
-  auto send_block = [this, sender, message, reply, offset](ReadResult content) mutable {
-    if (can_serve_block(replicas_, sender, message)) {
-      reply.mutable_fetched_block()->set_outcome(
-          derive_outcome(*replicas_.find_replica(reply.volume_id()), content, offset));
-    }
-    const bool is_found = reply.fetched_block().outcome() == pb::FetchedBlock::FOUND;
-    store_.flush([this, sender, reply, data = is_found ? std::move(content.data) : Buffer()] {
-      inbound_.send(sender, reply, data);
-    });
-  };
-  store_.read(message.volume_id(), {offset, kBlockSize}, std::move(send_block));
 }
 
 void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload) {

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "recovery/pacer.h"
-#include "replication/inbound_peers.h"
 #include "replication/replica_table.h"
 
 namespace bulkhead {
@@ -21,8 +20,7 @@ class Repairer {
   // Receives false if the block is bad on both members, otherwise true: read it again.
   using Completion = absl::AnyInvocable<void(bool)>;
 
-  Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-           InboundPeers& inbound, Pacer& pacer);
+  Repairer(Runtime& runtime, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer);
   Repairer(const Repairer&) = delete;
   Repairer& operator=(const Repairer&) = delete;
   ~Repairer();
@@ -30,7 +28,6 @@ class Repairer {
   // Waits for as long as the peer is away. `completion`, which may be null, is for the last block.
   void repair_blocks(Replica& replica, const std::vector<std::uint64_t>& offsets,
                      Completion completion);
-  void handle_request(NodeId sender, const pb::PeerMessage& message);
   void handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload);
 
   [[nodiscard]] std::size_t get_pending_count() const { return repairs_.size(); }
@@ -67,10 +64,8 @@ class Repairer {
   void finish_repair(const BlockAddress& address, bool is_readable);
 
   Runtime& runtime_;
-  Store& store_;
   ReplicaTable& replicas_;
   PeerLinks& links_;
-  InboundPeers& inbound_;
   Pacer& pacer_;
   std::map<BlockAddress, Repair> repairs_;
   // The repairs take turns, because some wait for others, also for those of the peer.

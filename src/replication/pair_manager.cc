@@ -34,7 +34,10 @@ bool has_lost_writes(const pb::SyncState& member, const pb::SyncState& witness) 
   const bool may_have_diverged = member.is_suspect() && !witness.is_suspect() &&
                                  !witness.is_unusable() &&
                                  member.last_sequence() > member.committed_sequence();
-  return may_have_diverged || member.cutover_epoch() < witness.cutover_epoch() ||
+  if (may_have_diverged || member.cutover_epoch() < witness.cutover_epoch()) return true;
+  // A witness that lacks the cutover may be an old image of a candidate that lost its race. Its
+  // sequence numbers then count writes that the pair never had.
+  return member.cutover_epoch() == witness.cutover_epoch() &&
          member.last_sequence() < witness.committed_sequence();
 }
 

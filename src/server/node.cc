@@ -48,7 +48,8 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
            .on_connected = [this](NodeId id) { recovery_links_.retry_peer(id); },
            .on_disconnected = [this](NodeId id) { copy_target_.handle_inbound_closed(id); }}),
       replicas_(runtime, store, [this](VolumeId id) { update_replica(id); }),
-      repairer_(runtime, store, replicas_, recovery_links_, inbound_recovery_, rejoin_pacer_),
+      repairer_(runtime, replicas_, recovery_links_, rejoin_pacer_),
+      repair_source_(runtime, store, replicas_, inbound_recovery_, rejoin_pacer_),
       catch_up_(runtime, store, replicas_, recovery_links_, rejoin_pacer_, repairer_),
       pairs_(runtime, store, replicas_, peer_links_, inbound_peers_,
              std::bind_front(&CatchUp::start_sending, &catch_up_)),
@@ -172,7 +173,7 @@ void Node::handle_mirror_message(NodeId sender, const pb::PeerMessage& message) 
 void Node::handle_recovery_request(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   if (message.has_catch_up()) return catch_up_.handle_write(sender, message, payload);
   if (message.has_fetch_block() || message.has_fetch_retained_block()) {
-    return repairer_.handle_request(sender, message);
+    return repair_source_.handle_request(sender, message);
   }
   copy_target_.handle_message(sender, message, std::move(payload));
 }

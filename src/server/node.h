@@ -8,6 +8,7 @@
 #include "recovery/copy_manager.h"
 #include "recovery/copy_target.h"
 #include "recovery/marker_healer.h"
+#include "recovery/repair_source.h"
 #include "recovery/repairer.h"
 #include "recovery/scrubber.h"
 #include "replication/pair_manager.h"
@@ -87,6 +88,7 @@ class Node {
   ReplicaTable replicas_;
 
   Repairer repairer_;
+  RepairSource repair_source_;
   CatchUp catch_up_;
   PairManager pairs_;
   Replicator replicator_;

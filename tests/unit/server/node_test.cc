@@ -237,6 +237,28 @@ TEST_F(NodeTest, OldDiskIsFoundByItsPeerAndNeverServes) {
   EXPECT_TRUE(servers[1].report.degraded_replicas(0).is_peer_unusable());
 }
 
+TEST_F(NodeTest, OldImageOfACandidateThatLostItsRaceDoesNotMakeItsPeerStale) {
+  // Node 2 first completes a copy that includes a write which only node 0 has.
+  cut_replication_link();
+  const PendingWrite write = start_write(open_client(), kFirstBlock, 'b');
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  const sim::Medium::Snapshot old_disk = servers[2].medium->get_snapshot();
+  kill_server(0);
+  commit_epoch(1, 0, {1, 2});
+  grant_copy(1, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+
+  kill_server(2);
+  commit_epoch(1, 2, {1});
+  servers[2].medium->restore(old_disk);
+  servers[2].is_rolled_back = true;
+  start_server(2);
+  world.run_for(2s);
+  EXPECT_TRUE(find_replica(2)->record.is_stale());
+  EXPECT_FALSE(find_replica(1)->record.is_stale());
+}
+
 TEST_F(NodeTest, OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers) {
   kill_server(1);
   world.run_for(100ms);
@@ -367,6 +389,21 @@ TEST_F(NodeTest, ReadRepairsACorruptBlock) {
   EXPECT_GT(get_recovery_bytes(1), kBlockSize);
   kill_server(1);
   EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
+}
+
+TEST_F(NodeTest, RepairRepliesThatAHungDiskCollectedAreNotSentInABurst) {
+  write_cold_block('b');
+  corrupt_blocks(0, 'a');
+  servers[1].medium->get_options().is_hung = true;
+  const PendingRead read = start_read(volume_, {kChunkSize, kChunkSize});
+  world.run_for(1900ms);
+  const std::uint64_t earlier_bytes = get_recovery_bytes(1);
+  servers[1].medium->get_options().is_hung = false;
+  world.run_for(50ms);
+  EXPECT_GT(get_recovery_bytes(1), earlier_bytes);
+  // 1 MiB waits, and the share of repairs is 5.4 MB/s.
+  EXPECT_LT(get_recovery_bytes(1) - earlier_bytes, 400 * kKiB);
+  EXPECT_EQ(read_value(volume_, {kChunkSize, kChunkSize}), 'a');
 }
 
 TEST_F(NodeTest, ScrubRepairsACorruptBlockOfTheMirror) {

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+
+#include "recovery/pacer.h"
+#include "replication/inbound_peers.h"
+#include "replication/replica_table.h"
+
+namespace bulkhead {
+
+// Answers the block requests of other nodes' Repairers. The requests are paced, but a slow disk or
+// link collects them, so the replies are paced too.
+class RepairSource {
+ public:
+  RepairSource(Runtime& runtime, Store& store, ReplicaTable& replicas, InboundPeers& inbound,
+               Pacer& pacer)
+      : runtime_(runtime),
+        store_(store),
+        replicas_(replicas),
+        inbound_(inbound),
+        pacer_(pacer),
+        reply_timer_(runtime) {}
+
+  void handle_request(NodeId sender, const pb::PeerMessage& message);
+
+ private:
+  struct Reply {
+    NodeId receiver = 0;
+    Time requested_at;
+    pb::PeerMessage message;
+    Buffer payload;
+  };
+
+  void send_replies();
+
+  Runtime& runtime_;
+  Store& store_;
+  ReplicaTable& replicas_;
+  InboundPeers& inbound_;
+  Pacer& pacer_;
+  std::deque<Reply> replies_;
+  Timer reply_timer_;
+};
+
+}  // namespace bulkhead
