@@ -5,7 +5,7 @@
 A replicated write crosses three processes twice, and waking a thread on another core costs about
 40 us. The same loop must also run in 1,000 idle processes on one machine.
 
-All figures come from `io_bench`: two threads over loopback, one sending frames and one answering
+All figures come from `io-bench`: two threads over loopback, one sending frames and one answering
 each with an empty frame. The machine (32 virtual AMD EPYC cores) was compiling at a load average of
 10 to 14, so each figure is the range of three runs.
 

@@ -18,7 +18,7 @@ Issuing one process's credentials takes 1 ms on tmpfs, and 3 to 27 ms on a busy 
 ## Handshake cost
 
 Processor time for both ends together, including TCP setup, the hellos and one frame each way
-(`io_bench`, 400 connections, a busy machine; ranges of three runs):
+(`io-bench`, 400 connections, a busy machine; ranges of three runs):
 
 | Variant | Full | Resumed | Heap per idle pair, resumed |
 |---|---|---|---|

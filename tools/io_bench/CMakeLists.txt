@@ -1,2 +1,2 @@
-add_executable(io_bench main.cc)
-target_link_libraries(io_bench PRIVATE bulkhead_io bulkhead_bugs_disabled)
+add_executable(io-bench main.cc)
+target_link_libraries(io-bench PRIVATE bulkhead_io bulkhead_bugs_disabled)

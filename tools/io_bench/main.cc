@@ -157,7 +157,7 @@ void run_benchmarks(const std::filesystem::path& directory) {
 
 int main(int argument_count, char** arguments) {
   if (argument_count != 2 || !std::filesystem::create_directory(arguments[1])) {
-    fmt::print(stderr, "usage: io_bench NEW_DIRECTORY\n");
+    fmt::print(stderr, "usage: io-bench NEW_DIRECTORY\n");
     return 2;
   }
   bulkhead::run_benchmarks(arguments[1]);
