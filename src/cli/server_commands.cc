@@ -2,9 +2,10 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/rolling_restart.h"
+#include "cli/server_calls.h"
 #include "cli/session.h"
 #include "cli/shell.h"
-#include "io/address.h"
 #include "server/daemon.h"
 
 namespace bulkhead {
@@ -12,23 +13,6 @@ namespace {
 
 using nlohmann::json;
 using enum Parameter::Kind;
-
-constexpr Duration kPollInterval = std::chrono::milliseconds(250);
-
-const json* find_by_name(const json& objects, const std::string& name) {
-  const auto match =
-      std::ranges::find_if(objects, [&](const json& object) { return object.at("name") == name; });
-  return match == objects.end() ? nullptr : &*match;
-}
-
-std::string get_server_target(const CliSession& session, const std::string& name) {
-  return session.get_zone_target("/servers/" + encode_url_component(name));
-}
-
-Status set_mode(const CliSession& session, const std::string& name, const std::string& mode) {
-  return session.api.call({"PUT", get_server_target(session, name) + "/mode", {{"mode", mode}}})
-      .status();
-}
 
 std::string format_server_list(const json& list) {
   std::vector<Row> rows{{"NAME", "RACK", "ADDRESS", "STATE", "MODE", "PRIMARIES", "MIRRORS",
@@ -75,20 +59,10 @@ Result<json> fetch_server(const CliSession& session, const std::string& name) {
       session.get_zone(), name);
 }
 
-std::string describe_queue(const CliSession& session) {
-  const auto recovery = session.api.probe({"GET", session.get_zone_target("/recovery")});
-  if (!recovery.ok()) return "; placement does not answer";
-  std::string text;
-  for (const auto& [reason, count] : recovery->at("queued_count_by_reason").items()) {
-    if (count != 0) text += fmt::format("; {} queued ({})", count.dump(), reason);
-  }
-  return text;
-}
-
 // Reports progress until the server has no primary, and with `includes_mirrors` no replica.
 Result<json> wait_for_evacuation(const CliSession& session, const std::string& name,
                                  bool includes_mirrors) {
-  for (std::string last_progress;; std::this_thread::sleep_for(kPollInterval)) {
+  for (std::string last_progress;; std::this_thread::sleep_for(kServerPollInterval)) {
     BULKHEAD_ASSIGN_OR_RETURN(server, fetch_server(session, name));
     std::size_t count = server.at("primary_count");
     if (includes_mirrors) count += server.at("mirror_count").get<std::size_t>();
@@ -149,69 +123,6 @@ Status remove_server(const CliSession& session) {
         "warning: if a server named {} joins again, run `bulkhead server resume` for it", name));
   }
   return print_result(session.arguments, {{"name", name}}, fmt::format("Removed {}.", name));
-}
-
-// Reports progress until the server `name` is up, with another incarnation than `old_incarnation`,
-// and every volume of the zone has two replicas. Returns the server's incarnation.
-Result<std::uint64_t> wait_for_redundancy(const CliSession& session, const std::string& name,
-                                          std::optional<std::uint64_t> old_incarnation = {}) {
-  for (std::string last_progress;; std::this_thread::sleep_for(kPollInterval)) {
-    BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
-    const json* server = find_by_name(list.at("servers"), name);
-    const std::size_t count = list.at("summary").at("degraded_count").get<std::size_t>() +
-                              list.at("summary").at("unavailable_count").get<std::size_t>();
-    std::string progress;
-    if (server == nullptr || !server->at("is_up")) {
-      progress = fmt::format("waiting for {} to be up", name);
-    } else if (old_incarnation == server->at("incarnation").get<std::uint64_t>()) {
-      progress = fmt::format("waiting for {} to restart", name);
-    } else if (count != 0) {
-      progress = fmt::format("waiting for {} to be healthy{}", format_count(count, "volume"),
-                             describe_queue(session));
-    } else {
-      return server->at("incarnation").get<std::uint64_t>();
-    }
-    if (std::exchange(last_progress, progress) != progress) print_note(progress);
-  }
-}
-
-// Leaves a mode that an operator has set as it is.
-Status restart_server(const CliSession& session, const json& server) {
-  const std::string name = server.at("name");
-  BULKHEAD_ASSIGN_OR_RETURN(address, parse_host_port(server.at("address").get<std::string>()));
-  BULKHEAD_ASSIGN_OR_RETURN(incarnation, wait_for_redundancy(session, name));
-  BULKHEAD_ASSIGN_OR_RETURN(recovery,
-                            session.api.call({"GET", session.get_zone_target("/recovery")}));
-  const json* condition = find_by_name(recovery.at("servers"), name);
-  const bool is_in_service = condition == nullptr || condition->at("mode") == "in_service";
-  print_note("restarting " + name);
-  if (is_in_service) BULKHEAD_RETURN_IF_ERROR(set_mode(session, name, "maintenance"));
-  const Status status = run_shell_command(session.arguments.get_text("--command"),
-                                          {{"SERVER", name}, {"HOST", address.host}});
-  if (!status.ok()) {
-    return make_error(status.code(),
-                      "cannot restart {0}: {1}\nStart it, run `bulkhead server resume {0} --zone "
-                      "{2}`, and repeat this command.",
-                      name, get_message(status), session.get_zone());
-  }
-  // The controller may not have noticed yet that the old process has exited.
-  BULKHEAD_RETURN_IF_ERROR(wait_for_redundancy(session, name, incarnation).status());
-  return is_in_service ? set_mode(session, name, "in_service") : Status();
-}
-
-Status restart_servers(const CliSession& session) {
-  BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
-  json restarted_names = json::array();
-  for (const json& server : list.at("servers")) {
-    if (!server.at("is_up")) {
-      print_note(fmt::format("warning: skipping {}, which is down", format_field(server, "name")));
-      continue;
-    }
-    BULKHEAD_RETURN_IF_ERROR(restart_server(session, server));
-    restarted_names.push_back(server.at("name"));
-  }
-  return print_result(session.arguments, {{"restarted", restarted_names}},
-                      fmt::format("Restarted {}.", format_count(restarted_names.size(), "server")));
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+// Applies tenant load to volumes and verifies every read. See docs/load-generator.md.
+
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 

@@ -1,0 +1,81 @@
+#include "cli/rolling_restart.h"
+
+#include <optional>
+#include <thread>
+
+#include "cli/output.h"
+#include "cli/server_calls.h"
+#include "cli/shell.h"
+#include "io/address.h"
+
+namespace bulkhead {
+namespace {
+
+using nlohmann::json;
+
+// Reports progress until the server `name` is up, with another incarnation than `old_incarnation`,
+// and every volume of the zone has two replicas. Returns the server's incarnation.
+Result<std::uint64_t> wait_for_redundancy(const CliSession& session, const std::string& name,
+                                          std::optional<std::uint64_t> old_incarnation = {}) {
+  for (std::string last_progress;; std::this_thread::sleep_for(kServerPollInterval)) {
+    BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
+    const json* server = find_by_name(list.at("servers"), name);
+    const std::size_t count = list.at("summary").at("degraded_count").get<std::size_t>() +
+                              list.at("summary").at("unavailable_count").get<std::size_t>();
+    std::string progress;
+    if (server == nullptr || !server->at("is_up")) {
+      progress = fmt::format("waiting for {} to be up", name);
+    } else if (old_incarnation == server->at("incarnation").get<std::uint64_t>()) {
+      progress = fmt::format("waiting for {} to restart", name);
+    } else if (count != 0) {
+      progress = fmt::format("waiting for {} to be healthy{}", format_count(count, "volume"),
+                             describe_queue(session));
+    } else {
+      return server->at("incarnation").get<std::uint64_t>();
+    }
+    if (std::exchange(last_progress, progress) != progress) print_note(progress);
+  }
+}
+
+// Leaves a mode that an operator has set as it is.
+Status restart_server(const CliSession& session, const json& server) {
+  const std::string name = server.at("name");
+  BULKHEAD_ASSIGN_OR_RETURN(address, parse_host_port(server.at("address").get<std::string>()));
+  BULKHEAD_ASSIGN_OR_RETURN(incarnation, wait_for_redundancy(session, name));
+  BULKHEAD_ASSIGN_OR_RETURN(recovery,
+                            session.api.call({"GET", session.get_zone_target("/recovery")}));
+  const json* condition = find_by_name(recovery.at("servers"), name);
+  const bool is_in_service = condition == nullptr || condition->at("mode") == "in_service";
+  print_note("restarting " + name);
+  if (is_in_service) BULKHEAD_RETURN_IF_ERROR(set_mode(session, name, "maintenance"));
+  const Status status = run_shell_command(session.arguments.get_text("--command"),
+                                          {{"SERVER", name}, {"HOST", address.host}});
+  if (!status.ok()) {
+    return make_error(status.code(),
+                      "cannot restart {0}: {1}\nStart it, run `bulkhead server resume {0} --zone "
+                      "{2}`, and repeat this command.",
+                      name, get_message(status), session.get_zone());
+  }
+  // The controller may not have noticed yet that the old process has exited.
+  BULKHEAD_RETURN_IF_ERROR(wait_for_redundancy(session, name, incarnation).status());
+  return is_in_service ? set_mode(session, name, "in_service") : Status();
+}
+
+}  // namespace
+
+Status restart_servers(const CliSession& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
+  json restarted_names = json::array();
+  for (const json& server : list.at("servers")) {
+    if (!server.at("is_up")) {
+      print_note(fmt::format("warning: skipping {}, which is down", format_field(server, "name")));
+      continue;
+    }
+    BULKHEAD_RETURN_IF_ERROR(restart_server(session, server));
+    restarted_names.push_back(server.at("name"));
+  }
+  return print_result(session.arguments, {{"restarted", restarted_names}},
+                      fmt::format("Restarted {}.", format_count(restarted_names.size(), "server")));
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,34 @@
+#include "cli/server_calls.h"
+
+#include <algorithm>
+
+namespace bulkhead {
+
+using nlohmann::json;
+
+const json* find_by_name(const json& objects, const std::string& name) {
+  const auto match =
+      std::ranges::find_if(objects, [&](const json& object) { return object.at("name") == name; });
+  return match == objects.end() ? nullptr : &*match;
+}
+
+std::string get_server_target(const CliSession& session, const std::string& name) {
+  return session.get_zone_target("/servers/" + encode_url_component(name));
+}
+
+Status set_mode(const CliSession& session, const std::string& name, const std::string& mode) {
+  return session.api.call({"PUT", get_server_target(session, name) + "/mode", {{"mode", mode}}})
+      .status();
+}
+
+std::string describe_queue(const CliSession& session) {
+  const auto recovery = session.api.probe({"GET", session.get_zone_target("/recovery")});
+  if (!recovery.ok()) return "; placement does not answer";
+  std::string text;
+  for (const auto& [reason, count] : recovery->at("queued_count_by_reason").items()) {
+    if (count != 0) text += fmt::format("; {} queued ({})", count.dump(), reason);
+  }
+  return text;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "cli/session.h"
+
+// What the commands for the servers of the zone --zone share.
+namespace bulkhead {
+
+inline constexpr Duration kServerPollInterval = std::chrono::milliseconds(250);
+
+// Returns null if no element of the array `objects` has the field "name" with that value.
+const nlohmann::json* find_by_name(const nlohmann::json& objects, const std::string& name);
+
+std::string get_server_target(const CliSession& session, const std::string& name);
+Status set_mode(const CliSession& session, const std::string& name, const std::string& mode);
+
+// The recovery queue by reason, as the end of a line of progress. Empty if the queue is.
+std::string describe_queue(const CliSession& session);
+
+}  // namespace bulkhead
