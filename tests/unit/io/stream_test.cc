@@ -240,11 +240,12 @@ TEST_F(StreamTest, AnonymousCallersThatCloseAtOnceDoNotDelayAnother) {
     ASSERT_TRUE(run_until([&] { return servers_.size() > index && servers_[index]->unit_count; }));
   }
   std::size_t closed_count = 0;
+  std::optional<std::size_t> closed_count_at_delivery;
   const auto handle_close = [&](const Status&) {
     if (++closed_count == 1) clients_.front()->stream->write(Buffer::copy_from("second"));
-    std::this_thread::sleep_for(1ms);  // Exceeds the background budget of one iteration.
+    // Exceeds the largest background budget of an iteration, which a busy machine can reach.
+    if (!closed_count_at_delivery) std::this_thread::sleep_for(26ms);
   };
-  std::optional<std::size_t> closed_count_at_delivery;
   servers_.front()->stream->set_handlers(
       {.on_data = [&](const Buffer&) { closed_count_at_delivery = closed_count; }});
   for (std::size_t index = 1; index <= kClosingCount; ++index) {
