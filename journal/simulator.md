@@ -80,6 +80,21 @@ Keeping a removed replica until a new member has stored the cutover would preven
 its source. It was rejected because every move would hold its space for another round trip through
 the controller, for a case that needs the loss of etcd.
 
+## The second million
+
+Seeds 1 to 1,000,000 at 5bdc113 had six failures, of three kinds.
+
+| Seeds | Check | Cause | Fix |
+|---|---|---|---|
+| 102266, 191216, 951237, 966737 | `stuck_tenant` | A complete candidate counts its source's uncommitted writes as committed. It lost its race, won a later one from the other member, and then went back to an image of the first. Its higher sequence number made the only good replica mark itself stale | Sequence numbers are compared only between members that record the same cutover |
+| 614817 | `budget_exceeded`, by 0.4% | Only the requests of a repair were paced. A hung flush collected 73 replies, which left at once | The replies are paced too |
+| 995003 | `stuck_tenant` | A delayed duplicate of a drain call took effect after the call that ended the drain. The product orders no operator calls across connections | The simulated operator repeats its last call |
+
+The simulator missed a fourth, which `link-flap` found on real processes: a source closed its link during
+a partition, the reset was lost, and the candidate stayed until TCP's keepalive, 75 s later. The
+simulated network had always delivered a close, and allows ten minutes for convergence. It now loses
+resets, and an idle target probes its source.
+
 ## Failures that narrowed the fault model
 
 - An old disk forgot its seal and rejoined its former peer before either had heard of the cutover,
