@@ -35,13 +35,17 @@ loss, and stopping it is a hung disk.
 
 | Finding | Episode | Result |
 |---|---|---|
-| A server that restarted with its two ports exchanged answered a replication link on its recovery port, and the pair never rejoined. One recovery took 56.8 s, until the migration limit allowed a copy | `address` | Fixed in c75f3e9 |
+| A server that restarted with its two ports exchanged answered a replication link on its recovery port, and the pair never rejoined. This probably explains one recovery of 56.8 s, which ended about when the migration limit allows a copy | `address` | Fixed in c75f3e9 |
 | After a rollback a node created every later replica as suspect, so a new volume on two such nodes stayed unavailable | `old_disk`, `life_cycle` | Fixed in bbfc702 |
 | With an emptied etcd, the controller told an agent that its attachment had ended, and the guest got `EPERM` | `etcd_loss` | Fixed in 0f5843f |
-| A volume that has been copied twice in 330 s stalls for 60 s when a third member falls silent, although the earlier two had crashed and returned | `server_loss` | The migration limit, as `docs/recovery.md` describes it |
+| A volume that has been copied twice in 330 s stalls for 60 s when a third member falls silent, although the earlier two had only stopped and returned | `server_loss` | The migration limit, as `docs/recovery.md` describes it |
+| After `volume resize` had returned, a new NBD connection got the former size. The primary had been paused and had lost its controller | `life_cycle` | Not fixed: a handshake waits at most 1 s for the primary, by design. `docs/attaching.md` now says so, and the checker allows it during faults only |
+| A healthy volume stalled for a further 14 s after its primary had returned at a new address in the same epoch, in 2 of 25 repetitions. The mirror has no news then, and the client's queries to the controller had backed off to 10 and 19 s | `address` | Open; bounded by that backoff |
 
 ## Faults of the checker
 
+- `api_latency` and `rejections` fail when the machine is overloaded. At a load average of 170 on 32
+  cores, seed 332 saw a p99 of 0.25 s, and some rejections took up to 7 s.
 - A forced detach seemed to take two minutes. The checker had stopped the former client inside the
   partition, and waited out that client's own 120 s drain timeout. The command's timeout is 90 s.
 - Calls to a hung zone seemed to outlast their 5 s deadline by over a second. The time included the

@@ -5,12 +5,11 @@ import random
 import time
 from typing import Any
 
-import nbd
-
+from independent.client import connect_to_export
 from independent.cluster import wait_until
 from independent.faults import (
-    DEFAULT_BUDGET, GRANT_SECONDS, METHODS, Episode, choose_member, interrupt_process,
-    interrupt_roles, recreate_volume)
+    DEFAULT_BUDGET, GRANT_SECONDS, METHODS, Episode, choose_member, grow_export,
+    interrupt_process, interrupt_roles, recreate_volume)
 from independent.record import Kind
 from independent.testbed import MIB, ZONE, Testbed, log_event
 
@@ -85,16 +84,8 @@ def run_standby_episode(testbed: Testbed, generator: random.Random) -> None:
     volume = testbed.volumes[0]
     testbed.record.fault_names.append("standby")
     size_bytes = volume.size_bytes + STANDBY_BYTES
-    testbed.cluster.run_client("volume", "resize", volume.id, "--size", str(size_bytes))
-    connection = nbd.NBD()
-
-    def has_grown() -> bool:
-        nonlocal connection
-        connection = nbd.NBD()
-        connection.connect_uri(volume.uri)
-        return bool(connection.get_size() == size_bytes)
-
-    wait_until(has_grown, 10, f"the export to have {size_bytes} bytes")
+    grow_export(testbed, volume, size_bytes, has_faults=False)
+    connection = connect_to_export(volume.uri)
     data = os.urandom(4 * MIB)
     for offset in range(volume.size_bytes, size_bytes, len(data)):
         connection.pwrite(data, offset)

@@ -43,6 +43,13 @@ class ClientOptions:
     output_path: Path
 
 
+def connect_to_export(uri: str) -> Any:
+    connection = nbd.NBD()
+    connection.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
+    connection.connect_uri(uri)
+    return connection
+
+
 class Client:
     """Controls one client process."""
 
@@ -186,9 +193,7 @@ class Workload:
 
     def open_connections(self) -> None:
         while len(self.connections) < CONNECTION_COUNT:
-            connection = nbd.NBD()
-            connection.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
-            connection.connect_uri(self.options.uri)
+            connection = connect_to_export(self.options.uri)
             if connection.get_size() < self.options.size_bytes:
                 raise RuntimeError(
                     f"export size {connection.get_size()} is below {self.options.size_bytes}")
