@@ -96,14 +96,38 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
   return {};
 }
 
+bool Session::has_light_neighbor(const Replica& replica, const Request& request, Time now) const {
+  return context_.replicator.get_neighbor_guard().has_light_neighbor(volume_id_, now) ||
+         (request.is_write() && replica.pairing.has_mirror_light_neighbor);
+}
+
 bool Session::fits_window(const Replica& replica, const Request& request, Time now) const {
-  const bool has_light_neighbor =
-      context_.replicator.get_neighbor_guard().has_light_neighbor(volume_id_, now) ||
-      (request.is_write() && replica.pairing.has_mirror_light_neighbor);
   const auto started = request.is_write()
                            ? NeighborGuard::Load{sequenced_writes_.size(), sequenced_bytes_}
                            : NeighborGuard::Load{reading_count_, replica.reading_bytes};
-  return !has_light_neighbor || NeighborGuard::fits_window(started, request.arrived_at, now);
+  return !has_light_neighbor(replica, request, now) ||
+         NeighborGuard::fits_window(started, request.arrived_at, now);
+}
+
+// A neighbor's write waits for all that precedes it in the log, so beside a light neighbor a large
+// write enters the log one chunk at a time.
+Session::Request Session::take_next_write(const Replica& replica, Time now) {
+  Request& next = unsequenced_writes_.front();
+  if (next.data.size() <= kChunkSize || !has_light_neighbor(replica, next, now)) {
+    Request write = std::move(next);
+    unsequenced_writes_.pop_front();
+    return write;
+  }
+  const std::uint64_t offset = next.range.offset + next.split_length;
+  const std::uint64_t length = kChunkSize - offset % kChunkSize;
+  Request piece{.kind = next.kind,
+                .range = {offset, length},
+                .data = next.data.slice(0, length),
+                .arrived_at = next.arrived_at,
+                .is_piece = true};
+  next.data.remove_prefix(length);
+  next.split_length += length;
+  return piece;
 }
 
 void Session::admit_requests(Replica& replica) {
@@ -148,9 +172,9 @@ void Session::advance(Replica& replica) {
   while (!sequenced_writes_.empty() &&
          sequenced_writes_.front().sequence <= replica.stored->committed_sequence) {
     Request& write = sequenced_writes_.front();
-    sequenced_bytes_ -= write.get_transfer_size();
+    sequenced_bytes_ -= write.get_transfer_size() - write.split_length;
     write.reply.emplace().set_sequence(write.sequence);
-    send_reply(write);
+    if (!write.is_piece) send_reply(write);
     sequenced_writes_.pop_front();
   }
   if (unsequenced_writes_.empty() && unproven_reads_.empty()) return;
@@ -161,11 +185,12 @@ void Session::advance(Replica& replica) {
          replica.stored->committed_sequence >= inherited_sequence_ &&
          fits_window(replica, unsequenced_writes_.front(), now) &&
          check_proof(replica, unsequenced_writes_.front(), now)) {
-    Request& write = sequenced_writes_.emplace_back(std::move(unsequenced_writes_.front()));
-    unsequenced_writes_.pop_front();
-    sequenced_bytes_ += write.get_transfer_size();
+    Request& write = sequenced_writes_.emplace_back(take_next_write(replica, now));
+    sequenced_bytes_ += write.data.size();
+    const ByteRange range{write.range.offset + write.split_length,
+                          write.range.length - write.split_length};
     write.sequence =
-        context_.replicator.submit_write(replica, write.range, std::exchange(write.data, {}));
+        context_.replicator.submit_write(replica, range, std::exchange(write.data, {}));
   }
   unproven_reads_.remove_if([&](Request& read) { return try_reply_to_read(replica, read, now); });
 }

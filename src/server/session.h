@@ -57,6 +57,10 @@ class Session {
     Buffer data;
     Time arrived_at;
     bool is_base_read = false;
+    // A large write may be sequenced in pieces. The request itself is the last one, and the earlier
+    // ones, which cover `split_length` bytes, get no reply.
+    bool is_piece = false;
+    std::uint64_t split_length = 0;
     // The write's own sequence number, or the last uncommitted write that a read may have seen.
     Sequence sequence = 0;
     // Proves the primary's role for this request, if the lease does not.
@@ -72,7 +76,10 @@ class Session {
   };
 
   void admit_requests(Replica& replica);
+  [[nodiscard]] bool has_light_neighbor(const Replica& replica, const Request& request,
+                                        Time now) const;
   [[nodiscard]] bool fits_window(const Replica& replica, const Request& request, Time now) const;
+  Request take_next_write(const Replica& replica, Time now);
   static bool can_start_read(const Replica& replica, const Request& request);
   void start_read(Replica& replica, Request request);
   void repair_and_reread(Replica& replica, Request request,

@@ -61,6 +61,22 @@ TEST_F(NeighborWindowTest, LimitsWritesForANeighborOfTheMirror) {
   EXPECT_EQ(count_logged_writes(), kWindowCount);
 }
 
+TEST_F(NeighborWindowTest, SplitsALargeWriteAtChunksAndRepliesAfterTheLast) {
+  write_to_neighbor(0);
+  const ByteRange range{kBlockSize, 2 * kChunkSize};
+  const Sequence first_sequence = find_replica(0)->stored->last_sequence;
+  servers[0].medium->get_options().is_hung = true;
+  const PendingWrite write = start_write(hot_volume_, range, 'b');
+  world.run_for(10ms);
+  EXPECT_EQ(find_replica(0)->stored->last_sequence, first_sequence + 1);
+  servers[0].medium->get_options().is_hung = false;
+  ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 100ms));
+  EXPECT_EQ(find_replica(0)->stored->committed_sequence, first_sequence + 3);
+  EXPECT_EQ(read_value(hot_volume_, range), 'b');
+  EXPECT_EQ(read_value(hot_volume_, {0, kBlockSize}), 'a');
+  EXPECT_EQ(read_value(hot_volume_, {range.get_end(), kBlockSize}), 'a');
+}
+
 TEST_F(NeighborWindowTest, LimitsReads) {
   write_to_neighbor(0);
   servers[0].medium->get_options().is_hung = true;
