@@ -32,9 +32,20 @@ It is no artifact of measuring too early: seven 5 s windows after the creates re
 without a trend. The profile has no busy loop. It is wakeups with cold caches and `sendmsg` through a
 veth pair and the router, about 170 us of all processes' time per message, and it grows with the other work on the
 machine. Nine etcd members take 0.5 to 0.7 cores for about 70 requests a second at any cluster size,
-which is most of what the small cluster reads; `GOMAXPROCS` of 1 or 2 changed nothing. Halving the
-idle reports would save about 0.35 cores (an estimate). The rest would have to come from the
-heartbeats, whose interval is part of the write stall, so neither was done.
+which is most of what the small cluster reads; `GOMAXPROCS` of 1 or 2 changed nothing. (Side by side, 1 gave 0.31 cores instead of 0.40, and `GOGC=800` nothing.)
+
+The heartbeats' interval is part of the write stall, so the other messages were halved instead, in
+alternating runs at load averages of 95 to 157:
+
+| Variant | Cores in 5 s windows: median (range, count) | Cost |
+|---|---|---|
+| As it is | 3.0 (2.5 to 3.4, 6) | |
+| A lease for every second heartbeat | 2.6 (2.1 to 3.0, 3) | A lease has 300 ms left at its renewal instead of 550 |
+| And one report a second | 2.4 (2.3 to 2.8, 6) | A server that is 0.5 s late is silent for `placement`, instead of 1 s |
+
+Neither was kept: they spend slack and still miss the target. Nor is the cost an effect of spreading
+over 32 cores. Confined to two, which other work shared, the cluster saturated them and its servers lost
+the controller.
 
 ## Copies under flapping links
 
@@ -90,9 +101,11 @@ plane, so the gains are upper bounds. The three changes of the second row were n
   them. In `mass-loss` the unaffected volumes' write p99 was 28 times the quiet one, and 1.4 times after
   all these changes and the priorities.
 
-What remains in `link-cut` is processor time. A heal costs a server about 50 ms, a third of it in
-OpenSSL, and 1,000 of them share 32 cores. 70 servers with the same volumes and load each heal with a
-p99 of 0.38 s.
+What remains in `link-cut` is processor time: 57 core-seconds in the 2 s after the heal, with 29 cores
+busy. 70 servers with the same volumes and load each heal with a p99 of 0.38 s. The guess that some
+handshakes were full ones was wrong: 2 of 17,000 samples were in ECDSA. The kernel has 38%, OpenSSL
+33%, libc 13% and our code 13%, so even free handshakes would leave more than 1 s. Keeping the awaited
+links open would avoid them, but a heal on real machines would then take up to 1 s instead of 0.4 s.
 
 ## Gray links, and a feedback loop
 
@@ -112,6 +125,62 @@ With a slow disk added and evacuations timed by polling each volume (a listing t
 |---|---|---|---|---|
 | A resigning server is evacuated after 1.5 s instead of 3 s | 10.5 | 7.0 | 6.2 | 10.2 |
 | The slowness score decays only while nothing waits | 8.1 | 8.4 | 4.8 | 6.0 |
+
+The small size then missed the target on an idle machine, for four reasons:
+
+| Cause | Seen as | Change |
+|---|---|---|
+| Filling the volumes made each server "busy", which excused it for 12 s | A verdict on the lossy link after 10 to 11 s in every run | Only waits that are reported during the load are excused: 4.7 to 6.1 s in four runs |
+| The first two victims, still under their 30 s verdict, held all the free space | `no_space` for the hung and the slow disk, to the end | Idle volumes leave the writer reserve on the healthy servers, and the small scenario has room for four victims: 4.3 to 6.3 s |
+| A volume had used its two copies on the lossy link | One writer stayed on the slow link, in one of six runs | The limit releases a volume whose peer is slow |
+| A lossy link's longest waits ended in a disconnect, which discarded them and ended the pings | By reading the code. This was the first guess, and by itself it changed nothing | They count, and the pings resume |
+
+With all four, the stand-in's times are 6.3, 6.3, 4.4 and 6.2 s.
+
+## Stalls of unaffected volumes
+
+They were blamed on the shared processors. But the longest write stall was up to ten times the longest
+read stall, and a list of the ten worst volumes in `power-blip` held only the hottest: 35 to 257 writes
+a second, where the mean is 1. The client sends one write to a block at a time, and merged only
+writes of the same range. So a hot volume took a round trip for nearly every write, and when the round
+trip grew to 10 ms its queue grew for as long as that lasted. Now a write takes along the queued ones
+that wait for nothing else.
+
+| Longest stall, s | Before | After |
+|---|---|---|
+| `power-blip` | 2.5, 2.0 | 0.53 |
+| `placement-outage` | 1.7 | 0.53 |
+| `sick-zone` | 4.2 | 0.99, 4.8, 2.1 |
+| `link-flap`, 30,000 IOPS | 3.3 | 2.6 |
+| `server-failure`, 40,000 IOPS | 2.0 | 1.7 |
+| Quiet write p99 at 30,000 / 40,000 IOPS | 0.41 / 0.6 | 0.13 / 0.18 |
+
+Writes that wait for two requests in flight still take several round trips. Merging on arrival would
+bound that at two. It was not built, because volumes with one write a second stall for over 1 s in the
+same runs. What is left is the run queue: by `schedstat`, in `link-flap` the busiest shard threads ran
+11% of the time and waited 50%, and the kernel's CPU pressure was 80%.
+
+**The 4.8 s were false failovers.** It was a volume with 0.6 writes a second, and it began when the
+controller's links returned. The controller had been cut off, and had declared 130 healthy servers
+down: silence counts from a node's last heartbeat, so it reaches 1 s as early as 750 ms after the cut,
+and the etcd stall that suspends verdicts takes 750 ms from the next request. The failovers committed
+35 s later. (The length fits a rejoin at that scenario's 2.5 kB/s; that was not confirmed.) A verdict now needs an etcd
+reply to a request that was sent 500 ms into the silence. That adds no delay, since leases are
+confirmed every 200 ms.
+
+## First answers in `sick-zone`
+
+10,000 callers that connect at once waited up to 15 s, and in one run only 970 got an answer in 35 s.
+The guess was the API's handshakes, but its connection threads were 11% busy.
+
+| Change | Profile before it | First answer, p99 in the three phases |
+|---|---|---|
+| None | | Over 7, 19 and 14 s |
+| More ephemeral ports for the callers' one address, and no TIME_WAIT | The generator was in `__inet_hash_connect` | 10.0, 10.2 and 10.3 s |
+| The generator gets its own scheduler group and 8 threads | Its 4 threads got 0.4 cores each | 6.5, 3.6 and 3.7 s |
+
+The rejections' p99 of 1.0 to 1.2 s was the queue: until the circuit opened, calls waited their full
+second in it. A queue that has not moved for 1 s now rejects at once, which leaves the pacer's 0.69 s.
 
 ## Smaller findings
 
