@@ -1,7 +1,7 @@
 # Write stall
 
 Figures are from `python3 -m bench.stall`. Up to "A shorter lease", the machine's load average was 80
-to 280 from other work; from "The lease of a dead process" on, they are from idle 8-core machines. docs/results-stall.md has the alternating runs. Those here are single runs unless stated, so
+to 280 from other work; from "The lease of a dead process" on, they are from idle 8-core machines. The last section has the alternating runs. The others are single runs unless stated, so
 bytes are better evidence than seconds.
 
 ## The parts and their floors
@@ -159,3 +159,132 @@ placement takes a sparse volume for 256 KiB a chunk, so it ranks it too low.
 `nice` had no effect at first: each daemon has its own session, and so its own scheduler autogroup.
 Without a raised autogroup the same copy took 9.2 s, not 4.4 s, and one paused mirror stalled 2.2 s.
 Two 8 GiB cases at once, on tmpfs, helped to exhaust the machine's memory; those runs were lost.
+
+## Every case against v0.1.0, at 0751183
+
+Cells are the median and range of three alternating runs, by [this method](../docs/results-stall.md).
+
+### One full 64 MiB volume (`single`)
+
+1,000 IOPS, 625 MB/s granted, copy floor 0.11 s. Targets: write stall 1.3 s, read stall 1.5 s. Both
+are met.
+
+| Failure | Write stall, s | v0.1.0 | Floor, s | Read stall, longest, s |
+|---|---|---|---|---|
+| Primary killed | 0.16 (0.14-0.20) | 0.78 (0.75-0.81) | 0.11: the copy | 0.05 |
+| Primary paused | 0.94 (0.91-1.03) | 0.85 (0.83-0.99) | 0.76 to 1.01: the lease | 1.06 |
+| Primary cut off | 0.98 (0.95-1.00) | 0.99 (0.91-0.99) | The same | 1.00 |
+| Mirror killed | 0.15 (0.12-0.15) | 0.19 (0.19-0.22) | 0.11: the copy | 0.01 |
+| Mirror paused | 0.62 (0.58-0.68) | 0.56 (0.54-0.58) | 0.46 to 0.61: detection and the copy | 0 |
+| Mirror cut off | 0.63 (0.62-0.65) | 0.58 (0.49-0.64) | The same | 0 |
+
+Both builds have the same timeouts for a silent server, and the phase of its last heartbeat decides
+where in the range a run falls. With the default budget of `bulkhead dev up` (`default-budget`) a
+killed primary costs 0.14 s (0.13-0.15, ten runs). A killed process that has unread input resets its
+connection, and its lease then runs out as if it were silent. Two kills below took that long.
+
+### Many volumes, sparse volumes, small budgets
+
+Target: 1.5 s + 1.25 times the copy floor. The longest read stall was 1.06 s.
+
+| Case | Write stall, s | v0.1.0 | Copy floor, s | Target, s |
+|---|---|---|---|---|
+| `crowded-killed`: 200 written replicas of 4 MiB, 10,000 IOPS | 1.37 (1.30-1.62) | 1.88 (1.78-1.90) | 0.57 | 2.2 |
+| `crowded-paused` | 1.88 (1.82-1.95) | 2.23 (2.02-2.33) | 0.57 | 2.2 |
+| `small-budget`: 20 such replicas, a budget of 52 MB/s of which rejoin holds 39 | 6.67 (6.50-7.00), floor 6.2 to 6.5 | 6.34 (6.32-6.37), floor 5.9 | | 9.3 |
+| `sparse`: 64 GiB after 20 s of scattered writes | 4.0 (3.5-4.5) | 6.3 (5.7-6.9) | About 2 | |
+
+In the crowded cases the shared disk is the limit: 840 MB take 1.4 s at the best copy rate seen on it.
+The other volumes' write p99 meanwhile rises from under 15 ms to 190-610 ms (v0.1.0: 350-900 ms).
+
+### The `full` size (`make scenario NAME=server-failure SIZE=full`)
+
+20 servers at 125 MB/s, a budget of 500 MB/s, 200 full 64 MiB volumes of which a quarter are written,
+two of 4 GiB, 5,000 IOPS. One run, on tmpfs on a busy 32-core machine. No promise was violated and all
+targets were met. No failed server held a 4 GiB volume; with one, an earlier build stalled 69.7 s at a
+floor of 68.7 s (`bench.stall --cases full`).
+
+| Failure | Writers | Write stall, longest, s | Copy floor, s | Target, s | Read stall, longest, s |
+|---|---|---|---|---|---|
+| Killed | 5 | 1.12 | 1.07 | 2.84 | 0.94 |
+| Paused | 8 | 2.58 | 2.15 | 4.18 | 0.84 |
+| Cut off | 5 | 1.57 | 1.07 | 2.84 | 0.81 |
+| Disk lost | 7 | 2.16 | 2.15 | 4.18 | 0 |
+
+Unaffected volumes stalled 23 ms at most, and their write p99 was 1.38 times the quiet figure.
+
+### A busy 8 GiB volume whose primary is killed (`large`, `large-standby`, tmpfs)
+
+5,000 IOPS, 625 MB/s granted, copy floor 13.7 s. Target with a standby: under 2 s. It is met.
+
+| Standby | Build | Write stall of each run, s | Read stall, s |
+|---|---|---|---|
+| Yes | Current | 0.04, 0.05, 0.94 | 0.04, 0.04, 0.93 |
+| Yes | v0.1.0 | 0.80, 0.92, 1.12 | 0.76, 0.82, 0.99 |
+| No | Current | 50 | 0.23 |
+
+The run of 0.94 s took as long as a lease. These machines fault in new tmpfs pages at about 200 MB/s,
+which limits the copy without a standby; on a 32-core machine an earlier build took 16.6 s.
+
+### Copy rate and neighbors (`copy-*`)
+
+The share is the copy floor over the whole stall, so it counts only payload, and includes admission
+and cutover. The neighbors are volumes on the copy's source and target. Targets: a share of 90% up
+to the hardware's limit, and a write p99 within 1.5 times the quiet figure.
+
+| Granted | Build | Share | Neighbors' p99, quiet, ms | During the copy, ms | Ratio of the medians |
+|---|---|---|---|---|---|
+| 60 MB/s | Current | 98% (98-98) | 5.9 (5.4-7.7) | 4.6 (4.0-7.6) | 0.8 |
+| | v0.1.0 | 98% (98-98) | 6.5 (6.4-6.9) | 6.5 (6.1-10.0) | 1.0 |
+| 250 MB/s | Current | 98% (98-98) | 9.2 (6.8-13.1) | 21 (9.0-23) | **2.3** |
+| | v0.1.0 | 97% (96-98) | 9.0 (4.0-11.3) | 26 (16-28) | 2.9 |
+| 625 MB/s | Current | **82%** (78-84) | 6.5 (3.7-11.5) | 26 (25-26) | **3.9** |
+| | v0.1.0 | 65% (64-67) | 5.1 (4.1-5.8) | 39 (38-40) | 7.6 |
+| 250 MB/s, second machine | Current | 98% (98-98) | 5.5 (3.2-6.8) | 6.0 (5.9-11) | 1.1 |
+| 625 MB/s, second machine | Current | **86%** (78-87) | 6.4 (5.1-8.5) | 17 (15-18) | **2.7** |
+| | v0.1.0 | 70% (66-75) | 4.0 (3.5-6.0) | 21 (17-22) | 5.2 |
+
+Both targets are missed at 625 MB/s, and the p99 at 250 MB/s on one machine. Two single runs at a
+quieter time reached 94% and 98% of 625 MB/s.
+
+A copy at 625 MB/s reads and writes 1,250 MB/s of the one disk, which is about its limit. `fio` alone
+misses the p99 target on that disk too: beside 250 MB/s of reads and writes, a small synchronous
+write's p99 goes from 1.0 to 1.8-2.1 ms, and to 8.4 ms at a copy's queue depth on the saturated disk.
+A queue shallow enough for about 1.5 to 2.3 times would lengthen the stall by a third
+(above). Set `bandwidth` and the server cap to suit the disk.
+
+### Restart of a server
+
+Targets: a server that holds 20 GiB starts in under 1 s, and writes stall for at most the restart time
+plus 200 ms. Both are **met** in all 12 runs. The start lasts until the server has registered with the
+controller.
+
+```sh
+PYTHONPATH=tests python3 -m bench.restart --gib 20 --repeat-count 3 --directories /dev/shm /tmp
+```
+
+| Data on | Signal | Stop, ms | Start, ms | Longest write stall, ms |
+|---|---|---|---|---|
+| Disk | SIGTERM | 21 (18-22) | 74 (73-154) | 96 (90-176) |
+| Disk | SIGKILL | 7 (4-7) | 82 (79-86) | 108 (97-116) |
+| tmpfs | SIGTERM | 20 (19-22) | 109 (62-202) | 143 (83-226) |
+| tmpfs | SIGKILL | 5 (5-7) | 75 (69-108) | 103 (94-143) |
+
+### Drain and maintenance
+
+Target: no write stall over 100 ms in a drain or a handover of primaries. **Met** in all runs. There are
+32 full volumes of 32 MiB on four servers, with the default budget. The control runs no operation, for
+3 s. The builds alternate.
+
+```sh
+PYTHONPATH=tests python3 -m bench.planned_changes --directory /tmp
+```
+
+| Data on | Build | Longest write stall, ms: control | Maintenance | Drain | Drain time, s |
+|---|---|---|---|---|---|
+| Disk | Current | 11 (10-14) | 7 (7-11) | 32 (28-45) | 1.1 (1.1-1.3) |
+| | v0.1.0 | 9 (6-17) | 19 (13-21) | 122 (78-138) | 0.8 (0.8-1.1) |
+| tmpfs | Current | 8 (6-14) | 10 (8-49) | 72 (62-93) | 1.9 (1.8-2.1) |
+| | v0.1.0 | 15 (13-18) | 17 (16-20) | 218 (210-238) | 1.6 (1.6-2.4) |
+
+On tmpfs the targets' threads are saturated by page faults, at a fifth of the granted rate.
