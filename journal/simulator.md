@@ -90,7 +90,11 @@ Seeds 1 to 1,000,000 at 5bdc113 had six failures, of three kinds.
 | 614817 | `budget_exceeded`, by 0.4% | Only the requests of a repair were paced. A hung flush collected 73 replies, which left at once | The replies are paced too |
 | 995003 | `stuck_tenant` | A delayed duplicate of a drain call took effect after the call that ended the drain. The product orders no operator calls across connections | The simulated operator repeats its last call |
 
-The simulator missed a fourth, which `link-flap` found on real processes: a source closed its link during
+A sweep of disk faults alone then gave one `io_error` in 30,000 seeds. A read waited on a hung disk while
+its bad block was repaired, and started a second repair from a peer whose copy had rotted since. A
+repair now reads the local block again before it reports a loss.
+
+The simulator missed one more, which `link-flap` found on real processes: a source closed its link during
 a partition, the reset was lost, and the candidate stayed until TCP's keepalive, 75 s later. The
 simulated network had always delivered a close, and allows ten minutes for convergence. It now loses
 resets, and an idle target probes its source.

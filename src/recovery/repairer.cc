@@ -12,8 +12,10 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 
 }  // namespace
 
-Repairer::Repairer(Runtime& runtime, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer)
+Repairer::Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
+                   Pacer& pacer)
     : runtime_(runtime),
+      store_(store),
       replicas_(replicas),
       links_(links),
       pacer_(pacer),
@@ -135,11 +137,26 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
     replicas_.remove_markers(*replica, repair.range);
   } else if ((!is_retained && outcome == pb::FetchedBlock::BAD) ||
              runtime_.get_time() - repair.started_at >= kLastCopyTimeout) {
-    ++lost_count_;
-    spdlog::error("volume {}: the block at offset {} is bad on both replicas", format_volume_id(id),
-                  offset);
-    finish_repair(address, false);
+    confirm_loss(address);
   }
+}
+
+// The read that found the block bad may be older than an earlier repair of it, or than a write.
+void Repairer::confirm_loss(const BlockAddress& address) {
+  Repair& repair = repairs_.at(address);
+  if (repair.confirmation_id != 0) return;
+  repair.confirmation_id = runtime_.get_random();
+  store_.read(address.first, repair.range,
+              [this, address, id = repair.confirmation_id](const ReadResult& content) {
+                const auto found = repairs_.find(address);
+                if (found == repairs_.end() || found->second.confirmation_id != id) return;
+                if (content.bad_blocks.empty() || found->second.is_overwritten)
+                  return finish_repair(address, true);
+                ++lost_count_;
+                spdlog::error("volume {}: the block at offset {} is bad on both replicas",
+                              format_volume_id(address.first), address.second);
+                finish_repair(address, false);
+              });
 }
 
 void Repairer::finish_repair(const BlockAddress& address, bool is_readable) {

@@ -20,7 +20,7 @@ class Repairer {
   // Receives false if the block is bad on both members, otherwise true: read it again.
   using Completion = absl::AnyInvocable<void(bool)>;
 
-  Repairer(Runtime& runtime, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer);
+  Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer);
   Repairer(const Repairer&) = delete;
   Repairer& operator=(const Repairer&) = delete;
   ~Repairer();
@@ -54,6 +54,7 @@ class Repairer {
     Time started_at;
     Request peer_request;
     Request retained_request;
+    std::uint64_t confirmation_id = 0;  // Of the read in confirm_loss().
     std::vector<Completion> completions;
   };
 
@@ -61,9 +62,11 @@ class Repairer {
   void send_requests();
   // Returns false if the request is due and must be tried again soon.
   bool request_block(Replica& replica, Repair& repair, bool is_from_retained);
+  void confirm_loss(const BlockAddress& address);
   void finish_repair(const BlockAddress& address, bool is_readable);
 
   Runtime& runtime_;
+  Store& store_;
   ReplicaTable& replicas_;
   PeerLinks& links_;
   Pacer& pacer_;

@@ -48,7 +48,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
            .on_connected = [this](NodeId id) { recovery_links_.retry_peer(id); },
            .on_disconnected = [this](NodeId id) { copy_target_.handle_inbound_closed(id); }}),
       replicas_(runtime, store, [this](VolumeId id) { update_replica(id); }),
-      repairer_(runtime, replicas_, recovery_links_, rejoin_pacer_),
+      repairer_(runtime, store, replicas_, recovery_links_, rejoin_pacer_),
       repair_source_(runtime, store, replicas_, inbound_recovery_, rejoin_pacer_),
       catch_up_(runtime, store, replicas_, recovery_links_, rejoin_pacer_, repairer_),
       pairs_(runtime, store, replicas_, peer_links_, inbound_peers_,

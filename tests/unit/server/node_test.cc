@@ -406,6 +406,24 @@ TEST_F(NodeTest, RepairRepliesThatAHungDiskCollectedAreNotSentInABurst) {
   EXPECT_EQ(read_value(volume_, {kChunkSize, kChunkSize}), 'a');
 }
 
+TEST_F(NodeTest, ReadThatPredatesARepairDoesNotReportTheBlockLost) {
+  write_cold_block('b');
+  corrupt_blocks(0, 'b');
+  cut_replication_link();
+  const PendingRead first_read = start_read(volume_, kFirstBlock);
+  world.run_for(50ms);
+  servers[0].medium->get_options().is_hung = true;
+  const PendingRead second_read = start_read(volume_, kFirstBlock);
+  world.run_for(50ms);
+  world.get_fabric().heal();
+  world.run_for(1s);
+  corrupt_blocks(1, 'b');
+  servers[0].medium->get_options().is_hung = false;
+  world.run_for(5s);
+  ASSERT_TRUE(second_read->has_value());
+  EXPECT_TRUE((*second_read)->ok());
+}
+
 TEST_F(NodeTest, ScrubRepairsACorruptBlockOfTheMirror) {
   write_cold_block('b');
   corrupt_blocks(1, 'b');
