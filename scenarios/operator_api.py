@@ -1,4 +1,4 @@
-"""Reads the state of a cluster in namespaces through its API."""
+"""Reads the state of a cluster through its API."""
 
 import http.client
 import json
@@ -6,6 +6,7 @@ import ssl
 import time
 import tomllib
 from collections.abc import Collection
+from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -45,7 +46,8 @@ class OperatorApi:
         connection = http.client.HTTPSConnection(
             self._config["api"][0], context=self._tls, timeout=10)
         try:
-            with enter_namespace(self._config["network_namespace"]):
+            namespace = self._config.get("network_namespace")
+            with enter_namespace(namespace) if namespace else nullcontext():
                 connection.connect()
             connection.request(method, path, body and json.dumps(body),
                                {"Authorization": f"Bearer {self._config['token']}"})

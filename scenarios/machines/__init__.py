@@ -1,0 +1,1 @@
+"""Load, metering and evaluation for a region on separate machines (docs/results-machines.md)."""

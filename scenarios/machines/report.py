@@ -1,0 +1,182 @@
+"""Checks the promises and computes each fault's figures, from the records of all machines."""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+from itertools import chain, pairwise
+from operator import itemgetter
+from pathlib import Path
+from typing import Any
+
+from scenarios.machines.links import SLOTS_PER_SECOND
+from scenarios.machines.records import read_records
+from scenarios.measures import compute_longest_stall, compute_quantile, summarize_stalls
+from scenarios.run import SERVER_CAP
+
+# The part of the default budget that copies may use (docs/recovery.md).
+COPY_SHARE = 0.936
+
+
+@dataclass(frozen=True)
+class Fault:
+    """Times are Unix seconds. Waits are cut to the interval from `start` to `end`."""
+
+    zone: str
+    servers: list[str]
+    start: float
+    end: float
+    # An interval in which the servers could not acknowledge a write to any other server.
+    lost: tuple[float, float] | None = None
+
+
+class Zone:
+    def __init__(self, directory: Path, name: str, writers: dict[str, Any]) -> None:
+        self.health, self.recovery, self.listings, self.traffic = (
+            [record for record in read_records(directory, kind) if record["zone"] == name]
+            for kind in ("health", "recovery", "members", "traffic"))
+        self.writers = {volume_id: writers[volume_id]
+                        for volume_id in self.listings[0]["changes"] if volume_id in writers}
+        self.budget = self.recovery[0]["budget_bytes_per_second"]
+        self.sent_bytes: Counter[int] = Counter()
+        for record in self.traffic:
+            self.sent_bytes.update(dict(record["sizes"]))
+
+    def get_members(self, time: float) -> dict[str, list[str]]:
+        return {volume_id: names for listing in self.listings if listing["time"] <= time
+                for volume_id, names in listing["changes"].items()}
+
+    def find_volumes_on(self, servers: Collection[str], time: float) -> set[str]:
+        return {volume_id for volume_id, names in self.get_members(time).items()
+                if any(name in servers for name in names)}
+
+    def compute_peak_share(self, slots: Collection[int]) -> float:
+        """Returns the traffic of the busiest 1 s window from one of `slots`, over the budget."""
+        return float(max((sum(self.sent_bytes[slot + offset] for offset in range(SLOTS_PER_SECOND))
+                          for slot in slots), default=0) / self.budget)
+
+    def summarize_writers(self, volume_ids: Collection[str], start: float, end: float) -> Any:
+        writers = [self.writers[volume_id] for volume_id in self.writers.keys() & volume_ids]
+        latencies = (last - first for writer in writers for first, last in writer["writes"]
+                     if start <= first < end)
+        return {"write_p99_seconds": compute_quantile(latencies, 0.99)} | {
+            kind: summarize_stalls([compute_longest_stall(writer[kind], start, end)
+                                    for writer in writers])
+            for kind in ("write_stall", "read_stall")}
+
+    def count_lone_writes(self, servers: Collection[str], start: float, end: float) -> Counter[str]:
+        """Checks P3: a pair that is listed across the fault has been so since `start`."""
+        deadlines = {volume_id: listing["time"] for listing in self.listings
+                     if start <= listing["time"] <= end
+                     for volume_id, names in self.get_members(listing["time"]).items()
+                     if volume_id in self.writers and sum(name in servers for name in names) == 1}
+        return Counter(checked_volume_count=len(deadlines), violation_count=sum(
+            start <= first and last <= deadline for volume_id, deadline in deadlines.items()
+            for first, last in self.writers[volume_id]["writes"]))
+
+
+def compute_copy_floor(zone: Zone, fault: Fault) -> float | None:
+    """Returns seconds, or None if the other servers lack space. Assumes equal sizes and servers."""
+    members = zone.get_members(fault.start)
+    counts_by_pair = Counter(
+        tuple(members[volume_id])
+        for volume_id in zone.find_volumes_on(fault.servers, fault.start) & zone.writers.keys())
+    first = zone.health[0]
+    volume_size = first["provisioned_bytes"] / (2 * len(members))
+    slot_count = int(first["capacity_bytes"] / first["server_count"] / volume_size)
+    down_servers = next(
+        sample["down_servers"] for sample in zone.health if sample["time"] >= fault.start)
+    free_counts = [slot_count - count for name, count in Counter(chain(*members.values())).items()
+                   if name not in fault.servers + down_servers]
+    copies_per_target = next(
+        (limit for limit in range(slot_count + 1)
+         if sum(min(count, limit) for count in free_counts) >= counts_by_pair.total()), None)
+    return None if copies_per_target is None else float(volume_size * max(
+        counts_by_pair.total() / (COPY_SHARE * zone.budget),
+        max([copies_per_target, *counts_by_pair.values()])
+        / (SERVER_CAP * first["server_bandwidth"])))
+
+
+def list_stalls_after_links(zone: Zone, fault: Fault, links: Sequence[Any]) -> list[float]:
+    """For each writer that waited when its pair's link returned, the wait from that moment."""
+    returned_at: dict[tuple[str, ...], float] = {}
+    for link in sorted(links, key=itemgetter("time")):
+        if fault.start <= link["time"] <= fault.end:
+            returned_at[tuple(sorted(link["servers"]))] = link["time"]
+    members = zone.get_members(fault.start)
+    return [stall for volume_id, writer in zone.writers.items()
+            if (time := returned_at.get(tuple(members[volume_id])))
+            and (stall := compute_longest_stall(writer["write_stall"], time, fault.end)) > 0]
+
+
+def evaluate_fault(zone: Zone, fault: Fault, links: Sequence[Any]) -> Any:
+    listings = [listing for listing in zone.listings if fault.start < listing["time"] <= fault.end]
+    health = [sample for sample in zone.health if fault.start <= sample["time"] <= fault.end]
+    affected_ids = zone.find_volumes_on(fault.servers, fault.start)
+    ids_by_time = {listing["time"]: zone.find_volumes_on(fault.servers, listing["time"])
+                   for listing in listings}
+    move_counts = Counter(volume_id for listing in listings for volume_id in listing["changes"])
+    slots = range(int(fault.start * SLOTS_PER_SECOND), int(fault.end * SLOTS_PER_SECOND))
+    return {
+        "affected": zone.summarize_writers(affected_ids, fault.start, fault.end),
+        "unaffected": zone.summarize_writers(
+            zone.writers.keys() - affected_ids.union(*ids_by_time.values()),
+            fault.start, fault.end),
+        "write_stall_after_links": summarize_stalls(list_stalls_after_links(zone, fault, links)),
+        "affected_volume_count": len(affected_ids),
+        "copy_floor_seconds": compute_copy_floor(zone, fault),
+        "evacuation_seconds": next((time - fault.start for time, volume_ids in ids_by_time.items()
+                                    if not volume_ids & zone.writers.keys()), None),
+        "exposure_volume_seconds": sum(first["degraded_count"] * (second["time"] - first["time"])
+                                       for first, second in pairwise(health)),
+        "last_degraded_seconds": max(
+            (sample["time"] - fault.start for sample in health
+             if sample["degraded_count"] + sample["unavailable_count"]), default=None),
+        "other_servers_declared_down": sorted(
+            {name for sample in health for name in sample["down_servers"]} - set(fault.servers)),
+        "move_count": move_counts.total(),
+        "max_moves_of_one_volume": max(move_counts.values(), default=0),
+        "recovery_bytes": sum(zone.sent_bytes[slot] for slot in slots),
+        "peak_budget_share": zone.compute_peak_share(slots),
+        "lone_writes": zone.count_lone_writes(fault.servers, *fault.lost) if fault.lost else None}
+
+
+def check_disks(directory: Path, members: dict[str, list[str]]) -> dict[str, int]:
+    digests = {(replica["volume_id"], replica["server"]): replica["digest"]
+               for replica in read_records(directory, "digest")}
+    numbers = {int(volume_id[-16:], 16): names for volume_id, names in members.items()}
+    pairs = [[digests.pop((number, name), None) for name in names]
+             for number, names in numbers.items()]
+    return {"volumes without two identical replicas on disk": sum(
+                first is None or first != second for first, second in pairs),
+            "surplus replicas on disk": sum(number in numbers for number, _ in digests)}
+
+
+def create_report(directory: Path, faults: dict[str, Fault]) -> Any:
+    """Every value in "violations" is 0 if the promises held."""
+    writers = {writer["id"]: writer for writer in read_records(directory, "writer")}
+    zones = {name: Zone(directory, name, writers)
+             for name in {fault.zone for fault in faults.values()}}
+    links = list(read_records(directory, "link"))
+    results = {name: evaluate_fault(zones[fault.zone], fault, links)
+               for name, fault in faults.items()}
+    members = {volume_id: names for zone in zones.values()
+               for volume_id, names in zone.get_members(zone.listings[-1]["time"]).items()}
+    fills, loads, sweeps = (
+        list(read_records(directory, kind)) for kind in ("fill", "load", "verify"))
+    peak_share = max(zone.compute_peak_share(zone.sent_bytes.keys()) for zone in zones.values())
+    return {
+        "faults": results,
+        "iops": sum(load["summary"]["iops"] for load in loads),
+        "peak_budget_share": peak_share,
+        "violations": check_disks(directory, members) | {
+            "wrong reads, I/O errors and incomplete read-backs": sum(
+                run["summary"]["violation_count"] + run["summary"]["unverified_volume_count"]
+                for run in fills + loads + sweeps),
+            "volumes not read in full": len(
+                set(members).difference(*(sweep["volume_ids"] for sweep in sweeps))),
+            "writes acknowledged with one copy": sum(
+                result["lone_writes"]["violation_count"]
+                for result in results.values() if result["lone_writes"]),
+            "budget exceeded": int(peak_share > 1),
+            "packets that the meters missed": sum(
+                record["missed_count"] for zone in zones.values() for record in zone.traffic)}}
