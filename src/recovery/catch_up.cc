@@ -8,16 +8,19 @@ namespace bulkhead {
 namespace {
 
 constexpr Duration kCongestionDelay = std::chrono::milliseconds(5);
+// A copy sends as soon as its pacer allows, so a catch-up goes first by sending this much earlier.
+constexpr Duration kLeadOverCopy = std::chrono::milliseconds(1);
 
 }  // namespace
 
 CatchUp::CatchUp(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-                 Pacer& pacer, Repairer& repairer)
+                 Pacer& pacer, FindGrantedPacer find_granted_pacer, Repairer& repairer)
     : runtime_(runtime),
       store_(store),
       replicas_(replicas),
       links_(links),
       pacer_(pacer),
+      find_granted_pacer_(std::move(find_granted_pacer)),
       repairer_(repairer),
       send_timer_(runtime) {}
 
@@ -81,15 +84,26 @@ void CatchUp::send_pieces() {
       }
     }
     if (next == nullptr) return;
-    if (const Duration delay = pacer_.get_delay(runtime_.get_time()); delay > Duration::zero()) {
-      return schedule_sending(delay);
-    }
-    if (next->second.link->get_unsent_bytes() > 2 * pacer_.get_piece_size()) {
+    const auto [pacer, delay] = select_pacer();
+    if (delay > Duration::zero()) return schedule_sending(delay);
+    if (next->second.link->get_unsent_bytes() > 2 * pacer->get_piece_size()) {
       next->second.link->expect_reply();
       return schedule_sending(kCongestionDelay);
     }
-    send_piece(next->first, next->second, *find_next_write(next->first, next->second));
+    send_piece(next->first, next->second, *find_next_write(next->first, next->second), *pacer);
   }
+}
+
+std::pair<Pacer*, Duration> CatchUp::select_pacer() {
+  const Time now = runtime_.get_time();
+  std::pair best(&pacer_, pacer_.get_delay(now));
+  for (const auto& [id, job] : jobs_) {
+    Pacer* granted = find_granted_pacer_(id);
+    if (granted == nullptr || job.link->get_state() != PeerLink::State::kUp) continue;
+    const Duration delay = granted->get_delay(now) - kLeadOverCopy;
+    if (delay < best.second) best = {granted, delay};
+  }
+  return best;
 }
 
 void CatchUp::read_content(VolumeId id, Job& job, ByteRange range) {
@@ -128,10 +142,10 @@ void CatchUp::handle_content(VolumeId id, std::uint64_t serial, ReadResult conte
   schedule_sending(Duration::zero());
 }
 
-void CatchUp::send_piece(VolumeId id, Job& job, const UncommittedWrite& write) {
+void CatchUp::send_piece(VolumeId id, Job& job, const UncommittedWrite& write, Pacer& pacer) {
   const ReadResult& content = *job.content;
   const std::uint64_t size =
-      std::min(pacer_.get_piece_size(), content.data.size() - job.piece_offset);
+      std::min(pacer.get_piece_size(), content.data.size() - job.piece_offset);
   pb::PeerMessage message = make_peer_message(id, 0);
   pb::CatchUpWrite& piece = *message.mutable_catch_up();
   piece.set_epoch(job.epoch);
@@ -143,7 +157,7 @@ void CatchUp::send_piece(VolumeId id, Job& job, const UncommittedWrite& write) {
   piece.set_is_last_write(write.sequence == store_.find_replica(id)->last_sequence);
   job.link->send(message, content.data.slice(job.piece_offset, size));
   job.link->expect_reply();
-  pacer_.charge_message(size, runtime_.get_time());
+  pacer.charge_message(size, runtime_.get_time());
   sent_bytes_ += size;
   job.piece_offset += size;
   if (job.piece_offset < content.data.size()) return;

@@ -9,13 +9,17 @@
 
 namespace bulkhead {
 
-// Sends a peer the writes that it lacks, within the node's rejoin share, and applies those that a
-// peer sends. A write is sent as the present content of its range: what later writes put there is
-// durable on the sender, and they follow.
+// Sends a peer the writes that it lacks, and applies those that a peer sends. A write is sent as
+// the present content of its range: what later writes put there is durable on the sender, and they
+// follow. The rate is the node's rejoin share plus the grants for re-mirroring these volumes, since
+// the missing writes restore a pair sooner than a copy does.
 class CatchUp {
  public:
+  // Returns null unless the node has a grant to re-mirror the volume.
+  using FindGrantedPacer = absl::AnyInvocable<Pacer*(VolumeId)>;
+
   CatchUp(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer,
-          Repairer& repairer);
+          FindGrantedPacer find_granted_pacer, Repairer& repairer);
 
   // The replica is unpaired and durable, and `peer_sequence` is at least its committed sequence.
   void start_sending(Replica& replica, Sequence peer_sequence);
@@ -45,10 +49,12 @@ class CatchUp {
   // The write that the job sends next, or null if the job is finished or obsolete.
   const UncommittedWrite* find_next_write(VolumeId id, const Job& job);
   void send_pieces();
+  // Returns the pacer that admits a piece soonest, and the delay until then.
+  std::pair<Pacer*, Duration> select_pacer();
   void read_content(VolumeId id, Job& job, ByteRange range);
   void handle_content(VolumeId id, std::uint64_t serial, ReadResult content);
   Job* find_job(VolumeId id, std::uint64_t serial);
-  void send_piece(VolumeId id, Job& job, const UncommittedWrite& write);
+  void send_piece(VolumeId id, Job& job, const UncommittedWrite& write, Pacer& pacer);
   void schedule_sending(Duration delay);
   // Adds a piece, and returns the data if the write is now whole.
   std::optional<Buffer> assemble_write(VolumeId id, const pb::CatchUpWrite& write,
@@ -59,6 +65,7 @@ class CatchUp {
   ReplicaTable& replicas_;
   PeerLinks& links_;
   Pacer& pacer_;
+  FindGrantedPacer find_granted_pacer_;
   Repairer& repairer_;
   std::map<VolumeId, Job> jobs_;
   std::map<VolumeId, PartialWrite> partial_writes_;

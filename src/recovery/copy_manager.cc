@@ -124,6 +124,11 @@ void CopyManager::handle_link_change(const PeerLink& link) {
   for (auto& [id, copy] : copies_) copy.handle_link_change(link);
 }
 
+Pacer* CopyManager::find_remirror_pacer(VolumeId id) {
+  const auto copy = copies_.find(id);
+  return copy != copies_.end() ? copy->second.find_remirror_pacer() : nullptr;
+}
+
 void CopyManager::fill_report(pb::NodeReport& report) const {
   for (const auto& [id, copy] : copies_) {
     if (!copy.is_obsolete()) *report.add_copies() = copy.get_report();

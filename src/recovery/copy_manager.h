@@ -25,6 +25,7 @@ class CopyManager {
   // Call on a new connection to the controller, too.
   void repeat_proposals();
 
+  Pacer* find_remirror_pacer(VolumeId id);
   void fill_report(pb::NodeReport& report) const;
 
  private:

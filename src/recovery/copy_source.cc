@@ -77,6 +77,10 @@ bool CopySource::has_grant() const {
   return grant_.bytes_per_second() > 0 && context_.runtime.get_time() < grant_expires_at_;
 }
 
+Pacer* CopySource::find_remirror_pacer() {
+  return has_grant() && grant_.purpose() == pb::CopyGrant::REMIRROR ? &pacer_ : nullptr;
+}
+
 bool CopySource::has_sent_everything() const { return !next_piece_ && sender_->is_finished(); }
 
 bool CopySource::is_obsolete() const {

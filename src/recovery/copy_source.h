@@ -51,6 +51,8 @@ class CopySource {
   // Set once the candidate is complete.
   [[nodiscard]] std::optional<pb::Proposal> get_proposal() const;
   [[nodiscard]] pb::CopyReport get_report() const;
+  // Null unless it has a grant to re-mirror.
+  [[nodiscard]] Pacer* find_remirror_pacer();
   [[nodiscard]] std::uint64_t get_copy_id() const { return copy_id_; }
   [[nodiscard]] NodeId get_target_node_id() const { return grant_.target().node_id(); }
 

@@ -50,7 +50,9 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       replicas_(runtime, store, [this](VolumeId id) { update_replica(id); }),
       repairer_(runtime, store, replicas_, recovery_links_, rejoin_pacer_),
       repair_source_(runtime, store, replicas_, inbound_recovery_, rejoin_pacer_),
-      catch_up_(runtime, store, replicas_, recovery_links_, rejoin_pacer_, repairer_),
+      catch_up_(
+          runtime, store, replicas_, recovery_links_, rejoin_pacer_,
+          [this](VolumeId id) { return copies_.find_remirror_pacer(id); }, repairer_),
       pairs_(runtime, store, replicas_, peer_links_, inbound_peers_,
              std::bind_front(&CatchUp::start_sending, &catch_up_)),
       replicator_(runtime, store, replicas_, inbound_peers_,
