@@ -57,6 +57,12 @@ node waits for the controller's check before it rejoins.
 196775 and 203591 the fenced client succeeds within 0.4 s of an old-disk fault: the disk had probably
 forgotten the detach and rejoined before that check.
 
+## Fuzzing
+
+The four fuzz targets ran for 8 minutes on 4 cores each at b4efcba, without a failure: 198 million
+inputs for `frames`, 135 million for `nbd_connection`, 86 million for `disk_records` and 2.8 million
+for `node_messages`. The inputs were random, without coverage guidance or sanitizers.
+
 ## Not fixed at the time
 
 The simulator's seeds are explained in [simulator.md](simulator.md) and

@@ -15,6 +15,8 @@ from scenarios.run import SERVER_CAP
 
 # The part of the default budget that copies may use (docs/recovery.md).
 COPY_SHARE = 0.936
+# How far two machines' clocks may differ.
+CLOCK_SKEW_SECONDS = 0.1
 
 
 @dataclass(frozen=True)
@@ -65,7 +67,7 @@ class Zone:
 
     def count_lone_writes(self, servers: Collection[str], start: float, end: float) -> Counter[str]:
         """Checks P3: a pair that is listed across the fault has been so since `start`."""
-        deadlines = {volume_id: listing["time"] for listing in self.listings
+        deadlines = {volume_id: listing["time"] - CLOCK_SKEW_SECONDS for listing in self.listings
                      if start <= listing["time"] <= end
                      for volume_id, names in self.get_members(listing["time"]).items()
                      if volume_id in self.writers and sum(name in servers for name in names) == 1}
