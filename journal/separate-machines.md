@@ -63,7 +63,63 @@ The four fuzz targets ran for 8 minutes on 4 cores each at b4efcba, without a fa
 inputs for `frames`, 135 million for `nbd_connection`, 86 million for `disk_records` and 2.8 million
 for `node_messages`. The inputs were random, without coverage guidance or sanitizers.
 
-## Not fixed at the time
+## The second run on 60 servers
+
+The first run's scripts were lost, so `scenarios/machines` now holds them. What made the run fit 17
+minutes: each server fills and verifies its own primaries over loopback (90 s for 161 GB), the phases
+wait for each other through the volumes' attachments, and the zones have their faults at the same time.
+The price is that a zone gets no time to rebalance between two faults.
+
+### Mistakes of the method
+
+| Symptom | Cause | Change |
+|---|---|---|
+| In a rehearsal, 79 reads found zeros in filled blocks | The load had force-detached the volumes of a fill that was still running, and that fill had reported the errors | No forced detach; a phase waits for the previous one |
+| P3 counted 442 writes | The servers that were cut off still reached each other, so a pair among them had two copies | Only pairs across the fault are checked |
+| P3 still counted 8 writes of two volumes | They were acknowledged 4 to 20 ms before a listing began, by another machine's clock, and the next listing showed their cutovers. The clocks agree within tens of milliseconds; the offset was not measured | A margin of 0.1 s. The check then passes for 249 cases, and finds 1,158 writes if told that a healthy server was lost |
+| The first run's heal took 2.3 s | The time for the heal to reach the machines was counted, 0.5 to 0.75 s in this run | Probes time each link |
+| The one-way partition missed a target of 18.3 s | The floor left out the targets' caps, and only four servers had room | The floor includes them: 23.5 s, so the target is 30.9 s |
+
+### A rejoin lost its race with a full copy
+
+In a rehearsal on five servers, a fill saturated one server and eight of its volumes fell out of sync.
+Both members were up, but the volumes were replaced by copies, one or two at a time, and three still
+waited after 13 s. Eight volumes also moved in the fill of the 60 servers. The servers do not report what a
+rejoin lacks, so the cause is inferred: the fill has writes of 1 MiB in flight, and the rejoin share of a
+40 MB/s server is 200 KB/s. One such write takes 5 s, and a copy of the whole volume 3.4 s.
+
+| Option | Outcome |
+|---|---|
+| A larger rejoin share | Not tried: it is taken from the copies of every zone, at all times |
+| `placement` grants a rate for rejoin | Not tried: a new message and a new account in the ledger |
+| Pause the copy while its volume catches up | Not tried: over a slow link the catch-up would hold up the copy that ends the stall |
+| The catch-up spends the copy's token bucket, 1 ms ahead of the copy | Chosen. The copy loses only the bytes that the catch-up sends. In simulated time, 2 MiB take 205 ms instead of 390 ms with a grant equal to the share |
+
+It was not measured on separate machines. It does not help if the copy's source is the member that is
+behind. The source is the primary unless its server has had failures, so after a flap it often is.
+
+### API latency
+
+At 500 calls/s in a zone the median is 23 to 28 ms, with or without a sick zone beside it, and 9 ms at
+200 calls/s. The guess was that the standby controller, which reads every transaction from the same etcd
+member as the leader, overloads that member. One zone on two-core hosts, one run of 10 s each:
+
+| Variant | p50, ms | p99, ms | Busiest etcd member, cores |
+|---|---|---|---|
+| Unchanged | 24.6 | 46 | 0.80 |
+| Each controller prefers its own host's member | 22.6 | 49 | 0.70 |
+| One partial transaction in flight for each priority, not two | 23.0 | 43 | 0.70 |
+| Both | 23.8 | 63 | 0.63 |
+
+Neither change shows a gain beyond the noise, so neither was kept. The cause of the median is open.
+
+### The flap is limited by space
+
+The first run's guess was right, at least for 60 servers. The stable servers were full after 100 s. From
+then on all moves but a few went from one flapping server to another, 27 of them for writers in the whole
+flap, which then waited with `migration_limit` for up to 59 s.
+
+## Not fixed after the first run
 
 The simulator's seeds are explained in [simulator.md](simulator.md) and
 [replication-protocol.md](replication-protocol.md), and the storm in

@@ -85,22 +85,22 @@ TEST_F(NodeTest, RejoinSendsOnlyTheWriteInFlightAndHidesItUntilThen) {
   EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
 }
 
-// At the rejoin share alone these writes take 400 ms, and the copy seals after 210 ms.
+// At the rejoin share alone, these writes take 390 ms.
 TEST_F(NodeTest, RejoinWithLargeWritesInFlightTakesTheGrantOfTheCopy) {
-  constexpr std::uint64_t kGrantedRate = 20 * kMiB;
+  constexpr std::uint64_t kGrantedRate = 5 * kMiB;
   cut_replication_link();
-  world.get_fabric().block_link(get_host(0), get_host(2));
   const PendingWrite write = start_write(volume_, {0, 2 * kMiB}, 'b');
   world.run_for(3s);
   grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGrantedRate);
-  world.run_for(2s);
+  ASSERT_TRUE(world.run_until([&] { return get_recovery_bytes(2) > 2 * kBlockSize; }, 2s));
 
+  world.get_fabric().reset_connections(get_host(1));
   world.get_fabric().heal();
-  ASSERT_TRUE(world.run_until([&] { return get_recovery_bytes(1) > 0; }, 2s));
+  ASSERT_TRUE(world.run_until([&] { return get_recovery_bytes(1) > 0; }, 1s));
   const std::uint64_t copied_bytes = get_recovery_bytes(2);
+  ASSERT_LT(copied_bytes, ScriptedZone::kVolumeSize - kMiB);
   const Duration started_at = world.get_time();
-  ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 150ms));
-  EXPECT_TRUE(proposals.empty());
+  ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 250ms));
   // A pacer may be ahead by its burst and one piece.
   const double seconds = to_seconds(world.get_time() - started_at + 30ms);
   EXPECT_LE(get_recovery_bytes(1) + get_recovery_bytes(2) - copied_bytes,

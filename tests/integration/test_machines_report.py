@@ -1,0 +1,54 @@
+"""Each check of the report for separate machines fails on records that break its promise."""
+
+import pytest
+
+from scenarios.machines.records import append_record
+from scenarios.machines.report import Fault, create_report
+
+VOLUME_ID = "vol-a-0-0000000000000007"
+FAULTS = {"loss": Fault("a", ["lost"], start=10, end=30, lost=(11, 30))}
+
+
+def write_records(directory, acknowledged_at=20, digests=(("kept", "x"), ("new", "x")),
+                  sizes=((240, 60), (260, 60)), wrong_read_count=0, verified_ids=(VOLUME_ID,)):
+    """One volume loses a member at 10 s, and is listed with a new one from 20 s on."""
+    for time in range(31):
+        changes = {0: {VOLUME_ID: ["kept", "lost"]}, 20: {VOLUME_ID: ["kept", "new"]}}.get(time, {})
+        append_record(directory, "members", zone="a", time=time, changes=changes)
+        append_record(directory, "health", zone="a", time=time, degraded_count=10 <= time < 20,
+                      unavailable_count=0, down_servers=[], provisioned_bytes=200,
+                      capacity_bytes=600, server_count=3, server_bandwidth=100)
+    append_record(directory, "recovery", zone="a", time=0, budget_bytes_per_second=100)
+    append_record(directory, "traffic", zone="a", sizes=sizes, missed_count=0)
+    waits = [[12, acknowledged_at]]
+    append_record(directory, "writer", id=VOLUME_ID, writes=waits,
+                  write_stall={"intervals": waits}, read_stall={"intervals": []})
+    append_record(directory, "verify", volume_ids=verified_ids,
+                  summary={"violation_count": wrong_read_count, "unverified_volume_count": 0})
+    for server, digest in digests:
+        append_record(directory, "digest", server=server, volume_id=7, digest=digest)
+
+
+def test_report_of_a_correct_recovery(tmp_path):
+    write_records(tmp_path)
+    report = create_report(tmp_path, FAULTS)
+    assert not any(report["violations"].values())
+    fault = report["faults"]["loss"]
+    assert fault["affected"]["write_stall"]["max_seconds"] == 8
+    assert (fault["exposure_volume_seconds"], fault["evacuation_seconds"]) == (10, 10)
+    assert (fault["recovery_bytes"], fault["peak_budget_share"]) == (120, 0.6)
+
+
+@pytest.mark.parametrize("defect, expected_violation", [
+    ({"acknowledged_at": 18.5}, "writes acknowledged with one copy"),
+    ({"sizes": [(240, 60), (259, 60)]}, "budget exceeded"),
+    ({"digests": [("kept", "x"), ("new", "y")]}, "volumes without two identical replicas on disk"),
+    ({"digests": []}, "volumes without two identical replicas on disk"),
+    ({"digests": [("kept", "x"), ("new", "x"), ("lost", "x")]}, "surplus replicas on disk"),
+    ({"wrong_read_count": 1}, "wrong reads, I/O errors and incomplete read-backs"),
+    ({"verified_ids": []}, "volumes not read in full"),
+])
+def test_report_names_the_violation(tmp_path, defect, expected_violation):
+    write_records(tmp_path, **defect)
+    violations = create_report(tmp_path, FAULTS)["violations"]
+    assert [name for name, count in violations.items() if count] == [expected_violation]
