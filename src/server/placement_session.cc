@@ -65,11 +65,24 @@ void PlacementSession::send_report(std::uint64_t number) {
       *report.add_degraded_replicas() = describe_replica(*replica, now);
     }
   }
+  // In a link flap every server's replicas change state, which an inventory need not repeat.
+  if (has_replica_changed_ && now - inventory_sent_at_ >= kChangedInventoryInterval) {
+    has_replica_changed_ = list_inventory_keys() != inventory_keys_;
+  }
   if (is_inventory_due(now)) add_inventory(report, now);
   if (std::exchange(is_first_report_, false)) *report.mutable_description() = description_;
   handlers_.fill_report(report);
   link_.send(message);
   link_.expect_frame();
+}
+
+std::vector<PlacementSession::InventoryKey> PlacementSession::list_inventory_keys() const {
+  std::vector<InventoryKey> keys;
+  for (const auto& [id, replica] : replicas_.get_replicas()) {
+    if (replicas_.is_trusted(replica))
+      keys.emplace_back(id, replica.get_epoch(), replica.stored->size);
+  }
+  return keys;
 }
 
 // During a takeover, every node tries the standby several times, and it need not parse them all.
@@ -89,6 +102,7 @@ void PlacementSession::add_inventory(pb::NodeReport& report, Time now) {
   }
   has_sent_inventory_ = true;
   has_replica_changed_ = false;
+  inventory_keys_ = list_inventory_keys();
   inventory_position_ = store_.get_durable_position();
   inventory_sent_at_ = now;
 }

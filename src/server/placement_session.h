@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <tuple>
+#include <vector>
 
 #include "protocol/leader_link.h"
 #include "protocol/recovery.pb.h"
@@ -36,7 +38,11 @@ class PlacementSession {
     bool operator==(const Urgency&) const = default;
   };
 
+  // What an inventory says of a replica besides its writes. The epoch determines the members.
+  using InventoryKey = std::tuple<VolumeId, Epoch, std::uint64_t /*size*/>;
+
   void send_report(std::uint64_t number);
+  [[nodiscard]] std::vector<InventoryKey> list_inventory_keys() const;
   [[nodiscard]] bool is_inventory_due(Time now) const;
   void add_inventory(pb::NodeReport& report, Time now);
   [[nodiscard]] pb::ReplicaReport describe_replica(const Replica& replica, Time now) const;
@@ -55,6 +61,7 @@ class PlacementSession {
   bool has_leader_answered_ = false;
   bool has_sent_inventory_ = false;  // To this leader.
   bool has_replica_changed_ = false;
+  std::vector<InventoryKey> inventory_keys_;
   std::uint64_t inventory_position_ = 0;
   Time inventory_sent_at_;
   std::uint64_t applied_grants_number_ = 0;

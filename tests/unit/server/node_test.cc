@@ -67,6 +67,15 @@ TEST_F(NodeTest, LonePrimaryServesReadsAndAcknowledgesOnlyAfterRejoin) {
   EXPECT_EQ(get_recovery_bytes(1), 0);
 }
 
+TEST_F(NodeTest, SendsAnInventoryForANewEpochButNotForALostPeer) {
+  const auto has_inventory = [&] { return servers[0].report.has_inventory(); };
+  world.run_for(7s);
+  kill_server(1);
+  EXPECT_FALSE(world.run_until(has_inventory, 3s));
+  commit_epoch(1, 0, {0});
+  EXPECT_TRUE(world.run_until(has_inventory, 1s));
+}
+
 TEST_F(NodeTest, RejoinSendsOnlyTheWriteInFlightAndHidesItUntilThen) {
   cut_replication_link();
   const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
