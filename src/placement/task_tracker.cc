@@ -348,7 +348,10 @@ Priority TaskTracker::get_priority(const Task& task) const {
 
 TaskTracker::Delay TaskTracker::get_delay(const Task& task, Priority priority, Time now) const {
   Delay delay{WaitReason::kRetryDelay, now};
-  if (task.assignment) return delay;
+  // A standby that becomes a re-mirror is a new migration, but needs no hold-down.
+  const bool is_standby_needed =
+      task.is_degraded() && task.assignment && task.assignment->purpose == pb::CopyGrant::STANDBY;
+  if (task.assignment && !is_standby_needed) return delay;
   const auto extend_delay = [&](WaitReason reason, Time until) {
     if (until > delay.until) delay = {reason, until};
   };
@@ -358,7 +361,8 @@ TaskTracker::Delay TaskTracker::get_delay(const Task& task, Priority priority, T
   if (policy_.is_migration_limited) {
     extend_delay(WaitReason::kMigrationLimit, get_migration_time(task, now));
   }
-  if (!task.is_degraded() || std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) {
+  if (!task.is_degraded() || is_standby_needed ||
+      std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) {
     return delay;
   }
   if (!task.get_writer_waiting_since()) {

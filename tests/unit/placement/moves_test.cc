@@ -146,6 +146,20 @@ TEST_F(MovesTest, StandbyCutsTheStallWhicheverMemberFails) {
   }
 }
 
+TEST_F(MovesTest, StandbyDoesNotLiftTheMigrationLimit) {
+  auto& zone = create_zone();
+  const VolumeId id = create_volume_with_standby();
+  for (int outage = 0; outage < 3; ++outage) {
+    ASSERT_EQ(get_status().standby_count(), 1);
+    const std::size_t mirror = zone.get_volume(id).members[1];
+    zone.set_link_up(mirror, false);
+    zone.run_for(seconds(10));
+    zone.set_link_up(mirror, true);
+    zone.run_for(seconds(70));
+  }
+  EXPECT_EQ(zone.get_volume(id).cutover_count, 2);
+}
+
 TEST_F(MovesTest, StandbySurvivesLeaderChange) {
   auto& zone = create_zone();
   create_volume_with_standby();
