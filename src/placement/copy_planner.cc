@@ -101,9 +101,7 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   Grant grant{task.volume_id, assignment.source, assignment.target, assignment.replaced,
               assignment.purpose};
   const bool is_probe = is_likely_to_fail(assignment);
-  if (is_probe && probe_peak_rate_ > limits_->zone_peak_rate / kProbeBudgetDivisor) {
-    return WaitReason::kTargetBusy;
-  }
+  if (is_probe && is_probe_budget_spent()) return WaitReason::kTargetBusy;
   raise_grant(grant, is_probe ? get_probe_rate(grant.source) : get_requested_rate(task));
   if (grant.rate == 0) return WaitReason::kSourceBusy;
   grant.base_rate = grant.rate;
@@ -160,6 +158,10 @@ bool CopyPlanner::is_likely_to_fail(const Assignment& assignment) const {
          !assignment.has_target_answered &&
          (zone_.get_node(assignment.source).needs_probe ||
           zone_.get_node(assignment.target).needs_probe);
+}
+
+bool CopyPlanner::is_probe_budget_spent() const {
+  return probe_peak_rate_ > limits_->zone_peak_rate / kProbeBudgetDivisor;
 }
 
 std::uint64_t CopyPlanner::get_probe_rate(NodeIndex source) const {
@@ -287,6 +289,8 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Source& s
     return WaitReason::kTargetBusy;
   }
   const Node& source_node = zone_.get_node(source.node);
+  // When all links are down, one pass would otherwise choose a target for every writer.
+  if (source_node.needs_probe && is_probe_budget_spent()) return WaitReason::kTargetBusy;
   const bool is_urgent = priority_ < Priority::kIdle || task.get_writer_waiting_since();
   if (!is_urgent && zone_.has_room(task.size_bytes, 0) &&
       !zone_.has_room(task.size_bytes + zone_.get_slow_free_bytes(), policy_.writer_reserve)) {

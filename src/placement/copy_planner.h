@@ -56,6 +56,7 @@ class CopyPlanner {
   [[nodiscard]] const Node* find_prepared_target(const Task& task, const Source& source,
                                                  Time now) const;
   [[nodiscard]] bool is_likely_to_fail(const Assignment& assignment) const;
+  [[nodiscard]] bool is_probe_budget_spent() const;
   [[nodiscard]] std::uint64_t get_probe_rate(NodeIndex source) const;
   [[nodiscard]] std::uint64_t get_requested_rate(const Task& task) const;
   [[nodiscard]] std::uint64_t get_spare_rate(NodeIndex node, const Load& load) const;

@@ -47,7 +47,10 @@ std::optional<NodeSelector::Choice> NodeSelector::select_node(std::uint64_t size
       consider_node(is_exhaustive ? i : random_() % node_count);
     }
   };
-  const auto has_good_node = [&] { return best && best->score < kBusyPenalty; };
+  // A copy that will probably fail is not worth a long search: the zone may have no healthy node.
+  const double good_score =
+      partner != nullptr && partner->needs_probe ? kUnreachablePenalty : kBusyPenalty;
+  const auto has_good_node = [&] { return best && best->score < good_score; };
 
   if (partner != nullptr && !partner->peers.empty()) {
     for (std::size_t i = 0; i < kSampleCount; ++i) {
