@@ -66,7 +66,7 @@ def read_measured_figures(result: Any) -> dict[str, float]:
         "stall_p50": stall["p50_seconds"], "stall_p99": stall["p99_seconds"],
         "stall_max": stall["max_seconds"],
         "exposure_volume_seconds": measures["exposure_volume_seconds"],
-        "copied_bytes": measures["recovery_traffic"]["total_bytes"],
+        "recovery_bytes": measures["recovery_traffic"]["total_bytes"],
         "peak_bytes_per_second": measures["recovery_traffic"]["peak_bytes_per_second"]}
     if "heal" in measures:
         figures["cutover_count"] = measures["heal"]["copy_count"]

@@ -15,7 +15,8 @@ SCENARIOS = ["server-failure", "link-flap", "link-cut", "mass-loss", "placement-
              "control-plane-outage", "power-blip", "gray-failure"]
 SCENARIO_FIGURES = (
     f"writer_count {STALLS} exposure_volume_seconds copied_bytes cutover_count peak_budget_use "
-    "budget_use_while_waiting heal_seconds first_grant_seconds evacuation_seconds scheduler_cores")
+    "budget_use_while_waiting heal_seconds first_grant_seconds evacuation_seconds scheduler_cores "
+    "longest_scheduler_seconds")
 
 
 @dataclass(frozen=True)

@@ -25,7 +25,7 @@ void FluidZone::apply_grants(std::size_t server, const pb::Grants& grants, Time 
     if (volume.members[0] != server || volume.degraded_at) continue;
     std::swap(volume.members[0], volume.members[1]);
     ++volume.epoch;
-    for (const std::size_t member : volume.members) mark_changed(member);
+    for (const std::size_t member : volume.members) mark_inventory_changed(member);
   }
 
   std::vector<VolumeId> revoked_ids;
@@ -170,7 +170,8 @@ void FluidZone::commit_cutover(std::size_t source, VolumeId id) {
   servers_[copy.replaced].volume_ids.erase(id);
   servers_[copy.replaced].provisioned_bytes -= volume.size_bytes;
   if (servers_[copy.replaced].copies.contains(id)) end_copy(copy.replaced, id);
-  for (const std::size_t server : {source, copy.target, copy.replaced}) mark_changed(server);
+  for (const std::size_t server : {source, copy.target, copy.replaced})
+    mark_inventory_changed(server);
   if (!are_connected(source, copy.target)) handle_fault(copy.target, kDetectionTime);
 }
 

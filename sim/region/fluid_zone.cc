@@ -6,6 +6,10 @@ namespace bulkhead::region {
 namespace {
 
 constexpr Duration kRejoinTime = std::chrono::milliseconds(200);
+// A primary logs writes until it suspects its link (peer_link.cc). The size is bulkhead-load's
+// mean.
+constexpr Duration kLoneLoggingTime = std::chrono::milliseconds(500);
+constexpr double kMeanWriteBytes = 13 * kKiB;
 
 }  // namespace
 
@@ -42,7 +46,7 @@ void FluidZone::replace_leader() {
     servers_[server].index = scheduler_->add_node(descriptions_[server]);
     servers_[server].confirmed_report_at.reset();
     servers_[server].inventory_at = {};
-    mark_changed(server);
+    mark_inventory_changed(server);
   }
 }
 
@@ -53,7 +57,7 @@ void FluidZone::set_placement_up(bool is_up) {
 
 void FluidZone::set_stored_bytes(VolumeId id, std::uint64_t stored_bytes) {
   volumes_[id - 1].stored_bytes = stored_bytes;
-  for (const std::size_t member : get_volume(id).members) mark_changed(member);
+  for (const std::size_t member : get_volume(id).members) mark_inventory_changed(member);
 }
 
 void FluidZone::set_settings(const placement::Settings& settings) {
@@ -84,7 +88,7 @@ void FluidZone::set_server_up(std::size_t server, bool is_up) {
   while (!is_up && !servers_[server].copies.empty()) {
     end_copy(server, servers_[server].copies.begin()->first);
   }
-  mark_changed(server);
+  mark_inventory_changed(server);
   handle_fault(server, is_up ? kRejoinTime : kDetectionTime);
 }
 
@@ -113,6 +117,7 @@ void FluidZone::handle_fault(std::size_t server, Duration detection_time) {
     }
     volume.degraded_at = now_;
     ++degraded_count_;
+    volume.tail_bytes = volume.writes_per_second * to_seconds(kLoneLoggingTime) * kMeanWriteBytes;
     if (volume.writes_per_second == 0) continue;
     const double delay = std::exponential_distribution(volume.writes_per_second)(random_);
     volume.writer_at = now_ + from_seconds(delay);
@@ -143,20 +148,33 @@ void FluidZone::update_pair(VolumeId id) {
              copy->second.state == pb::CopyReport::CUTTING_OVER;
     });
     if (is_sealed) return;
+    send_log_tail(volume);
     end_degradation(id);
     for (const std::size_t member : volume.members) {
       if (servers_[member].copies.contains(id)) update_copy(member, id);
     }
     return;
   }
+  if (!servers_[volume.members[0]].is_up) volume.tail_bytes = 0;
   if (!servers_[volume.members[0]].is_up && servers_[volume.members[1]].is_up) {
     std::swap(volume.members[0], volume.members[1]);
     ++volume.epoch;
+    mark_inventory_changed(volume.members[0]);
   }
   for (const std::size_t member : volume.members) {
     servers_[member].degraded_volume_ids.insert(id);
     mark_changed(member);
   }
+}
+
+// A server sends its tails in turn, at its rejoin share. The stall leaves this time out.
+void FluidZone::send_log_tail(const FluidVolume& volume) {
+  if (volume.tail_bytes == 0) return;
+  const double rate = kRejoinShare * static_cast<double>(options_.server_bandwidth);
+  Time& ends_at = servers_[volume.members[0]].rejoins_end_at;
+  const Time starts_at = std::max(ends_at, now_);
+  ends_at = starts_at + from_seconds(volume.tail_bytes / kWireEfficiency / rate);
+  rejoin_meter_.add_transfer(rate, starts_at, ends_at);
 }
 
 void FluidZone::end_degradation(VolumeId id) {
@@ -180,8 +198,12 @@ std::optional<Duration> FluidZone::get_longest_stall(const FluidVolume& volume) 
 
 void FluidZone::mark_changed(std::size_t server) {
   servers_[server].is_degraded_list_outdated = true;
-  servers_[server].is_inventory_outdated = true;
   request_report(server);
+}
+
+void FluidZone::mark_inventory_changed(std::size_t server) {
+  servers_[server].is_inventory_outdated = true;
+  mark_changed(server);
 }
 
 bool FluidZone::are_connected(std::size_t first, std::size_t second) const {
@@ -233,7 +255,9 @@ void FluidZone::run_scheduler(Time time) {
   if (!is_placement_up_) return;
   const auto started_at = std::chrono::steady_clock::now();
   scheduler_due_at_ = std::max(scheduler_->advance(now_), now_ + Duration(1000));
-  scheduler_time_ += std::chrono::steady_clock::now() - started_at;
+  const Duration elapsed = std::chrono::steady_clock::now() - started_at;
+  scheduler_time_ += elapsed;
+  longest_scheduler_call_ = std::max(longest_scheduler_call_, elapsed);
   for (const placement::NodeIndex index : scheduler_->take_changed_nodes()) {
     send_grants(scheduler_->get_zone().get_node(index).id - 1);
   }

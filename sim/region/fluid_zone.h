@@ -39,6 +39,7 @@ struct FluidVolume {
   std::optional<Time> writer_at;  // When the first write after degraded_at arrives.
   bool is_unavailable = false;    // Both members are down.
   bool was_unavailable = false;
+  double tail_bytes = 0;  // Written to the primary alone. A rejoin sends them.
   std::uint32_t cutover_count = 0;
   std::optional<Duration> longest_stall;  // Of those that have ended.
 };
@@ -87,6 +88,7 @@ class FluidZone {
     bool is_report_scheduled = false;
     std::deque<Time> report_times;
     Time inventory_at;
+    Time rejoins_end_at;
     std::optional<Time> confirmed_report_at;
     Time grants_expire_at;
     int granted_count = 0;
@@ -116,12 +118,14 @@ class FluidZone {
   [[nodiscard]] const std::deque<Server>& get_servers() const { return servers_; }
   [[nodiscard]] const std::vector<FluidVolume>& get_volumes() const { return volumes_; }
   [[nodiscard]] const FluidVolume& get_volume(VolumeId id) const { return volumes_[id - 1]; }
-  [[nodiscard]] const TrafficMeter& get_meter() const { return meter_; }
+  [[nodiscard]] const TrafficMeter& get_meter() const { return meter_; }  // Of copies.
+  [[nodiscard]] const TrafficMeter& get_rejoin_meter() const { return rejoin_meter_; }
   [[nodiscard]] std::size_t get_degraded_count() const { return degraded_count_; }
   // Volume-seconds with one live copy.
   [[nodiscard]] double get_exposure_seconds() const { return exposure_seconds_; }
   // The real time that the scheduler has taken.
   [[nodiscard]] Duration get_scheduler_time() const { return scheduler_time_; }
+  [[nodiscard]] Duration get_longest_scheduler_call() const { return longest_scheduler_call_; }
   // The volume's longest write stall, counting one that has not ended.
   [[nodiscard]] std::optional<Duration> get_longest_stall(const FluidVolume& volume) const;
   [[nodiscard]] static std::string get_server_name(std::size_t server);
@@ -142,8 +146,10 @@ class FluidZone {
   void run_scheduler(Time time);
   void handle_fault(std::size_t server, Duration detection_time);
   void update_pair(VolumeId id);
+  void send_log_tail(const FluidVolume& volume);
   void end_degradation(VolumeId id);
   void mark_changed(std::size_t server);
+  void mark_inventory_changed(std::size_t server);
   [[nodiscard]] bool are_connected(std::size_t first, std::size_t second) const;
 
   // fluid_reports.cc
@@ -178,11 +184,13 @@ class FluidZone {
   bool is_placement_up_ = true;
   Time scheduler_due_at_;
   Duration scheduler_time_{};
+  Duration longest_scheduler_call_{};
 
   std::deque<Server> servers_;
   std::vector<pb::NodeDescription> descriptions_;
   std::vector<FluidVolume> volumes_;
   TrafficMeter meter_;
+  TrafficMeter rejoin_meter_;
   std::size_t degraded_count_ = 0;
   std::size_t unavailable_count_ = 0;  // They are degraded too.
   double exposure_seconds_ = 0;

@@ -99,6 +99,7 @@ class Scenario {
     result_.figures["redundancy_seconds"] = elapsed_seconds;
     result_.figures["scheduler_cores"] =
         to_seconds(zone_->get_scheduler_time() - scheduler_time) / elapsed_seconds;
+    result_.figures["longest_scheduler_seconds"] = to_seconds(zone_->get_longest_scheduler_call());
     measure_stalls();
     check_limits();
     return result_;
@@ -366,12 +367,15 @@ class Scenario {
   }
 
   void check_limits() {
-    // Rejoins are not modeled, so their whole share counts as used.
+    // Rejoins need no grant, so their whole share counts as used.
     const double peak_use = (zone_->get_meter().get_peak_bytes_per_second() +
                              static_cast<double>(zone_->get_scheduler().get_rejoin_share())) /
                             get_budget();
     result_.figures["peak_budget_use"] = peak_use;
-    result_.figures["peak_bytes_per_second"] = zone_->get_meter().get_peak_bytes_per_second();
+    TrafficMeter all_traffic = zone_->get_meter();
+    all_traffic.add_meter(zone_->get_rejoin_meter());
+    result_.figures["recovery_bytes"] = all_traffic.get_total_bytes() - bytes_before_fault_;
+    result_.figures["peak_bytes_per_second"] = all_traffic.get_peak_bytes_per_second();
     if (peak_use > 1) add_violation("P4: one second carried {:.3f} times the budget", peak_use);
     if (!budget_uses_.empty()) {
       result_.figures["budget_use_while_waiting"] =

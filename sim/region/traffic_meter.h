@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <utility>
 #include <vector>
 
 #include "common/types.h"
@@ -16,15 +17,20 @@ class TrafficMeter {
     rate_ += change;
   }
 
-  void advance(Time now) {
-    while (updated_at_ < now) {
-      const auto index = static_cast<std::size_t>(updated_at_.time_since_epoch() / kBucketDuration);
-      const Time end = std::min(now, Time(kBucketDuration * (index + 1)));
-      const double bytes = rate_ * to_seconds(end - updated_at_);
-      bucket_bytes_.resize(index + 1);
-      bucket_bytes_[index] += bytes;
-      total_bytes_ += bytes;
-      updated_at_ = end;
+  void advance(Time now) { add_transfer(rate_, std::exchange(updated_at_, now), now); }
+
+  void add_transfer(double rate, Time start, Time end) {
+    while (start < end) {
+      const auto index = static_cast<std::size_t>(start.time_since_epoch() / kBucketDuration);
+      const Time next = std::min(end, Time(kBucketDuration * (index + 1)));
+      add_bytes(index, rate * to_seconds(next - start));
+      start = next;
+    }
+  }
+
+  void add_meter(const TrafficMeter& other) {
+    for (std::size_t index = 0; index < other.bucket_bytes_.size(); ++index) {
+      add_bytes(index, other.bucket_bytes_[index]);
     }
   }
 
@@ -46,6 +52,12 @@ class TrafficMeter {
  private:
   static constexpr Duration kBucketDuration = std::chrono::milliseconds(10);
   static constexpr std::size_t kBucketsPerSecond = 100;
+
+  void add_bytes(std::size_t index, double bytes) {
+    bucket_bytes_.resize(std::max(bucket_bytes_.size(), index + 1));
+    bucket_bytes_[index] += bytes;
+    total_bytes_ += bytes;
+  }
 
   double rate_ = 0;
   double total_bytes_ = 0;
