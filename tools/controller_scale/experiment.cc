@@ -19,10 +19,11 @@ using namespace std::chrono_literals;
 
 constexpr Duration kStageTimeout = 120s;
 constexpr Duration kCallTimeout = 30s;
-constexpr Duration kIdleDuration = 10s;
+constexpr Duration kLoadDuration = 10s;
 // For a new standby to load the volumes, and for the servers to connect to it.
 constexpr Duration kStandbyStartDuration = 40s;
 constexpr int kConcurrentCreateCount = 2000;
+constexpr std::int64_t kLinkGroupSize = 200;
 constexpr int kStartGroupsPerSecond = 10;
 
 template <typename Predicate>
@@ -93,12 +94,13 @@ Status Experiment::run() {
                             {"cold_start", &Experiment::start_controllers},
                             {"connect", &Experiment::connect_servers},
                             {"create", &Experiment::create_volumes},
-                            {"idle", &Experiment::measure_idle_load}};
+                            {"idle", &Experiment::measure_load}};
   for (int index = 0; index < options_.repeat_count; ++index) {
     stages.emplace_back("failover", &Experiment::fail_servers);
     stages.emplace_back("takeover", &Experiment::kill_leader);
     stages.emplace_back("placement_takeover", &Experiment::kill_placement_leader);
   }
+  stages.emplace_back("link_cut", &Experiment::cut_links);
   for (const auto& [name, run_stage] : stages) {
     const std::int64_t lapse_count = counters_.lease_lapse_count;
     const std::int64_t promotion_count = counters_.promotion_count;
@@ -196,8 +198,8 @@ Result<Experiment::Json> Experiment::create_volumes() {
               {"retry_count", retry_count}};
 }
 
-Result<Experiment::Json> Experiment::measure_idle_load() {
-  std::this_thread::sleep_for(kIdleDuration);
+Result<Experiment::Json> Experiment::measure_load() {
+  std::this_thread::sleep_for(kLoadDuration);
   std::map<std::string, std::tuple<pid_t, double, double>> processes;
   for (const Role role : {Role::kController, Role::kPlacement, Role::kEtcd}) {
     for (const ProcessSpec* process : cluster_.get_layout().region.list_processes(role)) {
@@ -207,18 +209,36 @@ Result<Experiment::Json> Experiment::measure_idle_load() {
       processes[process->name] = {pid, read_cpu_seconds(pid), read_main_thread_cpu_seconds(pid)};
     }
   }
-  std::this_thread::sleep_for(kIdleDuration);
+  std::this_thread::sleep_for(kLoadDuration);
   Json result;
   for (const auto& [name, sample] : processes) {
     const auto& [pid, cpu_seconds, main_thread_seconds] = sample;
     const auto to_cores = [](double seconds) {
-      return round_to_thousandths(seconds / to_seconds(kIdleDuration));
+      return round_to_thousandths(seconds / to_seconds(kLoadDuration));
     };
     result[name] = {
         {"cores", to_cores(read_cpu_seconds(pid) - cpu_seconds)},
         {"main_thread_cores", to_cores(read_main_thread_cpu_seconds(pid) - main_thread_seconds)},
         {"resident_mib", read_resident_bytes(pid) / kMiB}};
   }
+  return result;
+}
+
+// The servers make no copies, so placement keeps offering grants for half of the zone's volumes.
+Result<Experiment::Json> Experiment::cut_links() {
+  const auto set_links_cut = [&](bool is_cut) {
+    // In groups, so that the servers of a thread do not delay each other's heartbeats.
+    for (std::int64_t begin = 0; begin < options_.server_count; begin += kLinkGroupSize) {
+      fleet_.visit_servers(begin, std::min(begin + kLinkGroupSize, options_.server_count),
+                           [&](SyntheticServer& server) { server.set_links_cut(is_cut); });
+    }
+  };
+  const std::int64_t session_count = counters_.first_grant_count;
+  set_links_cut(true);
+  BULKHEAD_ASSIGN_OR_RETURN(result, measure_load());
+  set_links_cut(false);
+  BULKHEAD_RETURN_IF_ERROR(wait_until_healthy());
+  result["placement_reconnection_count"] = counters_.first_grant_count - session_count;
   return result;
 }
 

@@ -36,7 +36,8 @@ class Experiment {
   Result<Json> start_controllers();
   Result<Json> connect_servers();
   Result<Json> create_volumes();
-  Result<Json> measure_idle_load();
+  Result<Json> measure_load();
+  Result<Json> cut_links();
   Result<Json> fail_servers();
   Result<Json> kill_leader();
   Result<Json> kill_placement_leader();

@@ -55,6 +55,15 @@ void SyntheticServer::stop() {
   end_placement_session();
 }
 
+void SyntheticServer::set_links_cut(bool is_cut) {
+  const auto is_victim = [](NodeId id) { return id % 10 < 3; };
+  absl::flat_hash_set<NodeId> peer_ids;
+  for (const auto& [id, replica] : replicas_) peer_ids.insert(replica.peer_id);
+  for (const NodeId id : peer_ids) {
+    if (is_victim(id) || is_victim(description_.member().node_id())) set_peer_down(id, is_cut);
+  }
+}
+
 std::int64_t SyntheticServer::count_failovers(std::size_t begin, std::size_t end) const {
   return std::ranges::count_if(replicas_, [&](const auto& entry) {
     const std::size_t peer_index = entry.second.peer_id - kFirstNodeId;
@@ -193,16 +202,21 @@ void SyntheticServer::handle_report_timer() {
 }
 
 void SyntheticServer::send_report() {
-  pb::NodeToPlacement message;
+  thread_local pb::NodeToPlacement message;  // Reuses the entries of the thread's last report.
   pb::NodeReport& report = *message.mutable_report();
+  report.Clear();
   report.set_number(++report_number_);
   report.set_provisioned_bytes(provisioned_bytes_);
   report.set_applied_grants_number(applied_grants_number_);
   const bool is_first = report_number_ == 1;
   if (is_first) *report.mutable_description() = description_;
+  absl::flat_hash_set<NodeId> unreachable_ids;
   for (const VolumeId id : degraded_ids_) {
-    describe_replica(id, replicas_.at(id), *report.add_degraded_replicas());
+    const Replica& replica = replicas_.at(id);
+    describe_replica(id, replica, *report.add_degraded_replicas());
+    unreachable_ids.insert(replica.peer_id);
   }
+  report.mutable_unreachable_node_ids()->Add(unreachable_ids.begin(), unreachable_ids.end());
   const bool has_inventory = is_inventory_due();
   if (has_inventory) {
     inventory_due_at_ = loop_.get_time() + kInventoryInterval;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
@@ -43,6 +44,8 @@ class SyntheticServer {
   void start();
   // Closes the connections, like a killed process.
   void stop();
+  // Cuts or heals the replication links of 30% of the servers.
+  void set_links_cut(bool is_cut);
   // Counts the volumes that would fail over if the servers from index `begin` to before `end`
   // failed.
   [[nodiscard]] std::int64_t count_failovers(std::size_t begin, std::size_t end) const;
@@ -75,7 +78,7 @@ class SyntheticServer {
   FleetCounters& counters_;
   pb::NodeDescription description_;
   absl::flat_hash_map<VolumeId, Replica> replicas_;
-  absl::flat_hash_set<VolumeId> degraded_ids_;
+  absl::btree_set<VolumeId> degraded_ids_;
   std::uint64_t provisioned_bytes_ = 0;
 
   pb::Heartbeat heartbeat_;
