@@ -36,6 +36,8 @@ constexpr std::uint64_t kBackgroundDivisor = 2;
 
 // After this many searches that found only busy targets, a pass skips volumes that are no smaller.
 constexpr std::size_t kMaxBusySelectionCount = 32;
+// After this many consecutive tasks with a busy source or target, a pass skips to the next class.
+constexpr std::size_t kMaxBusyTaskCount = 32768;
 constexpr std::size_t kSelectionCost = 20;
 constexpr double kInboundLoadWeight = 2;
 // How much better connected the other member must be to take over a copy that has not progressed.
@@ -72,14 +74,22 @@ std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, Time 
   smallest_busy_size_ = kUnlimited;
 
   std::vector<Task*> deferred_tasks;
-  for (const auto& [rank, task] : queue_.get_ready_tasks()) {
-    if (task->priority != priority_) start_class(task->priority);
-    if (get_rate_within(spare_peak_rate_) < kMinimumRate) break;
+  std::size_t busy_task_count = 0;  // Since the last one that was planned or deferred.
+  queue_.visit_ready_tasks([&](Task& task) {
+    if (task.priority != priority_) {
+      start_class(task.priority);
+      busy_task_count = 0;
+    }
+    if (get_rate_within(spare_peak_rate_) < kMinimumRate) return false;
     ++pass_cost_;
-    task->visited_pass_number = pass_number_;
-    task->wait_reason = plan_task(*task, now).value_or(WaitReason::kBudget);
-    if (task->wait_reason > WaitReason::kTargetBusy) deferred_tasks.push_back(task);
-  }
+    task.visited_pass_number = pass_number_;
+    task.wait_reason = plan_task(task, now).value_or(WaitReason::kBudget);
+    if (task.wait_reason > WaitReason::kTargetBusy) deferred_tasks.push_back(&task);
+    const bool is_busy =
+        task.wait_reason == WaitReason::kSourceBusy || task.wait_reason == WaitReason::kTargetBusy;
+    busy_task_count = is_busy ? busy_task_count + 1 : 0;
+    return busy_task_count < kMaxBusyTaskCount;
+  });
   finish_class();
   for (Task* task : deferred_tasks) tracker_.defer_task(*task, task->wait_reason, now);
   return std::exchange(plan_, {});

@@ -1,6 +1,7 @@
 #include "placement/recovery_queue.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace bulkhead::placement {
 namespace {
@@ -9,6 +10,15 @@ namespace {
 constexpr double kStartedCostFactor = 0.8;
 // What any copy costs besides its data. It also lets empty volumes age.
 constexpr double kSetupCost = 64 * kKiB;
+
+constexpr std::size_t kPrefetchDistance = 8;
+constexpr std::size_t kCacheLineSize = 64;
+
+void prefetch_task(const Task& task) {
+  for (std::size_t offset = 0; offset < sizeof(Task); offset += kCacheLineSize) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&task) + offset);
+  }
+}
 
 RecoveryQueue::Rank get_rank(const Task& task) {
   return {task.priority, task.cost, task.volume_id};
@@ -83,6 +93,24 @@ double RecoveryQueue::compute_cost(const Task& task) const {
          (1 + waited_seconds / to_seconds(policy_.aging_time));
 }
 
+// A long queue's tasks are in no processor cache, so each is fetched ahead of its turn.
+void RecoveryQueue::visit_ready_tasks(absl::FunctionRef<bool(Task&)> visit) {
+  auto ahead = ready_.begin();
+  std::size_t lead = 0;
+  for (auto entry = ready_.begin(); entry != ready_.end();) {
+    for (; lead < kPrefetchDistance && ahead != ready_.end(); ++lead, ++ahead) {
+      prefetch_task(*ahead->second);
+    }
+    if (visit(*entry->second)) {
+      ++entry;
+      --lead;
+    } else {
+      entry = ahead = ready_.upper_bound({std::get<Priority>(entry->first), HUGE_VAL, 0});
+      lead = 0;
+    }
+  }
+}
+
 void RecoveryQueue::rank_tasks(Time now) {
   ranked_at_ = now;
   update_totals();
@@ -93,15 +121,16 @@ void RecoveryQueue::rank_tasks(Time now) {
   TenantBytes bytes_ahead;
   std::vector<std::pair<Rank, Task*>> ranked;
   ranked.reserve(ready_.size());
-  for (const auto& [rank, task] : ready_) {
-    const std::pair key(task->priority, task->tenant);
+  visit_ready_tasks([&](Task& task) {
+    const std::pair key(task.priority, task.tenant);
     const auto [ahead, is_first] = bytes_ahead.try_emplace(key, 0);
     if (is_first) ahead->second = served_bytes[key] = served_bytes_[key];
-    task->tenant_bytes_ahead = ahead->second;
-    ahead->second += static_cast<double>(task->get_remaining_bytes());
-    task->cost = compute_cost(*task);
-    ranked.emplace_back(get_rank(*task), task);
-  }
+    task.tenant_bytes_ahead = ahead->second;
+    ahead->second += static_cast<double>(task.get_remaining_bytes());
+    task.cost = compute_cost(task);
+    ranked.emplace_back(get_rank(task), &task);
+    return true;
+  });
   served_bytes_ = std::move(served_bytes);
   std::ranges::sort(ranked, {}, &std::pair<Rank, Task*>::first);
   ready_ = ReadyTasks(ranked.begin(), ranked.end());

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <tuple>
 #include <vector>
@@ -34,6 +35,9 @@ class RecoveryQueue {
   void charge_tenant(const Task& task, std::uint64_t copied_bytes);
   // Recomputes all costs. Takes O(n log n).
   void rank_tasks(Time now);
+  // Visits the ready tasks in order, and skips the rest of a class once `visit` returns false.
+  // `visit` must not add, remove or reorder tasks.
+  void visit_ready_tasks(absl::FunctionRef<bool(Task&)> visit);
 
   [[nodiscard]] Task* find_task(VolumeId volume_id);
   [[nodiscard]] const Task* find_task(VolumeId volume_id) const;

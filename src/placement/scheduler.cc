@@ -23,6 +23,9 @@ constexpr Duration kBackgroundMoveInterval = seconds(5);
 constexpr Duration kRankingInterval = milliseconds(200);
 constexpr Duration kRankingIntervalPerTask = microseconds(10);
 constexpr Duration kPlanIntervalPerCostUnit = nanoseconds(400);
+// A longer pass outgrows the processor's caches, and each unit then takes several times as long.
+constexpr std::size_t kCachedPassCost = 16384;
+constexpr std::size_t kMaxMissFactor = 6;
 
 constexpr std::uint64_t kNaiveBudget = std::uint64_t{1} << 56;
 
@@ -186,7 +189,10 @@ void Scheduler::plan_copies(Time now) {
            task->assignment->remaining_bytes < task->stored_bytes;
   });
   is_plan_outdated_ = false;
-  next_plan_at_ = now + kPlanIntervalPerCostUnit * planner_.get_pass_cost();
+  const std::size_t cost = planner_.get_pass_cost();
+  const std::size_t miss_factor =
+      std::clamp<std::size_t>(cost / kCachedPassCost, 1, kMaxMissFactor);
+  next_plan_at_ = now + kPlanIntervalPerCostUnit * cost * miss_factor;
 }
 
 void Scheduler::plan_moves(Time now) {

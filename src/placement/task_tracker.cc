@@ -16,6 +16,8 @@ using std::chrono::seconds;
 constexpr Duration kStaleReportTime = kReportInterval + milliseconds(100);
 // An outage that lasts this long is taken to be permanent.
 constexpr Duration kLongestFlap = seconds(60);
+// A whole zone's hold-downs end together, and the leader must renew its term in between.
+constexpr std::size_t kMaxWakeCount = 20'000;
 constexpr std::size_t kMaxExclusionCount = 8;
 // A resumed copy sends some of its candidate again: the chunk that was under way, and what was
 // written since. Without this allowance it would look finished, and preempt every running copy.
@@ -331,7 +333,8 @@ void TaskTracker::defer_task(Task& task, WaitReason reason, Time now) {
 
 void TaskTracker::wake_tasks(Time now) {
   const RecoveryQueue::BlockedTasks& blocked = queue_.get_blocked_tasks();
-  while (!blocked.empty() && blocked.begin()->first.first <= now) {
+  for (std::size_t count = 0; count < kMaxWakeCount; ++count) {
+    if (blocked.empty() || blocked.begin()->first.first > now) return;
     update_task(*blocked.begin()->second, now);
   }
 }

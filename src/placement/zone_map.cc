@@ -58,13 +58,13 @@ void sort_unique(std::vector<NodeIndex>& indexes) {
 
 }  // namespace
 
-Node& ZoneMap::intern_node(NodeId id) {
+NodeIndex ZoneMap::intern_index(NodeId id) {
   const auto [found, is_new] = indexes_.try_emplace(id, nodes_.size());
   if (is_new) {
     nodes_.push_back({.id = id, .index = found->second, .is_impaired = true});
     indexed_spaces_.emplace_back();
   }
-  return nodes_[found->second];
+  return found->second;
 }
 
 Node* ZoneMap::find_node(NodeId id) {
@@ -136,7 +136,7 @@ void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time n
   node.peers.clear();
   node.primary_excess = 0;
   for (const pb::ReplicaReport& replica : inventory.replicas()) {
-    const NodeIndex peer = intern_node(replica.peer_node_id()).index;
+    const NodeIndex peer = intern_index(replica.peer_node_id());
     node.replicas.push_back({.volume_id = replica.volume_id(),
                              .epoch = replica.epoch(),
                              .size_bytes = replica.size_bytes(),
@@ -170,7 +170,7 @@ void ZoneMap::apply_candidates(Node& node, const pb::NodeReport& report) {
 std::vector<NodeIndex> ZoneMap::intern_nodes(const google::protobuf::RepeatedField<NodeId>& ids) {
   std::vector<NodeIndex> indexes;
   indexes.reserve(ids.size());
-  for (const NodeId id : ids) indexes.push_back(intern_node(id).index);
+  for (const NodeId id : ids) indexes.push_back(intern_index(id));
   sort_unique(indexes);
   return indexes;
 }

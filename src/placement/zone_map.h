@@ -36,7 +36,7 @@ class ZoneMap {
   using FreeIndex = absl::btree_set<std::pair<std::uint64_t, NodeIndex>, std::greater<>>;
 
   // Adds the node if it is unknown. References to nodes stay valid.
-  Node& intern_node(NodeId id);
+  Node& intern_node(NodeId id) { return nodes_[intern_index(id)]; }
   Node& describe_node(const pb::NodeDescription& description);
   // Nodes that are missing from `descriptions` were replaced or removed.
   void set_registered_nodes(std::span<const pb::NodeDescription> descriptions);
@@ -94,6 +94,7 @@ class ZoneMap {
     std::uint64_t capacity_bytes = 0;
   };
 
+  NodeIndex intern_index(NodeId id);
   void apply_inventory(Node& node, const pb::Inventory& inventory, Time now);
   void apply_candidates(Node& node, const pb::NodeReport& report);
   void set_unreachable_nodes(Node& node, std::vector<NodeIndex> indexes, Time now);
