@@ -1,6 +1,7 @@
 #include "io/connection_thread.h"
 
-#include <deque>
+#include <algorithm>
+#include <iterator>
 
 namespace bulkhead {
 namespace {
@@ -11,6 +12,9 @@ constexpr std::size_t kMaxEventBatchBytes = 256 * kKiB;
 // With this much unhandled the thread blocks, and its peers meet TCP's flow control.
 constexpr std::size_t kMaxPostedBytes = 4 * kMiB;
 constexpr std::size_t kEventOverheadBytes = 256;
+// For one thread's events in an iteration of the owner loop. In a storm all of them take seconds,
+// in which a leader must renew its term.
+constexpr Duration kMaxHandlingTime = std::chrono::milliseconds(20);
 constexpr Duration kWatermarkInterval = std::chrono::milliseconds(10);
 
 }  // namespace
@@ -93,6 +97,7 @@ class ConnectionThread::Proxy final : public Connection {
 ConnectionThread::ConnectionThread(EventLoop& owner_loop, std::unique_ptr<EventLoop> loop)
     : owner_loop_(owner_loop),
       command_timer_(owner_loop),
+      handling_timer_(owner_loop),
       delivered_until_(owner_loop.get_time()),
       loop_(std::move(loop)),
       event_timer_(*loop_),
@@ -207,14 +212,30 @@ void ConnectionThread::post_events() {
     batch_handled_.wait(lock, [this] { return posted_bytes_ < kMaxPostedBytes || is_stopping_; });
     posted_bytes_ += size;
   }
-  owner_loop_.post([weak = weak_from_this(), events = std::exchange(events_, {}), size]() mutable {
+  events_.emplace_back([this, size] {
+    const std::lock_guard lock(mutex_);
+    posted_bytes_ -= size;
+    batch_handled_.notify_one();
+  });
+  owner_loop_.post([weak = weak_from_this(), events = std::exchange(events_, {})]() mutable {
     const auto self = weak.lock();
     if (!self) return;
-    for (Callback& event : events) event();
-    const std::lock_guard lock(self->mutex_);
-    self->posted_bytes_ -= size;
-    self->batch_handled_.notify_one();
+    std::ranges::move(events, std::back_inserter(self->posted_events_));
+    if (!self->handling_timer_.is_pending()) self->handle_posted_events();
   });
+}
+
+void ConnectionThread::handle_posted_events() {
+  const auto self = shared_from_this();  // An event may destroy the last proxy.
+  const Time deadline = owner_loop_.get_time() + kMaxHandlingTime;
+  while (!posted_events_.empty()) {
+    Callback event = std::move(posted_events_.front());
+    posted_events_.pop_front();
+    event();
+    if (owner_loop_.get_time() < deadline) continue;
+    // Not a zero delay, which would run before the loop polls its own sockets.
+    return handling_timer_.start(Duration(1), [this] { handle_posted_events(); });
+  }
 }
 
 }  // namespace bulkhead

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <condition_variable>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -35,6 +36,7 @@ class ConnectionThread : public std::enable_shared_from_this<ConnectionThread> {
   template <typename Function>
   void run_on_connection(ConnectionId id, Function function);
   void dispatch_to_proxy(ConnectionId id, absl::AnyInvocable<void(Proxy&)> event);
+  void handle_posted_events();
 
   // On the thread.
   void add_connection(std::unique_ptr<FrameConnection> connection);
@@ -49,6 +51,8 @@ class ConnectionThread : public std::enable_shared_from_this<ConnectionThread> {
   absl::flat_hash_map<ConnectionId, Proxy*> proxies_;
   std::vector<Callback> commands_;
   Timer command_timer_;
+  std::deque<Callback> posted_events_;
+  Timer handling_timer_;
   Time delivered_until_;
 
   const std::unique_ptr<EventLoop> loop_;
