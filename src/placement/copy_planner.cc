@@ -26,6 +26,8 @@ constexpr std::uint64_t kFinishingRateDivisor = 128;
 constexpr std::uint64_t kProbeRateDivisor = 512;
 // All such copies together get this part of the budget.
 constexpr std::uint64_t kProbeBudgetDivisor = 50;
+// Each may fail and start again every second, which costs the leader processor time.
+constexpr std::size_t kMaxProbeCount = 4096;
 
 // Until the source has compared the chunk lists, this part of a candidate is taken to be outdated.
 // Rates follow the remaining bytes, and the list itself is paced (journal/write-stall.md).
@@ -70,6 +72,7 @@ std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, Time 
   inbound_loads_.assign(limits.node_caps.size(), {});
   pass_cost_ = limits.node_caps.size() / 16;
   probe_peak_rate_ = 0;
+  probe_count_ = 0;
   busy_selection_count_ = 0;
   smallest_busy_size_ = kUnlimited;
 
@@ -115,7 +118,10 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   raise_grant(grant, is_probe ? get_probe_rate(grant.source) : get_requested_rate(task));
   if (grant.rate == 0) return WaitReason::kSourceBusy;
   grant.base_rate = grant.rate;
-  if (is_probe) probe_peak_rate_ += get_peak_rate(grant.rate);
+  if (is_probe) {
+    probe_peak_rate_ += get_peak_rate(grant.rate);
+    ++probe_count_;
+  }
 
   const bool is_finishing = assignment.is_cutting_over && assignment.remaining_bytes == 0;
   if (!is_finishing && !task.is_standby()) {
@@ -171,7 +177,8 @@ bool CopyPlanner::is_likely_to_fail(const Assignment& assignment) const {
 }
 
 bool CopyPlanner::is_probe_budget_spent() const {
-  return probe_peak_rate_ > limits_->zone_peak_rate / kProbeBudgetDivisor;
+  return probe_count_ >= kMaxProbeCount ||
+         probe_peak_rate_ > limits_->zone_peak_rate / kProbeBudgetDivisor;
 }
 
 std::uint64_t CopyPlanner::get_probe_rate(NodeIndex source) const {

@@ -78,6 +78,7 @@ class CopyPlanner {
   const BandwidthLimits* limits_ = nullptr;
   std::uint64_t spare_peak_rate_ = 0;
   std::uint64_t probe_peak_rate_ = 0;
+  std::size_t probe_count_ = 0;
   double minimum_copy_seconds_ = 0;
   Priority priority_ = Priority::kCuttingOver;
   std::vector<Load> outbound_loads_;

@@ -20,6 +20,7 @@ constexpr Duration kMoveInterval = milliseconds(500);
 constexpr Duration kBackgroundMoveInterval = seconds(5);
 // Work that grows with the queue is spaced in proportion, so that it takes a bounded share of the
 // processor and reports are never starved.
+constexpr Duration kCheckIntervalPerNode = microseconds(50);
 constexpr Duration kRankingInterval = milliseconds(200);
 constexpr Duration kRankingIntervalPerTask = microseconds(10);
 constexpr Duration kPlanIntervalPerCostUnit = nanoseconds(400);
@@ -164,7 +165,8 @@ Time Scheduler::advance(Time now, Duration receive_delay) {
 }
 
 void Scheduler::check_nodes(Time now, Duration receive_delay) {
-  next_check_at_ = now + kCheckInterval;
+  next_check_at_ =
+      now + std::max(kCheckInterval, kCheckIntervalPerNode * std::ssize(zone_.get_nodes()));
   for (const Node& node : zone_.get_nodes()) {
     if (node.is_reporting && now - *node.reported_at > kSilenceTimeout + receive_delay) {
       forget_reports(zone_.get_node(node.index), now);
