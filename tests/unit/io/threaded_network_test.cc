@@ -115,6 +115,23 @@ TEST_F(ThreadedNetworkTest, ReceiveDelayCoversEveryUndeliveredFrame) {
   EXPECT_THAT(server.texts, testing::ElementsAre("heartbeat"));
 }
 
+TEST_F(ThreadedNetworkTest, TimersFireBetweenSlowFrames) {
+  constexpr int kFrameCount = 20;
+  add_connection();
+  servers_.back().send("ready");
+  ASSERT_TRUE(run_until([&] { return !clients_.back().texts.empty(); }));
+  int frame_count = 0;
+  std::optional<int> frame_count_at_timer;
+  servers_.back().connection->set_handlers({.on_frame = [&](const Frame&) {
+    if (++frame_count == 1)
+      loop_->schedule(Duration(1), [&] { frame_count_at_timer = frame_count; });
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }});
+  for (int index = 0; index < kFrameCount; ++index) clients_.back().send("heartbeat");
+  ASSERT_TRUE(run_until([&] { return frame_count == kFrameCount && frame_count_at_timer; }));
+  EXPECT_LT(frame_count_at_timer, kFrameCount / 2);
+}
+
 TEST_F(ThreadedNetworkTest, HoldsFramesWhilePaused) {
   add_connection();
   Endpoint& server = servers_.back();
