@@ -186,29 +186,43 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
         heartbeat.client_address() == session.channel.get_client_address();
   }
   const bool was_resigning = std::exchange(node.is_resigning, heartbeat.is_resigning());
-  update_conditions(node, heartbeat);
+  resigning_node_count_ += (node.is_resigning ? 1 : 0) - (was_resigning ? 1 : 0);
+  const std::vector<VolumeId> changed_ids = update_conditions(node, heartbeat);
   if (!node.is_up()) {
     set_liveness(session, Liveness::kUp);
   } else if (is_first || was_resigning != node.is_resigning) {
     report_node_changed(node.get_id());
   } else {
-    for (const pb::ReplicaCondition& condition : heartbeat.conditions()) {
-      handlers_.on_member_changed(condition.volume_id());
-    }
+    for (const VolumeId id : changed_ids) handlers_.on_member_changed(id);
   }
   session.channel.handle_acknowledgement(heartbeat.applied_update_number());
 }
 
-void NodeService::update_conditions(NodeState& node, const pb::Heartbeat& heartbeat) {
-  for (const pb::ReplicaCondition& condition : heartbeat.conditions()) {
+std::vector<VolumeId> NodeService::update_conditions(NodeState& node,
+                                                     const pb::Heartbeat& heartbeat) {
+  using Condition = pb::ReplicaCondition;
+  const auto is_current = [&](const Condition& condition) {
     const pb::VolumeRecord* record = zone_.volumes.find(condition.volume_id());
-    if (record == nullptr || condition.state() == pb::ReplicaCondition::PAIRED) {
-      node.conditions.erase(condition.volume_id());
-    } else if (is_member(*record, node.get_id()) || condition.epoch() > record->epoch()) {
-      // A new member may hear of its epoch from the old primary before it is published.
-      node.conditions[condition.volume_id()] = condition.state();
+    // A new member may hear of its epoch from the old primary before it is published.
+    return record != nullptr &&
+           (is_member(*record, node.get_id()) || condition.epoch() > record->epoch());
+  };
+  std::vector<VolumeId> changed_ids;
+  for (const Condition& condition : heartbeat.conditions()) {
+    const VolumeId id = condition.volume_id();
+    const bool is_paired = condition.state() == Condition::PAIRED;
+    // In a link failure, a million replicas only change between paired and lone.
+    if (condition.state() == Condition::UNUSABLE || node.get_condition(id) == Condition::UNUSABLE ||
+        (is_paired && resigning_node_count_ > 0)) {
+      changed_ids.push_back(id);
+    }
+    if (is_paired) {
+      node.conditions.erase(id);
+    } else if (is_current(condition)) {
+      node.conditions[id] = condition.state();
     }
   }
+  return changed_ids;
 }
 
 void NodeService::handle_closed(NodeId id, bool has_exited) {

@@ -78,7 +78,8 @@ class NodeService {
                                       const pb::Register& registration) const;
   void handle_message(NodeId id, const pb::NodeToController& message);
   void handle_heartbeat(Session& session, const pb::Heartbeat& heartbeat);
-  void update_conditions(NodeState& node, const pb::Heartbeat& heartbeat);
+  // Returns the volumes for which should_fail_over() may have become true.
+  std::vector<VolumeId> update_conditions(NodeState& node, const pb::Heartbeat& heartbeat);
   void handle_closed(NodeId id, bool has_exited);
   void store_mark(const NodeState& node);
   void store_some_marks();
@@ -102,6 +103,7 @@ class NodeService {
   std::optional<Time> unconfirmed_since_;
   Time leases_requested_at_;
   std::uint32_t mark_group_ = 0;
+  std::int64_t resigning_node_count_ = 0;
   Timer tick_timer_;
   Timer mark_timer_;
 };
