@@ -1,5 +1,8 @@
 #include "cli/command_line.h"
 
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
@@ -121,6 +124,8 @@ int dispatch(const CLI::App& root, const CommandList& commands) {
 }  // namespace
 
 int run_command_line(int argument_count, const char* const* arguments) {
+  // spdlog's default is standard output, which is for the command's result.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("bulkhead"));
   const CommandList commands = list_all_commands();
   CLI::App root;
   for (const Parameter& parameter : list_program_parameters()) add_parameter(root, parameter);

@@ -128,6 +128,15 @@ def test_missing_server_blocks_only_its_own_volumes_after_a_rebuild(
     cluster.wait_for_health("data", excluded_server=lost_server if remedy == "remove" else "")
 
 
+def test_warning_about_a_stalled_member_stays_out_of_the_json_output(
+        cluster: Cluster, tmp_path: Path) -> None:
+    cluster.pause_processes(list_names(cluster, "etcd")[0])
+    result = cluster.cli.try_run(
+        *list_backup_arguments(cluster, "backup", tmp_path / "backup"), "--json")
+    assert "has stalled" in result.stderr
+    assert json.loads(result.stdout)
+
+
 def test_restore_refuses_a_live_etcd_and_a_damaged_backup(cluster: Cluster, tmp_path: Path) -> None:
     backup_path = tmp_path / "zone.backup"
     cluster.cli.run(*list_backup_arguments(cluster, "backup", backup_path))
