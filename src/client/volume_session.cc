@@ -123,9 +123,12 @@ void VolumeSession::locate_if_due() {
   if (attachment_.controllers.empty() || (query_ != nullptr && is_query_urgent_ >= is_urgent)) {
     return;
   }
+  // A failing primary may have returned at a new address, which its mirror does not announce.
+  const std::uint64_t doubling_limit =
+      !is_urgent && primary_->is_failing() ? 0 : kMaxLocateDoublings;
   const std::uint64_t interval_count =
       (is_urgent ? kUrgentLocateIntervals : kBackgroundLocateIntervals)
-      << std::min(locate_count_, kMaxLocateDoublings);
+      << std::min(locate_count_, doubling_limit);
   const bool is_due = stalled_interval_count_ >= last_locate_interval_ + interval_count;
   if (!is_due && !is_bug_injected("naive_recovery")) return;
 

@@ -247,6 +247,16 @@ TEST_F(BlockClientTest, FollowsThePrimaryToANewAddressInTheSameVersion) {
   EXPECT_TRUE(wait_for_writes(5s));
 }
 
+TEST_F(BlockClientTest, FindsThePrimaryAtANewAddressAsQuicklyAfterALongOutage) {
+  first_.process.crash();
+  located_ = first_.config;
+  start_write(0);
+  world_.run_for(20s);
+  third_.member.set_node_id(first_.member.node_id());
+  located_ = third_.config = make_config(1, third_, second_);
+  EXPECT_TRUE(wait_for_writes(4s));
+}
+
 TEST_F(BlockClientTest, LoadOnTheZoneDoesNotGrowWithTheCountOfStalledVolumes) {
   first_.process.crash();
   second_.process.crash();
