@@ -40,7 +40,8 @@ loss, and stopping it is a hung disk.
 | With an emptied etcd, the controller told an agent that its attachment had ended, and the guest got `EPERM` | `etcd_loss` | Fixed in 0f5843f |
 | A volume that has been copied twice in 330 s stalls for 60 s when a third member falls silent, although the earlier two had only stopped and returned | `server_loss` | The migration limit, as `docs/recovery.md` describes it |
 | After `volume resize` had returned, a new NBD connection got the former size. The primary had been paused and had lost its controller | `life_cycle` | Not fixed: a handshake waits at most 1 s for the primary, by design. `docs/attaching.md` now says so, and the checker allows it during faults only |
-| A healthy volume stalled for a further 14 s after its primary had returned at a new address in the same epoch, in 2 of 25 repetitions. The mirror has no news then, and the client's queries to the controller had backed off to 10 and 19 s | `address` | Open; bounded by that backoff |
+| A healthy volume stalled for a further 14 s after its primary had returned at a new address in the same epoch, in 2 of 25 repetitions. The mirror has no news then, and the client's queries to the controller had backed off to 10 and 19 s | `address` | Fixed: it no longer backs off while only the primary fails |
+| `etcd restore --json` printed a log line before its document. The command line had left spdlog on standard output | `etcd_loss` | Fixed |
 
 ## Faults of the checker
 
@@ -49,7 +50,11 @@ loss, and stopping it is a hung disk.
 - A forced detach seemed to take two minutes. The checker had stopped the former client inside the
   partition, and waited out that client's own 120 s drain timeout. The command's timeout is 90 s.
 - Calls to a hung zone seemed to outlast their 5 s deadline by over a second. The time included the
-  TLS handshakes of 600 Python threads. Each now connects before its first timed call.
+  TLS handshakes of 600 Python threads. All now connect before the first timed call.
+- An etcd member exited after a loss of etcd: the checker had skipped the documented step that undoes
+  a member's replacement.
+- A server with two shards seemed to crash. It had refused a corrupt log, as documented, but only after
+  `dev start` had returned.
 - A standby seemed to save nothing. `standby_count` counts it from its first byte, and no field says
   how far it lags. The checker now waits until its grant falls.
 

@@ -1,6 +1,7 @@
 """Episodes that check the replies of the API while the control plane fails."""
 
 import random
+import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
@@ -108,11 +109,16 @@ def run_api_episode(testbed: Testbed, generator: random.Random) -> None:
                            401)
 
 
-def flood_zone(cluster: Cluster, deadline: float) -> list[Rejection]:
+def flood_zone(cluster: Cluster) -> list[Rejection]:
     """The calls name an absent volume, so that none changes anything once the zone resumes."""
+    # The handshakes take this process seconds, which must not count as the API's latency.
+    connected = threading.Barrier(SICK_CALLER_COUNT, timeout=RECOVERY_TIMEOUT_SECONDS)
+
     def call_repeatedly(index: int) -> list[Rejection]:
         api = ApiConnection(cluster)
-        api.call("GET", "/healthz")  # The handshakes of all threads take this process seconds.
+        api.call("GET", "/healthz")
+        connected.wait()
+        deadline = time.monotonic() + SICK_SECONDS
         rejections = []
         while (start := time.monotonic()) < deadline:
             if index % 2:
@@ -133,8 +139,7 @@ def run_sick_zone_episode(testbed: Testbed, generator: random.Random) -> None:
     with (interrupt_roles(testbed, ["controller", "placement", "etcd"], "pause"),
           ProcessPoolExecutor(1, CONTEXT) as executor):
         start = time.monotonic()
-        testbed.record.rejections += executor.submit(
-            flood_zone, testbed.cluster, start + SICK_SECONDS).result()
+        testbed.record.rejections += executor.submit(flood_zone, testbed.cluster).result()
         testbed.record.sick_periods.append(Interval(ZONE, start, time.monotonic()))
 
 

@@ -146,8 +146,16 @@ def corrupt_disk(testbed: Testbed, name: str, generator: random.Random) -> None:
 
 def corrupt_or_erase_disk(testbed: Testbed, name: str, generator: random.Random) -> bool:
     """Returns whether the server accepted its corrupt disk."""
+    def has_opened_all_shards() -> bool:
+        if testbed.cluster.get_processes()[name]["pid"] is None:
+            log = (testbed.cluster.directory / "logs" / f"{name}.log").read_text()
+            raise CommandError(log.splitlines()[-1])
+        servers = testbed.cluster.run_client("server", "list", "--zone", ZONE)["servers"]
+        return any(server["name"] == name and server["is_up"] for server in servers)
+
     try:
         corrupt_disk(testbed, name, generator)
+        wait_until(has_opened_all_shards, RECOVERY_TIMEOUT_SECONDS, f"{name} to be up")
     except CommandError as error:
         if "erase the disk" not in str(error):
             raise
@@ -431,6 +439,8 @@ def lose_etcd(testbed: Testbed, backup_path: Path | None, generator: random.Rand
         halt_process(processes[name]["pid"], signal.SIGKILL)
     for name in members:
         erase_directory(testbed, name)
+        path = Path(processes[name]["config_path"])  # Undoes a replacement of the member.
+        path.write_text(path.read_text().replace('"existing"', '"new"'))
     testbed.record.etcd_loss_times.append(time.monotonic())
     if backup_path:
         testbed.cluster.run_dev("start", *members)
