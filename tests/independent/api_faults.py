@@ -1,8 +1,11 @@
 """Episodes that check the replies of the API while the control plane fails."""
 
+import asyncio
+import contextlib
 import random
-import threading
+import ssl
 import time
+import tomllib
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 from independent.checks import RECOVERY_TIMEOUT_SECONDS
@@ -12,6 +15,7 @@ from independent.faults import (
     Episode, choose_flaps, interrupt_process, interrupt_roles, run_concurrently)
 from independent.record import Interval, Rejection
 from independent.testbed import MIB, ZONE, Testbed
+from scenarios.network import enter_namespace
 
 COLLECTION = f"/v1/zones/{ZONE}/volumes"
 CALL_SECONDS = 6
@@ -109,28 +113,48 @@ def run_api_episode(testbed: Testbed, generator: random.Random) -> None:
                            401)
 
 
+async def call_repeatedly(reader: asyncio.StreamReader, writer: asyncio.StreamWriter,
+                          request: bytes) -> list[Rejection]:
+    rejections: list[Rejection] = []
+    deadline = time.monotonic() + SICK_SECONDS
+    while (start := time.monotonic()) < deadline:
+        writer.write(request)
+        try:
+            header = (await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), 15)).decode().lower()
+        except (OSError, EOFError):
+            return [*rejections, Rejection(time.monotonic() - start, 0, None)]
+        fields = dict(line.split(": ", 1) for line in header.strip().splitlines()[1:])
+        await reader.readexactly(int(fields["content-length"]))
+        rejections.append(
+            Rejection(time.monotonic() - start, int(header.split()[1]), fields.get("retry-after")))
+        await asyncio.sleep(0.5)
+    return rejections
+
+
 def flood_zone(cluster: Cluster) -> list[Rejection]:
-    """The calls name an absent volume, so that none changes anything once the zone resumes."""
-    # The handshakes take this process seconds, which must not count as the API's latency.
-    connected = threading.Barrier(SICK_CALLER_COUNT, timeout=RECOVERY_TIMEOUT_SECONDS)
+    """The calls name an absent volume, so that none changes anything once the zone resumes.
 
-    def call_repeatedly(index: int) -> list[Rejection]:
-        api = ApiConnection(cluster)
-        api.call("GET", "/healthz")
-        connected.wait()
-        deadline = time.monotonic() + SICK_SECONDS
-        rejections = []
-        while (start := time.monotonic()) < deadline:
-            if index % 2:
-                reply = api.send_request("POST", f"{COLLECTION}/absent/attach", {"host": "flood"})
-            else:
-                reply = api.send_request("PATCH", f"{COLLECTION}/absent", {"size_bytes": MIB})
-            rejections.append(Rejection(time.monotonic() - start, reply.status, reply.retry_after))
-            time.sleep(0.5)
-        return rejections
+    With a thread for each caller, the wait for the interpreter's lock would count as latency.
+    """
+    config = tomllib.loads((cluster.directory / "client.toml").read_text())
+    host, port = config["api"][0].split(":")
+    context = ssl.create_default_context(cafile=config["ca"])
+    requests = [
+        f"{method} {COLLECTION}/{path} HTTP/1.1\r\nHost: {host}\r\nContent-Length: {len(body)}\r\n"
+        f"Authorization: Bearer {config['token']}\r\n\r\n{body}".encode()
+        for method, path, body in (("POST", "absent/attach", '{"host": "flood"}'),
+                                   ("PATCH", "absent", '{"size_bytes": 4096}'))]
 
-    with ThreadPoolExecutor(SICK_CALLER_COUNT) as executor:
-        return sum(executor.map(call_repeatedly, range(SICK_CALLER_COUNT)), [])
+    async def run_callers() -> list[Rejection]:
+        streams = [await asyncio.open_connection(host, port, ssl=context)
+                   for _ in range(SICK_CALLER_COUNT)]
+        return sum(await asyncio.gather(*(
+            call_repeatedly(reader, writer, requests[index % 2])
+            for index, (reader, writer) in enumerate(streams))), [])
+
+    namespace = cluster.router_namespace
+    with enter_namespace(namespace) if namespace else contextlib.nullcontext():
+        return asyncio.run(run_callers())
 
 
 def run_sick_zone_episode(testbed: Testbed, generator: random.Random) -> None:
