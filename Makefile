@@ -53,6 +53,8 @@ bench: build-all
 	PYTHONPATH=tests $(PYTHON) -m bench $(BENCH_OPTIONS)
 	PYTHONPATH=tests $(PYTHON) -m bench --directory /dev/shm --interfaces nbd $(BENCH_OPTIONS)
 	PYTHONPATH=tests $(PYTHON) -m bench --encrypt --interfaces nbd $(BENCH_OPTIONS)
+	for shards in 1 4; do PYTHONPATH=tests $(PYTHON) -m bench --directory /dev/shm --interfaces nbd \
+	  --servers 2 --shards $$shards --jobs write-8x32 read-8x32 $(BENCH_OPTIONS) || exit; done
 	PYTHONPATH=tests $(PYTHON) -m bench.operations
 	PYTHONPATH=tests $(PYTHON) -m bench.stall
 

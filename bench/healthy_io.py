@@ -3,6 +3,7 @@
 import argparse
 import dataclasses
 import shutil
+import statistics
 import subprocess
 from collections.abc import Callable
 from functools import partial
@@ -38,10 +39,13 @@ EXTRA_JOBS = [
 ]
 
 
-def print_samples(job: Job, interface: str, samples: list[Sample]) -> None:
+def print_samples(
+    job: Job, interface: str, samples: list[Sample], roofline_iops: float | None = None
+) -> None:
     cpu_times = [sample.server_cpu_us for sample in samples if sample.server_cpu_us is not None]
     print_row(
         job.name, interface, format_range([sample.iops for sample in samples]),
+        format_range([roofline_iops]) if roofline_iops else "",
         format_range([sample.iops * job.request_size / MIB for sample in samples]),
         format_range([sample.mean_us for sample in samples]),
         format_range([sample.p99_us for sample in samples]),
@@ -49,8 +53,12 @@ def print_samples(job: Job, interface: str, samples: list[Sample]) -> None:
         format_range(cpu_times) if cpu_times else "")
 
 
-def measure_roofline(jobs: list[Job], options: argparse.Namespace) -> None:
-    """One copy on prewritten files. A deep queue is not flushed: group commit amortizes that."""
+def measure_roofline(jobs: list[Job], options: argparse.Namespace) -> dict[Job, float]:
+    """Returns the IOPS that prewritten files allow, with two copies of each write.
+
+    A deep queue is not flushed: group commit amortizes that.
+    """
+    roofline = {}
     directory: Path = options.directory / "roofline"
     directory.mkdir()
     paths = [directory / str(index) for index in range(VOLUME_COUNT)]
@@ -68,10 +76,13 @@ def measure_roofline(jobs: list[Job], options: argparse.Namespace) -> None:
             variants["file, two at once"] = (
                 dataclasses.replace(job, volume_count=2), [*engine, "--ioengine=io_uring"])
         for name, (variant, arguments) in variants.items():
-            print_samples(job, name, [
-                run_fio(variant, targets, 2, "--direct=1", *arguments)
-                for _ in range(options.repeat_count)])
+            samples = [run_fio(variant, targets, 2, "--direct=1", *arguments)
+                       for _ in range(options.repeat_count)]
+            print_samples(job, name, samples)
+        median_iops = statistics.median(sample.iops for sample in samples)
+        roofline[job] = median_iops / 2 if job.is_write else median_iops
     shutil.rmtree(directory)
+    return roofline
 
 
 def run_library_job(
@@ -104,7 +115,9 @@ def prefill_volumes(cluster: Cluster, volumes: list[Any]) -> None:
         prefill.wait_for_report()
 
 
-def measure_cluster(cluster: Cluster, jobs: list[Job], options: argparse.Namespace) -> None:
+def measure_cluster(
+    cluster: Cluster, jobs: list[Job], roofline: dict[Job, float], options: argparse.Namespace
+) -> None:
     names = [f"volume-{index}" for index in range(VOLUME_COUNT)]
     for name in names:
         cluster.create_volume(name, VOLUME_SIZE)
@@ -117,8 +130,9 @@ def measure_cluster(cluster: Cluster, jobs: list[Job], options: argparse.Namespa
     for job in jobs if "nbd" in options.interfaces else []:
         run_job = partial(run_fio, job, [f"--uri={uri}" for uri in uris], options.seconds,
                           "--ioengine=nbd")
-        print_samples(job, "NBD", [
-            measure_with_cpu(run_job, pids, options.seconds) for _ in range(options.repeat_count)])
+        samples = [measure_with_cpu(run_job, pids, options.seconds)
+                   for _ in range(options.repeat_count)]
+        print_samples(job, "NBD", samples, roofline.get(job))
         resident_mib = max(resident_mib, *map(get_resident_mib, pids))
     for name in names:
         cluster.cli.run("volume", "detach", name)
@@ -130,9 +144,9 @@ def measure_cluster(cluster: Cluster, jobs: list[Job], options: argparse.Namespa
         prefill_volumes(cluster, attachments)
     for job in jobs if "library" in options.interfaces else []:
         if job.is_portable:
-            print_samples(job, "library", [
-                run_library_job(cluster, attachments, job, options)
-                for _ in range(options.repeat_count)])
+            samples = [run_library_job(cluster, attachments, job, options)
+                       for _ in range(options.repeat_count)]
+            print_samples(job, "library", samples, roofline.get(job))
     if resident_mib:
         print(f"\nLargest server after any NBD job: {resident_mib:.0f} MiB resident", flush=True)
 
@@ -141,10 +155,9 @@ def measure_healthy_io(options: argparse.Namespace) -> None:
     jobs = [job for job in JOBS + EXTRA_JOBS if job.name in options.jobs]
     print(f"\nIn {options.directory}: servers={options.servers}, shards={options.shards}, "
           f"{'with' if options.encrypt else 'without'} wire encryption\n")
-    print_header("Job", "Through", "IOPS", "MiB/s", "Mean, us", "p99, us", "p99.9, us",
-                 "Server CPU, us")
-    if "file" in options.interfaces:
-        measure_roofline(jobs, options)
+    print_header("Job", "Through", "IOPS", "Roofline", "MiB/s", "Mean, us", "p99, us",
+                 "p99.9, us", "Server CPU, us")
+    roofline = measure_roofline(jobs, options) if "file" in options.interfaces else {}
     capacity = round(2 * VOLUME_COUNT * VOLUME_SIZE / options.servers / FILL_FRACTION / MIB) * MIB
     with Cluster(
         options.directory / "cluster", zones=1, servers_per_zone=options.servers,
@@ -152,4 +165,4 @@ def measure_healthy_io(options: argparse.Namespace) -> None:
         set=["server.preallocate=true", *options.set],
         encryption="always" if options.encrypt else "between-machines",
     ) as cluster:
-        measure_cluster(cluster, jobs, options)
+        measure_cluster(cluster, jobs, roofline, options)

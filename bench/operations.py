@@ -9,17 +9,18 @@ from functools import partial
 from pathlib import Path
 
 from bench.measurement import (
-    Job, Sample, format_range, get_resident_mib, print_header, print_row, run_fio)
+    Job, Sample, format_range, get_cpu_seconds, get_resident_mib, print_header, print_row, run_fio)
 from harness import GIB, KIB, MIB, Cluster, connect_nbd
 from harness.api import ApiLoad
 
 TIB = 1024 * GIB
 REPEAT_COUNT = 3
+IDLE_SECONDS = 4
 SMALL_WRITE = Job("write-qd1", "randwrite", 4 * KIB, 1, 1)
 SMALL_READ = Job("read-qd1", "randread", 4 * KIB, 1, 1)
 LARGE_WRITES = Job("1 MiB writes", "write", MIB, 1, 16)
 HOT_JOBS = [Job("4 KiB writes", "randwrite", 4 * KIB, 1, 128), LARGE_WRITES,
-            Job("4 KiB reads", "randread", 4 * KIB, 1, 128)]
+            Job("4 KiB reads", "randread", 4 * KIB, 1, 128), Job("1 MiB reads", "read", MIB, 1, 16)]
 
 
 def measure_milliseconds(function: Callable[[], object]) -> float:
@@ -94,7 +95,11 @@ def measure_attachments(cluster: Cluster, count: int) -> None:
     time.sleep(10)  # Until the last checkpoint has ended and the buffer pools are trimmed.
     for name in ("agent-1", "a-server-1"):
         pid = cluster.get_process(name).pid or 0
-        print_row(f"Idle {name} afterwards", f"{get_resident_mib(pid):.0f} MiB resident")
+        start_seconds = get_cpu_seconds([pid])
+        time.sleep(IDLE_SECONDS)
+        core_count = (get_cpu_seconds([pid]) - start_seconds) / IDLE_SECONDS
+        print_row(f"Idle {name} afterwards",
+                  f"{get_resident_mib(pid):.0f} MiB resident, {core_count:.1%} of a core")
 
 
 def measure_listing(cluster: Cluster, count: int) -> None:
