@@ -44,8 +44,25 @@ constexpr bool is_mapped(std::size_t capacity) {
   return kMaxPoolBytes > 0 && (capacity == kHugePageSize / 2 || capacity % kHugePageSize == 0);
 }
 
+#ifdef __SANITIZE_ADDRESS__
+// Padding would hide an overflow.
+void* allocate_aligned(std::size_t capacity) { return std::aligned_alloc(kBlockSize, capacity); }
+void free_aligned(void* memory) { std::free(memory); }
+#else
+// In glibc 2.36, aligned_alloc needs a larger free chunk than it later frees, so the heap keeps
+// growing (journal/soak.md). This keeps the padding, and stores malloc's pointer at its end.
+void* allocate_aligned(std::size_t capacity) {
+  auto* chunk = static_cast<std::uint8_t*>(std::malloc(capacity + kBlockSize));
+  if (chunk == nullptr) return nullptr;
+  void* memory = chunk + kBlockSize - reinterpret_cast<std::uintptr_t>(chunk) % kBlockSize;
+  static_cast<void**>(memory)[-1] = chunk;
+  return memory;
+}
+void free_aligned(void* memory) { std::free(static_cast<void**>(memory)[-1]); }
+#endif
+
 void* allocate_memory(std::size_t capacity) {
-  if (!is_mapped(capacity)) return std::aligned_alloc(kBlockSize, capacity);
+  if (!is_mapped(capacity)) return allocate_aligned(capacity);
   void* memory =
       ::mmap(nullptr, capacity, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return nullptr;
@@ -54,7 +71,7 @@ void* allocate_memory(std::size_t capacity) {
 }
 
 void free_memory(void* memory, std::size_t capacity) {
-  if (!is_mapped(capacity)) return std::free(memory);
+  if (!is_mapped(capacity)) return free_aligned(memory);
   ::munmap(memory, capacity);
 }
 
