@@ -23,7 +23,7 @@ constexpr Duration kLoadDuration = 10s;
 // For a new standby to load the volumes, and for the servers to connect to it.
 constexpr Duration kStandbyStartDuration = 40s;
 constexpr int kConcurrentCreateCount = 2000;
-constexpr std::int64_t kLinkGroupSize = 200;
+constexpr std::int64_t kLinkGroupSize = 100;
 constexpr int kStartGroupsPerSecond = 10;
 
 template <typename Predicate>
@@ -227,10 +227,11 @@ Result<Experiment::Json> Experiment::measure_load() {
 // The servers make no copies, so placement keeps offering grants for half of the zone's volumes.
 Result<Experiment::Json> Experiment::cut_links() {
   const auto set_links_cut = [&](bool is_cut) {
-    // In groups, so that the servers of a thread do not delay each other's heartbeats.
+    // Real servers notice within about a second, and do not share threads.
     for (std::int64_t begin = 0; begin < options_.server_count; begin += kLinkGroupSize) {
       fleet_.visit_servers(begin, std::min(begin + kLinkGroupSize, options_.server_count),
                            [&](SyntheticServer& server) { server.set_links_cut(is_cut); });
+      std::this_thread::sleep_for(Duration(1s) * kLinkGroupSize / options_.server_count);
     }
   };
   const std::int64_t session_count = counters_.first_grant_count;

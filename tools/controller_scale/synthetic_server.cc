@@ -123,7 +123,7 @@ void SyntheticServer::handle_lease(const pb::Lease& lease) {
 void SyntheticServer::set_peer_down(NodeId peer_id, bool is_down) {
   for (auto& [id, replica] : replicas_) {
     if (replica.peer_id != peer_id || replica.degraded_at.has_value() == is_down) continue;
-    inventory_.Clear();
+    is_degraded_list_outdated_ = true;
     if (is_down) {
       replica.degraded_at = loop_.get_time();
       degraded_ids_.insert(id);
@@ -139,7 +139,7 @@ void SyntheticServer::set_peer_down(NodeId peer_id, bool is_down) {
 }
 
 void SyntheticServer::end_controller_session() {
-  if (!degraded_ids_.empty()) inventory_.Clear();
+  is_degraded_list_outdated_ = true;
   for (const VolumeId id : std::exchange(degraded_ids_, {})) replicas_.at(id).degraded_at.reset();
   heartbeat_.clear_conditions();
   heartbeat_timer_.stop();
@@ -151,6 +151,7 @@ void SyntheticServer::end_controller_session() {
 void SyntheticServer::apply_config(const pb::VolumeConfig& config) {
   const auto [iterator, is_new] = replicas_.try_emplace(config.volume_id());
   inventory_.Clear();
+  is_degraded_list_outdated_ = true;
   const bool is_primary = config.primary().node_id() == description_.member().node_id();
   if (is_new) {
     ++counters_.replica_count;
@@ -202,21 +203,13 @@ void SyntheticServer::handle_report_timer() {
 }
 
 void SyntheticServer::send_report() {
-  thread_local pb::NodeToPlacement message;  // Reuses the entries of the thread's last report.
-  pb::NodeReport& report = *message.mutable_report();
-  report.Clear();
+  pb::NodeReport& report = *report_message_.mutable_report();
   report.set_number(++report_number_);
   report.set_provisioned_bytes(provisioned_bytes_);
   report.set_applied_grants_number(applied_grants_number_);
-  const bool is_first = report_number_ == 1;
-  if (is_first) *report.mutable_description() = description_;
-  absl::flat_hash_set<NodeId> unreachable_ids;
-  for (const VolumeId id : degraded_ids_) {
-    const Replica& replica = replicas_.at(id);
-    describe_replica(id, replica, *report.add_degraded_replicas());
-    unreachable_ids.insert(replica.peer_id);
-  }
-  report.mutable_unreachable_node_ids()->Add(unreachable_ids.begin(), unreachable_ids.end());
+  report.clear_description();
+  if (report_number_ == 1) *report.mutable_description() = description_;
+  if (std::exchange(is_degraded_list_outdated_, false)) list_degraded_replicas(report);
   const bool has_inventory = is_inventory_due();
   if (has_inventory) {
     inventory_due_at_ = loop_.get_time() + kInventoryInterval;
@@ -227,14 +220,32 @@ void SyntheticServer::send_report() {
     }
     report.mutable_inventory()->Swap(&inventory_);
   }
-  placement_.send(message);
+  placement_.send(report_message_);
   if (has_inventory) report.mutable_inventory()->Swap(&inventory_);
+  report.clear_inventory();
   placement_.expect_frame();
   report_timer_.start(kReportInterval, [this] { handle_report_timer(); });
 }
 
+// The ages stay as they are until the list changes. Placement reads them only the first time.
+void SyntheticServer::list_degraded_replicas(pb::NodeReport& report) const {
+  report.clear_degraded_replicas();
+  absl::flat_hash_set<NodeId> unreachable_ids;
+  for (const VolumeId id : degraded_ids_) {
+    const Replica& replica = replicas_.at(id);
+    unreachable_ids.insert(replica.peer_id);
+    pb::ReplicaReport& entry = *report.add_degraded_replicas();
+    describe_replica(id, replica, entry);
+    entry.set_degraded_ms(to_milliseconds(loop_.get_time() - *replica.degraded_at));
+    if (!replica.is_primary || id % kVolumesPerWriter != 0) continue;
+    entry.set_has_waiting_writer(true);
+    entry.set_writer_wait_ms(entry.degraded_ms());
+  }
+  report.mutable_unreachable_node_ids()->Assign(unreachable_ids.begin(), unreachable_ids.end());
+}
+
 void SyntheticServer::describe_replica(VolumeId id, const Replica& replica,
-                                       pb::ReplicaReport& report) const {
+                                       pb::ReplicaReport& report) {
   report.set_volume_id(id);
   report.set_epoch(replica.epoch);
   report.set_tenant("tenant-" + std::to_string(id % kTenantCount));
@@ -242,11 +253,6 @@ void SyntheticServer::describe_replica(VolumeId id, const Replica& replica,
   report.set_stored_bytes(replica.size_bytes);
   report.set_is_primary(replica.is_primary);
   report.set_peer_node_id(replica.peer_id);
-  if (!replica.degraded_at) return;
-  report.set_degraded_ms(to_milliseconds(loop_.get_time() - *replica.degraded_at));
-  if (!replica.is_primary || id % kVolumesPerWriter != 0) return;
-  report.set_has_waiting_writer(true);
-  report.set_writer_wait_ms(report.degraded_ms());
 }
 
 void SyntheticServer::handle_placement_frame(const Frame& frame) {

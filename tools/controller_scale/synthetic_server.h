@@ -70,7 +70,8 @@ class SyntheticServer {
   [[nodiscard]] bool is_inventory_due() const;
   void handle_report_timer();
   void send_report();
-  void describe_replica(VolumeId id, const Replica& replica, pb::ReplicaReport& report) const;
+  void list_degraded_replicas(pb::NodeReport& report) const;
+  static void describe_replica(VolumeId id, const Replica& replica, pb::ReplicaReport& report);
   void handle_placement_frame(const Frame& frame);
   void end_placement_session();
 
@@ -89,6 +90,8 @@ class SyntheticServer {
   std::optional<Time> heartbeat_flushed_at_;
   Timer flush_timer_;
 
+  pb::NodeToPlacement report_message_;
+  bool is_degraded_list_outdated_ = false;
   std::uint64_t report_number_ = 0;
   std::uint64_t applied_grants_number_ = 0;
   bool has_placement_reply_ = false;
