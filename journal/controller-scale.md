@@ -84,9 +84,68 @@ Each refused attempt had carried an inventory of 470 replicas. The two changes w
 With these changes failovers took 2.4 to 3.6 s. Building 2.8 million inventory entries every 5 s was
 part of the tool's load, so it now keeps them. The same daemons then took 2.1 to 2.8 s.
 
+## Needless failovers in placement's takeover
+
+In four of six placement takeovers, 43 to 3,041 volumes failed over although no server had stopped. The
+suspects were a starved network thread in the controller and a starved thread in the tool. One run
+logged both: how far the controller's delivery of frames lagged, and the longest gap between two
+heartbeats as the tool sent them.
+
+| Takeover | Needless failovers | Longest heartbeat gap | Controller's receive delay |
+|---|---|---|---|
+| 1 | 205 | 1.09 s | At most 0.22 s in the whole run |
+| 2 | 0 | 0.55 s | |
+| 3 | 2 | 1.28 s | |
+
+So the servers really were silent. Each of the tool's threads carries 1,500 of them, and built all their
+inventories in one iteration. Inventories are now background work. Six further takeovers had no failover,
+with gaps of 0.56 to 1.19 s: the rest is 1,500 servers on one thread reconnecting to the dead leader.
+
+The other suspect was innocent here, but real. An event loop fires a timer only after the socket data
+that preceded it, and frames from a network thread had no such guarantee. Each thread now posts a
+watermark behind its frames every 10 ms, and both leaders measure silence only up to the oldest one. A
+watermark for each connection would let the other threads' servers be judged sooner, but needs a clock
+for each in the failure detector.
+
+## A link cut deposed the controller
+
+The tool then got a stage that cuts the links of 30% of the servers, so that 1.5 million replicas turn
+lone within a second. The leader's loop took all queued frames in one iteration, up to 16 MiB. It lost
+its term three times in 30 s, and the reconnections starved the tool: 88,000 needless failovers.
+
+| Change | Outcome |
+|---|---|
+| A thread's frames are handled for 20 ms at a time | Still deposed, on a machine that was 97% busy |
+| A replica that only turns lone or paired is not checked for a failover | The leader kept its term, on 32 shared cores. The tool's gaps reached 1.5 s, and 15,000 volumes failed over |
+| The tool keeps its degraded lists between reports | See the results |
+
+## The scheduler's processor time
+
+In the region model at 6,000 servers, in cores. Runs shared an 8-core machine with up to five others, and
+those marked * also with `controller-scale`. The 60 s flap weighs the first storm more than the 300 s one.
+
+| State | `link-cut` | Its longest call | `link-flap`, 60 s | 300 s |
+|---|---|---|---|---|
+| Before | 1.3 | | 3.2 | 2.7 |
+| No target search for a probe that cannot start; no inventory for a mere change of state | 3.0 | 3.3 s | 2.4 | |
+| Prefetching, skipping a class that is stuck, wider spacing of long passes, 20,000 wakeups in a call | 1.8* | 1.2 s* | 2.9* | |
+| At most 4,096 probes; health checks spaced by the zone's size | 1.04 | 0.27 s | | 1.37 |
+| The same with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` (not adopted) | 0.89 | 0.16 s | | 1.20 |
+
+The first change made `link-cut` worse. Passes are spaced by their estimated cost, and the searches were
+estimated well, so that a few huge passes ran far apart. Without them a pass was mostly visits of tasks,
+estimated at 100 ns and taking several times that, because no task is in a cache. The mean had hidden
+those passes, which is why the model now reports its longest call.
+
+These changes shifted the random sequence of the small `link-flap` test, and a volume was copied three
+times. The old code did that too, in one of 24 seeds: a standby's assignment exempted its volume from the
+migration limit. That is fixed. A move that makes room can still be a third copy, because moves have a
+limit of their own; one of 24 small runs had that.
+
 ## What is left
 
 - Leases lapse during a storm, on a machine that the tool, etcd and both leaders share.
 - A controller needs 17 to 36 s after its start before it can lead, nearly all for etcd's JSON.
-- A starved network thread makes its servers look silent. The failure detector could count only the
-  time in which all threads ran.
+- Every report repeats all of its server's degraded replicas, 5.6 million entries a second in a
+  `link-cut` of 6,000 servers. Sending only the changes would save about a quarter of the scheduler's
+  time, and the parsing, which the model does not count.
