@@ -117,7 +117,9 @@ its term three times in 30 s, and the reconnections starved the tool: 88,000 nee
 |---|---|
 | A thread's frames are handled for 20 ms at a time | Still deposed, on a machine that was 97% busy |
 | A replica that only turns lone or paired is not checked for a failover | The leader kept its term, on 32 shared cores. The tool's gaps reached 1.5 s, and 15,000 volumes failed over |
-| The tool keeps its degraded lists between reports | See the results |
+| The tool keeps its degraded lists between reports | On 8 cores: gaps of 1.9 s, and 15,000 failovers |
+| The tool's threads get a higher priority | Worse: 3.4 s, and 47,000. Its largest cost was the kernel's search for a free port, among the machine's 16,384 |
+| 49,152 ephemeral ports, no `TIME_WAIT`, and six threads | Gaps of 0.5 s, and no failover |
 
 ## The scheduler's processor time
 
