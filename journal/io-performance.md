@@ -86,6 +86,41 @@ changes another page. Sealing copied them all, 15 MiB, and the start of a checkp
 twice. Pages are now shared until they change, and a mask names the changed rows. This was found by
 reading the code, and its gain was not measured.
 
+## Third round
+
+The method is the second round's, with three to nine runs for each cell. Runs of one setting spread by
+about 5%.
+
+| Change, by itself | Before | After | Decision |
+|---|---|---|---|
+| Poll for 50 us instead of 1 ms while a client has over 8 requests in flight: agent cores on tmpfs; on the disk | 7.7; 2.1 | 3.4; 0.8 | **Kept** |
+| ... writes on tmpfs; on the disk, kIOPS | 154; 41 | 147; 38 | The ranges overlap |
+| Checkpoint depth rises from 2 to 32 with the lag, instead of a step to 16: uniform; Zipf, kIOPS | 39.7; 62.7 | 43.3; 60.2 | **Kept** for the tail. Another machine showed no change in either rate |
+| ... p99 of uniform; Zipf; tmpfs writes, ms | 12.3; 10.0; 3.8 | 10.4; 9.1; 3.1 | |
+| A step to 32 instead: Zipf, kIOPS; p99, ms; server CPU, us | 60.2; 9.1; 41 | 65.3; 13.3; 51 | No: 8% for a longer tail |
+| Keep depth 2 until the lag is 0.8 generations, to skip more blocks: uniform; Zipf | 37.7; 54.2 | 34.9; 52.7 | No |
+| Receive buffers of 128; 256 KiB: writes on tmpfs, kIOPS | 156 | 159; 162 | No: within noise, for 2 to 6 MiB |
+| Poll for 50 us behind a deep disk queue: reads, kIOPS, on two machines | 129; 115 | 139; 118 | No: the longer series shows 2% |
+| 256 KiB operations on tmpfs on a kernel thread: 1 MiB writes, MiB/s | 1,354 | 1,332 | No |
+| TLS backlog of 64 KiB; of 1 MiB: 1 MiB writes, MiB/s | 381 | 348; 378 | No |
+| CUBIC instead of BBR: 1 MiB writes; reads; encrypted writes, MiB/s | 1,626; 1,638; 431 | 1,688; 1,849; 588 | Documented. It is the host's setting |
+| Send a backlog of 1 MiB on a kernel thread: writes on tmpfs; disk; encrypted, MiB/s | 1,269; 1,261; 466 | 1,509; 1,344; 540 | No, see below |
+| ... 1 MiB reads on the disk; encrypted | 1,702; 797 | 1,429; 703 | |
+
+**Sends on a kernel thread** were then limited to outgoing connections, which spares reads, and went
+through the whole benchmark. Against a series without them on another machine, 1 MiB writes gained 7%
+on tmpfs, but lost 11% encrypted and 21% through the library on the disk. A gain that does not repeat
+is not worth a second thread on the path.
+
+**BBR** showed in the profile as `tcp_pace_kick`. Without the `fq` queueing discipline it arms a timer
+for each paced burst, which is expensive in a virtual machine.
+
+**A larger working set** of 32 GiB cut uniform writes to between 3,500 and 21,000 a second. The first
+guess was the checkpoint's metadata pages, but requests for each write rose only from 2.2 to 2.7, and
+fio on the bare files fell from 118,000 to 21,000 as well. On a store of terabytes the pages would
+matter: every write then changes its own table and checksum page, and only a format that logs those
+changes for longer would merge them.
+
 ## Hot neighbors
 
 A volume at depth 1 shares two servers and their disk with one hot volume. Its p99 alone was 1.0 to
@@ -101,6 +136,9 @@ preserves. So the queue has to form earlier, in the hot volume's session.
 | Window of 8 (**kept**; measured with checkpoint depth 4) | 0.8, 1.8 | 16 |
 
 Beside 1 MiB writes the p99 fell from 19.9 to 4.5 ms, and the hot volume from 1,058 to 677 MiB/s.
+The window still admitted a whole 1 MiB write, so the session now logs one chunk of it at a time. That
+alone lowers the neighbor's write p99 from 3.9 to 2.1 ms and its read p99 from 1.2 to 0.8 ms, and the
+hot volume from 632 to 367 MiB/s. Large reads are not split, and cost the neighbor a p99 of 4 ms.
 
 A window that always applies would cost the 8 x 32 jobs their large batches, so it applies only while
 a light volume is active on the primary or, by a flag in its acknowledgements, on the mirror. A fixed

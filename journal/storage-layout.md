@@ -14,9 +14,9 @@ which is one byte per block.
   later to its place. Whole chunks are copy-on-write. The estimate was 12.5 us per block, or 80,000.
 - **Copy-on-write per block.** Each batch fills the holes of the emptiest 1 MiB zone, so data is
   written once and neighboring holes share a request. The prototype is
-  `tools/storage_bench/copy_on_write_engine.cc` in commit 0e72ccd (`--copy-on-write`). It does the
-  layout's I/O and verifies reads, but has no recovery, and it keeps its whole block map in memory
-  (2 GB per TB), which flatters it.
+  `tools/storage_bench/copy_on_write_engine.cc` in commit 0e72ccd (`--copy-on-write`), removed in
+  19753e6. It does the layout's I/O and verifies reads, but has no recovery, and it keeps its whole
+  block map in memory (2 GB per TB), which flatters it.
 - **Log-structured with cleaning** was not built. At this utilization a greedy cleaner reads and
   writes about three blocks per block, or 12 us: no better than in place.
 
@@ -64,7 +64,8 @@ last free segment now fills in step with the checkpoint. Throughput is the same 
 | Log reaches 95% when the checkpoint ends (kept) | 17 to 18 ms |
 
 A checkpoint keeps 2 writes in flight, and 32 once a second generation waits. Limits of 16, 32 and
-128 all gave 68,000 to 75,000 writes a second. io-performance.md later chose 16.
+128 all gave 68,000 to 75,000 writes a second. The depth now rises with the lag; see
+io-performance.md.
 
 ## Stalls of one scheduler tick
 
