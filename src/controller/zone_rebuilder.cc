@@ -185,8 +185,17 @@ void ZoneRebuilder::redo_lost_cutover(Volume& volume) {
 // The volume was deleted, or has moved to missing nodes, whose reports will bring it back. Its
 // record is dropped; a tombstone could destroy data.
 bool ZoneRebuilder::was_deleted(const Volume& volume) const {
-  return !volume.record.is_deleted() && lacks_replica(volume, volume.record.primary_node_id()) &&
-         lacks_replica(volume, volume.record.mirror_node_id());
+  const NodeId primary_id = volume.record.primary_node_id();
+  const NodeId mirror_id = volume.record.mirror_node_id();
+  // A replaced disk never reports, so its peer decides unless some node still has a replica.
+  const auto is_gone = [&](NodeId id) {
+    const NodeState* node = zone_.nodes.find(id);
+    return lacks_replica(volume, id) ||
+           (volume.holder_ids.empty() && node != nullptr && node->record.is_replaced());
+  };
+  return !volume.record.is_deleted() &&
+         ((lacks_replica(volume, primary_id) && is_gone(mirror_id)) ||
+          (lacks_replica(volume, mirror_id) && is_gone(primary_id)));
 }
 
 // A server that missed a delete brings the volume back, perhaps under a name that was reused.

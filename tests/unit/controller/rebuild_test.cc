@@ -131,6 +131,30 @@ TEST_F(RebuildTest, DoesNotWaitForTheFormerDiskOfAServerThatHasReported) {
       get_leader().controller.get_term()->get_zone().nodes.find(9)->record.is_unreported());
 }
 
+TEST_F(RebuildTest, VolumeStaysDeletedIfAMemberInTheBackupHasLostItsDisk) {
+  const VolumeId deleted_id = create_volume("deleted");
+  const VolumeId kept_id = create_volume("kept");
+  std::vector<Etcd::Entry> backup = read_all_keys();
+  for (Etcd::Entry& entry : backup) {
+    if (entry.key != get_volume_key(deleted_id) && entry.key != get_volume_key(kept_id)) continue;
+    pb::VolumeRecord record;
+    ASSERT_TRUE(record.ParseFromString(entry.value));
+    record.set_mirror_node_id(9);
+    entry.value = record.SerializeAsString();
+  }
+  pb::NodeRecord former;
+  *former.mutable_description() = get_node(2).description;
+  former.mutable_description()->mutable_member()->set_node_id(9);
+  backup.push_back({get_node_key(9), former.SerializeAsString()});
+  backup.push_back({kRebuildKey, ""});
+  call_for_volume("volume {name: 'deleted'} delete_volume {}");
+  world_.run_for(1s);
+  roll_back_etcd(backup);
+  world_.run_for(15s);
+  EXPECT_EQ(get_code("volume {name: 'deleted'} get_volume {}"), StatusCode::kNotFound);
+  EXPECT_EQ(get_code("volume {name: 'kept'} get_volume {}"), StatusCode::kOk);
+}
+
 TEST_F(RebuildTest, MissingServerBlocksOnlyItsVolumesUntilItIsRemoved) {
   const VolumeId id = create_volume("v");
   const VolumeId other_id = create_volume("other");
