@@ -42,15 +42,17 @@ loss, and stopping it is a hung disk.
 | After `volume resize` had returned, a new NBD connection got the former size. The primary had been paused and had lost its controller | `life_cycle` | Not fixed: a handshake waits at most 1 s for the primary, by design. `docs/attaching.md` now says so, and the checker allows it during faults only |
 | A healthy volume stalled for a further 14 s after its primary had returned at a new address in the same epoch, in 2 of 25 repetitions. The mirror has no news then, and the client's queries to the controller had backed off to 10 and 19 s | `address` | Fixed: it no longer backs off while only the primary fails |
 | `etcd restore --json` printed a log line before its document. The command line had left spdlog on standard output | `etcd_loss` | Fixed |
+| A volume that was deleted after an etcd backup came back as `unavailable` and held space, if one of its members in the backup had since got a new disk | `etcd_loss` | Fixed: the other member's report now decides |
 
 ## Faults of the checker
 
-- `api_latency` and `rejections` fail when the machine is overloaded. At a load average of 170 on 32
-  cores, seed 332 saw a p99 of 0.25 s, and some rejections took up to 7 s.
+- `api_latency` fails when the machine is overloaded. At a load average of 170 on 32
+  cores, seed 332 saw a p99 of 0.25 s.
 - A forced detach seemed to take two minutes. The checker had stopped the former client inside the
   partition, and waited out that client's own 120 s drain timeout. The command's timeout is 90 s.
 - Calls to a hung zone seemed to outlast their 5 s deadline by over a second. The time included the
-  TLS handshakes of 600 Python threads. All now connect before the first timed call.
+  handshakes of 600 Python threads, and then their waits for the interpreter's lock. The callers now
+  share one event loop, and the same limit holds.
 - An etcd member exited after a loss of etcd: the checker had skipped the documented step that undoes
   a member's replacement.
 - A server with two shards seemed to crash. It had refused a corrupt log, as documented, but only after
@@ -86,3 +88,16 @@ the mirror's disk is the slower one and the primary's is lost. `skip_checkpoint_
 
 `configurations`, `availability`, `rejections`, `block_atomicity` and `io_errors` have only the
 falsified records of `test_independent.py` as controls.
+
+## Second review of changed tests
+
+| Change | Verdict |
+|---|---|
+| The Linux guest replaced the boot-sector guest | Weaker: no write was in flight when the agent was killed. Restored |
+| The format test's bound on overhead | Tighter at every capacity. It had dropped the replica limit, which is restored |
+| The simulator's exclusion of unwitnessed rollbacks | It used to skip the rollback, and now restarts the server instead. That happened 7 times in the 3,410 rollbacks of 4,000 seeds, all of which also pass without it. It covers a cutover that is only proposed |
+| Small scenarios on tmpfs | The limits are the same, but etcd's flushes are free, so P5 on a real disk rests on the larger sizes |
+| `mass-loss` accepts `no_space` as proof of a grant | As strict, with its new check of the bytes copied after the pause |
+| Small `gray-failure` has 1.5 times the capacity | Weaker: only the stand-in evacuates at 8% spare |
+| Separate machines: P3 has a margin of 0.1 s | Slightly weaker. It rests on a clock offset that was not measured |
+| Rates need a unit; the full-file-system test waits for placement; `placement-outage` has two backlogs | As strict or stricter |
