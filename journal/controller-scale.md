@@ -120,6 +120,7 @@ its term three times in 30 s, and the reconnections starved the tool: 88,000 nee
 | The tool keeps its degraded lists between reports | On 8 cores: gaps of 1.9 s, and 15,000 failovers |
 | The tool's threads get a higher priority | Worse: 3.4 s, and 47,000. Its largest cost was the kernel's search for a free port, among the machine's 16,384 |
 | 49,152 ephemeral ports, no `TIME_WAIT`, and six threads | Gaps of 0.5 s, and no failover |
+| The same, after the other stages | Servers were declared down, and the leadership then changed every 2 to 5 s. `describe_zone` had over 40% of the main threads' samples |
 
 ## The scheduler's processor time
 
@@ -146,8 +147,11 @@ limit of their own; one of 24 small runs had that.
 
 ## What is left
 
+- `describe_zone`, which serves the status call and the metrics, takes time for every affected volume, and
+  right after a takeover every volume is affected. It should count by pairs of nodes, from
+  `volume_counts_by_peer`, or keep its counts up to date.
 - Leases lapse during a storm, on a machine that the tool, etcd and both leaders share.
-- A controller needs 17 to 36 s after its start before it can lead, nearly all for etcd's JSON.
+- A controller needs 15 to 36 s after its start before it can lead, nearly all for etcd's JSON.
 - Every report repeats all of its server's degraded replicas, 5.6 million entries a second in a
   `link-cut` of 6,000 servers. Sending only the changes would save about a quarter of the scheduler's
   time, and the parsing, which the model does not count.
