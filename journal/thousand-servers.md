@@ -148,25 +148,27 @@ that wait for nothing else.
 
 | Longest stall, s | Before | After |
 |---|---|---|
-| `power-blip` | 2.5, 2.0 | 0.53 |
+| `power-blip` | 2.5, 2.0 | 0.53, 1.3 |
 | `placement-outage` | 1.7 | 0.53 |
-| `sick-zone` | 4.2 | 0.99, 4.8, 2.1 |
-| `link-flap`, 30,000 IOPS | 3.3 | 2.6 |
-| `server-failure`, 40,000 IOPS | 2.0 | 1.7 |
-| Quiet write p99 at 30,000 / 40,000 IOPS | 0.41 / 0.6 | 0.13 / 0.18 |
+| `sick-zone` | 4.2 | 0.99, 4.8, 2.1, 1.1, 2.6, 2.0 |
+| `link-flap`, 30,000 IOPS | 3.3 | 2.6, 2.2 |
+| `server-failure`, 40,000 IOPS | 2.0 | 1.7, 1.5 |
+| `mass-loss` | 0.56 | 1.2 |
+| Quiet write p99 at 30,000 IOPS | 0.41 | 0.13, 0.07 |
+| The same at 40,000 IOPS | 0.6 | 0.18, 0.59 |
 
 Writes that wait for two requests in flight still take several round trips. Merging on arrival would
 bound that at two. It was not built, because volumes with one write a second stall for over 1 s in the
 same runs. What is left is the run queue: by `schedstat`, in `link-flap` the busiest shard threads ran
 11% of the time and waited 50%, and the kernel's CPU pressure was 80%.
 
-**The 4.8 s were false failovers.** It was a volume with 0.6 writes a second, and it began when the
+**The 4.8 s led to false failovers.** It was a volume with 0.6 writes a second, and it began when the
 controller's links returned. The controller had been cut off, and had declared 130 healthy servers
 down: silence counts from a node's last heartbeat, so it reaches 1 s as early as 750 ms after the cut,
 and the etcd stall that suspends verdicts takes 750 ms from the next request. The failovers committed
-35 s later. (The length fits a rejoin at that scenario's 2.5 kB/s; that was not confirmed.) A verdict now needs an etcd
-reply to a request that was sent 500 ms into the silence. That adds no delay, since leases are
-confirmed every 200 ms.
+35 s later. (The length fits a rejoin at that scenario's 2.5 kB/s; that was not confirmed.) A verdict
+now needs an etcd reply to a request that was sent 500 ms into the silence. That adds no delay, since
+leases are confirmed every 200 ms. A later run's log has no false verdict.
 
 ## First answers in `sick-zone`
 
@@ -178,6 +180,11 @@ The guess was the API's handshakes, but its connection threads were 11% busy.
 | None | | Over 7, 19 and 14 s |
 | More ephemeral ports for the callers' one address, and no TIME_WAIT | The generator was in `__inet_hash_connect` | 10.0, 10.2 and 10.3 s |
 | The generator gets its own scheduler group and 8 threads | Its 4 threads got 0.4 cores each | 6.5, 3.6 and 3.7 s |
+
+The slow generator had flattered the API. With it the healthy zones' p99 was 15 to 48 ms in three runs,
+and with the fast one it is 25 to 120 ms in four. In some phases the second in which the callers close
+has a p99 of 180 to 530 ms. That did not happen on a small cluster, and two profiles of the stand-in
+began too late to show it.
 
 The rejections' p99 of 1.0 to 1.2 s was the queue: until the circuit opened, calls waited their full
 second in it. A queue that has not moved for 1 s now rejects at once, which leaves the pacer's 0.69 s.
