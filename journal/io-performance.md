@@ -110,7 +110,8 @@ about 5%.
 **Sends on a kernel thread** were then limited to outgoing connections, which spares reads, and went
 through the whole benchmark. Against a series without them on another machine, 1 MiB writes gained 7%
 on tmpfs, but lost 11% encrypted and 21% through the library on the disk. A gain that does not repeat
-is not worth a second thread on the path.
+is not worth a second thread on the path. The results page has that build's figures for
+all but the 1 MiB and 32 MiB write jobs, which were run again without it.
 
 **BBR** showed in the profile as `tcp_pace_kick`. Without the `fq` queueing discipline it arms a timer
 for each paced burst, which is expensive in a virtual machine.
