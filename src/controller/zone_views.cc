@@ -1,6 +1,6 @@
 #include "controller/zone_views.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "controller/volume_policy.h"
 
@@ -16,6 +16,38 @@ std::pair<const NodeState&, const NodeState&> get_members(const ZoneState& zone,
   const NodeState* primary = zone.nodes.find(record.primary_node_id());
   const NodeState* mirror = zone.nodes.find(record.mirror_node_id());
   return {primary != nullptr ? *primary : kUnknownNode, mirror != nullptr ? *mirror : kUnknownNode};
+}
+
+// Agrees with get_health(), but reads no record. After a takeover every volume is affected, and
+// reading 1.4 million records would cost the leader its term.
+void count_volumes_by_health(const ZoneState& zone, pb::ZoneStatus& status) {
+  constexpr std::uint8_t kMemberCount = 2;
+  std::size_t replica_count = 0;
+  for (const auto& [id, node] : zone.nodes.get_nodes()) {
+    replica_count +=
+        node.is_up() ? node.conditions.size() : zone.volumes.get_node_usage(id).volume_ids.size();
+  }
+  // Has an entry for each volume that is not healthy.
+  absl::flat_hash_map<VolumeId, std::uint8_t> unusable_member_counts;
+  unusable_member_counts.reserve(
+      std::min<std::size_t>(replica_count, zone.volumes.get_volume_count()));
+  for (const VolumeId id : zone.volumes.get_unverified_ids())
+    unusable_member_counts[id] = kMemberCount;
+  for (const auto& [node_id, node] : zone.nodes.get_nodes()) {
+    const auto& volume_ids = zone.volumes.get_node_usage(node_id).volume_ids;
+    if (!node.is_up()) {
+      for (const VolumeId id : volume_ids) ++unusable_member_counts[id];
+      continue;
+    }
+    for (const auto& [id, state] : node.conditions) {
+      if (!volume_ids.contains(id)) continue;
+      unusable_member_counts[id] += state == pb::ReplicaCondition::UNUSABLE ? 1 : 0;
+    }
+  }
+  status.set_unavailable_count(std::ranges::count_if(
+      unusable_member_counts, [](const auto& entry) { return entry.second >= kMemberCount; }));
+  status.set_degraded_count(unusable_member_counts.size() - status.unavailable_count());
+  status.set_healthy_count(zone.volumes.get_volume_count() - unusable_member_counts.size());
 }
 
 }  // namespace
@@ -83,8 +115,6 @@ pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& 
 
 pb::ZoneStatus describe_zone(const ZoneState& zone) {
   pb::ZoneStatus status;
-  const auto& unverified_ids = zone.volumes.get_unverified_ids();
-  absl::flat_hash_set<VolumeId> affected_ids(unverified_ids.begin(), unverified_ids.end());
   for (const auto& [id, node] : zone.nodes.get_nodes()) {
     const VolumeTable::NodeUsage& usage = zone.volumes.get_node_usage(id);
     if (!zone.nodes.is_in_service(id) && usage.volume_ids.empty()) continue;
@@ -95,22 +125,8 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
     entry.set_primary_count(usage.primary_count);
     entry.set_mirror_count(usage.volume_ids.size() - usage.primary_count);
     entry.set_provisioned_bytes(usage.size_bytes);
-    if (!node.is_up()) affected_ids.insert(usage.volume_ids.begin(), usage.volume_ids.end());
-    for (const auto& [volume_id, state] : node.conditions) {
-      if (usage.volume_ids.contains(volume_id)) affected_ids.insert(volume_id);
-    }
   }
-  std::uint64_t unavailable_count = 0;
-  for (const VolumeId id : affected_ids) {
-    const pb::VolumeRecord& record = *zone.volumes.find(id);
-    const auto [primary, mirror] = get_members(zone, record);
-    if (record.is_unverified() || get_health(id, primary, mirror) == pb::Volume::UNAVAILABLE) {
-      ++unavailable_count;
-    }
-  }
-  status.set_healthy_count(zone.volumes.get_volume_count() - affected_ids.size());
-  status.set_degraded_count(affected_ids.size() - unavailable_count);
-  status.set_unavailable_count(unavailable_count);
+  count_volumes_by_health(zone, status);
   return status;
 }
 

@@ -128,6 +128,9 @@ TEST_F(FailoverTest, MirrorThatReturnsLaterTakesOver) {
   EXPECT_EQ(get_volume("v").config().epoch(), 1);
   mirror_.process.resume();
   EXPECT_LT(wait_until([&] { return mirror_.is_primary(id_); }), 1s);
+  const pb::ZoneStatus status = call("is_operator: true list_nodes {}")->zone_status();
+  EXPECT_EQ(status.unavailable_count(), 0);
+  EXPECT_EQ(status.degraded_count(), 1);
 }
 
 TEST_F(FailoverTest, UnusableMirrorIsNotPromoted) {
