@@ -87,7 +87,13 @@ Status Supervisor::wait_for_previous_instance(const ProcessSpec& process) const 
                       "which may be a copy of this cluster; `ss -ltnp` names it.",
                       process.name, process.host, port);
   }
-  return {};
+  if (process.role != Role::kAgent) return {};
+  const fs::path path = process.get_control_socket_path();
+  if (wait_until(kPortReleaseTimeout, [&] { return !is_unix_socket_listening(path); })) return {};
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "cannot start {}: {} is in use\nStop the program that listens there; `ss -lxp` names it.",
+      process.name, path.string());
 }
 
 Status Supervisor::wait_until_listening(const ProcessSpec& process) const {

@@ -3,6 +3,7 @@
 import socket
 import stat
 import subprocess
+import threading
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -44,6 +45,19 @@ def test_uri_survives_a_restart_without_the_control_plane(cluster, stop):
     handle = connect_nbd(uri)
     write_range(handle, data, MIB)
     assert read_range(handle, 2 * MIB) == data + data
+
+
+def test_dev_start_does_not_take_a_lingering_socket_for_the_new_agent(cluster):
+    path = cluster.get_process("agent-1").control_socket
+    cluster.stop_processes("agent-1")
+    # The socket of a killed agent accepts connections until its io_uring has been released.
+    with socket.socket(socket.AF_UNIX) as lingering_socket:
+        lingering_socket.bind(str(path))
+        lingering_socket.listen(4096)
+        threading.Timer(0.5, lingering_socket.close).start()
+        cluster.start_processes("agent-1")
+        assert lingering_socket.fileno() == -1
+    attach_new_volume(cluster)
 
 
 def test_restarted_agent_finds_a_volume_whose_members_both_moved(start_cluster):
