@@ -1,0 +1,58 @@
+# What grew in the soak
+
+`soak` runs random faults on the `small` size and never restarts half of the faulty zone's processes.
+Its first run, cut off after 70 minutes, was not flat: `placement` grew from 3.2 to 19.3 MiB, the
+controller from 3.3 to 7.3, and seven servers together from 60 to 96. There were three causes, each
+hidden by the one before. None was a lost pointer, so LeakSanitizer could not see them. They were found
+by walking glibc's heap through `/proc/PID/mem` every 90 s and counting used and free chunks by size.
+
+## Three causes
+
+**A listener's TLS sessions.** A peer that restarts never resumes its session, which takes 11 KiB, and
+the cache held 8,192. A listener now keeps one for each peer ([transport-security.md](transport-security.md)).
+
+**A link's TLS sessions.** So that both ports of a peer share a session, links stored it under the peer's
+node id. A new disk has a new id, and the soak loses 135 disks an hour. In 18 minutes one server's count
+of 32-byte chunks, mostly parts of certificates, rose from 6,578 to 8,836. The key is now the peer's
+replication address: the count stayed between 6,470 and 6,900, and the seven servers at 49 to 55 MiB
+for 90 minutes.
+
+**Fragmentation by `aligned_alloc`.** With both fixed, `placement` was flat for 25 minutes and then grew
+again:
+
+| Minute | Private, MiB | Used heap, MiB | Free heap, MiB | Of that, in chunks of 64 to 128 KiB |
+|---|---|---|---|---|
+| 20 | 3.2 | 3.5 | 0.1 | 0 |
+| 34 | 4.5 | 3.5 | 2.0 | 1.6 |
+| 66 | 6.4 | 3.6 | 4.0 | 3.2 |
+
+For an aligned 64 KiB buffer, glibc 2.36 looks for a free chunk of 68 KiB and gives the padding back.
+Once small allocations occupy the padding, the freed buffer is too small for the next one. A receive
+buffer is replaced when a read exceeds 16 KiB; the onset fits the moment when etcd's list of node
+records, which includes replaced disks, reached that size, but this was not confirmed.
+
+| Option | Verdict |
+|---|---|
+| `malloc_trim` on a timer | Not tried: the heap would still grow, and only its resident part shrink |
+| `mmap` for every buffer | Not tried: a system call and page faults for each miss of the pool |
+| `malloc` with 4 KiB of padding that stays in the chunk | **Kept.** Allocating 128 freed buffers again grew the heap by 8 MiB before, and by less than 1 MiB now |
+
+## Wrong guesses
+
+- State of a leadership term or of a connection. Pausing the leaders in turn, pausing etcd's members,
+  and restarting all servers, each for 100 s without a gap, levelled off within 0.2 MiB.
+- Fragmentation was the first guess, and was dropped when 20 minutes of `placement` were flat. A short
+  trial proves little: the cause began in minute 25.
+
+## What grows and then stops
+
+- `api` grows from 25 to 35 MiB in 20 minutes. The scenario's callers have no certificate and do not
+  resume, so they fill the cache of 8,192 sessions.
+- The controllers and etcd of zones with creates and deletes grow for the hour that a tombstone is kept.
+  etcd's files grow for 10 minutes more, probably because dropping tombstones adds revisions until the
+  next compaction. The scenario judges them from minute 62, which is too early; the check is unchanged.
+
+## What still grows
+
+The record of a replaced disk stays in etcd and in the controller's table. After 150 of them the
+controller's used heap was unchanged within its noise of 0.5 MiB.
