@@ -44,6 +44,34 @@ loss, and stopping it is a hung disk.
 | `etcd restore --json` printed a log line before its document. The command line had left spdlog on standard output | `etcd_loss` | Fixed |
 | A volume that was deleted after an etcd backup came back as `unavailable` and held space, if one of its members in the backup had since got a new disk | `etcd_loss` | Fixed: the other member's report now decides |
 
+## The run after the last fix
+
+Commit 7985dd1, on one machine with 32 cores and the data on tmpfs. Six clusters ran at a time, with
+3 to 6 servers, one or two shards, and up to 300 or 600 requests a second on each of four volumes. Seven of
+the twelve runs had `--netns`, and eight had `--disk-faults`. Together they drew all 27 kinds of episode.
+
+| | Seeds 1001 to 1006 | Seeds 1011 to 1016 |
+|---|---|---|
+| Seconds of episodes in each run | 480 | 450 |
+| Load average | About 180 at the start, 25 at the end | 22 to 39 |
+| Episodes; faults | 302; 1,807 | 382; 2,309 |
+| NBD operations | 2,562,488 | 3,063,190 |
+| Calls to the healthy zone; to the hung zone | 28,459; 17,306 | 45,240; 111,504 |
+| Checked outcomes of management calls | 1,241 | 1,588 |
+| Longest recovery after an episode | 6.3 s | 6.1 s |
+| The healthy zone's p99 | **215 to 252 ms in four runs**, 148 ms in one; one run had no second zone | 12 to 13 ms |
+| Violations of any other check | 0 | 0 |
+
+The first round missed P5 while other work overloaded the machine. In all four failed runs, each
+minute's p99 was 0.17 to 0.57 s for six minutes, and then fell to about 0.01 s in the same minute, when that
+work ended. The second round has new seeds and the same limit. Nine creates in those four runs failed,
+each within 0.1 s of a restart of the API; they count as misses.
+
+Five `server_loss` episodes stalled writes for 43 to 61 s, which matches the migration limit.
+
+Before that, 47 runs on earlier commits had 1,086 episodes and 8.5 million operations. None saw a lost
+write, a wrong read, an acknowledgement with one copy or traffic over the budget.
+
 ## Faults of the checker
 
 - `api_latency` fails when the machine is overloaded. At a load average of 170 on 32
