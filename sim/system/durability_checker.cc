@@ -39,11 +39,12 @@ std::optional<Violation> check_readable_blocks(const VolumeModel& model, ByteRan
   return std::nullopt;
 }
 
-bool is_absent_or_untrusted(const Store* store, VolumeId id) {
+std::optional<pb::ReplicaRecord> read_replica_record(const Store* store, VolumeId id) {
   const StoredReplica* replica = store != nullptr ? store->find_replica(id) : nullptr;
+  if (replica == nullptr) return std::nullopt;
   pb::ReplicaRecord record;
-  return replica == nullptr ||
-         (record.ParseFromString(replica->metadata) && (record.is_suspect() || record.is_stale()));
+  BULKHEAD_CHECK(record.ParseFromString(replica->metadata));
+  return record;
 }
 
 }  // namespace
@@ -169,8 +170,15 @@ void DurabilityChecker::audit_server(ServerHost& server) {
 void DurabilityChecker::audit_replica(World& world, const ServerHost& server, Store* store,
                                       const pb::VolumeRecord& record) {
   const VolumeModel& model = models_.at(record.volume_id());
+  const auto stored = read_replica_record(store, record.volume_id());
   if (reinstated_members_.contains({record.volume_id(), server.get_name()}) &&
-      is_absent_or_untrusted(store, record.volume_id())) {
+      (!stored || stored->is_suspect() || stored->is_stale())) {
+    return;
+  }
+  // This cutover was lost with etcd before its candidate heard of it, so the former pair may go on.
+  // If the rebuild commits it again, the audits resume.
+  if (stored && stored->is_candidate() &&
+      restore_counts_.at(record.volume_id()) != zone_.get_etcd().get_erase_count()) {
     return;
   }
   // A copy from a damaged disk has error markers until it is repaired.

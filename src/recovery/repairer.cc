@@ -39,11 +39,34 @@ void Repairer::repair_blocks(Replica& replica, const std::vector<std::uint64_t>&
     repair.instance = replica.instance;
     repair.started_at = runtime_.get_time();
     replica.write_observers.push_back(&repair);
-    request_timer_.start(Duration::zero(), [this] { send_requests(); });
+    confirm_bad_block(entry->first, repair);
   }
   if (completion) {
     repairs_.at({replica.id, offsets.back()}).completions.push_back(std::move(completion));
   }
+}
+
+// The read that found the block bad may be older than a write or a repair of it. The peer's content
+// could then undo that write, or the peer's bad block pass for a loss.
+void Repairer::confirm_bad_block(const BlockAddress& address, Repair& repair) {
+  repair.confirmation_id = runtime_.get_random();
+  store_.read(address.first, repair.range,
+              [this, address, id = repair.confirmation_id](ReadResult content) {
+                const auto found = repairs_.find(address);
+                if (found == repairs_.end() || found->second.confirmation_id != id) return;
+                Repair& current = found->second;
+                Replica* replica = find_replica(address, current);
+                if (replica == nullptr || current.is_overwritten)
+                  return finish_repair(address, true);
+                if (content.bad_blocks.empty()) {
+                  // Whoever has noted the block as bad forgets that only when it is written.
+                  if (!replica->is_sealed())
+                    replicas_.replace_bad_block(*replica, address.second, std::move(content.data));
+                  return finish_repair(address, true);
+                }
+                current.is_confirmed = true;
+                request_timer_.start(Duration::zero(), [this] { send_requests(); });
+              });
 }
 
 Replica* Repairer::find_replica(const BlockAddress& address, const Repair& repair) {
@@ -63,6 +86,7 @@ void Repairer::send_requests() {
       obsolete_addresses.push_back(address);
       continue;
     }
+    if (!repair.is_confirmed) continue;
     const bool is_retained = replica->is_block_retained(repair.range.offset);
     if (is_retained) is_blocked |= !request_block(*replica, repair, true);
     // The peer has the same markers unless it has healed them, so it is asked only for a caller.
@@ -137,26 +161,11 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
     replicas_.remove_markers(*replica, repair.range);
   } else if ((!is_retained && outcome == pb::FetchedBlock::BAD) ||
              runtime_.get_time() - repair.started_at >= kLastCopyTimeout) {
-    confirm_loss(address);
+    ++lost_count_;
+    spdlog::error("volume {}: the block at offset {} is bad on both replicas", format_volume_id(id),
+                  offset);
+    finish_repair(address, false);
   }
-}
-
-// The read that found the block bad may be older than an earlier repair of it, or than a write.
-void Repairer::confirm_loss(const BlockAddress& address) {
-  Repair& repair = repairs_.at(address);
-  if (repair.confirmation_id != 0) return;
-  repair.confirmation_id = runtime_.get_random();
-  store_.read(address.first, repair.range,
-              [this, address, id = repair.confirmation_id](const ReadResult& content) {
-                const auto found = repairs_.find(address);
-                if (found == repairs_.end() || found->second.confirmation_id != id) return;
-                if (content.bad_blocks.empty() || found->second.is_overwritten)
-                  return finish_repair(address, true);
-                ++lost_count_;
-                spdlog::error("volume {}: the block at offset {} is bad on both replicas",
-                              format_volume_id(address.first), address.second);
-                finish_repair(address, false);
-              });
 }
 
 void Repairer::finish_repair(const BlockAddress& address, bool is_readable) {

@@ -54,15 +54,16 @@ class Repairer {
     Time started_at;
     Request peer_request;
     Request retained_request;
-    std::uint64_t confirmation_id = 0;  // Of the read in confirm_loss().
+    std::uint64_t confirmation_id = 0;  // Of the read in confirm_bad_block().
+    bool is_confirmed = false;
     std::vector<Completion> completions;
   };
 
+  void confirm_bad_block(const BlockAddress& address, Repair& repair);
   Replica* find_replica(const BlockAddress& address, const Repair& repair);
   void send_requests();
   // Returns false if the request is due and must be tried again soon.
   bool request_block(Replica& replica, Repair& repair, bool is_from_retained);
-  void confirm_loss(const BlockAddress& address);
   void finish_repair(const BlockAddress& address, bool is_readable);
 
   Runtime& runtime_;

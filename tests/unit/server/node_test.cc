@@ -455,6 +455,20 @@ TEST_F(NodeTest, ReadThatPredatesARepairDoesNotReportTheBlockLost) {
   EXPECT_TRUE((*second_read)->ok());
 }
 
+TEST_F(NodeTest, ReadThatPredatesAWriteFetchesNoBlockThatWouldUndoIt) {
+  write_cold_block('b');
+  corrupt_blocks(0, 'b');
+  servers[0].medium->get_options().is_hung = true;
+  const PendingRead read = start_read(volume_, kFirstBlock);
+  world.run_for(10ms);
+  const PendingWrite write = start_write(volume_, kFirstBlock, 'c');
+  world.run_for(10ms);
+  servers[0].medium->get_options().is_hung = false;
+  world.run_for(2s);
+  EXPECT_EQ(read_value(volume_, kFirstBlock), 'c');
+  EXPECT_EQ(get_recovery_bytes(1), 0);
+}
+
 TEST_F(NodeTest, ScrubRepairsACorruptBlockOfTheMirror) {
   write_cold_block('b');
   corrupt_blocks(1, 'b');
