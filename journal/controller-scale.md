@@ -1,7 +1,7 @@
 # One controller for 6,000 servers and 1.4 million volumes
 
 Targets: 40,000 failovers in 3 s, and a takeover in 5 s. The current figures are in
-[the results](../docs/results-scale.md).
+[the results](../docs/results.md).
 
 The first two sections date from a shared 32-core machine at load averages of 50 to 300, where a
 saturated controller often got less than half a core, with etcd on tmpfs. The later ones are from
@@ -121,6 +121,7 @@ its term three times in 30 s, and the reconnections starved the tool: 88,000 nee
 | The tool's threads get a higher priority | Worse: 3.4 s, and 47,000. Its largest cost was the kernel's search for a free port, among the machine's 16,384 |
 | 49,152 ephemeral ports, no `TIME_WAIT`, and six threads | Gaps of 0.5 s, and no failover |
 | The same, after the other stages | Servers were declared down, and the leadership then changed every 2 to 5 s. `describe_zone` had over 40% of the main threads' samples |
+| `describe_zone` counts unusable members by volume, and reads no record | No failover and no change of leader in two runs. They were on 32 shared cores, so they do not show this change's gain by itself |
 
 ## The scheduler's processor time
 
@@ -147,9 +148,7 @@ limit of their own; one of 24 small runs had that.
 
 ## What is left
 
-- `describe_zone`, which serves the status call and the metrics, takes time for every affected volume, and
-  right after a takeover every volume is affected. It should count by pairs of nodes, from
-  `volume_counts_by_peer`, or keep its counts up to date.
+- `describe_zone` still takes one hash-table operation for each affected replica.
 - Leases lapse during a storm, on a machine that the tool, etcd and both leaders share.
 - A controller needs 15 to 36 s after its start before it can lead, nearly all for etcd's JSON.
 - Every report repeats all of its server's degraded replicas, 5.6 million entries a second in a

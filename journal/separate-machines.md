@@ -1,7 +1,7 @@
 # What separate machines showed
 
 One machine shares a clock, a page cache and a network stack. The figures from 60 and from 1,000
-servers are in [the results](../docs/results-machines.md). The deployment worked as documented on the
+servers are in [the results](../docs/methods/machines.md). The deployment worked as documented on the
 first try, with addresses and with host names; the package and the systemd units were not used.
 
 ## A busy server was taken for a slow one

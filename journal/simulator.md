@@ -91,8 +91,16 @@ Seeds 1 to 1,000,000 at 5bdc113 had six failures, of three kinds.
 | 995003 | `stuck_tenant` | A delayed duplicate of a drain call took effect after the call that ended the drain. The product orders no operator calls across connections | The simulated operator repeats its last call |
 
 A sweep of disk faults alone then gave one `io_error` in 30,000 seeds. A read waited on a hung disk while
-its bad block was repaired, and started a second repair from a peer whose copy had rotted since. A
-repair now reads the local block again before it reports a loss.
+its bad block was repaired, and started a second repair from a peer whose copy had rotted since. The
+first fix read the local block again before it reported a loss. That covered the symptom only.
+
+The third million, at 7985dd1, had three failures.
+
+| Seed | Check | Cause | Fix |
+|---|---|---|---|
+| 440629 | `stale_read` | The same outdated read, but older than an unacknowledged write. The repair fetched the peer's earlier content while a rejoin sent it the write, and the replicas differed | Every repair begins by reading the local block |
+| 92692 | `lost_write` | A wrong alarm. A cutover was lost with etcd before anyone heard of it, and the former pair went on. The audit expected their writes on the candidate | Such a candidate is not audited until the rebuild has committed a config |
+| 641011 | `stuck_tenant` | Seven rollbacks of one disk let it complete twice in one epoch, from different sources, and then return to the first | None. It is a documented limit. Keeping the source's committed sequence in a complete candidate would remove it |
 
 The simulator missed one more, which `link-flap` found on real processes: a source closed its link during
 a partition, the reset was lost, and the candidate stayed until TCP's keepalive, 75 s later. The
