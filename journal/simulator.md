@@ -99,7 +99,7 @@ The third million, at 7985dd1, had three failures.
 | Seed | Check | Cause | Fix |
 |---|---|---|---|
 | 440629 | `stale_read` | The same outdated read, but older than an unacknowledged write. The repair fetched the peer's earlier content while a rejoin sent it the write, and the replicas differed | Every repair begins by reading the local block |
-| 92692 | `lost_write` | A wrong alarm. A cutover was lost with etcd before anyone heard of it, and the former pair went on. The audit expected their writes on the candidate | Such a candidate is not audited until the rebuild has committed a config |
+| 92692 | `lost_write` | A wrong alarm. A cutover was lost with etcd before anyone heard of it, an old disk lost its seal, and the former pair went on. The audit expected their writes on the candidate | Such a candidate is not audited until the rebuild has committed a config |
 | 641011 | `stuck_tenant` | Seven rollbacks of one disk let it complete twice in one epoch, from different sources, and then return to the first | None. It is a documented limit. Keeping the source's committed sequence in a complete candidate would remove it |
 
 The simulator missed one more, which `link-flap` found on real processes: a source closed its link during

@@ -175,9 +175,10 @@ void DurabilityChecker::audit_replica(World& world, const ServerHost& server, St
       (!stored || stored->is_suspect() || stored->is_stale())) {
     return;
   }
-  // This cutover was lost with etcd before its candidate heard of it, so the former pair may go on.
-  // If the rebuild commits it again, the audits resume.
-  if (stored && stored->is_candidate() &&
+  // etcd lost this cutover before its candidate heard of it, and an old disk may have lost the
+  // seal, so the former pair may go on. The audits resume with the config that the rebuild commits.
+  if (stored && stored->is_candidate() && stored->completed_epoch() != 0 &&
+      std::ranges::any_of(zone_.get_members(record), &ServerHost::get_rollback_count) &&
       restore_counts_.at(record.volume_id()) != zone_.get_etcd().get_erase_count()) {
     return;
   }
