@@ -44,7 +44,7 @@ loss, and stopping it is a hung disk.
 | `etcd restore --json` printed a log line before its document. The command line had left spdlog on standard output | `etcd_loss` | Fixed |
 | A volume that was deleted after an etcd backup came back as `unavailable` and held space, if one of its members in the backup had since got a new disk | `etcd_loss` | Fixed: the other member's report now decides |
 
-## The run after the last fix
+## The runs after the last fixes
 
 Commit 7985dd1, on one machine with 32 cores and the data on tmpfs. Six clusters ran at a time, with
 3 to 6 servers, one or two shards, and up to 300 or 600 requests a second on each of four volumes. Seven of
@@ -71,6 +71,12 @@ Five `server_loss` episodes stalled writes for 43 to 61 s, which matches the mig
 
 Before that, 47 runs on earlier commits had 1,086 episodes and 8.5 million operations. None saw a lost
 write, a wrong read, an acknowledgement with one copy or traffic over the budget.
+
+The check was repeated on commit 6fdcb78, after a fix to block repair: seeds 2001 to 2005 at once, for
+330 s each, at a load average of 43 to 48. Two runs had `--netns`, two had `--disk-faults`, and one had only
+`bit_rot`, `scrub` and `error_marker`. They had 253 episodes of every kind but `standby`, 1,495 faults,
+1,510,331 NBD operations and 1,447 checked outcomes, and **no violation**. The longest recovery took
+6.1 s, and the healthy zone's p99 was 12 to 13 ms.
 
 ## Faults of the checker
 
@@ -129,3 +135,8 @@ falsified records of `test_independent.py` as controls.
 | Small `gray-failure` has 1.5 times the capacity | Weaker: only the stand-in evacuates at 8% spare |
 | Separate machines: P3 has a margin of 0.1 s | Slightly weaker. It rests on a clock offset that was not measured |
 | Rates need a unit; the full-file-system test waits for placement; `placement-outage` has two backlogs | As strict or stricter |
+| The simulator does not audit a candidate whose cutover was lost with etcd | Justified, but too wide. In seed 92692 the source's disk was also rolled back to before its seal; the former pair stored every write, and the rebuild named that pair. Without a rollback the seal must hold, so the exemption now needs one, and a complete candidate |
+
+The same review found no defect in `confirm_bad_block()` or `count_volumes_by_health()`. Without the
+confirming read, both `ReadThatPredates` tests fail. The one with a write fails on the needless fetch, and
+does not reproduce the undone write.
