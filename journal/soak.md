@@ -37,6 +37,15 @@ records, which includes replaced disks, reached that size, but this was not conf
 | `mmap` for every buffer | Not tried: a system call and page faults for each miss of the pool |
 | `malloc` with 4 KiB of padding that stays in the chunk | **Kept.** Allocating 128 freed buffers again grew the heap by 8 MiB before, and by less than 1 MiB now |
 
+With the same seed, the heap of `placement` was 6.5 MiB at minute 40 before the change and 4.0 MiB after
+it, constant since minute 26. Its private memory still went from 3.4 to 4.5 MiB by minute 45, where that
+run ended. The 32 receive buffers are 2 MiB that small reads never touch, which would explain it.
+
+## API latency
+
+P5 failed at 492 ms while other tests held the load average at 155. A second soak at the same time, with
+the control plane at niceness -12, had 18 ms and no call over 151 ms. So the cause was the machine.
+
 ## Wrong guesses
 
 - State of a leadership term or of a connection. Pausing the leaders in turn, pausing etcd's members,
