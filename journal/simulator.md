@@ -102,6 +102,8 @@ The third million, at 7985dd1, had three failures.
 | 92692 | `lost_write` | A wrong alarm. A cutover was lost with etcd before anyone heard of it, an old disk lost its seal, and the former pair went on. The audit expected their writes on the candidate | Such a candidate is not audited until the rebuild has committed a config |
 | 641011 | `stuck_tenant` | Seven rollbacks of one disk let it complete twice in one epoch, from different sources, and then return to the first | None. It is a documented limit. Keeping the source's committed sequence in a complete candidate would remove it |
 
+The fourth, at c409fa7, failed only that last seed.
+
 The simulator missed one more, which `link-flap` found on real processes: a source closed its link during
 a partition, the reset was lost, and the candidate stayed until TCP's keepalive, 75 s later. The
 simulated network had always delivered a close, and allows ten minutes for convergence. It now loses
