@@ -28,7 +28,7 @@ void InboundPeers::handle_frame(std::uint64_t connection_id, Frame frame) {
   if (message.has_hello()) {
     const NodeId from_node_id = message.hello().from_node_id();
     if (message.hello().to_node_id() != node_id_ || from_node_id == 0 ||
-        message.hello().is_for_recovery_port() != (port_ == Port::kRecovery)) {
+        message.hello().is_for_recovery_port() != (port_ == PeerPort::kRecovery)) {
       return close_connection(connection_id);
     }
     if (const auto old = connection_ids_.find(from_node_id); old != connection_ids_.end()) {

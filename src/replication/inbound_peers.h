@@ -18,9 +18,7 @@ class InboundPeers {
     absl::AnyInvocable<void(NodeId)> on_disconnected;
   };
 
-  enum class Port { kReplication, kRecovery };
-
-  InboundPeers(NodeId node_id, Port port, Handlers handlers)
+  InboundPeers(NodeId node_id, PeerPort port, Handlers handlers)
       : node_id_(node_id), port_(port), handlers_(std::move(handlers)) {}
 
   void add_connection(std::unique_ptr<Connection> connection);
@@ -37,7 +35,7 @@ class InboundPeers {
   void close_connection(std::uint64_t connection_id);
 
   NodeId node_id_;
-  Port port_;
+  PeerPort port_;
   Handlers handlers_;
   std::uint64_t last_connection_id_ = 0;
   std::map<std::uint64_t, Peer> peers_;

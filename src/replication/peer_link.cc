@@ -42,7 +42,7 @@ PeerLink::PeerLink(PeerLinks& owner, const pb::Member& peer)
 }
 
 void PeerLink::set_addresses(const pb::Member& peer) {
-  address_ = owner_.is_unmetered_ ? peer.address() : peer.recovery_address();
+  address_ = owner_.port_ == PeerPort::kRecovery ? peer.recovery_address() : peer.address();
   // Not the node id, which changes with the disk: each replaced disk would leave a session behind.
   session_key_ = peer.address();
 }
@@ -82,7 +82,7 @@ void PeerLink::connect() {
   pb::PeerMessage message;
   message.mutable_hello()->set_from_node_id(owner_.node_id_);
   message.mutable_hello()->set_to_node_id(node_id_);
-  message.mutable_hello()->set_is_for_recovery_port(!owner_.is_unmetered_);
+  message.mutable_hello()->set_is_for_recovery_port(owner_.port_ == PeerPort::kRecovery);
   connection_->send(message);
   unanswered_ping_count_ = 1;
   silent_since_ = attempted_at_ = owner_.runtime_.get_time();
@@ -179,7 +179,7 @@ void PeerLink::check_silence() {
       set_state(State::kSuspected);
       // The other links have probably failed too. Once they know, they take no further write that a
       // rejoin would have to send.
-      if (owner_.is_unmetered_ && owner_.count_failing_links() == kOutageLinkCount) {
+      if (owner_.is_unmetered() && owner_.count_failing_links() == kOutageLinkCount) {
         owner_.probe_links(owner_.links_.size());
       }
       return;
@@ -207,11 +207,12 @@ void PeerLink::set_state(State state) {
 }
 
 PeerLinks::PeerLinks(Runtime& runtime, Network& network, NodeId node_id, std::string zone,
-                     Handlers handlers)
+                     PeerPort port, Handlers handlers)
     : runtime_(runtime),
       network_(network),
       node_id_(node_id),
       zone_(std::move(zone)),
+      port_(port),
       handlers_(std::move(handlers)),
       sweep_timer_(runtime) {}
 
@@ -265,13 +266,13 @@ void PeerLinks::retry_awaited_links() {
 // After a wide outage, the handshakes of idle links would delay those that writers wait for. A
 // connection that retransmits promptly needs no handshake, and no attempts during the outage.
 bool PeerLinks::should_keep_connections() const {
-  return is_unmetered_ && network_.is_retransmission_prompt() &&
+  return is_unmetered() && network_.is_retransmission_prompt() &&
          count_failing_links() >= kOutageLinkCount;
 }
 
 // One link at a time: under overload every reply is late, and pings on all links would sustain it.
 bool PeerLinks::can_sample(const PeerLink& link) const {
-  return is_unmetered_ && std::ranges::none_of(links_, [&](const auto& entry) {
+  return is_unmetered() && std::ranges::none_of(links_, [&](const auto& entry) {
            return entry.second.get() != &link && entry.second->remaining_sample_count_ > 0;
          });
 }

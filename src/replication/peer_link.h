@@ -23,6 +23,9 @@ inline pb::PeerMessage make_peer_message(VolumeId volume_id, std::uint64_t excha
 
 using PeerMessageHandler = absl::AnyInvocable<void(NodeId, const pb::PeerMessage&, Buffer)>;
 
+// Each node listens on both. Every byte on the recovery port counts against the zone's budget.
+enum class PeerPort { kReplication, kRecovery };
+
 class PeerLinks;
 
 // An outgoing connection to one node, which reconnects by itself, and its failure detector. Safety
@@ -103,15 +106,12 @@ class PeerLinks {
     absl::AnyInvocable<void(PeerLink&)> on_state_change;
   };
 
-  PeerLinks(Runtime& runtime, Network& network, NodeId node_id, std::string zone,
+  PeerLinks(Runtime& runtime, Network& network, NodeId node_id, std::string zone, PeerPort port,
             Handlers handlers);
 
   std::shared_ptr<PeerLink> acquire_link(const pb::Member& peer);
   // Drops the message unless there is a connected link to the node.
   void send(NodeId node_id, const pb::PeerMessage& message);
-  // Makes links use the replication port, test themselves after a late reply, and retransmit
-  // through an outage. Not for recovery links, whose bytes count against the budget.
-  void allow_unmetered_traffic() { is_unmetered_ = true; }
   // Hints from the controller or from an incoming connection.
   void suspect_peer(NodeId node_id);
   void retry_peer(NodeId node_id);
@@ -122,6 +122,8 @@ class PeerLinks {
  private:
   friend class PeerLink;
 
+  // Only unmetered links test themselves after a late reply and retransmit through an outage.
+  [[nodiscard]] bool is_unmetered() const { return port_ == PeerPort::kReplication; }
   [[nodiscard]] bool can_sample(const PeerLink& link) const;
   [[nodiscard]] bool should_keep_connections() const;
   [[nodiscard]] std::int64_t count_failing_links() const;
@@ -133,9 +135,9 @@ class PeerLinks {
   Network& network_;
   NodeId node_id_;
   std::string zone_;
+  PeerPort port_;
   Handlers handlers_;
   std::map<NodeId, std::shared_ptr<PeerLink>> links_;
-  bool is_unmetered_ = false;
   NodeId last_probed_id_ = 0;
   Time recovered_at_;  // When a failing peer last proved reachable.
   Timer sweep_timer_;

@@ -27,23 +27,23 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       is_disk_slow_(std::move(is_disk_slow)),
       rejoin_pacer_(options_.mtu),
       write_gate_(runtime, store, options_.pending_write_limit),
-      peer_links_(runtime, network, store.get_node_id(), options_.zone,
+      peer_links_(runtime, network, store.get_node_id(), options_.zone, PeerPort::kReplication,
                   {.on_message = [this](NodeId sender, const pb::PeerMessage& message,
                                         const Buffer&) { handle_mirror_message(sender, message); },
                    .on_state_change = [this](PeerLink& link) { pairs_.handle_link_change(link); }}),
-      recovery_links_(runtime, network, store.get_node_id(), options_.zone,
+      recovery_links_(runtime, network, store.get_node_id(), options_.zone, PeerPort::kRecovery,
                       {.on_message = std::bind_front(&Node::handle_recovery_reply, this),
                        .on_state_change =
                            [this](PeerLink& link) {
                              catch_up_.handle_link_change(link);
                              copies_.handle_link_change(link);
                            }}),
-      inbound_peers_(store.get_node_id(), InboundPeers::Port::kReplication,
+      inbound_peers_(store.get_node_id(), PeerPort::kReplication,
                      {.on_message = std::bind_front(&Node::handle_primary_message, this),
                       .on_connected = [this](NodeId id) { peer_links_.retry_peer(id); },
                       .on_disconnected = [this](NodeId id) { pairs_.handle_inbound_closed(id); }}),
       inbound_recovery_(
-          store.get_node_id(), InboundPeers::Port::kRecovery,
+          store.get_node_id(), PeerPort::kRecovery,
           {.on_message = std::bind_front(&Node::handle_recovery_request, this),
            .on_connected = [this](NodeId id) { recovery_links_.retry_peer(id); },
            .on_disconnected = [this](NodeId id) { copy_target_.handle_inbound_closed(id); }}),
@@ -57,7 +57,6 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
              std::bind_front(&CatchUp::start_sending, &catch_up_)),
       replicator_(runtime, store, replicas_, inbound_peers_,
                   [this](Replica& replica) { clients_.advance_session(replica); }),
-
       marker_healer_(runtime, store, replicas_, repairer_,
                      [this](const auto& proposal) { controller_.send_proposal(proposal); }),
       scrubber_(runtime, store, replicas_, repairer_, options_.scrub),
@@ -105,7 +104,6 @@ Status Node::start() {
   listener_ = std::move(listener);
   recovery_listener_ = std::move(recovery_listener);
   // The end of the last incarnation must be logged before anything else.
-  peer_links_.allow_unmetered_traffic();
   BULKHEAD_RETURN_IF_ERROR(controller_.start());
   BULKHEAD_RETURN_IF_ERROR(replicas_.load_replicas());
   placement_.start();

@@ -46,7 +46,7 @@ struct RecordingNetwork final : Network {
 
 // Answers pings.
 struct Peer {
-  Peer(sim::World& world, NodeId id, InboundPeers::Port port = InboundPeers::Port::kReplication)
+  Peer(sim::World& world, NodeId id, PeerPort port = PeerPort::kReplication)
       : process(world, {Role::kServer, "a", fmt::format("peer-{}", id)}),
         inbound(id, port, {.on_connected = [](NodeId) {}, .on_disconnected = [](NodeId) {}}),
         listener(
@@ -63,7 +63,6 @@ struct Peer {
 class PeerLinkTest : public testing::Test {
  protected:
   void SetUp() override {
-    owner_.allow_unmetered_traffic();
     for (NodeId id = 1; id <= kPeerCount; ++id) {
       peers_.emplace_back(world_, id);
       links_.push_back(owner_.acquire_link(make_member(id)));
@@ -75,22 +74,26 @@ class PeerLinkTest : public testing::Test {
   sim::Fabric& fabric_ = world_.get_fabric();
   sim::Process process_{world_, {Role::kServer, "a", "local"}};
   std::list<Peer> peers_;
-  PeerLinks owner_{process_, process_, kLocalId, "a", {.on_state_change = [](PeerLink&) {}}};
+  PeerLinks owner_{process_,
+                   process_,
+                   kLocalId,
+                   "a",
+                   PeerPort::kReplication,
+                   {.on_state_change = [](PeerLink&) {}}};
   std::vector<std::shared_ptr<PeerLink>> links_;
 };
 
 // A link that is connected keeps its address, so it would never reach the right port.
 TEST_F(PeerLinkTest, FormerAddressThatIsNowTheRecoveryPortIsRefused) {
-  const Peer peer(world_, kPeerCount + 1, InboundPeers::Port::kRecovery);
+  const Peer peer(world_, kPeerCount + 1, PeerPort::kRecovery);
   const auto link = owner_.acquire_link(make_member(kPeerCount + 1));
   EXPECT_FALSE(world_.run_until([&] { return link->is_connected(); }, seconds(5)));
 }
 
 TEST_F(PeerLinkTest, BothPortsAndAllDisksOfAServerShareOneTlsSession) {
   RecordingNetwork network(process_);
-  PeerLinks replication_links(process_, network, kLocalId, "a", {});
-  replication_links.allow_unmetered_traffic();
-  PeerLinks recovery_links(process_, network, kLocalId, "a", {});
+  PeerLinks replication_links(process_, network, kLocalId, "a", PeerPort::kReplication, {});
+  PeerLinks recovery_links(process_, network, kLocalId, "a", PeerPort::kRecovery, {});
   pb::Member member = make_member(1);
   for (const NodeId id : {1, 2, 3}) {
     member.set_node_id(id);
