@@ -84,7 +84,11 @@ class ThreadedNetwork final : public Network {
  public:
   ThreadedNetwork(EventLoop& loop, std::shared_ptr<TlsContext> tls, Encryption encryption,
                   const ThreadedNetworkOptions& options)
-      : loop_(loop), tls_(std::move(tls)), encryption_(encryption), options_(options) {}
+      : loop_(loop),
+        tls_(std::move(tls)),
+        encryption_(encryption),
+        options_(options),
+        tcp_network_(create_tcp_network(loop, tls_, encryption)) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            AcceptCallback on_accept) override {
@@ -95,11 +99,11 @@ class ThreadedNetwork final : public Network {
   }
 
   std::unique_ptr<Connection> connect(const ConnectOptions& options) override {
-    return create_tcp_network(loop_, tls_, encryption_)->connect(options);
+    return tcp_network_->connect(options);
   }
 
   [[nodiscard]] bool is_retransmission_prompt() const override {
-    return can_limit_retransmission_timeout();
+    return tcp_network_->is_retransmission_prompt();
   }
 
   [[nodiscard]] Duration get_receive_delay() const override {
@@ -116,7 +120,8 @@ class ThreadedNetwork final : public Network {
   const std::shared_ptr<TlsContext> tls_;
   const Encryption encryption_;
   const ThreadedNetworkOptions options_;
-  WeakThreadList threads_;  // Their connections may outlive the listener.
+  const std::unique_ptr<Network> tcp_network_;  // For outgoing connections.
+  WeakThreadList threads_;                      // Their connections may outlive the listener.
 };
 
 }  // namespace
