@@ -1,24 +1,19 @@
 #include "io/event_loop.h"
 
-#include <fcntl.h>
 #include <malloc.h>
 #include <poll.h>
 #include <sched.h>
-#include <sys/eventfd.h>
 #include <sys/random.h>
 
 #include <algorithm>
 #include <array>
-#include <atomic>
-#include <charconv>
 #include <ctime>
 #include <deque>
-#include <mutex>
 #include <vector>
 
 #include "common/check.h"
-#include "common/file_descriptor.h"
 #include "io/busy_poll_policy.h"
+#include "io/mailbox.h"
 #include "io/ring.h"
 #include "io/timer_queue.h"
 
@@ -42,57 +37,6 @@ Time read_clock() {
   ::clock_gettime(CLOCK_BOOTTIME, &now);
   return Time(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
 }
-
-// Whether at least a quarter of the processors that this thread may use have nothing to run.
-bool has_idle_processors() {
-  static const FileDescriptor kLoadFile(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
-  std::array<char, 128> text{};  // "0.20 0.18 0.12 RUNNABLE/TOTAL PID"
-  cpu_set_t processors;
-  if (::pread(kLoadFile.get(), text.data(), text.size() - 1, 0) <= 0 ||
-      ::sched_getaffinity(0, sizeof(processors), &processors) != 0) {
-    return false;
-  }
-  const std::string_view line(text.data());
-  int runnable_count = CPU_SETSIZE;
-  std::from_chars(line.data() + line.rfind(' ', line.find('/')) + 1, line.end(), runnable_count);
-  return 4 * runnable_count <= 3 * CPU_COUNT(&processors);
-}
-
-// The part of a loop that other threads use.
-class Mailbox {
- public:
-  void post(Callback callback) {
-    const std::lock_guard lock(mutex_);
-    if (is_closed_) return;
-    callbacks_.push_back(std::move(callback));
-    if (callbacks_.size() == 1) ::eventfd_write(event_.get(), 1);
-  }
-
-  void request_stop() {
-    const std::lock_guard lock(mutex_);
-    is_stop_requested_ = true;
-    ::eventfd_write(event_.get(), 1);
-  }
-
-  bool take_stop_request() { return is_stop_requested_ && is_stop_requested_.exchange(false); }
-
-  std::vector<Callback> take_callbacks(bool is_final) {
-    const std::lock_guard lock(mutex_);
-    is_closed_ = is_final;
-    eventfd_t count = 0;
-    ::eventfd_read(event_.get(), &count);
-    return std::exchange(callbacks_, {});
-  }
-
-  [[nodiscard]] const FileDescriptor& get_event() const { return event_; }
-
- private:
-  FileDescriptor event_{::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
-  std::mutex mutex_;
-  std::vector<Callback> callbacks_;
-  bool is_closed_ = false;
-  std::atomic<bool> is_stop_requested_ = false;
-};
 
 }  // namespace
 
