@@ -300,10 +300,16 @@ def run_life_cycle_episode(testbed: Testbed, generator: random.Random) -> None:
                       partial(recreate_volume, testbed, recreated), *flaps], generator)
 
 
-def run_empty_disk_episode(testbed: Testbed, generator: random.Random) -> None:
+def run_member_episode(inject_fault: Callable[[Testbed, str, random.Random], None],
+                       testbed: Testbed, generator: random.Random) -> None:
+    """Applies `inject_fault` to one member of a volume while other processes flap."""
     name = choose_member(testbed, generator, generator.choice(testbed.volumes))
     flaps = choose_flaps(testbed, generator, choose_roles(generator, "agent"), name)
-    run_concurrently([partial(erase_data, testbed, name), *flaps], generator)
+    run_concurrently([partial(inject_fault, testbed, name), *flaps], generator)
+
+
+run_empty_disk_episode: Episode = partial(run_member_episode, erase_data)
+run_address_episode: Episode = partial(run_member_episode, change_address)
 
 
 def run_old_disk_episode(testbed: Testbed, generator: random.Random) -> None:
@@ -397,12 +403,6 @@ def run_scrub_episode(testbed: Testbed, generator: random.Random) -> None:
     if is_accepted:
         testbed.wait_for_recovery()
         erase_data(testbed, configuration["primary"], generator)
-
-
-def run_address_episode(testbed: Testbed, generator: random.Random) -> None:
-    name = choose_member(testbed, generator, generator.choice(testbed.volumes))
-    flaps = choose_flaps(testbed, generator, choose_roles(generator, "agent"), name)
-    run_concurrently([partial(change_address, testbed, name), *flaps], generator)
 
 
 def run_move_episode(testbed: Testbed, generator: random.Random) -> None:
