@@ -17,6 +17,10 @@ inline Duration to_duration(std::uint64_t milliseconds) {
   return std::chrono::milliseconds(std::min(milliseconds, kMaxMilliseconds));
 }
 
+inline bool is_recent(const std::optional<Time>& time, Duration limit, Time now) {
+  return time && now - *time < limit;
+}
+
 // A count of events in which each one's weight halves every `half_life`.
 class DecayingCount {
  public:
@@ -86,11 +90,6 @@ struct Node {
 
   std::vector<NodeIndex> unreachable_nodes;
   std::vector<NodeIndex> slow_nodes;
-  // A sample of mirrored_bytes_total, and when its rate last showed a heavy load.
-  std::uint64_t mirrored_bytes = 0;
-  std::optional<Time> mirrored_bytes_at;
-  std::optional<Time> busy_at;
-  std::optional<Time> slow_while_busy_at;  // The last `busy_at` at which a peer found it slow.
   std::size_t unreachable_from_count = 0;
   // The degraded replicas, on other nodes, whose peer is this node.
   std::size_t missed_replica_count = 0;
@@ -98,7 +97,7 @@ struct Node {
   DecayingCount copy_failures{std::chrono::seconds(10)};
   std::optional<Time> copy_progressed_at;
 
-  // Derived by ZoneMap.
+  // Derived by connectivity.h and SlowNodeDetector.
   bool is_blamed = false;           // The cause of most of the link failures that involve it.
   bool is_impaired = false;         // Silent, blamed, or unreachable for most of its peers.
   std::optional<Time> impaired_at;  // When it last was.

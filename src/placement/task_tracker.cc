@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "placement/connectivity.h"
 #include "placement/saturating.h"
 #include "protocol/timing.h"
 
@@ -10,12 +11,9 @@ namespace {
 
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
-using std::chrono::seconds;
 
 // After one member reports a pair as whole, the other's report is out of date for up to this long.
 constexpr Duration kStaleReportTime = kReportInterval + milliseconds(100);
-// An outage that lasts this long is taken to be permanent.
-constexpr Duration kLongestFlap = seconds(60);
 // A whole zone's hold-downs end together, and the leader must renew its term in between.
 constexpr std::size_t kMaxWakeCount = 20'000;
 constexpr std::size_t kMaxExclusionCount = 8;
@@ -109,7 +107,7 @@ void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& re
     task.retry_at = now;
     survivor = &task.survivors.emplace_back(Survivor{.node = node.index, .peer = peer.index});
     ++peer.missed_replica_count;
-    observe_members(task.volume_id, node.index, peer.index);
+    admission_.observe_members(task.volume_id, node.index, peer.index);
     has_changed = true;
   }
   survivor->epoch = replica.epoch();
@@ -180,8 +178,8 @@ void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time no
       copy.is_listed() && !std::exchange(assignment.has_target_answered, true);
   has_changed_ |= is_first_answer;
   if (has_progressed || is_first_answer) {
-    ZoneMap::record_copy_progress(zone_.get_node(assignment.source), now);
-    ZoneMap::record_copy_progress(zone_.get_node(assignment.target), now);
+    record_copy_progress(zone_.get_node(assignment.source), now);
+    record_copy_progress(zone_.get_node(assignment.target), now);
   }
   if (std::exchange(assignment.is_cutting_over, is_cutting_over) != is_cutting_over ||
       (is_cutting_over && assignment.remaining_bytes != previous_bytes)) {
@@ -216,8 +214,8 @@ void TaskTracker::handle_copy_failure(Task& task, pb::CopyReport::State state, T
     Node& source = zone_.get_node(assignment.source);
     Node& target = zone_.get_node(assignment.target);
     const bool is_source_blamed = source.needs_probe || !target.needs_probe;
-    if (target.needs_probe || !source.needs_probe) ZoneMap::record_copy_failure(target, now);
-    if (is_source_blamed) ZoneMap::record_copy_failure(source, now);
+    if (target.needs_probe || !source.needs_probe) record_copy_failure(target, now);
+    if (is_source_blamed) record_copy_failure(source, now);
     if (Survivor* survivor = task.find_survivor(assignment.source)) ++survivor->failure_count;
   }
   if (task.exclusions.size() == kMaxExclusionCount) task.exclusions.erase(task.exclusions.begin());
@@ -256,7 +254,7 @@ bool TaskTracker::add_move(const Replica& replica, const Move& move, Time now) {
   task.stored_bytes = replica.stored_bytes;
   task.degraded_at = now;
   task.move = move;
-  observe_members(task.volume_id, move.source, move.replaced);
+  admission_.observe_members(task.volume_id, move.source, move.replaced);
   update_task(task, now);
   return true;
 }
@@ -282,33 +280,18 @@ void TaskTracker::clear_assignment(Task& task, Time now) {
   if (task.is_excluded(assignment.source, assignment.target, now)) {
     zone_.release_space(zone_.get_node(assignment.target), task.volume_id);
   }
-  record_attempt(task, assignment, now);
+  admission_.record_attempt(task, assignment, now);
 }
 
-void TaskTracker::record_attempt(const Task& task, const Assignment& assignment, Time now) {
-  if (assignment.purpose == pb::CopyGrant::STANDBY) return;
-  (assignment.purpose == pb::CopyGrant::MOVE ? move_limiter_ : remirror_limiter_)
-      .record_attempt(task.volume_id, assignment.replaced, assignment.target,
-                      assignment.remaining_bytes < assignment.initial_bytes / 2, now);
-}
-
-void TaskTracker::observe_members(VolumeId volume_id, NodeIndex member, NodeIndex other_member) {
-  remirror_limiter_.observe_members(volume_id, member, other_member);
-  move_limiter_.observe_members(volume_id, member, other_member);
-}
-
-void TaskTracker::remove_expired_history(Time now) {
-  remirror_limiter_.remove_expired(now);
-  move_limiter_.remove_expired(now);
-}
+void TaskTracker::remove_expired_history(Time now) { admission_.remove_expired_history(now); }
 
 void TaskTracker::update_task(Task& task, Time now) {
   if (!task.is_degraded() && !task.move) {
     clear_assignment(task, now);
     return queue_.remove_task(task);
   }
-  const Priority priority = get_priority(task);
-  if (const Delay delay = get_delay(task, priority, now); delay.until > now) {
+  const Priority priority = admission_.get_priority(task);
+  if (const auto delay = admission_.get_delay(task, priority, now); delay.until > now) {
     // The cause of a long delay may end early.
     return queue_.block_task(task, priority, delay.reason,
                              std::min(delay.until, now + get_recheck_interval()));
@@ -337,78 +320,6 @@ void TaskTracker::wake_tasks(Time now) {
     if (blocked.empty() || blocked.begin()->first.first > now) return;
     update_task(*blocked.begin()->second, now);
   }
-}
-
-Priority TaskTracker::get_priority(const Task& task) const {
-  if (task.is_cutting_over()) return Priority::kCuttingOver;
-  if (!task.is_standby() && settings_.prioritized_volume_ids.contains(task.volume_id)) {
-    return Priority::kPrioritized;
-  }
-  if (!task.is_degraded()) return task.move->priority;
-  return task.get_writer_waiting_since() && policy_.is_writer_first ? Priority::kWaitingWriter
-                                                                    : Priority::kIdle;
-}
-
-TaskTracker::Delay TaskTracker::get_delay(const Task& task, Priority priority, Time now) const {
-  Delay delay{WaitReason::kRetryDelay, now};
-  // A standby that becomes a re-mirror is a new migration, but needs no hold-down.
-  const bool is_standby_needed =
-      task.is_degraded() && task.assignment && task.assignment->purpose == pb::CopyGrant::STANDBY;
-  if (task.assignment && !is_standby_needed) return delay;
-  const auto extend_delay = [&](WaitReason reason, Time until) {
-    if (until > delay.until) delay = {reason, until};
-  };
-  extend_delay(WaitReason::kRetryDelay, task.retry_at);
-  if (priority == Priority::kPrioritized) return delay;
-
-  if (policy_.is_migration_limited) {
-    extend_delay(WaitReason::kMigrationLimit, get_migration_time(task, now));
-  }
-  if (!task.is_degraded() || is_standby_needed ||
-      std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) {
-    return delay;
-  }
-  if (!task.get_writer_waiting_since()) {
-    extend_delay(WaitReason::kHoldDown, task.degraded_at + get_hold_down(task));
-  }
-  for (const Survivor& survivor : task.survivors) {
-    const std::optional<Time>& started_at = zone_.get_node(survivor.node).started_at;
-    if (!started_at || !survivor.is_unpaired_since_start) continue;
-    // A peer that is up as well will almost surely rejoin, however busy the start has made it.
-    const int multiplier = zone_.get_node(survivor.peer).is_reporting ? 2 : 1;
-    extend_delay(WaitReason::kHoldDown, *started_at + multiplier * policy_.startup_hold_down);
-  }
-  return delay;
-}
-
-Duration TaskTracker::get_hold_down(const Task& task) const {
-  const Survivor& survivor = task.survivors.front();
-  const Node& peer = zone_.get_node(survivor.peer);
-  if (peer.mode == pb::SetServerMode::MAINTENANCE) return policy_.maintenance_hold_down;
-  // Its server has come back with another disk, or has been removed.
-  if (peer.description.has_member() && !peer.is_registered && !peer.is_reporting) {
-    return policy_.isolated_hold_down;
-  }
-  if (zone_.is_failure_correlated() || peer.is_flapping) return policy_.correlated_hold_down;
-  return policy_.isolated_hold_down;
-}
-
-Time TaskTracker::get_migration_time(const Task& task, Time now) const {
-  const MigrationLimiter& limiter = task.is_degraded() ? remirror_limiter_ : move_limiter_;
-  if (can_peer_return(task, now)) return limiter.get_earliest_optional_start(task.volume_id);
-  return limiter.get_earliest_required_start(task.volume_id, [this](NodeIndex node) {
-    return !zone_.is_server_reporting(zone_.get_node(node));
-  });
-}
-
-bool TaskTracker::can_peer_return(const Task& task, Time now) const {
-  if (!task.is_degraded()) return is_background(task.move->priority);
-  if (std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) return false;
-  if (task.get_writer_waiting_since() && now - task.degraded_at >= kLongestFlap) return false;
-  const Node& peer = zone_.get_node(task.survivors.front().peer);
-  if (peer.is_slow) return false;  // The volume must leave it anyway.
-  return peer.is_reporting || (peer.is_flapping && !peer.has_exited && peer.reported_at &&
-                               now - *peer.reported_at < kLongestFlap);
 }
 
 // Grows with the queue, so that rechecks take a bounded share of the processor.

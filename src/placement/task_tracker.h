@@ -2,20 +2,20 @@
 
 #include <vector>
 
+#include "placement/admission_policy.h"
 #include "placement/grant_ledger.h"
-#include "placement/migration_limiter.h"
 #include "placement/recovery_queue.h"
 #include "placement/zone_map.h"
 
 namespace bulkhead::placement {
 
-// Derives the queue from reports: creates and removes tasks, follows their copies, and decides
-// which tasks are admissible.
+// Derives the queue from reports: creates and removes tasks, follows their copies, and keeps each
+// task blocked or ready as the AdmissionPolicy says.
 class TaskTracker {
  public:
   TaskTracker(ZoneMap& zone, RecoveryQueue& queue, const GrantLedger& ledger, const Policy& policy,
               const Settings& settings)
-      : zone_(zone), queue_(queue), ledger_(ledger), policy_(policy), settings_(settings) {}
+      : zone_(zone), queue_(queue), ledger_(ledger), admission_(zone, policy, settings) {}
 
   void apply_report(Node& node, const pb::NodeReport& report, Time now);
   // Forgets what the node has reported.
@@ -38,11 +38,6 @@ class TaskTracker {
   bool take_change() { return std::exchange(has_changed_, false); }
 
  private:
-  struct Delay {
-    WaitReason reason;
-    Time until;
-  };
-
   // The fields of a degraded replica's report that the queue depends on.
   struct ReportedReplica {
     VolumeId volume_id = 0;
@@ -65,24 +60,12 @@ class TaskTracker {
   void handle_copy_failure(Task& task, pb::CopyReport::State state, Time now);
   void handle_copy_end(Task& task, Time now);
 
-  void record_attempt(const Task& task, const Assignment& assignment, Time now);
-  void observe_members(VolumeId volume_id, NodeIndex member, NodeIndex other_member);
-
-  [[nodiscard]] Priority get_priority(const Task& task) const;
-  [[nodiscard]] Delay get_delay(const Task& task, Priority priority, Time now) const;
-  [[nodiscard]] Duration get_hold_down(const Task& task) const;
-  [[nodiscard]] Time get_migration_time(const Task& task, Time now) const;
-  [[nodiscard]] bool can_peer_return(const Task& task, Time now) const;
   [[nodiscard]] Duration get_recheck_interval() const;
 
   ZoneMap& zone_;
   RecoveryQueue& queue_;
   const GrantLedger& ledger_;
-  const Policy& policy_;
-  const Settings& settings_;
-  // Separate, so that a drain or a rebalancing never delays a later recovery.
-  MigrationLimiter remirror_limiter_;
-  MigrationLimiter move_limiter_;
+  AdmissionPolicy admission_;
   std::vector<LastReport> last_reports_;  // By NodeIndex.
   bool has_changed_ = false;
 };

@@ -1,55 +1,17 @@
 #include "placement/zone_map.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <set>
 
+#include "placement/connectivity.h"
 #include "placement/rates.h"
 #include "protocol/timing.h"
 
 namespace bulkhead::placement {
 namespace {
 
-using std::chrono::seconds;
-
-// Two outages within one half-life of Node::outages.
-constexpr double kFlappingOutageCount = 1.5;
-// Reports of one outage arrive over this time.
-constexpr Duration kOutageGap = std::chrono::milliseconds(500);
-constexpr std::size_t kMinimumBlameCount = 3;
-constexpr double kProbeFailureCount = 2;
 constexpr std::size_t kMinimumCorrelatedServerCount = 3;
 constexpr double kCorrelatedServerFraction = 0.01;
-
-// A node that is merely stopping resigns for at most about a second.
-constexpr Duration kSlowResignationTime = std::chrono::milliseconds(1500);
-// The evidence vanishes as the writers leave, so a verdict outlasts it.
-constexpr Duration kSlowVerdictTime = seconds(30);
-// If more nodes than this look slow, the zone is overloaded and copying would add to the load.
-constexpr double kMaxSlowNodeFraction = 0.1;
-// A node that mirrors this share of its bandwidth keeps its peers waiting because it is busy.
-constexpr double kBusyBandwidthFraction = 0.2;
-constexpr Duration kBusyTime = seconds(2);
-// SlownessDetector takes this long to forget those waits.
-constexpr Duration kBusyWaitExpiry = seconds(12);
-
-bool is_recent(const std::optional<Time>& time, Duration limit, Time now) {
-  return time && now - *time < limit;
-}
-
-void sample_mirror_load(Node& node, std::uint64_t mirrored_bytes, Time now) {
-  if (is_recent(node.mirrored_bytes_at, seconds(1), now)) return;
-  // The counter starts again when the server restarts.
-  if (node.mirrored_bytes_at && mirrored_bytes > node.mirrored_bytes) {
-    const double rate = static_cast<double>(mirrored_bytes - node.mirrored_bytes) /
-                        to_seconds(now - *node.mirrored_bytes_at);
-    const auto bandwidth = static_cast<double>(node.description.bandwidth_bytes_per_second());
-    if (rate >= kBusyBandwidthFraction * bandwidth) node.busy_at = now;
-  }
-  node.mirrored_bytes = mirrored_bytes;
-  node.mirrored_bytes_at = now;
-}
 
 void sort_unique(std::vector<NodeIndex>& indexes) {
   std::ranges::sort(indexes);
@@ -120,7 +82,7 @@ void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
   apply_candidates(node, report);
   set_unreachable_nodes(node, intern_nodes(report.unreachable_node_ids()), now);
   node.slow_nodes = intern_nodes(report.slow_node_ids());
-  sample_mirror_load(node, report.mirrored_bytes_total(), now);
+  slow_node_detector_.sample_mirror_load(node, report.mirrored_bytes_total(), now);
   node.reported_at = now;
   derive_health(node, now);
   index_space(node);
@@ -188,70 +150,14 @@ void ZoneMap::mark_silent(Node& node, Time now) {
   node.is_reporting = false;
   node.resigned_at.reset();
   node.slow_nodes.clear();
-  node.is_slow = false;
-  slow_until_.erase(node.index);
+  slow_node_detector_.clear_verdict(node);
   set_unreachable_nodes(node, {}, now);
   derive_health(node, now);
   index_space(node);
 }
 
-void ZoneMap::record_copy_failure(Node& node, Time now) {
-  node.copy_failures.increment(now);
-  derive_health(node, now);
-}
-
-void ZoneMap::record_copy_progress(Node& node, Time now) {
-  node.copy_failures.reset();
-  node.copy_progressed_at = now;
-  derive_health(node, now);
-}
-
-void ZoneMap::derive_health(Node& node, Time now) {
-  const auto peer_count = static_cast<double>(std::max<std::size_t>(node.peers.size(), 2));
-  const double unreachable_fraction =
-      std::min(1.0, static_cast<double>(node.unreachable_from_count) / peer_count);
-  const bool is_impaired = !node.is_reporting || node.is_blamed || unreachable_fraction > 0.6;
-  if (is_impaired && !node.is_impaired && !is_recent(node.impaired_at, kOutageGap, now)) {
-    node.outages.increment(now);
-  }
-  node.is_impaired = is_impaired;
-  if (is_impaired && node.reported_at) node.impaired_at = now;
-
-  const double outage_count = node.outages.get_value(now);
-  node.is_flapping = outage_count >= kFlappingOutageCount;
-  const double failure_count = node.copy_failures.get_value(now);
-  node.connectivity_penalty = (is_impaired ? 1 : unreachable_fraction) +
-                              std::min(1.0, outage_count / 4) + std::min(1.0, failure_count / 4);
-  const bool has_progressed = is_recent(node.copy_progressed_at, seconds(1), now);
-  node.needs_probe = failure_count > kProbeFailureCount || (is_impaired && !has_progressed);
-}
-
-// Only links with traffic fail promptly, so the share of a node's peers that miss it says little at
-// first. But of a failed link's two ends, the one with far more failed links is the cause.
-void ZoneMap::blame_link_failures() {
-  std::vector<std::pair<NodeIndex, NodeIndex>> links;
-  std::vector<std::size_t> failure_counts(nodes_.size());
-  for (const Node& node : nodes_) {
-    for (const NodeIndex other : node.unreachable_nodes) {
-      if (!nodes_[other].is_reporting) continue;
-      links.emplace_back(node.index, other);
-      ++failure_counts[node.index];
-      ++failure_counts[other];
-    }
-  }
-  std::vector<std::size_t> blame_counts(nodes_.size());
-  for (auto [worse, better] : links) {
-    if (failure_counts[worse] < failure_counts[better]) std::swap(worse, better);
-    if (2 * failure_counts[worse] >= 3 * failure_counts[better]) ++blame_counts[worse];
-  }
-  for (Node& node : nodes_) {
-    node.is_blamed = blame_counts[node.index] >= kMinimumBlameCount &&
-                     2 * blame_counts[node.index] > failure_counts[node.index];
-  }
-}
-
 void ZoneMap::refresh_health(Time now) {
-  blame_link_failures();
+  blame_link_failures(nodes_);
   std::set<std::uint32_t> failed_servers;
   for (Node& node : nodes_) {
     derive_health(node, now);
@@ -260,68 +166,11 @@ void ZoneMap::refresh_health(Time now) {
   is_failure_correlated_ = failed_servers.size() >= kMinimumCorrelatedServerCount &&
                            static_cast<double>(failed_servers.size()) >=
                                kCorrelatedServerFraction * static_cast<double>(servers_.get_size());
-  if (is_failure_correlated_) correlated_at_ = now;
-  detect_slow_nodes(now);
-}
-
-void ZoneMap::detect_slow_nodes(Time now) {
-  // Waits during short outages look like slowness. In a storm, moving every volume off the nodes
-  // concerned would take the budget from the writers, and go on after the links have healed.
-  const bool is_storm = is_recent(correlated_at_, kSlowVerdictTime, now);
-  const auto is_explained = [&](const Node& node) {
-    return is_storm &&
-           (node.unreachable_from_count > 0 || is_recent(node.impaired_at, kSlowVerdictTime, now));
-  };
-  std::map<NodeIndex, std::vector<const Node*>> reporters;
-  for (Node& node : nodes_) {
-    if (is_explained(node)) {
-      node.is_slow = false;
-      slow_until_.erase(node.index);
-    } else {
-      for (const NodeIndex index : node.slow_nodes) {
-        if (!is_explained(nodes_[index])) reporters[index].push_back(&node);
-      }
-    }
-    if (node.resigned_at && now - *node.resigned_at >= kSlowResignationTime) {
-      slow_until_[node.index] = now + kSlowVerdictTime;
-    }
-  }
-  for (const auto& [index, nodes] : reporters) {
-    Node& reported = nodes_[index];
-    if (is_recent(reported.busy_at, kBusyTime, now)) reported.slow_while_busy_at = reported.busy_at;
-    if (is_recent(reported.slow_while_busy_at, kBusyWaitExpiry, now)) continue;
-    // A node with a slow link finds all its peers slow. Its report counts only against a node that
-    // more nodes complain about than it complains about.
-    std::set<std::uint32_t> servers;
-    for (const Node* reporter : nodes) {
-      if (reporter->slow_nodes.size() < nodes.size()) servers.insert(reporter->server);
-    }
-    if (servers.size() >= 2) slow_until_[index] = now + kSlowVerdictTime;
-  }
-
-  const auto node_count = static_cast<double>(nodes_.size());
-  const auto slow_node_limit = static_cast<std::int64_t>(
-      std::max(node_count * kMaxSlowNodeFraction,
-               node_count / static_cast<double>(std::max(servers_.get_size(), 1UL))));
-  const auto has_evidence = [&](const auto& verdict) {
-    return verdict.second == now + kSlowVerdictTime;
-  };
-  // Verdicts on nodes that have recovered must not shield one that is slow now.
-  const bool is_zone_slow = std::ranges::count_if(slow_until_, has_evidence) > slow_node_limit;
-  const bool are_old_verdicts_valid = std::ssize(slow_until_) <= slow_node_limit;
+  slow_node_detector_.update_verdicts(nodes_, servers_.get_size(), is_failure_correlated_, now);
   slow_free_bytes_ = 0;
-  for (const auto& verdict : slow_until_) {
-    Node& node = nodes_[verdict.first];
-    const bool was_slow = node.is_slow;
-    node.is_slow = now < verdict.second && node.is_reporting && !is_zone_slow &&
-                   (are_old_verdicts_valid || has_evidence(verdict));
+  for (const Node& node : nodes_) {
     if (node.is_slow) slow_free_bytes_ += indexed_spaces_[node.index].free_bytes;
-    if (node.is_slow && !was_slow) {
-      spdlog::warn("moving the volumes off server {}: {}", node.get_server_name(),
-                   node.resigned_at ? "its disk is slow" : "its peers report it as slow");
-    }
   }
-  std::erase_if(slow_until_, [&](const auto& verdict) { return !(now < verdict.second); });
 }
 
 void ZoneMap::reserve_space(Node& node, VolumeId volume_id, std::uint64_t size_bytes, Time now) {

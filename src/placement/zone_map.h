@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "placement/node.h"
+#include "placement/slow_node_detector.h"
 
 namespace bulkhead::placement {
 
@@ -44,8 +45,6 @@ class ZoneMap {
 
   void apply_report(Node& node, const pb::NodeReport& report, Time now);
   void mark_silent(Node& node, Time now);
-  static void record_copy_failure(Node& node, Time now);
-  static void record_copy_progress(Node& node, Time now);
   // Call a few times a second: health decays, and depends on the reports of other nodes.
   void refresh_health(Time now);
 
@@ -99,9 +98,6 @@ class ZoneMap {
   void apply_candidates(Node& node, const pb::NodeReport& report);
   void set_unreachable_nodes(Node& node, std::vector<NodeIndex> indexes, Time now);
   std::vector<NodeIndex> intern_nodes(const google::protobuf::RepeatedField<NodeId>& ids);
-  static void derive_health(Node& node, Time now);
-  void blame_link_failures();
-  void detect_slow_nodes(Time now);
   void index_space(const Node& node);
 
   std::deque<Node> nodes_;
@@ -111,7 +107,7 @@ class ZoneMap {
   NameTable tenants_;
   std::map<std::string, ServerMode> server_modes_;
   absl::btree_set<std::pair<VolumeId, NodeIndex>> candidate_holders_;
-  std::map<NodeIndex, Time> slow_until_;
+  SlowNodeDetector slow_node_detector_;
 
   std::vector<IndexedSpace> indexed_spaces_;
   FreeIndex free_index_;
@@ -121,7 +117,6 @@ class ZoneMap {
   std::uint64_t bandwidth_ = 0;
   std::uint64_t rejoin_peak_rate_ = 0;
   bool is_failure_correlated_ = false;
-  std::optional<Time> correlated_at_;  // When it last was.
 };
 
 }  // namespace bulkhead::placement
