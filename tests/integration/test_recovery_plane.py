@@ -6,6 +6,7 @@ import pytest
 
 from harness import GIB, KIB, MIB, TenantLoad, connect_nbd, generate_data, wait_until, write_range
 from harness.api import Api
+from harness.zone_load import list_servers
 
 
 def create_attached_volumes(cluster, count, size_bytes):
@@ -34,19 +35,19 @@ def stop_load(load):
 
 def test_small_copies_run_side_by_side(cluster):
     volumes = create_attached_volumes(cluster, 400, MIB)
-    with TenantLoad(cluster, volumes, iops=2000, prefill="256KiB") as load:
-        cluster.kill_processes(get_members(cluster, 0)[0])
-        peak_count = 0
-
-        def is_recovered():
-            nonlocal peak_count
-            status = cluster.get_recovery_status()
-            peak_count = max(peak_count, status["active_count"])
-            return peak_count > 0 and status["active_count"] + status["queued_count"] == 0
-
-        wait_until(is_recovered, "the queue is empty", 60)
+    with TenantLoad(cluster, volumes, iops=2000, prefill="256KiB", write_at_mark=True) as load:
+        cluster.cli.run("recovery", "pause", "--zone", "a")
+        server = max(list_servers(cluster).values(), key=lambda entry: entry["provisioned_bytes"])
+        cluster.kill_processes(server["name"])
+        load.add_mark()
+        wait_until(lambda: cluster.get_recovery_status()["waiting_writer_count"] >= 150,
+                   "most of the server's 200 volumes have a waiting writer")
+        # The copies take 100 ms, which a poll can miss. The reply describes the first grants.
+        active_count = cluster.cli.run("recovery", "resume", "--zone", "a")["active_count"]
+        wait_until(lambda: cluster.get_recovery_status()["degraded_count"] == 0,
+                   "the queue is empty", 60)
         stop_load(load)
-    assert peak_count >= 16
+    assert active_count >= 64
 
 
 def test_drain_moves_every_replica_of_volumes_that_are_written(cluster):
