@@ -3,6 +3,8 @@
 # A compiler process takes up to 1.5 GiB.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { limit = int($$2 / 1572864); \
           print (limit < 1 ? 1 : limit < cores ? limit : cores) }' /proc/meminfo)
+# A test's cluster has a dozen processes or more, but mostly waits: two cores can run two tests.
+PYTEST_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 2 : $(JOBS) / 4 )))
 # An exclusive test uses up to 2 cores and 4 GiB. It gets twice as many cores.
 EXCLUSIVE_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 1 : $(JOBS) / 4 )))
 # Compiles each component's files in batches: faster from scratch, slower after an edit.
@@ -42,7 +44,7 @@ test: test-concurrent test-exclusive
 
 test-concurrent: build-all
 	ctest --test-dir build -j $(JOBS) --output-on-failure
-	$(PYTEST) -n auto -m 'not exclusive'
+	$(PYTEST) -n $(PYTEST_JOBS) -m 'not exclusive'
 
 # These assert latencies, so each needs its cores to itself.
 test-exclusive: build-all
@@ -64,7 +66,7 @@ build-sanitize: install-test-packages
 
 test-sanitize: build-sanitize
 	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --label-exclude 'model|simulator'
-	BULKHEAD_BUILD_DIRECTORY=build-sanitize $(PYTEST) -n auto -m sanitize
+	BULKHEAD_BUILD_DIRECTORY=build-sanitize $(PYTEST) -n $(PYTEST_JOBS) -m sanitize
 
 lint: lint-format lint-python lint-names lint-tidy
 

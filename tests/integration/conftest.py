@@ -8,17 +8,7 @@ import pytest
 
 from harness import Cluster
 
-CORES_PER_WORKER = 3
-# A test mostly waits, so two cores are enough for two clusters.
-MIN_WORKER_COUNT = 2
-MAX_WORKER_COUNT = 8
 QUOTED_LOG_LINE_COUNT = 15
-
-
-@pytest.hookimpl(optionalhook=True)
-def pytest_xdist_auto_num_workers() -> int:
-    worker_count = len(os.sched_getaffinity(0)) // CORES_PER_WORKER
-    return max(MIN_WORKER_COUNT, min(MAX_WORKER_COUNT, worker_count))
 
 
 def destroy_clusters(clusters: list[Cluster]) -> None:
