@@ -83,10 +83,12 @@ void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& 
   const bool is_rolled_back =
       node != nullptr && is_lower_mark(registration.mark(), node->record.mark());
   if (node == nullptr || node->record.is_unreported()) merge_node(registration);
-  const std::set<VolumeId> complete_ids(registration.complete_candidate_ids().begin(),
-                                        registration.complete_candidate_ids().end());
+  std::map<VolumeId, NodeId> source_ids;
+  for (const pb::CompleteCandidate& candidate : registration.complete_candidates()) {
+    source_ids[candidate.volume_id()] = candidate.source_node_id();
+  }
   for (const pb::VolumeConfig& config : registration.configs()) {
-    merge_config(id, config, complete_ids.contains(config.volume_id()));
+    merge_config(id, config, source_ids[config.volume_id()]);
   }
   for (const VolumeId volume_id :
        is_rolled_back ? registration.volume_ids() : registration.sealed_volume_ids()) {
@@ -106,8 +108,7 @@ void ZoneRebuilder::merge_node(const pb::Register& registration) {
       std::max(node.record.issued_incarnation(), registration.mark().incarnation()) + kCounterGap);
 }
 
-void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config,
-                                 bool is_complete_candidate) {
+void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config, NodeId source_id) {
   if (config.volume_id() == 0 || config.primary().node_id() == 0 ||
       config.mirror().node_id() == 0) {
     return;
@@ -117,9 +118,9 @@ void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config,
   if (is_verified) return;
   Volume& volume = volumes_[config.volume_id()];
   volume.holder_ids.insert(node_id);
-  if (config.epoch() > volume.record.epoch()) volume.complete_candidate_ids.clear();
-  if (is_complete_candidate && config.epoch() >= volume.record.epoch()) {
-    volume.complete_candidate_ids.insert(node_id);
+  if (config.epoch() > volume.record.epoch()) volume.candidate_ids.clear();
+  if (source_id != 0 && config.epoch() >= volume.record.epoch()) {
+    volume.candidate_ids[source_id] = node_id;
   }
   if (config.version() <= volume.record.version()) return;
   copy_config(config, volume.record);
@@ -170,16 +171,11 @@ void ZoneRebuilder::redo_lost_cutover(Volume& volume) {
   const bool is_primary_removed = lacks_replica(volume, record.primary_node_id());
   if (!is_primary_removed && !lacks_replica(volume, record.mirror_node_id())) return;
   const NodeId source_id = is_primary_removed ? record.mirror_node_id() : record.primary_node_id();
-  // No cutover came from this member, and a candidate of the other one's may be outdated.
-  if (volume.is_unsealed_holder(source_id)) return;
-  const auto get_rack = [this](NodeId id) {
-    return zone_.nodes.get_node(id).record.description().rack();
-  };
-  for (const NodeId candidate_id : volume.complete_candidate_ids) {
-    if (get_rack(candidate_id) == get_rack(source_id)) continue;
-    record.set_primary_node_id(source_id);
-    record.set_mirror_node_id(candidate_id);
-  }
+  const auto candidate = volume.candidate_ids.find(source_id);
+  // A source whose old disk has lost its seal may have taken writes that its candidate lacks.
+  if (candidate == volume.candidate_ids.end() || volume.is_unsealed_holder(source_id)) return;
+  record.set_primary_node_id(source_id);
+  record.set_mirror_node_id(candidate->second);
 }
 
 // The volume was deleted, or has moved to missing nodes, whose reports will bring it back. Its

@@ -26,8 +26,9 @@ class ZoneRebuilder {
   struct Volume {
     pb::VolumeRecord record;
     std::set<NodeId> holder_ids;
-    std::set<NodeId> sealed_holder_ids;       // And those whose old disk may have forgotten a seal.
-    std::set<NodeId> complete_candidate_ids;  // In the epoch of `record`.
+    std::set<NodeId> sealed_holder_ids;  // And those whose old disk may have forgotten a seal.
+    // The complete candidates in the epoch of `record`, by source.
+    std::map<NodeId, NodeId> candidate_ids;
 
     [[nodiscard]] bool is_unsealed_holder(NodeId id) const {
       return holder_ids.contains(id) && !sealed_holder_ids.contains(id);
@@ -37,7 +38,8 @@ class ZoneRebuilder {
   void wait_for_reports();
   void handle_register(Connection& connection, const pb::Register& registration);
   void merge_node(const pb::Register& registration);
-  void merge_config(NodeId node_id, const pb::VolumeConfig& config, bool is_complete_candidate);
+  // `source_id` is 0 unless the node is a complete candidate.
+  void merge_config(NodeId node_id, const pb::VolumeConfig& config, NodeId source_id);
   void retire_replaced_disks();
   [[nodiscard]] bool lacks_replica(const Volume& volume, NodeId id) const;
   void redo_lost_cutover(Volume& volume);

@@ -149,7 +149,7 @@ bool CopyTarget::finish_copy(Replica& replica, const pb::FinishCopy& finish) {
   if (replica.role != ReplicaRole::kCandidate || replica.get_epoch() != finish.config().epoch()) {
     return false;
   }
-  replicas_.complete_candidate(replica, finish);
+  replicas_.complete_candidate(replica, owner.source, finish);
   abandon_candidate(candidates_.at(id));
   store_.flush([this, id, owner] {
     pb::PeerMessage message = make_peer_message(id, owner.copy_id);

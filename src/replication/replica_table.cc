@@ -13,6 +13,10 @@ bool is_incomplete_candidate(const Replica& replica) {
   return replica.record.is_candidate() && replica.record.completed_epoch() == 0;
 }
 
+bool has_member(const pb::VolumeConfig& config, NodeId node_id) {
+  return config.primary().node_id() == node_id || config.mirror().node_id() == node_id;
+}
+
 bool have_same_members(const pb::VolumeConfig& left, const pb::VolumeConfig& right) {
   const auto get_members = [](const pb::VolumeConfig& config) {
     return std::minmax({config.primary().node_id(), config.mirror().node_id()});
@@ -141,6 +145,11 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
   // Both members of a new pair took part in its cutover. One that has no record of that has lost
   // it.
   if ((is_named_by(config) || config.retained_node_id() == node_id_) && record.is_candidate()) {
+    // An old disk may hold a copy from the member that lost the race in the same epoch. It counts
+    // that member's uncommitted writes, whose sequence numbers the new pair reuses.
+    if (is_named_by(config) && !has_member(config, record.source_node_id())) {
+      record.clear_completed_epoch();
+    }
     record.set_is_stale(record.completed_epoch() == 0 &&
                         !is_bug_injected("promote_incomplete_copy"));
     record.set_cutover_epoch(record.completed_epoch());
@@ -151,7 +160,10 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
     record.set_cutover_epoch(replica.get_epoch());
   }
   // A candidate that lost its race keeps its chunks for the next attempt.
-  if (is_new_epoch) record.set_completed_epoch(0);
+  if (is_new_epoch) {
+    record.clear_completed_epoch();
+    record.clear_source_node_id();
+  }
   if (is_new_epoch && config.retained_node_id() == 0) record.clear_markers();
   const bool is_forced_detach =
       config.forced_detach_number() > record.config().forced_detach_number();
@@ -293,11 +305,13 @@ Result<Replica*> ReplicaTable::prepare_candidate(const pb::VolumeConfig& config,
   return replica;
 }
 
-void ReplicaTable::complete_candidate(Replica& replica, const pb::FinishCopy& finish) {
+void ReplicaTable::complete_candidate(Replica& replica, NodeId source_id,
+                                      const pb::FinishCopy& finish) {
   store_.reset_sequence(replica.id, finish.last_sequence());
   replica.record.clear_markers();
   if (finish.has_markers()) *replica.record.mutable_markers() = finish.markers();
   replica.record.set_completed_epoch(replica.get_epoch());
+  replica.record.set_source_node_id(source_id);
   replica.record.set_is_suspect(false);
   save_record(replica);
 }
@@ -400,8 +414,7 @@ void ReplicaTable::save_record(Replica& replica) {
 }
 
 bool ReplicaTable::is_named_by(const pb::VolumeConfig& config) const {
-  return !config.is_deleted() &&
-         (config.primary().node_id() == node_id_ || config.mirror().node_id() == node_id_);
+  return !config.is_deleted() && has_member(config, node_id_);
 }
 
 ReplicaRole ReplicaTable::derive_role(const pb::ReplicaRecord& record) const {

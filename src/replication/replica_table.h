@@ -67,7 +67,7 @@ class ReplicaTable {
   // Returns the existing candidate or a new one. Fails with kResourceExhausted, or with
   // kFailedPrecondition if the node holds any other replica of the volume.
   Result<Replica*> prepare_candidate(const pb::VolumeConfig& config, bool is_standby);
-  void complete_candidate(Replica& replica, const pb::FinishCopy& finish);
+  void complete_candidate(Replica& replica, NodeId source_id, const pb::FinishCopy& finish);
   // Does nothing unless the volume's replica is an incomplete candidate.
   void evict_candidate(VolumeId id);
 

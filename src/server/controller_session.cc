@@ -84,7 +84,11 @@ void ControllerSession::send_registration(bool includes_configs) {
     registration.add_versions(replica.durable_version);
     if (!includes_configs) continue;
     *registration.add_configs() = replica.get_config();
-    if (replica.record.completed_epoch() != 0) registration.add_complete_candidate_ids(id);
+    if (replica.record.completed_epoch() != 0) {
+      pb::CompleteCandidate& candidate = *registration.add_complete_candidates();
+      candidate.set_volume_id(id);
+      candidate.set_source_node_id(replica.record.source_node_id());
+    }
     if (replica.is_sealed()) registration.add_sealed_volume_ids(id);
   }
   link_.send(message);

@@ -58,7 +58,7 @@ TEST_F(RebuildTest, RedoesACutoverOfASealedSourceOfWhichOnlyTheRemovedMemberHear
   world_.run_for(1s);
   for (const VolumeId volume_id : {id, unsealed_id}) {
     get_node(3).configs.insert(get_node(1).configs.extract(volume_id));
-    get_node(3).complete_candidate_ids.push_back(volume_id);
+    get_node(3).source_node_ids[volume_id] = 2;
   }
   get_node(3).description.set_rack("other");
   get_node(2).sealed_volume_ids = {id};
@@ -69,6 +69,18 @@ TEST_F(RebuildTest, RedoesACutoverOfASealedSourceOfWhichOnlyTheRemovedMemberHear
   EXPECT_EQ(config.primary().node_id(), 2);
   EXPECT_EQ(config.mirror().node_id(), 3);
   EXPECT_TRUE(config.were_replicas_created());
+}
+
+TEST_F(RebuildTest, RedoesNoCutoverWithACandidateOfTheRemovedMember) {
+  const VolumeId id = create_volume("v");
+  world_.run_for(1s);
+  get_node(3).configs.insert(get_node(1).configs.extract(id));
+  get_node(3).source_node_ids[id] = 1;
+  get_node(3).description.set_rack("other");
+  get_node(2).sealed_volume_ids = {id};
+  roll_back_etcd({{kRebuildKey, ""}});
+  world_.run_for(15s);
+  EXPECT_EQ(get_volume("v").config().mirror().node_id(), 2);
 }
 
 TEST_F(RebuildTest, VolumeWithASealedMemberWaitsForAMissingServer) {
@@ -102,7 +114,7 @@ TEST_F(RebuildTest, ResumedRebuildWaitsForACandidateThatReportedOnlyEarlier) {
   const VolumeId id = create_volume("v");
   world_.run_for(1s);
   get_node(3).configs.insert(get_node(1).configs.extract(id));
-  get_node(3).complete_candidate_ids = {id};
+  get_node(3).source_node_ids[id] = 2;
   get_node(3).description.set_rack("other");
   get_node(2).sealed_volume_ids = {id};
   get_node(1).process.pause();

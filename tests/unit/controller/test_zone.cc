@@ -38,7 +38,11 @@ void FakeNode::send_registration(bool includes_configs) {
   *registration.mutable_description() = description;
   *registration.mutable_mark() = mark;
   registration.set_is_restart(is_restart);
-  for (const VolumeId id : complete_candidate_ids) registration.add_complete_candidate_ids(id);
+  for (const auto& [id, source_id] : source_node_ids) {
+    pb::CompleteCandidate& candidate = *registration.add_complete_candidates();
+    candidate.set_volume_id(id);
+    candidate.set_source_node_id(source_id);
+  }
   for (const VolumeId id : sealed_volume_ids) registration.add_sealed_volume_ids(id);
   for (const auto& [id, config] : configs) {
     registration.add_volume_ids(id);

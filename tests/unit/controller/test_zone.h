@@ -28,7 +28,7 @@ class FakeNode {
   pb::NodeDescription description;
   pb::DiskMark mark;
   std::map<VolumeId, pb::VolumeConfig> configs;
-  std::vector<VolumeId> complete_candidate_ids;
+  std::map<VolumeId, NodeId> source_node_ids;  // Of the complete candidates.
   std::vector<VolumeId> sealed_volume_ids;
   std::set<NodeId> down_node_ids;
   pb::Registered last_registered;

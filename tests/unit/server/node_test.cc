@@ -33,6 +33,34 @@ class NodeTest : public testing::Test, public ScriptedZone {
     world.run_for(1s);
   }
 
+  // Node 2 completes a copy from node 0 that has a write which node 1 lacks. It loses its disk's
+  // changes, completes a copy from node 1 in the same epoch, and becomes that node's mirror.
+  // Returns the image of the first copy.
+  sim::Medium::Snapshot complete_candidate_from_both_members() {
+    const sim::Medium::Snapshot empty_disk = servers[2].medium->get_snapshot();
+    cut_replication_link();
+    start_write(volume_, kFirstBlock, 'b');
+    grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+    EXPECT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+    sim::Medium::Snapshot first_copy = servers[2].medium->get_snapshot();
+    kill_server(0);
+    proposals.clear();
+    roll_back_server(2, empty_disk);
+    grant_copy(1, 2, pb::CopyGrant::REMIRROR, kGiB);
+    EXPECT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+    force_new_attachment({});
+    commit_epoch(1, 2, {1, 2});
+    world.run_for(1s);
+    EXPECT_TRUE(find_replica(1)->is_paired());
+    return first_copy;
+  }
+  void roll_back_server(std::size_t index, const sim::Medium::Snapshot& old_disk) {
+    kill_server(index);
+    servers.at(index).medium->restore(old_disk);
+    servers.at(index).is_rolled_back = true;
+    start_server(index);
+  }
+
   AttachedVolume& volume_ = open_client();
 };
 
@@ -258,10 +286,7 @@ TEST_F(NodeTest, OldDiskIsFoundByItsPeerAndNeverServes) {
   const sim::Medium::Snapshot old_disk = servers[0].medium->get_snapshot();
   ASSERT_TRUE(write_value(volume_, kFirstBlock, 'b'));
   world.run_for(1s);
-  kill_server(0);
-  servers[0].medium->restore(old_disk);
-  servers[0].is_rolled_back = true;
-  start_server(0);
+  roll_back_server(0, old_disk);
   EXPECT_EQ(read_value(open_client(), kFirstBlock), std::nullopt);
   EXPECT_TRUE(find_replica(0)->record.is_stale());
   ASSERT_EQ(servers[1].report.degraded_replicas_size(), 1);
@@ -288,6 +313,26 @@ TEST_F(NodeTest, OldImageOfACandidateThatLostItsRaceDoesNotMakeItsPeerStale) {
   world.run_for(2s);
   EXPECT_TRUE(find_replica(2)->record.is_stale());
   EXPECT_FALSE(find_replica(1)->record.is_stale());
+}
+
+TEST_F(NodeTest, OldImageOfACopyFromTheRemovedMemberDoesNotMakeItsPeerStale) {
+  roll_back_server(2, complete_candidate_from_both_members());
+  world.run_for(2s);
+  EXPECT_TRUE(find_replica(2)->record.is_stale());
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), 'a');
+}
+
+TEST_F(NodeTest, OldImageOfACopyFromTheRemovedMemberDoesNotPairAtAnEqualSequence) {
+  const sim::Medium::Snapshot first_copy = complete_candidate_from_both_members();
+  AttachedVolume& successor = open_client();
+  ASSERT_TRUE(write_value(successor, kFirstBlock, 'c'));
+  roll_back_server(2, first_copy);
+  world.run_for(2s);
+  ASSERT_EQ(find_replica(2)->stored->last_sequence, find_replica(1)->stored->last_sequence);
+  EXPECT_EQ(read_value(successor, kFirstBlock), 'c');
+  EXPECT_FALSE(find_replica(1)->is_paired());
+  commit_epoch(2, 1, {1, 2});
+  EXPECT_EQ(read_value(successor, kFirstBlock), std::nullopt);
 }
 
 TEST_F(NodeTest, OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers) {
@@ -458,15 +503,38 @@ TEST_F(NodeTest, ReadThatPredatesARepairDoesNotReportTheBlockLost) {
 TEST_F(NodeTest, ReadThatPredatesAWriteFetchesNoBlockThatWouldUndoIt) {
   write_cold_block('b');
   corrupt_blocks(0, 'b');
+  cut_replication_link();
+  // The read reports the bad block after a write, which only the primary has, has replaced it.
   servers[0].medium->get_options().is_hung = true;
-  const PendingRead read = start_read(volume_, kFirstBlock);
+  start_read(volume_, kFirstBlock);
   world.run_for(10ms);
-  const PendingWrite write = start_write(volume_, kFirstBlock, 'c');
+  start_write(volume_, kFirstBlock, 'c');
   world.run_for(10ms);
   servers[0].medium->get_options().is_hung = false;
+  world.get_fabric().reset_connections(get_host(1));
+  world.run_for(500ms);
+  // The client must not resend the write. The primary's flush of this config delays the rejoin.
+  servers[0].medium->get_options().is_hung = true;
+  force_new_attachment({0, 1});
+  world.run_for(100ms);
+
+  // The mirror reads 'b' for a repair before the rejoin delivers 'c', and replies afterwards.
+  servers[1].medium->get_options().is_hung = true;
+  world.get_fabric().heal();
+  world.run_for(1s);
+  servers[0].medium->get_options().is_hung = false;
+  ASSERT_TRUE(world.run_until(
+      [&] {
+        return find_replica(1)->stored->last_sequence == find_replica(0)->stored->last_sequence;
+      },
+      1s));
+  servers[1].medium->get_options().is_hung = false;
   world.run_for(2s);
-  EXPECT_EQ(read_value(volume_, kFirstBlock), 'c');
-  EXPECT_EQ(get_recovery_bytes(1), 0);
+
+  AttachedVolume& successor = open_client();
+  EXPECT_EQ(read_value(successor, kFirstBlock), 'c');
+  commit_epoch(1, 0, {0, 1});
+  EXPECT_EQ(read_value(successor, kFirstBlock), 'c');
 }
 
 TEST_F(NodeTest, ScrubRepairsACorruptBlockOfTheMirror) {
