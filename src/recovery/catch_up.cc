@@ -67,24 +67,34 @@ void CatchUp::schedule_sending(Duration delay) {
   send_timer_.start(delay, [this] { send_pieces(); });
 }
 
-// Sends from the job with the smallest write first, which shortens the mean stall.
+// Sends from the job with the smallest write first, which shortens the mean stall, and charges the
+// pacer that admits a piece soonest.
 void CatchUp::send_pieces() {
   while (true) {
     std::erase_if(jobs_, [this](const auto& entry) {
       return find_next_write(entry.first, entry.second) == nullptr;
     });
+    const Time now = runtime_.get_time();
+    Pacer* pacer = &pacer_;
+    Duration delay = pacer_.get_delay(now);
     std::pair<const VolumeId, Job>* next = nullptr;
     for (auto& entry : jobs_) {
-      Job& job = entry.second;
-      if (job.link->get_state() != PeerLink::State::kUp || job.is_reading) continue;
-      if (!job.content) read_content(entry.first, job, find_next_write(entry.first, job)->range);
+      auto& [id, job] = entry;
+      if (job.link->get_state() != PeerLink::State::kUp) continue;
+      if (Pacer* granted = find_granted_pacer_(id)) {
+        const Duration granted_delay = granted->get_delay(now) - kLeadOverCopy;
+        if (granted_delay < delay) {
+          pacer = granted;
+          delay = granted_delay;
+        }
+      }
+      if (!job.content && !job.is_reading) read_content(id, job, find_next_write(id, job)->range);
       if (!job.content) continue;
       if (next == nullptr || job.content->data.size() < next->second.content->data.size()) {
         next = &entry;
       }
     }
     if (next == nullptr) return;
-    const auto [pacer, delay] = select_pacer();
     if (delay > Duration::zero()) return schedule_sending(delay);
     if (next->second.link->get_unsent_bytes() > 2 * pacer->get_piece_size()) {
       next->second.link->expect_reply();
@@ -92,18 +102,6 @@ void CatchUp::send_pieces() {
     }
     send_piece(next->first, next->second, *find_next_write(next->first, next->second), *pacer);
   }
-}
-
-std::pair<Pacer*, Duration> CatchUp::select_pacer() {
-  const Time now = runtime_.get_time();
-  std::pair best(&pacer_, pacer_.get_delay(now));
-  for (const auto& [id, job] : jobs_) {
-    Pacer* granted = find_granted_pacer_(id);
-    if (granted == nullptr || job.link->get_state() != PeerLink::State::kUp) continue;
-    const Duration delay = granted->get_delay(now) - kLeadOverCopy;
-    if (delay < best.second) best = {granted, delay};
-  }
-  return best;
 }
 
 void CatchUp::read_content(VolumeId id, Job& job, ByteRange range) {

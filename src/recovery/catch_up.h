@@ -49,8 +49,6 @@ class CatchUp {
   // The write that the job sends next, or null if the job is finished or obsolete.
   const UncommittedWrite* find_next_write(VolumeId id, const Job& job);
   void send_pieces();
-  // Returns the pacer that admits a piece soonest, and the delay until then.
-  std::pair<Pacer*, Duration> select_pacer();
   void read_content(VolumeId id, Job& job, ByteRange range);
   void handle_content(VolumeId id, std::uint64_t serial, ReadResult content);
   Job* find_job(VolumeId id, std::uint64_t serial);

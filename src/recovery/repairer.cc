@@ -64,7 +64,7 @@ void Repairer::confirm_bad_block(const BlockAddress& address, Repair& repair) {
                     replicas_.replace_bad_block(*replica, address.second, std::move(content.data));
                   return finish_repair(address, true);
                 }
-                current.is_confirmed = true;
+                current.confirmation_id = 0;
                 request_timer_.start(Duration::zero(), [this] { send_requests(); });
               });
 }
@@ -86,7 +86,7 @@ void Repairer::send_requests() {
       obsolete_addresses.push_back(address);
       continue;
     }
-    if (!repair.is_confirmed) continue;
+    if (!repair.is_confirmed()) continue;
     const bool is_retained = replica->is_block_retained(repair.range.offset);
     if (is_retained) is_blocked |= !request_block(*replica, repair, true);
     // The peer has the same markers unless it has healed them, so it is asked only for a caller.

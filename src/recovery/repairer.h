@@ -47,6 +47,7 @@ class Repairer {
   struct Repair final : WriteObserver {
     virtual ~Repair() = default;
     void observe_write(ByteRange written) override { is_overwritten |= written.overlaps(range); }
+    [[nodiscard]] bool is_confirmed() const { return confirmation_id == 0; }
 
     ByteRange range;
     std::uint64_t instance = 0;
@@ -54,8 +55,7 @@ class Repairer {
     Time started_at;
     Request peer_request;
     Request retained_request;
-    std::uint64_t confirmation_id = 0;  // Of the read in confirm_bad_block().
-    bool is_confirmed = false;
+    std::uint64_t confirmation_id = 0;  // Of the read in confirm_bad_block(), until it completes.
     std::vector<Completion> completions;
   };
 
