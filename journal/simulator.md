@@ -100,7 +100,7 @@ The third million, at 7985dd1, had three failures.
 |---|---|---|---|
 | 440629 | `stale_read` | The same outdated read, but older than an unacknowledged write. The repair fetched the peer's earlier content while a rejoin sent it the write, and the replicas differed | Every repair begins by reading the local block |
 | 92692 | `lost_write` | A wrong alarm. A cutover was lost with etcd before anyone heard of it, an old disk lost its seal, and the former pair went on. The audit expected their writes on the candidate | Such a candidate is not audited until the rebuild has committed a config |
-| 641011 | `stuck_tenant` | Seven rollbacks of one disk let it complete twice in one epoch, from different sources, and then return to the first | None. It is a documented limit. Keeping the source's committed sequence in a complete candidate would remove it |
+| 641011 | `stuck_tenant` | Seven rollbacks of one disk let it complete twice in one epoch, from different sources, and then return to the first | At first none; see [below](#a-candidate-of-the-wrong-source) |
 
 The fourth, at c409fa7, failed only that last seed.
 
@@ -108,6 +108,32 @@ The simulator missed one more, which `link-flap` found on real processes: a sour
 a partition, the reset was lost, and the candidate stayed until TCP's keepalive, 75 s later. The
 simulated network had always delivered a close, and allows ten minutes for convergence. It now loses
 resets, and an idle target probes its source.
+
+## A candidate of the wrong source
+
+In seed 641011 both members sealed epoch 1, the primary at sequence 32 and the mirror at 29. One node
+completed a copy from the primary, lost it with an old disk, completed a copy from the mirror, became
+that node's peer, and returned to the first image. A cutover was identified by its epoch alone, so the
+image passed for the winner. Its committed sequence of 32 made the only good replica mark itself stale.
+
+This was first documented as a loss of availability. That was wrong. If the new pair has written up to
+the image's sequence number, the two pair with different content, and a read after the next failover
+returns a write that was never acknowledged instead of one that was: a violation of P2. No seed had
+shown it. Two unit tests, `OldImageOfACopyFromTheRemovedMember*`, reproduce both outcomes with two
+rollbacks.
+
+| Option | Result |
+|---|---|
+| Keep the source's committed sequence in the candidate | Not built. A replica needs the range of each uncommitted write, so `FinishCopy` and a new log record would carry up to 1,024. It relies on the rule for suspect replicas, so an image that rejoins without the controller could still pair at an equal sequence |
+| Only report the lower committed sequence in a rejoin | Not built. It has the same gap, and the candidate could not send the writes that it claims to be ahead by |
+| Record the source, and promote a candidate only as its peer | Chosen. The image is stale as soon as it sees the config, without a peer or a rollback check. One field in the replica's record. Both tests and the seed pass; the seed still has both copies |
+
+The rebuild of etcd could pair a sealed member with any complete candidate in another rack, and that
+candidate would now be stale. It takes only the member's own candidate, which needs no check of racks.
+
+The unit test for seed 440629 had passed without its fix, because the mirror received the write before
+any repair could start. It now holds the mirror's read of the old content until the rejoin has
+delivered the write, and without the fix the primary returns the old content.
 
 ## Failures that narrowed the fault model
 
