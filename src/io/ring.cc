@@ -1,6 +1,7 @@
 #include "io/ring.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/check.h"
 #include "common/file_descriptor.h"
@@ -46,16 +47,12 @@ Result<std::unique_ptr<Ring>> Ring::create() {
   result = io_uring_register_iowq_max_workers(&ring->ring_, worker_limits.data());
   if (result < 0) return describe_setup_failure(result);
 
-  ring->buffer_ring_ = Buffer::allocate_zeroed(kBlockSize);
   io_uring_buf_reg registration{};
-  registration.ring_addr = reinterpret_cast<std::uintptr_t>(ring->buffer_ring_.data());
-  registration.ring_entries = kReceiveBufferCount;
+  registration.ring_addr = reinterpret_cast<std::uintptr_t>(ring->receive_buffers_.get_entries());
+  registration.ring_entries = ReceiveBuffers::kCount;
   registration.bgid = kBufferGroup;
   result = io_uring_register_buf_ring(&ring->ring_, &registration, 0);
   if (result < 0) return describe_setup_failure(result);
-  for (unsigned index = 0; index < kReceiveBufferCount; ++index) {
-    ring->provide_receive_buffer(index);
-  }
   return ring;
 }
 
@@ -74,7 +71,7 @@ Ring::OperationId Ring::start_poll(int descriptor, unsigned events, Completion c
 Ring::OperationId Ring::start_receive(int descriptor, bool expects_data, Completion completion) {
   return start_operation(
       [&](io_uring_sqe* entry) {
-        io_uring_prep_recv(entry, descriptor, nullptr, kReceiveBufferSize, 0);
+        io_uring_prep_recv(entry, descriptor, nullptr, ReceiveBuffers::kSize, 0);
         entry->flags |= IOSQE_BUFFER_SELECT;
         entry->buf_group = kBufferGroup;
         if (!expects_data) entry->ioprio |= IORING_RECVSEND_POLL_FIRST;
@@ -82,12 +79,9 @@ Ring::OperationId Ring::start_receive(int descriptor, bool expects_data, Complet
       std::move(completion));
 }
 
-Buffer Ring::take_received_bytes(int result, std::uint32_t flags) {
+Buffer Ring::take_received_bytes(int result, std::uint32_t flags, Time now) {
   if ((flags & IORING_CQE_F_BUFFER) == 0) return {};
-  const unsigned index = flags >> IORING_CQE_BUFFER_SHIFT;
-  Buffer bytes = trim_receive_buffer(receive_buffers_.at(index), std::max(result, 0));
-  provide_receive_buffer(index);
-  return bytes;
+  return receive_buffers_.take_bytes(flags >> IORING_CQE_BUFFER_SHIFT, std::max(result, 0), now);
 }
 
 void Ring::cancel_operation(OperationId id) {
@@ -146,24 +140,6 @@ io_uring_sqe* Ring::get_entry() {
     if (io_uring_sqe* entry = io_uring_get_sqe(&ring_)) return entry;
     check_enter_result(io_uring_submit(&ring_));
   }
-}
-
-void Ring::provide_receive_buffer(unsigned index) {
-  Buffer& buffer = receive_buffers_[index];
-  if (!buffer.is_unique()) buffer = Buffer::allocate(kReceiveBufferSize);
-  // The ring's tail overlays the reserved field of its first entry.
-  auto* entries = reinterpret_cast<io_uring_buf*>(buffer_ring_.data());
-  std::uint16_t& tail = entries[0].resv;
-  io_uring_buf& entry = entries[tail % kReceiveBufferCount];
-  entry.addr = reinterpret_cast<std::uintptr_t>(buffer.data());
-  entry.len = kReceiveBufferSize;
-  entry.bid = index;
-  __atomic_store_n(&tail, tail + 1, __ATOMIC_RELEASE);
-}
-
-Buffer trim_receive_buffer(const Buffer& buffer, std::size_t size) {
-  if (size > buffer.size() / 4) return buffer.slice(0, size);
-  return Buffer::copy_from(buffer.as_span().first(size));
 }
 
 }  // namespace bulkhead

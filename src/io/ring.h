@@ -2,13 +2,13 @@
 
 #include <liburing.h>
 
-#include <array>
 #include <cstdint>
 #include <memory>
 
 #include "common/buffer.h"
 #include "common/status.h"
 #include "common/types.h"
+#include "io/receive_buffers.h"
 #include "io/slot_table.h"
 
 namespace bulkhead {
@@ -20,8 +20,6 @@ class Ring {
   // Lives until the kernel is done with the operation, so it captures the operation's memory and
   // descriptor. A negative `result` is an errno value.
   using Completion = absl::AnyInvocable<void(int result, std::uint32_t flags)>;
-
-  static constexpr std::size_t kReceiveBufferSize = 64 * kKiB;
 
   static Result<std::unique_ptr<Ring>> create();
   Ring(const Ring&) = delete;
@@ -40,7 +38,7 @@ class Ring {
   // The kernel picks a buffer only once data arrives. If none is free, the result is -ENOBUFS.
   OperationId start_receive(int descriptor, bool expects_data, Completion completion);
   // The bytes of a completed start_receive(). Its completion must always call this.
-  Buffer take_received_bytes(int result, std::uint32_t flags);
+  Buffer take_received_bytes(int result, std::uint32_t flags, Time now);
   // The completion still runs, usually with -ECANCELED. Does nothing for 0 or a finished operation.
   void cancel_operation(OperationId id);
 
@@ -53,21 +51,13 @@ class Ring {
   void abandon_operations();
 
  private:
-  static constexpr unsigned kReceiveBufferCount = 32;
-
   Ring() = default;
   io_uring_sqe* get_entry();
-  void provide_receive_buffer(unsigned index);
 
   io_uring ring_{};
   bool is_initialized_ = false;
   SlotTable<Completion> operations_;
-  Buffer buffer_ring_;
-  std::array<Buffer, kReceiveBufferCount> receive_buffers_;
+  ReceiveBuffers receive_buffers_;
 };
-
-// Trims the receive buffer `buffer` to `size`. A few bytes are copied, so that whoever keeps them
-// does not keep the whole buffer.
-Buffer trim_receive_buffer(const Buffer& buffer, std::size_t size);
 
 }  // namespace bulkhead

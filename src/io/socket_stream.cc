@@ -163,10 +163,11 @@ void SocketStream::start_receive() {
   }
   receive_id_ = ring.start_receive(
       socket_.get(), has_more_input_, [self = shared_from_this()](int result, std::uint32_t flags) {
-        self->received_ = self->loop_.get_ring().take_received_bytes(result, flags);
+        EventLoop& loop = self->loop_;
+        self->received_ = loop.get_ring().take_received_bytes(result, flags, loop.get_time());
         if (result == -ENOBUFS) {
           // More sockets are ready than the ring has buffers, and a retry would follow the timers.
-          const Buffer buffer = Buffer::allocate(Ring::kReceiveBufferSize);
+          const Buffer buffer = Buffer::allocate(ReceiveBuffers::kSize);
           const ssize_t size =
               ::recv(self->socket_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
           result = size < 0 ? -errno : static_cast<int>(size);
@@ -192,7 +193,7 @@ void SocketStream::process_receive(int result) {
   if (result < 0) return state_ == State::kLingering ? close({}) : close_with_system_error(-result);
   has_input_ended_ = result == 0;
   is_fin_received_ = has_input_ended_ && has_received_fin(socket_.get());
-  has_more_input_ = result >= static_cast<int>(Ring::kReceiveBufferSize / 2);
+  has_more_input_ = result >= static_cast<int>(ReceiveBuffers::kSize / 2);
   if (state_ != State::kHandshaking) return process_input();
   if (!has_input_ended_) return schedule_handshake_step();
   close(make_error(StatusCode::kUnavailable, "{} closed the connection during the TLS handshake",
