@@ -41,8 +41,11 @@ NodeService::NodeService(Runtime& runtime, const Network& network, LeaderElectio
 
 void NodeService::start() {
   for (const auto& [id, node] : zone_.nodes.get_nodes()) {
-    get_session(id);
-    if (node.record.is_unreported() && node.record.is_replaced()) handlers_.on_late_report();
+    if (!node.record.is_replaced()) {
+      get_session(id);
+    } else if (node.record.is_unreported()) {
+      handlers_.on_late_report();
+    }
   }
   tick_timer_.start(FailureDetector::kTickInterval, [this] { run_tick(); });
   store_some_marks();

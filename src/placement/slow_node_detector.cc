@@ -92,7 +92,9 @@ void SlowNodeDetector::collect_evidence(std::deque<Node>& nodes, Time now) {
 }
 
 void SlowNodeDetector::apply_verdicts(std::deque<Node>& nodes, std::size_t server_count, Time now) {
-  const auto node_count = static_cast<double>(nodes.size());
+  // Replaced disks keep their entries.
+  const auto node_count = static_cast<double>(std::ranges::count_if(
+      nodes, [](const Node& node) { return node.is_registered || node.is_reporting; }));
   const auto slow_node_limit = static_cast<std::int64_t>(
       std::max(node_count * kMaxSlowNodeFraction,
                node_count / static_cast<double>(std::max(server_count, 1UL))));

@@ -109,6 +109,15 @@ TEST_F(ZoneMapTest, OldVerdictsDoNotShieldNodeThatIsSlowNow) {
   EXPECT_FALSE(get_node(2).is_slow);
 }
 
+TEST_F(ZoneMapTest, ReplacedDisksDoNotRaiseTheLimitOfSlowNodes) {
+  for (NodeId id = 1; id <= kMappedNodeCount; ++id) zone_.intern_node(kMappedNodeCount + id);
+  for (NodeId id = 1; id <= 5; ++id) {
+    for (const NodeId reporter : {10 + id, 20 + id}) send_report(reporter, {}, {id});
+  }
+  refresh_after(seconds(1));
+  EXPECT_FALSE(get_node(1).is_slow);
+}
+
 TEST_F(ZoneMapTest, OutagesOfStormDoNotCountAsSlowness) {
   for (const NodeId reporter : {10, 11}) send_report(reporter, {}, {1});
   for (const NodeId reporter : {12, 13}) send_report(reporter, {}, {4});
