@@ -5,6 +5,7 @@ from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import pairwise
+from statistics import fmean
 from typing import Any
 
 from scenarios.monitor import CounterSample, ZoneSample
@@ -18,13 +19,16 @@ def compute_quantile(values: Iterable[float], fraction: float) -> float | None:
 
 
 def compute_hourly_growth(points: Sequence[tuple[float, float]]) -> float:
-    """Returns % per hour, from the minimum of the first third of the points to that of the last.
+    """Returns the rise from the first third of the points to the last, in % per hour.
 
-    A leak raises the minimum, and a burst of work or a change of leader does not.
+    It compares the mean of each third's lowest quarter, which a leak raises, and a burst of work,
+    a change of leader or a single low sample does not. 100% is the first third's minimum.
     """
     count = len(points) // 3
-    first, last = (min(value for _, value in part) for part in (points[:count], points[-count:]))
-    return 100 * (last / first - 1) * 3600 / (points[-count][0] - points[0][0])
+    first, last = (sorted(value for _, value in part)[:max(count // 4, 1)]
+                   for part in (points[:count], points[-count:]))
+    hours = (points[-count][0] - points[0][0]) / 3600
+    return 100 * (fmean(last) - fmean(first)) / first[0] / hours
 
 
 def summarize_stalls(stalls: Sequence[float]) -> dict[str, float | None]:

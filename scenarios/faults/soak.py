@@ -1,4 +1,4 @@
-"""80 minutes of random faults, in which no resource may keep growing."""
+"""90 minutes of random faults, in which no resource may keep growing."""
 
 import logging
 import random
@@ -13,14 +13,23 @@ from scenarios.parameters import Parameters
 from scenarios.run import Run
 from scenarios.testbed import Testbed, get_names
 
-SOAK_SECONDS = 80 * 60
+SOAK_SECONDS = 90 * 60
 # etcd keeps up to 10 minutes of revisions.
 WARM_UP_SECONDS = 20 * 60
 # The record of a deleted volume stays for kTombstoneRetention, which is an hour.
 TOMBSTONE_WARM_UP_SECONDS = 62 * 60
 LABELS_WITH_TOMBSTONES = ("controller", "placement", "etcd")
+# Dropping tombstones adds revisions, which take space until etcd has compacted them.
+ETCD_FILE_WARM_UP_SECONDS = TOMBSTONE_WARM_UP_SECONDS + 10 * 60
+DATA_FILES = "Data files, MiB"
 MAX_HOURLY_GROWTH_PERCENT = 25
 ROUNDS_PER_LOG_LINE = 20
+
+
+def get_warm_up_seconds(resource: str, label: str) -> float:
+    if (resource, label) == (DATA_FILES, "etcd"):
+        return ETCD_FILE_WARM_UP_SECONDS
+    return TOMBSTONE_WARM_UP_SECONDS if label in LABELS_WITH_TOMBSTONES else WARM_UP_SECONDS
 
 
 class Soak(RandomFaults):
@@ -58,7 +67,7 @@ class Soak(RandomFaults):
             sums["Private memory, MiB", label] = sum(one.private_bytes for one in usages) / MIB
             sums["Open descriptors", label] = sum(one.descriptor_count for one in usages)
             if file_bytes := sum(sample.file_bytes.get(name, 0) for name in names):
-                sums["Data files, MiB", label] = file_bytes / MIB
+                sums[DATA_FILES, label] = file_bytes / MIB
         return sums
 
     def evaluate(self, run: Run) -> None:
@@ -69,8 +78,7 @@ class Soak(RandomFaults):
             points = [(time, summary[resource, label]) for time, summary in summaries]
             run.result.timelines.setdefault(f"{resource} (never restarted)", {})[label] = points
             # A short trial is judged by its end, and fails while etcd still grows.
-            start = min(0.8 * points[-1][0], TOMBSTONE_WARM_UP_SECONDS
-                        if label in LABELS_WITH_TOMBSTONES else WARM_UP_SECONDS)
+            start = min(0.8 * points[-1][0], get_warm_up_seconds(resource, label))
             run.result.add_check(
                 f"{resource}: {label}: growth, % per hour",
                 compute_hourly_growth([point for point in points if point[0] >= start]),

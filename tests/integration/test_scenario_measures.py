@@ -36,9 +36,18 @@ def test_quantile_is_the_nearest_rank():
 
 def test_hourly_growth_measures_a_leak_and_ignores_bursts():
     leak = [(60 * minute, 200 + minute) for minute in range(60)]
-    bursts = [(60 * minute, 200 + minute * (minute % 7)) for minute in range(60)]
+    bursts = [(60 * minute, 200 + minute * max(minute % 7 - 2, 0)) for minute in range(60)]
     assert measures.compute_hourly_growth(leak) == pytest.approx(30)
     assert measures.compute_hourly_growth(bursts) == 0
+
+
+def test_hourly_growth_is_not_decided_by_one_low_sample():
+    flat = [(second, 20) for second in range(3600)]
+    leak = [(second, 20 + second / 360) for second in range(3600)]
+    flat[100] = (100, 10)
+    leak[3500] = (3500, 10)
+    assert measures.compute_hourly_growth(flat) < 1
+    assert measures.compute_hourly_growth(leak) == pytest.approx(50, abs=1)
 
 
 def test_exposure_integrates_the_degraded_count():
