@@ -66,9 +66,13 @@ saturated. The guess was that six transactions in flight were too few.
 
 The last two rows also include a shortcut that leaves the indexes alone when only roles change. Batches
 are used only behind a queue of 252, so one server's failure takes the plain path. The simulator's zones
-are too small to reach that; `deferred_writer_test.cc` and `controller-scale` cover it. The highest
-version wins, so batches need no order, and a batch never creates a record, so it cannot bring back a
-deleted one.
+are too small to reach that, so 30% of its seeds set the threshold to 0. The highest version wins, so
+batches need no order, and a batch never creates a record, so it cannot bring back a deleted one.
+
+A standby applies the batches that are committed while it follows, and a new leader reads and applies
+all that exist. The standby's full load used to read them as well, which parsed them twice and had to
+precede the volumes' keys. Leaving all batches to the new leader would be simpler still, but would move
+a whole storm's updates into the takeover; that was not measured.
 
 ## Placement's takeover
 

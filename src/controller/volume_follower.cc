@@ -71,32 +71,9 @@ void VolumeFollower::handle_slots(const Etcd::RangeReply& reply) {
   if (pending_read_count_ == 0) finish_round();
 }
 
-// The deferred batches are read first: one that is gone by then is in the volumes' own keys.
 void VolumeFollower::start_load() {
   slots_.reset();
   table_ = {};
-  deferred_batches_.clear();
-  readers_.push_back(std::make_unique<PrefixReader>(
-      etcd_, kDeferredPrefix,
-      [this](const Etcd::Entry& entry) {
-        deferred_batches_.push_back(entry);
-        return Status();
-      },
-      [this](const Status& status) {
-        status.ok() ? load_partitions() : abandon_round(status, false);
-      }));
-}
-
-void VolumeFollower::finish_load() {
-  for (const Etcd::Entry& entry : std::exchange(deferred_batches_, {})) {
-    if (Status status = apply_deferred_batch(entry.key, entry.value); !status.ok()) {
-      return abandon_round(status, false);
-    }
-  }
-  finish_round();
-}
-
-void VolumeFollower::load_partitions() {
   unread_partitions_ = list_volume_partitions();
   read_volumes(unread_partitions_.back(), [this] {
     unread_partitions_.pop_back();
@@ -121,7 +98,7 @@ void VolumeFollower::read_next_partition() {
   ++pending_read_count_;
   read_volumes(unread_partitions_.back(), [this] {
     read_next_partition();
-    if (--pending_read_count_ == 0) finish_load();
+    if (--pending_read_count_ == 0) finish_round();
   });
   unread_partitions_.pop_back();
 }
@@ -178,10 +155,7 @@ Status VolumeFollower::apply_entry(const std::string& key, const std::string& va
 
 Status VolumeFollower::apply_deferred_batch(const std::string& key, const std::string& value) {
   BULKHEAD_ASSIGN_OR_RETURN(records, parse_deferred_batch(key, value));
-  for (pb::VolumeRecord& record : records) {
-    const pb::VolumeRecord* known = table_.find(record.volume_id());
-    if (known != nullptr && known->version() < record.version()) table_.publish(std::move(record));
-  }
+  for (pb::VolumeRecord& record : records) table_.publish_if_later(std::move(record));
   return {};
 }
 

@@ -16,7 +16,8 @@ namespace bulkhead {
 // Each RecordWriter transaction stores its changes in one key, with a link to the slot's previous
 // transaction. The follower polls the slots, follows the links back through etcd's history, and
 // applies what it finds in revision order. It loads everything again if a link is broken, by
-// compaction or by a restore.
+// compaction or by a restore. A load reads only the volumes' own keys, so the table may lack the
+// deferred batches of that time, which ZoneLoader adds.
 class VolumeFollower {
  public:
   static constexpr Duration kPollInterval = std::chrono::seconds(1);
@@ -29,7 +30,7 @@ class VolumeFollower {
   // before the event loop runs.
   void resume_from(VolumeTable table, const std::vector<Etcd::Entry>& slots,
                    std::int64_t format_revision);
-  // Hands over the table once it has all changes committed before this call, and stops following.
+  // Hands over the table once it has caught up with the time of this call, and stops following.
   void take_table(TableCallback callback);
 
  private:
@@ -39,8 +40,6 @@ class VolumeFollower {
   void poll_slots();
   void handle_slots(const Etcd::RangeReply& reply);
   void start_load();
-  void load_partitions();
-  void finish_load();
   void read_volumes(const std::string& prefix, Callback on_read);
   void read_next_partition();
   void read_changes(const std::string& slot_key, std::int64_t revision);
@@ -61,7 +60,6 @@ class VolumeFollower {
   bool is_last_round_ = false;
   Slots next_slots_;
   std::size_t pending_read_count_ = 0;
-  std::vector<Etcd::Entry> deferred_batches_;
   std::vector<std::string> unread_partitions_;
   std::vector<std::unique_ptr<PrefixReader>> readers_;
   std::map<std::int64_t, pb::ChangeBatch> batches_by_revision_;

@@ -62,6 +62,11 @@ const pb::VolumeRecord& VolumeTable::publish(pb::VolumeRecord record) {
   return stored;
 }
 
+void VolumeTable::publish_if_later(pb::VolumeRecord record) {
+  const pb::VolumeRecord* known = find(record.volume_id());
+  if (known != nullptr && known->version() < record.version()) publish(std::move(record));
+}
+
 void VolumeTable::withhold(pb::VolumeRecord record) {
   const VolumeId id = record.volume_id();
   withheld_records_[id] = std::move(record);

@@ -44,6 +44,8 @@ class VolumeTable {
 
   // Replaces the volume's published and withheld records. The reference lasts until erase().
   const pb::VolumeRecord& publish(pb::VolumeRecord record);
+  // For a deferred record, which a later change or an erasure may have superseded.
+  void publish_if_later(pb::VolumeRecord record);
   // Shows `record` to the published record's primary only.
   void withhold(pb::VolumeRecord record);
   void erase(VolumeId id);

@@ -13,10 +13,9 @@ ZoneLoader::ZoneLoader(Etcd& etcd, std::unique_ptr<VolumeFollower> follower, Zon
     CompletionCounter counter([this] { store_format(); });
     read_prefix(kRevocationPrefix, &ZoneLoader::load_revocation, counter.add_callback());
     read_prefix(kNodePrefix, &ZoneLoader::load_node, counter.add_callback());
-    read_prefix(kDeferredPrefix, &ZoneLoader::load_deferred_batch, counter.add_callback());
-    follower_->take_table([this, on_taken = counter.add_callback()](VolumeTable table) mutable {
+    follower_->take_table([this, on_read = counter.add_callback()](VolumeTable table) mutable {
       zone_.volumes = std::move(table);
-      on_taken();
+      read_prefix(kDeferredPrefix, &ZoneLoader::load_deferred_batch, std::move(on_read));
     });
     counter.finish();
   });
@@ -39,6 +38,7 @@ void ZoneLoader::store_format() {
 
 void ZoneLoader::finish(Status status) {
   readers_.clear();
+  follower_.reset();
   on_done_(std::move(status));
 }
 
@@ -65,8 +65,9 @@ Status ZoneLoader::load_revocation(const Etcd::Entry& entry) {
 Status ZoneLoader::load_deferred_batch(const Etcd::Entry& entry) {
   BULKHEAD_ASSIGN_OR_RETURN(records, parse_deferred_batch(entry.key, entry.value));
   zone_.deferred_batches.push_back({.key = entry.key});
-  for (const pb::VolumeRecord& record : records) {
+  for (pb::VolumeRecord& record : records) {
     zone_.deferred_batches.back().volume_ids.push_back(record.volume_id());
+    zone_.volumes.publish_if_later(std::move(record));
   }
   return {};
 }

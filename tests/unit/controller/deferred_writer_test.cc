@@ -62,6 +62,16 @@ TEST_F(DeferredWriterTest, NewProcessLoadsTheBatches) {
   expect_complete_takeover(controllers_.emplace_back(world_, etcd_, "controller-3"));
 }
 
+TEST_F(DeferredWriterTest, StandbyThatStartedAfterTheBatchesGetsThemAtItsTakeover) {
+  ControllerProcess& leader = get_leader();
+  controllers_[&leader == &controllers_[0] ? 1 : 0].process.crash();
+  const ControllerProcess& standby = controllers_.emplace_back(world_, etcd_, "controller-3");
+  world_.run_for(2 * VolumeFollower::kPollInterval);
+  ASSERT_LT(count_stored_failovers(), kVolumeCount);
+  leader.process.crash();
+  expect_complete_takeover(standby);
+}
+
 TEST_F(DeferredWriterTest, NeitherABatchNorARewriteUndoesALaterChange) {
   etcd_.get_options().late_request_probability = 0.1;
   std::vector<PendingReply> replies;
