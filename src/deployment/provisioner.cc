@@ -1,9 +1,8 @@
 #include "deployment/provisioner.h"
 
-#include <future>
-
 #include "common/file_descriptor.h"
 #include "common/files.h"
+#include "common/parallel.h"
 #include "deployment/config_files.h"
 #include "deployment/prometheus_config.h"
 
@@ -32,26 +31,16 @@ Result<Provisioner> Provisioner::open(const fs::path& directory, const RegionSpe
 
 Status Provisioner::provision_processes(const ProcessList& processes,
                                         CertificatePolicy policy) const {
-  const std::size_t thread_count = std::min(kMaxThreadCount, processes.size());
-  const auto provision_stride = [&](std::size_t first_index) -> Status {
-    for (std::size_t index = first_index; index < processes.size(); index += thread_count) {
-      const ProcessSpec& process = *processes[index];
-      // The configuration file is written last, so it proves that the credentials are complete.
-      if (policy == CertificatePolicy::kReissue ||
-          !fs::exists(get_config_path(directory_, process))) {
-        BULKHEAD_RETURN_IF_ERROR(issue_certificate(process));
-      }
-      BULKHEAD_RETURN_IF_ERROR(write_config(process));
+  const auto provision_process = [&](const ProcessSpec* process) {
+    // The configuration file is written last, so it proves that the credentials are complete.
+    if (policy == CertificatePolicy::kReissue ||
+        !fs::exists(get_config_path(directory_, *process))) {
+      BULKHEAD_RETURN_IF_ERROR(issue_certificate(*process));
     }
-    return {};
+    return write_config(*process);
   };
-  std::vector<std::future<Status>> results;
-  for (std::size_t index = 0; index < thread_count; ++index) {
-    results.push_back(std::async(std::launch::async, provision_stride, index));
-  }
-  Status status;
-  for (auto& result : results) status.Update(result.get());
-  return status.ok() ? provision_monitoring(policy) : status;
+  BULKHEAD_RETURN_IF_ERROR(visit_in_parallel(processes, kMaxThreadCount, provision_process));
+  return provision_monitoring(policy);
 }
 
 Status Provisioner::provision_monitoring(CertificatePolicy policy) const {

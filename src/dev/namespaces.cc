@@ -4,9 +4,9 @@
 #include <sched.h>
 
 #include <fstream>
-#include <future>
 
 #include "common/check.h"
+#include "common/parallel.h"
 #include "dev/subprocess.h"
 
 namespace bulkhead {
@@ -55,16 +55,12 @@ std::string make_link_commands(std::string_view device, std::string_view peer_ad
       device, peer_address, peer_mac);
 }
 
-Status configure_process_namespaces(const ClusterLayout& layout, const ProcessList& processes,
-                                    std::size_t first_index) {
-  for (std::size_t index = first_index; index < processes.size(); index += kThreadCount) {
-    BULKHEAD_RETURN_IF_ERROR(run_ip_commands(
-        layout.get_namespace(*processes[index]),
-        fmt::format("link set lo up\naddress add {}/32 dev eth0\n{}route add default via {}\n",
-                    processes[index]->host, make_link_commands("eth0", kRouterAddress, kRouterMac),
-                    kRouterAddress)));
-  }
-  return {};
+Status configure_process_namespace(const ClusterLayout& layout, const ProcessSpec& process) {
+  return run_ip_commands(
+      layout.get_namespace(process),
+      fmt::format("link set lo up\naddress add {}/32 dev eth0\n{}route add default via {}\n",
+                  process.host, make_link_commands("eth0", kRouterAddress, kRouterMac),
+                  kRouterAddress));
 }
 
 }  // namespace
@@ -107,14 +103,9 @@ Status create_namespaces(const ClusterLayout& layout) {
   BULKHEAD_RETURN_IF_ERROR(run_ip_commands("", host_commands));
   BULKHEAD_RETURN_IF_ERROR(configure_router(router));
   BULKHEAD_RETURN_IF_ERROR(run_ip_commands(router, router_commands));
-  std::vector<std::future<Status>> results;
-  for (std::size_t index = 0; index < kThreadCount; ++index) {
-    results.push_back(std::async(std::launch::async, configure_process_namespaces,
-                                 std::cref(layout), std::cref(new_processes), index));
-  }
-  Status status;
-  for (auto& result : results) status.Update(result.get());
-  return status;
+  return visit_in_parallel(new_processes, kThreadCount, [&](const ProcessSpec* process) {
+    return configure_process_namespace(layout, *process);
+  });
 }
 
 Status delete_namespaces(const ClusterLayout& layout) {
