@@ -82,7 +82,7 @@ void EtcdClient::send_attempt(std::uint64_t call_id) {
   Call& call = calls_.at(call_id);
   ++call.attempt_count;
   call.member_index = current_index_;
-  call.request_id = get_current_member().send(
+  call.request_id = members_[current_index_].requests->send(
       call.retry == Retry::kNever ? std::exchange(call.request, {}) : call.request,
       std::max(call.deadline - loop_.get_time(), Duration::zero()),
       [this, call_id](Result<HttpResponse> response) {

@@ -36,9 +36,6 @@ class EtcdClient final : public Etcd {
   void call(std::string path, std::string body, Retry retry, Duration timeout,
             BodyCompletion completion);
 
-  // For streaming calls, such as a snapshot.
-  HttpClient& get_current_member() { return *members_[current_index_].requests; }
-
  private:
   struct Member {
     std::string endpoint;
