@@ -30,8 +30,7 @@ constexpr auto kErrorKinds = std::to_array<ErrorKind>({
      "Repeat the command later. `bulkhead status` shows an operator the zone's state."},
     {"timeout", StatusCode::kUnavailable,
      "Repeat the command once `bulkhead status` shows the zone. If it makes a change, that may "
-     "have "
-     "taken effect."},
+     "have taken effect."},
 });
 
 }  // namespace

@@ -91,7 +91,8 @@ Status change_mode(const CliSession& session, const std::string& mode, const std
 
 Status drain_server(const CliSession& session) {
   return change_mode(session, "draining",
-                     "has no replica left. Stop it, and run `bulkhead server remove`.");
+                     "has no replica left and may be stopped. Afterwards run `bulkhead server "
+                     "resume` or `bulkhead server remove`.");
 }
 
 Status start_maintenance(const CliSession& session) {

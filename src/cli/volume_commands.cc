@@ -33,13 +33,11 @@ Result<std::uint64_t> parse_volume_size(std::string_view text) {
   return round_up(size, kBlockSize);
 }
 
+// Keeps a limit that is not given. The API takes a null field as no limit.
 Status parse_limits_into(const Arguments& arguments, json& limits) {
-  int iops = limits.value("iops", 0);
-  auto bandwidth = limits.value<std::uint64_t>("bytes_per_second", 0);
-  BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--iops", make_integer_parser(0, kMaxIops), iops));
-  BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--bandwidth", parse_rate, bandwidth));
-  limits = {{"iops", iops}, {"bytes_per_second", bandwidth}};
-  return {};
+  BULKHEAD_RETURN_IF_ERROR(
+      arguments.parse_into("--iops", make_integer_parser(0, kMaxIops), limits["iops"]));
+  return arguments.parse_into("--bandwidth", parse_rate, limits["bytes_per_second"]);
 }
 
 Status create_volume(const CliSession& session) {
@@ -76,6 +74,9 @@ Status list_volumes(const CliSession& session) {
   }
   for (const std::string& zone : unreachable_zones) {
     print_note(fmt::format("warning: zone {} is unreachable, so its volumes are missing", zone));
+  }
+  if (volumes.empty() && session.arguments.has("--server")) {
+    print_note("note: --server is not checked; `bulkhead server list` shows the exact names");
   }
   return print_result(session.arguments,
                       {{"volumes", std::move(volumes)}, {"unreachable_zones", unreachable_zones}},

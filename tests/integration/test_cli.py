@@ -9,6 +9,7 @@ import pytest
 
 from harness import (MIB, REPOSITORY_ROOT, Cli, connect_nbd, generate_data, read_range,
                      wait_until, write_range)
+from harness.api import Api
 
 
 def list_commands(prefix=()):
@@ -74,6 +75,7 @@ def test_volume_lifecycle(shared_cluster, volume_name):
     assert volume["id"] in table
     assert volume["id"] in cli.run_text("volume", "list", "--server", volume["mirror"])
     assert volume["id"] not in cli.run_text("volume", "list", "--server", "a-server-1")
+    assert "server list" in cli.try_run("volume", "list", "--server", "misspelled").stderr
     assert volume["id"] not in cli.run_text("volume", "list", "--unhealthy")
     assert "healthy and writable" in cli.run_text("volume", "explain", volume_name)
 
@@ -86,6 +88,10 @@ def test_volume_lifecycle(shared_cluster, volume_name):
     cli.run("volume", "set-limits", volume_name, "--iops", 500)
     limits = cli.run("volume", "set-limits", volume_name, "--bandwidth", "8Mbit")["limits"]
     assert limits == {"iops": 500, "bytes_per_second": 1_000_000}
+    Api.load(shared_cluster.config_path).call(
+        "PATCH", f"/v1/volumes/{volume['id']}", {"limits": {"iops": 2**32 + 1}})
+    limits = cli.run("volume", "set-limits", volume_name, "--bandwidth", 0)["limits"]
+    assert limits == {"iops": 2**32 + 1, "bytes_per_second": 0}
 
     assert cli.run("volume", "detach", volume_name)["attached_host"] is None
     cli.run("volume", "delete", volume_name)
