@@ -37,8 +37,8 @@ bool decode_flag(const Json& object, const char* name) {
   return field != object.end() && *field == true;
 }
 
-Json parse_json(std::string_view body) {
-  return Json::parse(body, nullptr, /*allow_exceptions=*/false);
+Json parse_json(std::string_view body, const Json::parser_callback_t& filter = nullptr) {
+  return Json::parse(body, filter, /*allow_exceptions=*/false);
 }
 
 Status make_malformed_error(std::string_view body) {
@@ -75,19 +75,26 @@ std::string encode_transaction(const Etcd::Transaction& transaction) {
 }
 
 Result<Etcd::RangeReply> decode_range_reply(std::string_view body) {
-  const Json json = parse_json(body);
-  Etcd::RangeReply reply{.has_more = decode_flag(json, "more")};
-  if (!decode_header(json, reply.revision)) return make_malformed_error(body);
-  const auto items = json.find("kvs");
-  if (items == json.end()) return reply;
-  reply.entries.reserve(items->size());
-  for (const Json& item : *items) {
+  Etcd::RangeReply reply;
+  bool are_entries_valid = true;
+  bool is_in_entries = false;
+  // Each entry is dropped from the JSON tree at once, where it takes five times the memory.
+  const auto extract_entry = [&](int depth, Json::parse_event_t event, const Json& item) {
+    if (depth == 1 && event == Json::parse_event_t::key) is_in_entries = item == "kvs";
+    if (!is_in_entries || depth != 2 || event != Json::parse_event_t::object_end) return true;
     Etcd::Entry& entry = reply.entries.emplace_back();
-    if (!decode_bytes(item, "key", entry.key) || !decode_bytes(item, "value", entry.value) ||
-        !decode_revision(item, "mod_revision", entry.mod_revision)) {
-      return make_malformed_error(body);
-    }
+    are_entries_valid &= decode_bytes(item, "key", entry.key) &&
+                         decode_bytes(item, "value", entry.value) &&
+                         decode_revision(item, "mod_revision", entry.mod_revision);
+    return false;
+  };
+  const Json json = parse_json(body, extract_entry);
+  // Whatever is left in "kvs" was not an object.
+  if (!are_entries_valid || !decode_header(json, reply.revision) ||
+      !json.value("kvs", Json::array()).empty()) {
+    return make_malformed_error(body);
   }
+  reply.has_more = decode_flag(json, "more");
   return reply;
 }
 
