@@ -38,7 +38,7 @@ loss, and stopping it is a hung disk.
 | A server that restarted with its two ports exchanged answered a replication link on its recovery port, and the pair never rejoined. This probably explains one recovery of 56.8 s, which ended about when the migration limit allows a copy | `address` | Fixed in c75f3e9 |
 | After a rollback a node created every later replica as suspect, so a new volume on two such nodes stayed unavailable | `old_disk`, `life_cycle` | Fixed in bbfc702 |
 | With an emptied etcd, the controller told an agent that its attachment had ended, and the guest got `EPERM` | `etcd_loss` | Fixed in 0f5843f |
-| A volume that has been copied twice in 330 s stalls for 60 s when a third member falls silent, although the earlier two had only stopped and returned | `server_loss` | The migration limit, as `docs/recovery.md` describes it |
+| A volume that has been copied twice in 330 s stalls for 60 s when a third member falls silent, although the earlier two had only stopped and returned | `server_loss` | Fixed: outside a storm the migration limit now holds a writer for 5 s |
 | After `volume resize` had returned, a new NBD connection got the former size. The primary had been paused and had lost its controller | `life_cycle` | Not fixed: a handshake waits at most 1 s for the primary, by design. `docs/attaching.md` now says so, and the checker allows it during faults only |
 | A healthy volume stalled for a further 14 s after its primary had returned at a new address in the same epoch, in 2 of 25 repetitions. The mirror has no news then, and the client's queries to the controller had backed off to 10 and 19 s | `address` | Fixed: it no longer backs off while only the primary fails |
 | `etcd restore --json` printed a log line before its document. The command line had left spdlog on standard output | `etcd_loss` | Fixed |

@@ -116,7 +116,17 @@ for 25 to 56 s after repeated disk losses.
 | Count only former servers that are still down | Chosen. A server that is up again, with any disk, is no lasting damage, and a rejoin would crash it just as often |
 
 The limit of two copies held a writer for up to 330 s if its peer stayed cut off but kept reporting. It
-now ends after 60 s of one outage. Both rules have unit tests, and were not timed on real processes.
+now ends after 60 s of one outage. Both rules have unit tests.
+
+That still outlasted a guest's timeout when single servers failed one after another, as the black-box
+check showed. With four real servers, one volume's primary was paused eight times, a few seconds apart.
+The first six write stalls were 0.8 to 2.0 s, and by then every server counted as flapping.
+
+| Option | Last two stalls | Outcome |
+|---|---|---|
+| 60 s for every outage | 44 s, 25 s | |
+| No limit outside a storm | Not run | A link that drops for a second at a time could move its volumes without end |
+| 5 s, unless servers have failed together in the last 330 s | 5.5 s, 5.5 s in two runs | Chosen. `link-flap` begins with a correlated failure, so it keeps the 60 s |
 
 ## What went wrong
 

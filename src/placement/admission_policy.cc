@@ -7,6 +7,8 @@ namespace {
 
 // An outage that lasts this long is taken to be permanent.
 constexpr Duration kLongestFlap = std::chrono::seconds(60);
+// Outside a storm a copy takes a writer to a sound server, and well before its guest times out.
+constexpr Duration kLongestIsolatedFlap = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -76,7 +78,11 @@ Time AdmissionPolicy::get_migration_time(const Task& task, Time now) const {
 bool AdmissionPolicy::can_peer_return(const Task& task, Time now) const {
   if (!task.is_degraded()) return is_background(task.move->priority);
   if (std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) return false;
-  if (task.get_writer_waiting_since() && now - task.degraded_at >= kLongestFlap) return false;
+  const bool is_storm = is_recent(zone_.get_correlated_at(), MigrationLimiter::kWindow, now);
+  if (task.get_writer_waiting_since() &&
+      now - task.degraded_at >= (is_storm ? kLongestFlap : kLongestIsolatedFlap)) {
+    return false;
+  }
   const Node& peer = zone_.get_node(task.survivors.front().peer);
   if (peer.is_slow) return false;  // The volume must leave it anyway.
   return peer.is_reporting || (peer.is_flapping && !peer.has_exited && peer.reported_at &&

@@ -50,16 +50,14 @@ void SlowNodeDetector::clear_verdict(Node& node) {
 }
 
 void SlowNodeDetector::update_verdicts(std::deque<Node>& nodes, std::size_t server_count,
-                                       bool is_failure_correlated, Time now) {
-  if (is_failure_correlated) correlated_at_ = now;
-  collect_evidence(nodes, now);
+                                       std::optional<Time> correlated_at, Time now) {
+  collect_evidence(nodes, /*is_storm=*/is_recent(correlated_at, kSlowVerdictTime, now), now);
   apply_verdicts(nodes, server_count, now);
 }
 
-void SlowNodeDetector::collect_evidence(std::deque<Node>& nodes, Time now) {
+void SlowNodeDetector::collect_evidence(std::deque<Node>& nodes, bool is_storm, Time now) {
   // Waits during short outages look like slowness. In a storm, moving every volume off the nodes
   // concerned would take the budget from the writers, and go on after the links have healed.
-  const bool is_storm = is_recent(correlated_at_, kSlowVerdictTime, now);
   const auto is_explained = [&](const Node& node) {
     return is_storm &&
            (node.unreachable_from_count > 0 || is_recent(node.impaired_at, kSlowVerdictTime, now));

@@ -16,9 +16,9 @@ class SlowNodeDetector {
   // `mirrored_bytes` is the counter in the node's report.
   void sample_mirror_load(const Node& node, std::uint64_t mirrored_bytes, Time now);
   void clear_verdict(Node& node);
-  // `nodes` is ordered by NodeIndex.
+  // `nodes` is ordered by NodeIndex. `correlated_at` is ZoneMap::get_correlated_at().
   void update_verdicts(std::deque<Node>& nodes, std::size_t server_count,
-                       bool is_failure_correlated, Time now);
+                       std::optional<Time> correlated_at, Time now);
 
  private:
   struct MirrorLoad {
@@ -29,12 +29,11 @@ class SlowNodeDetector {
   };
 
   MirrorLoad& get_mirror_load(NodeIndex index);
-  void collect_evidence(std::deque<Node>& nodes, Time now);
+  void collect_evidence(std::deque<Node>& nodes, bool is_storm, Time now);
   void apply_verdicts(std::deque<Node>& nodes, std::size_t server_count, Time now);
 
   std::vector<MirrorLoad> mirror_loads_;  // By NodeIndex.
   std::map<NodeIndex, Time> slow_until_;
-  std::optional<Time> correlated_at_;  // When failures last were.
 };
 
 }  // namespace bulkhead::placement

@@ -166,7 +166,8 @@ void ZoneMap::refresh_health(Time now) {
   is_failure_correlated_ = failed_servers.size() >= kMinimumCorrelatedServerCount &&
                            static_cast<double>(failed_servers.size()) >=
                                kCorrelatedServerFraction * static_cast<double>(servers_.get_size());
-  slow_node_detector_.update_verdicts(nodes_, servers_.get_size(), is_failure_correlated_, now);
+  if (is_failure_correlated_) correlated_at_ = now;
+  slow_node_detector_.update_verdicts(nodes_, servers_.get_size(), correlated_at_, now);
   slow_free_bytes_ = 0;
   for (const Node& node : nodes_) {
     if (node.is_slow) slow_free_bytes_ += indexed_spaces_[node.index].free_bytes;

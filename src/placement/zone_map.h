@@ -84,6 +84,8 @@ class ZoneMap {
   [[nodiscard]] bool are_all_nodes_reporting() const;
   // Whether volumes miss replicas on so many servers that the cause is probably shared.
   [[nodiscard]] bool is_failure_correlated() const { return is_failure_correlated_; }
+  // When that was last true.
+  [[nodiscard]] std::optional<Time> get_correlated_at() const { return correlated_at_; }
 
  private:
   // What a node contributes to free_index_ and the totals.
@@ -117,6 +119,7 @@ class ZoneMap {
   std::uint64_t bandwidth_ = 0;
   std::uint64_t rejoin_peak_rate_ = 0;
   bool is_failure_correlated_ = false;
+  std::optional<Time> correlated_at_;
 };
 
 }  // namespace bulkhead::placement

@@ -153,7 +153,7 @@ TEST_F(MovesTest, StandbyDoesNotLiftTheMigrationLimit) {
     ASSERT_EQ(get_status().standby_count(), 1);
     const std::size_t mirror = zone.get_volume(id).members[1];
     zone.set_link_up(mirror, false);
-    zone.run_for(seconds(10));
+    zone.run_for(seconds(4));
     zone.set_link_up(mirror, true);
     zone.run_for(seconds(70));
   }

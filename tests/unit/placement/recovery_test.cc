@@ -213,9 +213,29 @@ TEST_F(RecoveryTest, VolumeIsCopiedAtMostTwiceWhileItsMirrorsKeepFlapping) {
   }
   EXPECT_EQ(zone.get_volume(id).cutover_count, 2);
 
-  // An outage of over a minute is no flap, and the limit no longer holds its writer.
+  // An isolated outage of over 5 s is no flap, and the limit no longer holds its writer.
   zone.set_link_up(get_mirror(id), false);
-  zone.run_for(seconds(63));
+  zone.run_for(seconds(7));
+  EXPECT_EQ(zone.get_volume(id).cutover_count, 3);
+}
+
+TEST_F(RecoveryTest, ThirdCopyWaitsForAMinuteAfterAStorm) {
+  auto& zone = create_zone();
+  const VolumeId id = create_volumes(1, kMiB, kBusyRate);
+  create_volumes(100, kMiB);
+  std::vector<std::size_t> failed_servers;
+  for (int i = 0; i < 3; ++i) {
+    zone.set_link_up(failed_servers.emplace_back(get_mirror(id)), false);
+    zone.run_for(milliseconds(1500));
+  }
+  ASSERT_TRUE(zone.get_scheduler().get_zone().is_failure_correlated());
+  for (const std::size_t server : failed_servers) zone.set_link_up(server, true);
+  zone.run_for(seconds(100));
+
+  zone.set_link_up(get_mirror(id), false);
+  zone.run_for(seconds(58));
+  EXPECT_EQ(zone.get_volume(id).cutover_count, 2);
+  zone.run_for(seconds(5));
   EXPECT_EQ(zone.get_volume(id).cutover_count, 3);
 }
 
