@@ -137,6 +137,7 @@ paths:
     parameters: [*volume_id]
     put: &prioritize_volume
       summary: Recover a volume before all others (operators)
+      description: The priority lasts until it is cleared. Clearing it by id also works after a delete.
       requestBody:
         required: true
         content:

@@ -188,19 +188,29 @@ Status explain_volume(const CallPointer& call) {
   return send_volume_request(call, std::move(target), respond_with_explanation);
 }
 
+void send_priority(const CallPointer& call, ZoneClient& zone, VolumeId id, bool is_prioritized) {
+  call->subject_id = format_volume_id(zone.get_name(), id);
+  pb::PlacementRequest request;
+  request.mutable_prioritize_volume()->set_volume_id(id);
+  request.mutable_prioritize_volume()->set_is_prioritized(is_prioritized);
+  send_recovery_request(call, zone, std::move(request));
+}
+
 Status prioritize_volume(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
   target.request.mutable_get_volume();
   JsonReader body = JsonReader::parse(call->request.body);
   const bool is_prioritized = body.get_bool("is_prioritized");
   BULKHEAD_RETURN_IF_ERROR(body.finish());
+  // Needs no lookup, so that the entry of a deleted volume can be cleared.
+  if (const VolumeId id = target.request.volume().volume_id(); id != 0 && !is_prioritized) {
+    send_priority(call, *target.zone, id, false);
+    return {};
+  }
   return send_volume_request(
       call, std::move(target),
       [is_prioritized](const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
-        pb::PlacementRequest request;
-        request.mutable_prioritize_volume()->set_volume_id(volume.config().volume_id());
-        request.mutable_prioritize_volume()->set_is_prioritized(is_prioritized);
-        send_recovery_request(call, zone, std::move(request));
+        send_priority(call, zone, volume.config().volume_id(), is_prioritized);
       });
 }
 

@@ -94,8 +94,11 @@ def test_volume_lifecycle(shared_cluster, volume_name):
     assert limits == {"iops": 2**32 + 1, "bytes_per_second": 0}
 
     assert cli.run("volume", "detach", volume_name)["attached_host"] is None
+    assert volume["id"] in cli.run("recovery", "prioritize", volume_name)["prioritized_volume_ids"]
     cli.run("volume", "delete", volume_name)
     assert "not found" in cli.run_failing("volume", "show", volume_name)
+    status = cli.run("recovery", "prioritize", volume["id"], "--undo")
+    assert volume["id"] not in status["prioritized_volume_ids"]
 
 
 def test_common_options_may_precede_the_command(shared_cluster):
