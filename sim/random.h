@@ -5,6 +5,7 @@
 #include <numeric>
 #include <span>
 
+#include "common/mix_bits.h"
 #include "common/types.h"
 
 namespace bulkhead::sim {
@@ -15,12 +16,7 @@ class Random {
  public:
   explicit Random(std::uint64_t seed) : state_(seed) {}
 
-  std::uint64_t draw() {
-    std::uint64_t value = state_ += 0x9e3779b97f4a7c15;
-    value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-    value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-    return value ^ (value >> 31);
-  }
+  std::uint64_t draw() { return mix_bits(state_ += 0x9e3779b97f4a7c15); }
 
   std::uint64_t draw_below(std::uint64_t limit) { return draw() % limit; }
   // Both bounds are included.

@@ -3,16 +3,12 @@
 #include <algorithm>
 #include <tuple>
 
+#include "common/mix_bits.h"
+
 namespace bulkhead {
 namespace {
 
-// The finalizer of SplitMix64, so that changes of several versions do not cancel in a sum.
-std::uint64_t mix_bits(std::uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
-
+// Mixed, so that changes of several versions do not cancel in a sum.
 std::uint64_t hash_version(VolumeId id, std::uint64_t version) {
   return mix_bits(mix_bits(id) + version);
 }

@@ -3,19 +3,10 @@
 #include <array>
 #include <cstring>
 
+#include "common/mix_bits.h"
 #include "common/types.h"
 
 namespace bulkhead::load {
-namespace {
-
-// The finalizer of SplitMix64.
-std::uint64_t mix_bits(std::uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
-
-}  // namespace
 
 void fill_block(const BlockLabel& label, std::span<std::uint8_t> block) {
   constexpr std::uint64_t kIncrement = 0x9e3779b97f4a7c15;
