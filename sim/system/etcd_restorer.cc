@@ -17,7 +17,7 @@ void EtcdRestorer::take_backup() {
   Backup backup{.operations = {{kFormatKey, kFormatVersion}, {kRebuildKey, ""}},
                 .rollback_count = victim_.get_rollback_count()};
   std::set<std::string> server_names;
-  for (const std::string prefix : {kNodePrefix, kVolumePrefix, "placement/"}) {
+  for (const std::string prefix : {kNodePrefix, kVolumePrefix, kPlacementPrefix}) {
     const auto reply = etcd.read_range({prefix, prefix + '\xff'});
     for (const Etcd::Entry& entry : reply->entries) {
       backup.operations.push_back({entry.key, entry.value});

@@ -6,6 +6,7 @@
 
 #include "common/status.h"
 #include "common/types.h"
+#include "coordination/shared_keys.h"
 #include "protocol/controller_record.pb.h"
 
 namespace bulkhead {
@@ -22,7 +23,6 @@ inline constexpr char kRebuildKey[] = "controller/rebuild";
 inline constexpr char kResumedRebuild[] = "resumed";
 inline constexpr char kWriteSlotPrefix[] = "controller/slots/";
 inline constexpr char kRevocationPrefix[] = "revocations/";
-inline constexpr char kNodePrefix[] = "nodes/";
 inline constexpr char kVolumePrefix[] = "volumes/";
 inline constexpr char kDeferredPrefix[] = "deferred/";  // See DeferredWriter.
 

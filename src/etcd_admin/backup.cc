@@ -7,7 +7,6 @@ namespace bulkhead {
 namespace {
 
 constexpr std::string_view kMagic = "bulkhead-backup ";
-constexpr char kPlacementPrefix[] = "placement/";
 
 std::string make_header(std::string_view body) {
   return fmt::format("{}{} {:016x}\n", kMagic, kFormatVersion, compute_fingerprint(body));

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordination/shared_keys.h"
 #include "protocol/node_record.pb.h"
 
 namespace bulkhead::placement {
@@ -34,7 +35,7 @@ void NodeDirectory::read_records() {
     return {};
   };
   reader_ =
-      std::make_unique<PrefixReader>(etcd_, "nodes/", add_record, [this](const Status& status) {
+      std::make_unique<PrefixReader>(etcd_, kNodePrefix, add_record, [this](const Status& status) {
         read_at_ = runtime_.get_time();
         if (status.ok()) {
           observer_(descriptions_);

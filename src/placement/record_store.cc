@@ -2,12 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordination/shared_keys.h"
 #include "placement/settings.h"
 
 namespace bulkhead::placement {
 namespace {
 
 constexpr const char* kRecordKey = "placement/state";
+static_assert(std::string_view(kRecordKey).starts_with(kPlacementPrefix), "backups would omit it");
 constexpr Duration kEtcdTimeout = std::chrono::seconds(2);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
 constexpr std::size_t kMaxQueuedUpdateCount = 1024;
