@@ -74,7 +74,7 @@ void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& 
   if (is_storing_ || reported_node_ids_.contains(id)) return listener_.refuse_node(id);
   if (registration.configs_size() < registration.volume_ids_size()) {
     pb::ControllerToNode message;
-    message.mutable_registered()->set_wants_configs(true);
+    message.mutable_registered()->set_needs_configs(true);
     return connection.send(message);
   }
   reported_node_ids_.insert(id);

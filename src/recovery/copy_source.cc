@@ -219,13 +219,13 @@ void CopySource::send_data() {
       next_piece_ = sender_->take_piece(pacer_.get_piece_size());
       if (next_piece_) pacer_.charge_message(next_piece_->get_size(), now);
     }
-    if (!next_piece_ && !wants_chunk_list_) return;
+    if (!next_piece_ && !needs_chunk_list_) return;
     if (const Duration delay = pacer_.get_delay(now);
         delay > Duration::zero() && !is_bug_injected("ignore_grant_rate")) {
       return schedule_step(std::min(delay, kPollInterval));
     }
     pb::PeerMessage message = make_peer_message(volume_id_, copy_id_);
-    if (std::exchange(wants_chunk_list_, false)) {
+    if (std::exchange(needs_chunk_list_, false)) {
       message.set_list_chunks_from(listed_end_index_);
       return send_message(message);
     }
@@ -339,8 +339,8 @@ void CopySource::handle_chunk_list(const pb::ChunkList& list) {
   failure_.reset();
   pacer_.charge_message(list.ByteSizeLong(), context_.runtime.get_time());
   sender_->compare_chunks(std::exchange(listed_end_index_, list.end_index()), list);
-  wants_chunk_list_ = listed_end_index_ < round_up(begun_size_, kChunkSize) / kChunkSize;
-  if (!wants_chunk_list_) set_state(State::kCopying);
+  needs_chunk_list_ = listed_end_index_ < round_up(begun_size_, kChunkSize) / kChunkSize;
+  if (!needs_chunk_list_) set_state(State::kCopying);
 }
 
 void CopySource::handle_link_change(const PeerLink& link) {
@@ -357,7 +357,7 @@ void CopySource::restart_copy(Duration delay) {
   sender_.reset();
   next_piece_.reset();
   listed_end_index_ = 0;
-  wants_chunk_list_ = false;
+  needs_chunk_list_ = false;
   unacknowledged_sizes_.clear();
   unacknowledged_bytes_ = 0;
   acknowledged_count_ = 0;

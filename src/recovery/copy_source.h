@@ -97,7 +97,7 @@ class CopySource {
   std::shared_ptr<ChunkSender> sender_;
   std::optional<ChunkSender::Piece> next_piece_;
   std::uint64_t listed_end_index_ = 0;
-  bool wants_chunk_list_ = false;
+  bool needs_chunk_list_ = false;
   std::deque<std::uint64_t> unacknowledged_sizes_;
   std::uint64_t unacknowledged_bytes_ = 0;
   std::uint64_t acknowledged_count_ = 0;

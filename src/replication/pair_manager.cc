@@ -73,7 +73,7 @@ void PairManager::update_replica(VolumeId id) {
     retry_timer_.start(kRefreshInterval, [this] { refresh_unpaired_replicas(); });
   }
   if (replica->pairing.state == PairState::kUnpaired &&
-      (replica->wants_sync ||
+      (replica->needs_sync ||
        runtime_.get_time() - replica->sync_attempted_at >= kSyncRetryInterval)) {
     start_sync(*replica);
   }
@@ -97,7 +97,7 @@ void PairManager::update_degradation(Replica& replica) {
 
 void PairManager::start_sync(Replica& replica) {
   if (replica.is_primary() && !replica.link->is_connected()) return;
-  replica.wants_sync = false;
+  replica.needs_sync = false;
   replica.sync_attempted_at = runtime_.get_time();
   if (!replica.is_primary() || !replica.can_pair()) {
     pb::PeerMessage message = make_peer_message(replica.id, 0);
@@ -141,7 +141,7 @@ void PairManager::handle_message(NodeId sender, const pb::PeerMessage& message) 
 void PairManager::handle_sync_request(Replica& replica, const pb::PeerMessage& message) {
   if (replica.is_primary()) return;
   replicas_.unpair_replica(replica);
-  replica.wants_sync = false;
+  replica.needs_sync = false;
   replica.sync_attempted_at = runtime_.get_time();
   replica.pairing = {.state = PairState::kSyncing, .id = message.exchange_id()};
   store_.flush([this, message] {
@@ -174,7 +174,7 @@ void PairManager::handle_unpaired(Replica& replica, const pb::SyncState& peer) {
   if (peer.config().epoch() == replica.get_epoch()) replica.is_peer_unusable = peer.is_unusable();
   // A primary starts over even while it is syncing: the mirror may have dropped that request.
   replicas_.unpair_replica(replica);
-  replica.wants_sync = replica.is_primary();
+  replica.needs_sync = replica.is_primary();
 }
 
 bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& peer) {
@@ -195,7 +195,7 @@ bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& pee
   return local.last_sequence() == peer.last_sequence();
 }
 
-// Leaves `wants_sync` alone: the next attempt waits for news or for the retry interval.
+// Leaves `needs_sync` alone: the next attempt waits for news or for the retry interval.
 void PairManager::abandon_sync(Replica& replica) {
   replica.pairing = {};
   replicas_.notify_change(replica.id);

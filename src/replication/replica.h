@@ -57,7 +57,7 @@ struct Replica {
 
   std::shared_ptr<PeerLink> link;  // To the other member. Null unless this is a member.
   Pairing pairing;
-  bool wants_sync = true;
+  bool needs_sync = true;
   // It was loaded from a disk that may have forgotten a seal or a detach, so it must not pair yet.
   bool awaits_witness = false;
   bool has_paired = false;       // Since the process started.

@@ -242,7 +242,7 @@ void ReplicaTable::pair_replica(Replica& replica, std::uint64_t peer_attachment_
   replica.pairing.local_durable_sequence = sequence;
   replica.pairing.mirror_durable_sequence = sequence;
   replica.pairing.announced_sequence = sequence;
-  replica.wants_sync = false;
+  replica.needs_sync = false;
   replica.has_paired = true;
   replica.has_every_write = replica.is_primary();
   if (replica.record.is_suspect() || replica.may_lack_fenced_writes()) {
@@ -257,7 +257,7 @@ void ReplicaTable::pair_replica(Replica& replica, std::uint64_t peer_attachment_
 void ReplicaTable::unpair_replica(Replica& replica) {
   if (replica.is_paired()) replica.unpaired_at = runtime_.get_time();
   replica.pairing = {};
-  replica.wants_sync = true;
+  replica.needs_sync = true;
   notify_change(replica.id);
 }
 

@@ -105,7 +105,7 @@ void ControllerSession::handle_frame(const Frame& frame) {
 }
 
 void ControllerSession::handle_registered(const pb::Registered& registered) {
-  if (registered.wants_configs()) return send_registration(true);
+  if (registered.needs_configs()) return send_registration(true);
   link_.reset_backoff();
   link_.keep_spare_connections();
   // A lease is valid only for the configs of its own connection.

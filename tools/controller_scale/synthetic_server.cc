@@ -90,7 +90,7 @@ void SyntheticServer::handle_controller_frame(const Frame& frame) {
   if (message.has_not_leader()) return controller_.redirect();
   if (message.has_lease()) return handle_lease(message.lease());
   if (message.has_registered()) {
-    BULKHEAD_CHECK(!message.registered().wants_configs() && !message.registered().is_rolled_back());
+    BULKHEAD_CHECK(!message.registered().needs_configs() && !message.registered().is_rolled_back());
     controller_.reset_backoff();
     controller_.keep_spare_connections();
     heartbeat_.mutable_mark()->set_incarnation(message.registered().incarnation());

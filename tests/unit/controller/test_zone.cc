@@ -97,7 +97,7 @@ void FakeNode::handle_frame(const Frame& frame) {
     lease_expires_at_ = heartbeat_times_.at(message.lease().heartbeat_number()) + kLeaseTerm;
     return;
   }
-  if (message.registered().wants_configs()) return send_registration(true);
+  if (message.registered().needs_configs()) return send_registration(true);
   if (message.has_registered()) {
     link_.keep_spare_connections();
     last_registered = message.registered();
