@@ -154,6 +154,20 @@ def test_second_server_on_the_same_disk_is_refused(shared_cluster, unharmed_volu
     assert "disk" in Cli().run_failing("server", "--config", server.config_path)
 
 
+def test_formatted_disk_keeps_its_capacity_and_refuses_another_shard_count(cluster):
+    server = cluster.get_process("a-server-1")
+    config = server.config_path.read_text()
+    cluster.stop_processes(server.name)
+    server.config_path.write_text(config.replace("shard_count = 1", "shard_count = 2"))
+    assert "formatted with shard_count = 1" in Cli().run_failing(
+        "server", "--config", server.config_path)
+
+    assert "blank disk" not in server.log_path.read_text()
+    server.config_path.write_text(config.replace('capacity = "', 'capacity = "1'))
+    cluster.start_processes(server.name)
+    assert "changing capacity takes a blank disk" in server.log_path.read_text()
+
+
 def test_client_configuration_errors_name_the_cause(shared_cluster, tmp_path):
     text = shared_cluster.config_path.read_text()
     config = tomllib.loads(text)
