@@ -74,12 +74,24 @@ TEST_F(DeferredWriterTest, StandbyThatStartedAfterTheBatchesGetsThemAtItsTakeove
 
 TEST_F(DeferredWriterTest, NeitherABatchNorARewriteUndoesALaterChange) {
   etcd_.get_options().late_request_probability = 0.1;
+  const auto format_delete = [](std::size_t index) {
+    return fmt::format("volume {{name: 'v{}'}} delete_volume {{}}", index);
+  };
   std::vector<PendingReply> replies;
   for (std::size_t index = 0; index < kVolumeCount; ++index) {
-    replies.push_back(start_call(fmt::format("volume {{name: 'v{}'}} delete_volume {{}}", index)));
+    replies.push_back(start_call(format_delete(index)));
     world_.run_for(2ms);
   }
-  for (const PendingReply& reply : replies) ASSERT_TRUE(wait_for_reply(reply).ok());
+  wait_until([&] {
+    return std::ranges::all_of(replies, [](const auto& reply) { return reply->has_value(); });
+  });
+  etcd_.get_options().late_request_probability = 0;
+  // Late requests can cost the leadership or a call's timeout. No acknowledged delete is repeated.
+  for (std::size_t index = 0; index < kVolumeCount; ++index) {
+    if (wait_for_reply(replies[index]).ok()) continue;
+    const Status status = call(format_delete(index)).status();
+    ASSERT_TRUE(status.ok() || absl::IsNotFound(status)) << status;
+  }
   for (ControllerProcess& controller : controllers_) controller.process.crash();
   const Controller& successor = controllers_.emplace_back(world_, etcd_, "controller-3").controller;
   wait_until([&] { return successor.is_serving(); });
