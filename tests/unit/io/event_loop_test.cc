@@ -72,16 +72,21 @@ TEST_F(EventLoopTest, PosterOutlivesLoop) {
 
 TEST_F(EventLoopTest, BackgroundWorkYieldsToTimers) {
   int done_count = 0;
+  Duration work_time{};
   for (int index = 0; index < 1000; ++index) {
-    loop_->schedule_background([&, end = Time()]() mutable {
-      end = loop_->get_time() + 1ms;
-      while (loop_->get_time() < end) {
+    loop_->schedule_background([&] {
+      const Time start = loop_->get_time();
+      while (loop_->get_time() < start + 1ms) {
       }
+      work_time += loop_->get_time() - start;
       ++done_count;
     });
   }
+  const Time start = loop_->get_time();
   run_for(3ms);
-  EXPECT_THAT(done_count, testing::AllOf(testing::Ge(1), testing::Le(5)));
+  // The budget is half of the loop's other time, which is microseconds unless it was preempted.
+  const Duration other_time = loop_->get_time() - start - work_time;
+  EXPECT_THAT(done_count, testing::AllOf(testing::Ge(1), testing::Le(5 + other_time / 2ms)));
 }
 
 TEST_F(EventLoopTest, BackgroundWorkRunsUrgentFirstAndThenNewestFirst) {
