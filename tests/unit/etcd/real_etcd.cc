@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
 
 #include <boost/process/args.hpp>
 #include <boost/process/extend.hpp>
@@ -9,6 +10,7 @@
 #include <csignal>
 
 #include "common/check.h"
+#include "tests/unit/common/loopback_host.h"
 
 namespace bulkhead {
 namespace {
@@ -23,7 +25,8 @@ std::vector<std::string> find_free_addresses(EventLoop& loop, std::size_t count)
   std::vector<std::unique_ptr<StreamListener>> listeners;
   std::vector<std::string> addresses;
   while (addresses.size() < count) {
-    listeners.push_back(listen_for_streams(loop, {"127.0.0.1:0"}, [](auto) {}).value());
+    listeners.push_back(
+        listen_for_streams(loop, {get_private_loopback_host() + ":0"}, [](auto) {}).value());
     addresses.push_back(listeners.back()->get_address());
   }
   return addresses;
@@ -42,10 +45,12 @@ RealEtcd::RealEtcd(std::size_t member_count)
     endpoints_.push_back(addresses[index]);
     peers.push_back(fmt::format("etcd-{}=https://{}", index, addresses[member_count + index]));
   }
+  // A member also checks its peer's certificate against the source address, which is 127.0.0.1.
+  const std::vector<std::string> hosts{get_private_loopback_host(), "127.0.0.1"};
   for (std::size_t index = 0; index < member_count; ++index) {
     const std::string name = fmt::format("etcd-{}", index);
     const TlsFiles tls =
-        pki_.issue_credentials({Role::kEtcd, "a", name}, {"127.0.0.1"}, directory_ / name).value();
+        pki_.issue_credentials({Role::kEtcd, "a", name}, hosts, directory_ / name).value();
     std::vector<std::string> arguments{
         "--name=" + name,
         "--data-dir=" + (directory_ / name / "data").string(),
@@ -86,7 +91,10 @@ std::unique_ptr<EtcdClient> RealEtcd::create_client(const Identity& identity) {
 }
 
 void RealEtcd::send_signal(std::size_t member_index, int signal_number) {
-  BULKHEAD_CHECK(kill(members_[member_index].id(), signal_number) == 0);
+  const pid_t pid = members_[member_index].id();
+  BULKHEAD_CHECK(kill(pid, signal_number) == 0);
+  siginfo_t info{};
+  BULKHEAD_CHECK(waitid(P_PID, pid, &info, WEXITED | WSTOPPED | WNOWAIT) == 0, "errno={}", errno);
 }
 
 }  // namespace bulkhead

@@ -19,6 +19,7 @@ class RealEtcd {
   EtcdClient& get_client() { return *client_; }
   EventLoop& get_loop() { return *loop_; }
   std::unique_ptr<EtcdClient> create_client(const Identity& identity);
+  // Returns when the member has exited or stopped.
   void send_signal(std::size_t member_index, int signal_number);
 
   // Runs the loop until the completion that `start` receives is called.

@@ -7,6 +7,7 @@
 
 #include "io/event_loop.h"
 #include "io/stream.h"
+#include "tests/unit/common/loopback_host.h"
 
 namespace bulkhead {
 
@@ -31,7 +32,7 @@ class LoopTestBase : public testing::Test {
   }
 
   std::string find_free_address() {
-    return listen_for_streams(*loop_, {.address = "127.0.0.1:0"}, [](auto) {})
+    return listen_for_streams(*loop_, {.address = get_private_loopback_host() + ":0"}, [](auto) {})
         .value()
         ->get_address();
   }
