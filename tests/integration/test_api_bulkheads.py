@@ -4,10 +4,14 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack
 
+import pytest
+
 from harness import MIB, Cluster, wait_until
 from harness.api import Api, ApiLoad
 
 
+# A caller whose handshake waits 10 s for a processor gets no response.
+@pytest.mark.exclusive
 def test_hung_zone_is_rejected_and_named_while_others_work(
     start_cluster: Callable[..., Cluster],
 ) -> None:
