@@ -140,16 +140,21 @@ def test_prometheus_raises_and_clears_the_alert_for_a_stalled_write(start_cluste
         cluster.kill_processes(volume["mirror"])
         cookie = handle.aio_pwrite(b"x" * 4 * KIB, 0)
         wait_until(lambda: run_query(alert), "the alert fires", 60)
-        assert run_query('bulkhead_recovery_queued_volumes{reason="zero_budget"} == 1')
-        assert run_query('bulkhead_zone_volumes{health="degraded"} == 1')
+
+        def wait_for_series(expression):
+            """A target has no series between a scrape that timed out and its next scrape."""
+            wait_until(lambda: run_query(expression), f"Prometheus has {expression}")
+
+        wait_for_series('bulkhead_recovery_queued_volumes{reason="zero_budget"} == 1')
+        wait_for_series('bulkhead_zone_volumes{health="degraded"} == 1')
         assert read_metrics(cluster, "agent-1")["agent_longest_stall_seconds"] > 1
         placement = read_metrics(cluster, wait_for_leader(cluster, "placement"))
         assert placement["recovery_stalled_volumes"] == 1
         for rule in list_rules():
             for name in re.findall(r"bulkhead_\w+", rule["expr"]):
-                assert run_query(name), f"no daemon exports {name}, which {rule['alert']} uses"
+                wait_for_series(name)
 
         cluster.set_budget("20%")
         assert poll_command(handle, cookie, 60)
         wait_until(lambda: not run_query(alert), "the alert has ended")
-        wait_until(lambda: run_query("bulkhead_agent_stalled_volumes == 0"), "no volume is stalled")
+        wait_for_series("bulkhead_agent_stalled_volumes == 0")

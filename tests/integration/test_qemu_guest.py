@@ -66,7 +66,8 @@ def test_guest_keeps_its_files_through_a_failover_and_an_agent_restart(cluster, 
     with LinuxGuest(tmp_path, options) as guest:
         guest.run_command("ifconfig eth0 10.0.2.15 up")
         guest.run_command("socat UNIX-LISTEN:/socket TCP:10.0.2.100:10809 &")
-        guest.run_command("until [ -S /socket ]; do sleep 0.1; done; sleep 0.1")
+        # The flag 00010000 marks a listening socket.
+        guest.run_command("until grep -q '00010000 .* /socket' /proc/net/unix; do sleep 0.1; done")
         guest.run_command("/sbin/nbd-client -unix /socket /dev/nbd0 -block-size 4096 -timeout 0")
         guest.run_command(f"mount /dev/nbd0 /mnt && {WRITE_ROUND}")
         with stall_write(cluster, guest, "kernel"):
