@@ -2,11 +2,11 @@
 
 `soak` runs random faults on the `small` size and never restarts half of the faulty zone's processes.
 Its first run, cut off after 70 minutes, was not flat: `placement` grew from 3.2 to 19.3 MiB, the
-controller from 3.3 to 7.3, and seven servers together from 60 to 96. There were three causes, each
+controller from 3.3 to 7.3, and seven servers together from 60 to 96. There were five causes, each
 hidden by the one before. None was a lost pointer, so LeakSanitizer could not see them. They were found
 by walking glibc's heap through `/proc/PID/mem` every 90 s and counting used and free chunks by size.
 
-## Three causes
+## Causes
 
 **A listener's TLS sessions.** A peer that restarts never resumes its session, which takes 11 KiB, and
 the cache held 8,192. A listener now keeps one for each peer ([transport-security.md](transport-security.md)).
@@ -39,7 +39,28 @@ records, which includes replaced disks, reached that size, but this was not conf
 
 With the same seed, the heap of `placement` was 6.5 MiB at minute 40 before the change and 4.0 MiB after
 it, constant since minute 26. Its private memory still went from 3.4 to 4.5 MiB by minute 45, where that
-run ended. The 32 receive buffers are 2 MiB that small reads never touch, which would explain it.
+run ended.
+
+**First touches of the receive buffers.** The kernel takes the 32 buffers of a loop in turn, so a large
+reply every 5 s makes each of them resident up to that reply's size. The reply was the list of node
+records, which grows with each replaced disk. A variant of the soak in which every round loses a disk
+shows an hour's growth in 10 minutes. `/proc/PID/pagemap` gave the resident pages of each heap chunk:
+
+| `placement` after 1 and 118 lost disks, KiB | Private | Of that, in receive buffers |
+|---|---|---|
+| Before | 2,988; 4,384 | 132; 1,044 |
+| After | 2,852; 3,356 | 128; 232 |
+
+| Option | Verdict |
+|---|---|
+| Touch all buffers at the start | Not tried: flat, but 4 MiB more for an idle server, which has 2 MiB to spare |
+| Provide fewer buffers while traffic is low | Not tried: a burst would read past them with a system call each |
+| `MADV_DONTNEED` from a timer | Rejected: the kernel may already have filled a buffer whose completion is unread |
+| `MADV_DONTNEED` when a buffer is provided again, if its last use was 100 ms ago or more | **Kept.** A loop with over 320 reads a second never calls it, and nor does a 4 KiB write |
+
+**The JSON tree of that list.** The rest of the growth was the heap's high-water mark. Decoding took
+1,340 bytes for an entry of 292. Each entry now leaves the tree as soon as it is parsed, which takes 264
+bytes and the same time (2.3 to 3.5 us against 2.6 to 3.1, three alternating runs on a busy machine).
 
 ## API latency
 
@@ -59,9 +80,25 @@ the control plane at niceness -12, had 18 ms and no call over 151 ms. So the cau
   resume, so they fill the cache of 8,192 sessions.
 - The controllers and etcd of zones with creates and deletes grow for the hour that a tombstone is kept.
   etcd's files grow for 10 minutes more, probably because dropping tombstones adds revisions until the
-  next compaction. The scenario judges them from minute 62, which is too early; the check is unchanged.
+  next compaction.
 
 ## What still grows
 
-The record of a replaced disk stays in etcd and in the controller's table. After 150 of them the
-controller's used heap was unchanged within its noise of 0.5 MiB.
+The record of a replaced disk stays in etcd and in the controller's table. Erasing it was rejected. It
+holds the disk's mark, without which a rollback goes unnoticed if the disk returns. And a node with
+a higher incarnation than etcd knows is the sign that etcd has lost changes, so one forgotten disk would
+start a rebuild of the zone. The soak loses 135 disks an hour, and a real zone far fewer in a year.
+
+Such records had also counted as nodes. That raised the number of slow nodes up to which a zone is
+evacuated rather than taken as overloaded. They no longer count.
+
+## Two faults of the check
+
+- It judged etcd's files from minute 62 and found 33 and 35% an hour in two runs, both constant from
+  minute 72. That check now starts there, and the soak takes 90 minutes instead of 80, which keeps its
+  18 minutes.
+- It compared the minimums of two periods. A process that resumes from a pause has lost its connections
+  for a moment, so the minimum of `placement`'s descriptors was one sample of 8 to 16, beside a usual 24.
+  Two runs had 10 and then 12, which is 25.6% an hour. The check now compares the means of the lowest
+  quarters, and still divides by the minimum, so the same leak gives the same figure. Those runs then
+  give 11% and 9%.

@@ -45,7 +45,7 @@ def run_scenario(name, data_directory, output_directory, *options):
     return process.returncode, violated, missed
 
 
-# The soak takes 80 minutes.
+# The soak takes 90 minutes.
 @pytest.mark.parametrize("name", [name for name in SCENARIOS if name != "soak"])
 def test_scenario_violates_no_promise(data_directory, name):
     output_directory = REPOSITORY_ROOT / "results" / f"{name}-small"
