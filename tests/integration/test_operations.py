@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness import KIB, MIB, connect_nbd, generate_data, wait_until, write_range
+from harness import KIB, MIB, connect_nbd, generate_data, poll_command, wait_until, write_range
 from harness.metrics import read_metrics
 from harness.zone_load import (attach_volumes, list_servers, start_load, verify_load,
                                wait_until_healthy)
@@ -118,7 +118,7 @@ def test_volumes_of_a_killed_server_with_several_shards_recover(start_cluster):
 @pytest.mark.parametrize("option, limit, request_size", [
     ("--iops", 50, 4 * KIB), ("--bandwidth", f"{50 * 64}KiB/s", 64 * KIB)])
 def test_limit_holds_after_its_burst_and_through_a_failover(cluster, option, limit, request_size):
-    volume = cluster.create_volume("volume", MIB)
+    volume = cluster.create_volume("volume", 16 * MIB)
     handle = connect_nbd(cluster.attach_volume("volume"))
     data = generate_data(request_size)
 
@@ -140,7 +140,15 @@ def test_limit_holds_after_its_burst_and_through_a_failover(cluster, option, lim
     cluster.wait_for_health("volume", excluded_server=volume["primary"])
     check_limit()
     cluster.cli.run("volume", "set-limits", "volume", option, 0)
-    wait_until(lambda: measure_seconds(25) < 0.25, "the limit is removed")
+
+    def exceeds_limit():
+        """The limit would need 3 s. Concurrent writes share flushes, however slow those are."""
+        started_at = time.monotonic()
+        for cookie in [handle.aio_pwrite(data, index * request_size) for index in range(200)]:
+            assert poll_command(handle, cookie, 60)
+        return time.monotonic() - started_at < 2
+
+    wait_until(exceeds_limit, "the limit is removed")
 
 
 def test_prioritized_volume_recovers_first_after_a_pause(start_cluster):
