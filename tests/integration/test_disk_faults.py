@@ -1,17 +1,16 @@
 """Bad blocks, corrupt metadata and a full file system under a running server."""
 
-import contextlib
 import errno
 import mmap
 import os
 import shutil
-import subprocess
 
 import nbd
 import pytest
 
 from harness import KIB, MIB, connect_nbd, generate_data, read_range, wait_until, write_range
 from harness.metrics import read_metrics
+from harness.tmpfs import mount_tmpfs
 from harness.zone_load import attach_volumes, list_servers, start_load, verify_load
 
 BLOCK_SIZE = 4 * KIB
@@ -102,22 +101,13 @@ def test_server_with_a_corrupt_disk_stays_out_until_the_disk_is_replaced(cluster
         verify_load(load)
 
 
-@contextlib.contextmanager
-def mount_small_file_system(directory):
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", directory], check=True)
-    try:
-        yield
-    finally:
-        subprocess.run(["umount", "--lazy", directory], check=True)
-
-
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
 def test_server_with_a_full_file_system_stays_out_until_space_is_freed(start_cluster):
     cluster = start_cluster(servers_per_zone=3)
     server = "a-server-1"
     directory = cluster.get_process(server).data_directory
     cluster.stop_processes(server)
-    with mount_small_file_system(directory):
+    with mount_tmpfs(directory, "128m"):
         cluster.start()  # Also waits until placement, and not only the controller, knows the disk.
         volumes = attach_volumes(cluster, 6)
         assert list_servers(cluster)[server]["provisioned_bytes"] > 0

@@ -1,12 +1,22 @@
 """The placement service on a running cluster: the queue, drains, maintenance and standbys."""
 
+import contextlib
+import os
 import time
 
 import pytest
 
 from harness import GIB, KIB, MIB, TenantLoad, connect_nbd, generate_data, wait_until, write_range
 from harness.api import Api
+from harness.tmpfs import mount_tmpfs
 from harness.zone_load import list_servers
+
+
+@pytest.fixture
+def tmp_path(tmp_path):
+    """On a disk that other writers saturate, placement moves the volumes off the slow servers."""
+    with mount_tmpfs(tmp_path, "6g") if os.geteuid() == 0 else contextlib.nullcontext():
+        yield tmp_path
 
 
 def create_attached_volumes(cluster, count, size_bytes):

@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from harness import REPOSITORY_ROOT
+from harness.tmpfs import mount_tmpfs
 from scenarios.faults import SCENARIOS
 
 pytestmark = [
@@ -21,9 +22,8 @@ def data_directory(tmp_path):
     """A tmpfs. On a shared disk, any other writer would delay the healthy zones' etcd."""
     directory = tmp_path / "data"
     directory.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4g", "tmpfs", directory], check=True)
-    yield directory
-    subprocess.run(["umount", "--lazy", directory], check=True)
+    with mount_tmpfs(directory, "4g"):
+        yield directory
 
 
 def run_scenario(name, data_directory, output_directory, *options):
