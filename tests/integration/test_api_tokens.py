@@ -1,5 +1,6 @@
 import json
 import secrets
+import time
 import tomllib
 from collections.abc import Callable
 from dataclasses import replace
@@ -13,9 +14,10 @@ def is_accepted(api: Api) -> bool:
 
 
 def test_token_expires(shared_cluster: Cluster) -> None:
+    started_at = time.time()
     tenant = Api.load(shared_cluster.config_path).create_tenant("brief", lifetime_seconds=3)
-    assert is_accepted(tenant)
     wait_until(lambda: not is_accepted(tenant), "the token expires")
+    assert time.time() >= int(started_at) + 3  # The time of expiry is in whole seconds.
     assert "expired" in tenant.send("GET", "/v1/volumes").body["error"]["cause"]
 
 
