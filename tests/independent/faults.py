@@ -411,6 +411,31 @@ def run_move_episode(testbed: Testbed, generator: random.Random) -> None:
     run_concurrently([partial(empty_server, testbed, name), *flaps], generator)
 
 
+def run_cutover_race_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Lets both members of a volume complete a copy in one epoch, while no controller runs.
+
+    One server is then rolled back to that time, with its seals and its complete candidates.
+    """
+    cluster = testbed.cluster
+    volume_id = generator.choice(testbed.volumes).id
+    cluster.run_client("recovery", "prioritize", volume_id)  # Lifts the migration limit.
+    configuration = cluster.run_client("volume", "show", volume_id)
+    first, second = generator.sample((configuration["primary"], configuration["mirror"]), 2)
+    imaged_name = generator.choice(get_names(testbed, "server"))
+    with interrupt_roles(testbed, ["controller"], "pause"):
+        # `first` is only paused, because a restarted server needs a controller to be a source.
+        for name, method in ((first, "pause"), (second, generator.choice(METHODS))):
+            with interrupt_process(testbed, name, method):
+                time.sleep(generator.uniform(2, 3))
+        time.sleep(generator.choice(HOLD_SECONDS))
+        save_disk_image(testbed, imaged_name, generator)
+    testbed.wait_for_recovery()
+    restore_disk_image(testbed, imaged_name, generator)
+    # A later episode could restore it without a controller, which is the cutover's only witness.
+    shutil.rmtree(testbed.disk_images.pop(imaged_name))
+    cluster.run_client("recovery", "prioritize", volume_id, "--undo")
+
+
 def run_etcd_disk_episode(testbed: Testbed, generator: random.Random) -> None:
     name = generator.choice(get_names(testbed, "etcd"))
     flaps = choose_flaps(testbed, generator, ["server"])
@@ -524,6 +549,7 @@ PROCESS_EPISODES: dict[str, tuple[Episode, int]] = {
     "scrub": (run_scrub_episode, 1),
     "address": (run_address_episode, 2),
     "move": (run_move_episode, 3),
+    "cutover_race": (run_cutover_race_episode, 3),
     "etcd_disk": (run_etcd_disk_episode, 1),
     "etcd_loss": (run_etcd_loss_episode, 1),
     "budget": (run_budget_episode, 1),
