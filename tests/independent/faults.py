@@ -427,9 +427,12 @@ def run_cutover_race_episode(testbed: Testbed, generator: random.Random) -> None
         for name, method in ((first, "pause"), (second, generator.choice(METHODS))):
             with interrupt_process(testbed, name, method):
                 time.sleep(generator.uniform(2, 3))
-        time.sleep(generator.choice(HOLD_SECONDS))
+        time.sleep(generator.uniform(1, 2))
         save_disk_image(testbed, imaged_name, generator)
+        # The winning pair must hold every acknowledged write. A further copy would hide a loss.
+        testbed.set_budget("0")
     testbed.wait_for_recovery()
+    testbed.set_budget(DEFAULT_BUDGET)
     restore_disk_image(testbed, imaged_name, generator)
     # A later episode could restore it without a controller, which is the cutover's only witness.
     shutil.rmtree(testbed.disk_images.pop(imaged_name))
