@@ -46,6 +46,9 @@ class Parameters:
     # Of the control plane and the load generators, which would have hosts of their own. Each server
     # is a session, so at 0 the generators together get the processor share of one server.
     control_niceness: int = 0
+    # Of zones b and c, the API and its probe, which would share no host with zone a. At 0 on two
+    # cores, zone a's recovery keeps them waiting for a processor (journal/test-reliability.md).
+    healthy_zone_niceness: int = 0
 
     @property
     def budget_bytes_per_second(self) -> float:
@@ -65,7 +68,7 @@ SIZES = {
         fill_sizes=(512 * KIB, 64 * KIB, 64 * KIB), server_capacity=100 * MIB,
         server_bandwidth=10 * MEGABYTE, iops=300, load_thread_count=1, api_calls_per_second=25,
         time_scale=0.05, quiet_seconds=2, writer_fraction=0.5, writes_at_mark=True,
-        caller_count=500, backlog_request_count=20_000, race_count=100),
+        caller_count=500, backlog_request_count=20_000, race_count=100, healthy_zone_niceness=-12),
     "full": Parameters(
         server_counts=(20, 3, 3), volume_counts=(200, 4, 4), volume_size=64 * MIB,
         fill_sizes=(64 * MIB, MIB, MIB), server_capacity=8 * GIB, server_bandwidth=125 * MEGABYTE,

@@ -11,6 +11,7 @@ from harness.api import ApiLoad
 from scenarios import measures
 from scenarios.operator_api import Listing
 from scenarios.parameters import ZONES
+from scenarios.resources import set_session_niceness
 from scenarios.run import Run
 from scenarios.testbed import Testbed, wait_for_api
 
@@ -22,8 +23,13 @@ STATUS_AGE_SECONDS = 2
 
 
 def start_api_probe(testbed: Testbed, seconds: float = 1e7) -> ApiLoad:
-    return ApiLoad(testbed.cluster.config_path, "rate", "--zones", "b,c", "--size", 4096,
-                   "--rate", testbed.parameters.api_calls_per_second, "--seconds", seconds)
+    niceness = testbed.parameters.healthy_zone_niceness
+    probe = ApiLoad(testbed.cluster.config_path, "rate", "--zones", "b,c", "--size", 4096,
+                    "--rate", testbed.parameters.api_calls_per_second, "--seconds", seconds,
+                    new_session=niceness != 0)
+    if niceness != 0:
+        set_session_niceness(probe.process.pid, niceness)
+    return probe
 
 
 def check_api_latency(run: Run, probe_result: Any, suffix: str = "") -> None:

@@ -164,6 +164,8 @@ class Testbed:
         for process in self._processes.values():
             if process.role != "server" and self.parameters.control_niceness != 0:
                 set_session_niceness(process.pid, self.parameters.control_niceness)
+            elif process.zone != "a" and self.parameters.healthy_zone_niceness != 0:
+                set_session_niceness(process.pid, self.parameters.healthy_zone_niceness)
 
     def _send_signal(self, processes: Iterable[Process], signal_number: int) -> list[int]:
         """Returns the pids."""
