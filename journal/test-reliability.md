@@ -1,0 +1,59 @@
+# Test reliability
+
+One CI run failed on `assert 12 >= 16` in `test_small_copies_run_side_by_side`. To find the rest of its
+kind, the tests were read for transient states, sleeps, wall-clock limits, shared ports and random
+sequences, and the stages were repeated on fewer cores than CI has, beside builds and simulations.
+No failure came from a wrong answer of the product.
+
+## The missed peak
+
+The test polled `active_count` after a kill. With a poll every 5 ms, the peak was 38 to 83 copies in
+six runs, and no volume ever waited for a busy server or the budget. The count passed 16 between 15
+and 70 ms after the kill, and its height depended on how many writers had arrived by then.
+
+| Option | Verdict |
+|---|---|
+| Poll faster | Still a sample |
+| A low budget, so that the peak lasts | The budget, not the scheduler, would then set the count |
+| Pause the controllers, so that no copy finishes | Copies that wait for their cutover count as active, so a serial scheduler would pass |
+| A gauge of the peak | A metric that only a test needs |
+| **Pause recovery until 150 writers wait, and read the reply to `resume`** | Chosen. The reply describes the first plan: 187 to 191 copies. A limit of 4 per node gives 11, and unlimited requested rates give 2 |
+
+## The number of workers
+
+A hook in `tests/integration/conftest.py` was meant to limit pytest to 8 workers. pytest loads that
+file after it has chosen the number, so 32 cores ran 32 workers. Each keeps a cluster with nine etcd
+members beside that of its current test. The Makefile now sets the number.
+
+| Workers on 12 cores | Runs | Failed | Cause |
+|---|---|---|---|
+| 12 | 6 | 1 | The missed peak |
+| 16 | 9 | 6 | Some of the 1,500 callers of a hung zone got no response. That is a latency, so the test is now exclusive |
+| 24 | 1 | 1 | At a load average of 800, etcd took seconds for a request, and 61 tests failed |
+
+## A saturated disk
+
+Beside four writers at 1.8 GiB/s in all, a run took 400 s instead of 110 s, and four tests failed.
+Three were in `test_recovery_plane.py`: placement found the servers slow and moved their volumes, as
+it should, and the tests counted those copies. That file now runs on a tmpfs. The fourth needed 25
+writes in turn within 0.25 s to show that a limit was removed, and now sends concurrent ones.
+
+## P5 on two cores
+
+Every daemon is a session and gets an equal share of the processor. When zone a restarts or rejoins,
+its processes outnumber those of a healthy zone's call, which on real hosts would not meet them.
+
+| Healthy zones' p99, ms; the limit is 200 | `power-blip` | `link-cut` | `mass-loss` |
+|---|---|---|---|
+| Equal priorities | 282 | 192 | 184 |
+| **Zones b and c, the API and the probe at a niceness of -12** | 10 to 24 | 20, 21 | 19, 25 |
+
+Raising the whole control plane, as the stand-in does, gave 23 to 46 ms. But it ranks zone a's control
+plane above its servers. In one of six runs on overloaded cores, a create was then refused for the
+space that 131 degraded volumes would need.
+
+## Random sequences
+
+RapidCheck, the fuzzers and the simulator are seeded, so they cannot fail by chance, but any change
+shifts the sequence. Of the 87 controller tests under 40 seeds, one failed, under 14 of them: with one
+etcd request in ten late, a delete may fail. It now repeats those deletes, and passes 60 of 60 seeds.
