@@ -4,12 +4,15 @@ import contextlib
 import itertools
 import json
 import subprocess
+import tomllib
 from collections.abc import Iterator
+from pathlib import Path
 
 from independent.cluster import Cluster
+from independent.testbed import ZONE
 
 CHAIN = "chain forward { type filter hook forward priority 0;"
-RECOVERY_PORTS = "7100-7163"
+MAX_SHARD_COUNT = 64
 ZONE_SERVERS = "10.1.1.0/24"
 ETHERNET_HEADER_SIZE = 14
 VERDICTS = {
@@ -47,14 +50,23 @@ def make_cut_rules(cluster: Cluster, senders: list[str], receivers: list[str], v
             for source, target in directions]
 
 
+def make_recovery_matches(config_path: Path) -> list[str]:
+    """Reads the server's ports from its configuration, because `change_address` exchanges them."""
+    host, port = tomllib.loads(config_path.read_text())["recovery_address"].split(":")
+    ports = f"{port}-{int(port) + MAX_SHARD_COUNT - 1}"
+    return [f"ip saddr {ZONE_SERVERS} ip daddr {host} tcp dport {ports}",
+            f"ip daddr {ZONE_SERVERS} ip saddr {host} tcp sport {ports}"]
+
+
 class RecoveryMeter(contextlib.ExitStack):
     """Counts the Ethernet frames on the recovery ports of the first zone."""
 
     def __init__(self, cluster: Cluster) -> None:
         super().__init__()
         self.cluster = cluster
-        rules = [f"ip saddr {ZONE_SERVERS} ip daddr {ZONE_SERVERS} tcp {port} {RECOVERY_PORTS} "
-                 "counter name recovery" for port in ("sport", "dport")]
+        rules = [f"{match} counter name recovery" for process in cluster.get_processes().values()
+                 if process["role"] == "server" and process["zone"] == ZONE
+                 for match in make_recovery_matches(Path(process["config_path"]))]
         self.table = self.enter_context(install_rules(cluster, rules, "counter recovery { }"))
 
     def read_byte_count(self) -> int:
