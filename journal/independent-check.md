@@ -31,6 +31,13 @@ disk episodes put each server on a loop device over nbdfuse and an nbdkit plugin
 cache: 30% of the sectors reach the file early, and the rest at a flush. Killing nbdkit is a power
 loss, and stopping it is a hung disk.
 
+No episode let both members seal one epoch, or rolled a disk back to a time when it held a seal or a
+complete candidate. `cutover_race` does both, with the controllers paused. Its first version passed a
+build in which a sealed member rejoins: the winning candidate then lacked acknowledged writes, was found
+stale, and was replaced before anyone noticed. It now sets the budget to 0 before the controllers
+resume. It does not complete two copies on one disk. That takes a rollback without a controller, which
+is outside the fault model for the disk's other volumes.
+
 ## Findings in the product
 
 | Finding | Episode | Result |
@@ -45,6 +52,29 @@ loss, and stopping it is a hung disk.
 | A volume that was deleted after an etcd backup came back as `unavailable` and held space, if one of its members in the backup had since got a new disk | `etcd_loss` | Fixed: the other member's report now decides |
 
 ## The runs after the last fixes
+
+Commit 6b02327, with the last change to `src/`. Seeds 3001 to 3014 ran three at a time, for 330 s each
+(3014: 250 s), with 3 to 6 servers and one or two shards. Seed 3011 ran twice. Nine runs had `--netns`
+and five had disk faults. Other tests held the load average at 33 to 199, and at up to 1,196 in three runs.
+
+| | 15 runs |
+|---|---|
+| Episodes, of all 28 kinds; faults | 643; 3,782 |
+| NBD operations | 5,197,082 |
+| Calls to the healthy zone; to the hung zone | 83,369; 49,239 |
+| Checked outcomes of management calls | 2,022 |
+| Longest recovery after an episode | 6.4 s |
+| The healthy zone's p99; while the other zone was hung | 14 to 37 ms; 13 to 48 ms |
+| Violations | `wire_rate` in seed 3011, by a [fault of the checker](#faults-of-the-checker). No other |
+
+With the corrected meter, the busiest second of 39 `wire_budget` episodes used 56% of the budget.
+
+Of 32 losses of a member, nine stalled writes for over 5 s, and the longest for 8.4 s. That one was not
+reproduced. In a traced repetition, a stall of 6.6 s was 0.5 s of detection, 5 s of the migration limit,
+and the copy of a 1 MiB volume, which was granted only 256 to 512 KiB/s while placement took it to have
+16 KiB left.
+
+## Earlier runs
 
 Commit 7985dd1, on one machine with 32 cores and the data on tmpfs. Six clusters ran at a time, with
 3 to 6 servers, one or two shards, and up to 300 or 600 requests a second on each of four volumes. Seven of
@@ -91,6 +121,8 @@ The check was repeated on commit 6fdcb78, after a fix to block repair: seeds 200
   a member's replacement.
 - A server with two shards seemed to crash. It had refused a corrupt log, as documented, but only after
   `dev start` had returned.
+- Recovery seemed to exceed its budget by 3%. The meter counted a fixed range of ports, and `address`
+  episodes had moved the servers' replication there. It now reads each server's configuration.
 - A standby seemed to save nothing. `standby_count` counts it from its first byte, and no field says
   how far it lags. The checker now waits until its grant falls.
 
@@ -113,12 +145,15 @@ Each is `bulkhead-test` with one injected bug, and 30 s of one kind of episode u
 | `acknowledge_before_mirror_flush` | `power_loss`, 130 s | `recovery`: a volume does not return |
 | `naive_recovery` | `rejoin` | `outcomes` |
 | `shared_worker_pool` | `sick_zone` | `api_latency` |
+| `can_pair()` edited to ignore the seal | `cutover_race` | `recovery`: the winning candidate is stale |
 | No bug, and the default scrub interval | `scrub` | `recovery` |
 
 `skip_rollback_check` first passed `old_disk`, because a peer or a client always knew better; that
 led to `lone_old_disk`. `acknowledge_before_mirror_flush` passed two runs of 30 s: it shows only when
 the mirror's disk is the slower one and the primary's is lost. `skip_checkpoint_flush` passed 30 s of
-`power_loss`, where the log's next flush closes its window within milliseconds.
+`power_loss`, where the log's next flush closes its window within milliseconds. The build that
+ignores the seal passed 100 s of five other kinds of episode. `rebase_proposal` passed 100 s of
+`cutover_race`, probably because one proposal commits before the other member has registered again.
 
 `configurations`, `availability`, `rejections`, `block_atomicity` and `io_errors` have only the
 falsified records of `test_independent.py` as controls.
@@ -140,3 +175,19 @@ falsified records of `test_independent.py` as controls.
 The same review found no defect in `confirm_bad_block()` or `count_volumes_by_health()`. Without the
 confirming read, both `ReadThatPredates` tests fail. The one with a write fails on the needless fetch, and
 does not reproduce the undone write.
+
+A later review changed the product, where that was cheap, to see whether the new test fails.
+
+| Change | Verdict |
+|---|---|
+| The soak's estimator of growth | As strict. Replayed on three recorded soaks, it finds their leaks: 99, 127 and 59% an hour in `placement` (before: 100, 127, 58), and 43, 45 and 53% in a controller. One run's descriptors go from 10 to 20% an hour, near the limit of 25 |
+| The soak judges etcd's files from minute 72 of 90 | Justified: they are level from minute 75 in both full runs. The period is as long as before, and an added leak of 22% an hour fails |
+| The migration limit's tests | They follow the new rule. A hold of 5 s in a storm, of 60 s or 2 s outside one, and a standby that lifts the limit each fail a test |
+| Concurrent copies are counted in the reply to `resume` | A higher limit, 64 for 16, though only on the first plan after a pause. Four copies per node give 12 |
+| The deferred writer's test repeats failed deletes | As strict. Both versions fail if a batch or a rewrite can undo a delete |
+| The repair that races with a write | Stricter. It checks the data, and fails without the confirming read |
+| The background budget allows for preemption | As strict, to within one callback. A budget of 10 ms fails |
+| The removal of an I/O limit is checked with concurrent writes | As strict. Both cases fail if the limit stays |
+| A token's expiry | Stricter: it must not come early |
+| The hung zone's test is exclusive; waits for Prometheus and for a socket; private loopback addresses; the recovery plane on tmpfs | The same assertions |
+| The small scenarios give the healthy zones priority for the processor | Easier conditions for the same limit, and justified: zones share no processor. `shared_worker_pool` still fails P5. The independent check changes no priorities |
