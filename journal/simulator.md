@@ -131,6 +131,8 @@ rollbacks.
 The rebuild of etcd could pair a sealed member with any complete candidate in another rack, and that
 candidate would now be stale. It takes only the member's own candidate, which needs no check of racks.
 
+The fifth million had no failure: seeds 1 to 350,000 at 5d66b3d, and the rest at 029576a.
+
 The unit test for seed 440629 had passed without its fix, because the mirror received the write before
 any repair could start. It now holds the mirror's read of the old content until the rejoin has
 delivered the write, and without the fix the primary returns the old content.
