@@ -62,6 +62,9 @@ shows an hour's growth in 10 minutes. `/proc/PID/pagemap` gave the resident page
 1,340 bytes for an entry of 292. Each entry now leaves the tree as soon as it is parsed, which takes 264
 bytes and the same time (2.3 to 3.5 us against 2.6 to 3.1, three alternating runs on a busy machine).
 
+With all of this, two runs of 90 minutes passed. The memory of `placement` grew by 6.2% an hour without
+the change to the decoder and by 3.8% with it, and the controller's by 4.8% and 3.4%.
+
 ## API latency
 
 P5 failed at 492 ms while other tests held the load average at 155. A second soak at the same time, with
