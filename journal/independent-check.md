@@ -123,6 +123,7 @@ The check was repeated on commit 6fdcb78, after a fix to block repair: seeds 200
   `dev start` had returned.
 - Recovery seemed to exceed its budget by 3%. The meter counted a fixed range of ports, and `address`
   episodes had moved the servers' replication there. It now reads each server's configuration.
+  A second reader found that it counts the same two directions, against the same limit.
 - A standby seemed to save nothing. `standby_count` counts it from its first byte, and no field says
   how far it lags. The checker now waits until its grant falls.
 

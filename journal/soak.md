@@ -58,6 +58,10 @@ shows an hour's growth in 10 minutes. `/proc/PID/pagemap` gave the resident page
 | `MADV_DONTNEED` from a timer | Rejected: the kernel may already have filled a buffer whose completion is unread |
 | `MADV_DONTNEED` when a buffer is provided again, if its last use was 100 ms ago or more | **Kept.** A loop with over 320 reads a second never calls it, and nor does a 4 KiB write |
 
+It costs a busy server nothing measurable. In three alternating runs on tmpfs through NBD, a 4 KiB write
+at depth 1 took 104 to 121 us before and 101 to 121 after, and 8 x 32 gave 204,000 to 213,000 IOPS
+before and 200,000 to 218,000 after.
+
 **The JSON tree of that list.** The rest of the growth was the heap's high-water mark. Decoding took
 1,340 bytes for an entry of 292. Each entry now leaves the tree as soon as it is parsed, which takes 264
 bytes and the same time (2.3 to 3.5 us against 2.6 to 3.1, three alternating runs on a busy machine).
