@@ -133,6 +133,18 @@ candidate would now be stale. It takes only the member's own candidate, which ne
 
 The fifth million had no failure: seeds 1 to 350,000 at 5d66b3d, and the rest at 029576a.
 
+Seeds 1 to 350,000 then ran at 029576a too, and 95787 and 280882 failed with `record_regressed`. etcd was
+restored twice. The first rebuild added 1,024 to a volume's version, and only a server that missed the
+second rebuild heard of that. The second started from the same version and reused the number. No
+wrong read was seen, but a later rebuild picks the highest version, and could have picked the lost one.
+
+| Option | Verdict |
+|---|---|
+| Wait for every server | Rejected: one dead server would stop the zone |
+| Count rebuilds in etcd | Rejected: the count is lost with etcd |
+| A random gap | Rejected: distinct, but the second may be the smaller |
+| At least 1,024 times the Unix time in seconds | **Kept.** Both seeds pass. With a clock that went back between the rebuilds, it is as before |
+
 The unit test for seed 440629 had passed without its fix, because the mirror received the write before
 any repair could start. It now holds the mirror's read of the old content until the rejoin has
 delivered the write, and without the fix the primary returns the old content.

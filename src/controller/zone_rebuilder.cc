@@ -37,7 +37,11 @@ void copy_config(const pb::VolumeConfig& config, pb::VolumeRecord& record) {
 
 ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& listener,
                              Callback on_done)
-    : zone_(zone), listener_(listener), on_done_(std::move(on_done)), timer_(runtime) {
+    : runtime_(runtime),
+      zone_(zone),
+      listener_(listener),
+      on_done_(std::move(on_done)),
+      timer_(runtime) {
   spdlog::warn("rebuilding the zone's records from the servers' reports");
   const auto add_volumes = [this](const absl::btree_set<VolumeId>& ids) {
     for (const VolumeId id : ids) volumes_[id].record = *zone_.volumes.find(id);
@@ -229,6 +233,11 @@ void ZoneRebuilder::store_volumes() {
     for (auto& [id, volume] : volumes_) redo_lost_cutover(volume);
   }
   rename_duplicates();
+  // An earlier rebuild from the same records may be known only to a missing node. Only the wall
+  // clock can then keep this one from repeating its versions and epochs.
+  const std::uint64_t counter_floor =
+      kCounterGap * std::max<std::int64_t>(
+                        runtime_.get_wall_time().time_since_epoch() / std::chrono::seconds(1), 0);
   std::size_t unverified_count = 0;
   CompletionCounter counter([this] { finish_rebuild(); });
   for (auto& [id, volume] : volumes_) {
@@ -241,8 +250,8 @@ void ZoneRebuilder::store_volumes() {
         ++unverified_count;
       } else {
         record.set_were_replicas_created(true);
-        record.set_version(record.version() + kCounterGap);
-        record.set_epoch(record.epoch() + kCounterGap);
+        record.set_version(std::max(record.version() + kCounterGap, counter_floor));
+        record.set_epoch(std::max(record.epoch() + kCounterGap, counter_floor));
       }
       operation.value = record.SerializeAsString();
     }

@@ -51,6 +51,7 @@ class ZoneRebuilder {
   void store_volumes();
   void finish_rebuild();
 
+  Runtime& runtime_;
   ZoneState& zone_;
   NodeListener& listener_;
   Callback on_done_;

@@ -52,6 +52,23 @@ TEST_F(RebuildTest, RecoversEveryChangeSinceTheBackup) {
   EXPECT_FALSE(get_node(1).last_registered.is_rolled_back());
 }
 
+TEST_F(RebuildTest, PassesTheCountersOfAnEarlierRebuildThatNoReportShows) {
+  const VolumeId id = create_volume("v");
+  world_.run_for(1s);
+  const pb::VolumeConfig original = get_node(1).configs.at(id);
+  const auto rebuild_from_original = [&] {
+    for (const NodeId member_id : {1, 2}) get_node(member_id).configs[id] = original;
+    roll_back_etcd({{kRebuildKey, ""}});
+    world_.run_for(15s);
+    return get_volume("v").config();
+  };
+  const pb::VolumeConfig first = rebuild_from_original();
+  const pb::VolumeConfig second = rebuild_from_original();
+  EXPECT_GT(first.version(), original.version());
+  EXPECT_GT(second.version(), first.version());
+  EXPECT_GT(second.epoch(), first.epoch());
+}
+
 TEST_F(RebuildTest, RedoesACutoverOfASealedSourceOfWhichOnlyTheRemovedMemberHeard) {
   const VolumeId id = create_volume("v");
   const VolumeId unsealed_id = create_volume("unsealed");
