@@ -143,7 +143,8 @@ wrong read was seen, but a later rebuild picks the highest version, and could ha
 | Wait for every server | Rejected: one dead server would stop the zone |
 | Count rebuilds in etcd | Rejected: the count is lost with etcd |
 | A random gap | Rejected: distinct, but the second may be the smaller |
-| At least 1,024 times the Unix time in seconds | **Kept.** Both seeds pass. With a clock that went back between the rebuilds, it is as before |
+| At least 1,024 times the Unix time in seconds | Both seeds pass, but 35132 then failed, the only one of 130,000. The first rebuild had a clock 19 hours ahead, and a client that had seen its epoch refused the second one's |
+| That, and past every reported incarnation, which the rebuild raises likewise | **Kept.** Any server that has registered since the first rebuild stands in for the clock. All three seeds pass |
 
 The unit test for seed 440629 had passed without its fix, because the mirror received the write before
 any repair could start. It now holds the mirror's read of the old content until the rejoin has

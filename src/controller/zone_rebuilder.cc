@@ -69,6 +69,7 @@ void ZoneRebuilder::wait_for_reports() {
   timer_.start(kQuietPeriod, [this] {
     is_storing_ = true;
     retire_replaced_disks();
+    set_counter_floor();
     store_nodes([this] { store_volumes(); });
   });
 }
@@ -149,6 +150,20 @@ void ZoneRebuilder::retire_replaced_disks() {
         reported_shards.contains({node.get_member().server_name(), node.get_member().address()})) {
       zone_.nodes.get_node(id).record.set_is_replaced(true);
     }
+  }
+}
+
+// An earlier rebuild from the same records may be known only to a missing node or a client. The
+// wall clock passes its counters, and so does the incarnation of any node that has registered
+// since.
+void ZoneRebuilder::set_counter_floor() {
+  const auto unix_seconds = runtime_.get_wall_time().time_since_epoch() / std::chrono::seconds(1);
+  counter_floor_ = kCounterGap * std::max<std::int64_t>(unix_seconds, 0);
+  for (const auto& [id, node] : zone_.nodes.get_nodes()) {
+    counter_floor_ = std::max(counter_floor_, node.record.issued_incarnation());
+  }
+  for (const NodeId id : reported_node_ids_) {
+    zone_.nodes.get_node(id).record.set_issued_incarnation(counter_floor_);
   }
 }
 
@@ -233,11 +248,6 @@ void ZoneRebuilder::store_volumes() {
     for (auto& [id, volume] : volumes_) redo_lost_cutover(volume);
   }
   rename_duplicates();
-  // An earlier rebuild from the same records may be known only to a missing node. Only the wall
-  // clock can then keep this one from repeating its versions and epochs.
-  const std::uint64_t counter_floor =
-      kCounterGap * std::max<std::int64_t>(
-                        runtime_.get_wall_time().time_since_epoch() / std::chrono::seconds(1), 0);
   std::size_t unverified_count = 0;
   CompletionCounter counter([this] { finish_rebuild(); });
   for (auto& [id, volume] : volumes_) {
@@ -250,8 +260,8 @@ void ZoneRebuilder::store_volumes() {
         ++unverified_count;
       } else {
         record.set_were_replicas_created(true);
-        record.set_version(std::max(record.version() + kCounterGap, counter_floor));
-        record.set_epoch(std::max(record.epoch() + kCounterGap, counter_floor));
+        record.set_version(std::max(record.version() + kCounterGap, counter_floor_));
+        record.set_epoch(std::max(record.epoch() + kCounterGap, counter_floor_));
       }
       operation.value = record.SerializeAsString();
     }

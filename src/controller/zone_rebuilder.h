@@ -41,6 +41,7 @@ class ZoneRebuilder {
   // `source_id` is 0 unless the node is a complete candidate.
   void merge_config(NodeId node_id, const pb::VolumeConfig& config, NodeId source_id);
   void retire_replaced_disks();
+  void set_counter_floor();
   [[nodiscard]] bool lacks_replica(const Volume& volume, NodeId id) const;
   void redo_lost_cutover(Volume& volume);
   [[nodiscard]] bool is_missing(const NodeState& node) const;
@@ -58,6 +59,7 @@ class ZoneRebuilder {
   std::map<VolumeId, Volume> volumes_;  // Those in doubt.
   std::set<NodeId> reported_node_ids_;
   bool is_storing_ = false;
+  std::uint64_t counter_floor_ = 0;  // The lowest version and epoch of a rebuilt record.
   Timer timer_;
 };
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/etcd_keys.h"
+#include "controller/zone_rebuilder.h"
 #include "tests/unit/controller/test_zone.h"
 
 namespace bulkhead {
@@ -67,6 +68,11 @@ TEST_F(RebuildTest, PassesTheCountersOfAnEarlierRebuildThatNoReportShows) {
   EXPECT_GT(first.version(), original.version());
   EXPECT_GT(second.version(), first.version());
   EXPECT_GT(second.epoch(), first.epoch());
+
+  // As if that rebuild had run with a clock that was a day ahead.
+  const std::uint64_t future_counter = second.version() + 86'400 * ZoneRebuilder::kCounterGap;
+  get_node(3).mark.set_incarnation(future_counter);
+  EXPECT_GT(rebuild_from_original().epoch(), future_counter);
 }
 
 TEST_F(RebuildTest, RedoesACutoverOfASealedSourceOfWhichOnlyTheRemovedMemberHeard) {
