@@ -53,7 +53,11 @@ is outside the fault model for the disk's other volumes.
 
 ## The runs after the last fixes
 
-Commit 6b02327, with the last change to `src/`. Seeds 3001 to 3014 ran three at a time, for 330 s each
+At fd9ddfc, after a fix to the counters of a rebuild, seeds 4011 to 4013 ran for 240 s each: one with only
+`etcd_loss`, one with `--netns` and one with disk faults. They had 598,429 operations, 531 faults and no
+violation. The longest recovery took 6.2 s, and the healthy zone's p99 was 35 to 49 ms.
+
+The main series was at commit 6b02327. Seeds 3001 to 3014 ran three at a time, for 330 s each
 (3014: 250 s), with 3 to 6 servers and one or two shards. Seed 3011 ran twice. Nine runs had `--netns`
 and five had disk faults. Other tests held the load average at 33 to 199, and at up to 1,196 in three runs.
 

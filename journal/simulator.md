@@ -144,7 +144,7 @@ wrong read was seen, but a later rebuild picks the highest version, and could ha
 | Count rebuilds in etcd | Rejected: the count is lost with etcd |
 | A random gap | Rejected: distinct, but the second may be the smaller |
 | At least 1,024 times the Unix time in seconds | Both seeds pass, but 35132 then failed, the only one of 130,000. The first rebuild had a clock 19 hours ahead, and a client that had seen its epoch refused the second one's |
-| That, and past every reported incarnation, which the rebuild raises likewise | **Kept.** Any server that has registered since the first rebuild stands in for the clock. All three seeds pass |
+| That, and past every reported incarnation, which the rebuild raises likewise | **Kept.** Any server that has registered since the first rebuild stands in for the clock. All three seeds pass, and so do seeds 1 to 150,000 |
 
 The unit test for seed 440629 had passed without its fix, because the mirror received the write before
 any repair could start. It now holds the mirror's read of the old content until the rejoin has
