@@ -21,6 +21,12 @@ class RebuildTest : public ZoneTest {
     world_.run_for(2s);
   }
 
+  // Node 1 has deleted its replica, and node 3 holds a complete copy from `source_id`.
+  void replace_replica_with_candidate(VolumeId id, NodeId source_id) {
+    get_node(3).configs.insert(get_node(1).configs.extract(id));
+    get_node(3).source_node_ids[id] = source_id;
+  }
+
   // Like a restore by hand, it leaves no kRebuildKey.
   void roll_back_etcd(const std::vector<Etcd::Entry>& backup) {
     for (const Etcd::Entry& entry : read_all_keys()) {
@@ -80,10 +86,8 @@ TEST_F(RebuildTest, RedoesACutoverOfASealedSourceOfWhichOnlyTheRemovedMemberHear
   const VolumeId unsealed_id = create_volume("unsealed");
   world_.run_for(1s);
   for (const VolumeId volume_id : {id, unsealed_id}) {
-    get_node(3).configs.insert(get_node(1).configs.extract(volume_id));
-    get_node(3).source_node_ids[volume_id] = 2;
+    replace_replica_with_candidate(volume_id, 2);
   }
-  get_node(3).description.set_rack("other");
   get_node(2).sealed_volume_ids = {id};
   roll_back_etcd({{kRebuildKey, ""}});
   world_.run_for(15s);
@@ -97,9 +101,7 @@ TEST_F(RebuildTest, RedoesACutoverOfASealedSourceOfWhichOnlyTheRemovedMemberHear
 TEST_F(RebuildTest, RedoesNoCutoverWithACandidateOfTheRemovedMember) {
   const VolumeId id = create_volume("v");
   world_.run_for(1s);
-  get_node(3).configs.insert(get_node(1).configs.extract(id));
-  get_node(3).source_node_ids[id] = 1;
-  get_node(3).description.set_rack("other");
+  replace_replica_with_candidate(id, 1);
   get_node(2).sealed_volume_ids = {id};
   roll_back_etcd({{kRebuildKey, ""}});
   world_.run_for(15s);
@@ -136,9 +138,7 @@ TEST_F(RebuildTest, LaterVersionOfAnUnverifiedVolumeStartsNoFurtherRebuild) {
 TEST_F(RebuildTest, ResumedRebuildWaitsForACandidateThatReportedOnlyEarlier) {
   const VolumeId id = create_volume("v");
   world_.run_for(1s);
-  get_node(3).configs.insert(get_node(1).configs.extract(id));
-  get_node(3).source_node_ids[id] = 2;
-  get_node(3).description.set_rack("other");
+  replace_replica_with_candidate(id, 2);
   get_node(2).sealed_volume_ids = {id};
   get_node(1).process.pause();
   roll_back_etcd({{kRebuildKey, ""}});
