@@ -10,11 +10,13 @@ function(bulkhead_embed_files target)
   target_include_directories(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 endfunction()
 
-# Adds the library bulkhead_NAME from the sources of the current directory (except main.cc), and
-# the test program NAME_test from tests/unit/NAME.
+# Adds the library bulkhead_NAME from the sources of the current directory and SUBDIRECTORIES
+# (except main.cc), and the test program NAME_test from tests/unit/NAME.
 function(bulkhead_add_component name)
-  cmake_parse_arguments(PARSE_ARGV 1 component "" "" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  cmake_parse_arguments(PARSE_ARGV 1 component "" "" "SUBDIRECTORIES;DEPENDS;TEST_DEPENDS")
+  set(patterns ${component_SUBDIRECTORIES})
+  list(TRANSFORM patterns APPEND /*.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc ${patterns})
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(bulkhead_${name} STATIC ${sources})
   target_include_directories(bulkhead_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)

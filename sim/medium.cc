@@ -50,8 +50,8 @@ std::vector<std::uint64_t> Medium::list_written_offsets() const {
   return offsets;
 }
 
-void Medium::restore(Snapshot snapshot) {
-  durable_blocks_ = std::move(snapshot);
+void Medium::restore(Image image) {
+  durable_blocks_ = std::move(image);
   cached_blocks_.clear();
   unreadable_offsets_.clear();
 }

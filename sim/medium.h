@@ -24,8 +24,8 @@ class Medium {
   using Block = std::array<std::uint8_t, kBlockSize>;
   // Null is a block of zeros.
   using BlockPointer = std::shared_ptr<const Block>;
-  // Blocks by offset. Copies share the blocks, so a snapshot is cheap.
-  using Snapshot = absl::btree_map<std::uint64_t, BlockPointer>;
+  // Blocks by offset. Copies share the blocks, so an image is cheap.
+  using Image = absl::btree_map<std::uint64_t, BlockPointer>;
 
   // May be changed at any time.
   struct Options {
@@ -72,9 +72,9 @@ class Medium {
   // The offsets of the durable blocks that are not all zeros.
   [[nodiscard]] std::vector<std::uint64_t> list_written_offsets() const;
   // The durable content only: what a power loss is certain to leave.
-  [[nodiscard]] const Snapshot& get_snapshot() const { return durable_blocks_; }
-  // An empty snapshot gives a new disk.
-  void restore(Snapshot snapshot);
+  [[nodiscard]] const Image& get_image() const { return durable_blocks_; }
+  // An empty image gives a new disk.
+  void restore(Image image);
 
   // Immediate access, for SimDisk and for tests. read() is false if a block is unreadable.
   bool read(std::uint64_t offset, std::span<std::uint8_t> bytes) const;
@@ -101,7 +101,7 @@ class Medium {
   Options options_;
   Counters counters_;
   std::function<void(const Block&)> observer_;
-  Snapshot durable_blocks_;
+  Image durable_blocks_;
   absl::btree_map<std::uint64_t, std::vector<CachedVersion>> cached_blocks_;
   absl::btree_set<std::uint64_t> unreadable_offsets_;
   std::uint64_t write_mark_ = 0;

@@ -123,7 +123,7 @@ Status SimDisk::execute_write(const Operation& operation) {
   if (offset >= options.min_misdirected_offset &&
       random_.draw_chance(options.misdirected_write_probability)) {
     // Most of a sparse disk is unused, so aim at a block that holds data.
-    const Medium::Snapshot& blocks = medium_.get_snapshot();
+    const Medium::Image& blocks = medium_.get_image();
     offset = blocks.empty() ? 0 : random_.draw_element(blocks).first;
     offset = std::clamp(offset, options.min_misdirected_offset, get_size() - size);
   }

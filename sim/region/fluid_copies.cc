@@ -19,8 +19,9 @@ void FluidZone::apply_grants(std::size_t server, const pb::Grants& grants, Time 
   Server& state = servers_[server];
   state.grants_expire_at = expires_at;
   state.report.set_applied_grants_number(grants.number());
-  for (const VolumeId id : grants.evicted_volume_ids()) remove_candidate(server, id);
-  for (const VolumeId id : grants.handover_volume_ids()) {
+  for (const PairId id : convert_integers<PairId>(grants.evicted_volume_ids()))
+    remove_candidate(server, id);
+  for (const PairId id : convert_integers<PairId>(grants.role_swap_volume_ids())) {
     FluidVolume& volume = volumes_[id - 1];
     if (volume.members[0] != server || volume.degraded_at) continue;
     std::swap(volume.members[0], volume.members[1]);
@@ -28,20 +29,20 @@ void FluidZone::apply_grants(std::size_t server, const pb::Grants& grants, Time 
     for (const std::size_t member : volume.members) mark_inventory_changed(member);
   }
 
-  std::vector<VolumeId> revoked_ids;
+  std::vector<PairId> revoked_ids;
   for (const auto& [id, copy] : state.copies) {
     const bool is_granted = std::ranges::any_of(grants.copies(), [&, id = id](const auto& grant) {
       return grant.volume_id() == id && grant.target().node_id() == state.copies.at(id).target + 1;
     });
     if (!is_granted && copy.state != pb::CopyReport::CUTTING_OVER) revoked_ids.push_back(id);
   }
-  for (const VolumeId id : revoked_ids) end_copy(server, id);
+  for (const PairId id : revoked_ids) end_copy(server, id);
   // Also confirms the removal of grants whose copies have already ended.
   if (std::exchange(state.granted_count, grants.copies_size()) > grants.copies_size()) {
     request_report(server);
   }
   for (const pb::CopyGrant& grant : grants.copies()) {
-    const VolumeId id = grant.volume_id();
+    const PairId id(grant.volume_id());
     const auto [entry, is_new] = state.copies.try_emplace(
         id, Copy{.target = grant.target().node_id() - 1, .replaced = grant.replaced_node_id() - 1});
     Copy& copy = entry->second;
@@ -56,20 +57,20 @@ void FluidZone::apply_grants(std::size_t server, const pb::Grants& grants, Time 
   if (state.copies.empty()) return;
   schedule_event(expires_at - now_, [this, server] {
     if (now_ < servers_[server].grants_expire_at) return;
-    std::vector<VolumeId> ids;
+    std::vector<PairId> ids;
     for (const auto& [id, copy] : servers_[server].copies) ids.push_back(id);
-    for (const VolumeId id : ids) update_copy(server, id);
+    for (const PairId id : ids) update_copy(server, id);
   });
 }
 
-void FluidZone::begin_copy(std::size_t source, VolumeId id) {
+void FluidZone::begin_copy(std::size_t source, PairId id) {
   Copy& copy = servers_[source].copies.at(id);
   Server& target = servers_[copy.target];
   const std::uint64_t size_bytes = get_volume(id).size_bytes;
   if (!are_connected(source, copy.target)) {
     return schedule_copy_event(source, id, kDetectionTime, &FluidZone::fail_copy);
   }
-  if (target.volume_ids.contains(id)) {
+  if (target.pair_ids.contains(id)) {
     copy.state = pb::CopyReport::TARGET_REFUSED;
   } else if (!target.candidates.contains(id) &&
              target.provisioned_bytes + size_bytes > options_.server_capacity) {
@@ -87,23 +88,23 @@ void FluidZone::begin_copy(std::size_t source, VolumeId id) {
   request_report(source);
 }
 
-void FluidZone::fail_copy(std::size_t source, VolumeId id) {
+void FluidZone::fail_copy(std::size_t source, PairId id) {
   servers_[source].copies.at(id).state = pb::CopyReport::TARGET_UNREACHABLE;
   request_report(source);
 }
 
-bool FluidZone::is_grant_void(std::size_t source, VolumeId id, const Copy& copy) const {
+bool FluidZone::is_grant_void(std::size_t source, PairId id, const Copy& copy) const {
   const FluidVolume& volume = get_volume(id);
   return std::minmax(volume.members[0], volume.members[1]) != std::minmax(source, copy.replaced) ||
          (copy.purpose == pb::CopyGrant::REMIRROR && !volume.degraded_at);
 }
 
-double FluidZone::get_dirty_rate(VolumeId id) const {
+double FluidZone::get_dirty_rate(PairId id) const {
   const FluidVolume& volume = get_volume(id);
   return volume.degraded_at ? 0 : volume.writes_per_second * kDirtyBytesPerWrite;
 }
 
-void FluidZone::progress_copy(VolumeId id, Copy& copy) {
+void FluidZone::progress_copy(PairId id, Copy& copy) {
   const double elapsed_seconds = to_seconds(now_ - std::exchange(copy.updated_at, now_));
   const auto found = servers_[copy.target].candidates.find(id);
   if (!copy.has_begun || found == servers_[copy.target].candidates.end() ||
@@ -119,7 +120,7 @@ void FluidZone::progress_copy(VolumeId id, Copy& copy) {
                  stored_bytes);
 }
 
-void FluidZone::update_copy(std::size_t source, VolumeId id) {
+void FluidZone::update_copy(std::size_t source, PairId id) {
   Copy& copy = servers_[source].copies.at(id);
   if (copy.state == pb::CopyReport::CUTTING_OVER) return;
   if (is_grant_void(source, id, copy)) return end_copy(source, id);
@@ -154,7 +155,7 @@ void FluidZone::update_copy(std::size_t source, VolumeId id) {
   meter_.add_rate(copy.wire_rate, now_);
 }
 
-void FluidZone::commit_cutover(std::size_t source, VolumeId id) {
+void FluidZone::commit_cutover(std::size_t source, PairId id) {
   const Copy copy = servers_[source].copies.at(id);
   const bool is_winner = !is_grant_void(source, id, copy);
   end_copy(source, id);
@@ -166,8 +167,8 @@ void FluidZone::commit_cutover(std::size_t source, VolumeId id) {
   ++volume.epoch;
   ++volume.cutover_count;
   servers_[copy.target].candidates.erase(id);
-  servers_[copy.target].volume_ids.insert(id);
-  servers_[copy.replaced].volume_ids.erase(id);
+  servers_[copy.target].pair_ids.insert(id);
+  servers_[copy.replaced].pair_ids.erase(id);
   servers_[copy.replaced].provisioned_bytes -= volume.size_bytes;
   if (servers_[copy.replaced].copies.contains(id)) end_copy(copy.replaced, id);
   for (const std::size_t server : {source, copy.target, copy.replaced})
@@ -175,7 +176,7 @@ void FluidZone::commit_cutover(std::size_t source, VolumeId id) {
   if (!are_connected(source, copy.target)) handle_fault(copy.target, kDetectionTime);
 }
 
-void FluidZone::end_copy(std::size_t source, VolumeId id) {
+void FluidZone::end_copy(std::size_t source, PairId id) {
   auto entry = servers_[source].copies.extract(id);
   Copy& copy = entry.mapped();
   progress_copy(id, copy);
@@ -189,7 +190,7 @@ void FluidZone::end_copy(std::size_t source, VolumeId id) {
   request_report(source);
 }
 
-void FluidZone::remove_candidate(std::size_t server, VolumeId id) {
+void FluidZone::remove_candidate(std::size_t server, PairId id) {
   if (servers_[server].candidates.erase(id) == 0) return;
   servers_[server].provisioned_bytes -= get_volume(id).size_bytes;
   for (const std::size_t member : get_volume(id).members) {
@@ -197,8 +198,8 @@ void FluidZone::remove_candidate(std::size_t server, VolumeId id) {
   }
 }
 
-void FluidZone::schedule_copy_event(std::size_t source, VolumeId id, Duration delay,
-                                    void (FluidZone::*handler)(std::size_t, VolumeId)) {
+void FluidZone::schedule_copy_event(std::size_t source, PairId id, Duration delay,
+                                    void (FluidZone::*handler)(std::size_t, PairId)) {
   const std::uint64_t event_id = last_event_id_ + 1;
   servers_[source].copies.at(id).event_id = schedule_event(delay, [=, this] {
     const auto copy = servers_[source].copies.find(id);

@@ -20,13 +20,13 @@ constexpr Duration kCandidateLifetime = seconds(15);
 
 void FluidZone::report_periodically(std::size_t server) {
   schedule_event(kReportInterval, [this, server] { report_periodically(server); });
-  std::vector<VolumeId> expired_ids;
+  std::vector<PairId> expired_ids;
   for (const auto& [id, candidate] : servers_[server].candidates) {
     if (candidate.abandoned_at && now_ - *candidate.abandoned_at > kCandidateLifetime) {
       expired_ids.push_back(id);
     }
   }
-  for (const VolumeId id : expired_ids) remove_candidate(server, id);
+  for (const PairId id : expired_ids) remove_candidate(server, id);
   if (!servers_[server].is_up || !is_placement_up_) return;
   send_report(server);
   servers_[server].confirmed_report_at = now_;
@@ -53,7 +53,7 @@ void FluidZone::send_report(std::size_t server) {
   if (state.restarted_at) report.set_uptime_ms(to_milliseconds(now_ - *state.restarted_at));
   if (std::exchange(state.is_degraded_list_outdated, false)) {
     report.clear_degraded_replicas();
-    for (const VolumeId id : state.degraded_volume_ids) {
+    for (const PairId id : state.degraded_volume_ids) {
       describe_replica(server, id, *report.add_degraded_replicas());
     }
     describe_peers(server);
@@ -82,7 +82,7 @@ void FluidZone::send_report(std::size_t server) {
   if (inventory_age >=
       (state.is_inventory_outdated ? kChangedInventoryInterval : kWrittenInventoryInterval)) {
     pb::Inventory& inventory = *report.mutable_inventory();
-    for (const VolumeId id : state.volume_ids) {
+    for (const PairId id : state.pair_ids) {
       pb::ReplicaReport& entry = *inventory.add_replicas();
       describe_replica(server, id, entry);
       entry.set_write_count(static_cast<std::uint64_t>(
@@ -99,7 +99,7 @@ void FluidZone::send_report(std::size_t server) {
   report.clear_inventory();
 }
 
-void FluidZone::describe_replica(std::size_t server, VolumeId id, pb::ReplicaReport& report) const {
+void FluidZone::describe_replica(std::size_t server, PairId id, pb::ReplicaReport& report) const {
   const FluidVolume& volume = get_volume(id);
   const bool is_primary = volume.members[0] == server;
   report.set_volume_id(id);
@@ -124,7 +124,7 @@ void FluidZone::describe_peers(std::size_t server) {
   pb::NodeReport& report = servers_[server].report;
   absl::btree_set<NodeId> unreachable_ids;
   for (const pb::ReplicaReport& replica : report.degraded_replicas()) {
-    unreachable_ids.insert(replica.peer_node_id());
+    unreachable_ids.insert(NodeId(replica.peer_node_id()));
   }
   report.mutable_unreachable_node_ids()->Assign(unreachable_ids.begin(), unreachable_ids.end());
   report.clear_slow_node_ids();

@@ -55,7 +55,7 @@ void FluidZone::set_placement_up(bool is_up) {
   if (is_up) replace_leader();
 }
 
-void FluidZone::set_stored_bytes(VolumeId id, std::uint64_t stored_bytes) {
+void FluidZone::set_stored_bytes(PairId id, std::uint64_t stored_bytes) {
   volumes_[id - 1].stored_bytes = stored_bytes;
   for (const std::size_t member : get_volume(id).members) mark_inventory_changed(member);
 }
@@ -66,7 +66,7 @@ void FluidZone::set_settings(const placement::Settings& settings) {
   scheduler_due_at_ = now_;
 }
 
-Result<VolumeId> FluidZone::create_volume(const FluidVolume& volume) {
+Result<PairId> FluidZone::create_volume(const FluidVolume& volume) {
   pb::PlaceVolume request;
   request.set_volume_id(volumes_.size() + 1);
   request.set_size_bytes(volume.size_bytes);
@@ -75,11 +75,11 @@ Result<VolumeId> FluidZone::create_volume(const FluidVolume& volume) {
   volumes_.push_back(volume);
   volumes_.back().members = {placed.primary_node_id() - 1, placed.mirror_node_id() - 1};
   for (const std::size_t member : volumes_.back().members) {
-    servers_[member].volume_ids.insert(request.volume_id());
+    servers_[member].pair_ids.insert(PairId(request.volume_id()));
     servers_[member].provisioned_bytes += volume.size_bytes;
     servers_[member].is_inventory_outdated = true;
   }
-  return request.volume_id();
+  return PairId(request.volume_id());
 }
 
 void FluidZone::set_server_up(std::size_t server, bool is_up) {
@@ -104,7 +104,7 @@ void FluidZone::set_server_slow(std::size_t server, bool is_slow) {
 
 // Writes stall and copies stop at once; the members notice after `detection_time`.
 void FluidZone::handle_fault(std::size_t server, Duration detection_time) {
-  for (const VolumeId id : servers_[server].volume_ids) {
+  for (const PairId id : servers_[server].pair_ids) {
     FluidVolume& volume = volumes_[id - 1];
     const auto [primary, mirror] = volume.members;
     unavailable_count_ -= volume.is_unavailable ? 1 : 0;
@@ -126,7 +126,7 @@ void FluidZone::handle_fault(std::size_t server, Duration detection_time) {
       for (const std::size_t member : get_volume(id).members) mark_changed(member);
     });
   }
-  std::vector<std::pair<std::size_t, VolumeId>> copies;
+  std::vector<std::pair<std::size_t, PairId>> copies;
   for (std::size_t source = 0; source < servers_.size(); ++source) {
     for (const auto& [id, copy] : servers_[source].copies) {
       if (source == server || copy.target == server) copies.emplace_back(source, id);
@@ -134,11 +134,11 @@ void FluidZone::handle_fault(std::size_t server, Duration detection_time) {
   }
   for (const auto& [source, id] : copies) update_copy(source, id);
   schedule_event(detection_time, [this, server] {
-    for (const VolumeId id : servers_[server].volume_ids) update_pair(id);
+    for (const PairId id : servers_[server].pair_ids) update_pair(id);
   });
 }
 
-void FluidZone::update_pair(VolumeId id) {
+void FluidZone::update_pair(PairId id) {
   FluidVolume& volume = volumes_[id - 1];
   if (!volume.degraded_at) return;
   if (are_connected(volume.members[0], volume.members[1])) {
@@ -177,7 +177,7 @@ void FluidZone::send_log_tail(const FluidVolume& volume) {
   rejoin_meter_.add_transfer(rate, starts_at, ends_at);
 }
 
-void FluidZone::end_degradation(VolumeId id) {
+void FluidZone::end_degradation(PairId id) {
   FluidVolume& volume = volumes_[id - 1];
   if (!volume.degraded_at) return;
   volume.longest_stall = get_longest_stall(volume);

@@ -34,7 +34,7 @@ struct FluidVolume {
   std::uint64_t stored_bytes = size_bytes;
 
   std::array<std::size_t, 2> members{};  // The primary, then the mirror.
-  Epoch epoch = 1;
+  Epoch epoch = Epoch(1);
   std::optional<Time> degraded_at;
   std::optional<Time> writer_at;  // When the first write after degraded_at arrives.
   bool is_unavailable = false;    // Both members are down.
@@ -76,10 +76,10 @@ class FluidZone {
     bool is_slow = false;
     std::optional<Time> restarted_at;
     std::uint64_t provisioned_bytes = 0;
-    absl::btree_set<VolumeId> volume_ids;
-    absl::btree_set<VolumeId> degraded_volume_ids;
-    std::map<VolumeId, Copy> copies;
-    std::map<VolumeId, Candidate> candidates;
+    absl::btree_set<PairId> pair_ids;
+    absl::btree_set<PairId> degraded_volume_ids;
+    std::map<PairId, Copy> copies;
+    std::map<PairId, Candidate> candidates;
 
     placement::NodeIndex index = 0;
     pb::NodeReport report;
@@ -97,7 +97,7 @@ class FluidZone {
   explicit FluidZone(ZoneOptions options);
 
   void add_server();
-  Result<VolumeId> create_volume(const FluidVolume& volume);
+  Result<PairId> create_volume(const FluidVolume& volume);
   void set_server_up(std::size_t server, bool is_up);
   void set_link_up(std::size_t server, bool is_up);
   // Its peers report a slow server, and it reports all of them.
@@ -107,7 +107,7 @@ class FluidZone {
   void replace_leader();
   // While placement is down, reports are lost and grants expire. It returns as a new leader.
   void set_placement_up(bool is_up);
-  void set_stored_bytes(VolumeId id, std::uint64_t stored_bytes);
+  void set_stored_bytes(PairId id, std::uint64_t stored_bytes);
 
   void run_for(Duration duration);
   // Returns whether `condition` held before `timeout` passed.
@@ -117,7 +117,7 @@ class FluidZone {
   [[nodiscard]] const placement::Scheduler& get_scheduler() const { return *scheduler_; }
   [[nodiscard]] const std::deque<Server>& get_servers() const { return servers_; }
   [[nodiscard]] const std::vector<FluidVolume>& get_volumes() const { return volumes_; }
-  [[nodiscard]] const FluidVolume& get_volume(VolumeId id) const { return volumes_[id - 1]; }
+  [[nodiscard]] const FluidVolume& get_volume(PairId id) const { return volumes_[id - 1]; }
   [[nodiscard]] const TrafficMeter& get_meter() const { return meter_; }  // Of copies.
   [[nodiscard]] const TrafficMeter& get_rejoin_meter() const { return rejoin_meter_; }
   [[nodiscard]] std::size_t get_degraded_count() const { return degraded_count_; }
@@ -145,9 +145,9 @@ class FluidZone {
   void advance_clock(Time time);
   void run_scheduler(Time time);
   void handle_fault(std::size_t server, Duration detection_time);
-  void update_pair(VolumeId id);
+  void update_pair(PairId id);
   void send_log_tail(const FluidVolume& volume);
-  void end_degradation(VolumeId id);
+  void end_degradation(PairId id);
   void mark_changed(std::size_t server);
   void mark_inventory_changed(std::size_t server);
   [[nodiscard]] bool are_connected(std::size_t first, std::size_t second) const;
@@ -156,24 +156,24 @@ class FluidZone {
   void report_periodically(std::size_t server);
   void request_report(std::size_t server);
   void send_report(std::size_t server);
-  void describe_replica(std::size_t server, VolumeId id, pb::ReplicaReport& report) const;
+  void describe_replica(std::size_t server, PairId id, pb::ReplicaReport& report) const;
   void describe_peers(std::size_t server);
   void send_grants(std::size_t server);
 
   // fluid_copies.cc
   void apply_grants(std::size_t server, const pb::Grants& grants, Time expires_at);
-  void begin_copy(std::size_t source, VolumeId id);
-  void fail_copy(std::size_t source, VolumeId id);
+  void begin_copy(std::size_t source, PairId id);
+  void fail_copy(std::size_t source, PairId id);
   // Accounts for the time since the last update, then sets the rate and the next event.
-  void update_copy(std::size_t source, VolumeId id);
-  void progress_copy(VolumeId id, Copy& copy);
-  void end_copy(std::size_t source, VolumeId id);
-  void commit_cutover(std::size_t source, VolumeId id);
-  void remove_candidate(std::size_t server, VolumeId id);
-  void schedule_copy_event(std::size_t source, VolumeId id, Duration delay,
-                           void (FluidZone::*handler)(std::size_t, VolumeId));
-  [[nodiscard]] bool is_grant_void(std::size_t source, VolumeId id, const Copy& copy) const;
-  [[nodiscard]] double get_dirty_rate(VolumeId id) const;
+  void update_copy(std::size_t source, PairId id);
+  void progress_copy(PairId id, Copy& copy);
+  void end_copy(std::size_t source, PairId id);
+  void commit_cutover(std::size_t source, PairId id);
+  void remove_candidate(std::size_t server, PairId id);
+  void schedule_copy_event(std::size_t source, PairId id, Duration delay,
+                           void (FluidZone::*handler)(std::size_t, PairId));
+  [[nodiscard]] bool is_grant_void(std::size_t source, PairId id, const Copy& copy) const;
+  [[nodiscard]] double get_dirty_rate(PairId id) const;
 
   ZoneOptions options_;
   std::mt19937_64 random_;

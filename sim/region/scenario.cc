@@ -133,7 +133,7 @@ class Scenario {
         1L, std::lround(definition_.victim_fraction * static_cast<double>(victims_.size()))));
     if (options_.affected_writer_stored_bytes == 0) return;
     for (const std::size_t server : victims_) {
-      for (const VolumeId id : zone_->get_servers()[server].volume_ids) {
+      for (const PairId id : zone_->get_servers()[server].pair_ids) {
         if (zone_->get_volume(id).writes_per_second == 0) continue;
         zone_->set_stored_bytes(id, options_.affected_writer_stored_bytes);
       }
@@ -239,9 +239,8 @@ class Scenario {
     const FluidZone::Server& server = zone_->get_servers()[victims_[0]];
     zone_->set_server_slow(victims_[0], true);
     const auto has_no_writer = [&] {
-      return std::ranges::none_of(server.volume_ids, [&](VolumeId id) {
-        return zone_->get_volume(id).writes_per_second > 0;
-      });
+      return std::ranges::none_of(
+          server.pair_ids, [&](PairId id) { return zone_->get_volume(id).writes_per_second > 0; });
     };
     if (!zone_->run_until(has_no_writer, fault_ends_at_ - fault_at_)) {
       add_violation("the slow server still has volumes with a writer");

@@ -8,7 +8,7 @@ std::optional<Violation> check_member(const Zone& zone, const pb::VolumeRecord& 
   const ServerHost& server = zone.get_server(node_id);
   Node* node = server.get_node();
   const Replica* replica = node != nullptr && node->get_replicas().get_node_id() == node_id
-                               ? node->get_replicas().find_replica(record.volume_id())
+                               ? node->get_replicas().find_replica(PairId(record.volume_id()))
                                : nullptr;
   if (replica != nullptr && replica->is_paired() &&
       replica->get_config().version() == record.version()) {
@@ -25,14 +25,15 @@ std::optional<Violation> check_space(const Zone& zone, const ServerHost& server)
   if (node == nullptr) return std::nullopt;
   const Store& store = *server.get_store();
   std::uint64_t expected_bytes = 0;
-  for (const VolumeId id : store.list_replicas()) {
-    const pb::VolumeRecord& record = zone.get_volumes().at(id).back();
+  for (const PairId id : store.list_replicas()) {
+    const pb::VolumeRecord& record = zone.get_volumes().at(get_volume_id(id)).back();
     const Replica* replica = node->get_replicas().find_replica(id);
     const bool is_needed = record.primary_node_id() == store.get_node_id() ||
                            record.mirror_node_id() == store.get_node_id() ||
                            (replica != nullptr && replica->record.is_standby());
     // A rebuild writes no tombstone, so it leaves a former member's replica of a deleted volume.
-    if ((record.is_deleted() || !is_needed) && !zone.was_deleted_before_restore(id)) {
+    if ((record.is_deleted() || !is_needed) &&
+        !zone.was_deleted_before_restore(get_volume_id(id))) {
       return Violation{"leaked_space",
                        fmt::format("{} holds volume {}", server.get_name(), record.volume_id())};
     }
@@ -50,7 +51,8 @@ std::optional<Violation> find_unconverged_state(const Zone& zone) {
   for (const auto& [id, history] : zone.get_volumes()) {
     const pb::VolumeRecord& record = history.back();
     if (record.is_deleted()) continue;
-    for (const NodeId node_id : {record.primary_node_id(), record.mirror_node_id()}) {
+    for (const NodeId node_id :
+         {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
       if (auto violation = check_member(zone, record, node_id)) return violation;
     }
   }

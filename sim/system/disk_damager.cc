@@ -4,7 +4,7 @@
 #include "protocol/membership.pb.h"
 #include "protocol/node_state.pb.h"
 #include "protocol/timing.h"
-#include "storage/format.h"
+#include "storage/engine/format.h"
 
 namespace bulkhead::sim {
 namespace {
@@ -13,7 +13,7 @@ constexpr Duration kWitnessPollInterval = std::chrono::milliseconds(100);
 
 bool has_stored_version(const ServerHost& server, VolumeId id, std::uint64_t version) {
   if (server.get_node() == nullptr) return false;
-  const Replica* replica = server.get_node()->get_replicas().find_replica(id);
+  const Replica* replica = server.get_node()->get_replicas().find_replica(get_pair_id(id));
   // The deletion of a replica may not be durable yet.
   return replica != nullptr ? replica->durable_version >= version
                             : server.get_store()->get_pending_bytes() == 0;
@@ -27,7 +27,7 @@ DiskDamager::DiskDamager(World& world, Zone& zone)
       zone_(zone),
       victim_(*random_.draw_element(zone.get_servers())),
       log_end_offset_(
-          storage::Geometry::compute(zone.get_options().server_capacity).get_snapshot_offset(0)) {
+          storage::Geometry::compute(zone.get_options().server_capacity).get_manifest_offset(0)) {
   zone.add_frame_observer([this](const SentFrame& frame) {
     pb::NodeToController message;
     if (frame.receiver.role == Role::kController && frame.sender.name == victim_.get_name() &&
@@ -41,7 +41,8 @@ DiskDamager::DiskDamager(World& world, Zone& zone)
 bool DiskDamager::do_peers_know_all_changes() const {
   for (const auto& [id, history] : zone_.get_volumes()) {
     // A proposal that the network has delayed may yet commit.
-    if (!history.back().is_deleted() && proposed_epochs_.contains({id, history.back().epoch()}))
+    if (!history.back().is_deleted() &&
+        proposed_epochs_.contains({id, Epoch(history.back().epoch())}))
       return false;
     for (std::size_t index = 1; index < history.size(); ++index) {
       const pb::VolumeRecord& record = history[index];
@@ -70,16 +71,16 @@ void DiskDamager::prevent_unwitnessed_rejoin() {
   world_.schedule(kWitnessPollInterval, [this] { prevent_unwitnessed_rejoin(); });
 }
 
-void DiskDamager::take_snapshot() {
+void DiskDamager::take_image() {
   const Store* store = victim_.get_store();
   if (store == nullptr || store->get_pending_bytes() > 0) return;
   pb::NodeState state;
   BULKHEAD_CHECK(state.ParseFromString(store->get_node_metadata()));
-  Snapshot snapshot{
-      store->get_node_id(), victim_.get_rollback_count(), {}, victim_.get_medium().get_snapshot()};
-  snapshot.mark.set_incarnation(state.incarnation());
-  snapshot.mark.set_position(store->get_durable_position());
-  snapshots_.push_back(std::move(snapshot));
+  Image image{
+      store->get_node_id(), victim_.get_rollback_count(), {}, victim_.get_medium().get_image()};
+  image.mark.set_incarnation(state.incarnation());
+  image.mark.set_position(store->get_durable_position());
+  images_.push_back(std::move(image));
 }
 
 void DiskDamager::install_empty_disk() {
@@ -90,23 +91,23 @@ void DiskDamager::install_empty_disk() {
 
 void DiskDamager::install_old_disk() {
   victim_.power_off();
-  const Snapshot* snapshot = draw_witnessed_snapshot();
-  if (snapshot == nullptr) return;
-  spdlog::debug("OLD DISK of node {} at {}", snapshot->node_id, snapshot->mark.ShortDebugString());
-  victim_.roll_back(snapshot->blocks);
+  const Image* image = draw_witnessed_image();
+  if (image == nullptr) return;
+  spdlog::debug("OLD DISK of node {} at {}", image->node_id, image->mark.ShortDebugString());
+  victim_.roll_back(image->blocks);
   prevent_unwitnessed_rejoin();
 }
 
 void DiskDamager::damage_blocks() {
   Medium& medium = victim_.get_medium();
-  const Snapshot* snapshot = nullptr;
+  const Image* image = nullptr;
   if (random_.draw_chance(0.3)) {
-    snapshot = random_.draw_chance(0.5) ? draw_witnessed_snapshot() : find_superseded_snapshot();
+    image = random_.draw_chance(0.5) ? draw_witnessed_image() : find_superseded_image();
   }
   std::vector<std::uint64_t> offsets;
-  for (const auto& [offset, block] : medium.get_snapshot()) {
-    const bool is_old = snapshot != nullptr && snapshot->blocks.contains(offset) &&
-                        snapshot->blocks.at(offset) == block;
+  for (const auto& [offset, block] : medium.get_image()) {
+    const bool is_old =
+        image != nullptr && image->blocks.contains(offset) && image->blocks.at(offset) == block;
     if (offset >= log_end_offset_ || is_old) offsets.push_back(offset);
   }
   if (offsets.empty()) return;
@@ -125,26 +126,25 @@ void DiskDamager::set_misdirecting(bool is_misdirecting) {
   options.misdirected_write_probability = is_misdirecting ? 0.1 : 0;
 }
 
-const DiskDamager::Snapshot* DiskDamager::find_superseded_snapshot() const {
+const DiskDamager::Image* DiskDamager::find_superseded_image() const {
   const Store* store = victim_.get_store();
   if (store == nullptr) return nullptr;
-  const auto found =
-      std::find_if(snapshots_.rbegin(), snapshots_.rend(), [&](const Snapshot& snapshot) {
-        return snapshot.node_id == store->get_node_id() &&
-               snapshot.rollback_count == victim_.get_rollback_count() &&
-               snapshot.mark.position() < store->get_durable_position();
-      });
-  return found == snapshots_.rend() ? nullptr : &*found;
+  const auto found = std::find_if(images_.rbegin(), images_.rend(), [&](const Image& image) {
+    return image.node_id == store->get_node_id() &&
+           image.rollback_count == victim_.get_rollback_count() &&
+           image.mark.position() < store->get_durable_position();
+  });
+  return found == images_.rend() ? nullptr : &*found;
 }
 
-const DiskDamager::Snapshot* DiskDamager::draw_witnessed_snapshot() {
-  std::vector<const Snapshot*> candidates;
-  for (const Snapshot& snapshot : snapshots_) {
-    const pb::NodeRecord* record = zone_.find_node_record(snapshot.node_id);
+const DiskDamager::Image* DiskDamager::draw_witnessed_image() {
+  std::vector<const Image*> candidates;
+  for (const Image& image : images_) {
+    const pb::NodeRecord* record = zone_.find_node_record(image.node_id);
     if (record != nullptr &&
-        std::pair(snapshot.mark.incarnation(), snapshot.mark.position()) <
+        std::pair(image.mark.incarnation(), image.mark.position()) <
             std::pair(record->mark().incarnation(), record->mark().position())) {
-      candidates.push_back(&snapshot);
+      candidates.push_back(&image);
     }
   }
   if (candidates.empty()) return nullptr;

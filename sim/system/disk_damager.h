@@ -16,7 +16,7 @@ class DiskDamager {
 
   [[nodiscard]] ServerHost& get_victim() const { return victim_; }
 
-  void take_snapshot();
+  void take_image();
   // Both leave the victim powered off.
   void install_empty_disk();
   void install_old_disk();
@@ -25,17 +25,17 @@ class DiskDamager {
   void set_misdirecting(bool is_misdirecting);
 
  private:
-  struct Snapshot {
-    NodeId node_id = 0;
+  struct Image {
+    NodeId node_id;
     std::uint64_t rollback_count = 0;
     pb::DiskMark mark;
-    Medium::Snapshot blocks;
+    Medium::Image blocks;
   };
 
-  // The latest or a random snapshot that etcd knows to be out of date, or null.
-  const Snapshot* draw_witnessed_snapshot();
-  // The latest snapshot whose log has since been continued, or null.
-  [[nodiscard]] const Snapshot* find_superseded_snapshot() const;
+  // The latest or a random image that etcd knows to be out of date, or null.
+  const Image* draw_witnessed_image();
+  // The latest image whose log has since been continued, or null.
+  [[nodiscard]] const Image* find_superseded_image() const;
 
   [[nodiscard]] bool do_peers_know_all_changes() const;
   // Until it has a lease, restarts the victim whenever it is about to give up on the controller
@@ -49,7 +49,7 @@ class DiskDamager {
   ServerHost& victim_;
   // Damage to the end of the log looks like a torn write, so it is a rollback.
   std::uint64_t log_end_offset_;
-  std::vector<Snapshot> snapshots_;
+  std::vector<Image> images_;
   std::set<std::pair<VolumeId, Epoch>> proposed_epochs_;  // Of the victim's cutovers.
 };
 

@@ -10,12 +10,12 @@ namespace bulkhead::sim {
 namespace {
 
 ReadResult read_chunk(World& world, Store* store, VolumeId id, ByteRange range) {
-  const StoredReplica* replica = store != nullptr ? store->find_replica(id) : nullptr;
+  const StoredReplica* replica = store != nullptr ? store->find_replica(get_pair_id(id)) : nullptr;
   // A member may learn of a new volume, or of its new size, after the controller.
   ReadResult result{Buffer::allocate_zeroed(range.length)};
   if (replica == nullptr || replica->size <= range.offset) return result;
   bool is_complete = false;
-  store->read(id, {range.offset, std::min(range.length, replica->size - range.offset)},
+  store->read(get_pair_id(id), {range.offset, std::min(range.length, replica->size - range.offset)},
               [&](ReadResult content) {
                 std::ranges::copy(content.data.as_span(), result.data.data());
                 result.bad_blocks = std::move(content.bad_blocks);
@@ -40,7 +40,7 @@ std::optional<Violation> check_readable_blocks(const VolumeModel& model, ByteRan
 }
 
 std::optional<pb::ReplicaRecord> read_replica_record(const Store* store, VolumeId id) {
-  const StoredReplica* replica = store != nullptr ? store->find_replica(id) : nullptr;
+  const StoredReplica* replica = store != nullptr ? store->find_replica(get_pair_id(id)) : nullptr;
   if (replica == nullptr) return std::nullopt;
   pb::ReplicaRecord record;
   BULKHEAD_CHECK(record.ParseFromString(replica->metadata));
@@ -99,12 +99,13 @@ void DurabilityChecker::handle_record(const Zone::RecordHistory& history) {
     verdict_.report("shared_rack", "volume {} epoch {}", record.volume_id(), record.epoch());
   }
   if (history.size() < 2) {
-    restore_counts_[record.volume_id()] = zone_.get_etcd().get_erase_count();
+    restore_counts_[VolumeId(record.volume_id())] = zone_.get_etcd().get_erase_count();
     return;
   }
   const pb::VolumeRecord& previous = history[history.size() - 2];
   const std::uint64_t restore_count = zone_.get_etcd().get_erase_count();
-  if (std::exchange(restore_counts_[record.volume_id()], restore_count) != restore_count) {
+  if (std::exchange(restore_counts_[VolumeId(record.volume_id())], restore_count) !=
+      restore_count) {
     check_rebuilt_record(record, previous);
   } else if (record.version() < previous.version() || record.epoch() < previous.epoch() ||
              previous.is_deleted()) {
@@ -124,7 +125,7 @@ void DurabilityChecker::check_rebuilt_record(const pb::VolumeRecord& record,
   for (const auto& server : zone_.get_servers()) {
     Node* node = server->get_node();
     const Replica* replica =
-        node != nullptr ? node->get_replicas().find_replica(record.volume_id()) : nullptr;
+        node != nullptr ? node->get_replicas().find_replica(PairId(record.volume_id())) : nullptr;
     if (replica != nullptr && (replica->get_config().version() >= record.version() ||
                                replica->get_epoch() >= record.epoch())) {
       verdict_.report("record_regressed", "volume {}: rebuilt with version {}, and {} has {}",
@@ -169,9 +170,9 @@ void DurabilityChecker::audit_server(ServerHost& server) {
 
 void DurabilityChecker::audit_replica(World& world, const ServerHost& server, Store* store,
                                       const pb::VolumeRecord& record) {
-  const VolumeModel& model = models_.at(record.volume_id());
-  const auto stored = read_replica_record(store, record.volume_id());
-  if (reinstated_members_.contains({record.volume_id(), server.get_name()}) &&
+  const VolumeModel& model = models_.at(VolumeId(record.volume_id()));
+  const auto stored = read_replica_record(store, VolumeId(record.volume_id()));
+  if (reinstated_members_.contains({VolumeId(record.volume_id()), server.get_name()}) &&
       (!stored || stored->is_suspect() || stored->is_stale())) {
     return;
   }
@@ -179,14 +180,14 @@ void DurabilityChecker::audit_replica(World& world, const ServerHost& server, St
   // seal, so the former pair may go on. The audits resume with the config that the rebuild commits.
   if (stored && stored->is_candidate() && stored->completed_epoch() != 0 &&
       std::ranges::any_of(zone_.get_members(record), &ServerHost::get_rollback_count) &&
-      restore_counts_.at(record.volume_id()) != zone_.get_etcd().get_erase_count()) {
+      restore_counts_.at(VolumeId(record.volume_id())) != zone_.get_etcd().get_erase_count()) {
     return;
   }
   // A copy from a damaged disk has error markers until it is repaired.
   const bool may_have_markers = std::ranges::any_of(zone_.get_servers(), &ServerHost::is_damaged);
   for (std::uint64_t offset = 0; offset < record.size_bytes(); offset += kChunkSize) {
     const ByteRange range{offset, std::min(kChunkSize, record.size_bytes() - offset)};
-    const ReadResult content = read_chunk(world, store, record.volume_id(), range);
+    const ReadResult content = read_chunk(world, store, VolumeId(record.volume_id()), range);
     std::optional<Violation> violation = check_readable_blocks(model, range, content);
     if (!content.bad_blocks.empty() && !may_have_markers) {
       violation = {"bad_block", fmt::format("volume {} offset {}", record.volume_id(),

@@ -56,7 +56,7 @@ bool EtcdRestorer::is_last_call_stored(const Zone::RecordHistory& history) const
   return std::ranges::any_of(zone_.get_members(latest), [&](const ServerHost* server) {
     Node* node = server != &victim_ ? server->get_node() : nullptr;
     const Replica* replica =
-        node != nullptr ? node->get_replicas().find_replica(latest.volume_id()) : nullptr;
+        node != nullptr ? node->get_replicas().find_replica(PairId(latest.volume_id())) : nullptr;
     return replica != nullptr && replica->durable_version >= first->version();
   });
 }

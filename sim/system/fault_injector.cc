@@ -130,7 +130,7 @@ void FaultInjector::force_removal() {
 void FaultInjector::schedule_random_fault() {
   world_.schedule(random_.draw_duration({}, max_fault_interval_), [this] {
     if (!is_active_) return;
-    damager_.take_snapshot();
+    damager_.take_image();
     // A backup would keep a server's temporary mode.
     if (pending_call_count_ == 0 && random_.draw_chance(0.1)) restorer_.take_backup();
     inject_fault(nullptr);

@@ -104,7 +104,7 @@ void Guest::start_write(ByteRange range, bool is_zeros) {
     spdlog::debug("ACKNOWLEDGED #{} volume {}", write.order.write_number, config_.volume_id());
     ++context_.counters.write_count;
     context_.model.complete_write(write);
-    context_.durability.check_acknowledgement(config_.volume_id(), write);
+    context_.durability.check_acknowledgement(VolumeId(config_.volume_id()), write);
   };
   if (is_zeros) return volume_->write_zeros(range, on_done);
   volume_->write(range.offset, context_.model.make_data(write), on_done);

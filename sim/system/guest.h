@@ -58,7 +58,7 @@ class Guest {
   // From now on the attachment may end at any time.
   void expect_end() { is_end_expected_ = true; }
 
-  [[nodiscard]] VolumeId get_volume_id() const { return config_.volume_id(); }
+  [[nodiscard]] VolumeId get_volume_id() const { return VolumeId(config_.volume_id()); }
   [[nodiscard]] std::uint64_t get_attachment_number() const { return config_.attachment_number(); }
   [[nodiscard]] std::size_t get_pending_count() const { return pending_count_; }
   [[nodiscard]] bool has_abandoned_operations() const { return has_abandoned_operations_; }

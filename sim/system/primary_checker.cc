@@ -21,7 +21,8 @@ std::map<Epoch, ServerHost*> PrimaryChecker::list_primaries(VolumeId id) const {
   std::map<Epoch, ServerHost*> primaries;
   for (const auto& server : zone_.get_servers()) {
     Node* node = server->get_node();
-    const Replica* replica = node != nullptr ? node->get_replicas().find_replica(id) : nullptr;
+    const Replica* replica =
+        node != nullptr ? node->get_replicas().find_replica(get_pair_id(id)) : nullptr;
     if (replica != nullptr && replica->is_primary()) primaries[replica->get_epoch()] = server.get();
   }
   return primaries;
@@ -30,10 +31,10 @@ std::map<Epoch, ServerHost*> PrimaryChecker::list_primaries(VolumeId id) const {
 void PrimaryChecker::handle_request(const SentFrame& frame) {
   pb::ClientMessage request;
   if (!frame.frame.parse_into(request) || !request.has_io()) return;
-  check_leases(request.volume_id());
+  check_leases(VolumeId(request.volume_id()));
   const RequestKey key{frame.receiver.name, request.volume_id(), request.session_id(),
                        request.request_id()};
-  const auto primaries = list_primaries(request.volume_id());
+  const auto primaries = list_primaries(VolumeId(request.volume_id()));
   if (request.io().kind() == pb::IoRequest::READ && !primaries.empty() &&
       primaries.rbegin()->second->get_name() != frame.receiver.name) {
     superseded_reads_[key] = primaries.rbegin()->first;
@@ -43,12 +44,12 @@ void PrimaryChecker::handle_request(const SentFrame& frame) {
 void PrimaryChecker::handle_reply(const SentFrame& frame) {
   pb::ServerMessage reply;
   if (!frame.frame.parse_into(reply)) return;
-  if (reply.has_opened()) check_leases(reply.volume_id());
+  if (reply.has_opened()) check_leases(VolumeId(reply.volume_id()));
   const auto read = superseded_reads_.extract(
-      {frame.sender.name, reply.volume_id(), reply.session_id(), reply.request_id()});
+      {frame.sender.name, VolumeId(reply.volume_id()), reply.session_id(), reply.request_id()});
   if (!read || !reply.has_io()) return;
   // The role may have returned to this server since.
-  for (const auto& [epoch, server] : list_primaries(reply.volume_id())) {
+  for (const auto& [epoch, server] : list_primaries(VolumeId(reply.volume_id()))) {
     if (epoch >= read.mapped() && server->get_name() == frame.sender.name) return;
   }
   verdict_.report("superseded_read", "volume {}: {} has answered after epoch {} replaced it",
@@ -59,8 +60,8 @@ void PrimaryChecker::check_leases(VolumeId id) {
   const auto primaries = list_primaries(id);
   for (const auto& [epoch, server] : primaries) {
     const auto& [latest_epoch, latest_server] = *primaries.rbegin();
-    if (epoch != latest_epoch &&
-        server->get_node()->get_lease().covers_volume(id, server->get_process()->get_time())) {
+    if (epoch != latest_epoch && server->get_node()->get_lease().covers_volume(
+                                     get_pair_id(id), server->get_process()->get_time())) {
       verdict_.report("two_primaries", "volume {}: {} has a lease in epoch {}, and {} is in {}", id,
                       server->get_name(), epoch, latest_server->get_name(), latest_epoch);
     }

@@ -45,7 +45,7 @@ void ServerHost::power_off() {
   medium_.lose_power();
 }
 
-void ServerHost::roll_back(Medium::Snapshot blocks) {
+void ServerHost::roll_back(Medium::Image blocks) {
   mark_damaged();
   ++rollback_count_;
   medium_.restore(std::move(blocks));

@@ -27,7 +27,7 @@ class ServerHost final : public Host {
   void mark_damaged() { is_damaged_ = true; }
   [[nodiscard]] bool is_damaged() const { return is_damaged_; }
   // Replaces the disk's content by an earlier one. Requires that the host is off.
-  void roll_back(Medium::Snapshot blocks);
+  void roll_back(Medium::Image blocks);
   [[nodiscard]] std::uint64_t get_rollback_count() const { return rollback_count_; }
   // Whether a sector that starts with `word` has ever been durable on this server.
   [[nodiscard]] bool has_stored_word(std::uint64_t word) const {

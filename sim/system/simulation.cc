@@ -42,7 +42,7 @@ ZoneOptions draw_zone_options(Random& random) {
     options.policy.isolated_hold_down = 200ms;
     options.policy.correlated_hold_down = 1s;
     options.policy.startup_hold_down = {};
-    options.policy.is_migration_limited = false;
+    options.policy.is_copy_count_limited = false;
   }
   if (random.draw_chance(0.3)) {
     options.policy.standby_minimum_bytes = kChunkSize;
@@ -192,7 +192,7 @@ class Simulation {
         .restore_count = zone_.get_etcd().get_erase_count()};
     for (const auto& [id, history] : zone_.get_volumes()) {
       for (std::size_t index = 1; index < history.size(); ++index) {
-        const NodeId mirror_id = history[index].mirror_node_id();
+        const NodeId mirror_id(history[index].mirror_node_id());
         if (mirror_id == history[index - 1].mirror_node_id()) continue;
         ++(mirror_id == history[index - 1].primary_node_id() ? statistics.failover_count
                                                              : statistics.cutover_count);

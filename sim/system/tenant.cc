@@ -42,14 +42,14 @@ std::string Tenant::describe_state() const {
 
 void Tenant::create_volume() {
   size_ = random_.draw_between(1, kMaxSimulatedVolumeSize * 3 / 4 / kBlockSize) * kBlockSize;
-  volume_id_ = 0;
+  volume_id_ = VolumeId();
   pb::ControllerRequest request;
   // After a restore of etcd, a deleted volume may be back under its name.
   request.mutable_create_volume()->set_name(
       fmt::format("volume-{}", workload_.zone.get_etcd().get_erase_count()));
   request.mutable_create_volume()->set_size_bytes(size_);
   call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
-    volume_id_ = reply->volume().config().volume_id();
+    volume_id_ = VolumeId(reply->volume().config().volume_id());
     contexts_.push_back({workload_.world, workload_.verdict, workload_.durability,
                          workload_.io_profile, workload_.counters,
                          workload_.durability.add_volume(volume_id_, kMaxSimulatedVolumeSize)});

@@ -74,7 +74,7 @@ class Tenant {
   Workload& workload_;
   Random random_;
   std::string name_;
-  VolumeId volume_id_ = 0;
+  VolumeId volume_id_;
   std::uint64_t size_ = 0;
   std::string attached_host_;
   std::uint64_t request_count_ = 0;

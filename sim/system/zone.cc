@@ -154,7 +154,8 @@ ServerHost& Zone::get_server(NodeId id) const {
 }
 
 std::array<ServerHost*, 2> Zone::get_members(const pb::VolumeRecord& record) const {
-  return {&get_server(record.primary_node_id()), &get_server(record.mirror_node_id())};
+  return {&get_server(NodeId(record.primary_node_id())),
+          &get_server(NodeId(record.mirror_node_id()))};
 }
 
 void Zone::add_record_observer(std::function<void(const RecordHistory&)> observer) {
@@ -174,7 +175,7 @@ void Zone::record_commit(const Etcd::Operation& operation) {
   if (operation.key.starts_with(kNodePrefix)) {
     pb::NodeRecord record;
     BULKHEAD_CHECK(record.ParseFromString(operation.value));
-    nodes_[record.description().member().node_id()] = record;
+    nodes_[NodeId(record.description().member().node_id())] = record;
   } else if (operation.key.starts_with(kVolumePrefix) && !is_restoring_) {
     pb::VolumeRecord record;
     BULKHEAD_CHECK(record.ParseFromString(operation.value));
@@ -187,12 +188,12 @@ void Zone::record_commit(const Etcd::Operation& operation) {
 }
 
 void Zone::record_volume(pb::VolumeRecord record) {
-  if (record.is_unverified()) return;  // It is a note of the rebuild, not a config.
-  if (was_deleted_before_restore(record.volume_id())) {
+  if (record.is_unconfirmed()) return;  // It is a note of the rebuild, not a config.
+  if (was_deleted_before_restore(VolumeId(record.volume_id()))) {
     if (!record.is_deleted()) resurrection_observer_(record);
     return;
   }
-  RecordHistory& history = volumes_[record.volume_id()];
+  RecordHistory& history = volumes_[VolumeId(record.volume_id())];
   // A deferred record is later written again, to its own key.
   if (!history.empty() && history.back().SerializeAsString() == record.SerializeAsString() &&
       etcd_.read_range({kRebuildKey})->entries.empty()) {

@@ -74,7 +74,7 @@ JsonView render_error(const ApiError& error) {
 
 JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
   const pb::VolumeConfig& config = volume.config();
-  return {{"id", format_volume_id(zone, config.volume_id())},
+  return {{"id", format_volume_id(zone, VolumeId(config.volume_id()))},
           {"name", volume.name()},
           {"zone", zone},
           {"tenant", config.tenant()},
@@ -98,7 +98,7 @@ JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume) 
   std::string config;
   BULKHEAD_CHECK(
       google::protobuf::util::MessageToJsonString(volume.config(), &config, options).ok());
-  return {{"id", format_volume_id(zone.name, volume.config().volume_id())},
+  return {{"id", format_volume_id(zone.name, VolumeId(volume.config().volume_id()))},
           {"name", volume.name()},
           {"zone", zone.name},
           {"host", volume.attached_host()},
@@ -108,7 +108,7 @@ JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume) 
 }
 
 JsonView render_recovery_entry(const std::string& zone, const pb::RecoveryEntry& entry) {
-  return {{"volume_id", format_volume_id(zone, entry.volume_id())},
+  return {{"volume_id", format_volume_id(zone, VolumeId(entry.volume_id()))},
           {"tenant", entry.tenant()},
           {"purpose", entry.purpose()},
           {"is_active", entry.is_active()},
@@ -152,9 +152,10 @@ JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatu
             {"is_rebalancing_enabled", settings.is_rebalancing_enabled()},
             {"is_standby_enabled", settings.is_standby_enabled()},
             {"server_cap", settings.server_cap()}}},
-          {"prioritized_volume_ids",
-           render_array(status.prioritized_volume_ids(),
-                        [&](VolumeId number) { return format_volume_id(zone, number); })},
+          {"prioritized_volume_ids", render_array(status.prioritized_volume_ids(),
+                                                  [&](std::uint64_t number) {
+                                                    return format_volume_id(zone, VolumeId(number));
+                                                  })},
           {"servers", render_array(status.servers(), render_server_condition)},
           {"entries", render_array(status.entries(), [&](const pb::RecoveryEntry& entry) {
              return render_recovery_entry(zone, entry);

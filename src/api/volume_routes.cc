@@ -44,7 +44,7 @@ Status send_volume_request(const CallPointer& call, VolumeRequest&& target, Func
       call->make_ticket(frees_resources ? CallPriority::kHigh : CallPriority::kNormal),
       forward_errors(call, [zone = target.zone, on_volume](const CallPointer& call,
                                                            const pb::ControllerReply& reply) {
-        if (const VolumeId number = reply.volume().config().volume_id(); number != 0) {
+        if (const VolumeId number(reply.volume().config().volume_id()); number != 0) {
           call->subject_id = format_volume_id(zone->get_name(), number);
         }
         on_volume(call, *zone, reply.volume());
@@ -203,14 +203,14 @@ Status prioritize_volume(const CallPointer& call) {
   const bool is_prioritized = body.get_bool("is_prioritized");
   BULKHEAD_RETURN_IF_ERROR(body.finish());
   // Needs no lookup, so that the entry of a deleted volume can be cleared.
-  if (const VolumeId id = target.request.volume().volume_id(); id != 0 && !is_prioritized) {
+  if (const VolumeId id(target.request.volume().volume_id()); id != 0 && !is_prioritized) {
     send_priority(call, *target.zone, id, false);
     return {};
   }
   return send_volume_request(
       call, std::move(target),
       [is_prioritized](const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
-        send_priority(call, zone, volume.config().volume_id(), is_prioritized);
+        send_priority(call, zone, VolumeId(volume.config().volume_id()), is_prioritized);
       });
 }
 

@@ -98,8 +98,8 @@ Status export_volume(const Arguments& arguments) {
   BULKHEAD_ASSIGN_OR_RETURN(id, parse_volume_id(arguments.get_text("ID")));
   set_logged_zone(id.zone);
   const std::string image = arguments.get_text("--output");
-  BULKHEAD_ASSIGN_OR_RETURN(summary,
-                            export_replica(arguments.get_text("--disk"), id.number, image));
+  BULKHEAD_ASSIGN_OR_RETURN(
+      summary, export_replica(arguments.get_text("--disk"), get_pair_id(id.number), image));
   if (summary.may_be_outdated) {
     print_note("warning: the replica is stale or suspect, so it may lack acknowledged writes");
   }
@@ -107,8 +107,8 @@ Status export_volume(const Arguments& arguments) {
       arguments,
       {{"size_bytes", summary.size},
        {"stored_bytes", summary.stored_bytes},
-       {"epoch", summary.epoch},
-       {"last_sequence", summary.last_sequence},
+       {"epoch", std::uint64_t{summary.epoch}},
+       {"last_sequence", std::uint64_t{summary.last_sequence}},
        {"may_be_outdated", summary.may_be_outdated},
        {"bad_block_offsets", summary.bad_blocks}},
       fmt::format("Wrote {} ({}, of which {} is data), as of epoch {} and sequence {}.", image,

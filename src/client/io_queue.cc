@@ -74,8 +74,8 @@ IoQueue::Handle IoQueue::add_operation(pb::IoRequest::Kind kind, ByteRange range
 }
 
 void IoQueue::push_query(pb::IoRequest::Kind kind, ByteRange range, Completion completion) {
-  const auto segment = find_first_segment_after(range.offset);
-  const bool overlaps_write = segment != latest_writes_.end() && segment->first < range.get_end();
+  const auto interval = find_first_interval_after(range.offset);
+  const bool overlaps_write = interval != latest_writes_.end() && interval->first < range.get_end();
   add_operation(kind, range, overlaps_write ? kOverlappingReads : kReads)
       ->completions.push_back(std::move(completion));
 }
@@ -84,14 +84,14 @@ void IoQueue::push_query(pb::IoRequest::Kind kind, ByteRange range, Completion c
 IoQueue::Handle IoQueue::add_write(pb::IoRequest::Kind kind, ByteRange range) {
   const auto write = add_operation(kind, range, kWrites);
   if (allows_overlapping_writes_) return write;
-  for (auto found = find_first_segment_after(range.offset);
+  for (auto found = find_first_interval_after(range.offset);
        found != latest_writes_.end() && found->first < range.get_end();
-       found = find_first_segment_after(range.offset)) {
-    const auto [offset, segment] = *found;
+       found = find_first_interval_after(range.offset)) {
+    const auto [offset, interval] = *found;
     latest_writes_.erase(found);
-    if (offset < range.offset) latest_writes_[offset] = {range.offset, segment.write};
-    if (segment.end > range.get_end()) latest_writes_[range.get_end()] = segment;
-    segment.write->dependents.push_back(write);
+    if (offset < range.offset) latest_writes_[offset] = {range.offset, interval.write};
+    if (interval.end > range.get_end()) latest_writes_[range.get_end()] = interval;
+    interval.write->dependents.push_back(write);
     ++write->blocker_count;
   }
   latest_writes_[range.offset] = {range.get_end(), write};
@@ -134,9 +134,9 @@ void IoQueue::merge_dependents(Handle write, std::uint64_t max_length) {
   }
   write->range = range;
   write->data = std::move(data);
-  for (auto segment = latest_writes_.lower_bound(range.offset);
-       segment != latest_writes_.end() && segment->first < range.get_end(); ++segment) {
-    if (segment->second.write->is_content_sent) segment->second.write = write;
+  for (auto interval = latest_writes_.lower_bound(range.offset);
+       interval != latest_writes_.end() && interval->first < range.get_end(); ++interval) {
+    if (interval->second.write->is_content_sent) interval->second.write = write;
   }
 }
 
@@ -151,8 +151,8 @@ std::optional<IoQueue::Handle> IoQueue::find_unsent_write(ByteRange range) {
   return write;
 }
 
-// Finds the first segment that ends after `offset`.
-IoQueue::SegmentMap::iterator IoQueue::find_first_segment_after(std::uint64_t offset) {
+// Finds the first interval that ends after `offset`.
+IoQueue::IntervalMap::iterator IoQueue::find_first_interval_after(std::uint64_t offset) {
   const auto next = latest_writes_.upper_bound(offset);
   if (next == latest_writes_.begin()) return next;
   const auto previous = std::prev(next);
@@ -221,9 +221,10 @@ void IoQueue::release_window(const Operation& operation) {
 }
 
 void IoQueue::release_blocks(Handle write) {
-  auto segment = latest_writes_.lower_bound(write->range.offset);
-  while (segment != latest_writes_.end() && segment->first < write->range.get_end()) {
-    segment = segment->second.write == write ? latest_writes_.erase(segment) : std::next(segment);
+  auto interval = latest_writes_.lower_bound(write->range.offset);
+  while (interval != latest_writes_.end() && interval->first < write->range.get_end()) {
+    interval =
+        interval->second.write == write ? latest_writes_.erase(interval) : std::next(interval);
   }
   OperationList& ready = windows_[kWrites].ready;
   for (const Handle dependent : write->dependents) {

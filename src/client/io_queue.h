@@ -103,18 +103,18 @@ class IoQueue {
     OperationList ready;
   };
 
-  struct Segment {
+  struct Interval {
     std::uint64_t end = 0;
     Handle write;
   };
-  using SegmentMap = absl::btree_map<std::uint64_t, Segment>;
+  using IntervalMap = absl::btree_map<std::uint64_t, Interval>;
 
   Handle add_operation(pb::IoRequest::Kind kind, ByteRange range, WindowIndex window_index);
   void push_query(pb::IoRequest::Kind kind, ByteRange range, Completion completion);
   Handle add_write(pb::IoRequest::Kind kind, ByteRange range);
   void merge_dependents(Handle write, std::uint64_t max_length);
   std::optional<Handle> find_unsent_write(ByteRange range);
-  SegmentMap::iterator find_first_segment_after(std::uint64_t offset);
+  IntervalMap::iterator find_first_interval_after(std::uint64_t offset);
   void release_window(const Operation& operation);
   void release_blocks(Handle write);
 
@@ -123,8 +123,8 @@ class IoQueue {
   OperationList blocked_;
   OperationList in_flight_;  // In the order of sending.
   absl::flat_hash_map<std::uint64_t, Handle> in_flight_by_id_;
-  // For each block with unfinished writes, the last of them: disjoint segments, keyed by offset.
-  SegmentMap latest_writes_;
+  // For each block with unfinished writes, the last of them: disjoint intervals, keyed by offset.
+  IntervalMap latest_writes_;
   std::size_t operation_count_ = 0;
   bool allows_overlapping_writes_ = is_bug_injected("overlapping_writes");
 };

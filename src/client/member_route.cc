@@ -6,7 +6,7 @@ MemberRoute::MemberRoute(ClientContext& context, const std::string& zone, const 
                          VolumeId volume_id, NodeLink::Subscriber& subscriber)
     : context_(context),
       link_(context.get_link(zone, member.address())),
-      node_id_(member.node_id()),
+      node_id_(NodeId(member.node_id())),
       address_(member.address()),
       volume_id_(volume_id),
       backoff_(std::chrono::milliseconds(10), std::chrono::seconds(1)),

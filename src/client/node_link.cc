@@ -99,7 +99,7 @@ void NodeLink::handle_frame(const Frame& frame) {
     has_sent_large_request_ = false;
     silence_timeout_ = kSilenceTimeout;
   }
-  const auto found = subscribers_.find(message_.volume_id());
+  const auto found = subscribers_.find(VolumeId(message_.volume_id()));
   if (found != subscribers_.end()) found->second->handle_message(*this, message_, frame.payload);
 }
 

@@ -15,7 +15,7 @@ namespace bulkhead {
 class VolumeLocator {
  public:
   struct Query {
-    VolumeId volume_id = 0;
+    VolumeId volume_id;
     pb::LocateVolume credentials;
     std::uint64_t known_version = 0;
     absl::AnyInvocable<void(const Result<pb::VolumeConfig>&)> on_done;

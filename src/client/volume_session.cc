@@ -29,7 +29,7 @@ VolumeSession::VolumeSession(ClientContext& context, VolumeAttachment attachment
       handlers_(std::move(handlers)),
       progress_timer_(context.runtime),
       end_timer_(context.runtime) {
-  const auto key = std::pair(attachment_.zone, attachment_.config.volume_id());
+  const auto key = std::pair(attachment_.zone, VolumeId(attachment_.config.volume_id()));
   if (const auto found = context_.sessions.find(key); found != context_.sessions.end()) {
     found->second->end_attachment(
         absl::PermissionDeniedError("the volume was opened again in the same client"));
@@ -39,7 +39,8 @@ VolumeSession::VolumeSession(ClientContext& context, VolumeAttachment attachment
 
 VolumeSession::~VolumeSession() {
   report_request_count(0);
-  if (end_status_.ok()) context_.sessions.erase({attachment_.zone, attachment_.config.volume_id()});
+  if (end_status_.ok())
+    context_.sessions.erase({attachment_.zone, VolumeId(attachment_.config.volume_id())});
 }
 
 void VolumeSession::advance() {
@@ -133,7 +134,7 @@ void VolumeSession::locate_if_due() {
   if (!is_due && !is_bug_injected("naive_recovery")) return;
 
   query_ = std::make_shared<VolumeLocator::Query>();
-  query_->volume_id = attachment_.config.volume_id();
+  query_->volume_id = VolumeId(attachment_.config.volume_id());
   query_->credentials.set_attachment_number(attachment_.config.attachment_number());
   query_->credentials.set_attachment_secret(attachment_.config.attachment_secret());
   query_->known_version = attachment_.config.version();
@@ -178,10 +179,10 @@ void VolumeSession::handle_message(NodeLink& link, const pb::ServerMessage& mess
 
 void VolumeSession::handle_io_reply(const pb::ServerMessage& message, const Buffer& payload) {
   if (primary_->get_state() != State::kOpen) return;
-  acknowledged_sequence_ = std::max(acknowledged_sequence_, message.io().sequence());
+  acknowledged_sequence_ = std::max(acknowledged_sequence_, Sequence(message.io().sequence()));
   if (!queue_.handle_reply(message.request_id(), message.io(), payload)) {
     spdlog::error("volume {}: node {} sent a reply that does not match its request",
-                  format_volume_id(attachment_.config.volume_id()),
+                  format_volume_id(VolumeId(attachment_.config.volume_id())),
                   attachment_.config.primary().address());
     primary_->release();
     handle_refusal(*primary_);
@@ -215,7 +216,7 @@ void VolumeSession::handle_control_message(MemberRoute& route, const pb::ServerM
     }
     if (is_current && closed.reason() == pb::Closed::INVALID) {
       spdlog::error("volume {}: a node refused a request as invalid: {}",
-                    format_volume_id(attachment_.config.volume_id()), closed.message());
+                    format_volume_id(VolumeId(attachment_.config.volume_id())), closed.message());
     }
     if (is_current) handle_refusal(route);
     apply_config(closed.config());
@@ -270,7 +271,7 @@ void VolumeSession::apply_config(const pb::VolumeConfig& config, bool is_from_co
 
 void VolumeSession::end_attachment(Status status) {
   end_status_ = std::move(status);
-  context_.sessions.erase({attachment_.zone, attachment_.config.volume_id()});
+  context_.sessions.erase({attachment_.zone, VolumeId(attachment_.config.volume_id())});
   primary_.reset();
   mirror_.reset();
   query_.reset();
@@ -287,7 +288,7 @@ void VolumeSession::report_end() {
 std::unique_ptr<MemberRoute> VolumeSession::create_route(const pb::Member& member) {
   NodeLink::Subscriber& subscriber = *this;
   return std::make_unique<MemberRoute>(context_, attachment_.zone, member,
-                                       attachment_.config.volume_id(), subscriber);
+                                       VolumeId(attachment_.config.volume_id()), subscriber);
 }
 
 MemberRoute& VolumeSession::get_route(const NodeLink& link) {

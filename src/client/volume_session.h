@@ -57,7 +57,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   VolumeAttachment attachment_;
   VolumeHandlers handlers_;
   IoQueue queue_;
-  Sequence acknowledged_sequence_ = 0;
+  Sequence acknowledged_sequence_;
 
   // Created on first use.
   std::unique_ptr<MemberRoute> primary_;

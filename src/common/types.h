@@ -5,16 +5,24 @@
 #include <chrono>
 #include <cstdint>
 
+#include "common/strong_integer.h"
+
 namespace bulkhead {
 
 // Unique within a zone and never reused. The API's volume id adds the zone and the cell.
-using VolumeId = std::uint64_t;
+using VolumeId = StrongInteger<struct VolumeIdTag>;
+// A range of a volume with its own primary and mirror: all that storage and replication know.
+using PairId = StrongInteger<struct PairIdTag>;
 // The identity of one shard's disk, drawn at random when it is formatted. 0 means no node.
-using NodeId = std::uint64_t;
+using NodeId = StrongInteger<struct NodeIdTag>;
 // The version of a volume's (primary, mirror) pair. The first is 1.
-using Epoch = std::uint64_t;
+using Epoch = StrongInteger<struct EpochTag>;
 // The position of a write in its volume's history. The first is 1.
-using Sequence = std::uint64_t;
+using Sequence = StrongInteger<struct SequenceTag>;
+
+// A volume of the default layout has one pair, with the volume's id.
+constexpr PairId get_pair_id(VolumeId volume_id) { return PairId(std::uint64_t{volume_id}); }
+constexpr VolumeId get_volume_id(PairId pair_id) { return VolumeId(std::uint64_t{pair_id}); }
 
 using Duration = std::chrono::nanoseconds;
 // A reading of a monotonic clock that counts suspend. Not comparable between processes.

@@ -23,13 +23,15 @@ std::string format_volume_id(std::string_view zone, VolumeId number) {
 Result<RegionalVolumeId> parse_volume_id(std::string_view text) {
   constexpr std::size_t kFixedLength = kIdPrefix.size() + kCellField.size() + kNumberLength;
   if (text.size() > kFixedLength) {
-    RegionalVolumeId id{std::string(text.substr(kIdPrefix.size(), text.size() - kFixedLength))};
     const std::string_view digits = text.substr(text.size() - kNumberLength);
-    std::from_chars(digits.data(), digits.data() + digits.size(), id.number, 16);
+    std::uint64_t number = 0;
+    std::from_chars(digits.data(), digits.data() + digits.size(), number, 16);
+    RegionalVolumeId id{std::string(text.substr(kIdPrefix.size(), text.size() - kFixedLength)),
+                        VolumeId(number)};
     if (id.number != 0 && format_volume_id(id.zone, id.number) == text) return id;
   }
   return make_error(StatusCode::kInvalidArgument, "'{}' is not a volume id such as {}", text,
-                    format_volume_id("a", 0x5f3a9c0e12d4b768));
+                    format_volume_id("a", VolumeId(0x5f3a9c0e12d4b768)));
 }
 
 std::string format_volume_id(VolumeId number) {

@@ -102,8 +102,8 @@ void AdminService::place_volume(const AdminCallPointer& call, pb::VolumeRecord r
       record.set_primary_node_id(reply->placed().primary_node_id());
       record.set_mirror_node_id(reply->placed().mirror_node_id());
       if (record.primary_node_id() == record.mirror_node_id() ||
-          !zone_.nodes.is_in_service(record.primary_node_id()) ||
-          !zone_.nodes.is_in_service(record.mirror_node_id())) {
+          !zone_.nodes.is_in_service(NodeId(record.primary_node_id())) ||
+          !zone_.nodes.is_in_service(NodeId(record.mirror_node_id()))) {
         reply = absl::UnavailableError("placement chose a server that is out of service: retry");
       }
     }
@@ -111,7 +111,7 @@ void AdminService::place_volume(const AdminCallPointer& call, pb::VolumeRecord r
       call->send_reply(reply.status());
       return finish_create(*call);
     }
-    const VolumeId id = record.volume_id();
+    const VolumeId id(record.volume_id());
     configs_.commit_record(std::move(record), Priority::kBulk, [this, call, id] {
       call->send_reply(make_volume_reply(call->get_request(), *zone_.volumes.find(id)));
       finish_create(*call);
@@ -134,8 +134,8 @@ void AdminService::change_volume(const AdminCallPointer& call, const pb::VolumeR
   const auto found = find_volume(request);
   if (!found.ok()) return reply_after_confirmation(call, found.status());
   const pb::VolumeRecord& current = **found;
-  if (current.is_unverified()) return call->send_reply(make_unverified_error(zone_, current));
-  const VolumeId id = current.volume_id();
+  if (current.is_unconfirmed()) return call->send_reply(make_unconfirmed_error(zone_, current));
+  const VolumeId id(current.volume_id());
   if (configs_.is_changing(id)) {
     return configs_.run_when_idle(id, [this, call] { change_volume(call); });
   }
@@ -151,8 +151,8 @@ void AdminService::change_volume(const AdminCallPointer& call, const pb::VolumeR
       return reply_after_confirmation(call, status);
     }
     if (reserved == nullptr || reserved->volume_id() != id ||
-        !is_member(current, reserved->primary_node_id()) ||
-        !is_member(current, reserved->mirror_node_id())) {
+        !is_member(current, NodeId(reserved->primary_node_id())) ||
+        !is_member(current, NodeId(reserved->mirror_node_id()))) {
       return reserve_growth(call, current);
     }
   }
@@ -192,12 +192,12 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
 
 void AdminService::locate_volume(const AdminCallPointer& call) {
   const Request& request = call->get_request();
-  const pb::VolumeRecord* record = zone_.volumes.find(request.volume().volume_id());
-  if (record != nullptr && record->is_unverified()) {
-    return call->send_reply(make_unverified_error(zone_, *record));
+  const pb::VolumeRecord* record = zone_.volumes.find(VolumeId(request.volume().volume_id()));
+  if (record != nullptr && record->is_unconfirmed()) {
+    return call->send_reply(make_unconfirmed_error(zone_, *record));
   }
   if (record == nullptr && zone_.nodes.find_unreported_node() != nullptr) {
-    return call->send_reply(make_unverified_error(zone_));
+    return call->send_reply(make_unconfirmed_error(zone_));
   }
   if (record != nullptr && is_current_attachment(*record, request.locate_volume())) {
     return call->send_reply(make_volume_reply(request, *record));
@@ -256,7 +256,7 @@ Result<const pb::VolumeRecord*> AdminService::find_volume(const Request& request
   const std::uint64_t fingerprint = compute_request_fingerprint(request);
   const pb::VolumeRecord* record = nullptr;
   if (reference.volume_id() != 0) {
-    record = zone_.volumes.find(reference.volume_id());
+    record = zone_.volumes.find(VolumeId(reference.volume_id()));
   } else {
     record = zone_.volumes.find_by_fingerprint(fingerprint);
     if (record == nullptr || record->tenant() != request.tenant() ||
@@ -270,7 +270,7 @@ Result<const pb::VolumeRecord*> AdminService::find_volume(const Request& request
     if (!record->is_deleted() || request.has_delete_volume() || is_repeated_detach) return record;
   }
   // Another tenant's volume gets the same answer as one without a record.
-  if (zone_.nodes.find_unreported_node() != nullptr) return make_unverified_error(zone_);
+  if (zone_.nodes.find_unreported_node() != nullptr) return make_unconfirmed_error(zone_);
   return make_error(StatusCode::kNotFound, "there is no volume {} in this zone",
                     reference.volume_id() != 0 ? "with this id" : reference.name());
 }
@@ -349,7 +349,7 @@ void AdminService::reply_after_confirmation(const AdminCallPointer& call,
 // Random, because a counter would go back with an etcd restore.
 VolumeId AdminService::draw_volume_id() {
   while (true) {
-    const VolumeId id = runtime_.get_random();
+    const VolumeId id(runtime_.get_random());
     if (id != 0 && zone_.volumes.find(id) == nullptr && !configs_.is_changing(id)) return id;
   }
 }

@@ -39,12 +39,13 @@ void ConfigManager::run_when_idle(VolumeId id, Callback callback) {
 
 void ConfigManager::commit_record(pb::VolumeRecord record, Priority priority,
                                   Callback on_published) {
-  const bool was_idle = changes_.try_emplace(record.volume_id()).second;
+  const bool was_idle = changes_.try_emplace(VolumeId(record.volume_id())).second;
   BULKHEAD_CHECK(was_idle, "volume {:016x} is already changing", record.volume_id());
-  BULKHEAD_CHECK(!record.is_unverified(), "volume {:016x} is unverified", record.volume_id());
+  BULKHEAD_CHECK(!record.is_unconfirmed(), "volume {:016x} is unconfirmed", record.volume_id());
   record.set_version(record.version() + 1);
-  Etcd::Operation operation{get_volume_key(record.volume_id()), record.SerializeAsString()};
-  const VolumeId id = record.volume_id();
+  Etcd::Operation operation{get_volume_key(VolumeId(record.volume_id())),
+                            record.SerializeAsString()};
+  const VolumeId id(record.volume_id());
   auto on_committed = [this, record = std::move(record),
                        on_published = std::move(on_published)]() mutable {
     handle_committed(std::move(record), std::move(on_published));
@@ -67,7 +68,7 @@ void ConfigManager::rewrite_record(VolumeId id, Callback on_written) {
 }
 
 void ConfigManager::handle_committed(pb::VolumeRecord record, Callback on_published) {
-  const VolumeId id = record.volume_id();
+  const VolumeId id(record.volume_id());
   const pb::VolumeRecord* previous = zone_.volumes.find(id);
   if (previous == nullptr || previous->primary_node_id() == record.primary_node_id() ||
       is_bug_injected("skip_lease_wait")) {
@@ -75,22 +76,23 @@ void ConfigManager::handle_committed(pb::VolumeRecord record, Callback on_publis
   }
   // The old primary may still be answering reads under its lease.
   zone_.volumes.withhold(record);
-  nodes_.get_channel(previous->primary_node_id())
+  nodes_.get_channel(NodeId(previous->primary_node_id()))
       .fence(id, [this, record = std::move(record), on_published = std::move(on_published)](
                      bool) mutable { publish_record(std::move(record), std::move(on_published)); });
 }
 
 void ConfigManager::publish_record(pb::VolumeRecord record, Callback on_published) {
-  const VolumeId id = record.volume_id();
+  const VolumeId id(record.volume_id());
   if (const pb::VolumeRecord* previous = zone_.volumes.find(id)) {
-    for (const NodeId node_id : {previous->primary_node_id(), previous->mirror_node_id()}) {
+    for (const NodeId node_id :
+         {NodeId(previous->primary_node_id()), NodeId(previous->mirror_node_id())}) {
       push_config(node_id, id);
       if (!is_member(record, node_id)) zone_.nodes.get_node(node_id).conditions.erase(id);
     }
-    push_config(previous->retained_node_id(), id);
+    push_config(NodeId(previous->retained_node_id()), id);
   }
-  push_config(record.primary_node_id(), id);
-  push_config(record.mirror_node_id(), id);
+  push_config(NodeId(record.primary_node_id()), id);
+  push_config(NodeId(record.mirror_node_id()), id);
   if (record.is_deleted()) tombstones_.emplace_back(runtime_.get_time(), id);
   zone_.volumes.publish(std::move(record));
   if (on_published) on_published();
@@ -117,29 +119,29 @@ void ConfigManager::fence_attachment(VolumeId id, Callback on_fenced) {
   };
   CompletionCounter both(complete);
   const pb::VolumeRecord& record = *zone_.volumes.find(id);
-  nodes_.get_channel(record.primary_node_id())
+  nodes_.get_channel(NodeId(record.primary_node_id()))
       .fence(id, [complete, count_down = both.add_callback()](bool is_acknowledged) mutable {
         is_acknowledged ? complete() : count_down();
       });
-  nodes_.get_channel(record.mirror_node_id())
+  nodes_.get_channel(NodeId(record.mirror_node_id()))
       .fence(id, [count_down = both.add_callback()](bool) mutable { count_down(); });
   both.finish();
 }
 
 void ConfigManager::check_failover(VolumeId id) {
   const pb::VolumeRecord* record = zone_.volumes.find(id);
-  if (record == nullptr || record->is_deleted() || record->is_unverified() || is_changing(id))
+  if (record == nullptr || record->is_deleted() || record->is_unconfirmed() || is_changing(id))
     return;
-  if (should_fail_over(id, zone_.nodes.get_node(record->primary_node_id()),
-                       zone_.nodes.get_node(record->mirror_node_id()))) {
+  if (should_fail_over(id, zone_.nodes.get_node(NodeId(record->primary_node_id())),
+                       zone_.nodes.get_node(NodeId(record->mirror_node_id())))) {
     commit_swap(*record);
   }
 }
 
 void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& proposal) {
-  const VolumeId id = proposal.volume_id();
+  const VolumeId id(proposal.volume_id());
   const pb::VolumeRecord* record = zone_.volumes.find(id);
-  if (record == nullptr || record->is_unverified()) return;
+  if (record == nullptr || record->is_unconfirmed()) return;
   if (const auto iterator = changes_.find(id); iterator != changes_.end()) {
     auto& proposals = iterator->second.proposals;
     if (proposals.size() < kMaxWaitingProposalCount) proposals.emplace_back(sender_id, proposal);
@@ -151,7 +153,7 @@ void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& propos
       (is_member(*record, sender_id) || proposal.kind() == pb::Proposal::UNSEAL);
   if (record->is_deleted() || !(is_current || is_bug_injected("rebase_proposal"))) {
     push_config(sender_id, id);
-    push_config(proposal.candidate_node_id(), id);
+    push_config(NodeId(proposal.candidate_node_id()), id);
     return;
   }
   switch (proposal.kind()) {
@@ -164,9 +166,9 @@ void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& propos
       released.clear_retained_node_id();
       return commit_next_epoch(std::move(released));
     }
-    case pb::Proposal::HANDOVER:
+    case pb::Proposal::SWAP_ROLES:
       if (sender_id == record->primary_node_id() &&
-          can_become_primary(id, zone_.nodes.get_node(record->mirror_node_id()))) {
+          can_become_primary(id, zone_.nodes.get_node(NodeId(record->mirror_node_id())))) {
         commit_swap(*record);
       }
       return;
@@ -201,18 +203,19 @@ void ConfigManager::commit_swap(const pb::VolumeRecord& current) {
 
 void ConfigManager::commit_cutover(const pb::VolumeRecord& current, NodeId source_id,
                                    const pb::Proposal& proposal) {
-  const NodeId candidate_id = proposal.candidate_node_id();
+  const NodeId candidate_id(proposal.candidate_node_id());
   if (candidate_id == source_id || !zone_.nodes.is_in_service(candidate_id)) {
     // Only a later epoch lifts the source's seal.
-    return commit_next_epoch(
-        current, [this, candidate_id, id = current.volume_id()] { push_config(candidate_id, id); });
+    return commit_next_epoch(current, [this, candidate_id, id = current.volume_id()] {
+      push_config(candidate_id, VolumeId(id));
+    });
   }
   pb::VolumeRecord record = current;
   record.set_primary_node_id(source_id);
   record.set_mirror_node_id(candidate_id);
   record.set_were_replicas_created(true);
   // An earlier retained replica has the blocks behind the earlier markers, so it stays.
-  if (!proposal.retains_removed_member() || is_member(record, record.retained_node_id())) {
+  if (!proposal.retains_removed_member() || is_member(record, NodeId(record.retained_node_id()))) {
     record.clear_retained_node_id();
   }
   const NodeId removed_id = get_peer_id(current, source_id);
@@ -221,7 +224,7 @@ void ConfigManager::commit_cutover(const pb::VolumeRecord& current, NodeId sourc
     record.set_retained_node_id(removed_id);
   }
   commit_next_epoch(std::move(record), [this] { ++counters_.cutover_count; });
-  changes_.at(current.volume_id()).cutover_source_id = source_id;
+  changes_.at(VolumeId(current.volume_id())).cutover_source_id = source_id;
 }
 
 // A node that is away may hold a replica, even as a former member, and only the tombstone would

@@ -43,7 +43,7 @@ class ConfigManager {
 
  private:
   struct Change {
-    NodeId cutover_source_id = 0;
+    NodeId cutover_source_id;
     std::vector<std::pair<NodeId, pb::Proposal>> proposals;
     std::vector<Callback> waiters;
   };

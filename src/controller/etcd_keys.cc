@@ -11,9 +11,9 @@ std::string get_volume_key(VolumeId id) { return fmt::format("{}{:016x}", kVolum
 std::optional<VolumeId> parse_volume_key(std::string_view key) {
   if (!key.starts_with(kVolumePrefix)) return std::nullopt;
   key.remove_prefix(std::string_view(kVolumePrefix).size());
-  VolumeId id = 0;
+  std::uint64_t id = 0;
   const auto [end, error] = std::from_chars(key.begin(), key.end(), id, 16);
-  return end == key.end() && id != 0 ? std::optional(id) : std::nullopt;
+  return end == key.end() && id != 0 ? std::optional(VolumeId(id)) : std::nullopt;
 }
 
 std::string get_changes_key(const std::string& slot_key) { return "changes/" + slot_key; }

@@ -19,7 +19,7 @@ inline constexpr char kFormatVersion[] = "1";
 inline constexpr char kRestoringFormat[] = "restoring ";
 // While it exists, etcd may lack committed changes, and the leader collects them from the nodes.
 inline constexpr char kRebuildKey[] = "controller/rebuild";
-// Its value if only the unverified volumes are in doubt. Any other value puts all in doubt.
+// Its value if only the unconfirmed volumes are in doubt. Any other value puts all in doubt.
 inline constexpr char kResumedRebuild[] = "resumed";
 inline constexpr char kWriteSlotPrefix[] = "controller/slots/";
 inline constexpr char kRevocationPrefix[] = "revocations/";

@@ -23,9 +23,9 @@ void NodeChannel::open(Connection& connection, const pb::Register& registration,
   close();
   connection_ = &connection;
   add_missing_configs(registration, registered);
-  if (const auto& unverified_ids = zone_.volumes.get_unverified_ids(); !unverified_ids.empty()) {
-    for (const VolumeId id : registration.volume_ids()) {
-      if (unverified_ids.contains(id)) registered.add_unverified_volume_ids(id);
+  if (const auto& unconfirmed_ids = zone_.volumes.get_unconfirmed_ids(); !unconfirmed_ids.empty()) {
+    for (const VolumeId id : convert_integers<VolumeId>(registration.volume_ids())) {
+      if (unconfirmed_ids.contains(id)) registered.add_unconfirmed_volume_ids(id);
     }
   }
   registered.mutable_down_node_ids()->Add(down_peer_ids_.begin(), down_peer_ids_.end());
@@ -50,7 +50,7 @@ void NodeChannel::add_missing_configs(const pb::Register& registration,
   for (const VolumeId id : usage.volume_ids)
     known_versions.emplace_hint(known_versions.end(), id, 0);
   for (int index = 0; index < registration.volume_ids_size(); ++index) {
-    known_versions[registration.volume_ids(index)] =
+    known_versions[VolumeId(registration.volume_ids(index))] =
         index < registration.versions_size() ? registration.versions(index) : 0;
   }
   for (const auto& [id, known_version] : known_versions) {

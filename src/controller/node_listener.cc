@@ -72,7 +72,7 @@ void NodeListener::handle_frame(std::uint64_t client_id, const Frame& frame) {
 
 void NodeListener::handle_register(std::uint64_t client_id, pb::Register registration) {
   Client& client = clients_.at(client_id);
-  const NodeId node_id = registration.description().member().node_id();
+  const NodeId node_id(registration.description().member().node_id());
   if (!is_valid_description(registration.description()) ||
       (client.node_id != 0 && client.node_id != node_id)) {
     return reject_client(client_id, "invalid node description");
@@ -117,7 +117,7 @@ void NodeListener::start_idle_timer(std::uint64_t client_id) {
 }
 
 void NodeListener::end_session(Client& client) {
-  const NodeId node_id = std::exchange(client.node_id, 0);
+  const NodeId node_id = std::exchange(client.node_id, {});
   client.held_registration.reset();
   if (client_ids_.erase(node_id) > 0 && handlers_) {
     handlers_->on_closed(node_id, client.connection->has_peer_exited());

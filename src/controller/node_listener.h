@@ -44,7 +44,7 @@ class NodeListener {
   struct Client {
     explicit Client(Runtime& runtime) : timer(runtime) {}
     std::unique_ptr<Connection> connection;
-    NodeId node_id = 0;  // 0 without a session.
+    NodeId node_id;  // 0 without a session.
     std::optional<pb::Register> held_registration;
     Timer timer;  // Limits the time without a session, and the time that a registration is held.
   };

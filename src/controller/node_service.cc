@@ -85,7 +85,7 @@ Time NodeService::get_synchronized_at() const {
 
 void NodeService::handle_register(Connection& connection, pb::Register registration) {
   const pb::Member& member = registration.description().member();
-  const NodeId id = member.node_id();
+  const NodeId id(member.node_id());
   Session& session = get_session(id);
   NodeState& node = session.node;
   session.channel.close();
@@ -138,9 +138,9 @@ bool NodeService::is_ahead_of_etcd(const NodeState& node, const pb::Register& re
   if (zone_.volumes.has_current_versions(registration)) return false;
   const int count = std::min(registration.volume_ids_size(), registration.versions_size());
   for (int index = 0; index < count; ++index) {
-    const VolumeId id = registration.volume_ids(index);
-    // An unverified record is known to be outdated, and its rebuild asks all nodes again.
-    if (zone_.volumes.get_unverified_ids().contains(id)) continue;
+    const VolumeId id(registration.volume_ids(index));
+    // An unconfirmed record is known to be outdated, and its rebuild asks all nodes again.
+    if (zone_.volumes.get_unconfirmed_ids().contains(id)) continue;
     const auto version = zone_.volumes.find_committed_version(id);
     if (version && registration.versions(index) > *version) return true;
   }
@@ -152,7 +152,7 @@ void NodeService::handle_message(NodeId id, const pb::NodeToController& message)
   if (session.phase != Phase::kRegistered && session.phase != Phase::kActive) return;
   if (message.has_heartbeat()) return handle_heartbeat(session, message.heartbeat());
   if (message.has_proposal()) return handlers_.on_proposal(id, message.proposal());
-  for (const VolumeId volume_id : message.query().volume_ids()) {
+  for (const VolumeId volume_id : convert_integers<VolumeId>(message.query().volume_ids())) {
     session.channel.push_config(volume_id);
   }
 }
@@ -205,14 +205,14 @@ std::vector<VolumeId> NodeService::update_conditions(NodeState& node,
                                                      const pb::Heartbeat& heartbeat) {
   using Condition = pb::ReplicaCondition;
   const auto is_current = [&](const Condition& condition) {
-    const pb::VolumeRecord* record = zone_.volumes.find(condition.volume_id());
+    const pb::VolumeRecord* record = zone_.volumes.find(VolumeId(condition.volume_id()));
     // A new member may hear of its epoch from the old primary before it is published.
     return record != nullptr &&
            (is_member(*record, node.get_id()) || condition.epoch() > record->epoch());
   };
   std::vector<VolumeId> changed_ids;
   for (const Condition& condition : heartbeat.conditions()) {
-    const VolumeId id = condition.volume_id();
+    const VolumeId id(condition.volume_id());
     const bool is_paired = condition.state() == Condition::PAIRED;
     // In a link failure, a million replicas only change between paired and lone.
     if (condition.state() == Condition::UNUSABLE || node.get_condition(id) == Condition::UNUSABLE ||

@@ -48,7 +48,7 @@ class NodeService {
     kStopped,
   };
   struct LeaseRequest {
-    NodeId node_id = 0;
+    NodeId node_id;
     std::uint64_t incarnation = 0;
     std::uint64_t heartbeat_number = 0;
     Time received_at;

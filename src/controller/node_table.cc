@@ -19,7 +19,7 @@ pb::ReplicaCondition::State NodeState::get_condition(VolumeId id) const {
 }
 
 void NodeTable::load_record(pb::NodeRecord record) {
-  NodeState& node = get_node(record.description().member().node_id());
+  NodeState& node = get_node(NodeId(record.description().member().node_id()));
   node.stored_mark = record.mark();
   node.liveness = record.is_replaced() ? Liveness::kDown : Liveness::kUnknown;
   if (record.is_unreported()) unreported_node_ = &node;
@@ -57,9 +57,9 @@ std::vector<NodeId> NodeTable::list_server_nodes(const std::string& server_name)
 
 std::vector<NodeId> NodeTable::update_description(const pb::NodeDescription& description) {
   const pb::Member& member = description.member();
-  NodeState& node = get_node(member.node_id());
-  const bool is_known =
-      is_in_service(member.node_id()) && node.get_member().server_name() == member.server_name();
+  NodeState& node = get_node(NodeId(member.node_id()));
+  const bool is_known = is_in_service(NodeId(member.node_id())) &&
+                        node.get_member().server_name() == member.server_name();
   if (!node.get_member().address().empty() && !has_same_addresses(node.get_member(), member)) {
     node.record.set_has_moved(true);
   }
@@ -107,8 +107,8 @@ void NodeTable::fill_config(const pb::VolumeRecord& record, pb::VolumeConfig& co
     if (const NodeState* node = find(id)) member = node->get_member();
     member.set_node_id(id);
   };
-  fill_member(record.primary_node_id(), *config.mutable_primary());
-  fill_member(record.mirror_node_id(), *config.mutable_mirror());
+  fill_member(NodeId(record.primary_node_id()), *config.mutable_primary());
+  fill_member(NodeId(record.mirror_node_id()), *config.mutable_mirror());
   config.set_volume_id(record.volume_id());
   config.set_version(record.version());
   config.set_epoch(record.epoch());

@@ -26,7 +26,7 @@ struct NodeState {
   absl::btree_map<VolumeId, pb::ReplicaCondition::State> conditions;
 
   [[nodiscard]] const pb::Member& get_member() const { return record.description().member(); }
-  [[nodiscard]] NodeId get_id() const { return get_member().node_id(); }
+  [[nodiscard]] NodeId get_id() const { return NodeId(get_member().node_id()); }
   [[nodiscard]] bool is_up() const { return liveness == Liveness::kUp; }
   [[nodiscard]] bool is_presumed_down() const {
     return liveness == Liveness::kSuspected || liveness == Liveness::kDown;

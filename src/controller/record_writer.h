@@ -4,7 +4,7 @@
 #include <deque>
 #include <vector>
 
-#include "coordination/callback_scope.h"
+#include "common/callback_scope.h"
 #include "io/etcd.h"
 #include "io/runtime.h"
 #include "protocol/backoff.h"

@@ -21,7 +21,7 @@ std::string explain_unusable(const char* role, const NodeState& member) {
   } else if (member.liveness == Liveness::kUnknown) {
     problem = "has not reported to this controller yet";
   } else if (member.is_up()) {
-    problem = "has a missing, stale or unverified replica";
+    problem = "has a missing, stale or unconfirmed replica";
   }
   return fmt::format("{} {} {}", role, member.get_member().server_name(), problem);
 }

@@ -18,7 +18,7 @@ bool have_same_index_keys(const pb::VolumeRecord& left, const pb::VolumeRecord& 
   const auto get_keys = [](const pb::VolumeRecord& record) {
     return std::tuple(std::minmax({record.primary_node_id(), record.mirror_node_id()}),
                       std::string_view(record.tenant()), std::string_view(record.name()),
-                      record.size_bytes(), record.create_fingerprint(), record.is_unverified());
+                      record.size_bytes(), record.create_fingerprint(), record.is_unconfirmed());
   };
   return !left.is_deleted() && !right.is_deleted() && get_keys(left) == get_keys(right);
 }
@@ -39,14 +39,15 @@ const typename Map::mapped_type& get_value_or_empty(const Map& map, const Key& k
 }  // namespace
 
 const pb::VolumeRecord& VolumeTable::publish(pb::VolumeRecord record) {
-  withheld_records_.erase(record.volume_id());
-  const auto [iterator, is_new] = records_.try_emplace(record.volume_id());
+  withheld_records_.erase(VolumeId(record.volume_id()));
+  const auto [iterator, is_new] = records_.try_emplace(VolumeId(record.volume_id()));
   pb::VolumeRecord& stored = iterator->second;
   if (!is_new && have_same_index_keys(stored, record)) {
-    for (const NodeId node_id : {record.primary_node_id(), record.mirror_node_id()}) {
+    for (const NodeId node_id :
+         {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
       NodeUsage& node = nodes_.at(node_id);
-      node.version_digest += hash_version(record.volume_id(), record.version()) -
-                             hash_version(record.volume_id(), stored.version());
+      node.version_digest += hash_version(VolumeId(record.volume_id()), record.version()) -
+                             hash_version(VolumeId(record.volume_id()), stored.version());
       node.primary_count += node_id == record.primary_node_id() ? 1 : 0;
       node.primary_count -= node_id == stored.primary_node_id() ? 1 : 0;
     }
@@ -59,12 +60,12 @@ const pb::VolumeRecord& VolumeTable::publish(pb::VolumeRecord record) {
 }
 
 void VolumeTable::publish_if_later(pb::VolumeRecord record) {
-  const pb::VolumeRecord* known = find(record.volume_id());
+  const pb::VolumeRecord* known = find(VolumeId(record.volume_id()));
   if (known != nullptr && known->version() < record.version()) publish(std::move(record));
 }
 
 void VolumeTable::withhold(pb::VolumeRecord record) {
-  const VolumeId id = record.volume_id();
+  const VolumeId id(record.volume_id());
   withheld_records_[id] = std::move(record);
 }
 
@@ -77,14 +78,14 @@ void VolumeTable::release_withheld_records() {
 }
 
 bool VolumeTable::has_current_versions(const pb::Register& registration) const {
-  const NodeUsage& usage = get_node_usage(registration.description().member().node_id());
+  const NodeUsage& usage = get_node_usage(NodeId(registration.description().member().node_id()));
   if (!withheld_records_.empty() || registration.versions_size() != std::ssize(usage.volume_ids) ||
       registration.versions_size() != registration.volume_ids_size()) {
     return false;
   }
   std::uint64_t digest = 0;
   for (int index = 0; index < registration.versions_size(); ++index) {
-    digest += hash_version(registration.volume_ids(index), registration.versions(index));
+    digest += hash_version(VolumeId(registration.volume_ids(index)), registration.versions(index));
   }
   return digest == usage.version_digest;
 }
@@ -93,7 +94,7 @@ const pb::VolumeRecord* VolumeTable::find(VolumeId id) const { return find_value
 
 const pb::VolumeRecord* VolumeTable::find_for_node(VolumeId id, NodeId node_id) const {
   const pb::VolumeRecord* published = find(id);
-  if (published == nullptr || published->is_unverified()) return nullptr;
+  if (published == nullptr || published->is_unconfirmed()) return nullptr;
   if (published->primary_node_id() != node_id) return published;
   const pb::VolumeRecord* withheld = find_value(withheld_records_, id);
   return withheld != nullptr ? withheld : published;
@@ -102,7 +103,7 @@ const pb::VolumeRecord* VolumeTable::find_for_node(VolumeId id, NodeId node_id) 
 const pb::VolumeRecord* VolumeTable::find_by_name(const std::string& tenant,
                                                   const std::string& name) const {
   const auto& entries = get_tenant_usage(tenant).names_and_ids;
-  const auto entry = entries.lower_bound({name, 0});
+  const auto entry = entries.lower_bound({name, VolumeId()});
   return entry != entries.end() && entry->first == name ? find(entry->second) : nullptr;
 }
 
@@ -126,9 +127,9 @@ const VolumeTable::TenantUsage& VolumeTable::get_tenant_usage(const std::string&
 }
 
 void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
-  const VolumeId id = record.volume_id();
+  const VolumeId id(record.volume_id());
   if (record.create_fingerprint() != 0) ids_by_fingerprint_[record.create_fingerprint()] = id;
-  if (record.is_unverified()) unverified_ids_.insert(id);
+  if (record.is_unconfirmed()) unconfirmed_ids_.insert(id);
   if (record.is_deleted()) {
     tombstone_ids_.insert(id);
     for (const std::uint64_t fingerprint : record.request_fingerprints()) {
@@ -136,7 +137,7 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
     }
     return;
   }
-  for (const NodeId node_id : {record.primary_node_id(), record.mirror_node_id()}) {
+  for (const NodeId node_id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
     NodeUsage& node = nodes_[node_id];
     node.volume_ids.insert(id);
     ++node.volume_counts_by_peer[get_peer_id(record, node_id)];
@@ -151,25 +152,25 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
 
 void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
   ids_by_fingerprint_.erase(record.create_fingerprint());
-  if (record.is_unverified()) unverified_ids_.erase(record.volume_id());
+  if (record.is_unconfirmed()) unconfirmed_ids_.erase(VolumeId(record.volume_id()));
   if (record.is_deleted()) {
-    tombstone_ids_.erase(record.volume_id());
+    tombstone_ids_.erase(VolumeId(record.volume_id()));
     for (const std::uint64_t fingerprint : record.request_fingerprints()) {
       ids_by_fingerprint_.erase(fingerprint);
     }
     return;
   }
-  for (const NodeId node_id : {record.primary_node_id(), record.mirror_node_id()}) {
+  for (const NodeId node_id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
     NodeUsage& node = nodes_[node_id];
-    node.volume_ids.erase(record.volume_id());
+    node.volume_ids.erase(VolumeId(record.volume_id()));
     const auto peer = node.volume_counts_by_peer.find(get_peer_id(record, node_id));
     if (--peer->second == 0) node.volume_counts_by_peer.erase(peer);
-    node.version_digest -= hash_version(record.volume_id(), record.version());
+    node.version_digest -= hash_version(VolumeId(record.volume_id()), record.version());
     node.primary_count -= node_id == record.primary_node_id() ? 1 : 0;
     node.size_bytes -= record.size_bytes();
   }
   TenantUsage& tenant = tenants_[record.tenant()];
-  tenant.names_and_ids.erase({record.name(), record.volume_id()});
+  tenant.names_and_ids.erase({record.name(), VolumeId(record.volume_id())});
   tenant.size_bytes -= record.size_bytes();
   if (tenant.names_and_ids.empty()) tenants_.erase(record.tenant());
 }

@@ -21,7 +21,8 @@ inline bool is_member(const pb::VolumeRecord& record, NodeId node_id) {
 }
 
 inline NodeId get_peer_id(const pb::VolumeRecord& record, NodeId member_id) {
-  return member_id == record.primary_node_id() ? record.mirror_node_id() : record.primary_node_id();
+  return NodeId(member_id == record.primary_node_id() ? record.mirror_node_id()
+                                                      : record.primary_node_id());
 }
 
 // The published record of every volume, and its indexes. A committed record that is still withheld
@@ -53,7 +54,7 @@ class VolumeTable {
   void release_withheld_records();
 
   // These return null if there is no such record. Only find_by_name() skips tombstones, and only
-  // find_for_node() skips unverified records.
+  // find_for_node() skips unconfirmed records.
   [[nodiscard]] const pb::VolumeRecord* find(VolumeId id) const;
   [[nodiscard]] const pb::VolumeRecord* find_for_node(VolumeId id, NodeId node_id) const;
   [[nodiscard]] const pb::VolumeRecord* find_by_name(const std::string& tenant,
@@ -73,8 +74,8 @@ class VolumeTable {
   [[nodiscard]] const absl::btree_set<VolumeId>& get_tombstone_ids() const {
     return tombstone_ids_;
   }
-  [[nodiscard]] const absl::btree_set<VolumeId>& get_unverified_ids() const {
-    return unverified_ids_;
+  [[nodiscard]] const absl::btree_set<VolumeId>& get_unconfirmed_ids() const {
+    return unconfirmed_ids_;
   }
   [[nodiscard]] std::size_t get_volume_count() const {
     return records_.size() - tombstone_ids_.size();
@@ -91,7 +92,7 @@ class VolumeTable {
   absl::node_hash_map<NodeId, NodeUsage> nodes_;
   std::map<std::string, TenantUsage> tenants_;
   absl::btree_set<VolumeId> tombstone_ids_;
-  absl::btree_set<VolumeId> unverified_ids_;
+  absl::btree_set<VolumeId> unconfirmed_ids_;
 };
 
 }  // namespace bulkhead

@@ -66,7 +66,7 @@ Status ZoneLoader::load_deferred_batch(const Etcd::Entry& entry) {
   BULKHEAD_ASSIGN_OR_RETURN(records, parse_deferred_batch(entry.key, entry.value));
   zone_.deferred_batches.push_back({.key = entry.key});
   for (pb::VolumeRecord& record : records) {
-    zone_.deferred_batches.back().volume_ids.push_back(record.volume_id());
+    zone_.deferred_batches.back().volume_ids.push_back(VolumeId(record.volume_id()));
     zone_.volumes.publish_if_later(std::move(record));
   }
   return {};

@@ -47,7 +47,7 @@ ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& li
     for (const VolumeId id : ids) volumes_[id].record = *zone_.volumes.find(id);
   };
   if (zone_.is_rebuild_resumed) {
-    add_volumes(zone_.volumes.get_unverified_ids());
+    add_volumes(zone_.volumes.get_unconfirmed_ids());
   } else {
     add_volumes(zone_.volumes.get_tombstone_ids());
     for (const auto& [id, node] : zone_.nodes.get_nodes()) {
@@ -75,7 +75,7 @@ void ZoneRebuilder::wait_for_reports() {
 }
 
 void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& registration) {
-  const NodeId id = registration.description().member().node_id();
+  const NodeId id(registration.description().member().node_id());
   if (is_storing_ || reported_node_ids_.contains(id)) return listener_.refuse_node(id);
   if (registration.configs_size() < registration.volume_ids_size()) {
     pb::ControllerToNode message;
@@ -90,13 +90,13 @@ void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& 
   if (node == nullptr || node->record.is_unreported()) merge_node(registration);
   std::map<VolumeId, NodeId> source_ids;
   for (const pb::CompleteCandidate& candidate : registration.complete_candidates()) {
-    source_ids[candidate.volume_id()] = candidate.source_node_id();
+    source_ids[VolumeId(candidate.volume_id())] = NodeId(candidate.source_node_id());
   }
   for (const pb::VolumeConfig& config : registration.configs()) {
-    merge_config(id, config, source_ids[config.volume_id()]);
+    merge_config(id, config, source_ids[VolumeId(config.volume_id())]);
   }
-  for (const VolumeId volume_id :
-       is_rolled_back ? registration.volume_ids() : registration.sealed_volume_ids()) {
+  for (const VolumeId volume_id : convert_integers<VolumeId>(
+           is_rolled_back ? registration.volume_ids() : registration.sealed_volume_ids())) {
     const auto found = volumes_.find(volume_id);
     if (found != volumes_.end()) found->second.sealed_holder_ids.insert(id);
   }
@@ -107,7 +107,7 @@ void ZoneRebuilder::merge_node(const pb::Register& registration) {
   for (const NodeId replaced_id : zone_.nodes.update_description(registration.description())) {
     zone_.nodes.get_node(replaced_id).record.set_is_replaced(true);
   }
-  NodeState& node = zone_.nodes.get_node(registration.description().member().node_id());
+  NodeState& node = zone_.nodes.get_node(NodeId(registration.description().member().node_id()));
   node.raise_mark(registration.mark());
   node.record.set_issued_incarnation(
       std::max(node.record.issued_incarnation(), registration.mark().incarnation()) + kCounterGap);
@@ -118,10 +118,10 @@ void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config,
       config.mirror().node_id() == 0) {
     return;
   }
-  const bool is_verified =
-      !volumes_.contains(config.volume_id()) && zone_.volumes.find(config.volume_id()) != nullptr;
+  const bool is_verified = !volumes_.contains(VolumeId(config.volume_id())) &&
+                           zone_.volumes.find(VolumeId(config.volume_id())) != nullptr;
   if (is_verified) return;
-  Volume& volume = volumes_[config.volume_id()];
+  Volume& volume = volumes_[VolumeId(config.volume_id())];
   volume.holder_ids.insert(node_id);
   if (config.epoch() > volume.record.epoch()) volume.candidate_ids.clear();
   if (source_id != 0 && config.epoch() >= volume.record.epoch()) {
@@ -130,7 +130,7 @@ void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config,
   if (config.version() <= volume.record.version()) return;
   copy_config(config, volume.record);
   for (const pb::Member* member : {&config.primary(), &config.mirror()}) {
-    NodeState& node = zone_.nodes.get_node(member->node_id());
+    NodeState& node = zone_.nodes.get_node(NodeId(member->node_id()));
     if (node.get_member().server_name().empty()) {
       *node.record.mutable_description()->mutable_member() = *member;
       node.record.set_is_unreported(true);
@@ -175,8 +175,8 @@ bool ZoneRebuilder::is_missing(const NodeState& node) const {
 // Any later members took over from one of these two, which sealed its epoch first. It then is still
 // sealed, or has heard of a later config and reported that or deleted its replica.
 bool ZoneRebuilder::has_current_members(const Volume& volume) {
-  return volume.is_unsealed_holder(volume.record.primary_node_id()) &&
-         volume.is_unsealed_holder(volume.record.mirror_node_id());
+  return volume.is_unsealed_holder(NodeId(volume.record.primary_node_id())) &&
+         volume.is_unsealed_holder(NodeId(volume.record.mirror_node_id()));
 }
 
 bool ZoneRebuilder::lacks_replica(const Volume& volume, NodeId id) const {
@@ -187,9 +187,9 @@ bool ZoneRebuilder::lacks_replica(const Volume& volume, NodeId id) const {
 // replica and its config. A complete candidate has every write of its epoch and takes that place.
 void ZoneRebuilder::redo_lost_cutover(Volume& volume) {
   pb::VolumeRecord& record = volume.record;
-  const bool is_primary_removed = lacks_replica(volume, record.primary_node_id());
-  if (!is_primary_removed && !lacks_replica(volume, record.mirror_node_id())) return;
-  const NodeId source_id = is_primary_removed ? record.mirror_node_id() : record.primary_node_id();
+  const bool is_primary_removed = lacks_replica(volume, NodeId(record.primary_node_id()));
+  if (!is_primary_removed && !lacks_replica(volume, NodeId(record.mirror_node_id()))) return;
+  const NodeId source_id(is_primary_removed ? record.mirror_node_id() : record.primary_node_id());
   const auto candidate = volume.candidate_ids.find(source_id);
   // A source whose old disk has lost its seal may have taken writes that its candidate lacks.
   if (candidate == volume.candidate_ids.end() || volume.is_unsealed_holder(source_id)) return;
@@ -200,8 +200,8 @@ void ZoneRebuilder::redo_lost_cutover(Volume& volume) {
 // The volume was deleted, or has moved to missing nodes, whose reports will bring it back. Its
 // record is dropped; a tombstone could destroy data.
 bool ZoneRebuilder::was_deleted(const Volume& volume) const {
-  const NodeId primary_id = volume.record.primary_node_id();
-  const NodeId mirror_id = volume.record.mirror_node_id();
+  const NodeId primary_id(volume.record.primary_node_id());
+  const NodeId mirror_id(volume.record.mirror_node_id());
   // A replaced disk never reports, so its peer decides unless some node still has a replica.
   const auto is_gone = [&](NodeId id) {
     const NodeState* node = zone_.nodes.find(id);
@@ -222,7 +222,7 @@ void ZoneRebuilder::rename_duplicates() {
     const auto [entry, is_unique] =
         records_by_name.try_emplace({record->tenant(), record->name()}, record);
     const pb::VolumeRecord* owner = zone_.volumes.find_by_name(record->tenant(), record->name());
-    if (owner == nullptr || volumes_.contains(owner->volume_id())) {
+    if (owner == nullptr || volumes_.contains(VolumeId(owner->volume_id()))) {
       if (is_unique) continue;
       if (record->created_unix_seconds() > entry->second->created_unix_seconds()) {
         std::swap(record, entry->second);
@@ -248,16 +248,16 @@ void ZoneRebuilder::store_volumes() {
     for (auto& [id, volume] : volumes_) redo_lost_cutover(volume);
   }
   rename_duplicates();
-  std::size_t unverified_count = 0;
+  std::size_t unconfirmed_count = 0;
   CompletionCounter counter([this] { finish_rebuild(); });
   for (auto& [id, volume] : volumes_) {
     Etcd::Operation operation{.key = get_volume_key(id), .is_delete = was_deleted(volume)};
     if (!operation.is_delete) {
       pb::VolumeRecord& record = volume.record;
-      record.set_is_unverified(missing_count > 0 && !record.is_deleted() &&
-                               !has_current_members(volume));
-      if (record.is_unverified()) {
-        ++unverified_count;
+      record.set_is_unconfirmed(missing_count > 0 && !record.is_deleted() &&
+                                !has_current_members(volume));
+      if (record.is_unconfirmed()) {
+        ++unconfirmed_count;
       } else {
         record.set_were_replicas_created(true);
         record.set_version(std::max(record.version() + kCounterGap, counter_floor_));
@@ -268,7 +268,7 @@ void ZoneRebuilder::store_volumes() {
     zone_.writer.write(kPriority, std::move(operation), counter.add_callback());
   }
   spdlog::warn("{} nodes have reported; {} volumes wait for {} that have not",
-               reported_node_ids_.size(), unverified_count, missing_count);
+               reported_node_ids_.size(), unconfirmed_count, missing_count);
   counter.finish();
 }
 

@@ -10,7 +10,7 @@ namespace bulkhead {
 
 // Brings etcd up to date from the nodes' stored configs, after etcd was restored or lost. It grants
 // nothing meanwhile, and ends when the reports cease. Nodes that have not reported by then are
-// marked as unreported, and the volumes of which they may hold a later config as unverified. The
+// marked as unreported, and the volumes of which they may hold a later config as unconfirmed. The
 // rebuild is resumed for those volumes when such a node returns or is removed.
 class ZoneRebuilder {
  public:

@@ -13,8 +13,8 @@ constexpr std::uint32_t kMaxPageSize = 1000;
 std::pair<const NodeState&, const NodeState&> get_members(const ZoneState& zone,
                                                           const pb::VolumeRecord& record) {
   static const NodeState kUnknownNode;
-  const NodeState* primary = zone.nodes.find(record.primary_node_id());
-  const NodeState* mirror = zone.nodes.find(record.mirror_node_id());
+  const NodeState* primary = zone.nodes.find(NodeId(record.primary_node_id()));
+  const NodeState* mirror = zone.nodes.find(NodeId(record.mirror_node_id()));
   return {primary != nullptr ? *primary : kUnknownNode, mirror != nullptr ? *mirror : kUnknownNode};
 }
 
@@ -31,7 +31,7 @@ void count_volumes_by_health(const ZoneState& zone, pb::ZoneStatus& status) {
   absl::flat_hash_map<VolumeId, std::uint8_t> unusable_member_counts;
   unusable_member_counts.reserve(
       std::min<std::size_t>(replica_count, zone.volumes.get_volume_count()));
-  for (const VolumeId id : zone.volumes.get_unverified_ids())
+  for (const VolumeId id : zone.volumes.get_unconfirmed_ids())
     unusable_member_counts[id] = kMemberCount;
   for (const auto& [node_id, node] : zone.nodes.get_nodes()) {
     const auto& volume_ids = zone.volumes.get_node_usage(node_id).volume_ids;
@@ -52,7 +52,7 @@ void count_volumes_by_health(const ZoneState& zone, pb::ZoneStatus& status) {
 
 }  // namespace
 
-Status make_unverified_error(const ZoneState& zone, const pb::VolumeRecord& record) {
+Status make_unconfirmed_error(const ZoneState& zone, const pb::VolumeRecord& record) {
   const auto [primary, mirror] = get_members(zone, record);
   const NodeState* missing = zone.nodes.find_unreported_node();
   for (const NodeState* member : {&primary, &mirror}) {
@@ -72,11 +72,11 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
   if (!includes_secret) volume.mutable_config()->clear_attachment_secret();
   volume.set_name(record.name());
   const auto [primary, mirror] = get_members(zone, record);
-  volume.set_health(get_health(record.volume_id(), primary, mirror));
-  volume.set_health_reason(explain_health(record.volume_id(), primary, mirror));
-  if (record.is_unverified()) {
+  volume.set_health(get_health(VolumeId(record.volume_id()), primary, mirror));
+  volume.set_health_reason(explain_health(VolumeId(record.volume_id()), primary, mirror));
+  if (record.is_unconfirmed()) {
     volume.set_health(pb::Volume::UNAVAILABLE);
-    volume.set_health_reason(get_message(make_unverified_error(zone, record)));
+    volume.set_health_reason(get_message(make_unconfirmed_error(zone, record)));
   }
   volume.set_is_attached(!record.attachment_secret().empty());
   volume.set_attached_host(record.attached_host());
@@ -101,7 +101,7 @@ pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& 
     const bool is_first = tenant->first == first_tenant;
     if (!is_first && !request.is_operator()) break;
     const auto& ids = tenant->second.names_and_ids;
-    for (auto entry = ids.lower_bound({is_first ? first_name : "", 0}); entry != ids.end();
+    for (auto entry = ids.lower_bound({is_first ? first_name : "", VolumeId()}); entry != ids.end();
          ++entry) {
       if (page.volumes_size() == page_size) {
         page.set_next_page_token(entry->first + ":" + tenant->first);

@@ -13,7 +13,7 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
 pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& request);
 // Visits only the volumes that have a member in trouble.
 pb::ZoneStatus describe_zone(const ZoneState& zone);
-// Names a server that the unverified `record` waits for, or that may hold a volume without one.
-Status make_unverified_error(const ZoneState& zone, const pb::VolumeRecord& record = {});
+// Names a server that the unconfirmed `record` waits for, or that may hold a volume without one.
+Status make_unconfirmed_error(const ZoneState& zone, const pb::VolumeRecord& record = {});
 
 }  // namespace bulkhead

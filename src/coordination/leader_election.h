@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "coordination/callback_scope.h"
+#include "common/callback_scope.h"
 #include "io/etcd.h"
 #include "io/runtime.h"
 

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "coordination/callback_scope.h"
+#include "common/callback_scope.h"
 #include "io/etcd.h"
 
 namespace bulkhead {

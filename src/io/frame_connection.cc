@@ -129,7 +129,7 @@ Status FrameConnection::handle_hello(const Buffer& bytes) {
   }
   has_peer_hello_ = true;
   hello_timer_.stop();
-  for (const Buffer& segment : early_frames_.get_segments()) stream_->write(segment);
+  for (const Buffer& slice : early_frames_.get_slices()) stream_->write(slice);
   early_frames_ = {};
   return {};
 }

@@ -16,8 +16,8 @@ constexpr std::size_t kMaxChunkSize = 128 * kKiB;
 void SendQueue::append(Buffer bytes) {
   if (bytes.empty()) return;
   size_ += bytes.size();
-  segments_.push_back(std::move(bytes));
-  is_last_segment_in_chunk_ = false;
+  slices_.push_back(std::move(bytes));
+  is_last_slice_in_chunk_ = false;
 }
 
 void SendQueue::append_copy(std::span<const std::uint8_t> bytes) {
@@ -27,19 +27,19 @@ void SendQueue::append_copy(std::span<const std::uint8_t> bytes) {
 std::span<std::uint8_t> SendQueue::append_uninitialized(std::size_t size) {
   if (size == 0) return {};
   if (size > chunk_.size() - chunk_used_) {
-    // Chunks grow with the backlog, so a heartbeat takes little memory and a burst few segments.
+    // Chunks grow with the backlog, so a heartbeat takes little memory and a burst few slices.
     chunk_ = Buffer::allocate(
         std::max(size, std::clamp(4 * chunk_.size(), kMinChunkSize, kMaxChunkSize)));
     chunk_used_ = 0;
-    is_last_segment_in_chunk_ = false;
+    is_last_slice_in_chunk_ = false;
   }
-  if (is_last_segment_in_chunk_) {
-    const std::size_t last_size = segments_.back().size();
-    segments_.back() = chunk_.slice(chunk_used_ - last_size, last_size + size);
+  if (is_last_slice_in_chunk_) {
+    const std::size_t last_size = slices_.back().size();
+    slices_.back() = chunk_.slice(chunk_used_ - last_size, last_size + size);
   } else {
-    segments_.push_back(chunk_.slice(chunk_used_, size));
+    slices_.push_back(chunk_.slice(chunk_used_, size));
   }
-  is_last_segment_in_chunk_ = true;
+  is_last_slice_in_chunk_ = true;
   size_ += size;
   chunk_used_ += size;
   return chunk_.as_span().subspan(chunk_used_ - size, size);
@@ -49,21 +49,20 @@ void SendQueue::remove_prefix(std::size_t size) {
   BULKHEAD_CHECK(size <= size_, "size={} queue size={}", size, size_);
   size_ -= size;
   while (size > 0) {
-    Buffer& segment = segments_[first_index_];
-    const std::size_t removed_size = std::min(size, segment.size());
-    segment.remove_prefix(removed_size);
+    Buffer& slice = slices_[first_index_];
+    const std::size_t removed_size = std::min(size, slice.size());
+    slice.remove_prefix(removed_size);
     size -= removed_size;
-    if (segment.empty()) ++first_index_;
+    if (slice.empty()) ++first_index_;
   }
-  if (2 * first_index_ >= segments_.size()) {
-    segments_.erase(segments_.begin(),
-                    segments_.begin() + static_cast<std::ptrdiff_t>(first_index_));
+  if (2 * first_index_ >= slices_.size()) {
+    slices_.erase(slices_.begin(), slices_.begin() + static_cast<std::ptrdiff_t>(first_index_));
     first_index_ = 0;
   }
   if (empty()) {
     chunk_ = {};
     chunk_used_ = 0;
-    is_last_segment_in_chunk_ = false;
+    is_last_slice_in_chunk_ = false;
   }
 }
 

@@ -7,12 +7,12 @@
 namespace bulkhead {
 namespace {
 
-// Smaller writes are copied, which costs less than a segment or a TLS record of their own.
+// Smaller writes are copied, which costs less than a slice or a TLS record of their own.
 constexpr std::size_t kMinSharedWriteSize = kKiB;
 constexpr std::size_t kMinSharedTlsWriteSize = TlsSession::kMaxRecordSize;
 // A unit that lacks at least this much is received in place.
 constexpr std::size_t kMinDirectReceiveSize = 32 * kKiB;
-constexpr std::size_t kMaxSendSegmentCount = 256;
+constexpr std::size_t kMaxSendSliceCount = 256;
 // Encryption runs only this far ahead of the socket, so the peer starts decrypting early.
 constexpr std::size_t kMaxCiphertextBacklog = 256 * kKiB;
 constexpr std::size_t kRateSampleSize = 16 * kMiB;
@@ -296,9 +296,9 @@ void SocketStream::flush() {
 
 Status SocketStream::encrypt_output(std::size_t backlog_limit) {
   while (!unencrypted_.empty() && unsent_.size() < backlog_limit) {
-    const Buffer& segment = unencrypted_.get_segments().front();
-    const std::size_t size = std::min(segment.size(), kMaxCiphertextBacklog);
-    BULKHEAD_RETURN_IF_ERROR(tls_->encrypt(segment.as_span().first(size)));
+    const Buffer& slice = unencrypted_.get_slices().front();
+    const std::size_t size = std::min(slice.size(), kMaxCiphertextBacklog);
+    BULKHEAD_RETURN_IF_ERROR(tls_->encrypt(slice.as_span().first(size)));
     unencrypted_.remove_prefix(size);
   }
   return {};
@@ -315,10 +315,10 @@ Status SocketStream::disable_encryption() {
 }
 
 void SocketStream::start_send() {
-  const std::span<const Buffer> segments = unsent_.get_segments();
+  const std::span<const Buffer> slices = unsent_.get_slices();
   send_vectors_.clear();
-  for (const Buffer& segment : segments.first(std::min(segments.size(), kMaxSendSegmentCount))) {
-    send_vectors_.push_back({segment.data(), segment.size()});
+  for (const Buffer& slice : slices.first(std::min(slices.size(), kMaxSendSliceCount))) {
+    send_vectors_.push_back({slice.data(), slice.size()});
   }
   send_message_.msg_iov = send_vectors_.data();
   send_message_.msg_iovlen = send_vectors_.size();
@@ -375,10 +375,10 @@ void SocketStream::start_lingering() {
 void SocketStream::send_last_bytes() {
   if (send_id_ != 0 || state_ == State::kClosed) return;
   if (state_ == State::kOpen && !encrypt_output(kMaxCiphertextBacklog).ok()) return;
-  for (const Buffer& segment : unsent_.get_segments()) {
+  for (const Buffer& slice : unsent_.get_slices()) {
     const ssize_t size =
-        ::send(socket_.get(), segment.data(), segment.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-    if (size != static_cast<ssize_t>(segment.size())) return;
+        ::send(socket_.get(), slice.data(), slice.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (size != static_cast<ssize_t>(slice.size())) return;
   }
 }
 

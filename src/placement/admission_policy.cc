@@ -14,7 +14,7 @@ constexpr Duration kLongestIsolatedFlap = std::chrono::seconds(5);
 
 Priority AdmissionPolicy::get_priority(const Task& task) const {
   if (task.is_cutting_over()) return Priority::kCuttingOver;
-  if (!task.is_standby() && settings_.prioritized_volume_ids.contains(task.volume_id)) {
+  if (!task.is_standby() && settings_.prioritized_volume_ids.contains(task.pair_id)) {
     return Priority::kPrioritized;
   }
   if (!task.is_degraded()) return task.move->priority;
@@ -25,7 +25,7 @@ Priority AdmissionPolicy::get_priority(const Task& task) const {
 AdmissionPolicy::Delay AdmissionPolicy::get_delay(const Task& task, Priority priority,
                                                   Time now) const {
   Delay delay{WaitReason::kRetryDelay, now};
-  // A standby that becomes a re-mirror is a new migration, but needs no hold-down.
+  // A standby that becomes a re-mirror is a new copy, but needs no hold-down.
   const bool is_standby_needed =
       task.is_degraded() && task.assignment && task.assignment->purpose == pb::CopyGrant::STANDBY;
   if (task.assignment && !is_standby_needed) return delay;
@@ -35,8 +35,8 @@ AdmissionPolicy::Delay AdmissionPolicy::get_delay(const Task& task, Priority pri
   extend_delay(WaitReason::kRetryDelay, task.retry_at);
   if (priority == Priority::kPrioritized) return delay;
 
-  if (policy_.is_migration_limited) {
-    extend_delay(WaitReason::kMigrationLimit, get_migration_time(task, now));
+  if (policy_.is_copy_count_limited) {
+    extend_delay(WaitReason::kCopyCountLimit, get_copy_start_time(task, now));
   }
   if (!task.is_degraded() || is_standby_needed ||
       std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) {
@@ -67,10 +67,10 @@ Duration AdmissionPolicy::get_hold_down(const Task& task) const {
   return policy_.isolated_hold_down;
 }
 
-Time AdmissionPolicy::get_migration_time(const Task& task, Time now) const {
-  const MigrationLimiter& limiter = task.is_degraded() ? remirror_limiter_ : move_limiter_;
-  if (can_peer_return(task, now)) return limiter.get_earliest_optional_start(task.volume_id);
-  return limiter.get_earliest_required_start(task.volume_id, [this](NodeIndex node) {
+Time AdmissionPolicy::get_copy_start_time(const Task& task, Time now) const {
+  const CopyLimiter& limiter = task.is_degraded() ? remirror_limiter_ : move_limiter_;
+  if (can_peer_return(task, now)) return limiter.get_earliest_optional_start(task.pair_id);
+  return limiter.get_earliest_required_start(task.pair_id, [this](NodeIndex node) {
     return !zone_.is_server_reporting(zone_.get_node(node));
   });
 }
@@ -78,7 +78,7 @@ Time AdmissionPolicy::get_migration_time(const Task& task, Time now) const {
 bool AdmissionPolicy::can_peer_return(const Task& task, Time now) const {
   if (!task.is_degraded()) return is_background(task.move->priority);
   if (std::ranges::any_of(task.survivors, &Survivor::is_peer_unusable)) return false;
-  const bool is_storm = is_recent(zone_.get_correlated_at(), MigrationLimiter::kWindow, now);
+  const bool is_storm = is_recent(zone_.get_correlated_at(), CopyLimiter::kWindow, now);
   if (task.get_writer_waiting_since() &&
       now - task.degraded_at >= (is_storm ? kLongestFlap : kLongestIsolatedFlap)) {
     return false;
@@ -92,14 +92,13 @@ bool AdmissionPolicy::can_peer_return(const Task& task, Time now) const {
 void AdmissionPolicy::record_attempt(const Task& task, const Assignment& assignment, Time now) {
   if (assignment.purpose == pb::CopyGrant::STANDBY) return;
   (assignment.purpose == pb::CopyGrant::MOVE ? move_limiter_ : remirror_limiter_)
-      .record_attempt(task.volume_id, assignment.replaced, assignment.target,
+      .record_attempt(task.pair_id, assignment.replaced, assignment.target,
                       assignment.remaining_bytes < assignment.initial_bytes / 2, now);
 }
 
-void AdmissionPolicy::observe_members(VolumeId volume_id, NodeIndex member,
-                                      NodeIndex other_member) {
-  remirror_limiter_.observe_members(volume_id, member, other_member);
-  move_limiter_.observe_members(volume_id, member, other_member);
+void AdmissionPolicy::observe_members(PairId pair_id, NodeIndex member, NodeIndex other_member) {
+  remirror_limiter_.observe_members(pair_id, member, other_member);
+  move_limiter_.observe_members(pair_id, member, other_member);
 }
 
 void AdmissionPolicy::remove_expired_history(Time now) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "placement/migration_limiter.h"
+#include "placement/copy_limiter.h"
 #include "placement/task.h"
 #include "placement/zone_map.h"
 
@@ -21,22 +21,22 @@ class AdmissionPolicy {
   [[nodiscard]] Priority get_priority(const Task& task) const;
   [[nodiscard]] Delay get_delay(const Task& task, Priority priority, Time now) const;
 
-  // These three maintain the history of migrations; see MigrationLimiter.
+  // These three maintain the history of copies; see CopyLimiter.
   void record_attempt(const Task& task, const Assignment& assignment, Time now);
-  void observe_members(VolumeId volume_id, NodeIndex member, NodeIndex other_member);
+  void observe_members(PairId pair_id, NodeIndex member, NodeIndex other_member);
   void remove_expired_history(Time now);
 
  private:
   [[nodiscard]] Duration get_hold_down(const Task& task) const;
-  [[nodiscard]] Time get_migration_time(const Task& task, Time now) const;
+  [[nodiscard]] Time get_copy_start_time(const Task& task, Time now) const;
   [[nodiscard]] bool can_peer_return(const Task& task, Time now) const;
 
   const ZoneMap& zone_;
   const Policy& policy_;
   const Settings& settings_;
   // Separate, so that a drain or a rebalancing never delays a later recovery.
-  MigrationLimiter remirror_limiter_;
-  MigrationLimiter move_limiter_;
+  CopyLimiter remirror_limiter_;
+  CopyLimiter move_limiter_;
 };
 
 }  // namespace bulkhead::placement

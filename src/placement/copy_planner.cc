@@ -111,7 +111,7 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
     if (is_saturated(assignment.source, outbound)) return WaitReason::kSourceBusy;
     if (is_saturated(assignment.target, inbound)) return WaitReason::kTargetBusy;
   }
-  Grant grant{task.volume_id, assignment.source, assignment.target, assignment.replaced,
+  Grant grant{task.pair_id, assignment.source, assignment.target, assignment.replaced,
               assignment.purpose};
   const bool is_probe = is_likely_to_fail(assignment);
   if (is_probe && is_probe_budget_spent()) return WaitReason::kTargetBusy;
@@ -268,7 +268,7 @@ std::optional<WaitReason> CopyPlanner::assign_target(Task& task, const Source& s
   if (is_saturated(source.node, outbound_loads_[source.node])) return WaitReason::kSourceBusy;
   const Node* target = find_prepared_target(task, source, now);
   if (target == nullptr) return select_target(task, source, now);
-  const Candidate* candidate = target->find_candidate(task.volume_id);
+  const Candidate* candidate = target->find_candidate(task.pair_id);
   const std::uint64_t remaining_bytes = std::max(
       subtract_saturating(task.stored_bytes, candidate == nullptr ? 0 : candidate->stored_bytes),
       task.stored_bytes / kAssumedDeltaDivisor);
@@ -288,9 +288,9 @@ const Node* CopyPlanner::find_prepared_target(const Task& task, const Source& so
   };
   const Node* best = nullptr;
   std::uint64_t best_bytes = 0;
-  for (const NodeIndex index : zone_.find_candidate_holders(task.volume_id)) {
+  for (const NodeIndex index : zone_.find_candidate_holders(task.pair_id)) {
     const Node& node = zone_.get_node(index);
-    const Candidate& candidate = *node.find_candidate(task.volume_id);
+    const Candidate& candidate = *node.find_candidate(task.pair_id);
     if (candidate.is_complete || !is_usable(node) || candidate.stored_bytes < best_bytes) continue;
     best = &node;
     best_bytes = candidate.stored_bytes;

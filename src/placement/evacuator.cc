@@ -17,20 +17,20 @@ constexpr Duration kClearingTimeout = std::chrono::seconds(15);
 
 void Evacuator::evacuate_nodes(Time now) {
   for (const Priority priority : {Priority::kSlowServer, Priority::kDrain}) {
-    for (const VolumeId volume_id : moves_.list_moves(priority)) {
-      const Node& node = zone_.get_node(moves_.get_moves().at(volume_id).replaced);
+    for (const PairId pair_id : moves_.list_moves(priority)) {
+      const Node& node = zone_.get_node(moves_.get_moves().at(pair_id).replaced);
       if (!node.is_slow && node.mode != pb::SetServerMode::DRAINING) {
-        moves_.cancel_move(volume_id, now);
+        moves_.cancel_move(pair_id, now);
       }
     }
   }
   for (const Node& node : zone_.get_nodes()) {
     if (!node.is_slow && node.mode == pb::SetServerMode::IN_SERVICE) continue;
-    for (const Replica& replica : node.replicas) {
-      moves_.hand_over(node, replica, now);
+    for (const ReportedReplica& replica : node.replicas) {
+      moves_.swap_roles(node, replica, now);
       if (node.is_slow) {
         // Only a primary is sure to count the volume's writes.
-        const Replica* other = zone_.get_node(replica.peer).find_replica(replica.volume_id);
+        const ReportedReplica* other = zone_.get_node(replica.peer).find_replica(replica.pair_id);
         const bool is_written =
             replica.writes_per_second > 0 || (other != nullptr && other->writes_per_second > 0);
         moves_.move_replica(node, replica, is_written ? Priority::kSlowServer : Priority::kDrain,
@@ -44,11 +44,11 @@ void Evacuator::evacuate_nodes(Time now) {
 
 void Evacuator::make_room(Time now) {
   std::map<NodeIndex, std::uint64_t> leaving_bytes;
-  for (const VolumeId volume_id : moves_.list_moves(Priority::kMakeRoom)) {
-    const Task& task = moves_.get_task(volume_id);
+  for (const PairId pair_id : moves_.list_moves(Priority::kMakeRoom)) {
+    const Task& task = moves_.get_task(pair_id);
     const bool is_stuck = task.blocked_until && task.wait_reason != WaitReason::kRetryDelay;
     if (is_stuck || zone_.get_node(task.move->replaced).cleared_for_volume_id == 0) {
-      moves_.cancel_move(volume_id, now);
+      moves_.cancel_move(pair_id, now);
     } else {
       leaving_bytes[task.move->replaced] += task.size_bytes;
     }
@@ -56,16 +56,16 @@ void Evacuator::make_room(Time now) {
 
   std::uint64_t cleared_bytes = 0;
   for (auto entry = clearings_.begin(); entry != clearings_.end();) {
-    auto& [volume_id, clearing] = *entry;
-    Task* task = queue_.find_task(volume_id);
-    if (continue_clearing(volume_id, clearing, leaving_bytes[clearing.node], now)) {
+    auto& [pair_id, clearing] = *entry;
+    Task* task = queue_.find_task(pair_id);
+    if (continue_clearing(pair_id, clearing, leaving_bytes[clearing.node], now)) {
       cleared_bytes += subtract_saturating(task->size_bytes,
                                            zone_.get_node(clearing.node).space.get_free_bytes());
       ++entry;
       continue;
     }
     if (task != nullptr) task->cleared_target.reset();
-    zone_.set_cleared_volume(zone_.get_node(clearing.node), 0);
+    zone_.set_cleared_volume(zone_.get_node(clearing.node), PairId());
     entry = clearings_.erase(entry);
   }
 
@@ -79,7 +79,7 @@ void Evacuator::make_room(Time now) {
   const auto last =
       tasks.begin() + std::min<std::ptrdiff_t>(std::ssize(tasks), kMaxClearingAttemptCount);
   std::ranges::partial_sort(tasks, last, {}, [](const Task* task) {
-    return std::tuple(task->priority, task->size_bytes, task->volume_id);
+    return std::tuple(task->priority, task->size_bytes, task->pair_id);
   });
   for (auto task = tasks.begin(); task != last; ++task) {
     if (clearings_.size() > zone_.get_free_index().size() / kNodesPerClearing) break;
@@ -103,16 +103,16 @@ void Evacuator::start_clearing(Task& task, std::uint64_t& cleared_bytes, Time no
     if (select_replicas(node, missing_bytes).empty()) continue;
     cleared_bytes += missing_bytes;
     task.cleared_target = index;
-    zone_.set_cleared_volume(node, task.volume_id);
-    Clearing& clearing = clearings_[task.volume_id] = {node.index, now};
-    continue_clearing(task.volume_id, clearing, 0, now);
+    zone_.set_cleared_volume(node, task.pair_id);
+    Clearing& clearing = clearings_[task.pair_id] = {node.index, now};
+    continue_clearing(task.pair_id, clearing, 0, now);
     return;
   }
 }
 
-bool Evacuator::continue_clearing(VolumeId volume_id, Clearing& clearing,
-                                  std::uint64_t leaving_bytes, Time now) {
-  const Task* task = queue_.find_task(volume_id);
+bool Evacuator::continue_clearing(PairId pair_id, Clearing& clearing, std::uint64_t leaving_bytes,
+                                  Time now) {
+  const Task* task = queue_.find_task(pair_id);
   const Node& node = zone_.get_node(clearing.node);
   if (task == nullptr || task->assignment || task->cleared_target != clearing.node ||
       !node.is_in_service() || node.is_impaired) {
@@ -123,33 +123,33 @@ bool Evacuator::continue_clearing(VolumeId volume_id, Clearing& clearing,
   if (leaving_bytes > 0 || (missing_bytes == 0 && !task->blocked_until)) {
     clearing.progressed_at = now;
   }
-  for (const Replica* replica :
+  for (const ReportedReplica* replica :
        select_replicas(node, subtract_saturating(missing_bytes, leaving_bytes))) {
     moves_.move_replica(node, *replica, Priority::kMakeRoom, now);
   }
   return now - clearing.progressed_at < kClearingTimeout;
 }
 
-std::vector<const Replica*> Evacuator::select_replicas(const Node& node,
-                                                       std::uint64_t size_bytes) const {
+std::vector<const ReportedReplica*> Evacuator::select_replicas(const Node& node,
+                                                               std::uint64_t size_bytes) const {
   if (size_bytes == 0) return {};
   // A replica must fit on a typical node, and not only on the emptiest one.
   const std::size_t other_count = zone_.get_free_index().size() - (node.cleared_for_volume_id == 0);
   const std::uint64_t other_free_bytes = subtract_saturating(
       zone_.get_free_bytes(), node.cleared_for_volume_id == 0 ? node.space.get_free_bytes() : 0);
   if (other_free_bytes < size_bytes) return {};
-  std::vector<const Replica*> replicas;
-  for (const Replica& replica : node.replicas) {
-    const Task* task = queue_.find_task(replica.volume_id);
+  std::vector<const ReportedReplica*> replicas;
+  for (const ReportedReplica& replica : node.replicas) {
+    const Task* task = queue_.find_task(replica.pair_id);
     if (replica.size_bytes <= other_free_bytes / other_count &&
         (task == nullptr || task->is_standby()) && zone_.get_node(replica.peer).is_reporting) {
       replicas.push_back(&replica);
     }
   }
   // The least copying per byte of space, and then the fewest moves.
-  std::ranges::sort(replicas, {}, [](const Replica* replica) {
+  std::ranges::sort(replicas, {}, [](const ReportedReplica* replica) {
     return std::tuple(8 * replica->stored_bytes / std::max(replica->size_bytes, 1UL),
-                      ~replica->size_bytes, replica->volume_id);
+                      ~replica->size_bytes, replica->pair_id);
   });
   std::uint64_t freed_bytes = 0;
   for (std::size_t count = 0; count < replicas.size();) {

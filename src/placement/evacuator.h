@@ -24,17 +24,16 @@ class Evacuator {
 
   void start_clearing(Task& task, std::uint64_t& cleared_bytes, Time now);
   // Returns false once the clearing has served its purpose or cannot.
-  bool continue_clearing(VolumeId volume_id, Clearing& clearing, std::uint64_t leaving_bytes,
-                         Time now);
+  bool continue_clearing(PairId pair_id, Clearing& clearing, std::uint64_t leaving_bytes, Time now);
   // The replicas that can move off `node` to free `size_bytes`, or none if they do not suffice.
-  [[nodiscard]] std::vector<const Replica*> select_replicas(const Node& node,
-                                                            std::uint64_t size_bytes) const;
+  [[nodiscard]] std::vector<const ReportedReplica*> select_replicas(const Node& node,
+                                                                    std::uint64_t size_bytes) const;
 
   ZoneMap& zone_;
   RecoveryQueue& queue_;
   MoveRegistry& moves_;
   const Policy& policy_;
-  std::map<VolumeId, Clearing> clearings_;
+  std::map<PairId, Clearing> clearings_;
 };
 
 }  // namespace bulkhead::placement

@@ -132,9 +132,9 @@ std::span<const GrantLedger::Entry> GrantLedger::get_entries(NodeIndex source) c
   return accounts_[source].entries;
 }
 
-std::uint64_t GrantLedger::get_rate(NodeIndex source, VolumeId volume_id) const {
+std::uint64_t GrantLedger::get_rate(NodeIndex source, PairId pair_id) const {
   for (const Entry& entry : get_entries(source)) {
-    if (entry.grant.volume_id == volume_id) return entry.grant.rate;
+    if (entry.grant.pair_id == pair_id) return entry.grant.rate;
   }
   return 0;
 }
@@ -146,7 +146,7 @@ void GrantLedger::add_accounts(NodeIndex last_node) {
 
 GrantLedger::Entry* GrantLedger::find_entry(const Grant& grant) {
   for (Entry& entry : accounts_[grant.source].entries) {
-    if (entry.grant.volume_id == grant.volume_id && entry.grant.target == grant.target &&
+    if (entry.grant.pair_id == grant.pair_id && entry.grant.target == grant.target &&
         entry.grant.replaced == grant.replaced) {
       return &entry;
     }

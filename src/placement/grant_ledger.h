@@ -18,7 +18,7 @@ struct BandwidthLimits {
 };
 
 struct Grant {
-  VolumeId volume_id = 0;
+  PairId pair_id;
   NodeIndex source = 0;
   NodeIndex target = 0;
   NodeIndex replaced = 0;
@@ -58,7 +58,7 @@ class GrantLedger {
   std::vector<NodeIndex> take_changed_sources();
 
   [[nodiscard]] std::span<const Entry> get_entries(NodeIndex source) const;
-  [[nodiscard]] std::uint64_t get_rate(NodeIndex source, VolumeId volume_id) const;
+  [[nodiscard]] std::uint64_t get_rate(NodeIndex source, PairId pair_id) const;
   [[nodiscard]] bool is_applied(const Entry& entry) const {
     return accounts_[entry.grant.source].applied_number >= entry.first_number;
   }

@@ -43,9 +43,9 @@ class DecayingCount {
 };
 
 // A member replica, from its node's last inventory.
-struct Replica {
-  VolumeId volume_id = 0;
-  Epoch epoch = 0;
+struct ReportedReplica {
+  PairId pair_id;
+  Epoch epoch;
   std::uint64_t size_bytes = 0;
   std::uint64_t stored_bytes = 0;
   NodeIndex peer = 0;
@@ -55,7 +55,7 @@ struct Replica {
 };
 
 struct Candidate {
-  VolumeId volume_id = 0;
+  PairId pair_id;
   std::uint64_t size_bytes = 0;
   std::uint64_t stored_bytes = 0;
   bool is_complete = false;
@@ -64,7 +64,7 @@ struct Candidate {
 
 // What placement knows of a node. Of one that is only named as a peer, it knows just the id.
 struct Node {
-  NodeId id = 0;
+  NodeId id;
   NodeIndex index = 0;
   pb::NodeDescription description;
   std::uint32_t rack = 0;
@@ -80,9 +80,9 @@ struct Node {
 
   SpaceAccount space;
   // No other volume is placed here while small ones move away to make room for this one.
-  VolumeId cleared_for_volume_id = 0;
-  std::vector<Replica> replicas;      // By volume id.
-  std::vector<Candidate> candidates;  // By volume id.
+  PairId cleared_for_volume_id;
+  std::vector<ReportedReplica> replicas;  // By volume id.
+  std::vector<Candidate> candidates;      // By volume id.
   std::optional<Time> inventory_at;
   std::vector<NodeIndex> peers;  // Sorted, like the lists below.
   // Primaries minus mirrors, including those placed since the inventory.
@@ -120,13 +120,13 @@ struct Node {
     return !std::ranges::binary_search(unreachable_nodes, other.index) &&
            !std::ranges::binary_search(other.unreachable_nodes, index);
   }
-  [[nodiscard]] const Replica* find_replica(VolumeId volume_id) const {
-    const auto found = std::ranges::lower_bound(replicas, volume_id, {}, &Replica::volume_id);
-    return found != replicas.end() && found->volume_id == volume_id ? &*found : nullptr;
+  [[nodiscard]] const ReportedReplica* find_replica(PairId pair_id) const {
+    const auto found = std::ranges::lower_bound(replicas, pair_id, {}, &ReportedReplica::pair_id);
+    return found != replicas.end() && found->pair_id == pair_id ? &*found : nullptr;
   }
-  [[nodiscard]] const Candidate* find_candidate(VolumeId volume_id) const {
-    const auto found = std::ranges::lower_bound(candidates, volume_id, {}, &Candidate::volume_id);
-    return found != candidates.end() && found->volume_id == volume_id ? &*found : nullptr;
+  [[nodiscard]] const Candidate* find_candidate(PairId pair_id) const {
+    const auto found = std::ranges::lower_bound(candidates, pair_id, {}, &Candidate::pair_id);
+    return found != candidates.end() && found->pair_id == pair_id ? &*found : nullptr;
   }
 };
 

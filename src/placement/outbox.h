@@ -10,8 +10,8 @@ namespace bulkhead::placement {
 // Commands that go to a node once, with its next grants. Each is derived from reports again if it
 // is lost.
 struct NodeCommands {
-  std::set<VolumeId> evicted_volume_ids;
-  std::set<VolumeId> handover_volume_ids;
+  std::set<PairId> evicted_volume_ids;
+  std::set<PairId> role_swap_volume_ids;
   std::set<NodeId> suspected_node_ids;
   bool is_announced = false;  // By Scheduler::take_changed_nodes().
 };

@@ -24,7 +24,7 @@ struct Settings {
   // The fraction of a node's bandwidth, in each direction, that copies may use.
   double server_cap = 0.5;
   std::map<std::string, ServerMode> server_modes;
-  std::set<VolumeId> prioritized_volume_ids;
+  std::set<PairId> prioritized_volume_ids;
 };
 
 // Design parameters. Only tests and the region simulation change them; journal/recovery-policy.md
@@ -45,7 +45,7 @@ struct Policy {
   // How long after the source's start even a writer waits: its peer is probably starting too.
   // Twice as long once the peer reports.
   Duration startup_hold_down = std::chrono::seconds(5);
-  bool is_migration_limited = true;
+  bool is_copy_count_limited = true;
 
   // Fractions of the zone's capacity that new volumes, and copies of idle volumes, leave free.
   double recovery_reserve = 0.06;

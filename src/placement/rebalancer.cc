@@ -7,19 +7,19 @@ namespace bulkhead::placement {
 namespace {
 
 constexpr std::size_t kMovesPerNode = 8;
-// A handover changes this difference by 4, so at a lower threshold it would only reverse it.
+// A role swap changes this difference by 4, so at a lower threshold it would only reverse it.
 constexpr std::int64_t kPrimaryExcessGap = 6;
-constexpr std::size_t kHandoversPerNode = 16;
+constexpr std::size_t kRoleSwapsPerNode = 16;
 
 }  // namespace
 
 void Rebalancer::balance_space(Time now) {
   std::set<NodeIndex> busy_nodes;
   std::size_t move_count = 0;
-  for (const VolumeId volume_id : moves_.list_moves(Priority::kRebalance)) {
-    const Task& task = moves_.get_task(volume_id);
+  for (const PairId pair_id : moves_.list_moves(Priority::kRebalance)) {
+    const Task& task = moves_.get_task(pair_id);
     if (task.blocked_until) {
-      moves_.cancel_move(volume_id, now);
+      moves_.cancel_move(pair_id, now);
     } else {
       busy_nodes.insert(task.move->replaced);
       ++move_count;
@@ -47,17 +47,17 @@ void Rebalancer::balance_space(Time now) {
     // Moving a third of the gap cannot make the target the fuller of the two.
     auto excess_bytes =
         static_cast<std::uint64_t>(gap / 3 * static_cast<double>(node->space.get_capacity()));
-    std::vector<const Replica*> replicas;
-    for (const Replica& replica : node->replicas) {
+    std::vector<const ReportedReplica*> replicas;
+    for (const ReportedReplica& replica : node->replicas) {
       if (zone_.get_node(replica.peer).rack != nodes.back()->rack) replicas.push_back(&replica);
     }
     // A cutover pauses writes, and an idle mirror has none to pause.
-    std::ranges::sort(replicas, {}, [](const Replica* replica) {
+    std::ranges::sort(replicas, {}, [](const ReportedReplica* replica) {
       return std::tuple(replica->writes_per_second > 0, replica->is_primary, ~replica->size_bytes,
-                        replica->volume_id);
+                        replica->pair_id);
     });
     const std::size_t move_limit = move_count + kMovesPerNode;
-    for (const Replica* replica : replicas) {
+    for (const ReportedReplica* replica : replicas) {
       if (move_count == move_limit) break;
       if (replica->size_bytes <= excess_bytes &&
           moves_.move_replica(*node, *replica, Priority::kRebalance, now)) {
@@ -71,23 +71,23 @@ void Rebalancer::balance_space(Time now) {
 void Rebalancer::balance_primaries(Time now) {
   for (NodeIndex index = 0; index < zone_.get_nodes().size(); ++index) {
     Node& node = zone_.get_node(index);
-    std::size_t handover_count = 0;
-    for (const Replica& replica : node.replicas) {
-      if (node.primary_excess <= 0 || handover_count == kHandoversPerNode) break;
+    std::size_t role_swap_count = 0;
+    for (const ReportedReplica& replica : node.replicas) {
+      if (node.primary_excess <= 0 || role_swap_count == kRoleSwapsPerNode) break;
       Node& peer = zone_.get_node(replica.peer);
       if (node.primary_excess - peer.primary_excess >= kPrimaryExcessGap && peer.is_healthy() &&
-          moves_.hand_over(node, replica, now)) {
+          moves_.swap_roles(node, replica, now)) {
         node.primary_excess -= 2;
         peer.primary_excess += 2;
-        ++handover_count;
+        ++role_swap_count;
       }
     }
   }
 }
 
 void Rebalancer::cancel_moves(Time now) {
-  for (const VolumeId volume_id : moves_.list_moves(Priority::kRebalance)) {
-    moves_.cancel_move(volume_id, now);
+  for (const PairId pair_id : moves_.list_moves(Priority::kRebalance)) {
+    moves_.cancel_move(pair_id, now);
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "coordination/callback_scope.h"
+#include "common/callback_scope.h"
 #include "io/etcd.h"
 #include "io/runtime.h"
 #include "protocol/placement.pb.h"

@@ -20,35 +20,33 @@ void prefetch_task(const Task& task) {
   }
 }
 
-RecoveryQueue::Rank get_rank(const Task& task) {
-  return {task.priority, task.cost, task.volume_id};
-}
+RecoveryQueue::Rank get_rank(const Task& task) { return {task.priority, task.cost, task.pair_id}; }
 
 }  // namespace
 
-Task& RecoveryQueue::intern_task(VolumeId volume_id) {
-  const auto [found, is_new] = tasks_.try_emplace(volume_id);
+Task& RecoveryQueue::intern_task(PairId pair_id) {
+  const auto [found, is_new] = tasks_.try_emplace(pair_id);
   Task& task = found->second;
   if (is_new) {
-    task.volume_id = volume_id;
+    task.pair_id = pair_id;
     ready_.emplace(get_rank(task), &task);
   }
   return task;
 }
 
-Task* RecoveryQueue::find_task(VolumeId volume_id) {
-  const auto found = tasks_.find(volume_id);
+Task* RecoveryQueue::find_task(PairId pair_id) {
+  const auto found = tasks_.find(pair_id);
   return found == tasks_.end() ? nullptr : &found->second;
 }
 
-const Task* RecoveryQueue::find_task(VolumeId volume_id) const {
-  const auto found = tasks_.find(volume_id);
+const Task* RecoveryQueue::find_task(PairId pair_id) const {
+  const auto found = tasks_.find(pair_id);
   return found == tasks_.end() ? nullptr : &found->second;
 }
 
 void RecoveryQueue::unlink_task(const Task& task) {
   if (task.blocked_until) {
-    blocked_.erase({*task.blocked_until, task.volume_id});
+    blocked_.erase({*task.blocked_until, task.pair_id});
   } else {
     ready_.erase(get_rank(task));
   }
@@ -56,7 +54,7 @@ void RecoveryQueue::unlink_task(const Task& task) {
 
 void RecoveryQueue::remove_task(Task& task) {
   unlink_task(task);
-  tasks_.erase(VolumeId{task.volume_id});
+  tasks_.erase(PairId{task.pair_id});
 }
 
 void RecoveryQueue::make_ready(Task& task, Priority priority) {
@@ -76,7 +74,7 @@ void RecoveryQueue::block_task(Task& task, Priority priority, WaitReason reason,
   task.blocked_until = until;
   task.priority = priority;
   task.wait_reason = reason;
-  blocked_.emplace(std::pair(until, task.volume_id), &task);
+  blocked_.emplace(std::pair(until, task.pair_id), &task);
 }
 
 void RecoveryQueue::charge_tenant(const Task& task, std::uint64_t copied_bytes) {
@@ -105,7 +103,7 @@ void RecoveryQueue::visit_ready_tasks(absl::FunctionRef<bool(Task&)> visit) {
       ++entry;
       --lead;
     } else {
-      entry = ahead = ready_.upper_bound({std::get<Priority>(entry->first), HUGE_VAL, 0});
+      entry = ahead = ready_.upper_bound({std::get<Priority>(entry->first), HUGE_VAL, PairId()});
       lead = 0;
     }
   }
@@ -138,7 +136,7 @@ void RecoveryQueue::rank_tasks(Time now) {
 
 void RecoveryQueue::update_totals() {
   backlog_bytes_ = needed_space_ = degraded_count_ = 0;
-  for (const auto& [volume_id, task] : tasks_) {
+  for (const auto& [pair_id, task] : tasks_) {
     if (!task.blocked_until && !task.is_standby()) {
       backlog_bytes_ += std::min(task.get_remaining_bytes(), kGiB);
     }

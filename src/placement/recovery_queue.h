@@ -20,14 +20,14 @@ namespace bulkhead::placement {
 // the wait.
 class RecoveryQueue {
  public:
-  using Rank = std::tuple<Priority, double, VolumeId>;
+  using Rank = std::tuple<Priority, double, PairId>;
   using ReadyTasks = absl::btree_map<Rank, Task*>;
-  using BlockedTasks = absl::btree_map<std::pair<Time, VolumeId>, Task*>;
+  using BlockedTasks = absl::btree_map<std::pair<Time, PairId>, Task*>;
 
   explicit RecoveryQueue(const Policy& policy) : policy_(policy) {}
 
   // Adds a ready task unless the volume has one. References stay valid until the task is removed.
-  Task& intern_task(VolumeId volume_id);
+  Task& intern_task(PairId pair_id);
   void remove_task(Task& task);
   void make_ready(Task& task, Priority priority);
   void block_task(Task& task, Priority priority, WaitReason reason, Time until);
@@ -39,8 +39,8 @@ class RecoveryQueue {
   // `visit` must not add, remove or reorder tasks.
   void visit_ready_tasks(absl::FunctionRef<bool(Task&)> visit);
 
-  [[nodiscard]] Task* find_task(VolumeId volume_id);
-  [[nodiscard]] const Task* find_task(VolumeId volume_id) const;
+  [[nodiscard]] Task* find_task(PairId pair_id);
+  [[nodiscard]] const Task* find_task(PairId pair_id) const;
   [[nodiscard]] const ReadyTasks& get_ready_tasks() const { return ready_; }
   [[nodiscard]] const BlockedTasks& get_blocked_tasks() const { return blocked_; }
   [[nodiscard]] std::size_t get_size() const { return tasks_.size(); }
@@ -60,7 +60,7 @@ class RecoveryQueue {
   [[nodiscard]] double compute_cost(const Task& task) const;
 
   const Policy& policy_;
-  absl::node_hash_map<VolumeId, Task> tasks_;
+  absl::node_hash_map<PairId, Task> tasks_;
   ReadyTasks ready_;
   BlockedTasks blocked_;
   TenantBytes served_bytes_;

@@ -32,7 +32,7 @@ constexpr std::uint64_t kNaiveBudget = std::uint64_t{1} << 56;
 
 Policy make_naive(Policy policy) {
   policy.isolated_hold_down = policy.correlated_hold_down = policy.startup_hold_down = {};
-  policy.is_shortest_first = policy.is_writer_first = policy.is_migration_limited = false;
+  policy.is_shortest_first = policy.is_writer_first = policy.is_copy_count_limited = false;
   policy.writer_reserve = 0;
   return policy;
 }
@@ -56,10 +56,10 @@ Scheduler::Scheduler(const Policy& policy, std::uint64_t seed, Time elected_at)
 }
 
 void Scheduler::set_settings(const Settings& settings, Time now) {
-  std::set<VolumeId> volume_ids = std::exchange(settings_, settings).prioritized_volume_ids;
-  volume_ids.insert(settings.prioritized_volume_ids.begin(), settings.prioritized_volume_ids.end());
-  for (const VolumeId volume_id : volume_ids) {
-    if (Task* task = queue_.find_task(volume_id)) tracker_.update_task(*task, now);
+  std::set<PairId> pair_ids = std::exchange(settings_, settings).prioritized_volume_ids;
+  pair_ids.insert(settings.prioritized_volume_ids.begin(), settings.prioritized_volume_ids.end());
+  for (const PairId pair_id : pair_ids) {
+    if (Task* task = queue_.find_task(pair_id)) tracker_.update_task(*task, now);
   }
   zone_.set_server_modes(settings.server_modes);
   are_limits_outdated_ = true;
@@ -185,7 +185,7 @@ void Scheduler::plan_copies(Time now) {
   }
   // The candidate of a copy without a grant expires, and with it what has been copied.
   ledger_.set_plan(std::move(plan), [this](const Grant& grant) {
-    const Task* task = queue_.find_task(grant.volume_id);
+    const Task* task = queue_.find_task(grant.pair_id);
     return task != nullptr && task->is_assigned_to(grant.source, grant.target) &&
            task->assignment->replaced == grant.replaced &&
            task->assignment->remaining_bytes < task->stored_bytes;
@@ -263,7 +263,7 @@ pb::Grants Scheduler::issue_grants(NodeIndex index, std::uint64_t report_number,
   grants.set_report_number(report_number);
   for (const GrantLedger::Entry& entry : ledger_.get_entries(index)) {
     pb::CopyGrant& copy = *grants.add_copies();
-    copy.set_volume_id(entry.grant.volume_id);
+    copy.set_volume_id(entry.grant.pair_id);
     copy.set_replaced_node_id(zone_.get_node(entry.grant.replaced).id);
     *copy.mutable_target() = zone_.get_node(entry.grant.target).description.member();
     copy.set_bytes_per_second(entry.grant.rate);
@@ -273,8 +273,8 @@ pb::Grants Scheduler::issue_grants(NodeIndex index, std::uint64_t report_number,
     const NodeCommands& commands = entry.mapped();
     grants.mutable_evicted_volume_ids()->Add(commands.evicted_volume_ids.begin(),
                                              commands.evicted_volume_ids.end());
-    grants.mutable_handover_volume_ids()->Add(commands.handover_volume_ids.begin(),
-                                              commands.handover_volume_ids.end());
+    grants.mutable_role_swap_volume_ids()->Add(commands.role_swap_volume_ids.begin(),
+                                               commands.role_swap_volume_ids.end());
     grants.mutable_suspected_node_ids()->Add(commands.suspected_node_ids.begin(),
                                              commands.suspected_node_ids.end());
   }

@@ -40,15 +40,15 @@ Status set_server_mode(const pb::SetServerMode& call, pb::PlacementRecord& recor
 }
 
 Status prioritize_volume(const pb::PrioritizeVolume& call, pb::PlacementRecord& record) {
-  auto& volume_ids = *record.mutable_prioritized_volume_ids();
-  erase_elements(volume_ids, [&](VolumeId volume_id) { return volume_id == call.volume_id(); });
+  auto& pair_ids = *record.mutable_prioritized_volume_ids();
+  erase_elements(pair_ids, [&](std::uint64_t pair_id) { return pair_id == call.volume_id(); });
   if (!call.is_prioritized()) return {};
-  if (volume_ids.size() >= kMaxPrioritizedVolumeCount) {
+  if (pair_ids.size() >= kMaxPrioritizedVolumeCount) {
     return make_error(StatusCode::kFailedPrecondition,
                       "{} volumes are prioritized, which is the limit; clear another's priority",
-                      volume_ids.size());
+                      pair_ids.size());
   }
-  volume_ids.Add(call.volume_id());
+  pair_ids.Add(call.volume_id());
   return {};
 }
 

@@ -10,7 +10,7 @@ void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
   provisioned_bytes_ = report.provisioned_bytes();
   standby_bytes_ = 0;
   for (const pb::CandidateReport& candidate : report.candidates()) {
-    growth -= std::min(growth, release(candidate.volume_id()));
+    growth -= std::min(growth, release(PairId(candidate.volume_id())));
     if (candidate.is_standby()) standby_bytes_ += candidate.size_bytes();
   }
   standby_bytes_ = std::min(standby_bytes_, provisioned_bytes_);
@@ -28,14 +28,14 @@ void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
   std::erase_if(reservations_, [](const Reservation& item) { return item.size_bytes == 0; });
 }
 
-void SpaceAccount::reserve(VolumeId volume_id, std::uint64_t size_bytes, Time now) {
-  release(volume_id);
-  reservations_.push_back({volume_id, size_bytes, now + kReservationTimeout});
+void SpaceAccount::reserve(PairId pair_id, std::uint64_t size_bytes, Time now) {
+  release(pair_id);
+  reservations_.push_back({pair_id, size_bytes, now + kReservationTimeout});
   reserved_bytes_ += size_bytes;
 }
 
-std::uint64_t SpaceAccount::release(VolumeId volume_id) {
-  const auto found = std::ranges::find(reservations_, volume_id, &Reservation::volume_id);
+std::uint64_t SpaceAccount::release(PairId pair_id) {
+  const auto found = std::ranges::find(reservations_, pair_id, &Reservation::pair_id);
   if (found == reservations_.end()) return 0;
   const std::uint64_t size_bytes = found->size_bytes;
   reserved_bytes_ -= size_bytes;

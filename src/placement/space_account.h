@@ -18,9 +18,9 @@ class SpaceAccount {
   void apply_report(const pb::NodeReport& report, Time now);
 
   // Replaces the volume's reservation, if it has one.
-  void reserve(VolumeId volume_id, std::uint64_t size_bytes, Time now);
+  void reserve(PairId pair_id, std::uint64_t size_bytes, Time now);
   // Returns the bytes released.
-  std::uint64_t release(VolumeId volume_id);
+  std::uint64_t release(PairId pair_id);
 
   [[nodiscard]] std::uint64_t get_capacity() const { return capacity_bytes_; }
   // Standby copies count as free, because they are evicted on demand.
@@ -38,7 +38,7 @@ class SpaceAccount {
 
  private:
   struct Reservation {
-    VolumeId volume_id;
+    PairId pair_id;
     std::uint64_t size_bytes;
     Time expires_at;
   };

@@ -18,7 +18,7 @@ constexpr Duration kIdleTimeout = std::chrono::minutes(30);
 void StandbyPlanner::plan_standbys(double server_cap, Time now) {
   struct Option {
     double benefit;  // Stalled writes avoided per byte of space.
-    const Replica* primary;
+    const ReportedReplica* primary;
   };
   std::vector<Option> options;
   for (const Node& node : zone_.get_nodes()) {
@@ -29,13 +29,13 @@ void StandbyPlanner::plan_standbys(double server_cap, Time now) {
         std::max(static_cast<double>(policy_.standby_minimum_bytes),
                  server_cap * static_cast<double>(node.description.bandwidth_bytes_per_second()) *
                      to_seconds(policy_.standby_minimum_copy_time));
-    for (const Replica& replica : node.replicas) {
+    for (const ReportedReplica& replica : node.replicas) {
       const auto stored_bytes = static_cast<double>(replica.stored_bytes);
       if (!replica.is_primary || replica.writes_per_second <= 0 || stored_bytes < minimum_bytes) {
         continue;
       }
-      written_at_[replica.volume_id] = now;
-      if (queue_.find_task(replica.volume_id) != nullptr) continue;
+      written_at_[replica.pair_id] = now;
+      if (queue_.find_task(replica.pair_id) != nullptr) continue;
       options.push_back(
           {replica.writes_per_second * stored_bytes / static_cast<double>(replica.size_bytes),
            &replica});
@@ -45,10 +45,10 @@ void StandbyPlanner::plan_standbys(double server_cap, Time now) {
 
   auto allowance =
       static_cast<std::uint64_t>(kFreeSpaceShare * static_cast<double>(zone_.get_free_bytes()));
-  for (const VolumeId volume_id : moves_.list_moves(Priority::kStandby)) {
-    const Task& task = moves_.get_task(volume_id);
-    if (task.is_standby() && (task.blocked_until || !written_at_.contains(volume_id))) {
-      moves_.cancel_move(volume_id, now);
+  for (const PairId pair_id : moves_.list_moves(Priority::kStandby)) {
+    const Task& task = moves_.get_task(pair_id);
+    if (task.is_standby() && (task.blocked_until || !written_at_.contains(pair_id))) {
+      moves_.cancel_move(pair_id, now);
     } else {
       allowance = subtract_saturating(allowance, task.size_bytes);
     }
@@ -63,12 +63,12 @@ void StandbyPlanner::plan_standbys(double server_cap, Time now) {
 
   // Standbys that an earlier leader made come first.
   for (Option& option : options) {
-    if (!zone_.find_candidate_holders(option.primary->volume_id).empty()) option.benefit = HUGE_VAL;
+    if (!zone_.find_candidate_holders(option.primary->pair_id).empty()) option.benefit = HUGE_VAL;
   }
   std::ranges::stable_sort(options, std::greater(), &Option::benefit);
   for (const auto& [benefit, primary] : options) {
     const Node& mirror_node = zone_.get_node(primary->peer);
-    const Replica* mirror = mirror_node.find_replica(primary->volume_id);
+    const ReportedReplica* mirror = mirror_node.find_replica(primary->pair_id);
     if (primary->size_bytes <= allowance &&
         (primary->size_bytes <= largest_space || benefit == HUGE_VAL) && mirror != nullptr &&
         moves_.move_replica(mirror_node, *mirror, Priority::kStandby, now)) {
@@ -78,8 +78,8 @@ void StandbyPlanner::plan_standbys(double server_cap, Time now) {
 }
 
 void StandbyPlanner::cancel_standbys(Time now) {
-  for (const VolumeId volume_id : moves_.list_moves(Priority::kStandby)) {
-    moves_.cancel_move(volume_id, now);
+  for (const PairId pair_id : moves_.list_moves(Priority::kStandby)) {
+    moves_.cancel_move(pair_id, now);
   }
 }
 
@@ -90,13 +90,13 @@ void StandbyPlanner::evict_standbys(const Node& node, Time now) {
   }
   for (const Candidate& candidate : node.candidates) {
     if (excess_bytes == 0) return;
-    const Task* task = queue_.find_task(candidate.volume_id);
+    const Task* task = queue_.find_task(candidate.pair_id);
     // The standby of a degraded volume is about to become a member.
     if (!candidate.is_standby || (task != nullptr && !task->is_standby())) continue;
     if (task != nullptr) {
-      moves_.cancel_move(candidate.volume_id, now);
+      moves_.cancel_move(candidate.pair_id, now);
     } else {
-      outbox_[node.index].evicted_volume_ids.insert(candidate.volume_id);
+      outbox_[node.index].evicted_volume_ids.insert(candidate.pair_id);
     }
     excess_bytes = subtract_saturating(excess_bytes, candidate.size_bytes);
   }

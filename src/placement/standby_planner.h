@@ -28,7 +28,7 @@ class StandbyPlanner {
   Outbox& outbox_;
   const Policy& policy_;
   // For large volumes that were written recently.
-  absl::flat_hash_map<VolumeId, Time> written_at_;
+  absl::flat_hash_map<PairId, Time> written_at_;
 };
 
 }  // namespace bulkhead::placement

@@ -34,7 +34,7 @@ Explanation explain_wait(const Scheduler& scheduler, const Task& task) {
     case WaitReason::kHoldDown:
       return {"hold_down",
               "The missing replica may still return. Prioritize the volume to copy it now."};
-    case WaitReason::kMigrationLimit:
+    case WaitReason::kCopyCountLimit:
       return {"migration_limit",
               "The volume has been copied repeatedly in the last minutes. Repair the flapping "
               "server, or prioritize the volume."};
@@ -94,14 +94,14 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
   status.set_copied_bytes_total(scheduler_.get_totals().copied_bytes);
   status.set_rejoin_bytes_total(scheduler_.get_totals().rejoin_bytes);
 
-  const VolumeId requested_id = request.volume_id();
-  const std::span<const VolumeId> volume_ids =
+  const PairId requested_id(request.volume_id());
+  const std::span<const PairId> pair_ids =
       requested_id != 0
           ? std::span(&requested_id, 1)
-          : std::span<const VolumeId>(first_volume_ids_)
+          : std::span<const PairId>(first_volume_ids_)
                 .first(std::min<std::size_t>(request.entry_limit(), first_volume_ids_.size()));
-  for (const VolumeId volume_id : volume_ids) {
-    if (const Task* task = queue.find_task(volume_id))
+  for (const PairId pair_id : pair_ids) {
+    if (const Task* task = queue.find_task(pair_id))
       describe_task(*task, *status.add_entries(), now);
   }
   return status;
@@ -128,7 +128,7 @@ void StatusReporter::summarize_queue(Time now) {
     const double seconds =
         std::max(zone_bytes / zone_rate,
                  source_bytes[source] / static_cast<double>(limits.node_caps[source]));
-    estimated_seconds_[task->volume_id] = seconds;
+    estimated_seconds_[task->pair_id] = seconds;
     summary_.set_estimated_seconds(std::max(summary_.estimated_seconds(), seconds));
   }
   for (const auto& [key, task] : queue.get_blocked_tasks()) {
@@ -138,7 +138,7 @@ void StatusReporter::summarize_queue(Time now) {
 }
 
 void StatusReporter::summarize_task(const Task& task, Time now) {
-  if (first_volume_ids_.size() < kMaxEntryCount) first_volume_ids_.push_back(task.volume_id);
+  if (first_volume_ids_.size() < kMaxEntryCount) first_volume_ids_.push_back(task.pair_id);
   summary_.set_remaining_bytes(summary_.remaining_bytes() + task.get_remaining_bytes());
   if (task.is_degraded()) summary_.set_degraded_count(summary_.degraded_count() + 1);
   if (const std::optional<Time> waiting_since = task.get_writer_waiting_since()) {
@@ -178,7 +178,7 @@ void StatusReporter::summarize_servers() {
       continue;
     }
     server.set_replica_count(server.replica_count() + node.replicas.size());
-    for (const Replica& replica : node.replicas) {
+    for (const ReportedReplica& replica : node.replicas) {
       server.set_primary_count(server.primary_count() + (replica.is_primary ? 1 : 0));
       server.set_stored_bytes(server.stored_bytes() + replica.stored_bytes);
     }
@@ -202,7 +202,7 @@ void StatusReporter::summarize_settings() {
 
 void StatusReporter::describe_task(const Task& task, pb::RecoveryEntry& entry, Time now) const {
   const ZoneMap& zone = scheduler_.get_zone();
-  entry.set_volume_id(task.volume_id);
+  entry.set_volume_id(task.pair_id);
   entry.set_tenant(zone.get_tenants().get_name(task.tenant));
   entry.set_purpose(get_purpose_name(task));
   entry.set_has_waiting_writer(task.get_writer_waiting_since().has_value());
@@ -223,7 +223,7 @@ void StatusReporter::describe_task(const Task& task, pb::RecoveryEntry& entry, T
     entry.set_explanation(explanation.text);
   }
   // A copy that runs on leftover bandwidth speeds up when those ahead of it finish.
-  if (const auto found = estimated_seconds_.find(task.volume_id);
+  if (const auto found = estimated_seconds_.find(task.pair_id);
       found != estimated_seconds_.end() &&
       (!entry.is_active() || found->second < entry.estimated_seconds())) {
     entry.set_estimated_seconds(found->second);
@@ -232,7 +232,7 @@ void StatusReporter::describe_task(const Task& task, pb::RecoveryEntry& entry, T
 
 std::uint64_t StatusReporter::get_rate(const Task& task) const {
   if (!task.assignment) return 0;
-  return scheduler_.get_ledger().get_rate(task.assignment->source, task.volume_id);
+  return scheduler_.get_ledger().get_rate(task.assignment->source, task.pair_id);
 }
 
 }  // namespace bulkhead::placement

@@ -32,8 +32,8 @@ class StatusReporter {
   const Scheduler& scheduler_;
   std::optional<Time> summary_expires_at_;
   pb::RecoveryStatus summary_;
-  std::vector<VolumeId> first_volume_ids_;
-  absl::flat_hash_map<VolumeId, double> estimated_seconds_;
+  std::vector<PairId> first_volume_ids_;
+  absl::flat_hash_map<PairId, double> estimated_seconds_;
 };
 
 }  // namespace bulkhead::placement

@@ -33,7 +33,7 @@ enum class WaitReason : std::uint8_t {
   kTargetBusy,
   // The task is blocked.
   kHoldDown,
-  kMigrationLimit,
+  kCopyCountLimit,
   kNoSpace,
   kSpaceReserved,
   kNoTarget,
@@ -44,7 +44,7 @@ enum class WaitReason : std::uint8_t {
 struct Survivor {
   NodeIndex node = 0;
   NodeIndex peer = 0;
-  Epoch epoch = 0;
+  Epoch epoch;
   bool is_primary = false;
   bool is_peer_unusable = false;
   bool is_unpaired_since_start = false;
@@ -81,7 +81,7 @@ struct Exclusion {
 
 // A volume that needs a copy: it has survivors, a move, or both.
 struct Task {
-  VolumeId volume_id = 0;
+  PairId pair_id;
   std::uint32_t tenant = 0;
   std::uint64_t size_bytes = 0;
   std::uint64_t stored_bytes = 0;

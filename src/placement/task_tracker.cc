@@ -45,11 +45,11 @@ void TaskTracker::apply_degraded_replicas(Node& node, const pb::NodeReport& repo
   const bool must_recheck = now >= last.recheck_at;
   if (must_recheck) last.recheck_at = now + 4 * get_recheck_interval();
 
-  std::vector<ReportedReplica> replicas;
+  std::vector<DegradedEntry> replicas;
   replicas.reserve(report.degraded_replicas_size());
   for (const pb::ReplicaReport& replica : report.degraded_replicas()) {
-    replicas.push_back({replica.volume_id(), replica.epoch(), replica.has_waiting_writer(),
-                        replica.is_peer_unusable()});
+    replicas.push_back({PairId(replica.volume_id()), Epoch(replica.epoch()),
+                        replica.has_waiting_writer(), replica.is_peer_unusable()});
   }
   if (!must_recheck && replicas == last.replicas) return;
   for (std::size_t i = 0; i < replicas.size(); ++i) {
@@ -58,12 +58,12 @@ void TaskTracker::apply_degraded_replicas(Node& node, const pb::NodeReport& repo
     }
   }
   if (!std::ranges::is_sorted(replicas)) std::ranges::sort(replicas);
-  std::vector<ReportedReplica> omitted_replicas;
+  std::vector<DegradedEntry> omitted_replicas;
   std::ranges::set_difference(last.replicas, replicas, std::back_inserter(omitted_replicas), {},
-                              &ReportedReplica::volume_id, &ReportedReplica::volume_id);
+                              &DegradedEntry::pair_id, &DegradedEntry::pair_id);
   last.replicas = std::move(replicas);
-  for (const ReportedReplica& replica : omitted_replicas) {
-    Task* task = queue_.find_task(replica.volume_id);
+  for (const DegradedEntry& replica : omitted_replicas) {
+    Task* task = queue_.find_task(replica.pair_id);
     if (task == nullptr || task->find_survivor(node.index) == nullptr) continue;
     remove_survivor(*task, node.index, now);
     if (node.is_reporting) task->retry_at = now + kStaleReportTime;
@@ -72,12 +72,12 @@ void TaskTracker::apply_degraded_replicas(Node& node, const pb::NodeReport& repo
 }
 
 void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& replica, Time now) {
-  Node& peer = zone_.intern_node(replica.peer_node_id());
+  Node& peer = zone_.intern_node(NodeId(replica.peer_node_id()));
   // A removed member reports its replica as degraded until it learns of the cutover.
-  const Replica* peer_replica = peer.find_replica(replica.volume_id());
+  const ReportedReplica* peer_replica = peer.find_replica(PairId(replica.volume_id()));
   const bool is_removed_member = peer_replica != nullptr && peer_replica->peer != node.index &&
                                  peer_replica->epoch > replica.epoch();
-  Task& task = queue_.intern_task(replica.volume_id());
+  Task& task = queue_.intern_task(PairId(replica.volume_id()));
   task.size_bytes = replica.size_bytes();
   task.stored_bytes = replica.stored_bytes();
 
@@ -107,10 +107,10 @@ void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& re
     task.retry_at = now;
     survivor = &task.survivors.emplace_back(Survivor{.node = node.index, .peer = peer.index});
     ++peer.missed_replica_count;
-    admission_.observe_members(task.volume_id, node.index, peer.index);
+    admission_.observe_members(task.pair_id, node.index, peer.index);
     has_changed = true;
   }
-  survivor->epoch = replica.epoch();
+  survivor->epoch = Epoch(replica.epoch());
   survivor->is_primary = replica.is_primary();
   survivor->is_unpaired_since_start = replica.is_unpaired_since_start();
   has_changed |= std::exchange(survivor->is_peer_unusable, replica.is_peer_unusable()) !=
@@ -137,14 +137,14 @@ void TaskTracker::remove_survivor(Task& task, NodeIndex node, Time now) {
 
 void TaskTracker::apply_copies(Node& node, const pb::NodeReport& report, Time now) {
   for (const GrantLedger::Entry& entry : ledger_.get_entries(node.index)) {
-    Task* task = queue_.find_task(entry.grant.volume_id);
+    Task* task = queue_.find_task(entry.grant.pair_id);
     if (!ledger_.is_applied(entry) || task == nullptr ||
         !task->is_assigned_to(node.index, entry.grant.target)) {
       continue;
     }
     const NodeId target_id = zone_.get_node(entry.grant.target).id;
     const auto copy = std::ranges::find_if(report.copies(), [&](const pb::CopyReport& item) {
-      return item.volume_id() == task->volume_id && item.target_node_id() == target_id;
+      return item.volume_id() == task->pair_id && item.target_node_id() == target_id;
     });
     if (copy == report.copies().end()) {
       handle_copy_end(*task, now);
@@ -189,10 +189,10 @@ void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time no
 
 // A sealed member must finish its own copy, also if another leader granted it.
 void TaskTracker::adopt_cutover(Node& node, const pb::CopyReport& copy, Time now) {
-  Task* task = queue_.find_task(copy.volume_id());
+  Task* task = queue_.find_task(PairId(copy.volume_id()));
   if (task == nullptr || task->is_cutting_over()) return;
   const Survivor* survivor = task->find_survivor(node.index);
-  const Node& target = zone_.intern_node(copy.target_node_id());
+  const Node& target = zone_.intern_node(NodeId(copy.target_node_id()));
   if (survivor == nullptr || !target.is_reporting ||
       task->is_excluded(node.index, target.index, now)) {
     return;
@@ -242,8 +242,8 @@ void TaskTracker::handle_copy_end(Task& task, Time now) {
   update_task(task, now);
 }
 
-bool TaskTracker::add_move(const Replica& replica, const Move& move, Time now) {
-  Task& task = queue_.intern_task(replica.volume_id);
+bool TaskTracker::add_move(const ReportedReplica& replica, const Move& move, Time now) {
+  Task& task = queue_.intern_task(replica.pair_id);
   if (task.is_degraded() || task.is_cutting_over() ||
       (task.move && task.move->priority <= move.priority)) {
     return false;
@@ -254,7 +254,7 @@ bool TaskTracker::add_move(const Replica& replica, const Move& move, Time now) {
   task.stored_bytes = replica.stored_bytes;
   task.degraded_at = now;
   task.move = move;
-  admission_.observe_members(task.volume_id, move.source, move.replaced);
+  admission_.observe_members(task.pair_id, move.source, move.replaced);
   update_task(task, now);
   return true;
 }
@@ -267,8 +267,8 @@ void TaskTracker::cancel_move(Task& task, Time now) {
 void TaskTracker::assign_copy(Task& task, const Assignment& assignment, Time now) {
   task.assignment = assignment;
   Node& target = zone_.get_node(assignment.target);
-  if (target.find_candidate(task.volume_id) == nullptr) {
-    zone_.reserve_space(target, task.volume_id, task.size_bytes, now);
+  if (target.find_candidate(task.pair_id) == nullptr) {
+    zone_.reserve_space(target, task.pair_id, task.size_bytes, now);
   }
 }
 
@@ -278,7 +278,7 @@ void TaskTracker::clear_assignment(Task& task, Time now) {
   has_changed_ = true;
   // A copy that ended by cutover may be in no report of its target yet.
   if (task.is_excluded(assignment.source, assignment.target, now)) {
-    zone_.release_space(zone_.get_node(assignment.target), task.volume_id);
+    zone_.release_space(zone_.get_node(assignment.target), task.pair_id);
   }
   admission_.record_attempt(task, assignment, now);
 }
@@ -297,10 +297,10 @@ void TaskTracker::update_task(Task& task, Time now) {
                              std::min(delay.until, now + get_recheck_interval()));
   }
   task.resumable_bytes = 0;
-  for (const NodeIndex index : zone_.find_candidate_holders(task.volume_id)) {
+  for (const NodeIndex index : zone_.find_candidate_holders(task.pair_id)) {
     const Node& holder = zone_.get_node(index);
     if (!holder.is_reporting) continue;
-    const std::uint64_t stored_bytes = holder.find_candidate(task.volume_id)->stored_bytes;
+    const std::uint64_t stored_bytes = holder.find_candidate(task.pair_id)->stored_bytes;
     task.resumable_bytes =
         std::max(task.resumable_bytes, subtract_saturating(stored_bytes, kResentBytes));
   }

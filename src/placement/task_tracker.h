@@ -22,7 +22,7 @@ class TaskTracker {
   void remove_reports(Node& node, Time now);
 
   // Replaces a less urgent move of the same volume. Returns false if the volume cannot move now.
-  bool add_move(const Replica& replica, const Move& move, Time now);
+  bool add_move(const ReportedReplica& replica, const Move& move, Time now);
   void cancel_move(Task& task, Time now);
 
   void assign_copy(Task& task, const Assignment& assignment, Time now);
@@ -39,15 +39,15 @@ class TaskTracker {
 
  private:
   // The fields of a degraded replica's report that the queue depends on.
-  struct ReportedReplica {
-    VolumeId volume_id = 0;
-    Epoch epoch = 0;
+  struct DegradedEntry {
+    PairId pair_id;
+    Epoch epoch;
     bool has_waiting_writer = false;
     bool is_peer_unusable = false;
-    auto operator<=>(const ReportedReplica&) const = default;  // NOLINT(modernize-use-nullptr)
+    auto operator<=>(const DegradedEntry&) const = default;  // NOLINT(modernize-use-nullptr)
   };
   struct LastReport {
-    std::vector<ReportedReplica> replicas;  // Sorted.
+    std::vector<DegradedEntry> replicas;  // Sorted.
     Time recheck_at;
   };
 

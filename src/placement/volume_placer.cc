@@ -20,7 +20,8 @@ Status check_size(std::uint64_t size_bytes) {
 Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& request,
                                                       std::uint64_t needed_bytes, Time now) {
   BULKHEAD_RETURN_IF_ERROR(check_size(request.size_bytes()));
-  if (const auto recent = recent_pairs_.find(request.volume_id()); recent != recent_pairs_.end()) {
+  if (const auto recent = recent_pairs_.find(PairId(request.volume_id()));
+      recent != recent_pairs_.end()) {
     const auto is_usable = [&](NodeIndex index) { return zone_.get_node(index).is_in_service(); };
     if (std::ranges::all_of(recent->second, is_usable)) return recent->second;
   }
@@ -41,10 +42,10 @@ Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& req
   ZoneMap::add_peer(*primary, mirror->index);
   ZoneMap::add_peer(*mirror, primary->index);
   for (Node* node : {primary, mirror}) {
-    zone_.reserve_space(*node, request.volume_id(), request.size_bytes(), now);
+    zone_.reserve_space(*node, PairId(request.volume_id()), request.size_bytes(), now);
   }
   pair = {primary->index, mirror->index};
-  remember_pair(request.volume_id(), pair);
+  remember_pair(PairId(request.volume_id()), pair);
   return pair;
 }
 
@@ -65,14 +66,14 @@ Result<VolumePlacer::Pair> VolumePlacer::select_pair(std::uint64_t size_bytes) {
 Result<VolumePlacer::Pair> VolumePlacer::reserve_growth(const pb::ReserveGrowth& request,
                                                         std::uint64_t needed_bytes, Time now) {
   BULKHEAD_RETURN_IF_ERROR(check_size(request.added_bytes()));
-  const std::array nodes{zone_.find_node(request.primary_node_id()),
-                         zone_.find_node(request.mirror_node_id())};
+  const std::array nodes{zone_.find_node(NodeId(request.primary_node_id())),
+                         zone_.find_node(NodeId(request.mirror_node_id()))};
   for (Node* node : nodes) {
     if (node == nullptr || !node->is_reporting) {
       return make_error(StatusCode::kUnavailable,
                         "a server of the volume is down; retry when the volume is healthy");
     }
-    zone_.release_space(*node, request.volume_id());
+    zone_.release_space(*node, PairId(request.volume_id()));
   }
   BULKHEAD_RETURN_IF_ERROR(check_reserve(request.added_bytes(), needed_bytes));
   for (const Node* node : nodes) {
@@ -84,7 +85,7 @@ Result<VolumePlacer::Pair> VolumePlacer::reserve_growth(const pb::ReserveGrowth&
                       format_size(request.added_bytes()));
   }
   for (Node* node : nodes) {
-    zone_.reserve_space(*node, request.volume_id(), request.added_bytes(), now);
+    zone_.reserve_space(*node, PairId(request.volume_id()), request.added_bytes(), now);
   }
   return Pair{nodes[0]->index, nodes[1]->index};
 }
@@ -100,10 +101,10 @@ Status VolumePlacer::check_reserve(std::uint64_t size_bytes, std::uint64_t neede
                     format_size(reserve_bytes + needed_bytes));
 }
 
-void VolumePlacer::remember_pair(VolumeId volume_id, const Pair& pair) {
+void VolumePlacer::remember_pair(PairId pair_id, const Pair& pair) {
   if (is_bug_injected("forget_placed_pairs")) return;
-  if (recent_pairs_.insert_or_assign(volume_id, pair).second) {
-    recent_volume_ids_.push_back(volume_id);
+  if (recent_pairs_.insert_or_assign(pair_id, pair).second) {
+    recent_volume_ids_.push_back(pair_id);
   }
   if (recent_volume_ids_.size() > kMaxRecentPairCount) {
     recent_pairs_.erase(recent_volume_ids_.front());

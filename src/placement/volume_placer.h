@@ -26,14 +26,14 @@ class VolumePlacer {
  private:
   [[nodiscard]] Status check_reserve(std::uint64_t size_bytes, std::uint64_t needed_bytes) const;
   Result<Pair> select_pair(std::uint64_t size_bytes);
-  void remember_pair(VolumeId volume_id, const Pair& pair);
+  void remember_pair(PairId pair_id, const Pair& pair);
 
   ZoneMap& zone_;
   NodeSelector& selector_;
   const Policy& policy_;
   // The latest placements, for repeated requests.
-  absl::flat_hash_map<VolumeId, Pair> recent_pairs_;
-  std::deque<VolumeId> recent_volume_ids_;
+  absl::flat_hash_map<PairId, Pair> recent_pairs_;
+  std::deque<PairId> recent_volume_ids_;
 };
 
 }  // namespace bulkhead::placement

@@ -35,7 +35,7 @@ Node* ZoneMap::find_node(NodeId id) {
 }
 
 Node& ZoneMap::describe_node(const pb::NodeDescription& description) {
-  Node& node = intern_node(description.member().node_id());
+  Node& node = intern_node(NodeId(description.member().node_id()));
   node.description = description;
   node.rack = racks_.intern_name(description.rack());
   node.server = servers_.intern_name(node.get_server_name());
@@ -50,7 +50,7 @@ void ZoneMap::set_registered_nodes(std::span<const pb::NodeDescription> descript
   for (Node& node : nodes_) node.is_registered = false;
   bandwidth_ = rejoin_peak_rate_ = 0;
   for (const pb::NodeDescription& description : descriptions) {
-    Node& node = intern_node(description.member().node_id());
+    Node& node = intern_node(NodeId(description.member().node_id()));
     if (!node.is_reporting) describe_node(description);
     node.is_registered = true;
     bandwidth_ += description.bandwidth_bytes_per_second();
@@ -98,9 +98,9 @@ void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time n
   node.peers.clear();
   node.primary_excess = 0;
   for (const pb::ReplicaReport& replica : inventory.replicas()) {
-    const NodeIndex peer = intern_index(replica.peer_node_id());
-    node.replicas.push_back({.volume_id = replica.volume_id(),
-                             .epoch = replica.epoch(),
+    const NodeIndex peer = intern_index(NodeId(replica.peer_node_id()));
+    node.replicas.push_back({.pair_id = PairId(replica.volume_id()),
+                             .epoch = Epoch(replica.epoch()),
                              .size_bytes = replica.size_bytes(),
                              .stored_bytes = replica.stored_bytes(),
                              .peer = peer,
@@ -111,28 +111,29 @@ void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time n
     node.peers.push_back(peer);
     node.primary_excess += replica.is_primary() ? 1 : -1;
   }
-  std::ranges::sort(node.replicas, {}, &Replica::volume_id);
+  std::ranges::sort(node.replicas, {}, &ReportedReplica::pair_id);
   sort_unique(node.peers);
 }
 
 void ZoneMap::apply_candidates(Node& node, const pb::NodeReport& report) {
   for (const Candidate& candidate : node.candidates) {
-    candidate_holders_.erase({candidate.volume_id, node.index});
+    candidate_holders_.erase({candidate.pair_id, node.index});
   }
   node.candidates.clear();
   for (const pb::CandidateReport& candidate : report.candidates()) {
-    node.candidates.push_back({candidate.volume_id(), candidate.size_bytes(),
+    node.candidates.push_back({PairId(candidate.volume_id()), candidate.size_bytes(),
                                candidate.stored_bytes(), candidate.is_complete(),
                                candidate.is_standby()});
     candidate_holders_.emplace(candidate.volume_id(), node.index);
   }
-  std::ranges::sort(node.candidates, {}, &Candidate::volume_id);
+  std::ranges::sort(node.candidates, {}, &Candidate::pair_id);
 }
 
-std::vector<NodeIndex> ZoneMap::intern_nodes(const google::protobuf::RepeatedField<NodeId>& ids) {
+std::vector<NodeIndex> ZoneMap::intern_nodes(
+    const google::protobuf::RepeatedField<std::uint64_t>& ids) {
   std::vector<NodeIndex> indexes;
   indexes.reserve(ids.size());
-  for (const NodeId id : ids) indexes.push_back(intern_index(id));
+  for (const NodeId id : convert_integers<NodeId>(ids)) indexes.push_back(intern_index(id));
   sort_unique(indexes);
   return indexes;
 }
@@ -174,18 +175,18 @@ void ZoneMap::refresh_health(Time now) {
   }
 }
 
-void ZoneMap::reserve_space(Node& node, VolumeId volume_id, std::uint64_t size_bytes, Time now) {
-  node.space.reserve(volume_id, size_bytes, now);
+void ZoneMap::reserve_space(Node& node, PairId pair_id, std::uint64_t size_bytes, Time now) {
+  node.space.reserve(pair_id, size_bytes, now);
   index_space(node);
 }
 
-void ZoneMap::release_space(Node& node, VolumeId volume_id) {
-  node.space.release(volume_id);
+void ZoneMap::release_space(Node& node, PairId pair_id) {
+  node.space.release(pair_id);
   index_space(node);
 }
 
-void ZoneMap::set_cleared_volume(Node& node, VolumeId volume_id) {
-  node.cleared_for_volume_id = volume_id;
+void ZoneMap::set_cleared_volume(Node& node, PairId pair_id) {
+  node.cleared_for_volume_id = pair_id;
   index_space(node);
 }
 
@@ -226,10 +227,10 @@ bool ZoneMap::are_all_nodes_reporting() const {
       nodes_, [](const Node& node) { return node.is_reporting || !node.is_registered; });
 }
 
-std::vector<NodeIndex> ZoneMap::find_candidate_holders(VolumeId volume_id) const {
+std::vector<NodeIndex> ZoneMap::find_candidate_holders(PairId pair_id) const {
   std::vector<NodeIndex> holders;
-  for (auto holder = candidate_holders_.lower_bound({volume_id, 0});
-       holder != candidate_holders_.end() && holder->first == volume_id; ++holder) {
+  for (auto holder = candidate_holders_.lower_bound({pair_id, 0});
+       holder != candidate_holders_.end() && holder->first == pair_id; ++holder) {
     holders.push_back(holder->second);
   }
   return holders;

@@ -48,9 +48,9 @@ class ZoneMap {
   // Call a few times a second: health decays, and depends on the reports of other nodes.
   void refresh_health(Time now);
 
-  void reserve_space(Node& node, VolumeId volume_id, std::uint64_t size_bytes, Time now);
-  void release_space(Node& node, VolumeId volume_id);
-  void set_cleared_volume(Node& node, VolumeId volume_id);
+  void reserve_space(Node& node, PairId pair_id, std::uint64_t size_bytes, Time now);
+  void release_space(Node& node, PairId pair_id);
+  void set_cleared_volume(Node& node, PairId pair_id);
   static void add_peer(Node& node, NodeIndex peer);
 
   [[nodiscard]] Node& get_node(NodeIndex index) { return nodes_[index]; }
@@ -63,7 +63,7 @@ class ZoneMap {
   // Whether the node's server runs, perhaps with a new disk and so as another node.
   [[nodiscard]] bool is_server_reporting(const Node& node) const;
   // The nodes that hold a candidate of the volume.
-  [[nodiscard]] std::vector<NodeIndex> find_candidate_holders(VolumeId volume_id) const;
+  [[nodiscard]] std::vector<NodeIndex> find_candidate_holders(PairId pair_id) const;
 
   // These three cover the nodes that accept new replicas.
   [[nodiscard]] const FreeIndex& get_free_index() const { return free_index_; }
@@ -99,7 +99,7 @@ class ZoneMap {
   void apply_inventory(Node& node, const pb::Inventory& inventory, Time now);
   void apply_candidates(Node& node, const pb::NodeReport& report);
   void set_unreachable_nodes(Node& node, std::vector<NodeIndex> indexes, Time now);
-  std::vector<NodeIndex> intern_nodes(const google::protobuf::RepeatedField<NodeId>& ids);
+  std::vector<NodeIndex> intern_nodes(const google::protobuf::RepeatedField<std::uint64_t>& ids);
   void index_space(const Node& node);
 
   std::deque<Node> nodes_;
@@ -108,7 +108,7 @@ class ZoneMap {
   NameTable servers_;
   NameTable tenants_;
   std::map<std::string, ServerMode> server_modes_;
-  absl::btree_set<std::pair<VolumeId, NodeIndex>> candidate_holders_;
+  absl::btree_set<std::pair<PairId, NodeIndex>> candidate_holders_;
   SlowNodeDetector slow_node_detector_;
 
   std::vector<IndexedSpace> indexed_spaces_;

@@ -2,7 +2,7 @@
 
 #include "common/injected_bug.h"
 #include "recovery/blocks.h"
-#include "storage/format.h"
+#include "storage/engine/format.h"
 
 namespace bulkhead {
 namespace {
@@ -33,7 +33,7 @@ void CatchUp::start_sending(Replica& replica, Sequence peer_sequence) {
                        .next_sequence = peer_sequence + 1,
                        .link = links_.acquire_link(peer)};
   // The peer has just answered on its other port, so a backoff from the outage is obsolete.
-  links_.retry_peer(peer.node_id());
+  links_.retry_peer(NodeId(peer.node_id()));
   schedule_sending(Duration::zero());
 }
 
@@ -45,14 +45,14 @@ void CatchUp::handle_link_change(const PeerLink& link) {
   if (!jobs_.empty()) schedule_sending(Duration::zero());
 }
 
-void CatchUp::update_replica(VolumeId id) {
+void CatchUp::update_replica(PairId id) {
   const Replica* replica = replicas_.find_replica(id);
   if (replica != nullptr && !replica->is_paired()) return;
   jobs_.erase(id);
   partial_writes_.erase(id);
 }
 
-const UncommittedWrite* CatchUp::find_next_write(VolumeId id, const Job& job) {
+const UncommittedWrite* CatchUp::find_next_write(PairId id, const Job& job) {
   const Replica* replica = replicas_.find_replica(id);
   if (replica == nullptr || replica->get_epoch() != job.epoch || replica->is_paired() ||
       !replica->can_pair() || job.next_sequence <= replica->stored->committed_sequence ||
@@ -77,7 +77,7 @@ void CatchUp::send_pieces() {
     const Time now = runtime_.get_time();
     Pacer* pacer = &pacer_;
     Duration delay = pacer_.get_delay(now);
-    std::pair<const VolumeId, Job>* next = nullptr;
+    std::pair<const PairId, Job>* next = nullptr;
     for (auto& entry : jobs_) {
       auto& [id, job] = entry;
       if (job.link->get_state() != PeerLink::State::kUp) continue;
@@ -104,7 +104,7 @@ void CatchUp::send_pieces() {
   }
 }
 
-void CatchUp::read_content(VolumeId id, Job& job, ByteRange range) {
+void CatchUp::read_content(PairId id, Job& job, ByteRange range) {
   // Only a write of zeros can be this long.
   if (range.length > kMaxIoSize) {
     job.content.emplace();
@@ -114,12 +114,12 @@ void CatchUp::read_content(VolumeId id, Job& job, ByteRange range) {
   store_.read(id, range, std::bind_front(&CatchUp::handle_content, this, id, job.serial));
 }
 
-CatchUp::Job* CatchUp::find_job(VolumeId id, std::uint64_t serial) {
+CatchUp::Job* CatchUp::find_job(PairId id, std::uint64_t serial) {
   const auto found = jobs_.find(id);
   return found != jobs_.end() && found->second.serial == serial ? &found->second : nullptr;
 }
 
-void CatchUp::handle_content(VolumeId id, std::uint64_t serial, ReadResult content) {
+void CatchUp::handle_content(PairId id, std::uint64_t serial, ReadResult content) {
   Job* job = find_job(id, serial);
   if (job == nullptr || find_next_write(id, *job) == nullptr) return;
   // An error marker would replace the peer's last good content of the block.
@@ -140,7 +140,7 @@ void CatchUp::handle_content(VolumeId id, std::uint64_t serial, ReadResult conte
   schedule_sending(Duration::zero());
 }
 
-void CatchUp::send_piece(VolumeId id, Job& job, const UncommittedWrite& write, Pacer& pacer) {
+void CatchUp::send_piece(PairId id, Job& job, const UncommittedWrite& write, Pacer& pacer) {
   const ReadResult& content = *job.content;
   const std::uint64_t size =
       std::min(pacer.get_piece_size(), content.data.size() - job.piece_offset);
@@ -167,7 +167,7 @@ void CatchUp::send_piece(VolumeId id, Job& job, const UncommittedWrite& write, P
 void CatchUp::handle_write(NodeId sender, const pb::PeerMessage& message, const Buffer& payload) {
   const pb::CatchUpWrite& write = message.catch_up();
   const ByteRange range{write.offset(), write.length()};
-  Replica* replica = replicas_.find_replica(message.volume_id());
+  Replica* replica = replicas_.find_replica(PairId(message.volume_id()));
   if (replica == nullptr || !replica->has_peer(sender) || !replica->can_pair() ||
       replica->is_paired() || replica->get_epoch() != write.epoch() ||
       write.sequence() != replica->stored->last_sequence + 1 || !replica->contains(range) ||
@@ -184,13 +184,13 @@ void CatchUp::handle_write(NodeId sender, const pb::PeerMessage& message, const 
   if (was_syncing || write.is_last_write()) replicas_.unpair_replica(*replica);
 }
 
-std::optional<Buffer> CatchUp::assemble_write(VolumeId id, const pb::CatchUpWrite& write,
+std::optional<Buffer> CatchUp::assemble_write(PairId id, const pb::CatchUpWrite& write,
                                               const Buffer& payload) {
   if (payload.empty() || payload.size() == write.length()) return payload;
   if (write.length() > kMaxIoSize) return std::nullopt;
   PartialWrite& partial = partial_writes_[id];
   if (write.piece_offset() == 0) {
-    partial = {.sequence = write.sequence(), .data = Buffer::allocate(write.length())};
+    partial = {.sequence = Sequence(write.sequence()), .data = Buffer::allocate(write.length())};
   }
   if (partial.sequence != write.sequence() || partial.received_size != write.piece_offset() ||
       partial.data.size() != write.length() ||

@@ -16,7 +16,7 @@ namespace bulkhead {
 class CatchUp {
  public:
   // Returns null unless the node has a grant to re-mirror the volume.
-  using FindGrantedPacer = absl::AnyInvocable<Pacer*(VolumeId)>;
+  using FindGrantedPacer = absl::AnyInvocable<Pacer*(PairId)>;
 
   CatchUp(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer,
           FindGrantedPacer find_granted_pacer, Repairer& repairer);
@@ -25,15 +25,15 @@ class CatchUp {
   void start_sending(Replica& replica, Sequence peer_sequence);
   void handle_link_change(const PeerLink& link);
   void handle_write(NodeId sender, const pb::PeerMessage& message, const Buffer& payload);
-  void update_replica(VolumeId id);
+  void update_replica(PairId id);
 
   [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
 
  private:
   struct Job {
     std::uint64_t serial = 0;
-    Epoch epoch = 0;
-    Sequence next_sequence = 0;
+    Epoch epoch;
+    Sequence next_sequence;
     std::shared_ptr<PeerLink> link;
     bool is_reading = false;
     bool is_repair_failed = false;
@@ -41,21 +41,21 @@ class CatchUp {
     std::uint64_t piece_offset = 0;
   };
   struct PartialWrite {
-    Sequence sequence = 0;
+    Sequence sequence;
     Buffer data;
     std::uint64_t received_size = 0;
   };
 
   // The write that the job sends next, or null if the job is finished or obsolete.
-  const UncommittedWrite* find_next_write(VolumeId id, const Job& job);
+  const UncommittedWrite* find_next_write(PairId id, const Job& job);
   void send_pieces();
-  void read_content(VolumeId id, Job& job, ByteRange range);
-  void handle_content(VolumeId id, std::uint64_t serial, ReadResult content);
-  Job* find_job(VolumeId id, std::uint64_t serial);
-  void send_piece(VolumeId id, Job& job, const UncommittedWrite& write, Pacer& pacer);
+  void read_content(PairId id, Job& job, ByteRange range);
+  void handle_content(PairId id, std::uint64_t serial, ReadResult content);
+  Job* find_job(PairId id, std::uint64_t serial);
+  void send_piece(PairId id, Job& job, const UncommittedWrite& write, Pacer& pacer);
   void schedule_sending(Duration delay);
   // Adds a piece, and returns the data if the write is now whole.
-  std::optional<Buffer> assemble_write(VolumeId id, const pb::CatchUpWrite& write,
+  std::optional<Buffer> assemble_write(PairId id, const pb::CatchUpWrite& write,
                                        const Buffer& payload);
 
   Runtime& runtime_;
@@ -65,8 +65,8 @@ class CatchUp {
   Pacer& pacer_;
   FindGrantedPacer find_granted_pacer_;
   Repairer& repairer_;
-  std::map<VolumeId, Job> jobs_;
-  std::map<VolumeId, PartialWrite> partial_writes_;
+  std::map<PairId, Job> jobs_;
+  std::map<PairId, PartialWrite> partial_writes_;
   std::uint64_t last_serial_ = 0;
   std::uint64_t sent_bytes_ = 0;
   Timer send_timer_;

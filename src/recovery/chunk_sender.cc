@@ -3,7 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "common/injected_bug.h"
-#include "storage/format.h"
+#include "storage/engine/format.h"
 
 namespace bulkhead {
 namespace {
@@ -13,13 +13,13 @@ constexpr std::size_t kMaxReadCount = 256;
 
 }  // namespace
 
-ChunkSender::ChunkSender(Store& store, VolumeId volume_id, Callback on_readable)
-    : store_(store), volume_id_(volume_id), on_readable_(std::move(on_readable)) {}
+ChunkSender::ChunkSender(Store& store, PairId pair_id, Callback on_readable)
+    : store_(store), pair_id_(pair_id), on_readable_(std::move(on_readable)) {}
 
 void ChunkSender::visit_chunks(std::uint64_t first_index, std::uint64_t end_index,
                                absl::AnyInvocable<void(const ChunkVersion&)> visit) const {
   while (first_index < end_index) {
-    const auto chunks = store_.list_chunks(volume_id_, first_index, kListPageSize);
+    const auto chunks = store_.list_chunks(pair_id_, first_index, kListPageSize);
     for (const ChunkVersion& chunk : chunks) {
       if (chunk.index < end_index) visit(chunk);
     }
@@ -48,9 +48,9 @@ void ChunkSender::observe_write(ByteRange range) {
 void ChunkSender::compare_chunks(std::uint64_t first_index, const pb::ChunkList& candidate) {
   absl::btree_map<std::uint64_t, Sequence> versions;
   for (int i = 0; i < std::min(candidate.indexes_size(), candidate.versions_size()); ++i) {
-    versions[candidate.indexes(i)] = candidate.versions(i);
+    versions[candidate.indexes(i)] = Sequence(candidate.versions(i));
   }
-  const StoredReplica& stored = *store_.find_replica(volume_id_);
+  const StoredReplica& stored = *store_.find_replica(pair_id_);
   visit_chunks(first_index, candidate.end_index(), [&](const ChunkVersion& chunk) {
     const auto other = versions.find(chunk.index);
     // Only a committed sequence number names the same content on every node.
@@ -72,9 +72,9 @@ void ChunkSender::read_ahead(std::uint64_t byte_limit, DiskQueue& queue) {
     const auto [index, dirty_mask] = dirty_.take_next_chunk();
     const auto read = reads_.emplace_back(std::make_shared<ChunkRead>());
     read->index = index;
-    read->version = store_.get_chunk_version(volume_id_, index);
+    read->version = store_.get_chunk_version(pair_id_, index);
     read->clears_chunk = dirty_mask == DirtyBlocks::kWholeChunk || read->version == 0;
-    read->mask = read->clears_chunk ? store_.get_written_blocks(volume_id_, index) : dirty_mask;
+    read->mask = read->clears_chunk ? store_.get_written_blocks(pair_id_, index) : dirty_mask;
     if (read->mask == 0) {
       read->content.emplace();
       continue;
@@ -92,9 +92,9 @@ void ChunkSender::read_ahead(std::uint64_t byte_limit, DiskQueue& queue) {
 
 bool ChunkSender::start_read(const std::shared_ptr<ChunkRead>& read, DiskQueue& queue) {
   // The replica may have been deleted while the read was queued, which is about to end the copy.
-  const StoredReplica* stored = store_.find_replica(volume_id_);
+  const StoredReplica* stored = store_.find_replica(pair_id_);
   if (stored == nullptr || stored->size < read->range.get_end()) return false;
-  store_.read(volume_id_, read->range,
+  store_.read(pair_id_, read->range,
               [this, weak_read = std::weak_ptr(read), size = read->range.length,
                &queue](ReadResult content) {
                 queue.finish_operation(size);
@@ -154,15 +154,15 @@ std::optional<ChunkSender::Piece> ChunkSender::take_piece(std::uint64_t size_lim
 
 bool ChunkSender::is_next_piece_uncommitted() const {
   return !reads_.empty() &&
-         reads_.front()->version > store_.find_replica(volume_id_)->committed_sequence;
+         reads_.front()->version > store_.find_replica(pair_id_)->committed_sequence;
 }
 
 // A chunk with error markers gets no version, so that a resumed copy finds the markers again.
 bool ChunkSender::is_version_reliable(const ChunkRead& read) const {
   const auto bad_block = bad_blocks_.lower_bound(read.index * kChunkSize);
   return (bad_block == bad_blocks_.end() || *bad_block / kChunkSize != read.index) &&
-         read.version == store_.get_chunk_version(volume_id_, read.index) &&
-         read.version <= store_.find_replica(volume_id_)->committed_sequence;
+         read.version == store_.get_chunk_version(pair_id_, read.index) &&
+         read.version <= store_.find_replica(pair_id_)->committed_sequence;
 }
 
 }  // namespace bulkhead

@@ -26,7 +26,7 @@ class ChunkSender final : public WriteObserver {
   };
 
   // `on_readable` runs when take_piece() may have something new.
-  ChunkSender(Store& store, VolumeId volume_id, Callback on_readable);
+  ChunkSender(Store& store, PairId pair_id, Callback on_readable);
   virtual ~ChunkSender() = default;
 
   void observe_write(ByteRange range) override;
@@ -55,7 +55,7 @@ class ChunkSender final : public WriteObserver {
     std::uint64_t index = 0;
     DirtyBlocks::Mask mask = 0;  // What is still to be sent.
     bool clears_chunk = false;
-    Sequence version = 0;  // When the read began.
+    Sequence version;  // When the read began.
     ByteRange range;
     std::optional<ReadResult> content;
   };
@@ -67,7 +67,7 @@ class ChunkSender final : public WriteObserver {
   [[nodiscard]] bool is_version_reliable(const ChunkRead& read) const;
 
   Store& store_;
-  VolumeId volume_id_;
+  PairId pair_id_;
   Callback on_readable_;
   DirtyBlocks dirty_;
   std::deque<std::shared_ptr<ChunkRead>> reads_;

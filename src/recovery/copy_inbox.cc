@@ -4,9 +4,9 @@ namespace bulkhead {
 
 void CopyInbox::add_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   const bool is_chunk = payload.size() == kChunkSize && message.copy_data().bad_blocks().empty();
-  Slot& slot = queues_[message.volume_id()].emplace_back(
+  Slot& slot = queues_[PairId(message.volume_id())].emplace_back(
       Slot{.entry = {sender, message, std::move(payload)}, .is_ready = !is_chunk});
-  if (!is_chunk) return deliver_messages(message.volume_id());
+  if (!is_chunk) return deliver_messages(PairId(message.volume_id()));
   DiskQueue& queue = write_queues_.select_queue(message.copy_data().is_background());
   queue.submit_operation(kChunkSize, [this, &slot, &queue] { return stage_chunk(slot, queue); });
 }
@@ -20,7 +20,7 @@ void CopyInbox::drop_messages(NodeId sender) {
 bool CopyInbox::stage_chunk(Slot& slot, DiskQueue& queue) {
   const auto finish_slot = [this, &slot] {
     slot.is_ready = true;
-    deliver_messages(slot.entry.message.volume_id());
+    deliver_messages(PairId(slot.entry.message.volume_id()));
   };
   const auto handle_staged = [&slot, &queue, finish_slot](StagedChunk chunk) {
     slot.entry.staged_chunk = std::move(chunk);
@@ -32,7 +32,7 @@ bool CopyInbox::stage_chunk(Slot& slot, DiskQueue& queue) {
   return is_staging;
 }
 
-void CopyInbox::deliver_messages(VolumeId id) {
+void CopyInbox::deliver_messages(PairId id) {
   std::deque<Slot>& slots = queues_.at(id);
   for (; !slots.empty() && slots.front().is_ready; slots.pop_front()) {
     Entry& entry = slots.front().entry;

@@ -15,7 +15,7 @@ namespace bulkhead {
 class CopyInbox {
  public:
   struct Entry {
-    NodeId sender = 0;
+    NodeId sender;
     pb::PeerMessage message;
     Buffer payload;
     // Holds `payload`. The inbox discards it unless the handler takes it.
@@ -37,12 +37,12 @@ class CopyInbox {
   };
 
   bool stage_chunk(Slot& slot, DiskQueue& queue);
-  void deliver_messages(VolumeId id);
+  void deliver_messages(PairId id);
 
   Store& store_;
   absl::AnyInvocable<void(Entry&)> handle_entry_;
   // Bounded by the sources' windows. A deque does not move its elements.
-  std::map<VolumeId, std::deque<Slot>> queues_;
+  std::map<PairId, std::deque<Slot>> queues_;
   DiskQueues write_queues_{.urgent = DiskQueue(8)};
 };
 

@@ -22,7 +22,7 @@ CopyManager::CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas,
                .lease = lease,
                .mtu = mtu,
                .on_state_change =
-                   [this](VolumeId id) {
+                   [this](PairId id) {
                      context_.replicas.notify_change(id);
                      handlers_.on_report_change();
                    }},
@@ -30,11 +30,11 @@ CopyManager::CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas,
       proposal_timer_(runtime) {}
 
 void CopyManager::apply_grants(const pb::Grants& grants, Time expires_at) {
-  absl::btree_set<VolumeId> granted_ids;
+  absl::btree_set<PairId> granted_ids;
   for (const pb::CopyGrant& grant : grants.copies()) {
-    const Replica* replica = context_.replicas.find_replica(grant.volume_id());
-    const NodeId target = grant.target().node_id();
-    if (replica == nullptr || !replica->has_peer(grant.replaced_node_id()) ||
+    const Replica* replica = context_.replicas.find_replica(PairId(grant.volume_id()));
+    const NodeId target(grant.target().node_id());
+    if (replica == nullptr || !replica->has_peer(NodeId(grant.replaced_node_id())) ||
         replica->has_peer(target) || target == context_.replicas.get_node_id()) {
       continue;
     }
@@ -59,7 +59,7 @@ void CopyManager::apply_grants(const pb::Grants& grants, Time expires_at) {
   }
 }
 
-void CopyManager::update_replica(VolumeId id) {
+void CopyManager::update_replica(PairId id) {
   if (const auto copy = copies_.find(id); copy != copies_.end()) {
     if (copy->second.is_obsolete()) {
       copies_.erase(copy);
@@ -71,7 +71,7 @@ void CopyManager::update_replica(VolumeId id) {
   update_seal(id);
 }
 
-void CopyManager::update_seal(VolumeId id) {
+void CopyManager::update_seal(PairId id) {
   const Replica* replica = context_.replicas.find_replica(id);
   if (replica == nullptr || !replica->is_member() || !replica->is_sealed()) {
     seals_.erase(id);
@@ -109,12 +109,12 @@ void CopyManager::repeat_proposals() {
 }
 
 void CopyManager::handle_message(NodeId sender, const pb::PeerMessage& message) {
-  const auto copy = copies_.find(message.volume_id());
+  const auto copy = copies_.find(PairId(message.volume_id()));
   if (copy != copies_.end() && copy->second.get_target_node_id() == sender &&
       copy->second.get_copy_id() == message.exchange_id()) {
     copy->second.handle_message(message);
   } else if (message.has_probe_copy()) {
-    pb::PeerMessage reply = make_peer_message(message.volume_id(), message.exchange_id());
+    pb::PeerMessage reply = make_peer_message(PairId(message.volume_id()), message.exchange_id());
     reply.set_end_copy(true);
     context_.links.send(sender, reply);
   }
@@ -124,7 +124,7 @@ void CopyManager::handle_link_change(const PeerLink& link) {
   for (auto& [id, copy] : copies_) copy.handle_link_change(link);
 }
 
-Pacer* CopyManager::find_remirror_pacer(VolumeId id) {
+Pacer* CopyManager::find_remirror_pacer(PairId id) {
   const auto copy = copies_.find(id);
   return copy != copies_.end() ? copy->second.find_remirror_pacer() : nullptr;
 }

@@ -19,28 +19,28 @@ class CopyManager {
               Repairer& repairer, const Lease& lease, std::uint64_t mtu, Handlers handlers);
 
   void apply_grants(const pb::Grants& grants, Time expires_at);
-  void update_replica(VolumeId id);
+  void update_replica(PairId id);
   void handle_message(NodeId sender, const pb::PeerMessage& message);
   void handle_link_change(const PeerLink& link);
   // Call on a new connection to the controller, too.
   void repeat_proposals();
 
-  Pacer* find_remirror_pacer(VolumeId id);
+  Pacer* find_remirror_pacer(PairId id);
   void fill_report(pb::NodeReport& report) const;
 
  private:
   struct Seal {
-    Epoch epoch = 0;
+    Epoch epoch;
     Time sealed_at;
     std::optional<pb::Proposal::Kind> proposed_kind;
   };
 
-  void update_seal(VolumeId id);
+  void update_seal(PairId id);
 
   CopyContext context_;
   Handlers handlers_;
-  std::map<VolumeId, CopySource> copies_;
-  std::map<VolumeId, Seal> seals_;
+  std::map<PairId, CopySource> copies_;
+  std::map<PairId, Seal> seals_;
   Timer proposal_timer_;
 };
 

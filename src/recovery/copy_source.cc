@@ -30,7 +30,7 @@ constexpr Duration kWriteRateInterval = milliseconds(900);
 
 CopySource::CopySource(CopyContext& context, const Replica& replica, const pb::CopyGrant& grant)
     : context_(context),
-      volume_id_(replica.id),
+      pair_id_(replica.id),
       instance_(replica.instance),
       grant_(grant),
       link_(context.links.acquire_link(grant.target())),
@@ -40,7 +40,7 @@ CopySource::CopySource(CopyContext& context, const Replica& replica, const pb::C
 CopySource::~CopySource() {
   // Between two attempts, the earlier one still owns the candidate.
   if (copy_id_ != 0) {
-    pb::PeerMessage message = make_peer_message(volume_id_, copy_id_);
+    pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
     message.set_end_copy(true);
     link_->send(message);
   }
@@ -69,7 +69,7 @@ void CopySource::revoke_grant() {
 }
 
 Replica* CopySource::find_replica() const {
-  Replica* replica = context_.replicas.find_replica(volume_id_);
+  Replica* replica = context_.replicas.find_replica(pair_id_);
   return replica != nullptr && replica->instance == instance_ ? replica : nullptr;
 }
 
@@ -85,7 +85,7 @@ bool CopySource::has_sent_everything() const { return !next_piece_ && sender_->i
 
 bool CopySource::is_obsolete() const {
   const Replica* replica = find_replica();
-  if (replica == nullptr || !replica->has_peer(grant_.replaced_node_id()) ||
+  if (replica == nullptr || !replica->has_peer(NodeId(grant_.replaced_node_id())) ||
       !context_.replicas.is_trusted(*replica)) {
     return true;
   }
@@ -102,7 +102,7 @@ std::optional<pb::Proposal> CopySource::get_proposal() const {
   if (state_ != State::kComplete || !is_cutting_over()) return std::nullopt;
   pb::Proposal proposal;
   proposal.set_kind(pb::Proposal::CUTOVER);
-  proposal.set_volume_id(volume_id_);
+  proposal.set_volume_id(pair_id_);
   proposal.set_epoch(sealed_epoch_);
   proposal.set_candidate_node_id(get_target_node_id());
   proposal.set_retains_removed_member(!sender_->get_bad_blocks().empty());
@@ -111,14 +111,14 @@ std::optional<pb::Proposal> CopySource::get_proposal() const {
 
 pb::CopyReport CopySource::get_report() const {
   pb::CopyReport report;
-  report.set_volume_id(volume_id_);
+  report.set_volume_id(pair_id_);
   report.set_target_node_id(get_target_node_id());
   report.set_bytes_per_second(has_grant() ? grant_.bytes_per_second() : 0);
   report.set_written_bytes_per_second(written_bytes_per_second_);
   const bool is_listed = state_ >= State::kCopying;
   report.set_is_listed(is_listed);
   report.set_remaining_bytes(is_listed ? sender_->get_remaining_bytes()
-                                       : context_.store.get_stored_bytes(volume_id_));
+                                       : context_.store.get_stored_bytes(pair_id_));
   if (state_ >= State::kSealing && has_sent_everything()) {
     report.set_state(pb::CopyReport::CUTTING_OVER);
   } else if (link_->is_failing()) {
@@ -167,7 +167,7 @@ void CopySource::run_step() {
     if (!sender_->get_bad_blocks().empty()) {
       context_.replicas.record_markers(replica, sender_->get_bad_blocks());
     }
-    pb::PeerMessage message = make_peer_message(volume_id_, copy_id_);
+    pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
     *message.mutable_finish_copy()->mutable_config() = replica.get_config();
     message.mutable_finish_copy()->set_last_sequence(replica.stored->last_sequence);
     if (replica.record.has_markers()) {
@@ -185,9 +185,9 @@ void CopySource::begin_copy(Replica& replica) {
   copy_id_ = context_.runtime.get_random();
   begun_size_ = replica.stored->size;
   is_begun_as_standby_ = grant_.purpose() == pb::CopyGrant::STANDBY;
-  sender_ = std::make_shared<ChunkSender>(context_.store, volume_id_, [this] { schedule_step(); });
+  sender_ = std::make_shared<ChunkSender>(context_.store, pair_id_, [this] { schedule_step(); });
   replica.write_observers.push_back(sender_.get());
-  pb::PeerMessage message = make_peer_message(volume_id_, copy_id_);
+  pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
   *message.mutable_begin_copy()->mutable_config() = replica.get_config();
   message.mutable_begin_copy()->set_is_standby(is_begun_as_standby_);
   send_message(message);
@@ -224,7 +224,7 @@ void CopySource::send_data() {
         delay > Duration::zero() && !is_bug_injected("ignore_grant_rate")) {
       return schedule_step(std::min(delay, kPollInterval));
     }
-    pb::PeerMessage message = make_peer_message(volume_id_, copy_id_);
+    pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
     if (std::exchange(needs_chunk_list_, false)) {
       message.set_list_chunks_from(listed_end_index_);
       return send_message(message);
@@ -256,7 +256,7 @@ bool CopySource::should_seal(const Replica& replica) {
   if (grant_.purpose() == pb::CopyGrant::REMIRROR) {
     return replica.degraded_at && has_sent_everything();
   }
-  if (sent_bytes_ > kMaxPassCount * context_.store.get_stored_bytes(volume_id_)) return true;
+  if (sent_bytes_ > kMaxPassCount * context_.store.get_stored_bytes(pair_id_)) return true;
   if (sender_->get_remaining_bytes() > pacer_.get_bytes_per(kFinalPassDuration)) return false;
   // The writers would also wait for the candidate's backlog, which may be a whole window.
   if (!first_pass_count_) first_pass_count_ = acknowledged_count_ + unacknowledged_sizes_.size();
@@ -348,7 +348,7 @@ void CopySource::handle_link_change(const PeerLink& link) {
   if (!link.is_connected() && state_ != State::kIdle && state_ != State::kComplete) {
     restart_copy(Duration::zero());
   }
-  if (link.is_failing()) context_.on_state_change(volume_id_);
+  if (link.is_failing()) context_.on_state_change(pair_id_);
   schedule_step();
 }
 
@@ -369,7 +369,7 @@ void CopySource::restart_copy(Duration delay) {
 
 void CopySource::set_state(State state) {
   state_ = state;
-  context_.on_state_change(volume_id_);
+  context_.on_state_change(pair_id_);
 }
 
 void CopySource::send_message(const pb::PeerMessage& message, Buffer payload) {

@@ -23,7 +23,7 @@ struct CopyContext {
   const Lease& lease;
   std::uint64_t mtu = 0;
   // A copy has reached a state that placement or the controller should hear of.
-  absl::AnyInvocable<void(VolumeId)> on_state_change;
+  absl::AnyInvocable<void(PairId)> on_state_change;
   std::uint64_t copied_bytes = 0;
   DiskQueues read_queues{.urgent = DiskQueue(16)};
 };
@@ -54,7 +54,7 @@ class CopySource {
   // Null unless it has a grant to re-mirror.
   [[nodiscard]] Pacer* find_remirror_pacer();
   [[nodiscard]] std::uint64_t get_copy_id() const { return copy_id_; }
-  [[nodiscard]] NodeId get_target_node_id() const { return grant_.target().node_id(); }
+  [[nodiscard]] NodeId get_target_node_id() const { return NodeId(grant_.target().node_id()); }
 
  private:
   enum class State { kIdle, kListing, kCopying, kSealing, kSealed, kFinishing, kComplete };
@@ -80,7 +80,7 @@ class CopySource {
   void send_message(const pb::PeerMessage& message, Buffer payload = {});
 
   CopyContext& context_;
-  VolumeId volume_id_;
+  PairId pair_id_;
   std::uint64_t instance_;
   pb::CopyGrant grant_;
   Time grant_expires_at_ = Time::min();
@@ -93,7 +93,7 @@ class CopySource {
   std::uint64_t copy_id_ = 0;
   std::uint64_t begun_size_ = 0;
   bool is_begun_as_standby_ = false;
-  Epoch sealed_epoch_ = 0;
+  Epoch sealed_epoch_;
   std::shared_ptr<ChunkSender> sender_;
   std::optional<ChunkSender::Piece> next_piece_;
   std::uint64_t listed_end_index_ = 0;

@@ -15,7 +15,7 @@ constexpr Duration kProbeInterval = std::chrono::seconds(10);
 
 CopyTarget::CopyTarget(Runtime& runtime, Store& store, ReplicaTable& replicas,
                        InboundPeers& inbound,
-                       absl::AnyInvocable<void(const std::vector<VolumeId>&)> query_configs,
+                       absl::AnyInvocable<void(const std::vector<PairId>&)> query_configs,
                        absl::AnyInvocable<void(const pb::Proposal&)> send_proposal)
     : runtime_(runtime),
       store_(store),
@@ -34,7 +34,7 @@ void CopyTarget::apply_message(CopyInbox::Entry& entry) {
   const NodeId sender = entry.sender;
   const pb::PeerMessage& message = entry.message;
   if (message.has_begin_copy()) return begin_copy(sender, message);
-  Replica* replica = find_copy_replica(message.volume_id(), sender, message.exchange_id());
+  Replica* replica = find_copy_replica(PairId(message.volume_id()), sender, message.exchange_id());
   if (message.has_end_copy()) {
     if (replica != nullptr) abandon_candidate(candidates_.at(replica->id));
     return;
@@ -50,8 +50,8 @@ void CopyTarget::apply_message(CopyInbox::Entry& entry) {
   }
   if (is_accepted) return;
   // Whatever the source has sent after the rejected message must not be applied either.
-  if (find_copy_replica(message.volume_id(), sender, message.exchange_id()) != nullptr) {
-    abandon_candidate(candidates_.at(message.volume_id()));
+  if (find_copy_replica(PairId(message.volume_id()), sender, message.exchange_id()) != nullptr) {
+    abandon_candidate(candidates_.at(PairId(message.volume_id())));
   }
   send_failure(sender, message, pb::COPY_INTERRUPTED);
 }
@@ -69,14 +69,14 @@ void CopyTarget::begin_copy(NodeId sender, const pb::PeerMessage& message) {
     const bool is_full = absl::IsResourceExhausted(replica.status());
     return send_failure(sender, message, is_full ? pb::COPY_NO_SPACE : pb::COPY_REFUSED);
   }
-  candidates_[config.volume_id()] = {.instance = (*replica)->instance,
-                                     .source = sender,
-                                     .copy_id = message.exchange_id(),
-                                     .idle_since = runtime_.get_time()};
+  candidates_[PairId(config.volume_id())] = {.instance = (*replica)->instance,
+                                             .source = sender,
+                                             .copy_id = message.exchange_id(),
+                                             .idle_since = runtime_.get_time()};
   send_chunk_list(**replica, 0);
 }
 
-Replica* CopyTarget::find_copy_replica(VolumeId id, NodeId source, std::uint64_t copy_id) {
+Replica* CopyTarget::find_copy_replica(PairId id, NodeId source, std::uint64_t copy_id) {
   const auto candidate = candidates_.find(id);
   Replica* replica = replicas_.find_replica(id);
   const bool is_owner = candidate != candidates_.end() && candidate->second.source == source &&
@@ -111,9 +111,9 @@ bool CopyTarget::install_data(const Replica& replica, CopyInbox::Entry& entry) {
   }
   const std::uint64_t index = range.offset / kChunkSize;
   if (data.clears_chunk() && store_.get_chunk_version(replica.id, index) != 0) {
-    store_.install_blocks(replica.id, index * kChunkSize, {}, 0);
+    store_.install_blocks(replica.id, index * kChunkSize, {}, Sequence());
   }
-  const Sequence version = data.has_version() ? data.version() : kUnknownVersion;
+  const Sequence version = data.has_version() ? Sequence(data.version()) : kUnknownVersion;
   if (const auto chunk = std::exchange(entry.staged_chunk, std::nullopt)) {
     store_.install_chunk(replica.id, index, *chunk, version);
   } else if (!payload.empty()) {
@@ -127,7 +127,7 @@ bool CopyTarget::install_data(const Replica& replica, CopyInbox::Entry& entry) {
 }
 
 // Acknowledging only what is durable makes the source's window bound this node's backlog.
-void CopyTarget::acknowledge_data(VolumeId id) {
+void CopyTarget::acknowledge_data(PairId id) {
   Candidate& candidate = candidates_.at(id);
   if (std::exchange(candidate.is_flush_pending, true)) return;
   store_.flush([this, id, flushed = candidate] {
@@ -142,7 +142,7 @@ void CopyTarget::acknowledge_data(VolumeId id) {
 }
 
 bool CopyTarget::finish_copy(Replica& replica, const pb::FinishCopy& finish) {
-  const VolumeId id = replica.id;
+  const PairId id = replica.id;
   const Candidate owner = candidates_.at(id);
   if (finish.config().volume_id() != id || finish.config().is_deleted()) return false;
   replicas_.apply_config(finish.config(), ReplicaTable::ConfigSource::kPeer);
@@ -161,13 +161,13 @@ bool CopyTarget::finish_copy(Replica& replica, const pb::FinishCopy& finish) {
 
 void CopyTarget::send_failure(NodeId source, const pb::PeerMessage& request,
                               pb::CopyFailure failure) {
-  pb::PeerMessage message = make_peer_message(request.volume_id(), request.exchange_id());
+  pb::PeerMessage message = make_peer_message(PairId(request.volume_id()), request.exchange_id());
   message.set_copy_failure(failure);
   inbound_.send(source, message);
 }
 
 void CopyTarget::abandon_candidate(Candidate& candidate) {
-  candidate.source = 0;
+  candidate.source = NodeId();
   candidate.idle_since = runtime_.get_time();
 }
 
@@ -178,7 +178,7 @@ void CopyTarget::handle_inbound_closed(NodeId node_id) {
   }
 }
 
-void CopyTarget::update_replica(VolumeId id) {
+void CopyTarget::update_replica(PairId id) {
   const Replica* replica = replicas_.find_replica(id);
   if (replica == nullptr || replica->role != ReplicaRole::kCandidate) {
     // Delayed messages of peers may have created and promoted it after its deletion or removal.
@@ -195,7 +195,7 @@ void CopyTarget::update_replica(VolumeId id) {
 }
 
 // Only a later epoch releases a complete candidate, and its source may be gone for good.
-void CopyTarget::release_candidate(VolumeId id) {
+void CopyTarget::release_candidate(PairId id) {
   const Replica* replica = replicas_.find_replica(id);
   if (replica == nullptr || replica->role != ReplicaRole::kCandidate) return;
   if (replica->record.completed_epoch() == 0) return replicas_.evict_candidate(id);
@@ -208,7 +208,7 @@ void CopyTarget::release_candidate(VolumeId id) {
 
 // The end of a copy, and the reset of its connection, may both be lost in a partition. A probe gets
 // either again, long before TCP's keepalive would.
-void CopyTarget::probe_source(VolumeId id, Candidate& candidate) {
+void CopyTarget::probe_source(PairId id, Candidate& candidate) {
   const Time now = runtime_.get_time();
   if (now - candidate.idle_since < kProbeInterval) return;
   candidate.idle_since = now;
@@ -219,7 +219,7 @@ void CopyTarget::probe_source(VolumeId id, Candidate& candidate) {
 
 void CopyTarget::reclaim_candidates() {
   const Time now = runtime_.get_time();
-  std::vector<VolumeId> abandoned_ids;
+  std::vector<PairId> abandoned_ids;
   for (auto& [id, candidate] : candidates_) {
     if (candidate.source != 0) {
       probe_source(id, candidate);

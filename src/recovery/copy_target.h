@@ -16,12 +16,12 @@ class CopyTarget {
  public:
   // `query_configs` asks the controller for the present configs of volumes.
   CopyTarget(Runtime& runtime, Store& store, ReplicaTable& replicas, InboundPeers& inbound,
-             absl::AnyInvocable<void(const std::vector<VolumeId>&)> query_configs,
+             absl::AnyInvocable<void(const std::vector<PairId>&)> query_configs,
              absl::AnyInvocable<void(const pb::Proposal&)> send_proposal);
 
   void handle_message(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void handle_inbound_closed(NodeId node_id);
-  void update_replica(VolumeId id);
+  void update_replica(PairId id);
 
   void fill_report(pb::NodeReport& report) const;
 
@@ -29,7 +29,7 @@ class CopyTarget {
   // The latest BeginCopy owns a candidate, so the writes of two sources never mix.
   struct Candidate {
     std::uint64_t instance = 0;
-    NodeId source = 0;  // 0 while no copy is running.
+    NodeId source;  // 0 while no copy is running.
     std::uint64_t copy_id = 0;
     std::uint64_t received_count = 0;
     bool is_flush_pending = false;
@@ -39,24 +39,24 @@ class CopyTarget {
   void apply_message(CopyInbox::Entry& entry);
   void begin_copy(NodeId sender, const pb::PeerMessage& message);
   // Null unless the copy owns a candidate that is incomplete.
-  Replica* find_copy_replica(VolumeId id, NodeId source, std::uint64_t copy_id);
+  Replica* find_copy_replica(PairId id, NodeId source, std::uint64_t copy_id);
   void send_chunk_list(const Replica& replica, std::uint64_t first_index);
   bool install_data(const Replica& replica, CopyInbox::Entry& entry);
-  void acknowledge_data(VolumeId id);
+  void acknowledge_data(PairId id);
   bool finish_copy(Replica& replica, const pb::FinishCopy& finish);
   void send_failure(NodeId source, const pb::PeerMessage& request, pb::CopyFailure failure);
   void abandon_candidate(Candidate& candidate);
-  void probe_source(VolumeId id, Candidate& candidate);
+  void probe_source(PairId id, Candidate& candidate);
   void reclaim_candidates();
-  void release_candidate(VolumeId id);
+  void release_candidate(PairId id);
 
   Runtime& runtime_;
   Store& store_;
   ReplicaTable& replicas_;
   InboundPeers& inbound_;
-  absl::AnyInvocable<void(const std::vector<VolumeId>&)> query_configs_;
+  absl::AnyInvocable<void(const std::vector<PairId>&)> query_configs_;
   absl::AnyInvocable<void(const pb::Proposal&)> send_proposal_;
-  std::map<VolumeId, Candidate> candidates_;
+  std::map<PairId, Candidate> candidates_;
   CopyInbox inbox_;
   Timer reclaim_timer_;
 };

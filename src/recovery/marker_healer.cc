@@ -19,14 +19,14 @@ MarkerHealer::MarkerHealer(Runtime& runtime, Store& store, ReplicaTable& replica
       send_proposal_(std::move(send_proposal)),
       timer_(runtime) {}
 
-Replica* MarkerHealer::find_retaining_replica(VolumeId id) {
+Replica* MarkerHealer::find_retaining_replica(PairId id) {
   Replica* replica = replicas_.find_replica(id);
   const bool is_retaining =
       replica != nullptr && replica->get_config().retained_node_id() != 0 && replica->is_intact();
   return is_retaining ? replica : nullptr;
 }
 
-void MarkerHealer::update_replica(VolumeId id) {
+void MarkerHealer::update_replica(PairId id) {
   const Replica* replica = find_retaining_replica(id);
   if (replica == nullptr) {
     healings_.erase(id);

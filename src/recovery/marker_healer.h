@@ -14,7 +14,7 @@ class MarkerHealer {
   MarkerHealer(Runtime& runtime, Store& store, ReplicaTable& replicas, Repairer& repairer,
                absl::AnyInvocable<void(const pb::Proposal&)> send_proposal);
 
-  void update_replica(VolumeId id);
+  void update_replica(PairId id);
 
  private:
   struct Healing {
@@ -22,7 +22,7 @@ class MarkerHealer {
   };
 
   // Null unless the replica is an intact member of a config that has a retained replica.
-  Replica* find_retaining_replica(VolumeId id);
+  Replica* find_retaining_replica(PairId id);
   void run_round();
   void propose_release(const Replica& replica);
 
@@ -31,7 +31,7 @@ class MarkerHealer {
   ReplicaTable& replicas_;
   Repairer& repairer_;
   absl::AnyInvocable<void(const pb::Proposal&)> send_proposal_;
-  std::map<VolumeId, Healing> healings_;
+  std::map<PairId, Healing> healings_;
   Timer timer_;
 };
 

@@ -12,7 +12,7 @@ const pb::FetchBlock& get_block_request(const pb::PeerMessage& message) {
 
 // Whether the replica holds every acknowledged write to the block that `message` asks for.
 bool can_serve_block(ReplicaTable& replicas, NodeId sender, const pb::PeerMessage& message) {
-  const Replica* replica = replicas.find_replica(message.volume_id());
+  const Replica* replica = replicas.find_replica(PairId(message.volume_id()));
   const pb::FetchBlock& request = get_block_request(message);
   if (replica == nullptr || !replica->contains({request.offset(), kBlockSize}) ||
       replica->stored->last_sequence < request.committed_sequence()) {
@@ -41,14 +41,14 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message)
   const std::uint64_t offset = get_block_request(message).offset();
   Reply reply{.receiver = sender,
               .requested_at = runtime_.get_time(),
-              .message = make_peer_message(message.volume_id(), message.exchange_id())};
+              .message = make_peer_message(PairId(message.volume_id()), message.exchange_id())};
   reply.message.mutable_fetched_block()->set_offset(offset);
   if (!can_serve_block(replicas_, sender, message)) return inbound_.send(sender, reply.message);
   auto queue_block = [this, message, reply = std::move(reply)](ReadResult content) mutable {
     pb::FetchedBlock& block = *reply.message.mutable_fetched_block();
     if (can_serve_block(replicas_, reply.receiver, message)) {
-      block.set_outcome(
-          derive_outcome(*replicas_.find_replica(message.volume_id()), content, block.offset()));
+      block.set_outcome(derive_outcome(*replicas_.find_replica(PairId(message.volume_id())),
+                                       content, block.offset()));
     }
     if (block.outcome() == pb::FetchedBlock::FOUND) reply.payload = std::move(content.data);
     store_.flush([this, reply = std::move(reply)]() mutable {
@@ -56,7 +56,7 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message)
       send_replies();
     });
   };
-  store_.read(message.volume_id(), {offset, kBlockSize}, std::move(queue_block));
+  store_.read(PairId(message.volume_id()), {offset, kBlockSize}, std::move(queue_block));
 }
 
 // The newest reply goes first, because a Repairer accepts only that of its latest request.

@@ -25,7 +25,7 @@ class RepairSource {
 
  private:
   struct Reply {
-    NodeId receiver = 0;
+    NodeId receiver;
     Time requested_at;
     pb::PeerMessage message;
     Buffer payload;

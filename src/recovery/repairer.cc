@@ -121,8 +121,8 @@ bool Repairer::request_block(Replica& replica, Repair& repair, bool is_from_reta
   pb::FetchBlock& fetch =
       is_from_retained ? *message.mutable_fetch_retained_block() : *message.mutable_fetch_block();
   fetch.set_offset(repair.range.offset);
-  fetch.set_epoch(is_from_retained ? markers.cutover_epoch() : replica.get_epoch());
-  fetch.set_committed_sequence(is_from_retained ? markers.committed_sequence()
+  fetch.set_epoch(is_from_retained ? Epoch(markers.cutover_epoch()) : replica.get_epoch());
+  fetch.set_committed_sequence(is_from_retained ? Sequence(markers.committed_sequence())
                                                 : replica.stored->committed_sequence);
   request.link->send(message);
   request.link->expect_reply();

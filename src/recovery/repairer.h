@@ -35,7 +35,7 @@ class Repairer {
   [[nodiscard]] std::uint64_t get_lost_count() const { return lost_count_; }
 
  private:
-  using BlockAddress = std::pair<VolumeId, std::uint64_t>;
+  using BlockAddress = std::pair<PairId, std::uint64_t>;
 
   // The latest request to one node.
   struct Request {

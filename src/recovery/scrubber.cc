@@ -40,7 +40,7 @@ void Scrubber::read_next_chunk() {
                 });
     return;
   }
-  next_volume_id_ = 0;
+  next_volume_id_ = PairId();
   next_index_ = 0;
   schedule_read(options_.interval);
 }

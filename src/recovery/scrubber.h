@@ -24,7 +24,7 @@ class Scrubber {
   ReplicaTable& replicas_;
   Repairer& repairer_;
   Options options_;
-  VolumeId next_volume_id_ = 0;
+  PairId next_volume_id_;
   std::uint64_t next_index_ = 0;
   Timer timer_;
 };

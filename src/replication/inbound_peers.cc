@@ -26,7 +26,7 @@ void InboundPeers::handle_frame(std::uint64_t connection_id, Frame frame) {
     return handlers_.on_message(peer.node_id, message, std::move(frame.payload));
   }
   if (message.has_hello()) {
-    const NodeId from_node_id = message.hello().from_node_id();
+    const NodeId from_node_id(message.hello().from_node_id());
     if (message.hello().to_node_id() != node_id_ || from_node_id == 0 ||
         message.hello().is_for_recovery_port() != (port_ == PeerPort::kRecovery)) {
       return close_connection(connection_id);

@@ -28,7 +28,7 @@ class InboundPeers {
  private:
   struct Peer {
     std::unique_ptr<Connection> connection;
-    NodeId node_id = 0;  // 0 until its Hello.
+    NodeId node_id;  // 0 until its Hello.
   };
 
   void handle_frame(std::uint64_t connection_id, Frame frame);

@@ -10,10 +10,10 @@ namespace bulkhead {
 // this node has not applied has returned.
 struct Lease {
   Time expires_at = Time::min();
-  absl::flat_hash_set<VolumeId> excluded_volume_ids;
+  absl::flat_hash_set<PairId> excluded_volume_ids;
 
   [[nodiscard]] bool is_valid(Time now) const { return now < expires_at; }
-  [[nodiscard]] bool covers_volume(VolumeId id, Time now) const {
+  [[nodiscard]] bool covers_volume(PairId id, Time now) const {
     return is_valid(now) && !excluded_volume_ids.contains(id);
   }
 };

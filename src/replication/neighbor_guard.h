@@ -24,7 +24,7 @@ class NeighborGuard {
   };
 
   // `load` includes the new request. `hot_until` is the volume's own state.
-  void record_request(VolumeId id, Load load, Time& hot_until, Time now) {
+  void record_request(PairId id, Load load, Time& hot_until, Time now) {
     if (compute_cost(load) > kMaxLightCost) hot_until = now + kActivityTimeout;
     if (now < hot_until) return;
     if (id != last_light_id_) other_light_until_ = last_light_until_;
@@ -32,7 +32,7 @@ class NeighborGuard {
     last_light_until_ = now + kActivityTimeout;
   }
 
-  [[nodiscard]] bool has_light_neighbor(VolumeId id, Time now) const {
+  [[nodiscard]] bool has_light_neighbor(PairId id, Time now) const {
     return now < (id == last_light_id_ ? other_light_until_ : last_light_until_);
   }
 
@@ -52,7 +52,7 @@ class NeighborGuard {
     return load.request_count * kRequestCost + load.byte_count;
   }
 
-  VolumeId last_light_id_ = 0;
+  PairId last_light_id_;
   Time last_light_until_;
   Time other_light_until_;  // Of the latest light volume but that one.
 };

@@ -53,7 +53,7 @@ PairManager::PairManager(Runtime& runtime, Store& store, ReplicaTable& replicas,
       request_catch_up_(std::move(request_catch_up)),
       retry_timer_(runtime) {}
 
-void PairManager::update_replica(VolumeId id) {
+void PairManager::update_replica(PairId id) {
   Replica* replica = replicas_.find_replica(id);
   if (replica == nullptr || !replica->is_member()) {
     if (replica != nullptr) replica->link.reset();
@@ -80,7 +80,7 @@ void PairManager::update_replica(VolumeId id) {
 }
 
 void PairManager::refresh_unpaired_replicas() {
-  for (const VolumeId id : unpaired_ids_) replicas_.notify_change(id);
+  for (const PairId id : unpaired_ids_) replicas_.notify_change(id);
 }
 
 void PairManager::update_degradation(Replica& replica) {
@@ -122,12 +122,12 @@ void PairManager::handle_message(NodeId sender, const pb::PeerMessage& message) 
   if (config.volume_id() == message.volume_id()) {
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kPeer);
   }
-  Replica* replica = replicas_.find_replica(message.volume_id());
+  Replica* replica = replicas_.find_replica(PairId(message.volume_id()));
   if (replica == nullptr || !replica->has_peer(sender) ||
       (message.has_sync_request() && config.epoch() != replica->get_epoch())) {
     if (!message.has_sync_request()) return;
     // A refusal still tells the sender of a later config.
-    pb::PeerMessage reply = make_peer_message(message.volume_id(), message.exchange_id());
+    pb::PeerMessage reply = make_peer_message(PairId(message.volume_id()), message.exchange_id());
     *reply.mutable_sync_reply() = replica ? describe_replica(*replica) : pb::SyncState();
     reply.mutable_sync_reply()->set_can_pair(false);
     reply.mutable_sync_reply()->set_is_paired(false);
@@ -145,14 +145,14 @@ void PairManager::handle_sync_request(Replica& replica, const pb::PeerMessage& m
   replica.sync_attempted_at = runtime_.get_time();
   replica.pairing = {.state = PairState::kSyncing, .id = message.exchange_id()};
   store_.flush([this, message] {
-    Replica* flushed = replicas_.find_pairing(message.volume_id(), message.exchange_id());
+    Replica* flushed = replicas_.find_pairing(PairId(message.volume_id()), message.exchange_id());
     if (flushed == nullptr) return;
     if (reconcile_with_peer(*flushed, message.sync_request())) {
       replicas_.pair_replica(*flushed, message.sync_request().config().attachment_number());
     } else {
       abandon_sync(*flushed);
     }
-    pb::PeerMessage reply = make_peer_message(message.volume_id(), message.exchange_id());
+    pb::PeerMessage reply = make_peer_message(PairId(message.volume_id()), message.exchange_id());
     *reply.mutable_sync_reply() = describe_replica(*flushed);
     send_to_peer(*flushed, reply);
   });
@@ -190,7 +190,7 @@ bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& pee
     return false;
   }
   if (local.last_sequence() > peer.last_sequence()) {
-    request_catch_up_(replica, peer.last_sequence());
+    request_catch_up_(replica, Sequence(peer.last_sequence()));
   }
   return local.last_sequence() == peer.last_sequence();
 }
@@ -224,7 +224,7 @@ void PairManager::send_to_peer(const Replica& replica, const pb::PeerMessage& me
   if (replica.is_primary()) {
     replica.link->send(message);
   } else {
-    inbound_.send(replica.get_peer().node_id(), message);
+    inbound_.send(NodeId(replica.get_peer().node_id()), message);
   }
 }
 

@@ -18,7 +18,7 @@ class PairManager {
   PairManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
               InboundPeers& inbound, CatchUpRequest request_catch_up);
 
-  void update_replica(VolumeId id);
+  void update_replica(PairId id);
   // Handles sync_request, sync_reply, unpaired and config.
   void handle_message(NodeId sender, const pb::PeerMessage& message);
   void handle_link_change(const PeerLink& link);
@@ -43,7 +43,7 @@ class PairManager {
   PeerLinks& links_;
   InboundPeers& inbound_;
   CatchUpRequest request_catch_up_;
-  absl::btree_set<VolumeId> unpaired_ids_;  // Degraded ones included.
+  absl::btree_set<PairId> unpaired_ids_;  // Degraded ones included.
   Timer retry_timer_;
 };
 

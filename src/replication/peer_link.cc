@@ -32,7 +32,7 @@ constexpr Duration kSampleGap = milliseconds(20);
 
 PeerLink::PeerLink(PeerLinks& owner, const pb::Member& peer)
     : owner_(owner),
-      node_id_(peer.node_id()),
+      node_id_(NodeId(peer.node_id())),
       backoff_(milliseconds(20), milliseconds(500)),
       retry_timer_(owner.runtime_),
       silence_timer_(owner.runtime_),
@@ -217,7 +217,7 @@ PeerLinks::PeerLinks(Runtime& runtime, Network& network, NodeId node_id, std::st
       sweep_timer_(runtime) {}
 
 std::shared_ptr<PeerLink> PeerLinks::acquire_link(const pb::Member& peer) {
-  std::shared_ptr<PeerLink>& link = links_[peer.node_id()];
+  std::shared_ptr<PeerLink>& link = links_[NodeId(peer.node_id())];
   if (!link) link = std::make_shared<PeerLink>(*this, peer);
   // A connected link has proved its address; the caller's may be from an old config.
   if (!link->is_connected()) link->set_addresses(peer);

@@ -14,9 +14,9 @@
 
 namespace bulkhead {
 
-inline pb::PeerMessage make_peer_message(VolumeId volume_id, std::uint64_t exchange_id) {
+inline pb::PeerMessage make_peer_message(PairId pair_id, std::uint64_t exchange_id) {
   pb::PeerMessage message;
-  message.set_volume_id(volume_id);
+  message.set_volume_id(pair_id);
   message.set_exchange_id(exchange_id);
   return message;
 }
@@ -138,7 +138,7 @@ class PeerLinks {
   PeerPort port_;
   Handlers handlers_;
   std::map<NodeId, std::shared_ptr<PeerLink>> links_;
-  NodeId last_probed_id_ = 0;
+  NodeId last_probed_id_;
   Time recovered_at_;  // When a failing peer last proved reachable.
   Timer sweep_timer_;
 };

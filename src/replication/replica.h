@@ -30,27 +30,27 @@ struct Pairing {
   std::uint64_t id = 0;  // Messages and callbacks of any other pairing are ignored.
 
   // On the primary only:
-  Sequence local_durable_sequence = 0;
-  Sequence mirror_durable_sequence = 0;
-  Sequence announced_sequence = 0;  // The committed sequence that the mirror has been sent.
+  Sequence local_durable_sequence;
+  Sequence mirror_durable_sequence;
+  Sequence announced_sequence;  // The committed sequence that the mirror has been sent.
   std::uint64_t announced_version = 0;
   bool is_confirmation_pending = false;
   bool has_mirror_light_neighbor = false;
   // One write that the mirror has not acknowledged, sampled to measure its speed.
-  Sequence sampled_sequence = 0;
+  Sequence sampled_sequence;
   Time sampled_at;
 };
 
 // One volume on one node. ReplicaTable owns it and makes every change to `record`.
 struct Replica {
-  VolumeId id = 0;
+  PairId id;
   // Distinguishes this replica from an earlier or later one of the same volume.
   std::uint64_t instance = 0;
   pb::ReplicaRecord record;
   const StoredReplica* stored = nullptr;
   ReplicaRole role = ReplicaRole::kCandidate;
   // Of the last config that is known to be on disk.
-  Epoch durable_epoch = 0;
+  Epoch durable_epoch;
   std::uint64_t durable_version = 0;
   bool has_controller_config =
       false;  // The controller has sent one since it was created or loaded.
@@ -85,7 +85,7 @@ struct Replica {
   std::vector<WriteObserver*> write_observers;
 
   [[nodiscard]] const pb::VolumeConfig& get_config() const { return record.config(); }
-  [[nodiscard]] Epoch get_epoch() const { return get_config().epoch(); }
+  [[nodiscard]] Epoch get_epoch() const { return Epoch(get_config().epoch()); }
   [[nodiscard]] bool is_primary() const { return role == ReplicaRole::kPrimary; }
   [[nodiscard]] bool is_member() const { return is_primary() || role == ReplicaRole::kMirror; }
   [[nodiscard]] const pb::Member& get_peer() const {
@@ -133,7 +133,7 @@ struct Replica {
     for (auto write = writes.rbegin(); write != writes.rend(); ++write) {
       if (write->range.overlaps(range)) return write->sequence;
     }
-    return 0;
+    return Sequence();
   }
 };
 

@@ -27,7 +27,7 @@ bool have_same_members(const pb::VolumeConfig& left, const pb::VolumeConfig& rig
 }  // namespace
 
 ReplicaTable::ReplicaTable(Runtime& runtime, Store& store,
-                           absl::AnyInvocable<void(VolumeId)> on_change)
+                           absl::AnyInvocable<void(PairId)> on_change)
     : runtime_(runtime),
       store_(store),
       node_id_(store.get_node_id()),
@@ -36,7 +36,7 @@ ReplicaTable::ReplicaTable(Runtime& runtime, Store& store,
       allocation_timer_(runtime) {}
 
 Status ReplicaTable::load_replicas() {
-  for (const VolumeId id : store_.list_replicas()) {
+  for (const PairId id : store_.list_replicas()) {
     pb::ReplicaRecord record;
     if (!record.ParseFromString(store_.find_replica(id)->metadata)) {
       return make_error(StatusCode::kDataLoss, "the record of volume {} is malformed",
@@ -61,19 +61,19 @@ void ReplicaTable::load_markers(Replica& replica) {
   }
 }
 
-Replica* ReplicaTable::find_replica(VolumeId id) {
+Replica* ReplicaTable::find_replica(PairId id) {
   const auto found = replica_index_.find(id);
   return found == replica_index_.end() ? nullptr : found->second;
 }
 
-Replica* ReplicaTable::find_pairing(VolumeId id, std::uint64_t pairing_id) {
+Replica* ReplicaTable::find_pairing(PairId id, std::uint64_t pairing_id) {
   Replica* replica = find_replica(id);
   const bool is_current = replica != nullptr && replica->pairing.state != PairState::kUnpaired &&
                           replica->pairing.id == pairing_id;
   return is_current ? replica : nullptr;
 }
 
-const pb::VolumeConfig* ReplicaTable::find_missing_replica(VolumeId id) const {
+const pb::VolumeConfig* ReplicaTable::find_missing_replica(PairId id) const {
   const auto found = missing_replicas_.find(id);
   return found == missing_replicas_.end() ? nullptr : &found->second;
 }
@@ -104,7 +104,7 @@ void ReplicaTable::end_witness_wait() {
 }
 
 void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource source) {
-  const VolumeId id = config.volume_id();
+  const PairId id(config.volume_id());
   Replica* replica = find_replica(id);
   if (replica == nullptr) {
     if (source != ConfigSource::kController) return;
@@ -134,8 +134,8 @@ void ReplicaTable::create_member(const pb::VolumeConfig& config) {
   record.set_is_suspect(was_rolled_back_ || config.were_replicas_created());
   if (const auto replica = create_replica(std::move(record), Eviction::kAllCandidates);
       !replica.ok()) {
-    missing_replicas_[config.volume_id()] = config;
-    notify_change(config.volume_id());
+    missing_replicas_[PairId(config.volume_id())] = config;
+    notify_change(PairId(config.volume_id()));
   }
 }
 
@@ -147,7 +147,7 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
   if ((is_named_by(config) || config.retained_node_id() == node_id_) && record.is_candidate()) {
     // An old disk may hold a copy from the member that lost the race in the same epoch. It counts
     // that member's uncommitted writes, whose sequence numbers the new pair reuses.
-    if (is_named_by(config) && !has_member(config, record.source_node_id())) {
+    if (is_named_by(config) && !has_member(config, NodeId(record.source_node_id()))) {
       record.clear_completed_epoch();
     }
     record.set_is_stale(record.completed_epoch() == 0 &&
@@ -280,11 +280,11 @@ void ReplicaTable::mark_stale(Replica& replica) {
 Result<Replica*> ReplicaTable::prepare_candidate(const pb::VolumeConfig& config, bool is_standby) {
   apply_config(config, ConfigSource::kPeer);
   const Eviction eviction = is_standby ? Eviction::kNone : Eviction::kStandbys;
-  Replica* replica = find_replica(config.volume_id());
-  if (is_named_by(config) || missing_replicas_.contains(config.volume_id()) ||
+  Replica* replica = find_replica(PairId(config.volume_id()));
+  if (is_named_by(config) || missing_replicas_.contains(PairId(config.volume_id())) ||
       (replica != nullptr && !is_incomplete_candidate(*replica))) {
     return make_error(StatusCode::kFailedPrecondition, "this node holds volume {}",
-                      format_volume_id(config.volume_id()));
+                      format_volume_id(PairId(config.volume_id())));
   }
   if (replica == nullptr) {
     pb::ReplicaRecord record;
@@ -307,7 +307,7 @@ Result<Replica*> ReplicaTable::prepare_candidate(const pb::VolumeConfig& config,
 
 void ReplicaTable::complete_candidate(Replica& replica, NodeId source_id,
                                       const pb::FinishCopy& finish) {
-  store_.reset_sequence(replica.id, finish.last_sequence());
+  store_.reset_sequence(replica.id, Sequence(finish.last_sequence()));
   replica.record.clear_markers();
   if (finish.has_markers()) *replica.record.mutable_markers() = finish.markers();
   replica.record.set_completed_epoch(replica.get_epoch());
@@ -316,20 +316,20 @@ void ReplicaTable::complete_candidate(Replica& replica, NodeId source_id,
   save_record(replica);
 }
 
-void ReplicaTable::evict_candidate(VolumeId id) {
+void ReplicaTable::evict_candidate(PairId id) {
   const Replica* replica = find_replica(id);
   if (replica != nullptr && is_incomplete_candidate(*replica)) delete_replica(id);
 }
 
-void ReplicaTable::notify_change(VolumeId id) {
+void ReplicaTable::notify_change(PairId id) {
   changed_ids_.insert(id);
   if (change_timer_.is_pending()) return;
   change_timer_.start(Duration::zero(), [this] {
-    for (const VolumeId changed_id : std::exchange(changed_ids_, {})) on_change_(changed_id);
+    for (const PairId changed_id : std::exchange(changed_ids_, {})) on_change_(changed_id);
   });
 }
 
-Replica& ReplicaTable::index_replica(VolumeId id, pb::ReplicaRecord record) {
+Replica& ReplicaTable::index_replica(PairId id, pb::ReplicaRecord record) {
   Replica& replica = replicas_[id];
   replica.id = id;
   replica.instance = ++last_instance_;
@@ -343,7 +343,7 @@ Replica& ReplicaTable::index_replica(VolumeId id, pb::ReplicaRecord record) {
 }
 
 Result<Replica*> ReplicaTable::create_replica(pb::ReplicaRecord record, Eviction eviction) {
-  const VolumeId id = record.config().volume_id();
+  const PairId id(record.config().volume_id());
   Status status;
   do {
     status = store_.create_replica(id, record.config().size_bytes(), record.SerializeAsString());
@@ -379,7 +379,7 @@ bool ReplicaTable::evict_one_candidate(Eviction eviction) {
   return victim != nullptr;
 }
 
-void ReplicaTable::delete_replica(VolumeId id) {
+void ReplicaTable::delete_replica(PairId id) {
   replica_index_.erase(id);
   replicas_.erase(id);
   store_.delete_replica(id);
@@ -390,7 +390,7 @@ void ReplicaTable::delete_replica(VolumeId id) {
 }
 
 void ReplicaTable::retry_allocations() {
-  for (const VolumeId id : std::exchange(undersized_ids_, {})) {
+  for (const PairId id : std::exchange(undersized_ids_, {})) {
     Replica* replica = find_replica(id);
     if (replica != nullptr && replica->is_member()) {
       grow_replica(*replica, Eviction::kAllCandidates);

@@ -22,17 +22,17 @@ class ReplicaTable {
   // Only the controller's configs create replicas: a peer's may be from before a deletion.
   enum class ConfigSource { kController, kPeer };
 
-  ReplicaTable(Runtime& runtime, Store& store, absl::AnyInvocable<void(VolumeId)> on_change);
+  ReplicaTable(Runtime& runtime, Store& store, absl::AnyInvocable<void(PairId)> on_change);
 
   Status load_replicas();
 
   [[nodiscard]] NodeId get_node_id() const { return node_id_; }
-  Replica* find_replica(VolumeId id);
+  Replica* find_replica(PairId id);
   // Null unless the replica is still in the pairing `pairing_id`.
-  Replica* find_pairing(VolumeId id, std::uint64_t pairing_id);
-  std::map<VolumeId, Replica>& get_replicas() { return replicas_; }
+  Replica* find_pairing(PairId id, std::uint64_t pairing_id);
+  std::map<PairId, Replica>& get_replicas() { return replicas_; }
   // The config of a volume that names this node, but for which there was no space; or null.
-  [[nodiscard]] const pb::VolumeConfig* find_missing_replica(VolumeId id) const;
+  [[nodiscard]] const pb::VolumeConfig* find_missing_replica(PairId id) const;
 
   // Whether the replica holds every acknowledged write, so that it may serve or be copied alone.
   [[nodiscard]] bool is_trusted(const Replica& replica) const;
@@ -69,21 +69,21 @@ class ReplicaTable {
   Result<Replica*> prepare_candidate(const pb::VolumeConfig& config, bool is_standby);
   void complete_candidate(Replica& replica, NodeId source_id, const pb::FinishCopy& finish);
   // Does nothing unless the volume's replica is an incomplete candidate.
-  void evict_candidate(VolumeId id);
+  void evict_candidate(PairId id);
 
-  void notify_change(VolumeId id);
+  void notify_change(PairId id);
 
  private:
   enum class Eviction { kNone, kStandbys, kAllCandidates };
 
-  Replica& index_replica(VolumeId id, pb::ReplicaRecord record);
+  Replica& index_replica(PairId id, pb::ReplicaRecord record);
   Result<Replica*> create_replica(pb::ReplicaRecord record, Eviction eviction);
   void load_markers(Replica& replica);
   void create_member(const pb::VolumeConfig& config);
   void update_config(Replica& replica, const pb::VolumeConfig& config);
   void grow_replica(Replica& replica, Eviction eviction);
   bool evict_one_candidate(Eviction eviction);
-  void delete_replica(VolumeId id);
+  void delete_replica(PairId id);
 
   void retry_allocations();
   void save_record(Replica& replica);
@@ -93,12 +93,12 @@ class ReplicaTable {
   Runtime& runtime_;
   Store& store_;
   NodeId node_id_;
-  absl::AnyInvocable<void(VolumeId)> on_change_;
-  std::map<VolumeId, Replica> replicas_;
-  absl::flat_hash_map<VolumeId, Replica*> replica_index_;
-  std::map<VolumeId, pb::VolumeConfig> missing_replicas_;
-  absl::btree_set<VolumeId> undersized_ids_;
-  absl::btree_set<VolumeId> changed_ids_;
+  absl::AnyInvocable<void(PairId)> on_change_;
+  std::map<PairId, Replica> replicas_;
+  absl::flat_hash_map<PairId, Replica*> replica_index_;
+  std::map<PairId, pb::VolumeConfig> missing_replicas_;
+  absl::btree_set<PairId> undersized_ids_;
+  absl::btree_set<PairId> changed_ids_;
   std::uint64_t last_instance_ = 0;
   bool is_disk_verified_ = false;
   bool was_rolled_back_ = false;

@@ -38,7 +38,7 @@ Sequence Replicator::submit_write(Replica& replica, ByteRange range, Buffer data
   write.set_length(range.length);
   write.set_committed_sequence(replica.stored->committed_sequence);
   write.set_attachment_number(replica.get_config().attachment_number());
-  replica.pairing.announced_sequence = write.committed_sequence();
+  replica.pairing.announced_sequence = Sequence(write.committed_sequence());
   send_to_mirror(replica, message, data);
   replicas_.append_write(replica, range, std::move(data));
   add_to_flush_batch(replica);
@@ -73,18 +73,18 @@ void Replicator::send_to_mirror(Replica& replica, const pb::PeerMessage& message
 void Replicator::handle_primary_message(NodeId sender, const pb::PeerMessage& message,
                                         Buffer payload) {
   // Leaving a pairing tells the primary, so a message of an earlier one needs no answer.
-  Replica* replica = replicas_.find_pairing(message.volume_id(), message.exchange_id());
+  Replica* replica = replicas_.find_pairing(PairId(message.volume_id()), message.exchange_id());
   if (replica == nullptr || !replica->is_paired() || replica->is_primary()) return;
   if (message.has_write()) {
     const pb::ReplicatedWrite& write = message.write();
     if (!is_next_write(*replica, write, payload)) return replicas_.unpair_replica(*replica);
-    replicas_.commit_writes(*replica, write.committed_sequence());
+    replicas_.commit_writes(*replica, Sequence(write.committed_sequence()));
     const std::size_t write_count = replica->stored->uncommitted_writes.size() + 1;
     neighbor_guard_.record_request(replica->id, {write_count, write_count * payload.size()},
                                    replica->hot_until, runtime_.get_time());
     replicas_.append_write(*replica, {write.offset(), write.length()}, std::move(payload));
     if (is_bug_injected("acknowledge_before_mirror_flush")) {
-      return handle_durable(*replica, write.sequence());
+      return handle_durable(*replica, Sequence(write.sequence()));
     }
     add_to_flush_batch(*replica);
   } else if (message.has_confirm()) {
@@ -95,7 +95,7 @@ void Replicator::handle_primary_message(NodeId sender, const pb::PeerMessage& me
     reply.set_confirmed_number(message.confirm().number());
     inbound_.send(sender, reply);
   } else {
-    replicas_.commit_writes(*replica, message.committed_sequence());
+    replicas_.commit_writes(*replica, Sequence(message.committed_sequence()));
   }
 }
 
@@ -108,14 +108,14 @@ bool Replicator::is_next_write(const Replica& replica, const pb::ReplicatedWrite
 }
 
 void Replicator::handle_mirror_message(const pb::PeerMessage& message) {
-  Replica* replica = replicas_.find_pairing(message.volume_id(), message.exchange_id());
+  Replica* replica = replicas_.find_pairing(PairId(message.volume_id()), message.exchange_id());
   if (replica == nullptr || !replica->is_paired() || !replica->is_primary()) return;
   if (message.has_confirmed_number()) {
     replica->pairing.is_confirmation_pending = false;
     replica->received_confirmation = message.confirmed_number();
     on_progress_(*replica);
   } else {
-    replica->pairing.mirror_durable_sequence = message.durable_sequence();
+    replica->pairing.mirror_durable_sequence = Sequence(message.durable_sequence());
     replica->pairing.has_mirror_light_neighbor = message.has_light_neighbor();
     advance_commit(*replica);
   }
@@ -130,13 +130,13 @@ void Replicator::add_to_flush_batch(Replica& replica) {
 // One flush, and one acknowledgement for each volume, covers all writes of a loop iteration.
 void Replicator::flush_batch() {
   struct Entry {
-    VolumeId id;
+    PairId id;
     std::uint64_t pairing_id;
     Sequence sequence;
   };
   std::vector<Entry> entries;
   entries.reserve(unflushed_ids_.size());
-  for (const VolumeId id : unflushed_ids_) {
+  for (const PairId id : unflushed_ids_) {
     Replica* replica = replicas_.find_replica(id);
     if (replica == nullptr) continue;
     replica->is_in_flush_batch = false;
@@ -160,7 +160,7 @@ void Replicator::handle_durable(Replica& replica, Sequence sequence) {
   message.set_durable_sequence(sequence);
   message.set_has_light_neighbor(
       neighbor_guard_.has_light_neighbor(replica.id, runtime_.get_time()));
-  inbound_.send(replica.get_peer().node_id(), message);
+  inbound_.send(NodeId(replica.get_peer().node_id()), message);
 }
 
 void Replicator::advance_commit(Replica& replica) {
@@ -175,7 +175,7 @@ void Replicator::advance_commit(Replica& replica) {
 // Runs only while writes flow. Sends trailing watermarks and feeds the failure detectors.
 void Replicator::check_active_replicas() {
   const Time now = runtime_.get_time();
-  std::erase_if(active_ids_, [&](VolumeId id) {
+  std::erase_if(active_ids_, [&](PairId id) {
     Replica* replica = replicas_.find_replica(id);
     if (replica == nullptr) return true;
     replica->is_replicating = false;

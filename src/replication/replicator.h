@@ -45,8 +45,8 @@ class Replicator {
   InboundPeers& inbound_;
   absl::AnyInvocable<void(Replica&)> on_progress_;
   NeighborGuard neighbor_guard_;
-  std::vector<VolumeId> unflushed_ids_;
-  std::vector<VolumeId> active_ids_;
+  std::vector<PairId> unflushed_ids_;
+  std::vector<PairId> active_ids_;
   Timer flush_timer_;
   Timer activity_timer_;
 };

@@ -43,8 +43,8 @@ void ClientService::handle_frame(ClientId client_id, Frame frame) {
     case pb::ClientMessage::kWatch:
       return handle_watch(client_id, request);
     case pb::ClientMessage::kRelease:
-      remove_watch(client_id, request.volume_id());
-      if (find_session(client_id, request) != nullptr) sessions_.erase(request.volume_id());
+      remove_watch(client_id, PairId(request.volume_id()));
+      if (find_session(client_id, request) != nullptr) sessions_.erase(PairId(request.volume_id()));
       return;
     case pb::ClientMessage::kPing: {
       pb::ServerMessage reply = make_reply(request);
@@ -56,7 +56,7 @@ void ClientService::handle_frame(ClientId client_id, Frame frame) {
   }
 }
 
-Replica* ClientService::find_member(VolumeId id) {
+Replica* ClientService::find_member(PairId id) {
   Replica* replica = context_.replicas.find_replica(id);
   return replica != nullptr && replica->is_member() ? replica : nullptr;
 }
@@ -86,7 +86,7 @@ bool ClientService::can_open(const Replica& replica, const pb::Open& open) const
 }
 
 void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& request) {
-  const VolumeId id = request.volume_id();
+  const PairId id(request.volume_id());
   remove_watch(client_id, id);
   Replica* replica = find_member(id);
   const Access access = replica ? check_access(*replica, request.open()) : Access::kNotYetKnown;
@@ -96,7 +96,7 @@ void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& req
   end_session(id, pb::Closed::REPLACED, "a later session has opened the volume");
   // In a pair, every acknowledged write is committed already.
   if (!replica->is_paired()) {
-    context_.replicas.commit_writes(*replica, request.open().acknowledged_sequence());
+    context_.replicas.commit_writes(*replica, Sequence(request.open().acknowledged_sequence()));
   }
   Connection& connection = *connections_.at(client_id);
   sessions_[id] = {client_id,
@@ -122,7 +122,7 @@ void ClientService::refuse_request(ClientId client_id, const pb::ClientMessage& 
 }
 
 void ClientService::handle_watch(ClientId client_id, const pb::ClientMessage& request) {
-  const VolumeId id = request.volume_id();
+  const PairId id(request.volume_id());
   remove_watch(client_id, id);
   Watch watch{.client_id = client_id, .request = request};
   if (try_answer_watch(watch)) return;
@@ -141,7 +141,7 @@ void ClientService::handle_watch(ClientId client_id, const pb::ClientMessage& re
 
 bool ClientService::try_answer_watch(const Watch& watch) {
   const pb::Open& open = watch.request.watch().open();
-  const Replica* replica = find_member(watch.request.volume_id());
+  const Replica* replica = find_member(PairId(watch.request.volume_id()));
   const Access access = replica ? check_access(*replica, open) : Access::kNotYetKnown;
   if (replica == nullptr || access == Access::kFenced) {
     refuse_request(watch.client_id, watch.request, replica, access);
@@ -160,7 +160,7 @@ bool ClientService::try_answer_watch(const Watch& watch) {
   return true;
 }
 
-void ClientService::remove_watch(ClientId client_id, VolumeId id) {
+void ClientService::remove_watch(ClientId client_id, PairId id) {
   for (auto [watch, end] = watches_.equal_range(id); watch != end; ++watch) {
     if (watch->second.client_id != client_id) continue;
     watches_.erase(watch);
@@ -169,7 +169,7 @@ void ClientService::remove_watch(ClientId client_id, VolumeId id) {
 }
 
 Session* ClientService::find_session(ClientId client_id, const pb::ClientMessage& request) {
-  const auto found = sessions_.find(request.volume_id());
+  const auto found = sessions_.find(PairId(request.volume_id()));
   if (found == sessions_.end()) return nullptr;
   Session* session = found->second.session.get();
   const bool is_owner =
@@ -188,7 +188,7 @@ void ClientService::handle_io(ClientId client_id, const pb::ClientMessage& reque
   if (!status.ok()) end_session(replica->id, pb::Closed::INVALID, get_message(status));
 }
 
-void ClientService::update_replica(VolumeId id) {
+void ClientService::update_replica(PairId id) {
   if (const auto found = sessions_.find(id); found != sessions_.end()) {
     Session& session = *found->second.session;
     Replica* replica = session.find_replica();
@@ -217,8 +217,7 @@ void ClientService::advance_all_sessions() {
   }
 }
 
-void ClientService::end_session(VolumeId id, pb::Closed::Reason reason,
-                                const std::string& message) {
+void ClientService::end_session(PairId id, pb::Closed::Reason reason, const std::string& message) {
   const auto node = sessions_.extract(id);
   if (!node) return;
   const Session& session = *node.mapped().session;

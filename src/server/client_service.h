@@ -15,7 +15,7 @@ class ClientService {
   explicit ClientService(const SessionContext& context) : context_(context) {}
 
   void add_connection(std::unique_ptr<Connection> connection);
-  void update_replica(VolumeId id);
+  void update_replica(PairId id);
   // Call when a replica's committed sequence or confirmation has advanced.
   void advance_session(Replica& replica);
   // Call when the lease is regained.
@@ -44,7 +44,7 @@ class ClientService {
   static Access check_access(const Replica& replica, const pb::Open& open);
   [[nodiscard]] bool can_serve(const Replica& replica) const;
   [[nodiscard]] bool can_open(const Replica& replica, const pb::Open& open) const;
-  Replica* find_member(VolumeId id);
+  Replica* find_member(PairId id);
 
   void handle_frame(ClientId client_id, Frame frame);
   void handle_open(ClientId client_id, const pb::ClientMessage& request);
@@ -53,8 +53,8 @@ class ClientService {
   Session* find_session(ClientId client_id, const pb::ClientMessage& request);
   // Returns whether the watch was answered.
   bool try_answer_watch(const Watch& watch);
-  void remove_watch(ClientId client_id, VolumeId id);
-  void end_session(VolumeId id, pb::Closed::Reason reason, const std::string& message);
+  void remove_watch(ClientId client_id, PairId id);
+  void end_session(PairId id, pb::Closed::Reason reason, const std::string& message);
   void refuse_request(ClientId client_id, const pb::ClientMessage& request, const Replica* replica,
                       Access access);
   void close_connection(ClientId client_id);
@@ -62,8 +62,8 @@ class ClientService {
   SessionContext context_;
   ClientId last_client_id_ = 0;
   absl::btree_map<ClientId, std::unique_ptr<Connection>> connections_;
-  std::map<VolumeId, ActiveSession> sessions_;
-  std::multimap<VolumeId, Watch> watches_;
+  std::map<PairId, ActiveSession> sessions_;
+  std::multimap<PairId, Watch> watches_;
 };
 
 }  // namespace bulkhead

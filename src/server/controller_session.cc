@@ -7,7 +7,7 @@
 namespace bulkhead {
 namespace {
 
-// Every detach and handover waits for a heartbeat.
+// Every detach and role swap waits for a heartbeat.
 constexpr double kHeartbeatStormRate = 150;
 
 }  // namespace
@@ -109,8 +109,8 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
   link_.reset_backoff();
   link_.keep_spare_connections();
   // A lease is valid only for the configs of its own connection.
-  lease_ = {.excluded_volume_ids = {registered.unverified_volume_ids().begin(),
-                                    registered.unverified_volume_ids().end()}};
+  lease_ = {.excluded_volume_ids = {registered.unconfirmed_volume_ids().begin(),
+                                    registered.unconfirmed_volume_ids().end()}};
   if (registered.is_rolled_back()) {
     spdlog::warn("this disk is older than the controller has seen it; its replicas are suspect");
   }
@@ -118,7 +118,8 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
   for (const pb::VolumeConfig& config : registered.configs()) {
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kController);
   }
-  for (const NodeId node_id : registered.down_node_ids()) peers_.suspect_peer(node_id);
+  for (const NodeId node_id : convert_integers<NodeId>(registered.down_node_ids()))
+    peers_.suspect_peer(node_id);
 
   // The log orders this after the suspect marks, so a crash cannot keep one without the other.
   pb::NodeState state;
@@ -144,7 +145,7 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
 // A copy that began after Register was sent may have ended, and this node may have been replaced
 // again, while the controller could not tell it. The answer precedes the first lease.
 void ControllerSession::query_unlisted_replicas() {
-  std::vector<VolumeId> ids;
+  std::vector<PairId> ids;
   for (const auto& [id, replica] : replicas_.get_replicas()) {
     if (replica.instance > registered_instance_) ids.push_back(id);
   }
@@ -155,8 +156,10 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
   for (const pb::VolumeConfig& config : update.configs()) {
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kController);
   }
-  for (const NodeId node_id : update.down_node_ids()) peers_.suspect_peer(node_id);
-  for (const NodeId node_id : update.up_node_ids()) peers_.retry_peer(node_id);
+  for (const NodeId node_id : convert_integers<NodeId>(update.down_node_ids()))
+    peers_.suspect_peer(node_id);
+  for (const NodeId node_id : convert_integers<NodeId>(update.up_node_ids()))
+    peers_.retry_peer(node_id);
   const bool is_awaited =
       !update.configs().empty() || (update.down_node_ids().empty() && update.up_node_ids().empty());
   run_after_flush([this, number = update.number(), is_awaited] {
@@ -187,7 +190,7 @@ void ControllerSession::run_after_flush(Callback callback) {
   });
 }
 
-pb::ReplicaCondition ControllerSession::derive_condition(VolumeId id) const {
+pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
   pb::ReplicaCondition condition;
   condition.set_volume_id(id);
   const Replica* replica = replicas_.find_replica(id);
@@ -205,7 +208,7 @@ pb::ReplicaCondition ControllerSession::derive_condition(VolumeId id) const {
   return condition;
 }
 
-void ControllerSession::update_replica(VolumeId id) {
+void ControllerSession::update_replica(PairId id) {
   const pb::ReplicaCondition condition = derive_condition(id);
   if (condition.state() == pb::ReplicaCondition::PAIRED) {
     if (conditions_.erase(id) == 0) return;
@@ -223,7 +226,7 @@ void ControllerSession::send_heartbeat(std::uint64_t number) {
   heartbeat.set_number(number);
   *heartbeat.mutable_mark() = get_mark();
   heartbeat.set_applied_update_number(applied_update_number_);
-  for (const VolumeId id : std::exchange(unreported_ids_, {})) {
+  for (const PairId id : std::exchange(unreported_ids_, {})) {
     const auto found = conditions_.find(id);
     *heartbeat.add_conditions() = found != conditions_.end() ? found->second : derive_condition(id);
   }
@@ -246,7 +249,7 @@ void ControllerSession::send_proposal(const pb::Proposal& proposal) {
   if (is_registered_) link_.send(message);
 }
 
-void ControllerSession::query_configs(const std::vector<VolumeId>& ids) {
+void ControllerSession::query_configs(const std::vector<PairId>& ids) {
   pb::NodeToController message;
   message.mutable_query()->mutable_volume_ids()->Add(ids.begin(), ids.end());
   if (is_registered_) link_.send(message);

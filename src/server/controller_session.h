@@ -25,7 +25,7 @@ class ControllerSession {
                     pb::NodeDescription description, Handlers handlers);
 
   Status start();
-  void update_replica(VolumeId id);
+  void update_replica(PairId id);
   void send_heartbeat_soon() { heartbeats_.send_soon(); }
   // Gives up the lease for good. The node has stopped serving, and its store is durable or
   // has failed.
@@ -33,7 +33,7 @@ class ControllerSession {
 
   // Both drop the message unless the node is registered.
   void send_proposal(const pb::Proposal& proposal);
-  void query_configs(const std::vector<VolumeId>& ids);
+  void query_configs(const std::vector<PairId>& ids);
 
  private:
   void wait_for_witness(Duration remaining);
@@ -46,7 +46,7 @@ class ControllerSession {
   void handle_disconnect(const Status& status);
   void send_heartbeat(std::uint64_t number);
   [[nodiscard]] pb::DiskMark get_mark() const;
-  [[nodiscard]] pb::ReplicaCondition derive_condition(VolumeId id) const;
+  [[nodiscard]] pb::ReplicaCondition derive_condition(PairId id) const;
   // Runs `callback` once the store is durable, unless the connection has changed by then.
   void run_after_flush(Callback callback);
 
@@ -65,8 +65,8 @@ class ControllerSession {
   bool is_stopped_ = false;
   std::uint64_t registered_instance_ = 0;  // Register listed the replicas up to this instance.
   std::uint64_t applied_update_number_ = 0;
-  std::map<VolumeId, pb::ReplicaCondition> conditions_;  // All that are not PAIRED.
-  absl::btree_set<VolumeId> unreported_ids_;
+  std::map<PairId, pb::ReplicaCondition> conditions_;  // All that are not PAIRED.
+  absl::btree_set<PairId> unreported_ids_;
   Timer witness_timer_;
   std::string unreported_address_;
   PeriodicSender heartbeats_;

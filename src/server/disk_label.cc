@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "common/buffer.h"
-#include "storage/format.h"
+#include "storage/engine/format.h"
 
 namespace bulkhead {
 namespace {

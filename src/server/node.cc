@@ -5,7 +5,7 @@
 namespace bulkhead {
 namespace {
 
-constexpr Duration kHandoverTimeout = std::chrono::milliseconds(500);
+constexpr Duration kRoleSwapTimeout = std::chrono::milliseconds(500);
 // Also the time that the last messages to clients and to the controller get to leave.
 constexpr Duration kStopStepInterval = std::chrono::milliseconds(10);
 
@@ -47,12 +47,12 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
           {.on_message = std::bind_front(&Node::handle_recovery_request, this),
            .on_connected = [this](NodeId id) { recovery_links_.retry_peer(id); },
            .on_disconnected = [this](NodeId id) { copy_target_.handle_inbound_closed(id); }}),
-      replicas_(runtime, store, [this](VolumeId id) { update_replica(id); }),
+      replicas_(runtime, store, [this](PairId id) { update_replica(id); }),
       repairer_(runtime, store, replicas_, recovery_links_, rejoin_pacer_),
       repair_source_(runtime, store, replicas_, inbound_recovery_, rejoin_pacer_),
       catch_up_(
           runtime, store, replicas_, recovery_links_, rejoin_pacer_,
-          [this](VolumeId id) { return copies_.find_remirror_pacer(id); }, repairer_),
+          [this](PairId id) { return copies_.find_remirror_pacer(id); }, repairer_),
       pairs_(runtime, store, replicas_, peer_links_, inbound_peers_,
              std::bind_front(&CatchUp::start_sending, &catch_up_)),
       replicator_(runtime, store, replicas_, inbound_peers_,
@@ -66,7 +66,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
            .on_report_change = [this] { placement_.send_report_soon(); }}),
       copy_target_(
           runtime, store, replicas_, inbound_recovery_,
-          [this](const std::vector<VolumeId>& ids) { controller_.query_configs(ids); },
+          [this](const std::vector<PairId>& ids) { controller_.query_configs(ids); },
           [this](const auto& proposal) { controller_.send_proposal(proposal); }),
       clients_({runtime, store, replicas_, replicator_, repairer_, lease_}),
       controller_(
@@ -127,7 +127,7 @@ pb::NodeDescription Node::describe_node() const {
 bool Node::check_resigning() { return is_disk_slow_() || is_stopping_; }
 
 // The pair manager goes first: it sets the link and the degradation that the others read.
-void Node::update_replica(VolumeId id) {
+void Node::update_replica(PairId id) {
   pairs_.update_replica(id);
   catch_up_.update_replica(id);
   marker_healer_.update_replica(id);
@@ -202,14 +202,16 @@ void Node::fill_report(pb::NodeReport& report) {
 
 void Node::apply_grants(const pb::Grants& grants, Time expires_at) {
   copies_.apply_grants(grants, expires_at);
-  for (const NodeId id : grants.suspected_node_ids()) peer_links_.suspect_peer(id);
-  for (const VolumeId id : grants.evicted_volume_ids()) replicas_.evict_candidate(id);
+  for (const NodeId id : convert_integers<NodeId>(grants.suspected_node_ids()))
+    peer_links_.suspect_peer(id);
+  for (const PairId id : convert_integers<PairId>(grants.evicted_volume_ids()))
+    replicas_.evict_candidate(id);
   if (!grants.evicted_volume_ids().empty()) placement_.send_report_soon();
-  for (const VolumeId id : grants.handover_volume_ids()) {
+  for (const PairId id : convert_integers<PairId>(grants.role_swap_volume_ids())) {
     const Replica* replica = replicas_.find_replica(id);
     if (replica == nullptr || !replica->is_primary() || !replica->is_paired()) continue;
     pb::Proposal proposal;
-    proposal.set_kind(pb::Proposal::HANDOVER);
+    proposal.set_kind(pb::Proposal::SWAP_ROLES);
     proposal.set_volume_id(id);
     proposal.set_epoch(replica->get_epoch());
     controller_.send_proposal(proposal);
@@ -221,7 +223,7 @@ void Node::stop(Callback on_stopped) {
   on_stopped_ = std::move(on_stopped);
   controller_.send_heartbeat_soon();
   placement_.send_report_soon();
-  wait_for_handovers(runtime_.get_time() + kHandoverTimeout);
+  wait_for_role_swaps(runtime_.get_time() + kRoleSwapTimeout);
 }
 
 void Node::stop_after_disk_failure(Callback on_stopped) {
@@ -237,13 +239,14 @@ void Node::stop_serving() {
   clients_.close_connections();
 }
 
-void Node::wait_for_handovers(Time deadline) {
+void Node::wait_for_role_swaps(Time deadline) {
   const Time now = runtime_.get_time();
   const bool has_primary = std::ranges::any_of(replicas_.get_replicas(), [](const auto& entry) {
     return entry.second.is_primary() && entry.second.is_paired();
   });
   if (has_primary && now < deadline && lease_.is_valid(now)) {
-    return stop_timer_.start(kStopStepInterval, [this, deadline] { wait_for_handovers(deadline); });
+    return stop_timer_.start(kStopStepInterval,
+                             [this, deadline] { wait_for_role_swaps(deadline); });
   }
   stop_serving();
   const auto finish_after = [this](Duration delay) {
@@ -251,7 +254,7 @@ void Node::wait_for_handovers(Time deadline) {
       if (on_stopped_) std::exchange(on_stopped_, nullptr)();
     });
   };
-  finish_after(kHandoverTimeout);  // In case the disk hangs.
+  finish_after(kRoleSwapTimeout);  // In case the disk hangs.
   store_.flush([this, finish_after] {
     controller_.announce_stop();
     finish_after(kStopStepInterval);

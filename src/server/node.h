@@ -61,7 +61,7 @@ class Node {
  private:
   [[nodiscard]] pb::NodeDescription describe_node() const;
   bool check_resigning();
-  void update_replica(VolumeId id);
+  void update_replica(PairId id);
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_primary_message(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void handle_mirror_message(NodeId sender, const pb::PeerMessage& message);
@@ -70,7 +70,7 @@ class Node {
   void fill_report(pb::NodeReport& report);
   void apply_grants(const pb::Grants& grants, Time expires_at);
   void stop_serving();
-  void wait_for_handovers(Time deadline);
+  void wait_for_role_swaps(Time deadline);
 
   Runtime& runtime_;
   Network& network_;

@@ -38,7 +38,7 @@ PlacementSession::PlacementSession(Runtime& runtime, Network& network, LeaderOpt
              .on_frame = [this](const Frame& frame) { handle_frame(frame); },
              .on_disconnected = [this](const Status&) { reports_.stop(); }}) {}
 
-void PlacementSession::update_replica(VolumeId id) {
+void PlacementSession::update_replica(PairId id) {
   has_replica_changed_ = true;
   const Replica* replica = replicas_.find_replica(id);
   if (replica == nullptr || !replicas_.is_trusted(*replica) || !replica->degraded_at) {
@@ -141,9 +141,9 @@ void PlacementSession::handle_frame(const Frame& frame) {
   applied_grants_number_ = grants.number();
 
   // Placement reuses a rate that it has taken back only once the node confirms.
-  std::map<VolumeId, std::uint64_t> rates;
+  std::map<PairId, std::uint64_t> rates;
   for (const pb::CopyGrant& grant : grants.copies()) {
-    rates[grant.volume_id()] = grant.bytes_per_second();
+    rates[PairId(grant.volume_id())] = grant.bytes_per_second();
   }
   const bool is_any_rate_lowered = std::ranges::any_of(granted_rates_, [&](const auto& old) {
     const auto found = rates.find(old.first);

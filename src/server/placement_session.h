@@ -26,20 +26,20 @@ class PlacementSession {
                    pb::NodeDescription description, Handlers handlers);
 
   void start() { link_.start(); }
-  void update_replica(VolumeId id);
+  void update_replica(PairId id);
   void send_report_soon() { reports_.send_soon(); }
 
  private:
   // What placement reacts to in a degraded replica's report.
   struct Urgency {
-    Epoch epoch = 0;
+    Epoch epoch;
     bool has_waiting_writer = false;
     bool is_peer_unusable = false;
     bool operator==(const Urgency&) const = default;
   };
 
   // What an inventory says of a replica besides its writes. The epoch determines the members.
-  using InventoryKey = std::tuple<VolumeId, Epoch, std::uint64_t /*size*/>;
+  using InventoryKey = std::tuple<PairId, Epoch, std::uint64_t /*size*/>;
 
   void send_report(std::uint64_t number);
   [[nodiscard]] std::vector<InventoryKey> list_inventory_keys() const;
@@ -56,7 +56,7 @@ class PlacementSession {
   Handlers handlers_;
   Time started_at_;
 
-  std::map<VolumeId, Urgency> degraded_replicas_;
+  std::map<PairId, Urgency> degraded_replicas_;
   bool is_first_report_ = true;
   bool has_leader_answered_ = false;
   bool has_sent_inventory_ = false;  // To this leader.
@@ -65,7 +65,7 @@ class PlacementSession {
   std::uint64_t inventory_position_ = 0;
   Time inventory_sent_at_;
   std::uint64_t applied_grants_number_ = 0;
-  std::map<VolumeId, std::uint64_t> granted_rates_;
+  std::map<PairId, std::uint64_t> granted_rates_;
   PeriodicSender reports_;
   LeaderLink link_;
 };

@@ -29,16 +29,16 @@ Status write_fully(const FileDescriptor& file, std::uint64_t offset, Buffer data
   return {};
 }
 
-Status copy_chunks(EventLoop& loop, Store& store, VolumeId volume_id, const FileDescriptor& output,
+Status copy_chunks(EventLoop& loop, Store& store, PairId pair_id, const FileDescriptor& output,
                    ExportSummary& summary) {
   if (::ftruncate(output.get(), static_cast<off_t>(summary.size)) != 0) {
     return make_system_error(errno, "cannot extend the image to {} bytes", summary.size);
   }
   for (const ChunkVersion& chunk :
-       store.list_chunks(volume_id, 0, std::numeric_limits<std::size_t>::max())) {
+       store.list_chunks(pair_id, 0, std::numeric_limits<std::size_t>::max())) {
     const std::uint64_t offset = chunk.index * kChunkSize;
     const auto content = wait_for_value<ReadResult>(loop, [&](auto completion) {
-      store.read(volume_id, {offset, std::min(kChunkSize, summary.size - offset)}, completion);
+      store.read(pair_id, {offset, std::min(kChunkSize, summary.size - offset)}, completion);
     });
     std::ranges::copy(content.bad_blocks, std::back_inserter(summary.bad_blocks));
     BULKHEAD_RETURN_IF_ERROR(write_fully(output, offset, content.data));
@@ -47,29 +47,29 @@ Status copy_chunks(EventLoop& loop, Store& store, VolumeId volume_id, const File
   return {};
 }
 
-Result<ExportSummary> write_image(EventLoop& loop, Store& store, VolumeId volume_id,
+Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
                                   const std::filesystem::path& output_path) {
-  const StoredReplica& replica = *store.find_replica(volume_id);
+  const StoredReplica& replica = *store.find_replica(pair_id);
   pb::ReplicaRecord record;
   if (!record.ParseFromString(replica.metadata)) {
     return make_error(StatusCode::kDataLoss, "the replica of volume {} has invalid metadata",
-                      format_volume_id(volume_id));
+                      format_volume_id(pair_id));
   }
   if (record.is_candidate() && record.completed_epoch() == 0) {
     return make_error(StatusCode::kFailedPrecondition,
                       "this disk has only an incomplete copy of volume {}; export it from the "
                       "disk of its primary or its mirror",
-                      format_volume_id(volume_id));
+                      format_volume_id(pair_id));
   }
   ExportSummary summary{.size = replica.size,
-                        .stored_bytes = store.get_stored_bytes(volume_id),
-                        .epoch = record.config().epoch(),
+                        .stored_bytes = store.get_stored_bytes(pair_id),
+                        .epoch = Epoch(record.config().epoch()),
                         .last_sequence = replica.last_sequence,
                         .may_be_outdated = record.is_stale() || record.is_suspect()};
   const FileDescriptor output(
       ::open(output_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!output.is_open()) return make_system_error(errno, "cannot create {}", output_path.string());
-  if (Status status = copy_chunks(loop, store, volume_id, output, summary); !status.ok()) {
+  if (Status status = copy_chunks(loop, store, pair_id, output, summary); !status.ok()) {
     ::unlink(output_path.c_str());
     return status;
   }
@@ -78,13 +78,13 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, VolumeId volume
 
 }  // namespace
 
-Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, VolumeId volume_id,
+Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, PairId pair_id,
                                      const std::filesystem::path& output_path) {
   BULKHEAD_ASSIGN_OR_RETURN(file, open_disk_file({.path = disk_path}));
   BULKHEAD_ASSIGN_OR_RETURN(regions, read_shard_regions(*file));
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
   Status error = make_error(StatusCode::kNotFound, "{} has no replica of volume {}",
-                            disk_path.string(), format_volume_id(volume_id));
+                            disk_path.string(), format_volume_id(pair_id));
   for (const ByteRange& region : regions) {
     const std::unique_ptr<Disk> disk = create_file_disk(*loop, file, region);
     const auto store = wait_for_value<Result<std::unique_ptr<Store>>>(*loop, [&](auto completion) {
@@ -93,8 +93,8 @@ Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, Vol
     // Another shard may hold the replica, so an error counts only if none does.
     if (!store.ok()) {
       error = store.status();
-    } else if ((*store)->find_replica(volume_id) != nullptr) {
-      auto summary = write_image(*loop, **store, volume_id, output_path);
+    } else if ((*store)->find_replica(pair_id) != nullptr) {
+      auto summary = write_image(*loop, **store, pair_id, output_path);
       if (summary.status().code() != StatusCode::kFailedPrecondition) return summary;
       error = summary.status();
     }

@@ -32,7 +32,7 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
     : context_(context),
       connection_(connection),
       id_(session_id),
-      volume_id_(replica.id),
+      pair_id_(replica.id),
       instance_(replica.instance),
       generation_(replica.session_generation),
       attachment_number_(replica.get_config().attachment_number()),
@@ -43,7 +43,7 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
 }
 
 Replica* Session::find_replica() const {
-  Replica* replica = context_.replicas.find_replica(volume_id_);
+  Replica* replica = context_.replicas.find_replica(pair_id_);
   const bool is_current = replica != nullptr && replica->instance == instance_ &&
                           replica->session_generation == generation_ && replica->is_primary() &&
                           context_.replicas.is_trusted(*replica) &&
@@ -86,10 +86,10 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
                       kMaxOutstandingBytes);
   }
   context_.replicator.get_neighbor_guard().record_request(
-      volume_id_, {outstanding_count_, outstanding_bytes_}, replica.hot_until, request.arrived_at);
+      pair_id_, {outstanding_count_, outstanding_bytes_}, replica.hot_until, request.arrived_at);
   // Placement serves the volumes with a waiting writer first.
   if (replica.degraded_at && request.is_write() && !get_writer_arrival(replica)) {
-    context_.replicas.notify_change(volume_id_);
+    context_.replicas.notify_change(pair_id_);
   }
   throttled_requests_.push_back(std::move(request));
   advance(replica);
@@ -97,7 +97,7 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
 }
 
 bool Session::has_light_neighbor(const Replica& replica, const Request& request, Time now) const {
-  return context_.replicator.get_neighbor_guard().has_light_neighbor(volume_id_, now) ||
+  return context_.replicator.get_neighbor_guard().has_light_neighbor(pair_id_, now) ||
          (request.is_write() && replica.pairing.has_mirror_light_neighbor);
 }
 
@@ -202,7 +202,7 @@ bool Session::can_start_read(const Replica& replica, const Request& request) {
 void Session::start_read(Replica& replica, Request request) {
   if (!can_start_read(replica, request)) {
     deferred_reads_.push_back(std::move(request));
-    return context_.replicas.notify_change(volume_id_);
+    return context_.replicas.notify_change(pair_id_);
   }
   if (request.kind == pb::IoRequest::BLOCK_STATUS) {
     describe_blocks(replica, request);
@@ -211,8 +211,8 @@ void Session::start_read(Replica& replica, Request request) {
   const ByteRange range = request.range;
   replica.reading_bytes += range.length;
   ++reading_count_;
-  context_.store.read(volume_id_, range,
-                      [this, &replicas = context_.replicas, id = volume_id_, instance = instance_,
+  context_.store.read(pair_id_, range,
+                      [this, &replicas = context_.replicas, id = pair_id_, instance = instance_,
                        lifetime = std::weak_ptr(lifetime_),
                        request = std::move(request)](ReadResult content) mutable {
                         Replica* current = replicas.find_replica(id);
@@ -278,7 +278,7 @@ void Session::finish_read(Replica& replica, Request request) {
   request.confirmation_number = replica.requested_confirmation + 1;
   if (try_reply_to_read(replica, request, context_.runtime.get_time())) return;
   unproven_reads_.push_back(std::move(request));
-  if (replica.degraded_at) context_.replicas.notify_change(volume_id_);
+  if (replica.degraded_at) context_.replicas.notify_change(pair_id_);
 }
 
 bool Session::check_proof(Replica& replica, const Request& request, Time now) {
@@ -312,7 +312,7 @@ void Session::send_reply(Request& request) {
 
 pb::ServerMessage Session::make_message(std::uint64_t request_id) const {
   pb::ServerMessage message;
-  message.set_volume_id(volume_id_);
+  message.set_volume_id(pair_id_);
   message.set_session_id(id_);
   message.set_request_id(request_id);
   return message;

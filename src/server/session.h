@@ -62,7 +62,7 @@ class Session {
     bool is_piece = false;
     std::uint64_t split_length = 0;
     // The write's own sequence number, or the last uncommitted write that a read may have seen.
-    Sequence sequence = 0;
+    Sequence sequence;
     // Proves the primary's role for this request, if the lease does not.
     std::uint64_t confirmation_number = 0;
     std::optional<pb::IoReply> reply;
@@ -94,7 +94,7 @@ class Session {
   SessionContext& context_;
   Connection& connection_;
   std::uint64_t id_;
-  VolumeId volume_id_;
+  PairId pair_id_;
   std::uint64_t instance_;
   std::uint64_t generation_;
   std::uint64_t attachment_number_;

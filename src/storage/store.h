@@ -18,11 +18,11 @@ namespace bulkhead {
 // The unit of change tracking and of copying: a replica is a sequence of chunks.
 inline constexpr std::uint64_t kChunkSize = 256 * kKiB;
 // The version of a chunk whose content corresponds to no known sequence number.
-inline constexpr Sequence kUnknownVersion = ~Sequence{0};
+inline constexpr Sequence kUnknownVersion(~Sequence{0});
 // The write-ahead log of a large shard.
 inline constexpr std::uint64_t kMaxLogSize = 48 * kMiB;
 
-// Callers keep each replica within these two limits. A snapshot then always fits its slot.
+// Callers keep each replica within these two limits. A manifest then always fits its slot.
 inline constexpr std::size_t kMaxUncommittedWriteCount = 1024;
 // The part that grows with the replica is for a list of its blocks.
 constexpr std::size_t get_replica_metadata_limit(std::uint64_t replica_size) {
@@ -30,7 +30,7 @@ constexpr std::size_t get_replica_metadata_limit(std::uint64_t replica_size) {
 }
 
 struct UncommittedWrite {
-  Sequence sequence = 0;
+  Sequence sequence;
   ByteRange range;
 };
 
@@ -38,8 +38,8 @@ struct UncommittedWrite {
 struct StoredReplica {
   std::uint64_t size = 0;
   std::string metadata;  // Opaque to the store.
-  Sequence last_sequence = 0;
-  Sequence committed_sequence = 0;
+  Sequence last_sequence;
+  Sequence committed_sequence;
   // One entry for each sequence number in (committed_sequence, last_sequence], in order.
   std::deque<UncommittedWrite> uncommitted_writes;
 };
@@ -47,7 +47,7 @@ struct StoredReplica {
 // A chunk that holds data. Its version is the sequence number of the last write that touched it.
 struct ChunkVersion {
   std::uint64_t index = 0;
-  Sequence version = 0;
+  Sequence version;
 };
 
 struct ReadResult {
@@ -107,28 +107,28 @@ class Store {
   [[nodiscard]] virtual const std::string& get_node_metadata() const = 0;
   virtual void set_node_metadata(std::string metadata) = 0;
 
-  [[nodiscard]] virtual std::vector<VolumeId> list_replicas() const = 0;
+  [[nodiscard]] virtual std::vector<PairId> list_replicas() const = 0;
   // Null if there is none. The pointer is valid until the replica is deleted.
-  [[nodiscard]] virtual const StoredReplica* find_replica(VolumeId id) const = 0;
+  [[nodiscard]] virtual const StoredReplica* find_replica(PairId id) const = 0;
   // Both fail with kResourceExhausted if the provisioned bytes would exceed the capacity.
-  virtual Status create_replica(VolumeId id, std::uint64_t size, std::string metadata) = 0;
-  virtual Status grow_replica(VolumeId id, std::uint64_t size) = 0;
+  virtual Status create_replica(PairId id, std::uint64_t size, std::string metadata) = 0;
+  virtual Status grow_replica(PairId id, std::uint64_t size) = 0;
   // The id may be created again at once. Reads in flight complete with unspecified content.
-  virtual void delete_replica(VolumeId id) = 0;
-  virtual void set_replica_metadata(VolumeId id, std::string metadata) = 0;
+  virtual void delete_replica(PairId id) = 0;
+  virtual void set_replica_metadata(PairId id, std::string metadata) = 0;
 
   // Both append the write with the sequence number last_sequence + 1. `data` is at most
   // kMaxIoSize; write_zeros takes any length and frees the chunks that it covers.
-  virtual void write(VolumeId id, std::uint64_t offset, Buffer data,
+  virtual void write(PairId id, std::uint64_t offset, Buffer data,
                      std::vector<std::uint64_t> bad_blocks) = 0;
-  virtual void write_zeros(VolumeId id, ByteRange range) = 0;
+  virtual void write_zeros(PairId id, ByteRange range) = 0;
   // Raises committed_sequence to `sequence`, which is at most last_sequence. Costs no disk write
   // of its own while writes follow; otherwise it is durable within about 100 ms.
-  virtual void commit(VolumeId id, Sequence sequence) = 0;
+  virtual void commit(PairId id, Sequence sequence) = 0;
 
   // For copies. Replaces blocks within one chunk, or frees the whole chunk if `content.data` is
   // empty, and sets the chunk's version. Bad blocks are stored as error markers.
-  virtual void install_blocks(VolumeId id, std::uint64_t offset, ReadResult content,
+  virtual void install_blocks(PairId id, std::uint64_t offset, ReadResult content,
                               Sequence version) = 0;
   // For copies. Writes kChunkSize bytes outside the order of mutations, so that no flush waits for
   // them. Returns false, and never completes, if they must go through install_blocks() instead.
@@ -136,11 +136,11 @@ class Store {
   [[nodiscard]] virtual bool stage_chunk(const Buffer& data,
                                          absl::AnyInvocable<void(StagedChunk)> completion) = 0;
   // Like install_blocks() with the staged data.
-  virtual void install_chunk(VolumeId id, std::uint64_t index, const StagedChunk& chunk,
+  virtual void install_chunk(PairId id, std::uint64_t index, const StagedChunk& chunk,
                              Sequence version) = 0;
   virtual void discard_chunk(const StagedChunk& chunk) = 0;
   // For copies. Sets last_sequence and committed_sequence, and clears uncommitted_writes.
-  virtual void reset_sequence(VolumeId id, Sequence sequence) = 0;
+  virtual void reset_sequence(PairId id, Sequence sequence) = 0;
 
   // Completes once all earlier mutations are durable. Completions run in call order.
   virtual void flush(Callback completion) = 0;
@@ -149,19 +149,17 @@ class Store {
 
   // Returns, for each block, content that it had at some moment between call and completion.
   // `range` is at most kMaxIoSize long.
-  virtual void read(VolumeId id, ByteRange range,
+  virtual void read(PairId id, ByteRange range,
                     absl::AnyInvocable<void(ReadResult)> completion) = 0;
   // Up to `limit` chunks that hold data, from `first_index` on, in order. The rest read as zeros.
-  [[nodiscard]] virtual std::vector<ChunkVersion> list_chunks(VolumeId id,
-                                                              std::uint64_t first_index,
+  [[nodiscard]] virtual std::vector<ChunkVersion> list_chunks(PairId id, std::uint64_t first_index,
                                                               std::size_t limit) const = 0;
   // 0 if the chunk holds no data.
-  [[nodiscard]] virtual Sequence get_chunk_version(VolumeId id, std::uint64_t index) const = 0;
+  [[nodiscard]] virtual Sequence get_chunk_version(PairId id, std::uint64_t index) const = 0;
   // One bit for each block of the chunk. A block whose bit is clear reads as zeros.
-  [[nodiscard]] virtual std::uint64_t get_written_blocks(VolumeId id,
-                                                         std::uint64_t index) const = 0;
+  [[nodiscard]] virtual std::uint64_t get_written_blocks(PairId id, std::uint64_t index) const = 0;
   // kChunkSize times the number of chunks that hold data. Constant time.
-  [[nodiscard]] virtual std::uint64_t get_stored_bytes(VolumeId id) const = 0;
+  [[nodiscard]] virtual std::uint64_t get_stored_bytes(PairId id) const = 0;
 };
 
 }  // namespace bulkhead

@@ -6,34 +6,34 @@
 #include <string_view>
 
 #include "common/check.h"
-#include "storage/log_replayer.h"
+#include "storage/engine/log_replayer.h"
 
 namespace bulkhead::storage {
 namespace {
 
 const Superblock kSuperblock{.log_salt = 1, .geometry = Geometry::compute(4 * kMiB)};
 
-// Replays one batch, in a segment that is just large enough for it.
+// Replays one batch, in a log area that is just large enough for it.
 bool replay_batch(StoreState& state, std::string_view records, std::size_t block_count) {
-  std::string segment(
+  std::string log_area(
       encode_batch(kSuperblock.log_salt, state.log_end.batch_number, records, block_count)
           .as_string_view());
-  segment.append(block_count * kBlockSize, 'x');
-  state.log_end.segment_offset = 0;
-  return LogReplayer(state).replay_segment(state.log_end.generation, segment).ok();
+  log_area.append(block_count * kBlockSize, 'x');
+  state.log_end.log_area_offset = 0;
+  return LogReplayer(state).replay_log_area(state.log_end.generation, log_area).ok();
 }
 
 // Builds records from small values, which are often valid and sometimes just out of range.
 std::optional<Record> make_plausible_record(Decoder& decoder) {
   struct {
-    std::uint8_t type, volume_id, offset, length, sequence, checksum, extent;
+    std::uint8_t type, pair_id, offset, length, sequence, checksum, extent;
   } fields{};
   if (!decoder.read_value(fields)) return std::nullopt;
   static const Checksum kBlockChecksum = compute_checksum(std::string(kBlockSize, 'x'));
   Record record{.type = static_cast<RecordType>(fields.type % 12 + 1),
-                .volume_id = fields.volume_id % 2U,
+                .pair_id = PairId(fields.pair_id % 2U),
                 .range = {fields.offset * 16 * kBlockSize, fields.length * kBlockSize},
-                .sequence = fields.sequence};
+                .sequence = Sequence(fields.sequence)};
   record.checksums.resize(fields.length, fields.checksum < 2 ? fields.checksum : kBlockChecksum);
   record.extents.resize(split_into_chunks(record.range).size(), ExtentIndex{fields.extent} - 1);
   return record;
@@ -53,11 +53,11 @@ void replay_plausible_records(std::string_view input) {
     state.table.release_extents();
     state.table.assign_extents();
   }
-  const std::string snapshot = state.catalog.encode();
+  const std::string manifest = state.catalog.encode();
   StoreState restored(kSuperblock);
-  Decoder snapshot_decoder(snapshot);
-  BULKHEAD_CHECK(restored.catalog.decode(snapshot_decoder));
-  BULKHEAD_CHECK(restored.catalog.encode() == snapshot);
+  Decoder manifest_decoder(manifest);
+  BULKHEAD_CHECK(restored.catalog.decode(manifest_decoder));
+  BULKHEAD_CHECK(restored.catalog.encode() == manifest);
 }
 
 void decode_raw_bytes(std::string_view input) {

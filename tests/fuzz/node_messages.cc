@@ -72,7 +72,7 @@ class ScriptedSender {
   const pb::Member& get_member(std::size_t index) { return zone_.servers[index % 3].member; }
 
   void open_port(const pb::Member& member, const std::string& address) {
-    const NodeId node_id = get_member(index_).node_id();
+    const NodeId node_id(get_member(index_).node_id());
     const bool is_pair_port = address == member.address();
     if (member.node_id() == node_id) {
       listeners_.push_back(*process_->listen(address, [this, is_pair_port](auto connection) {

@@ -11,9 +11,9 @@ namespace bulkhead {
 namespace {
 
 struct Placement {
-  VolumeId volume_id = 0;
-  NodeId primary_id = 0;
-  NodeId mirror_id = 0;
+  VolumeId volume_id;
+  NodeId primary_id;
+  NodeId mirror_id;
 };
 
 pb::VolumeRecord make_record(const Placement& placement, std::int64_t index) {
@@ -59,14 +59,14 @@ Status seed_zone(const Supervisor& cluster, Fleet& fleet, std::size_t server_cou
     const std::size_t mirror =
         (primary + kServersPerRack + random() % (server_count - 2 * kServersPerRack + 1)) %
         server_count;
-    const Placement placement{random(), kFirstNodeId + primary, kFirstNodeId + mirror};
+    const Placement placement{VolumeId(random()), kFirstNodeId + primary, kFirstNodeId + mirror};
     placements_by_server[primary].push_back(placement);
     placements_by_server[mirror].push_back(placement);
     operations.push_back(
         {get_volume_key(placement.volume_id), make_record(placement, index).SerializeAsString()});
   }
   fleet.visit_servers(0, server_count, [&](SyntheticServer& server) {
-    const NodeId id = server.get_description().member().node_id();
+    const NodeId id(server.get_description().member().node_id());
     for (const Placement& placement : placements_by_server[id - kFirstNodeId]) {
       server.apply_config(make_config(placement));
     }

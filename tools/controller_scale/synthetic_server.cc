@@ -60,7 +60,8 @@ void SyntheticServer::set_links_cut(bool is_cut) {
   absl::flat_hash_set<NodeId> peer_ids;
   for (const auto& [id, replica] : replicas_) peer_ids.insert(replica.peer_id);
   for (const NodeId id : peer_ids) {
-    if (is_victim(id) || is_victim(description_.member().node_id())) set_peer_down(id, is_cut);
+    if (is_victim(id) || is_victim(NodeId(description_.member().node_id())))
+      set_peer_down(id, is_cut);
   }
 }
 
@@ -97,9 +98,12 @@ void SyntheticServer::handle_controller_frame(const Frame& frame) {
   }
   for (const pb::VolumeConfig& config : message.registered().configs()) apply_config(config);
   for (const pb::VolumeConfig& config : message.update().configs()) apply_config(config);
-  for (const NodeId id : message.registered().down_node_ids()) set_peer_down(id, true);
-  for (const NodeId id : message.update().down_node_ids()) set_peer_down(id, true);
-  for (const NodeId id : message.update().up_node_ids()) set_peer_down(id, false);
+  for (const NodeId id : convert_integers<NodeId>(message.registered().down_node_ids()))
+    set_peer_down(id, true);
+  for (const NodeId id : convert_integers<NodeId>(message.update().down_node_ids()))
+    set_peer_down(id, true);
+  for (const NodeId id : convert_integers<NodeId>(message.update().up_node_ids()))
+    set_peer_down(id, false);
   heartbeat_.set_applied_update_number(message.update().number());
   if (message.has_registered() || !message.update().configs().empty() ||
       !heartbeat_.conditions().empty()) {
@@ -149,7 +153,7 @@ void SyntheticServer::end_controller_session() {
 }
 
 void SyntheticServer::apply_config(const pb::VolumeConfig& config) {
-  const auto [iterator, is_new] = replicas_.try_emplace(config.volume_id());
+  const auto [iterator, is_new] = replicas_.try_emplace(VolumeId(config.volume_id()));
   inventory_.Clear();
   is_degraded_list_outdated_ = true;
   const bool is_primary = config.primary().node_id() == description_.member().node_id();
@@ -160,8 +164,8 @@ void SyntheticServer::apply_config(const pb::VolumeConfig& config) {
     ++counters_.promotion_count;
   }
   iterator->second = {config.version(),
-                      config.epoch(),
-                      (is_primary ? config.mirror() : config.primary()).node_id(),
+                      Epoch(config.epoch()),
+                      NodeId((is_primary ? config.mirror() : config.primary()).node_id()),
                       config.size_bytes(),
                       is_primary,
                       iterator->second.degraded_at};
@@ -232,7 +236,7 @@ void SyntheticServer::list_degraded_replicas(pb::NodeReport& report) const {
   report.clear_degraded_replicas();
   absl::flat_hash_set<NodeId> unreachable_ids;
   for (const VolumeId id : degraded_ids_) {
-    const Replica& replica = replicas_.at(id);
+    const SyntheticReplica& replica = replicas_.at(id);
     unreachable_ids.insert(replica.peer_id);
     pb::ReplicaReport& entry = *report.add_degraded_replicas();
     describe_replica(id, replica, entry);
@@ -244,7 +248,7 @@ void SyntheticServer::list_degraded_replicas(pb::NodeReport& report) const {
   report.mutable_unreachable_node_ids()->Assign(unreachable_ids.begin(), unreachable_ids.end());
 }
 
-void SyntheticServer::describe_replica(VolumeId id, const Replica& replica,
+void SyntheticServer::describe_replica(VolumeId id, const SyntheticReplica& replica,
                                        pb::ReplicaReport& report) {
   report.set_volume_id(id);
   report.set_epoch(replica.epoch);

@@ -15,7 +15,7 @@
 namespace bulkhead {
 
 // The servers have consecutive node ids.
-inline constexpr NodeId kFirstNodeId = 1;
+inline constexpr NodeId kFirstNodeId(1);
 inline constexpr std::size_t kServersPerRack = 20;
 
 // Totals over all synthetic servers, which run on several threads.
@@ -51,10 +51,10 @@ class SyntheticServer {
   [[nodiscard]] std::int64_t count_failovers(std::size_t begin, std::size_t end) const;
 
  private:
-  struct Replica {
+  struct SyntheticReplica {
     std::uint64_t version = 0;
-    Epoch epoch = 0;
-    NodeId peer_id = 0;
+    Epoch epoch;
+    NodeId peer_id;
     std::uint64_t size_bytes = 0;
     bool is_primary = false;
     std::optional<Time> degraded_at;
@@ -71,14 +71,15 @@ class SyntheticServer {
   void handle_report_timer();
   void send_report();
   void list_degraded_replicas(pb::NodeReport& report) const;
-  static void describe_replica(VolumeId id, const Replica& replica, pb::ReplicaReport& report);
+  static void describe_replica(VolumeId id, const SyntheticReplica& replica,
+                               pb::ReplicaReport& report);
   void handle_placement_frame(const Frame& frame);
   void end_placement_session();
 
   EventLoop& loop_;
   FleetCounters& counters_;
   pb::NodeDescription description_;
-  absl::flat_hash_map<VolumeId, Replica> replicas_;
+  absl::flat_hash_map<VolumeId, SyntheticReplica> replicas_;
   absl::btree_set<VolumeId> degraded_ids_;
   std::uint64_t provisioned_bytes_ = 0;
 

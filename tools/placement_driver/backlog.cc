@@ -167,19 +167,20 @@ class Backlog {
              [=, this](const Frame& frame) {
                pb::PlacementReply reply;
                if (!frame.parse_into(reply)) return NumberRange(0, 0);
-               record_reply(get_volume_id(reply.request_id()), reply);
+               record_reply(PairId(get_volume_id(reply.request_id())), reply);
                return NumberRange(reply.request_id(), reply.request_id());
              }});
   }
 
-  void record_reply(VolumeId volume_id, const pb::PlacementReply& reply) {
+  void record_reply(PairId pair_id, const pb::PlacementReply& reply) {
     ++create_count_by_outcome_[reply.is_not_leader()
                                    ? "NOT_LEADER"
                                    : absl::StatusCodeToString(
                                          static_cast<StatusCode>(reply.error().code()))];
     if (!reply.has_placed()) return;
-    const std::pair nodes(reply.placed().primary_node_id(), reply.placed().mirror_node_id());
-    const auto [first_reply, is_new] = placed_nodes_.try_emplace(volume_id, nodes);
+    const std::pair nodes(NodeId(reply.placed().primary_node_id()),
+                          NodeId(reply.placed().mirror_node_id()));
+    const auto [first_reply, is_new] = placed_nodes_.try_emplace(pair_id, nodes);
     if (!is_new) ++placed_duplicate_count_;
     if (first_reply->second != nodes) ++inconsistent_reply_count_;
   }
@@ -204,7 +205,7 @@ class Backlog {
   std::size_t finished_count_ = 0;
   std::uint64_t request_count_ = 0;
   std::map<std::string, std::uint64_t> create_count_by_outcome_;
-  std::map<VolumeId, std::pair<NodeId, NodeId>> placed_nodes_;
+  std::map<PairId, std::pair<NodeId, NodeId>> placed_nodes_;
   std::uint64_t placed_duplicate_count_ = 0;
   std::uint64_t inconsistent_reply_count_ = 0;
 };

@@ -25,18 +25,19 @@ struct Node {
   pb::NodeDescription description;
   pb::NodeReport report;
   pb::Inventory inventory;
-  std::map<VolumeId, pb::CopyGrant> grants;
-  std::vector<VolumeId> evicted_volume_ids;
+  std::map<PairId, pb::CopyGrant> grants;
+  std::vector<PairId> evicted_volume_ids;
   std::uint64_t reserved_bytes = 0;
   std::uint64_t grants_number = 0;
 
-  [[nodiscard]] NodeId get_id() const { return description.member().node_id(); }
+  [[nodiscard]] NodeId get_id() const { return NodeId(description.member().node_id()); }
 };
 
-// Returns the element of a repeated field that has `volume_id`, or null.
+// Returns the element of a repeated field that has `pair_id`, or null.
 template <typename Field>
-const typename Field::value_type* find_volume(const Field& field, VolumeId volume_id) {
-  const auto found = std::ranges::find(field, volume_id, &Field::value_type::volume_id);
+const typename Field::value_type* find_volume(const Field& field, PairId pair_id) {
+  const auto found =
+      std::ranges::find(field, std::uint64_t{pair_id}, &Field::value_type::volume_id);
   return found == field.end() ? nullptr : &*found;
 }
 
@@ -71,7 +72,7 @@ class RaceDriver {
 
     std::array<std::size_t, 3> count_by_winner_count{};
     std::size_t both_sealed_count = 0;
-    for (const auto& [volume_id, race] : races_) {
+    for (const auto& [pair_id, race] : races_) {
       if (!race.is_running) continue;
       ++count_by_winner_count[std::ranges::count_if(race.sides, &Race::Side::has_won)];
       both_sealed_count += std::ranges::all_of(race.sides, &Race::Side::was_sealed) ? 1 : 0;
@@ -102,20 +103,20 @@ class RaceDriver {
     if (node.report.has_inventory()) node.inventory = node.report.inventory();
     if (nodes_by_id_.emplace(node.get_id(), &node).second) targets_.push_back(&node);
     for (const pb::CopyReport& copy : node.report.copies()) {
-      if (Race::Side* side = find_side(copy.volume_id(), &Race::Side::source, node)) {
+      if (Race::Side* side = find_side(PairId(copy.volume_id()), &Race::Side::source, node)) {
         side->was_sealed |= copy.state() == pb::CopyReport::CUTTING_OVER;
       }
     }
     for (const pb::ReplicaReport& replica : node.report.inventory().replicas()) {
-      if (Race::Side* side = find_side(replica.volume_id(), &Race::Side::target, node)) {
+      if (Race::Side* side = find_side(PairId(replica.volume_id()), &Race::Side::target, node)) {
         side->has_won = true;
       }
     }
     send_grants(node);
   }
 
-  Race::Side* find_side(VolumeId volume_id, Node* Race::Side::*role, const Node& node) {
-    const auto race = races_.find(volume_id);
+  Race::Side* find_side(PairId pair_id, Node* Race::Side::*role, const Node& node) {
+    const auto race = races_.find(pair_id);
     if (race == races_.end()) return nullptr;
     auto* side = std::ranges::find(race->second.sides, &node, role);
     return side == race->second.sides.end() ? nullptr : side;
@@ -127,8 +128,8 @@ class RaceDriver {
     pb::Grants& grants = *message.mutable_grants();
     grants.set_number(++node.grants_number);
     grants.set_report_number(node.report.number());
-    for (const auto& [volume_id, grant] : node.grants) *grants.add_copies() = grant;
-    for (const VolumeId id : std::exchange(node.evicted_volume_ids, {})) {
+    for (const auto& [pair_id, grant] : node.grants) *grants.add_copies() = grant;
+    for (const PairId id : std::exchange(node.evicted_volume_ids, {})) {
       grants.add_evicted_volume_ids(id);
     }
     node.connection->send(message);
@@ -136,7 +137,7 @@ class RaceDriver {
 
   void run_step() {
     const Time now = loop_.get_time();
-    std::erase_if(open_ids_, [&](VolumeId id) { return !advance_race(id, races_.at(id), now); });
+    std::erase_if(open_ids_, [&](PairId id) { return !advance_race(id, races_.at(id), now); });
     if (targets_.size() == options_.server_count) stage_races(now);
     const bool is_finished = open_ids_.empty() && overlapped_count_ >= options_.race_count;
     if (now - progressed_at_ > (is_finished ? kSettlingTime : kProgressTimeout))
@@ -154,14 +155,14 @@ class RaceDriver {
       Node& source = draw_node();
       const auto& replicas = source.inventory.replicas();
       const auto replica = std::ranges::find_if(replicas, [&](const pb::ReplicaReport& entry) {
-        return entry.is_primary() && !races_.contains(entry.volume_id());
+        return entry.is_primary() && !races_.contains(PairId(entry.volume_id()));
       });
       if (replica != replicas.end()) stage_race(source, *replica, now);
     }
   }
 
   void stage_race(Node& primary, const pb::ReplicaReport& replica, Time now) {
-    Race race{.sides = {{{&primary}, {nodes_by_id_.at(replica.peer_node_id())}}},
+    Race race{.sides = {{{&primary}, {nodes_by_id_.at(NodeId(replica.peer_node_id()))}}},
               .size_bytes = replica.size_bytes(),
               .rate = std::min(
                   {kCopiesPerSecond * replica.stored_bytes(),
@@ -174,17 +175,17 @@ class RaceDriver {
     }
     for (std::size_t index = 0; index < race.sides.size(); ++index) {
       const Race::Side& side = race.sides[index];
-      pb::CopyGrant& grant = side.source->grants[replica.volume_id()];
+      pb::CopyGrant& grant = side.source->grants[PairId(replica.volume_id())];
       grant.set_volume_id(replica.volume_id());
       grant.set_replaced_node_id(race.sides[1 - index].source->get_id());
       *grant.mutable_target() = side.target->description.member();
       grant.set_purpose(pb::CopyGrant::MOVE);
       side.target->reserved_bytes += race.size_bytes;
     }
-    set_rates(replica.volume_id(), race, kStagingRate);
+    set_rates(PairId(replica.volume_id()), race, kStagingRate);
     open_rate_ += 2 * race.rate;
     ++staging_count_;
-    open_ids_.insert(replica.volume_id());
+    open_ids_.insert(PairId(replica.volume_id()));
     races_.emplace(replica.volume_id(), race);
   }
 
@@ -210,22 +211,21 @@ class RaceDriver {
     return best;
   }
 
-  static void set_rates(VolumeId volume_id, const Race& race, std::uint64_t rate) {
+  static void set_rates(PairId pair_id, const Race& race, std::uint64_t rate) {
     for (const Race::Side& side : race.sides) {
-      side.source->grants.at(volume_id).set_bytes_per_second(rate);
+      side.source->grants.at(pair_id).set_bytes_per_second(rate);
       send_grants(*side.source);
     }
   }
 
   // Returns whether the race is still open. It counts as overlapped only if both sources and both
   // targets have reported their copy before either copy may send data.
-  bool advance_race(VolumeId volume_id, Race& race, Time now) {
+  bool advance_race(PairId pair_id, Race& race, Time now) {
     const auto is_copying = [&](const Race::Side& side) {
-      return find_volume(side.source->report.copies(), volume_id) != nullptr;
+      return find_volume(side.source->report.copies(), pair_id) != nullptr;
     };
     const auto is_staged = [&](const Race::Side& side) {
-      return is_copying(side) &&
-             find_volume(side.target->report.candidates(), volume_id) != nullptr;
+      return is_copying(side) && find_volume(side.target->report.candidates(), pair_id) != nullptr;
     };
     if (race.is_running) {
       if (std::ranges::any_of(race.sides, is_copying)) return true;
@@ -238,7 +238,7 @@ class RaceDriver {
       --staging_count_;
       ++overlapped_count_;
       release_reservations(race);
-      set_rates(volume_id, race, race.rate);
+      set_rates(pair_id, race, race.rate);
       return true;
     } else if (now - race.staged_at < kStagingTimeout) {
       return true;
@@ -248,8 +248,8 @@ class RaceDriver {
     }
     open_rate_ -= 2 * race.rate;
     for (const Race::Side& side : race.sides) {
-      side.source->grants.erase(volume_id);
-      side.target->evicted_volume_ids.push_back(volume_id);
+      side.source->grants.erase(pair_id);
+      side.target->evicted_volume_ids.push_back(pair_id);
     }
     return false;
   }
@@ -265,8 +265,8 @@ class RaceDriver {
   std::map<std::string, Node> nodes_;
   std::map<NodeId, Node*> nodes_by_id_;
   std::vector<Node*> targets_;
-  std::map<VolumeId, Race> races_;  // A volume races once.
-  std::set<VolumeId> open_ids_;
+  std::map<PairId, Race> races_;  // A volume races once.
+  std::set<PairId> open_ids_;
   std::size_t staging_count_ = 0;
   std::size_t overlapped_count_ = 0;
   std::uint64_t open_rate_ = 0;

@@ -14,19 +14,19 @@
 #include "io/wait_for_value.h"
 #include "security/crypto.h"
 #include "server/disk_label.h"
-#include "storage/format.h"
+#include "storage/engine/format.h"
 
 namespace bulkhead {
 namespace {
 
-std::string compute_digest(EventLoop& loop, Store& store, VolumeId volume_id) {
-  const std::uint64_t size = store.find_replica(volume_id)->size;
+std::string compute_digest(EventLoop& loop, Store& store, PairId pair_id) {
+  const std::uint64_t size = store.find_replica(pair_id)->size;
   std::string summary = std::to_string(size);
   for (const ChunkVersion& chunk :
-       store.list_chunks(volume_id, 0, std::numeric_limits<std::size_t>::max())) {
+       store.list_chunks(pair_id, 0, std::numeric_limits<std::size_t>::max())) {
     const std::uint64_t offset = chunk.index * kChunkSize;
     const auto content = wait_for_value<ReadResult>(loop, [&](auto on_done) {
-      store.read(volume_id, {offset, std::min(kChunkSize, size - offset)}, on_done);
+      store.read(pair_id, {offset, std::min(kChunkSize, size - offset)}, on_done);
     });
     const std::string_view bytes = content.data.as_string_view();
     if (!storage::is_all_zeros(bytes) || !content.bad_blocks.empty()) {
@@ -48,10 +48,10 @@ Status print_digests(const std::string& path) {
         });
     BULKHEAD_RETURN_IF_ERROR(store.status());
     std::osyncstream output(std::cout);
-    for (const VolumeId volume_id : (*store)->list_replicas()) {
+    for (const PairId pair_id : (*store)->list_replicas()) {
       output << nlohmann::json{{"path", path},
-                               {"volume_id", volume_id},
-                               {"digest", compute_digest(*loop, **store, volume_id)}}
+                               {"volume_id", std::uint64_t{pair_id}},
+                               {"digest", compute_digest(*loop, **store, pair_id)}}
              << '\n';
     }
   }

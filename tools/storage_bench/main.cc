@@ -21,7 +21,7 @@
 namespace bulkhead {
 namespace {
 
-constexpr VolumeId kVolume = 1;
+constexpr PairId kVolume(1);
 
 enum class Pattern { kUniform, kZipf, kSequential };
 

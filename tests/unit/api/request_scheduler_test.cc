@@ -25,7 +25,8 @@ TEST(RequestSchedulerTest, FloodForOneZoneDelaysOthersByOneRequest) {
   for (int index = 0; index < 50; ++index) {
     scheduler.submit_request({.target = "/v1/zones/c/volumes", .body = "c"}, nullptr);
     scheduler.submit_request(
-        {.target = "/v1/volumes/" + format_volume_id("c", 1) + "/attach", .body = "c"}, nullptr);
+        {.target = "/v1/volumes/" + format_volume_id("c", VolumeId(1)) + "/attach", .body = "c"},
+        nullptr);
   }
   scheduler.submit_request({.target = "/v1/zones/a/volumes/v", .body = "a"}, nullptr);
   scheduler.submit_request({.target = "/healthz", .body = "r"}, nullptr);

@@ -21,8 +21,8 @@ constexpr std::uint64_t kVolumeSize = 8 * kMiB;
 class BlockClientTest : public testing::Test {
  protected:
   BlockClientTest() {
-    first_.config = second_.config = make_config(1, first_, second_);
-    volume_ = open_volume(1);
+    first_.config = second_.config = make_config(Epoch(1), first_, second_);
+    volume_ = open_volume(VolumeId(1));
     controller_listener_ = *controller_.listen("controller:1", [this](auto connection) {
       Connection* peer = controller_peers_.emplace_back(std::move(connection)).get();
       peer->set_handlers({.on_frame = [this, peer](const Frame& frame) { locate(*peer, frame); },
@@ -43,7 +43,7 @@ class BlockClientTest : public testing::Test {
   }
 
   std::unique_ptr<AttachedVolume> open_volume(VolumeId id) {
-    VolumeAttachment attachment{"a", {"controller:1"}, make_config(1, first_, second_)};
+    VolumeAttachment attachment{"a", {"controller:1"}, make_config(Epoch(1), first_, second_)};
     attachment.config.set_volume_id(id);
     return client_.open_volume(attachment, {.on_ended = [this](const Status&) { ++ended_count_; }});
   }
@@ -173,7 +173,7 @@ TEST_F(BlockClientTest, WatchesTheMirrorOnceWhileThePrimaryIsSilentAndFollowsThe
   EXPECT_TRUE(watch.has_waiting_writer());
   EXPECT_EQ(watch.open().acknowledged_sequence(), 1);
 
-  second_.set_config(make_config(2, second_, first_));
+  second_.set_config(make_config(Epoch(2), second_, first_));
   EXPECT_TRUE(wait_for_writes(2ms));
   EXPECT_TRUE(write_status_.ok());
 }
@@ -216,7 +216,7 @@ TEST_F(BlockClientTest, WatchesARefusingPrimaryInsteadOfPolling) {
 TEST_F(BlockClientTest, LeavesADeposedPrimaryThatStillAnswersPings) {
   open_session();
   first_.holds_writes = true;
-  second_.config = make_config(2, second_, first_);
+  second_.config = make_config(Epoch(2), second_, first_);
   start_write(0);
   EXPECT_TRUE(wait_for_writes(1s));
 }
@@ -233,7 +233,7 @@ TEST_F(BlockClientTest, HeldWritesDoNotBlockReads) {
 TEST_F(BlockClientTest, AsksTheControllerWhenBothMembersHaveMoved) {
   first_.process.crash();
   second_.config.Clear();
-  located_ = third_.config = make_config(5, third_, second_);
+  located_ = third_.config = make_config(Epoch(5), third_, second_);
   start_write(0);
   EXPECT_TRUE(wait_for_writes(1s));
   EXPECT_EQ(locate_count_, 1);
@@ -242,7 +242,7 @@ TEST_F(BlockClientTest, AsksTheControllerWhenBothMembersHaveMoved) {
 TEST_F(BlockClientTest, FollowsThePrimaryToANewAddressInTheSameVersion) {
   first_.process.crash();
   third_.member.set_node_id(first_.member.node_id());
-  located_ = third_.config = make_config(1, third_, second_);
+  located_ = third_.config = make_config(Epoch(1), third_, second_);
   start_write(0);
   EXPECT_TRUE(wait_for_writes(5s));
 }
@@ -253,7 +253,7 @@ TEST_F(BlockClientTest, FindsThePrimaryAtANewAddressAsQuicklyAfterALongOutage) {
   start_write(0);
   world_.run_for(20s);
   third_.member.set_node_id(first_.member.node_id());
-  located_ = third_.config = make_config(1, third_, second_);
+  located_ = third_.config = make_config(Epoch(1), third_, second_);
   EXPECT_TRUE(wait_for_writes(4s));
 }
 
@@ -261,7 +261,7 @@ TEST_F(BlockClientTest, LoadOnTheZoneDoesNotGrowWithTheCountOfStalledVolumes) {
   first_.process.crash();
   second_.process.crash();
   std::vector<std::unique_ptr<AttachedVolume>> volumes;
-  for (VolumeId id = 2; id < 2000; ++id) {
+  for (VolumeId id = VolumeId(2); id < 2000; ++id) {
     volumes.push_back(open_volume(id));
     volumes.back()->write(0, make_data(kBlockSize, 1), record_write());
   }
@@ -300,7 +300,7 @@ TEST_F(BlockClientTest, ControllerEndsTheAttachmentOfAVolumeThatNoNodeKnows) {
 
 TEST_F(BlockClientTest, OpeningAVolumeAgainEndsTheEarlierHandle) {
   open_session();
-  const auto earlier = std::exchange(volume_, open_volume(1));
+  const auto earlier = std::exchange(volume_, open_volume(VolumeId(1)));
   EXPECT_TRUE(read({0, 1}).ok());
   EXPECT_EQ(ended_count_, 1);
 }

@@ -83,7 +83,7 @@ class FakeNode {
       return peer.send(reply);
     }
     if (message.has_io()) return handle_io({&peer, message, frame.payload});
-    watches_.erase(message.volume_id());
+    watches_.erase(VolumeId(message.volume_id()));
     if (message.has_watch()) return handle_watch(peer, message);
     if (!message.has_open()) return;
     if (message.open().attachment_number() < config.attachment_number()) {
@@ -104,7 +104,7 @@ class FakeNode {
     } else if (is_serving() || config.epoch() > message.watch().open().epoch()) {
       *reply.mutable_config_changed()->mutable_config() = get_config(message);
     } else {
-      watches_[message.volume_id()] = {&peer, message};
+      watches_[VolumeId(message.volume_id())] = {&peer, message};
       return;
     }
     peer.send(reply);
@@ -149,7 +149,7 @@ class FakeNode {
   std::list<std::unique_ptr<Connection>> connections_;
   std::map<VolumeId, Request> watches_;
   std::vector<Request> held_writes_;
-  Sequence last_sequence_ = 0;
+  Sequence last_sequence_;
 };
 
 }  // namespace bulkhead

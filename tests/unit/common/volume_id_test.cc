@@ -7,7 +7,8 @@ namespace bulkhead {
 namespace {
 
 RC_GTEST_PROP(VolumeIdTest, RoundTripsWithAnyZoneName, ()) {
-  const RegionalVolumeId id{*rc::gen::nonEmpty<std::string>(), *rc::gen::nonZero<VolumeId>()};
+  const RegionalVolumeId id{*rc::gen::nonEmpty<std::string>(),
+                            VolumeId(*rc::gen::nonZero<std::uint64_t>())};
   RC_ASSERT(parse_volume_id(format_volume_id(id.zone, id.number)).value() == id);
 }
 

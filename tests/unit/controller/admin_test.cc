@@ -21,10 +21,10 @@ class AdminTest : public ZoneTest {
   bool can_primary_serve_after_detach() {
     create_volume("v");
     call_for_volume(kAttach);
-    get_node(1).process.pause();
+    get_node(NodeId(1)).process.pause();
     const PendingReply first = start_call(kDetach);
     call_for_volume(kDetach);
-    return get_node(1).has_lease();
+    return get_node(NodeId(1)).has_lease();
   }
 };
 
@@ -32,7 +32,7 @@ TEST_F(AdminTest, RepeatedCreateReturnsTheSameVolume) {
   const PendingReply concurrent = start_call(kCreate);
   const pb::Volume volume = call_for_volume(kCreate);
   EXPECT_EQ(volume.health(), pb::Volume::HEALTHY);
-  const VolumeId id = volume.config().volume_id();
+  const VolumeId id(volume.config().volume_id());
   EXPECT_EQ(wait_for_reply(concurrent)->volume().config().volume_id(), id);
   replace_leader();
   EXPECT_EQ(call_for_volume(kCreate).config().volume_id(), id);
@@ -61,7 +61,7 @@ TEST_F(AdminTest, RepeatedDeleteSparesANewerVolume) {
   replace_leader();
   call_for_volume(kDelete);
   EXPECT_EQ(get_volume("v").config().volume_id(), id);
-  EXPECT_EQ(get_node(1).configs.size(), 1);
+  EXPECT_EQ(get_node(NodeId(1)).configs.size(), 1);
 }
 
 TEST_F(AdminTest, RepeatedAttachAndDetachSpareLaterState) {
@@ -87,8 +87,8 @@ TEST_F(AdminTest, AttachmentIsExclusiveAndBlocksDelete) {
               StatusCode::kFailedPrecondition);
   }
   EXPECT_FALSE(call_for_volume("volume {name: 'v'} detach_volume {is_forced: true}").is_attached());
-  EXPECT_EQ(get_node(1).configs.begin()->second.attachment_secret(), "");
-  EXPECT_EQ(get_node(1).configs.begin()->second.forced_detach_number(), 2);
+  EXPECT_EQ(get_node(NodeId(1)).configs.begin()->second.attachment_secret(), "");
+  EXPECT_EQ(get_node(NodeId(1)).configs.begin()->second.forced_detach_number(), 2);
 }
 
 TEST_F(AdminTest, DetachWaitsForASilentPrimarysLease) {
@@ -155,7 +155,7 @@ TEST_F(AdminTest, AgentCanOnlyLocateItsCurrentAttachment) {
   EXPECT_NE(call_as_agent(request), StatusCode::kPermissionDenied);
   request.mutable_volume()->set_volume_id(config.volume_id() + 1);
   EXPECT_EQ(call_as_agent(request), StatusCode::kPermissionDenied);
-  for (const NodeId id : {1, 2, 3, 4}) get_node(id).process.crash();
+  for (const NodeId id : {NodeId(1), NodeId(2), NodeId(3), NodeId(4)}) get_node(id).process.crash();
   world_.run_for(5s);
   EXPECT_NE(call_as_agent(request), StatusCode::kPermissionDenied);
 }
@@ -218,8 +218,8 @@ TEST_F(AdminTest, FloodOfCreatesIsShedAndDelaysNothingElse) {
   EXPECT_LT(wait_until([&] { return last->has_value(); }), 50ms);
   EXPECT_EQ(wait_for_reply(last).status().code(), StatusCode::kUnavailable);
   call_for_volume(kAttach);
-  get_node(1).process.crash();
-  EXPECT_LT(wait_until([&] { return get_node(2).is_primary(id); }), 1100ms);
+  get_node(NodeId(1)).process.crash();
+  EXPECT_LT(wait_until([&] { return get_node(NodeId(2)).is_primary(id); }), 1100ms);
 }
 
 TEST_F(AdminTest, TombstoneStaysWhileAnyNodeIsAway) {
@@ -227,13 +227,13 @@ TEST_F(AdminTest, TombstoneStaysWhileAnyNodeIsAway) {
   const auto has_record = [&] {
     return !etcd_.read_range({.start_key = get_volume_key(id)})->entries.empty();
   };
-  get_node(2).process.pause();
+  get_node(NodeId(2)).process.pause();
   call_for_volume(kDelete);
   world_.run_for(ConfigManager::kTombstoneRetention + 1min);
   EXPECT_TRUE(has_record());
-  get_node(2).process.resume();
+  get_node(NodeId(2)).process.resume();
   world_.run_for(1min);
-  EXPECT_TRUE(get_node(2).configs.empty());
+  EXPECT_TRUE(get_node(NodeId(2)).configs.empty());
   EXPECT_FALSE(has_record());
 }
 
@@ -244,8 +244,8 @@ TEST_F(AdminTest, RemovesOnlyAStoppedServerWithoutReplicas) {
   };
   EXPECT_EQ(remove_server("server_name: 'server-3' is_forced: true"),
             StatusCode::kFailedPrecondition);
-  get_node(2).process.crash();
-  get_node(3).process.crash();
+  get_node(NodeId(2)).process.crash();
+  get_node(NodeId(3)).process.crash();
   world_.run_for(2s);
   EXPECT_EQ(remove_server("server_name: 'server-2'"), StatusCode::kFailedPrecondition);
   EXPECT_EQ(remove_server("server_name: 'server-3'"), StatusCode::kOk);

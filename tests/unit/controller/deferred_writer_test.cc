@@ -15,13 +15,13 @@ class DeferredWriterTest : public ZoneTest {
     for (std::size_t index = 0; index < kVolumeCount; ++index) {
       start_call(fmt::format("create_volume {{name: 'v{}' size_bytes: 4096}}", index));
     }
-    wait_until([&] { return get_node(2).configs.size() == kVolumeCount; });
-    get_node(1).process.crash();
+    wait_until([&] { return get_node(NodeId(2)).configs.size() == kVolumeCount; });
+    get_node(NodeId(1)).process.crash();
     wait_until([&] { return get_primary_count(get_leader()) == kVolumeCount; });
   }
 
   static std::size_t get_primary_count(const ControllerProcess& leader) {
-    return leader.controller.get_term()->get_zone().volumes.get_node_usage(2).primary_count;
+    return leader.controller.get_term()->get_zone().volumes.get_node_usage(NodeId(2)).primary_count;
   }
 
   std::vector<Etcd::Entry> read_prefix(const std::string& prefix) {
@@ -37,7 +37,7 @@ class DeferredWriterTest : public ZoneTest {
 
   // Node 2 stops too, so that the successor cannot repeat a failover that it has missed.
   void expect_complete_takeover(const ControllerProcess& successor) {
-    get_node(2).process.crash();
+    get_node(NodeId(2)).process.crash();
     wait_until([&] { return successor.controller.is_serving(); });
     EXPECT_EQ(get_primary_count(successor), kVolumeCount);
     wait_until([&] { return read_prefix(kDeferredPrefix).empty(); });

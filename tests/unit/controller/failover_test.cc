@@ -15,7 +15,7 @@ class FailoverTest : public ZoneTest {
 
   bool has_overlap_after_cutover() {
     primary_.process.pause();
-    mirror_.propose(pb::Proposal::CUTOVER, id_, 1, 3);
+    mirror_.propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
     return has_overlapping_primaries();
   }
 
@@ -49,23 +49,23 @@ class FailoverTest : public ZoneTest {
   }
 
   pb::VolumeConfig race_cutovers() {
-    primary_.propose(pb::Proposal::CUTOVER, id_, 1, 3);
+    primary_.propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
     world_.run_for(500us);
-    mirror_.propose(pb::Proposal::CUTOVER, id_, 1, 4);
+    mirror_.propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(4));
     world_.run_for(2s);
     return get_volume("v").config();
   }
 
   VolumeId id_ = create_volume("v");
-  FakeNode& primary_ = get_node(1);
-  FakeNode& mirror_ = get_node(2);
+  FakeNode& primary_ = get_node(NodeId(1));
+  FakeNode& mirror_ = get_node(NodeId(2));
 };
 
 TEST_F(FailoverTest, SilentPrimaryIsReportedEarlyAndReplacedWhenItsLeaseEnds) {
   primary_.send_heartbeat();
   world_.run_for(50ms);
   primary_.process.pause();
-  const Duration hint_delay = wait_until([&] { return mirror_.down_node_ids.contains(1); });
+  const Duration hint_delay = wait_until([&] { return mirror_.down_node_ids.contains(NodeId(1)); });
   EXPECT_LT(hint_delay, 650ms);
   EXPECT_LT(hint_delay + wait_until([&] { return mirror_.is_primary(id_); }), 1s);
   EXPECT_FALSE(primary_.has_lease());
@@ -95,7 +95,7 @@ TEST_F(FailoverTest, StalledNetworkThreadIsNotSilence) {
 
 TEST_F(FailoverTest, ClosedConnectionIsReportedAtOnce) {
   primary_.process.crash();
-  EXPECT_LT(wait_until([&] { return mirror_.down_node_ids.contains(1); }), 30ms);
+  EXPECT_LT(wait_until([&] { return mirror_.down_node_ids.contains(NodeId(1)); }), 30ms);
 }
 
 TEST_F(FailoverTest, PrimaryThatExitsIsReplacedWithoutALeaseWait) {
@@ -166,7 +166,7 @@ TEST_F(FailoverTest, StoppedPrimaryIsReplacedWithoutALeaseWait) {
 
 TEST_F(FailoverTest, NewDiskReplacesTheOldNodeAtOnce) {
   primary_.process.crash();
-  const FakeNode replacement(world_, 9, "server-1");
+  const FakeNode replacement(world_, NodeId(9), "server-1");
   world_.run_for(1100ms);
   EXPECT_TRUE(mirror_.is_primary(id_));
   EXPECT_EQ(get_volume("v").health_reason(), "mirror server-1 has lost its disk or was removed");
@@ -183,17 +183,17 @@ TEST_F(FailoverTest, ControlWithoutTheLeaseWaitHasTwoPrimaries) {
 
 TEST_F(FailoverTest, WithheldConfigLeaksThroughNoOutlet) {
   primary_.process.pause();
-  mirror_.propose(pb::Proposal::CUTOVER, id_, 1, 3);
+  mirror_.propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
   wait_until(
       [&] { return get_leader().controller.get_term()->get_zone().volumes.get_withheld_count(); });
   pb::NodeToController query;
   query.mutable_query()->add_volume_ids(id_);
-  get_node(3).send(query);
+  get_node(NodeId(3)).send(query);
   mirror_.reconnect();
   const PendingReply attach = start_call("volume {name: 'v'} attach_volume {host: 'h'}");
   EXPECT_EQ(get_volume("v").config().epoch(), 1);
   world_.run_for(300ms);
-  EXPECT_EQ(get_node(3).configs.at(id_).epoch(), 1);
+  EXPECT_EQ(get_node(NodeId(3)).configs.at(id_).epoch(), 1);
   EXPECT_EQ(mirror_.configs.at(id_).epoch(), 1);
   EXPECT_EQ(wait_for_reply(attach)->volume().config().epoch(), 2);
   EXPECT_FALSE(primary_.has_lease());
@@ -201,7 +201,7 @@ TEST_F(FailoverTest, WithheldConfigLeaksThroughNoOutlet) {
 
 TEST_F(FailoverTest, RestartedSourceLearnsOfItsCutoverWhenItRegisters) {
   primary_.process.pause();
-  mirror_.propose(pb::Proposal::CUTOVER, id_, 1, 3);
+  mirror_.propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
   wait_until(
       [&] { return get_leader().controller.get_term()->get_zone().volumes.get_withheld_count(); });
   const std::uint64_t incarnation = mirror_.last_registered.incarnation();
@@ -215,7 +215,7 @@ TEST_F(FailoverTest, RestartedSourceLearnsOfItsCutoverWhenItRegisters) {
 
 TEST_F(FailoverTest, NewLeaderWaitsOutTheLeasesOfTheOldOne) {
   primary_.process.pause();
-  mirror_.propose(pb::Proposal::CUTOVER, id_, 1, 3);
+  mirror_.propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
   world_.run_for(20ms);
   get_leader().controller.stop([] {});
   EXPECT_FALSE(has_overlapping_primaries());
@@ -243,7 +243,7 @@ TEST_F(FailoverTest, ControlThatRebasesCommitsBothCutovers) {
 }
 
 TEST_F(FailoverTest, CutoverToAnUnknownNodeOnlyLiftsTheSeal) {
-  primary_.propose(pb::Proposal::CUTOVER, id_, 1, 99);
+  primary_.propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(99));
   wait_until([&] { return primary_.configs.at(id_).epoch() == 2; });
   EXPECT_EQ(primary_.configs.at(id_).mirror().node_id(), 2);
 }
@@ -258,17 +258,17 @@ TEST_F(FailoverTest, RemovedMemberIsRetainedUntilAMemberReleasesIt) {
   primary_.send(message);
   wait_until([&] { return mirror_.configs.at(id_).retained_node_id() == 2; });
   EXPECT_TRUE(mirror_.configs.at(id_).were_replicas_created());
-  primary_.propose(pb::Proposal::RELEASE_RETAINED, id_, 2);
+  primary_.propose(pb::Proposal::RELEASE_RETAINED, id_, Epoch(2));
   wait_until([&] { return mirror_.configs.at(id_).retained_node_id() == 0; });
   EXPECT_EQ(mirror_.configs.at(id_).epoch(), 3);
 }
 
 TEST_F(FailoverTest, OnlyMembersProposeAndOnlyThePrimaryHandsOver) {
-  get_node(3).propose(pb::Proposal::CUTOVER, id_, 1, 4);
-  mirror_.propose(pb::Proposal::HANDOVER, id_, 1);
+  get_node(NodeId(3)).propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(4));
+  mirror_.propose(pb::Proposal::SWAP_ROLES, id_, Epoch(1));
   world_.run_for(2s);
   EXPECT_EQ(get_volume("v").config().epoch(), 1);
-  primary_.propose(pb::Proposal::HANDOVER, id_, 1);
+  primary_.propose(pb::Proposal::SWAP_ROLES, id_, Epoch(1));
   EXPECT_LT(wait_until([&] { return mirror_.is_primary(id_); }), 20ms);
 }
 
@@ -345,7 +345,7 @@ TEST_F(FailoverTest, LeaderThatReturnsKnowsEveryCommittedChange) {
   depose_leader("first");
   // The second leader is deposed while it withholds a cutover.
   primary_.process.pause();
-  mirror_.propose(pb::Proposal::CUTOVER, id_, 1, 3);
+  mirror_.propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
   world_.run_for(20ms);
   sim::Process& second = get_leader().process;
   second.pause();

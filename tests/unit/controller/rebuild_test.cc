@@ -17,14 +17,14 @@ class RebuildTest : public ZoneTest {
 
   void move_mirror(VolumeId id, NodeId source_id, NodeId candidate_id) {
     FakeNode& source = get_node(source_id);
-    source.propose(pb::Proposal::CUTOVER, id, source.configs.at(id).epoch(), candidate_id);
+    source.propose(pb::Proposal::CUTOVER, id, Epoch(source.configs.at(id).epoch()), candidate_id);
     world_.run_for(2s);
   }
 
   // Node 1 has deleted its replica, and node 3 holds a complete copy from `source_id`.
   void replace_replica_with_candidate(VolumeId id, NodeId source_id) {
-    get_node(3).configs.insert(get_node(1).configs.extract(id));
-    get_node(3).source_node_ids[id] = source_id;
+    get_node(NodeId(3)).configs.insert(get_node(NodeId(1)).configs.extract(id));
+    get_node(NodeId(3)).source_node_ids[id] = source_id;
   }
 
   // Like a restore by hand, it leaves no kRebuildKey.
@@ -46,7 +46,7 @@ TEST_F(RebuildTest, RecoversEveryChangeSinceTheBackup) {
   call_for_volume("volume {name: 'deleted'} delete_volume {}");
   const VolumeId new_id = create_volume("new");
   call_for_volume("volume {name: 'new'} attach_volume {host: 'h'}");
-  get_node(2).propose(pb::Proposal::CUTOVER, moved_id, 1, 3);
+  get_node(NodeId(2)).propose(pb::Proposal::CUTOVER, moved_id, Epoch(1), NodeId(3));
   world_.run_for(1s);
 
   roll_back_etcd(backup);
@@ -56,15 +56,16 @@ TEST_F(RebuildTest, RecoversEveryChangeSinceTheBackup) {
   EXPECT_EQ(get_volume("new").attached_host(), "h");
   EXPECT_EQ(get_volume("new").health(), pb::Volume::HEALTHY);
   EXPECT_EQ(get_code("volume {name: 'deleted'} get_volume {}"), StatusCode::kNotFound);
-  EXPECT_FALSE(get_node(1).last_registered.is_rolled_back());
+  EXPECT_FALSE(get_node(NodeId(1)).last_registered.is_rolled_back());
 }
 
 TEST_F(RebuildTest, PassesTheCountersOfAnEarlierRebuildThatNoReportShows) {
   const VolumeId id = create_volume("v");
   world_.run_for(1s);
-  const pb::VolumeConfig original = get_node(1).configs.at(id);
+  const pb::VolumeConfig original = get_node(NodeId(1)).configs.at(id);
   const auto rebuild_from_original = [&] {
-    for (const NodeId member_id : {1, 2}) get_node(member_id).configs[id] = original;
+    for (const NodeId member_id : {NodeId(1), NodeId(2)})
+      get_node(member_id).configs[id] = original;
     roll_back_etcd({{kRebuildKey, ""}});
     world_.run_for(15s);
     return get_volume("v").config();
@@ -77,7 +78,7 @@ TEST_F(RebuildTest, PassesTheCountersOfAnEarlierRebuildThatNoReportShows) {
 
   // As if that rebuild had run with a clock that was a day ahead.
   const std::uint64_t future_counter = second.version() + 86'400 * ZoneRebuilder::kCounterGap;
-  get_node(3).mark.set_incarnation(future_counter);
+  get_node(NodeId(3)).mark.set_incarnation(future_counter);
   EXPECT_GT(rebuild_from_original().epoch(), future_counter);
 }
 
@@ -86,9 +87,9 @@ TEST_F(RebuildTest, RedoesACutoverOfASealedSourceOfWhichOnlyTheRemovedMemberHear
   const VolumeId unsealed_id = create_volume("unsealed");
   world_.run_for(1s);
   for (const VolumeId volume_id : {id, unsealed_id}) {
-    replace_replica_with_candidate(volume_id, 2);
+    replace_replica_with_candidate(volume_id, NodeId(2));
   }
-  get_node(2).sealed_volume_ids = {id};
+  get_node(NodeId(2)).sealed_volume_ids = {id};
   roll_back_etcd({{kRebuildKey, ""}});
   world_.run_for(15s);
   EXPECT_EQ(get_volume("unsealed").config().mirror().node_id(), 2);
@@ -101,8 +102,8 @@ TEST_F(RebuildTest, RedoesACutoverOfASealedSourceOfWhichOnlyTheRemovedMemberHear
 TEST_F(RebuildTest, RedoesNoCutoverWithACandidateOfTheRemovedMember) {
   const VolumeId id = create_volume("v");
   world_.run_for(1s);
-  replace_replica_with_candidate(id, 1);
-  get_node(2).sealed_volume_ids = {id};
+  replace_replica_with_candidate(id, NodeId(1));
+  get_node(NodeId(2)).sealed_volume_ids = {id};
   roll_back_etcd({{kRebuildKey, ""}});
   world_.run_for(15s);
   EXPECT_EQ(get_volume("v").config().mirror().node_id(), 2);
@@ -114,39 +115,39 @@ TEST_F(RebuildTest, VolumeWithASealedMemberWaitsForAMissingServer) {
   world_.run_for(1s);
   std::vector<Etcd::Entry> backup = read_all_keys();
   backup.push_back({kRebuildKey, ""});
-  get_node(1).sealed_volume_ids = {sealed_id};
-  get_node(3).process.crash();
+  get_node(NodeId(1)).sealed_volume_ids = {sealed_id};
+  get_node(NodeId(3)).process.crash();
   roll_back_etcd(backup);
   world_.run_for(15s);
   EXPECT_EQ(get_code("volume {name: 'unsealed'} attach_volume {host: 'h'}"), StatusCode::kOk);
   EXPECT_NE(get_code("volume {name: 'sealed'} attach_volume {host: 'h'}"), StatusCode::kOk);
 }
 
-TEST_F(RebuildTest, LaterVersionOfAnUnverifiedVolumeStartsNoFurtherRebuild) {
+TEST_F(RebuildTest, LaterVersionOfAnUnconfirmedVolumeStartsNoFurtherRebuild) {
   const VolumeId id = create_volume("v");
   world_.run_for(1s);
-  get_node(2).process.crash();
+  get_node(NodeId(2)).process.crash();
   roll_back_etcd({{kRebuildKey, ""}});
   world_.run_for(15s);
-  get_node(1).configs.at(id).set_version(100);
+  get_node(NodeId(1)).configs.at(id).set_version(100);
   world_.get_fabric().reset_connections("server-1");
   const auto is_rebuilding = [&] { return !etcd_.read_range({kRebuildKey})->entries.empty(); };
   EXPECT_FALSE(world_.run_until(is_rebuilding, 5s));
-  EXPECT_TRUE(get_node(1).has_lease());
+  EXPECT_TRUE(get_node(NodeId(1)).has_lease());
 }
 
 TEST_F(RebuildTest, ResumedRebuildWaitsForACandidateThatReportedOnlyEarlier) {
   const VolumeId id = create_volume("v");
   world_.run_for(1s);
-  replace_replica_with_candidate(id, 2);
-  get_node(2).sealed_volume_ids = {id};
-  get_node(1).process.pause();
+  replace_replica_with_candidate(id, NodeId(2));
+  get_node(NodeId(2)).sealed_volume_ids = {id};
+  get_node(NodeId(1)).process.pause();
   roll_back_etcd({{kRebuildKey, ""}});
   world_.run_for(15s);
-  get_node(3).process.pause();
-  get_node(1).process.resume();
+  get_node(NodeId(3)).process.pause();
+  get_node(NodeId(1)).process.resume();
   world_.run_for(15s);
-  get_node(3).process.resume();
+  get_node(NodeId(3)).process.resume();
   world_.run_for(15s);
   EXPECT_EQ(get_volume("v").config().mirror().node_id(), 3);
 }
@@ -155,15 +156,15 @@ TEST_F(RebuildTest, DoesNotWaitForTheFormerDiskOfAServerThatHasReported) {
   create_volume("v");
   std::vector<Etcd::Entry> backup = read_all_keys();
   pb::NodeRecord former;
-  *former.mutable_description() = get_node(3).description;
+  *former.mutable_description() = get_node(NodeId(3)).description;
   former.mutable_description()->mutable_member()->set_node_id(9);
-  backup.push_back({get_node_key(9), former.SerializeAsString()});
+  backup.push_back({get_node_key(NodeId(9)), former.SerializeAsString()});
   backup.push_back({kRebuildKey, ""});
   roll_back_etcd(backup);
   world_.run_for(15s);
   EXPECT_EQ(get_volume("v").health(), pb::Volume::HEALTHY);
   EXPECT_FALSE(
-      get_leader().controller.get_term()->get_zone().nodes.find(9)->record.is_unreported());
+      get_leader().controller.get_term()->get_zone().nodes.find(NodeId(9))->record.is_unreported());
 }
 
 TEST_F(RebuildTest, VolumeStaysDeletedIfAMemberInTheBackupHasLostItsDisk) {
@@ -178,9 +179,9 @@ TEST_F(RebuildTest, VolumeStaysDeletedIfAMemberInTheBackupHasLostItsDisk) {
     entry.value = record.SerializeAsString();
   }
   pb::NodeRecord former;
-  *former.mutable_description() = get_node(2).description;
+  *former.mutable_description() = get_node(NodeId(2)).description;
   former.mutable_description()->mutable_member()->set_node_id(9);
-  backup.push_back({get_node_key(9), former.SerializeAsString()});
+  backup.push_back({get_node_key(NodeId(9)), former.SerializeAsString()});
   backup.push_back({kRebuildKey, ""});
   call_for_volume("volume {name: 'deleted'} delete_volume {}");
   world_.run_for(1s);
@@ -193,29 +194,30 @@ TEST_F(RebuildTest, VolumeStaysDeletedIfAMemberInTheBackupHasLostItsDisk) {
 TEST_F(RebuildTest, MissingServerBlocksOnlyItsVolumesUntilItIsRemoved) {
   const VolumeId id = create_volume("v");
   const VolumeId other_id = create_volume("other");
-  move_mirror(other_id, 1, 3);
-  get_node(2).process.crash();
+  move_mirror(other_id, NodeId(1), NodeId(3));
+  get_node(NodeId(2)).process.crash();
   world_.run_for(2s);
-  const pb::VolumeConfig config = get_node(1).configs.at(id);
+  const pb::VolumeConfig config = get_node(NodeId(1)).configs.at(id);
   roll_back_etcd({});
   world_.run_for(15s);
-  EXPECT_TRUE(get_node(1).has_lease());
+  EXPECT_TRUE(get_node(NodeId(1)).has_lease());
   EXPECT_EQ(get_volume("other").health(), pb::Volume::HEALTHY);
   EXPECT_EQ(get_code("volume {name: 'other'} attach_volume {host: 'h'}"), StatusCode::kOk);
-  const Epoch other_epoch = get_volume("other").config().epoch();
+  const Epoch other_epoch(get_volume("other").config().epoch());
 
-  EXPECT_THAT(get_node(1).last_registered.unverified_volume_ids(), testing::ElementsAre(id));
+  EXPECT_THAT(get_node(NodeId(1)).last_registered.unconfirmed_volume_ids(),
+              testing::ElementsAre(id));
   EXPECT_EQ(get_volume("v").health(), pb::Volume::UNAVAILABLE);
   const Status status = call("volume {name: 'v'} attach_volume {host: 'h'}").status();
   EXPECT_THAT(get_message(status), testing::HasSubstr("server-2"));
   EXPECT_EQ(get_code("volume {name: 'unknown'} get_volume {}"), StatusCode::kUnavailable);
-  move_mirror(id, 1, 4);
+  move_mirror(id, NodeId(1), NodeId(4));
   EXPECT_EQ(get_volume("v").config().version(), config.version());
 
   EXPECT_EQ(get_code("is_operator: true remove_server {server_name: 'server-2' is_forced: true}"),
             StatusCode::kOk);
   world_.run_for(15s);
-  EXPECT_THAT(get_node(1).last_registered.unverified_volume_ids(), testing::IsEmpty());
+  EXPECT_THAT(get_node(NodeId(1)).last_registered.unconfirmed_volume_ids(), testing::IsEmpty());
   EXPECT_EQ(get_volume("v").config().volume_id(), id);
   EXPECT_EQ(get_volume("v").health(), pb::Volume::DEGRADED);
   EXPECT_EQ(get_volume("other").config().epoch(), other_epoch);
@@ -225,21 +227,21 @@ TEST_F(RebuildTest, MissingServerBlocksOnlyItsVolumesUntilItIsRemoved) {
 TEST_F(RebuildTest, VolumeThatMovedToMissingServersWaitsForThem) {
   const VolumeId id = create_volume("v");
   const std::vector<Etcd::Entry> backup = read_all_keys();
-  const pb::VolumeConfig old_config = get_node(2).configs.at(id);
-  move_mirror(id, 1, 3);
-  move_mirror(id, 3, 4);
-  get_node(1).configs.clear();
-  get_node(2).configs[id] = old_config;
-  for (const NodeId node_id : {3, 4}) get_node(node_id).process.pause();
+  const pb::VolumeConfig old_config = get_node(NodeId(2)).configs.at(id);
+  move_mirror(id, NodeId(1), NodeId(3));
+  move_mirror(id, NodeId(3), NodeId(4));
+  get_node(NodeId(1)).configs.clear();
+  get_node(NodeId(2)).configs[id] = old_config;
+  for (const NodeId node_id : {NodeId(3), NodeId(4)}) get_node(node_id).process.pause();
   roll_back_etcd(backup);
   ASSERT_TRUE(etcd_.commit({.operations = {{kRebuildKey, ""}}}).ok());
   world_.run_for(15s);
-  EXPECT_TRUE(get_node(1).has_lease());
+  EXPECT_TRUE(get_node(NodeId(1)).has_lease());
   EXPECT_EQ(get_volume("v").health(), pb::Volume::UNAVAILABLE);
-  EXPECT_TRUE(get_node(1).configs.empty());
-  EXPECT_EQ(get_node(2).configs.at(id).version(), old_config.version());
+  EXPECT_TRUE(get_node(NodeId(1)).configs.empty());
+  EXPECT_EQ(get_node(NodeId(2)).configs.at(id).version(), old_config.version());
 
-  for (const NodeId node_id : {3, 4}) get_node(node_id).process.resume();
+  for (const NodeId node_id : {NodeId(3), NodeId(4)}) get_node(node_id).process.resume();
   world_.run_for(15s);
   EXPECT_EQ(get_volume("v").health(), pb::Volume::HEALTHY);
   EXPECT_EQ(get_volume("v").config().primary().node_id(), 3);
@@ -248,11 +250,11 @@ TEST_F(RebuildTest, VolumeThatMovedToMissingServersWaitsForThem) {
 
 TEST_F(RebuildTest, VolumeThatAServerBringsBackYieldsItsReusedName) {
   const VolumeId old_id = create_volume("v");
-  const pb::VolumeConfig old_config = get_node(2).configs.at(old_id);
+  const pb::VolumeConfig old_config = get_node(NodeId(2)).configs.at(old_id);
   call_for_volume("volume {name: 'v'} delete_volume {}");
   world_.run_for(2s);
   const VolumeId new_id = create_volume("v");
-  get_node(2).configs[old_id] = old_config;
+  get_node(NodeId(2)).configs[old_id] = old_config;
   roll_back_etcd({});
   world_.run_for(15s);
   EXPECT_EQ(get_volume("v").config().volume_id(), new_id);

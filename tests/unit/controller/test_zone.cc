@@ -107,18 +107,20 @@ void FakeNode::handle_frame(const Frame& frame) {
     apply_configs(last_registered.configs());
   }
   apply_configs(message.update().configs());
-  for (const NodeId id : message.update().down_node_ids()) down_node_ids.insert(id);
-  for (const NodeId id : message.update().up_node_ids()) down_node_ids.erase(id);
+  for (const NodeId id : convert_integers<NodeId>(message.update().down_node_ids()))
+    down_node_ids.insert(id);
+  for (const NodeId id : convert_integers<NodeId>(message.update().up_node_ids()))
+    down_node_ids.erase(id);
   applied_update_number_ = message.update().number();
   send_heartbeat();
 }
 
 void FakeNode::apply_configs(const google::protobuf::RepeatedPtrField<pb::VolumeConfig>& updates) {
   for (const pb::VolumeConfig& config : updates) {
-    pb::VolumeConfig& stored = configs[config.volume_id()];
+    pb::VolumeConfig& stored = configs[VolumeId(config.volume_id())];
     EXPECT_GE(config.version(), stored.version());
     stored = config;
-    if (config.is_deleted()) configs.erase(config.volume_id());
+    if (config.is_deleted()) configs.erase(VolumeId(config.volume_id()));
   }
 }
 
@@ -136,7 +138,8 @@ ZoneTest::ZoneTest() : client_(api_process_, api_process_, get_controller_option
       "placement:1", std::bind_front(&ZoneTest::accept_placement_client, this));
   controllers_.emplace_back(world_, etcd_, "controller-1");
   controllers_.emplace_back(world_, etcd_, "controller-2");
-  for (NodeId id = 1; id <= 4; ++id) nodes_.emplace_back(world_, id, fmt::format("server-{}", id));
+  for (NodeId id = NodeId(1); id <= 4; ++id)
+    nodes_.emplace_back(world_, id, fmt::format("server-{}", id));
   world_.run_for(4s);
 }
 
@@ -181,7 +184,7 @@ VolumeId ZoneTest::create_volume(const std::string& name) {
   const pb::Volume volume =
       call_for_volume(fmt::format("create_volume {{name: '{}' size_bytes: 4096}}", name));
   world_.run_for(10ms);
-  return volume.config().volume_id();
+  return VolumeId(volume.config().volume_id());
 }
 
 pb::Volume ZoneTest::get_volume(const std::string& name) {

@@ -18,7 +18,7 @@ class FakeNode {
 
   void send(const pb::NodeToController& message) { link_.send(message); }
   void send_heartbeat();
-  void propose(pb::Proposal::Kind kind, VolumeId id, Epoch epoch, NodeId candidate_id = 0);
+  void propose(pb::Proposal::Kind kind, VolumeId id, Epoch epoch, NodeId candidate_id = NodeId());
   void set_condition(VolumeId id, pb::ReplicaCondition::State state);
   void reconnect() { link_.reconnect(absl::CancelledError("test")); }
   [[nodiscard]] bool has_lease() { return process.get_time() < lease_expires_at_; }

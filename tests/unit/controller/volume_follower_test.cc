@@ -18,7 +18,7 @@ class VolumeFollowerTest : public testing::TestWithParam<std::uint64_t> {
 
   // Creates, changes and erases random volumes, whose names collide.
   void write_changes(std::size_t volume_count, int round_count) {
-    while (ids_.size() < volume_count) ids_.push_back(process_.get_random());
+    while (ids_.size() < volume_count) ids_.push_back(VolumeId(process_.get_random()));
     for (int round = 0; round < round_count; ++round) {
       int pending_count = 0;
       for (const VolumeId id : ids_) {

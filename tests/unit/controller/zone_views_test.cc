@@ -9,8 +9,8 @@
 namespace bulkhead {
 namespace {
 
-constexpr NodeId kViewedNodeCount = 5;
-constexpr VolumeId kViewedVolumeCount = 30;
+constexpr NodeId kViewedNodeCount(5);
+constexpr VolumeId kViewedVolumeCount(30);
 
 // Includes conditions of volumes of which the node is not a member, or that have no record.
 void generate_node(NodeState& node) {
@@ -19,7 +19,7 @@ void generate_node(NodeState& node) {
                                                        {1, Liveness::kUnknown},
                                                        {1, Liveness::kSuspected},
                                                        {1, Liveness::kDown}});
-  for (VolumeId id = 1; id <= kViewedVolumeCount + 1; ++id) {
+  for (VolumeId id = VolumeId(1); id <= kViewedVolumeCount + 1; ++id) {
     const auto state = static_cast<Condition::State>(
         *rc::gen::resize(rc::kNominalSize, rc::gen::inRange(0, Condition::State_ARRAYSIZE)));
     if (state != Condition::PAIRED) node.conditions[id] = state;
@@ -27,10 +27,10 @@ void generate_node(NodeState& node) {
 }
 
 pb::VolumeRecord generate_record(VolumeId id) {
-  const auto draw_below = [](NodeId limit) {
-    return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange<NodeId>(0, limit));
+  const auto draw_below = [](std::uint64_t limit) {
+    return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange<std::uint64_t>(0, limit));
   };
-  const NodeId primary_index = draw_below(kViewedNodeCount);
+  const std::uint64_t primary_index = draw_below(kViewedNodeCount);
   pb::VolumeRecord record;
   record.set_volume_id(id);
   record.set_name(std::to_string(id));
@@ -38,7 +38,7 @@ pb::VolumeRecord generate_record(VolumeId id) {
   record.set_mirror_node_id(1 + (primary_index + 1 + draw_below(kViewedNodeCount - 1)) %
                                     kViewedNodeCount);
   record.set_is_deleted(draw_below(8) == 0);
-  record.set_is_unverified(!record.is_deleted() && draw_below(8) == 0);
+  record.set_is_unconfirmed(!record.is_deleted() && draw_below(8) == 0);
   return record;
 }
 
@@ -50,9 +50,9 @@ RC_GTEST_PROP(ZoneViewsProperty, ZoneCountsAgreeWithTheHealthOfEachVolume, ()) {
   sim::Process process(world, {Role::kController, "a", "controller"});
   sim::SimEtcd etcd(process, cluster);
   ZoneState zone(process, etcd, {}, [] {});
-  for (NodeId id = 1; id <= kViewedNodeCount; ++id) generate_node(zone.nodes.get_node(id));
+  for (NodeId id = NodeId(1); id <= kViewedNodeCount; ++id) generate_node(zone.nodes.get_node(id));
   std::map<pb::Volume::Health, std::uint64_t> expected_counts;
-  for (VolumeId id = 1; id <= kViewedVolumeCount; ++id) {
+  for (VolumeId id = VolumeId(1); id <= kViewedVolumeCount; ++id) {
     const pb::VolumeRecord& record = zone.volumes.publish(generate_record(id));
     if (!record.is_deleted()) ++expected_counts[describe_volume(zone, record, false).health()];
   }

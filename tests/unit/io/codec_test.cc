@@ -87,7 +87,7 @@ RC_GTEST_PROP(SendQueueTest, BehavesLikeAString, (const std::vector<std::uint16_
       expected += text;
     }
     std::string actual;
-    for (const Buffer& segment : queue.get_segments()) actual += segment.as_string_view();
+    for (const Buffer& slice : queue.get_slices()) actual += slice.as_string_view();
     RC_ASSERT(actual == expected);
     RC_ASSERT(queue.size() == expected.size());
   }

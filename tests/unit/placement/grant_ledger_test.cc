@@ -25,9 +25,9 @@ class GrantLedgerTest : public testing::Test {
  protected:
   // The budget fits one copy, which moves from node 0 to node 1.
   void SetUp() override {
-    apply_plan({{.volume_id = 1, .source = 0, .target = 2, .rate = kRate}});
+    apply_plan({{.pair_id = PairId(1), .source = 0, .target = 2, .rate = kRate}});
     first_number_ = ledger_.issue_grants(0, Time(seconds(1)));
-    apply_plan({{.volume_id = 2, .source = 1, .target = 2, .rate = kRate}});
+    apply_plan({{.pair_id = PairId(2), .source = 1, .target = 2, .rate = kRate}});
   }
 
   void apply_plan(std::vector<Grant> plan, bool should_pause = false) {
@@ -36,7 +36,7 @@ class GrantLedgerTest : public testing::Test {
   }
   std::uint64_t get_second_rate() {
     ledger_.raise_rates(limits_);
-    return ledger_.get_rate(1, 2);
+    return ledger_.get_rate(1, PairId(2));
   }
 
   BandwidthLimits limits_{get_peak_rate(kRate), {kGiB, kGiB, kGiB}};
@@ -94,8 +94,8 @@ RC_GTEST_PROP(GrantLedgerProperty, NodesNeverSendFasterThanTheLimits, ()) {
     switch (draw(5)) {
       case 0: {
         std::vector<Grant> plan;
-        for (VolumeId id = 1 + draw(4UL); id <= 4; ++id) {
-          plan.push_back({.volume_id = id,
+        for (PairId id = PairId(1 + draw(4UL)); id <= 4; ++id) {
+          plan.push_back({.pair_id = id,
                           .source = static_cast<NodeIndex>(id % kNodeCount),
                           .target = draw(kNodeCount),
                           .rate = kMinimumRate + draw(2 * kRate)});
@@ -139,8 +139,8 @@ RC_GTEST_PROP(GrantLedgerProperty, NodesNeverSendFasterThanTheLimits, ()) {
   }
 
   // Nothing leaks: once all has expired, the whole budget can be granted again.
-  ledger.set_plan({{.volume_id = 8, .source = 0, .target = 2, .rate = 2 * kRate}},
-                  [](const Grant& grant) { return grant.volume_id == 8; });
+  ledger.set_plan({{.pair_id = PairId(8), .source = 0, .target = 2, .rate = 2 * kRate}},
+                  [](const Grant& grant) { return grant.pair_id == 8; });
   ledger.expire_grants(now + seconds(1));
   ledger.raise_rates(limits);
   RC_ASSERT(ledger.get_granted_rate() == 2 * kRate);

@@ -16,7 +16,7 @@ class MovesTest : public ZoneFixture {
     apply_settings();
   }
   [[nodiscard]] std::size_t get_replica_count(std::size_t server) const {
-    return zone_->get_servers()[server].volume_ids.size();
+    return zone_->get_servers()[server].pair_ids.size();
   }
   [[nodiscard]] std::ptrdiff_t get_primary_count(std::size_t server) const {
     return std::ranges::count(zone_->get_volumes(), server,
@@ -27,8 +27,8 @@ class MovesTest : public ZoneFixture {
     for (const auto& server : zone_->get_servers()) count += server.candidates.size();
     return count;
   }
-  VolumeId create_volume_with_standby() {
-    const VolumeId id = create_volumes(1, 8 * kGiB, 100);
+  PairId create_volume_with_standby() {
+    const PairId id = create_volumes(1, 8 * kGiB, 100);
     zone_->run_for(seconds(60));
     EXPECT_EQ(get_status().standby_count(), 1);
     return id;
@@ -51,7 +51,7 @@ TEST_F(MovesTest, DrainEmptiesServerAndShowsProgress) {
 
 TEST_F(MovesTest, EarlierMovesDoNotDelayRecovery) {
   auto& zone = create_zone();
-  const VolumeId id = create_volumes(1, kMiB, kBusyRate);
+  const PairId id = create_volumes(1, kMiB, kBusyRate);
   for (int i = 0; i < 2; ++i) {
     set_mode(get_mirror(id), pb::SetServerMode::DRAINING);
     zone.run_for(seconds(10));
@@ -127,7 +127,7 @@ TEST_F(MovesTest, RebalancingFillsNewServerAndThenStops) {
 TEST_F(MovesTest, SmallVolumesMoveToMakeRoomForLargeOne) {
   options_.server_count = 24;
   auto& zone = create_zone();
-  const VolumeId id = create_volumes(1, 30 * kGiB, kBusyRate);
+  const PairId id = create_volumes(1, 30 * kGiB, kBusyRate);
   options_.settings.is_standby_enabled = false;
   apply_settings();
   create_volumes(1200, 512 * kMiB);
@@ -140,15 +140,15 @@ TEST_F(MovesTest, SmallVolumesMoveToMakeRoomForLargeOne) {
 TEST_F(MovesTest, StandbyCutsTheStallWhicheverMemberFails) {
   for (const int member : {0, 1}) {
     auto& zone = create_zone();
-    const VolumeId id = create_volume_with_standby();
+    const PairId id = create_volume_with_standby();
     zone.set_server_up(zone.get_volume(id).members.at(member), false);
     EXPECT_TRUE(wait_until_healthy(milliseconds(1100)));
   }
 }
 
-TEST_F(MovesTest, StandbyDoesNotLiftTheMigrationLimit) {
+TEST_F(MovesTest, StandbyDoesNotLiftTheCopyCountLimit) {
   auto& zone = create_zone();
-  const VolumeId id = create_volume_with_standby();
+  const PairId id = create_volume_with_standby();
   for (int outage = 0; outage < 3; ++outage) {
     ASSERT_EQ(get_status().standby_count(), 1);
     const std::size_t mirror = zone.get_volume(id).members[1];

@@ -16,8 +16,8 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr std::uint64_t kBandwidth = 100 * kMiB;
-constexpr NodeId kNodeCount = 4;
-constexpr NodeId kDeadNode = 99;
+constexpr NodeId kNodeCount(4);
+constexpr NodeId kDeadNode(99);
 
 LeaderOptions get_leader_options() {
   return {.addresses = {"placement-0:1", "placement-1:1"}, .role = Role::kPlacement, .zone = "a"};
@@ -44,7 +44,7 @@ class FakeNode {
 
   pb::NodeReport& get_report() { return *message_.mutable_report(); }
 
-  void add_waiting_writer(VolumeId id, std::uint64_t size_bytes) {
+  void add_waiting_writer(PairId id, std::uint64_t size_bytes) {
     pb::ReplicaReport& replica = *get_report().add_degraded_replicas();
     replica.set_volume_id(id);
     replica.set_size_bytes(size_bytes);
@@ -125,7 +125,7 @@ class PlacementServiceTest : public testing::Test {
   void TearDown() override { set_injected_bugs(""); }
 
   void start_zone() {
-    for (NodeId id = 1; id <= kNodeCount; ++id) {
+    for (NodeId id = NodeId(1); id <= kNodeCount; ++id) {
       pb::NodeRecord record;
       *record.mutable_description() = nodes_.emplace_back(world_, id).get_report().description();
       ASSERT_TRUE(etcd_
@@ -149,7 +149,7 @@ class PlacementServiceTest : public testing::Test {
     EXPECT_TRUE(world_.run_until([&] { return result.has_value(); }));
     return *result;
   }
-  Result<pb::PlacementReply> place_volume(Caller& caller, VolumeId id, std::uint64_t size_bytes) {
+  Result<pb::PlacementReply> place_volume(Caller& caller, PairId id, std::uint64_t size_bytes) {
     pb::PlacementRequest request;
     request.mutable_place_volume()->set_volume_id(id);
     request.mutable_place_volume()->set_size_bytes(size_bytes);
@@ -171,8 +171,8 @@ class PlacementServiceTest : public testing::Test {
   std::uint64_t measure_peak_rate_across_takeover() {
     start_zone();
     EXPECT_TRUE(set_budget(api_, "40MiB/s").ok());
-    nodes_[0].add_waiting_writer(1, kGiB);
-    nodes_[1].add_waiting_writer(2, 2 * kGiB);
+    nodes_[0].add_waiting_writer(PairId(1), kGiB);
+    nodes_[1].add_waiting_writer(PairId(2), 2 * kGiB);
     world_.run_for(milliseconds(1150));
     world_.get_fabric().set_isolated("server-1", true);
     instances_[0]->service.stop([] {});
@@ -195,17 +195,18 @@ class PlacementServiceTest : public testing::Test {
 
 TEST_F(PlacementServiceTest, RepeatedPlacementReturnsTheSameNodes) {
   start_zone();
-  const pb::Placed placed = place_volume(controller_, 1, 10 * kGiB).value().placed();
+  const pb::Placed placed = place_volume(controller_, PairId(1), 10 * kGiB).value().placed();
   EXPECT_NE(placed.primary_node_id(), placed.mirror_node_id());
-  EXPECT_EQ(place_volume(controller_, 1, 10 * kGiB).value().placed().DebugString(),
+  EXPECT_EQ(place_volume(controller_, PairId(1), 10 * kGiB).value().placed().DebugString(),
             placed.DebugString());
-  EXPECT_TRUE(place_volume(controller_, 2, 10 * kGiB).ok());
-  EXPECT_EQ(place_volume(controller_, 3, 7 * kGiB).status().code(), StatusCode::kResourceExhausted);
+  EXPECT_TRUE(place_volume(controller_, PairId(2), 10 * kGiB).ok());
+  EXPECT_EQ(place_volume(controller_, PairId(3), 7 * kGiB).status().code(),
+            StatusCode::kResourceExhausted);
 }
 
 TEST_F(PlacementServiceTest, NodeKeepsItsConnectionToTheStandbyThroughATakeover) {
   start_zone();
-  nodes_[0].add_waiting_writer(1, kGiB);
+  nodes_[0].add_waiting_writer(PairId(1), kGiB);
   nodes_[0].disconnect_reasons.clear();
   instances_[0]->process.crash();
   world_.run_for(seconds(6));
@@ -234,7 +235,7 @@ TEST_F(PlacementServiceTest, GrowthIsRefusedPastTheMembersFreeSpace) {
 TEST_F(PlacementServiceTest, AuthorizesCallsByRole) {
   start_zone();
   EXPECT_EQ(set_budget(controller_, "0").status().code(), StatusCode::kPermissionDenied);
-  EXPECT_EQ(place_volume(api_, 1, kGiB).status().code(), StatusCode::kPermissionDenied);
+  EXPECT_EQ(place_volume(api_, PairId(1), kGiB).status().code(), StatusCode::kPermissionDenied);
   Caller agent(world_, {Role::kAgent, "", "agent"});
   EXPECT_EQ(set_budget(agent, "0").status().code(), StatusCode::kDeadlineExceeded);
   EXPECT_EQ(get_status().budget(), "20%");
@@ -267,14 +268,14 @@ TEST_F(PlacementServiceTest, BudgetAndCountersSurviveRestartsOfNodesAndLeader) {
 
 TEST_F(PlacementServiceTest, GrantFollowsReportWithinMilliseconds) {
   start_zone();
-  nodes_[0].add_waiting_writer(1, kGiB);
+  nodes_[0].add_waiting_writer(PairId(1), kGiB);
   world_.run_for(milliseconds(3));
   EXPECT_EQ(nodes_[0].get_rate(), kBandwidth / 2);
 }
 
 TEST_F(PlacementServiceTest, GrantsExpireWhileLeadershipCannotBeConfirmed) {
   start_zone();
-  nodes_[0].add_waiting_writer(1, kGiB);
+  nodes_[0].add_waiting_writer(PairId(1), kGiB);
   world_.run_for(seconds(1));
   etcd_.get_options().is_available = false;
   world_.run_for(kGrantTerm);
@@ -287,7 +288,7 @@ TEST_F(PlacementServiceTest, GrantsExpireWhileLeadershipCannotBeConfirmed) {
 TEST_F(PlacementServiceTest, FirstGrantComesWithinThreeSecondsOfRestart) {
   start_zone();
   for (auto& instance : instances_) instance.reset();
-  nodes_[0].add_waiting_writer(1, kGiB);
+  nodes_[0].add_waiting_writer(PairId(1), kGiB);
   world_.run_for(seconds(90));
   start_instance(1);
   start_instance(0);

@@ -13,7 +13,7 @@ using testing::ElementsAre;
 
 class RecoveryQueueTest : public testing::Test {
  protected:
-  Task& add_task(VolumeId id, std::uint64_t stored_bytes, Priority priority = Priority::kIdle,
+  Task& add_task(PairId id, std::uint64_t stored_bytes, Priority priority = Priority::kIdle,
                  std::uint32_t tenant = 0, Time degraded_at = {}) {
     Task& task = queue_.intern_task(id);
     task.stored_bytes = stored_bytes;
@@ -22,9 +22,9 @@ class RecoveryQueueTest : public testing::Test {
     queue_.make_ready(task, priority);
     return task;
   }
-  [[nodiscard]] std::vector<VolumeId> get_order() const {
-    std::vector<VolumeId> ids;
-    for (const auto& [rank, task] : queue_.get_ready_tasks()) ids.push_back(task->volume_id);
+  [[nodiscard]] std::vector<PairId> get_order() const {
+    std::vector<PairId> ids;
+    for (const auto& [rank, task] : queue_.get_ready_tasks()) ids.push_back(task->pair_id);
     return ids;
   }
 
@@ -33,38 +33,38 @@ class RecoveryQueueTest : public testing::Test {
 };
 
 TEST_F(RecoveryQueueTest, OrdersByPriorityThenRemainingBytes) {
-  add_task(1, kMiB);
-  add_task(2, kTiB, Priority::kWaitingWriter);
-  add_task(3, kGiB, Priority::kWaitingWriter);
+  add_task(PairId(1), kMiB);
+  add_task(PairId(2), kTiB, Priority::kWaitingWriter);
+  add_task(PairId(3), kGiB, Priority::kWaitingWriter);
   EXPECT_THAT(get_order(), ElementsAre(3, 2, 1));
 }
 
 TEST_F(RecoveryQueueTest, LongWaitOutranksSmallerNewTask) {
-  add_task(1, 4 * kGiB);
-  add_task(2, kGiB, Priority::kIdle, 0, Time(minutes(10)));
+  add_task(PairId(1), 4 * kGiB);
+  add_task(PairId(2), kGiB, Priority::kIdle, 0, Time(minutes(10)));
   EXPECT_THAT(get_order(), ElementsAre(2, 1));
   queue_.rank_tasks(Time(minutes(10)));
   EXPECT_THAT(get_order(), ElementsAre(1, 2));
 }
 
 TEST_F(RecoveryQueueTest, NewTaskDoesNotPreemptRunningCopyOfItsTenant) {
-  Task& running = add_task(1, kMiB, Priority::kWaitingWriter);
+  Task& running = add_task(PairId(1), kMiB, Priority::kWaitingWriter);
   running.assignment = {.initial_bytes = kMiB, .remaining_bytes = kMiB};
   queue_.charge_tenant(running, kGiB);
   queue_.rank_tasks(Time());
-  add_task(2, kMiB, Priority::kWaitingWriter);
+  add_task(PairId(2), kMiB, Priority::kWaitingWriter);
   EXPECT_THAT(get_order(), ElementsAre(1, 2));
 }
 
 TEST_F(RecoveryQueueTest, TenantWithManySmallVolumesDoesNotStarveAnother) {
-  constexpr VolumeId kOtherTenantsVolume = 5000;
-  for (VolumeId id = 1; id < kOtherTenantsVolume; ++id) add_task(id, kGiB);
+  constexpr PairId kOtherTenantsVolume(5000);
+  for (PairId id = PairId(1); id < kOtherTenantsVolume; ++id) add_task(id, kGiB);
   add_task(kOtherTenantsVolume, 2 * kGiB, Priority::kIdle, 1);
   int served_count = 0;
   for (;; ++served_count) {
     queue_.rank_tasks({});
     Task& first = *queue_.get_ready_tasks().begin()->second;
-    if (first.volume_id == kOtherTenantsVolume) break;
+    if (first.pair_id == kOtherTenantsVolume) break;
     queue_.charge_tenant(first, first.stored_bytes);
     queue_.remove_task(first);
   }
@@ -72,11 +72,11 @@ TEST_F(RecoveryQueueTest, TenantWithManySmallVolumesDoesNotStarveAnother) {
 }
 
 RC_GTEST_FIXTURE_PROP(RecoveryQueueTest, HoldsEachTaskExactlyOnce, ()) {
-  std::set<VolumeId> ready_ids;
-  std::set<VolumeId> blocked_ids;
+  std::set<PairId> ready_ids;
+  std::set<PairId> blocked_ids;
   for (const auto& [operation, number] :
        *rc::gen::arbitrary<std::vector<std::pair<std::uint8_t, std::uint16_t>>>()) {
-    const VolumeId id = number % 8;
+    const PairId id(number % 8);
     if (operation % 4 == 3) {
       queue_.rank_tasks(Time(minutes(number)));
       continue;
@@ -93,7 +93,7 @@ RC_GTEST_FIXTURE_PROP(RecoveryQueueTest, HoldsEachTaskExactlyOnce, ()) {
       queue_.remove_task(task);
     }
   }
-  std::vector<VolumeId> order = get_order();
+  std::vector<PairId> order = get_order();
   std::ranges::sort(order);
   RC_ASSERT(order == std::vector(ready_ids.begin(), ready_ids.end()));
   RC_ASSERT(queue_.get_blocked_tasks().size() == blocked_ids.size());

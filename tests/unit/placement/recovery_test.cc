@@ -36,7 +36,7 @@ class RecoveryTest : public ZoneFixture {
 
 TEST_F(RecoveryTest, WaitingWriterIsCopiedAtOnceAtTheServerCap) {
   auto& zone = create_zone();
-  const VolumeId id = create_volumes(1, kGiB, kBusyRate);
+  const PairId id = create_volumes(1, kGiB, kBusyRate);
   zone.set_server_up(get_primary(id), false);
   zone.run_for(FluidZone::kDetectionTime + milliseconds(2));
   const pb::RecoveryEntry entry = get_status(id).entries(0);
@@ -47,7 +47,7 @@ TEST_F(RecoveryTest, WaitingWriterIsCopiedAtOnceAtTheServerCap) {
 
 TEST_F(RecoveryTest, IdleVolumeWaitsOutTheHoldDown) {
   auto& zone = create_zone();
-  const VolumeId id = create_volumes(1, kMiB);
+  const PairId id = create_volumes(1, kMiB);
   zone.set_server_up(get_mirror(id), false);
   zone.run_for(options_.policy.isolated_hold_down - milliseconds(100));
   EXPECT_EQ(get_wait_reason(id), "hold_down");
@@ -69,7 +69,7 @@ TEST_F(RecoveryTest, CorrelatedFailureThatHealsCopiesNoIdleVolume) {
 
 TEST_F(RecoveryTest, PrioritizedVolumeSkipsTheHoldDown) {
   auto& zone = create_zone();
-  const VolumeId id = create_volumes(1, kMiB);
+  const PairId id = create_volumes(1, kMiB);
   zone.set_server_up(get_mirror(id), false);
   zone.run_for(seconds(2));
   options_.settings.prioritized_volume_ids = {id};
@@ -82,12 +82,12 @@ TEST_F(RecoveryTest, CutOffServerIsReplacedAndNeverTheSource) {
   create_volumes(100, 16 * kMiB, kBusyRate);
   zone.set_link_up(0, false);
   EXPECT_TRUE(wait_until_healthy(milliseconds(1400)));
-  EXPECT_TRUE(zone.get_servers()[0].volume_ids.empty());
+  EXPECT_TRUE(zone.get_servers()[0].pair_ids.empty());
 }
 
 TEST_F(RecoveryTest, ZeroBudgetAndPauseStopAllCopyingWithoutLosingProgress) {
   auto& zone = create_zone();
-  const VolumeId id = create_volumes(1, 2 * kGiB, kBusyRate);
+  const PairId id = create_volumes(1, 2 * kGiB, kBusyRate);
   zone.set_server_up(get_mirror(id), false);
   zone.run_for(seconds(3));
   options_.settings.budget = {.is_fraction = false, .value = 0};
@@ -114,8 +114,8 @@ TEST_F(RecoveryTest, SmallVolumeOfOneSourceDoesNotWaitForLargeOne) {
   options_.server_count = 2;
   options_.settings.is_standby_enabled = false;
   auto& zone = create_zone();
-  const VolumeId large_id = create_volumes(1, 20 * kGiB, kBusyRate);
-  const VolumeId small_id = create_volumes(1, 256 * kMiB, kBusyRate);
+  const PairId large_id = create_volumes(1, 20 * kGiB, kBusyRate);
+  const PairId small_id = create_volumes(1, 256 * kMiB, kBusyRate);
   zone.add_server();
   zone.run_for(seconds(1));
   zone.set_server_up(0, false);
@@ -199,7 +199,7 @@ TEST_F(RecoveryTest, NaivePolicyExceedsTheBudget) {
 
 TEST_F(RecoveryTest, VolumeIsCopiedAtMostTwiceWhileItsMirrorsKeepFlapping) {
   auto& zone = create_zone();
-  const VolumeId id = create_volumes(1, kMiB, kBusyRate);
+  const PairId id = create_volumes(1, kMiB, kBusyRate);
   create_volumes(100, kMiB);
   for (int i = 0; i < 10; ++i) {
     const std::size_t mirror = get_mirror(id);
@@ -221,7 +221,7 @@ TEST_F(RecoveryTest, VolumeIsCopiedAtMostTwiceWhileItsMirrorsKeepFlapping) {
 
 TEST_F(RecoveryTest, ThirdCopyWaitsForAMinuteAfterAStorm) {
   auto& zone = create_zone();
-  const VolumeId id = create_volumes(1, kMiB, kBusyRate);
+  const PairId id = create_volumes(1, kMiB, kBusyRate);
   create_volumes(100, kMiB);
   std::vector<std::size_t> failed_servers;
   for (int i = 0; i < 3; ++i) {

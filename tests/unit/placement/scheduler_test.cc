@@ -13,7 +13,7 @@ using std::chrono::seconds;
 // peer is node 1, and node 2 is the only possible target.
 class SchedulerTest : public testing::Test {
  protected:
-  static constexpr VolumeId kVolumeId = 7;
+  static constexpr PairId kVolumeId{7};
   static constexpr std::uint64_t kBandwidth = 100 * kMiB;
 
   void SetUp() override {

@@ -13,9 +13,9 @@ pb::NodeReport make_report(std::uint64_t provisioned_bytes) {
 
 TEST(SpaceAccountTest, CountsReservedVolumeOnceAfterItIsReported) {
   SpaceAccount account;
-  account.reserve(1, 10, {});
-  account.reserve(1, 10, {});
-  account.reserve(2, 20, {});
+  account.reserve(PairId(1), 10, {});
+  account.reserve(PairId(1), 10, {});
+  account.reserve(PairId(2), 20, {});
   EXPECT_EQ(account.get_used_bytes(), 30);
   account.apply_report(make_report(10), {});
   EXPECT_EQ(account.get_used_bytes(), 30);
@@ -27,7 +27,7 @@ TEST(SpaceAccountTest, CountsReservedVolumeOnceAfterItIsReported) {
 
 TEST(SpaceAccountTest, ReleasesReservationThatNeverMaterializes) {
   SpaceAccount account;
-  account.reserve(1, 10, {});
+  account.reserve(PairId(1), 10, {});
   account.apply_report(make_report(0), Time(SpaceAccount::kReservationTimeout));
   EXPECT_EQ(account.get_used_bytes(), 0);
 }
@@ -35,8 +35,8 @@ TEST(SpaceAccountTest, ReleasesReservationThatNeverMaterializes) {
 TEST(SpaceAccountTest, CountsStandbyAsFree) {
   SpaceAccount account;
   account.set_capacity(100);
-  account.reserve(1, 5, {});
-  account.reserve(2, 40, {});
+  account.reserve(PairId(1), 5, {});
+  account.reserve(PairId(2), 40, {});
   pb::NodeReport report = make_report(40);
   pb::CandidateReport& candidate = *report.add_candidates();
   candidate.set_volume_id(2);

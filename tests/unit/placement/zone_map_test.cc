@@ -7,7 +7,7 @@ namespace {
 
 using std::chrono::seconds;
 
-constexpr NodeId kMappedNodeCount = 40;
+constexpr NodeId kMappedNodeCount(40);
 
 // Every node is a peer of every other.
 class ZoneMapTest : public testing::Test {
@@ -15,7 +15,7 @@ class ZoneMapTest : public testing::Test {
   static constexpr std::uint64_t kBandwidth = 100'000'000;
 
   void SetUp() override {
-    for (NodeId id = 1; id <= kMappedNodeCount; ++id) {
+    for (NodeId id = NodeId(1); id <= kMappedNodeCount; ++id) {
       pb::NodeDescription description;
       description.mutable_member()->set_node_id(id);
       description.mutable_member()->set_server_name(std::to_string(id));
@@ -26,8 +26,8 @@ class ZoneMapTest : public testing::Test {
     }
   }
 
-  void send_report(NodeId id, const std::vector<NodeId>& unreachable_ids,
-                   const std::vector<NodeId>& slow_ids = {}) {
+  void send_report(NodeId id, const std::vector<std::uint64_t>& unreachable_ids,
+                   const std::vector<std::uint64_t>& slow_ids = {}) {
     pb::NodeReport report;
     report.mutable_unreachable_node_ids()->Add(unreachable_ids.begin(), unreachable_ids.end());
     report.mutable_slow_node_ids()->Add(slow_ids.begin(), slow_ids.end());
@@ -42,26 +42,26 @@ class ZoneMapTest : public testing::Test {
 
 TEST_F(ZoneMapTest, BlamesTheEndWithMoreFailedLinksAndRemembersThatItFlaps) {
   for (int i = 0; i < 2; ++i) {
-    send_report(1, {2, 3, 4});
+    send_report(NodeId(1), {2, 3, 4});
     refresh_after(seconds(1));
-    EXPECT_TRUE(get_node(1).is_impaired);
-    EXPECT_TRUE(get_node(2).is_healthy());
-    send_report(1, {});
+    EXPECT_TRUE(get_node(NodeId(1)).is_impaired);
+    EXPECT_TRUE(get_node(NodeId(2)).is_healthy());
+    send_report(NodeId(1), {});
     refresh_after(seconds(1));
   }
-  EXPECT_FALSE(get_node(1).is_impaired);
-  EXPECT_TRUE(get_node(1).is_flapping);
+  EXPECT_FALSE(get_node(NodeId(1)).is_impaired);
+  EXPECT_TRUE(get_node(NodeId(1)).is_flapping);
   refresh_after(seconds(120));
-  EXPECT_TRUE(get_node(1).is_healthy());
+  EXPECT_TRUE(get_node(NodeId(1)).is_healthy());
 }
 
 TEST_F(ZoneMapTest, OneReporterDoesNotMakeNodeSlow) {
-  send_report(10, {}, {1});
+  send_report(NodeId(10), {}, {1});
   refresh_after(seconds(1));
-  EXPECT_FALSE(get_node(1).is_slow);
-  send_report(11, {}, {1});
+  EXPECT_FALSE(get_node(NodeId(1)).is_slow);
+  send_report(NodeId(11), {}, {1});
   refresh_after(seconds(1));
-  EXPECT_TRUE(get_node(1).is_slow);
+  EXPECT_TRUE(get_node(NodeId(1)).is_slow);
 }
 
 TEST_F(ZoneMapTest, BusyNodeIsSlowOnlyOnceItsThroughputHasCollapsed) {
@@ -70,15 +70,15 @@ TEST_F(ZoneMapTest, BusyNodeIsSlowOnlyOnceItsThroughputHasCollapsed) {
     for (int i = 0; i < second_count; ++i) {
       refresh_after(seconds(1));
       report.set_mirrored_bytes_total(report.mirrored_bytes_total() + bytes_per_second);
-      zone_.apply_report(get_node(1), report, now_);
+      zone_.apply_report(get_node(NodeId(1)), report, now_);
     }
   };
   mirror_for(2, kBandwidth / 2);
-  for (const NodeId reporter : {10, 11}) send_report(reporter, {}, {1});
+  for (const NodeId reporter : {NodeId(10), NodeId(11)}) send_report(reporter, {}, {1});
   mirror_for(20, kBandwidth / 2);
-  EXPECT_FALSE(get_node(1).is_slow);
+  EXPECT_FALSE(get_node(NodeId(1)).is_slow);
   mirror_for(13, kBandwidth / 100);
-  EXPECT_TRUE(get_node(1).is_slow);
+  EXPECT_TRUE(get_node(NodeId(1)).is_slow);
 }
 
 TEST_F(ZoneMapTest, EarlierLoadDoesNotExplainWaitsThatBeginAfterIt) {
@@ -86,51 +86,55 @@ TEST_F(ZoneMapTest, EarlierLoadDoesNotExplainWaitsThatBeginAfterIt) {
   for (int second = 0; second < 3; ++second) {
     refresh_after(seconds(1));
     report.set_mirrored_bytes_total(report.mirrored_bytes_total() + kBandwidth);
-    zone_.apply_report(get_node(1), report, now_);
+    zone_.apply_report(get_node(NodeId(1)), report, now_);
   }
   refresh_after(seconds(3));
-  for (const NodeId reporter : {10, 11}) send_report(reporter, {}, {1});
+  for (const NodeId reporter : {NodeId(10), NodeId(11)}) send_report(reporter, {}, {1});
   refresh_after(seconds(1));
-  EXPECT_TRUE(get_node(1).is_slow);
+  EXPECT_TRUE(get_node(NodeId(1)).is_slow);
 }
 
 TEST_F(ZoneMapTest, OldVerdictsDoNotShieldNodeThatIsSlowNow) {
-  const auto report_slow_nodes = [this](NodeId slow_count) {
-    for (NodeId id = 1; id <= 5; ++id) {
-      const auto slow_ids = id <= slow_count ? std::vector{id} : std::vector<NodeId>();
-      for (const NodeId reporter : {10 + id, 20 + id}) send_report(reporter, {}, slow_ids);
+  const auto report_slow_nodes = [this](std::uint64_t slow_count) {
+    for (std::uint64_t id = 1; id <= 5; ++id) {
+      const auto slow_ids =
+          id <= slow_count ? std::vector<std::uint64_t>{id} : std::vector<std::uint64_t>();
+      for (const NodeId reporter : {NodeId(10 + id), NodeId(20 + id)})
+        send_report(reporter, {}, slow_ids);
     }
     refresh_after(seconds(1));
   };
   report_slow_nodes(5);
-  EXPECT_FALSE(get_node(1).is_slow);
+  EXPECT_FALSE(get_node(NodeId(1)).is_slow);
   report_slow_nodes(1);
-  EXPECT_TRUE(get_node(1).is_slow);
-  EXPECT_FALSE(get_node(2).is_slow);
+  EXPECT_TRUE(get_node(NodeId(1)).is_slow);
+  EXPECT_FALSE(get_node(NodeId(2)).is_slow);
 }
 
 TEST_F(ZoneMapTest, ReplacedDisksDoNotRaiseTheLimitOfSlowNodes) {
-  for (NodeId id = 1; id <= kMappedNodeCount; ++id) zone_.intern_node(kMappedNodeCount + id);
-  for (NodeId id = 1; id <= 5; ++id) {
-    for (const NodeId reporter : {10 + id, 20 + id}) send_report(reporter, {}, {id});
+  for (NodeId id = NodeId(1); id <= kMappedNodeCount; ++id)
+    zone_.intern_node(NodeId(kMappedNodeCount + id));
+  for (std::uint64_t id = 1; id <= 5; ++id) {
+    for (const NodeId reporter : {NodeId(10 + id), NodeId(20 + id)})
+      send_report(reporter, {}, {id});
   }
   refresh_after(seconds(1));
-  EXPECT_FALSE(get_node(1).is_slow);
+  EXPECT_FALSE(get_node(NodeId(1)).is_slow);
 }
 
 TEST_F(ZoneMapTest, OutagesOfStormDoNotCountAsSlowness) {
-  for (const NodeId reporter : {10, 11}) send_report(reporter, {}, {1});
-  for (const NodeId reporter : {12, 13}) send_report(reporter, {}, {4});
-  for (const NodeId id : {1, 2, 3}) {
+  for (const NodeId reporter : {NodeId(10), NodeId(11)}) send_report(reporter, {}, {1});
+  for (const NodeId reporter : {NodeId(12), NodeId(13)}) send_report(reporter, {}, {4});
+  for (const NodeId id : {NodeId(1), NodeId(2), NodeId(3)}) {
     get_node(id).missed_replica_count = 1;
     send_report(id, {20 + id, 25 + id, 30 + id});
   }
   refresh_after(seconds(1));
   ASSERT_TRUE(zone_.is_failure_correlated());
-  for (const NodeId id : {1, 2, 3}) send_report(id, {});
+  for (const NodeId id : {NodeId(1), NodeId(2), NodeId(3)}) send_report(id, {});
   refresh_after(seconds(10));
-  EXPECT_FALSE(get_node(1).is_slow);
-  EXPECT_TRUE(get_node(4).is_slow);
+  EXPECT_FALSE(get_node(NodeId(1)).is_slow);
+  EXPECT_TRUE(get_node(NodeId(4)).is_slow);
 }
 
 }  // namespace

@@ -14,8 +14,8 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-constexpr NodeId kLocalId = 1000;
-constexpr NodeId kPeerCount = 64;
+constexpr NodeId kLocalId(1000);
+constexpr NodeId kPeerCount(64);
 
 pb::Member make_member(NodeId id) {
   pb::Member member;
@@ -63,7 +63,7 @@ struct Peer {
 class PeerLinkTest : public testing::Test {
  protected:
   void SetUp() override {
-    for (NodeId id = 1; id <= kPeerCount; ++id) {
+    for (NodeId id = NodeId(1); id <= kPeerCount; ++id) {
       peers_.emplace_back(world_, id);
       links_.push_back(owner_.acquire_link(make_member(id)));
     }
@@ -94,8 +94,8 @@ TEST_F(PeerLinkTest, BothPortsAndAllDisksOfAServerShareOneTlsSession) {
   RecordingNetwork network(process_);
   PeerLinks replication_links(process_, network, kLocalId, "a", PeerPort::kReplication, {});
   PeerLinks recovery_links(process_, network, kLocalId, "a", PeerPort::kRecovery, {});
-  pb::Member member = make_member(1);
-  for (const NodeId id : {1, 2, 3}) {
+  pb::Member member = make_member(NodeId(1));
+  for (const NodeId id : {NodeId(1), NodeId(2), NodeId(3)}) {
     member.set_node_id(id);
     replication_links.acquire_link(member);
     recovery_links.acquire_link(member);
@@ -110,7 +110,7 @@ TEST_F(PeerLinkTest, IdleLinksSendFewFramesAndStillFindOneCutLink) {
   EXPECT_LE(fabric_.get_frame_count() - frame_count, 3 * kPeerCount);
   fabric_.block_link("local", "peer-7");
   world_.run_for(seconds(82));
-  EXPECT_EQ(owner_.list_failing_peers(), std::vector<NodeId>{7});
+  EXPECT_EQ(owner_.list_failing_peers(), std::vector{NodeId(7)});
 }
 
 TEST_F(PeerLinkTest, IsolatedNodeRetriesSlowlyExceptWhereWriterWaits) {
@@ -118,7 +118,7 @@ TEST_F(PeerLinkTest, IsolatedNodeRetriesSlowlyExceptWhereWriterWaits) {
   world_.run_for(seconds(40));
   ASSERT_EQ(owner_.list_failing_peers().size(), kPeerCount);
   // The hints make the links give up their connections.
-  for (NodeId id = 1; id <= kPeerCount; ++id) owner_.retry_peer(id);
+  for (NodeId id = NodeId(1); id <= kPeerCount; ++id) owner_.retry_peer(id);
   world_.run_for(seconds(10));
   links_.front()->mark_awaited();
   const std::uint64_t connect_count = fabric_.get_connect_count();
@@ -179,7 +179,7 @@ TEST_F(PeerLinkTest, OneLateReplyExposesSlowLinkWithoutWrites) {
   fabric_.get_options().latency = {milliseconds(80), milliseconds(90)};
   links_.front()->expect_reply();
   world_.run_for(seconds(6));
-  EXPECT_EQ(owner_.list_slow_peers(), std::vector<NodeId>{1});
+  EXPECT_EQ(owner_.list_slow_peers(), std::vector{NodeId(1)});
 }
 
 TEST_F(PeerLinkTest, LinkThatKeepsLosingItsConnectionIsSlow) {
@@ -195,7 +195,7 @@ TEST_F(PeerLinkTest, LinkThatKeepsLosingItsConnectionIsSlow) {
     fabric_.heal();
     ASSERT_TRUE(world_.run_until([&] { return link.is_connected(); }, seconds(1)));
   }
-  EXPECT_EQ(owner_.list_slow_peers(), std::vector<NodeId>{1});
+  EXPECT_EQ(owner_.list_slow_peers(), std::vector{NodeId(1)});
 }
 
 TEST_F(PeerLinkTest, LateRepliesOnAllLinksAddLittleLoad) {

@@ -36,13 +36,13 @@ class NodeTest : public testing::Test, public ScriptedZone {
   // Node 2 completes a copy from node 0 that has a write which node 1 lacks. It loses its disk's
   // changes, completes a copy from node 1 in the same epoch, and becomes that node's mirror.
   // Returns the image of the first copy.
-  sim::Medium::Snapshot complete_candidate_from_both_members() {
-    const sim::Medium::Snapshot empty_disk = servers[2].medium->get_snapshot();
+  sim::Medium::Image complete_candidate_from_both_members() {
+    const sim::Medium::Image empty_disk = servers[2].medium->get_image();
     cut_replication_link();
     start_write(volume_, kFirstBlock, 'b');
     grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
     EXPECT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
-    sim::Medium::Snapshot first_copy = servers[2].medium->get_snapshot();
+    sim::Medium::Image first_copy = servers[2].medium->get_image();
     kill_server(0);
     proposals.clear();
     roll_back_server(2, empty_disk);
@@ -54,7 +54,7 @@ class NodeTest : public testing::Test, public ScriptedZone {
     EXPECT_TRUE(find_replica(1)->is_paired());
     return first_copy;
   }
-  void roll_back_server(std::size_t index, const sim::Medium::Snapshot& old_disk) {
+  void roll_back_server(std::size_t index, const sim::Medium::Image& old_disk) {
     kill_server(index);
     servers.at(index).medium->restore(old_disk);
     servers.at(index).is_rolled_back = true;
@@ -283,7 +283,7 @@ TEST_F(NodeTest, MoveFollowsWrites) {
 }
 
 TEST_F(NodeTest, OldDiskIsFoundByItsPeerAndNeverServes) {
-  const sim::Medium::Snapshot old_disk = servers[0].medium->get_snapshot();
+  const sim::Medium::Image old_disk = servers[0].medium->get_image();
   ASSERT_TRUE(write_value(volume_, kFirstBlock, 'b'));
   world.run_for(1s);
   roll_back_server(0, old_disk);
@@ -299,7 +299,7 @@ TEST_F(NodeTest, OldImageOfACandidateThatLostItsRaceDoesNotMakeItsPeerStale) {
   const PendingWrite write = start_write(open_client(), kFirstBlock, 'b');
   grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
   ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
-  const sim::Medium::Snapshot old_disk = servers[2].medium->get_snapshot();
+  const sim::Medium::Image old_disk = servers[2].medium->get_image();
   kill_server(0);
   commit_epoch(1, 0, {1, 2});
   grant_copy(1, 2, pb::CopyGrant::REMIRROR, kGiB);
@@ -323,7 +323,7 @@ TEST_F(NodeTest, OldImageOfACopyFromTheRemovedMemberDoesNotMakeItsPeerStale) {
 }
 
 TEST_F(NodeTest, OldImageOfACopyFromTheRemovedMemberDoesNotPairAtAnEqualSequence) {
-  const sim::Medium::Snapshot first_copy = complete_candidate_from_both_members();
+  const sim::Medium::Image first_copy = complete_candidate_from_both_members();
   AttachedVolume& successor = open_client();
   ASSERT_TRUE(write_value(successor, kFirstBlock, 'c'));
   roll_back_server(2, first_copy);
@@ -338,7 +338,7 @@ TEST_F(NodeTest, OldImageOfACopyFromTheRemovedMemberDoesNotPairAtAnEqualSequence
 TEST_F(NodeTest, OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers) {
   kill_server(1);
   world.run_for(100ms);
-  const sim::Medium::Snapshot old_disk = servers[0].medium->get_snapshot();
+  const sim::Medium::Image old_disk = servers[0].medium->get_image();
   grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
   ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
   servers[0].grants.clear_copies();

@@ -13,8 +13,8 @@
 namespace bulkhead {
 namespace {
 
-constexpr VolumeId kMember = 1;
-constexpr VolumeId kIncompleteCopy = 2;
+constexpr PairId kMember(1);
+constexpr PairId kIncompleteCopy(2);
 constexpr std::uint64_t kReplicaSize = kMiB + kBlockSize;
 
 std::string read_content(const std::filesystem::path& path) {
@@ -49,7 +49,7 @@ class ReplicaExportTest : public testing::Test {
 
   void TearDown() override { std::filesystem::remove_all(directory_); }
 
-  Result<ExportSummary> export_volume(VolumeId id) {
+  Result<ExportSummary> export_volume(PairId id) {
     return export_replica(directory_ / "disk", id, directory_ / "image");
   }
 
@@ -69,7 +69,7 @@ TEST_F(ReplicaExportTest, WritesTheImageAndLeavesTheDiskUnchanged) {
 
 TEST_F(ReplicaExportTest, RefusesAnIncompleteCopyAndAnExistingOutput) {
   EXPECT_EQ(export_volume(kIncompleteCopy).status().code(), StatusCode::kFailedPrecondition);
-  EXPECT_EQ(export_volume(99).status().code(), StatusCode::kNotFound);
+  EXPECT_EQ(export_volume(PairId(99)).status().code(), StatusCode::kNotFound);
   std::ofstream(directory_ / "image") << "kept";
   EXPECT_EQ(export_volume(kMember).status().code(), StatusCode::kAlreadyExists);
   EXPECT_EQ(read_content(directory_ / "image"), "kept");

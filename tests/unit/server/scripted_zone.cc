@@ -154,7 +154,7 @@ bool ScriptedZone::wait_for_proposal(pb::Proposal::Kind kind) {
 
 void ScriptedZone::corrupt_blocks(std::size_t index, char value) {
   sim::Medium& medium = *servers.at(index).medium;
-  for (const auto& [offset, block] : sim::Medium::Snapshot(medium.get_snapshot())) {
+  for (const auto& [offset, block] : sim::Medium::Image(medium.get_image())) {
     if (block && std::ranges::count(*block, value) == kBlockSize) medium.corrupt_block(offset);
   }
 }

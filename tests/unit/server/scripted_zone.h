@@ -18,7 +18,7 @@ namespace bulkhead {
 // test tells it to. Node 0 starts as the primary, and node 1 as the mirror.
 class ScriptedZone {
  public:
-  static constexpr VolumeId kVolumeId = 7;
+  static constexpr PairId kVolumeId{7};
   static constexpr std::uint64_t kVolumeSize = 4 * kMiB;
 
   struct Server {

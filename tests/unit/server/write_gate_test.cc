@@ -33,13 +33,13 @@ FloodResult flood_store(std::uint64_t limit) {
   Store::open(server, disk, {.capacity = kGateCapacity},
               [&](Result<std::unique_ptr<Store>> opened) { store = *std::move(opened); });
   EXPECT_TRUE(world.run_until([&] { return store != nullptr; }, 10s));
-  EXPECT_TRUE(store->create_replica(1, kGateCapacity, "").ok());
+  EXPECT_TRUE(store->create_replica(PairId(1), kGateCapacity, "").ok());
 
   FloodResult result;
   WriteGate gate(server, *store, limit);
   std::vector<std::unique_ptr<Connection>> connections;
   const auto store_frame = [&](Frame frame) {
-    store->write(1, 0, std::move(frame.payload), {});
+    store->write(PairId(1), 0, std::move(frame.payload), {});
     result.peak_pending_bytes = std::max(result.peak_pending_bytes, store->get_pending_bytes());
   };
   const auto listener = server.listen("server:1", [&](std::unique_ptr<Connection> accepted) {
@@ -63,7 +63,8 @@ FloodResult flood_store(std::uint64_t limit) {
   }
   EXPECT_TRUE(world.run_until(
       [&] {
-        return store->find_replica(1)->last_sequence == kConnectionCount * kWritesPerConnection;
+        return store->find_replica(PairId(1))->last_sequence ==
+               kConnectionCount * kWritesPerConnection;
       },
       600s));
   return result;

@@ -49,7 +49,7 @@ TEST(MediumTest, DamageLastsUntilAnOverwriteOrRestore) {
   World world;
   Medium medium(world, kMiB);
   medium.write(0, make_filled_block(1).as_span());
-  const Medium::Snapshot snapshot = medium.get_snapshot();
+  const Medium::Image snapshot = medium.get_image();
   medium.make_unreadable(0);
   EXPECT_FALSE(medium.read(0, Buffer::allocate(kBlockSize).as_span()));
   medium.write(0, make_filled_block(2).as_span());

@@ -26,7 +26,7 @@ class VolumeModelTest : public testing::Test {
     return complete_read(model_.begin_read(kBlock), data, attachment_number);
   }
 
-  VolumeModel model_{7, kMiB};
+  VolumeModel model_{VolumeId(7), kMiB};
   const Buffer zeros_ = Buffer::allocate_zeroed(kBlockSize);
 };
 

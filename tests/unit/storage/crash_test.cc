@@ -8,7 +8,7 @@
 #include <string>
 
 #include "common/injected_bug.h"
-#include "storage/format.h"
+#include "storage/engine/format.h"
 #include "tests/unit/storage/simulated_store.h"
 
 namespace bulkhead::storage {
@@ -19,7 +19,7 @@ using std::chrono::seconds;
 
 struct ModelReplica {
   std::string metadata;
-  Sequence committed_sequence = 0;
+  Sequence committed_sequence;
   std::vector<ByteRange> uncommitted_ranges;
   Tags blocks;
   std::map<std::uint64_t, Sequence> chunk_versions;
@@ -51,7 +51,7 @@ struct ModelReplica {
 
 struct Model {
   std::string node_metadata;
-  std::map<VolumeId, ModelReplica> replicas;
+  std::map<PairId, ModelReplica> replicas;
 
   [[nodiscard]] std::uint64_t get_provisioned_bytes() const {
     std::uint64_t sum = 0;
@@ -105,7 +105,7 @@ class Workload {
     if (!recover()) return violation_;
     run_steps();
     store_.run_until_idle();
-    const sim::Medium::Snapshot old_blocks = store_.medium.get_snapshot();
+    const sim::Medium::Image old_blocks = store_.medium.get_image();
     run_steps();
     const Model expected = history_.back();
     // Damage to the last batch looks like a torn write, so that batch holds nothing of interest.
@@ -138,14 +138,14 @@ class Workload {
   void crash() { random_.draw_chance(0.7) ? store_.lose_power() : store_.kill(); }
 
   // Bit rot, a lost write or a misdirected write.
-  void damage_block(const sim::Medium::Snapshot& old_blocks) {
-    sim::Medium::Snapshot blocks = store_.medium.get_snapshot();
+  void damage_block(const sim::Medium::Image& old_blocks) {
+    sim::Medium::Image blocks = store_.medium.get_image();
     // Half of the seeds aim at the metadata, which is a small share of the blocks.
     const Geometry geometry = Geometry::compute(capacity_);
     std::vector<std::uint64_t> offsets = store_.medium.list_written_offsets();
     if (random_.draw_chance(0.5)) {
       std::erase_if(offsets, [&](std::uint64_t offset) {
-        return offset >= kSuperblockAreaSize && (offset < geometry.get_snapshot_offset(0) ||
+        return offset >= kSuperblockAreaSize && (offset < geometry.get_manifest_offset(0) ||
                                                  offset >= geometry.get_extent_offset(0));
       });
     }
@@ -174,7 +174,7 @@ class Workload {
 
   Model extract_model() {
     Model model{.node_metadata = store_->get_node_metadata()};
-    for (const VolumeId id : store_->list_replicas()) {
+    for (const PairId id : store_->list_replicas()) {
       const StoredReplica& stored = *store_->find_replica(id);
       ModelReplica& replica = model.replicas[id];
       replica.metadata = stored.metadata;
@@ -293,51 +293,52 @@ class Workload {
       auto& ranges = replica.uncommitted_ranges;
       const std::uint64_t count = random_.draw_between(0, ranges.size());
       ranges.erase(ranges.begin(), ranges.begin() + static_cast<std::ptrdiff_t>(count));
-      store_->commit(id, replica.committed_sequence += count);
+      replica.committed_sequence = replica.committed_sequence + count;
+      store_->commit(id, replica.committed_sequence);
     } else if (choice < 92) {
       install_blocks(id, replica);
     } else if (choice < 94) {
       replica.uncommitted_ranges.clear();
-      store_->reset_sequence(id, replica.committed_sequence = random_.draw_below(1000));
+      store_->reset_sequence(id, replica.committed_sequence = Sequence(random_.draw_below(1000)));
     } else if (choice < 96) {
       store_->set_replica_metadata(id, replica.metadata = draw_metadata());
     } else if (choice < 98) {
       store_->set_node_metadata(model.node_metadata = draw_metadata());
     } else {
       store_->delete_replica(id);
-      model.replicas.erase(VolumeId{id});
+      model.replicas.erase(PairId{id});
     }
   }
 
-  void install_blocks(VolumeId id, ModelReplica& replica) {
+  void install_blocks(PairId id, ModelReplica& replica) {
     ByteRange range = draw_range(replica.get_size(), kChunkSize);
     const std::uint64_t start = round_down(range.offset, kChunkSize);
     const std::uint64_t end = std::min(start + kChunkSize, replica.get_size());
     if (random_.draw_chance(0.2)) {
-      replica.set_zeros({start, end - start}, 0);
-      return store_->install_blocks(id, start, {}, 0);
+      replica.set_zeros({start, end - start}, Sequence());
+      return store_->install_blocks(id, start, {}, Sequence());
     }
     range.length = std::min(range.length, end - range.offset);
     const Tags tags = draw_tags(range);
-    const Sequence version = random_.draw_chance(0.3) ? kUnknownVersion : ++last_tag_;
+    const Sequence version = random_.draw_chance(0.3) ? kUnknownVersion : Sequence(++last_tag_);
     replica.set_blocks(range.offset, tags, version);
     store_->install_blocks(id, range.offset, make_content(range.offset, tags), version);
   }
 
-  void install_staged_chunk(VolumeId id, ModelReplica& replica) {
+  void install_staged_chunk(PairId id, ModelReplica& replica) {
     auto [range, tags, chunk] = std::move(staged_chunks_.back());
     staged_chunks_.pop_back();
     if (range.get_end() > replica.get_size() || random_.draw_chance(0.2)) {
       return store_->discard_chunk(chunk);
     }
-    const Sequence version = ++last_tag_;
+    const Sequence version(++last_tag_);
     replica.set_blocks(range.offset, tags, version);
     store_->install_chunk(id, range.offset / kChunkSize, chunk, version);
   }
 
   // Creates or grows a replica, often to exactly the capacity.
   void provision(Model& model) {
-    const VolumeId id = random_.draw_between(1, 4);
+    const PairId id(random_.draw_between(1, 4));
     const bool exists = model.replicas.contains(id);
     const std::uint64_t growth =
         random_.draw_chance(0.3) ? std::max(capacity_ - model.get_provisioned_bytes(), kBlockSize)
@@ -391,7 +392,7 @@ TEST(CrashTest, CatchesEveryInjectedBug) {
   const std::map<std::string, Scenario> scenarios = {
       {"skip_log_flush", &Workload::run_with_crashes},
       {"skip_checkpoint_flush", &Workload::run_with_crashes},
-      {"reuse_segment_early", &Workload::run_with_crashes},
+      {"reuse_log_area_early", &Workload::run_with_crashes},
       {"skip_block_early", &Workload::run_with_crashes},
       {"ignore_checksum", &Workload::run_with_damage},
       {"treat_corruption_as_torn_tail", &Workload::run_with_damage},

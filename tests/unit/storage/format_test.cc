@@ -1,12 +1,12 @@
-#include "storage/format.h"
+#include "storage/engine/format.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
 #include <set>
 
-#include "storage/index_allocator.h"
-#include "storage/record.h"
+#include "storage/engine/index_allocator.h"
+#include "storage/engine/record.h"
 
 namespace bulkhead::storage {
 namespace {
@@ -31,28 +31,29 @@ TEST(FormatTest, EveryCapacityHasAValidGeometry) {
 }
 
 TEST(RecordTest, DecodesWhatItEncodesAndNoTruncation) {
-  EXPECT_TRUE(rc::check([](VolumeId volume_id, Sequence sequence, std::uint32_t first_block) {
-    const auto block_count = *rc::gen::inRange<std::size_t>(0, kMaxIoSize / kBlockSize + 1);
-    Record record{.type = RecordType::kWrite,
-                  .volume_id = volume_id,
-                  .range = {first_block * kBlockSize, block_count * kBlockSize},
-                  .sequence = sequence};
-    record.checksums.resize(block_count, *rc::gen::arbitrary<Checksum>());
-    record.extents.resize(split_into_chunks(record.range).size(), kNoExtent);
-    std::string encoded;
-    encode_record(record, encoded);
+  EXPECT_TRUE(
+      rc::check([](std::uint64_t pair_id, std::uint64_t sequence, std::uint32_t first_block) {
+        const auto block_count = *rc::gen::inRange<std::size_t>(0, kMaxIoSize / kBlockSize + 1);
+        Record record{.type = RecordType::kWrite,
+                      .pair_id = PairId(pair_id),
+                      .range = {first_block * kBlockSize, block_count * kBlockSize},
+                      .sequence = Sequence(sequence)};
+        record.checksums.resize(block_count, *rc::gen::arbitrary<Checksum>());
+        record.extents.resize(split_into_chunks(record.range).size(), kNoExtent);
+        std::string encoded;
+        encode_record(record, encoded);
 
-    Decoder decoder(encoded);
-    const std::optional<Record> decoded = decode_record(decoder);
-    RC_ASSERT(decoded.has_value() && decoder.is_at_end());
-    std::string encoded_again;
-    encode_record(*decoded, encoded_again);
-    RC_ASSERT(encoded_again == encoded);
+        Decoder decoder(encoded);
+        const std::optional<Record> decoded = decode_record(decoder);
+        RC_ASSERT(decoded.has_value() && decoder.is_at_end());
+        std::string encoded_again;
+        encode_record(*decoded, encoded_again);
+        RC_ASSERT(encoded_again == encoded);
 
-    encoded.resize(*rc::gen::inRange<std::size_t>(0, encoded.size()));
-    Decoder truncated(encoded);
-    RC_ASSERT(!decode_record(truncated).has_value());
-  }));
+        encoded.resize(*rc::gen::inRange<std::size_t>(0, encoded.size()));
+        Decoder truncated(encoded);
+        RC_ASSERT(!decode_record(truncated).has_value());
+      }));
 }
 
 TEST(IndexAllocatorTest, AllocatesTheLowestFreeIndex) {

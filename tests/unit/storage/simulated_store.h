@@ -93,7 +93,7 @@ class SimulatedStore {
     return open();
   }
 
-  void write(VolumeId id, std::uint64_t offset, const Tags& tags) {
+  void write(PairId id, std::uint64_t offset, const Tags& tags) {
     ReadResult content = make_content(offset, tags);
     store_->write(id, offset, std::move(content.data), std::move(content.bad_blocks));
   }
@@ -105,7 +105,7 @@ class SimulatedStore {
     return world.run_until([&] { return *is_complete; });
   }
 
-  Tags read(VolumeId id, std::uint64_t offset, std::uint64_t block_count) {
+  Tags read(PairId id, std::uint64_t offset, std::uint64_t block_count) {
     std::optional<Tags> tags;
     store_->read(id, {offset, block_count * kBlockSize},
                  [&](const ReadResult& result) { tags = extract_tags(offset, result); });
@@ -120,7 +120,7 @@ class SimulatedStore {
   std::vector<std::uint64_t> find_blocks(Tag tag) const {
     const Buffer expected = make_content(0, {tag}).data;
     std::vector<std::uint64_t> offsets;
-    for (const auto& [offset, block] : medium.get_snapshot()) {
+    for (const auto& [offset, block] : medium.get_image()) {
       if (block && std::ranges::equal(*block, expected.as_span())) offsets.push_back(offset);
     }
     return offsets;

@@ -5,7 +5,7 @@
 
 #include <numeric>
 
-#include "storage/format.h"
+#include "storage/engine/format.h"
 #include "tests/unit/storage/simulated_store.h"
 
 namespace bulkhead::storage {
@@ -13,7 +13,7 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr VolumeId kVolume = 7;
+constexpr PairId kVolume(7);
 constexpr std::uint64_t kCapacity = 64 * kMiB;
 constexpr std::uint64_t kBlocksPerIo = kMaxIoSize / kBlockSize;
 
@@ -45,7 +45,7 @@ class StoreTest : public testing::Test {
 
 TEST_F(StoreTest, WriteAndCommitCostOneDiskWrite) {
   take_counters();
-  for (Sequence sequence = 1; sequence <= 100; ++sequence) {
+  for (Sequence sequence = Sequence(1); sequence <= 100; ++sequence) {
     store_.write(kVolume, sequence * 2 * kChunkSize % kCapacity, {sequence});
     ASSERT_TRUE(store_.flush());
     store_->commit(kVolume, sequence);
@@ -68,7 +68,7 @@ TEST_F(StoreTest, ConcurrentWritesShareOneDiskWrite) {
 TEST_F(StoreTest, CommitBecomesDurableWithoutFlush) {
   store_.write(kVolume, 0, {1});
   ASSERT_TRUE(store_.flush());
-  store_->commit(kVolume, 1);
+  store_->commit(kVolume, Sequence(1));
   store_.world.run_for(std::chrono::milliseconds(110));
   ASSERT_TRUE(store_.restart().ok());
   EXPECT_EQ(store_->find_replica(kVolume)->committed_sequence, 1);
@@ -96,7 +96,7 @@ TEST_F(StoreTest, SparseChunksTouchFewBlocks) {
   store_.write(kVolume, 5 * kBlockSize, {1});
   Tags sparse_chunk(kBlocksPerChunk);
   sparse_chunk[9] = 2;
-  store_->install_blocks(kVolume, kChunkSize, make_content(kChunkSize, sparse_chunk), 4);
+  store_->install_blocks(kVolume, kChunkSize, make_content(kChunkSize, sparse_chunk), Sequence(4));
   store_.run_until_idle();
   EXPECT_LT(take_counters().written_bytes, 16 * kBlockSize);
   EXPECT_EQ(store_.read(kVolume, kChunkSize, kBlocksPerChunk), sparse_chunk);
@@ -129,7 +129,7 @@ TEST_F(StoreTest, CheckpointSurvivesATransientReadError) {
 
 TEST_F(StoreTest, IdleStoreHasNoTimer) {
   store_.write(kVolume, 0, {1});
-  store_->commit(kVolume, 1);
+  store_->commit(kVolume, Sequence(1));
   store_.run_until_idle();
   const std::uint64_t event_count = store_.world.get_event_count();
   store_.world.run_for(std::chrono::hours(1));
@@ -158,7 +158,7 @@ TEST_F(StoreTest, RestartReadsNoData) {
   take_counters();
   ASSERT_TRUE(store_.restart().ok());
   EXPECT_LT(take_counters().read_bytes,
-            kSegmentCount * Geometry::compute(kCapacity).segment_size + kMiB);
+            kLogAreaCount * Geometry::compute(kCapacity).log_area_size + kMiB);
 }
 
 TEST_F(StoreTest, ReportsOnlyTheBadBlocksUntilTheyAreRepaired) {
@@ -167,7 +167,7 @@ TEST_F(StoreTest, ReportsOnlyTheBadBlocksUntilTheyAreRepaired) {
   store_.medium.corrupt_block(store_.find_blocks(2).back());
   store_.medium.make_unreadable(store_.find_blocks(3).back());
   EXPECT_EQ(store_.read(kVolume, 0, 4), (Tags{1, kBadBlock, kBadBlock, 4}));
-  store_->install_blocks(kVolume, kBlockSize, make_content(kBlockSize, {2, 3}), 1);
+  store_->install_blocks(kVolume, kBlockSize, make_content(kBlockSize, {2, 3}), Sequence(1));
   store_.run_until_idle();
   EXPECT_EQ(store_.read(kVolume, 0, 4), (Tags{1, 2, 3, 4}));
 }
@@ -214,7 +214,8 @@ TEST_F(StoreTest, CompletionMayDestroyTheStore) {
 }
 
 TEST_F(StoreTest, RefusesInvalidReplicas) {
-  EXPECT_EQ(store_->create_replica(8, kBlockSize, "").code(), StatusCode::kResourceExhausted);
+  EXPECT_EQ(store_->create_replica(PairId(8), kBlockSize, "").code(),
+            StatusCode::kResourceExhausted);
   EXPECT_EQ(store_->create_replica(kVolume, kBlockSize, "").code(), StatusCode::kAlreadyExists);
   EXPECT_EQ(store_->grow_replica(kVolume, kCapacity + kBlockSize).code(),
             StatusCode::kResourceExhausted);
@@ -245,7 +246,7 @@ TEST(StoreLimitTest, CheckpointsTheLargestPossibleCatalog) {
     SimulatedStore store(kCapacity);
     ASSERT_TRUE(store.open().ok());
     const std::string metadata(get_replica_metadata_limit(size), 'm');
-    VolumeId replica_count = 0;
+    PairId replica_count;
     while (store->create_replica(replica_count + 1, size, metadata).ok()) {
       ++replica_count;
       for (std::size_t count = 0; count < kMaxUncommittedWriteCount; ++count) {

@@ -1,4 +1,4 @@
-#include "storage/chunk_table.h"
+#include "storage/engine/chunk_table.h"
 
 #include <algorithm>
 #include <bit>
@@ -59,11 +59,11 @@ bool ChunkTable::load_page(const TablePage& page) {
   return true;
 }
 
-RowIndex ChunkTable::create_row(VolumeId volume_id, std::uint32_t chunk_index) {
+RowIndex ChunkTable::create_row(PairId pair_id, std::uint32_t chunk_index) {
   const RowIndex index = rows_.allocate();
   if (index / kRowsPerTablePage == pages_.size()) pages_.push_back(std::make_shared<TablePage>());
   Row& row = modify_row(index);
-  row = {.volume_id = volume_id, .chunk_index = chunk_index, .extent = row.extent};
+  row = {.pair_id = pair_id, .chunk_index = chunk_index, .extent = row.extent};
   relocate_chunk(index, kNoExtent);
   return index;
 }

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "io/runtime.h"
-#include "storage/fail_stop_disk.h"
-#include "storage/page_directory.h"
+#include "storage/engine/fail_stop_disk.h"
+#include "storage/engine/page_directory.h"
 
 namespace bulkhead::storage {
 

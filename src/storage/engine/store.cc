@@ -5,13 +5,13 @@
 #include <utility>
 
 #include "common/check.h"
-#include "storage/block_arena.h"
-#include "storage/block_reader.h"
-#include "storage/checkpointer.h"
-#include "storage/checksum_cache.h"
-#include "storage/fail_stop_disk.h"
-#include "storage/log_writer.h"
-#include "storage/recovery.h"
+#include "storage/engine/block_arena.h"
+#include "storage/engine/block_reader.h"
+#include "storage/engine/checkpointer.h"
+#include "storage/engine/checksum_cache.h"
+#include "storage/engine/fail_stop_disk.h"
+#include "storage/engine/log_writer.h"
+#include "storage/engine/recovery.h"
 
 namespace bulkhead {
 namespace storage {
@@ -60,7 +60,7 @@ class DiskStore final : public Store {
         reader_(runtime, disk_, *state_, checksums_, direct_writes_, [this] { try_checkpoint(); }),
         generation_timer_(runtime) {
     if (is_read_only_) return;
-    if (state_->log_end.segment_offset > 0) start_generation_timer();
+    if (state_->log_end.log_area_offset > 0) start_generation_timer();
     try_checkpoint();
   }
 
@@ -81,74 +81,72 @@ class DiskStore final : public Store {
     submit_record({.type = RecordType::kSetNodeMetadata, .metadata = std::move(metadata)});
   }
 
-  [[nodiscard]] std::vector<VolumeId> list_replicas() const override {
-    std::vector<VolumeId> ids;
+  [[nodiscard]] std::vector<PairId> list_replicas() const override {
+    std::vector<PairId> ids;
     for (const auto& [id, replica] : catalog_.get_replicas()) ids.push_back(id);
     return ids;
   }
 
-  [[nodiscard]] const StoredReplica* find_replica(VolumeId id) const override {
-    const Replica* replica = catalog_.find_replica(id);
+  [[nodiscard]] const StoredReplica* find_replica(PairId id) const override {
+    const CatalogEntry* replica = catalog_.find_replica(id);
     return replica == nullptr ? nullptr : &replica->stored;
   }
 
-  Status create_replica(VolumeId id, std::uint64_t size, std::string metadata) override {
+  Status create_replica(PairId id, std::uint64_t size, std::string metadata) override {
     const std::uint64_t limit = state_->get_geometry().get_replica_limit();
     if (catalog_.get_replicas().size() >= limit) {
       return make_error(StatusCode::kResourceExhausted, "the store holds its limit of {} replicas",
                         limit);
     }
     return try_submit_record({.type = RecordType::kCreateReplica,
-                              .volume_id = id,
+                              .pair_id = id,
                               .range = {0, size},
                               .metadata = std::move(metadata)});
   }
 
-  Status grow_replica(VolumeId id, std::uint64_t size) override {
-    return try_submit_record(
-        {.type = RecordType::kGrowReplica, .volume_id = id, .range = {0, size}});
+  Status grow_replica(PairId id, std::uint64_t size) override {
+    return try_submit_record({.type = RecordType::kGrowReplica, .pair_id = id, .range = {0, size}});
   }
 
-  void delete_replica(VolumeId id) override {
-    submit_record({.type = RecordType::kDeleteReplica, .volume_id = id});
+  void delete_replica(PairId id) override {
+    submit_record({.type = RecordType::kDeleteReplica, .pair_id = id});
   }
 
-  void set_replica_metadata(VolumeId id, std::string metadata) override {
-    submit_record({.type = RecordType::kSetReplicaMetadata,
-                   .volume_id = id,
-                   .metadata = std::move(metadata)});
+  void set_replica_metadata(PairId id, std::string metadata) override {
+    submit_record(
+        {.type = RecordType::kSetReplicaMetadata, .pair_id = id, .metadata = std::move(metadata)});
   }
 
-  void write(VolumeId id, std::uint64_t offset, Buffer data,
+  void write(PairId id, std::uint64_t offset, Buffer data,
              std::vector<std::uint64_t> bad_blocks) override {
     const ByteRange range{offset, data.size()};
     submit_blocks({.type = RecordType::kWrite,
-                   .volume_id = id,
+                   .pair_id = id,
                    .range = range,
                    .sequence = get_next_sequence(id)},
                   data, bad_blocks);
   }
 
-  void write_zeros(VolumeId id, ByteRange range) override {
+  void write_zeros(PairId id, ByteRange range) override {
     submit_record({.type = RecordType::kWriteZeros,
-                   .volume_id = id,
+                   .pair_id = id,
                    .range = range,
                    .sequence = get_next_sequence(id)});
   }
 
-  void commit(VolumeId id, Sequence sequence) override {
+  void commit(PairId id, Sequence sequence) override {
     if (sequence <= catalog_.get_replica(id).stored.committed_sequence) return;
-    submit_record({.type = RecordType::kCommit, .volume_id = id, .sequence = sequence});
+    submit_record({.type = RecordType::kCommit, .pair_id = id, .sequence = sequence});
   }
 
-  void install_blocks(VolumeId id, std::uint64_t offset, ReadResult content,
+  void install_blocks(PairId id, std::uint64_t offset, ReadResult content,
                       Sequence version) override {
     const ByteRange range{offset, content.data.size()};
     if (range.length == 0) {
-      return submit_record({.type = RecordType::kFreeChunk, .volume_id = id, .range = range});
+      return submit_record({.type = RecordType::kFreeChunk, .pair_id = id, .range = range});
     }
     submit_blocks(
-        {.type = RecordType::kInstallBlocks, .volume_id = id, .range = range, .sequence = version},
+        {.type = RecordType::kInstallBlocks, .pair_id = id, .range = range, .sequence = version},
         content.data, content.bad_blocks);
   }
 
@@ -165,12 +163,12 @@ class DiskStore final : public Store {
   }
 
   // To the log, this is a direct write that has completed at once.
-  void install_chunk(VolumeId id, std::uint64_t index, const StagedChunk& chunk,
+  void install_chunk(PairId id, std::uint64_t index, const StagedChunk& chunk,
                      Sequence version) override {
     if (!log_.has_room_for(0, kBlocksPerChunk)) end_generation();
     table_.adopt_reserved_extent();
     append_record({.type = RecordType::kInstallBlocks,
-                   .volume_id = id,
+                   .pair_id = id,
                    .range = {index * kChunkSize, kChunkSize},
                    .sequence = version,
                    .checksums = {chunk.checksums.begin(), chunk.checksums.end()},
@@ -182,8 +180,8 @@ class DiskStore final : public Store {
     table_.release_reserved_extent(chunk.extent);
   }
 
-  void reset_sequence(VolumeId id, Sequence sequence) override {
-    submit_record({.type = RecordType::kResetSequence, .volume_id = id, .sequence = sequence});
+  void reset_sequence(PairId id, Sequence sequence) override {
+    submit_record({.type = RecordType::kResetSequence, .pair_id = id, .sequence = sequence});
   }
 
   void flush(Callback completion) override { log_.flush(std::move(completion)); }
@@ -191,12 +189,11 @@ class DiskStore final : public Store {
     return log_.get_pending_bytes();
   }
 
-  void read(VolumeId id, ByteRange range,
-            absl::AnyInvocable<void(ReadResult)> completion) override {
+  void read(PairId id, ByteRange range, absl::AnyInvocable<void(ReadResult)> completion) override {
     reader_.read(catalog_.get_replica(id), range, std::move(completion));
   }
 
-  [[nodiscard]] std::vector<ChunkVersion> list_chunks(VolumeId id, std::uint64_t first_index,
+  [[nodiscard]] std::vector<ChunkVersion> list_chunks(PairId id, std::uint64_t first_index,
                                                       std::size_t limit) const override {
     std::vector<ChunkVersion> chunks;
     if (first_index >= kMaxVolumeSize / kChunkSize) return chunks;
@@ -208,29 +205,29 @@ class DiskStore final : public Store {
     return chunks;
   }
 
-  [[nodiscard]] Sequence get_chunk_version(VolumeId id, std::uint64_t index) const override {
+  [[nodiscard]] Sequence get_chunk_version(PairId id, std::uint64_t index) const override {
     const Row* row = find_row(id, index);
-    return row == nullptr ? 0 : row->version;
+    return row == nullptr ? Sequence() : row->version;
   }
 
-  [[nodiscard]] std::uint64_t get_written_blocks(VolumeId id, std::uint64_t index) const override {
+  [[nodiscard]] std::uint64_t get_written_blocks(PairId id, std::uint64_t index) const override {
     const Row* row = find_row(id, index);
     return row == nullptr ? 0 : row->written_mask;
   }
 
-  [[nodiscard]] std::uint64_t get_stored_bytes(VolumeId id) const override {
+  [[nodiscard]] std::uint64_t get_stored_bytes(PairId id) const override {
     return catalog_.get_replica(id).rows.size() * kChunkSize;
   }
 
  private:
-  [[nodiscard]] const Row* find_row(VolumeId id, std::uint64_t index) const {
+  [[nodiscard]] const Row* find_row(PairId id, std::uint64_t index) const {
     if (index >= kMaxVolumeSize / kChunkSize) return nullptr;
     const auto& rows = catalog_.get_replica(id).rows;
     const auto entry = rows.find(static_cast<std::uint32_t>(index));
     return entry == rows.end() ? nullptr : &table_.get_row(entry->second);
   }
 
-  [[nodiscard]] Sequence get_next_sequence(VolumeId id) const {
+  [[nodiscard]] Sequence get_next_sequence(PairId id) const {
     return catalog_.get_replica(id).stored.last_sequence + 1;
   }
 

@@ -1,4 +1,4 @@
-#include "placement/migration_limiter.h"
+#include "placement/copy_limiter.h"
 
 #include <algorithm>
 
@@ -12,9 +12,9 @@ constexpr std::size_t kMaxDoublingCount = 4;
 
 }  // namespace
 
-void MigrationLimiter::record_attempt(VolumeId volume_id, NodeIndex replaced, NodeIndex target,
-                                      bool is_mostly_done, Time now) {
-  History& history = histories_[volume_id];
+void CopyLimiter::record_attempt(PairId pair_id, NodeIndex replaced, NodeIndex target,
+                                 bool is_mostly_done, Time now) {
+  History& history = histories_[pair_id];
   std::erase_if(history.copies, [&](const Copy& copy) { return now - copy.ended_at >= kWindow; });
   if (history.last_target != target) {
     if (history.last_target && history.is_last_mostly_done) {
@@ -27,9 +27,8 @@ void MigrationLimiter::record_attempt(VolumeId volume_id, NodeIndex replaced, No
   history.last_attempt = {now, replaced};
 }
 
-void MigrationLimiter::observe_members(VolumeId volume_id, NodeIndex member,
-                                       NodeIndex other_member) {
-  const auto found = histories_.find(volume_id);
+void CopyLimiter::observe_members(PairId pair_id, NodeIndex member, NodeIndex other_member) {
+  const auto found = histories_.find(pair_id);
   if (found == histories_.end()) return;
   History& history = found->second;
   if (history.last_target != member && history.last_target != other_member) return;
@@ -37,17 +36,17 @@ void MigrationLimiter::observe_members(VolumeId volume_id, NodeIndex member,
   history.last_target.reset();
 }
 
-Time MigrationLimiter::get_earliest_optional_start(VolumeId volume_id) const {
-  const auto found = histories_.find(volume_id);
+Time CopyLimiter::get_earliest_optional_start(PairId pair_id) const {
+  const auto found = histories_.find(pair_id);
   if (found == histories_.end()) return Time::min();
   const std::vector<Copy>& copies = found->second.copies;
   if (copies.size() < kCopyLimit) return Time::min();
   return copies[copies.size() - kCopyLimit].ended_at + kWindow;
 }
 
-Time MigrationLimiter::get_earliest_required_start(
-    VolumeId volume_id, absl::FunctionRef<bool(NodeIndex)> is_down) const {
-  const auto found = histories_.find(volume_id);
+Time CopyLimiter::get_earliest_required_start(PairId pair_id,
+                                              absl::FunctionRef<bool(NodeIndex)> is_down) const {
+  const auto found = histories_.find(pair_id);
   if (found == histories_.end() || found->second.copies.size() < kToleratedDownCount) {
     return Time::min();
   }
@@ -59,7 +58,7 @@ Time MigrationLimiter::get_earliest_required_start(
   return copies.back().ended_at + kFirstDelay * (1 << doubling_count);
 }
 
-void MigrationLimiter::remove_expired(Time now) {
+void CopyLimiter::remove_expired(Time now) {
   absl::erase_if(histories_, [&](const auto& entry) {
     return now - entry.second.last_attempt.ended_at >= kWindow;
   });

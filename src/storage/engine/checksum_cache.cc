@@ -1,4 +1,4 @@
-#include "storage/checksum_cache.h"
+#include "storage/engine/checksum_cache.h"
 
 #include <spdlog/spdlog.h>
 

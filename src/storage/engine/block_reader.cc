@@ -1,4 +1,4 @@
-#include "storage/block_reader.h"
+#include "storage/engine/block_reader.h"
 
 #include <cstring>
 #include <utility>
@@ -17,7 +17,7 @@ BlockReader::BlockReader(Runtime& runtime, FailStopDisk& disk, StoreState& state
       on_drained_(std::move(on_drained)),
       ready_timer_(runtime) {}
 
-void BlockReader::read(const Replica& replica, ByteRange range, Completion completion) {
+void BlockReader::read(const CatalogEntry& replica, ByteRange range, Completion completion) {
   auto operation = std::make_shared<Operation>();
   operation->offset = range.offset;
   operation->data = Buffer::allocate(range.length);

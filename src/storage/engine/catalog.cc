@@ -1,4 +1,4 @@
-#include "storage/catalog.h"
+#include "storage/engine/catalog.h"
 
 #include <algorithm>
 #include <bit>
@@ -21,7 +21,7 @@ void commit_writes(StoredReplica& replica, Sequence sequence) {
   }
 }
 
-// The bytes that a snapshot spends on a block index or a block count of `replica`.
+// The bytes that a manifest spends on a block index or a block count of `replica`.
 std::size_t get_block_index_size(const StoredReplica& replica) {
   return std::bit_width(replica.size / kBlockSize) / 8 + 1;
 }
@@ -44,13 +44,13 @@ Status validate_sequence(const StoredReplica& replica, Sequence sequence, bool i
 
 }  // namespace
 
-const Replica* Catalog::find_replica(VolumeId id) const {
+const CatalogEntry* Catalog::find_replica(PairId id) const {
   const auto entry = replicas_.find(id);
   return entry == replicas_.end() ? nullptr : &entry->second;
 }
 
-const Replica& Catalog::get_replica(VolumeId id) const {
-  const Replica* replica = find_replica(id);
+const CatalogEntry& Catalog::get_replica(PairId id) const {
+  const CatalogEntry* replica = find_replica(id);
   BULKHEAD_CHECK(replica != nullptr, "volume {} has no replica", format_volume_id(id));
   return *replica;
 }
@@ -63,15 +63,15 @@ Status Catalog::validate_record(const Record& record) const {
   if (record.type == RecordType::kSetNodeMetadata || record.type == RecordType::kEndGeneration) {
     return {};
   }
-  const Replica* replica = find_replica(record.volume_id);
+  const CatalogEntry* replica = find_replica(record.pair_id);
   if (record.type == RecordType::kCreateReplica) {
     if (replica == nullptr) return validate_size(0, record.range.length);
     return make_error(StatusCode::kAlreadyExists, "volume {} already has a replica",
-                      format_volume_id(record.volume_id));
+                      format_volume_id(record.pair_id));
   }
   if (replica == nullptr) {
     return make_error(StatusCode::kNotFound, "volume {} has no replica",
-                      format_volume_id(record.volume_id));
+                      format_volume_id(record.pair_id));
   }
   const StoredReplica& stored = replica->stored;
   switch (record.type) {
@@ -109,7 +109,7 @@ void Catalog::apply_record(Record record) {
     node_metadata_ = std::move(record.metadata);
     return;
   }
-  Replica& replica = replicas_[record.volume_id];
+  CatalogEntry& replica = replicas_[record.pair_id];
   StoredReplica& stored = replica.stored;
   switch (record.type) {
     case RecordType::kWrite:
@@ -127,7 +127,7 @@ void Catalog::apply_record(Record record) {
       store_blocks(replica, record);
       break;
     case RecordType::kFreeChunk:
-      store_zeros(replica, {round_down(record.range.offset, kChunkSize), kChunkSize}, 0);
+      store_zeros(replica, {round_down(record.range.offset, kChunkSize), kChunkSize}, Sequence());
       break;
     case RecordType::kResetSequence:
       stored.last_sequence = stored.committed_sequence = record.sequence;
@@ -145,7 +145,7 @@ void Catalog::apply_record(Record record) {
     case RecordType::kDeleteReplica:
       for (const auto& [chunk_index, row] : replica.rows) table_.free_row(row);
       resize_replica(stored, 0);
-      replicas_.erase(record.volume_id);
+      replicas_.erase(record.pair_id);
       break;
     case RecordType::kSetNodeMetadata:
     case RecordType::kEndGeneration:
@@ -158,12 +158,12 @@ void Catalog::resize_replica(StoredReplica& replica, std::uint64_t size) {
   replica.size = size;
 }
 
-void Catalog::store_blocks(Replica& replica, Record& record) {
+void Catalog::store_blocks(CatalogEntry& replica, Record& record) {
   const auto* extent = record.extents.begin();
   auto* logged_block = record.logged_blocks.begin();
   for (const ChunkSpan& span : split_into_chunks(record.range)) {
     const auto [entry, is_new] = replica.rows.try_emplace(span.chunk_index);
-    if (is_new) entry->second = table_.create_row(record.volume_id, span.chunk_index);
+    if (is_new) entry->second = table_.create_row(record.pair_id, span.chunk_index);
     const RowIndex row = entry->second;
     table_.set_version(row, record.sequence);
 
@@ -186,7 +186,7 @@ void Catalog::store_blocks(Replica& replica, Record& record) {
   }
 }
 
-void Catalog::store_zeros(Replica& replica, ByteRange range, Sequence version) {
+void Catalog::store_zeros(CatalogEntry& replica, ByteRange range, Sequence version) {
   if (range.length == 0) return;
   auto entry = replica.rows.lower_bound(static_cast<std::uint32_t>(range.offset / kChunkSize));
   while (entry != replica.rows.end() && entry->first * kChunkSize < range.get_end()) {
@@ -230,7 +230,7 @@ bool Catalog::decode(Decoder& decoder) {
   std::uint32_t replica_count = 0;
   if (!decoder.read_array(node_metadata_) || !decoder.read_value(replica_count)) return false;
   for (std::uint32_t i = 0; i < replica_count; ++i) {
-    VolumeId id = 0;
+    PairId id;
     std::uint64_t size = 0;
     if (!decoder.read_value(id) || !decoder.read_value(size) || replicas_.contains(id) ||
         !validate_size(0, size).ok()) {
@@ -259,7 +259,7 @@ bool Catalog::decode(Decoder& decoder) {
 }
 
 bool Catalog::load_row(RowIndex index, const Row& row) {
-  const auto entry = replicas_.find(row.volume_id);
+  const auto entry = replicas_.find(row.pair_id);
   return entry != replicas_.end() && row.chunk_index * kChunkSize < entry->second.stored.size &&
          entry->second.rows.emplace(row.chunk_index, index).second;
 }

@@ -1,4 +1,4 @@
-#include "storage/record.h"
+#include "storage/engine/record.h"
 
 #include <span>
 
@@ -35,7 +35,7 @@ absl::InlinedVector<ChunkSpan, 2> split_into_chunks(ByteRange range) {
 
 void encode_record(const Record& record, std::string& output) {
   append_value(output, record.type);
-  append_value(output, record.volume_id);
+  append_value(output, record.pair_id);
   append_value(output, record.range);
   append_value(output, record.sequence);
   if (record.has_blocks()) {
@@ -48,7 +48,7 @@ void encode_record(const Record& record, std::string& output) {
 
 std::optional<Record> decode_record(Decoder& decoder) {
   Record record;
-  if (!decoder.read_value(record.type) || !decoder.read_value(record.volume_id) ||
+  if (!decoder.read_value(record.type) || !decoder.read_value(record.pair_id) ||
       !decoder.read_value(record.range) || !decoder.read_value(record.sequence)) {
     return std::nullopt;
   }

@@ -1,4 +1,4 @@
-#include "storage/log_writer.h"
+#include "storage/engine/log_writer.h"
 
 #include <utility>
 
@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kFullBatchBlockCount = 256;
 // A commit is written after at most two of these intervals.
 constexpr Duration kCommitInterval = std::chrono::milliseconds(50);
-// The share of a segment that the log may use at each end of a checkpoint, where it makes no
+// The share of a log area that the log may use at each end of a checkpoint, where it makes no
 // measurable progress.
 constexpr double kPacingSlack = 0.05;
 // An upper bound on an encoded record without its metadata.
@@ -30,7 +30,7 @@ LogWriter::LogWriter(Runtime& runtime, FailStopDisk& disk, StoreState& state, Ca
 
 bool LogWriter::has_room_for(std::size_t metadata_size, std::size_t block_count) const {
   const std::uint64_t size = compute_batch_size(kMaxRecordOverhead + metadata_size, block_count);
-  return state_.log_end.segment_offset + size + kBlockSize <= state_.get_geometry().segment_size;
+  return state_.log_end.log_area_offset + size + kBlockSize <= state_.get_geometry().log_area_size;
 }
 
 std::uint64_t LogWriter::append_record(const Record& record) {
@@ -49,14 +49,14 @@ std::uint64_t LogWriter::append_record(const Record& record) {
       batch.records.size() - previous_size + record.logged_blocks.size() * kBlockSize;
   batch.pending_bytes += added_bytes;
   pending_bytes_ += added_bytes;
-  end.segment_offset = batch.position.segment_offset +
-                       compute_batch_size(batch.records.size(), batch.get_block_count());
+  end.log_area_offset = batch.position.log_area_offset +
+                        compute_batch_size(batch.records.size(), batch.get_block_count());
 
   batch.is_closed = batch.get_block_count() >= kFullBatchBlockCount;
   if (record.type == RecordType::kEndGeneration) {
     batch.is_closed = true;
     ++end.generation;
-    end.segment_offset = 0;
+    end.log_area_offset = 0;
   }
   if (record.type != RecordType::kCommit) {
     batch.is_urgent = true;
@@ -94,16 +94,16 @@ void LogWriter::schedule_write() {
   write_timer_.start(Duration::zero(), [this] { write_next_batch(); });
 }
 
-// The last free segment fills only as fast as the checkpoint that frees the next one advances.
+// The last free log area fills only as fast as the checkpoint that frees the next one advances.
 // Writers then see many short delays rather than one long one (journal/storage-layout.md).
 bool LogWriter::can_write_at(const LogPosition& position) const {
-  const std::uint64_t last_free_generation = state_.superblock.generation + kSegmentCount;
+  const std::uint64_t last_free_generation = state_.superblock.generation + kLogAreaCount;
   if (position.generation != last_free_generation) {
-    return position.generation < last_free_generation || is_bug_injected("reuse_segment_early");
+    return position.generation < last_free_generation || is_bug_injected("reuse_log_area_early");
   }
-  return static_cast<double>(position.segment_offset) <=
+  return static_cast<double>(position.log_area_offset) <=
          (kPacingSlack + state_.checkpoint_progress * (1 - 2 * kPacingSlack)) *
-             static_cast<double>(state_.get_geometry().segment_size);
+             static_cast<double>(state_.get_geometry().log_area_size);
 }
 
 // The timer is never cancelled, so a steady stream of writes costs no timer operations.
@@ -127,7 +127,7 @@ void LogWriter::write_next_batch() {
   batch.buffers.front() = encode_batch(state_.superblock.log_salt, position.batch_number,
                                        batch.records, batch.get_block_count());
   disk_.write(
-      state_.get_geometry().get_segment_offset(position.generation) + position.segment_offset,
+      state_.get_geometry().get_log_area_offset(position.generation) + position.log_area_offset,
       std::move(batch.buffers),
       is_bug_injected("skip_log_flush") ? Disk::Durability::kCached : Disk::Durability::kDurable,
       [this] { finish_batch(); });

@@ -5,8 +5,8 @@
 #include "common/types.h"
 #include "io/disk.h"
 #include "io/runtime.h"
+#include "storage/engine/store_state.h"
 #include "storage/store.h"
-#include "storage/store_state.h"
 
 namespace bulkhead::storage {
 

@@ -1,4 +1,4 @@
-#include "storage/log_replayer.h"
+#include "storage/engine/log_replayer.h"
 
 #include <utility>
 
@@ -38,10 +38,10 @@ Status make_batch_error(std::uint64_t batch_number, std::string_view cause) {
 
 }  // namespace
 
-Status LogReplayer::replay_segment(std::uint64_t generation, std::string_view segment) {
+Status LogReplayer::replay_log_area(std::uint64_t generation, std::string_view log_area) {
   const LogPosition& end = state_.log_end;
   while (end.generation == generation) {
-    const std::string_view bytes = segment.substr(end.segment_offset);
+    const std::string_view bytes = log_area.substr(end.log_area_offset);
     const auto header = decode_batch_header(bytes, state_.superblock.log_salt);
     if (!header || header->number != end.batch_number) break;
     auto records = decode_batch(*header, bytes);
@@ -50,7 +50,7 @@ Status LogReplayer::replay_segment(std::uint64_t generation, std::string_view se
         *std::move(records), compute_batch_size(header->records_size, header->block_count)));
   }
   if (end.generation > generation || is_bug_injected("treat_corruption_as_torn_tail")) return {};
-  return check_for_later_batches(generation, segment);
+  return check_for_later_batches(generation, log_area);
 }
 
 Status LogReplayer::apply_batch(std::vector<Record> records, std::uint64_t batch_size) {
@@ -69,13 +69,13 @@ Status LogReplayer::apply_batch(std::vector<Record> records, std::uint64_t batch
     record.batch_number = number;
     state_.catalog.apply_record(std::move(record));
   }
-  end.segment_offset += batch_size;
+  end.log_area_offset += batch_size;
   if (!ends_generation) {
-    if (end.segment_offset < state_.get_geometry().segment_size) return {};
-    return make_batch_error(number, "it fills its segment without ending the generation");
+    if (end.log_area_offset < state_.get_geometry().log_area_size) return {};
+    return make_batch_error(number, "it fills its log area without ending the generation");
   }
   ++end.generation;
-  end.segment_offset = 0;
+  end.log_area_offset = 0;
   state_.table.seal_generation(state_.catalog.encode(), number);
   // The oldest generation's checkpoint may have begun, and later batches may use what it released.
   state_.table.release_extents();
@@ -84,17 +84,17 @@ Status LogReplayer::apply_batch(std::vector<Record> records, std::uint64_t batch
 
 // A batch is written only once its predecessor is durable. Any trace of a later batch therefore
 // proves that the first invalid one was complete, and may have been acknowledged.
-Status LogReplayer::check_for_later_batches(std::uint64_t generation, std::string_view segment) {
+Status LogReplayer::check_for_later_batches(std::uint64_t generation, std::string_view log_area) {
   const LogPosition& end = state_.log_end;
-  for (std::uint64_t offset = 0; offset < segment.size(); offset += kBlockSize) {
-    const auto header = decode_batch_header(segment.substr(offset), state_.superblock.log_salt);
+  for (std::uint64_t offset = 0; offset < log_area.size(); offset += kBlockSize) {
+    const auto header = decode_batch_header(log_area.substr(offset), state_.superblock.log_salt);
     if (!header || header->number < end.batch_number) continue;
     if (header->number != end.batch_number || generation != end.generation ||
-        offset != end.segment_offset) {
+        offset != end.log_area_offset) {
       return make_batch_error(end.batch_number,
                               fmt::format("batch {} was written after it", header->number));
     }
-    torn_batch_offset_ = state_.get_geometry().get_segment_offset(generation) + offset;
+    torn_batch_offset_ = state_.get_geometry().get_log_area_offset(generation) + offset;
   }
   return {};
 }

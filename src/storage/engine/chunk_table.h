@@ -13,8 +13,8 @@
 #include <string>
 #include <vector>
 
-#include "storage/format.h"
-#include "storage/index_allocator.h"
+#include "storage/engine/format.h"
+#include "storage/engine/index_allocator.h"
 
 namespace bulkhead::storage {
 
@@ -48,7 +48,7 @@ struct ChangedPage {
   std::shared_ptr<const TablePage> content;
 };
 
-// The mutations of one log segment, which one checkpoint writes to their final locations.
+// The mutations of one log area, which one checkpoint writes to their final locations.
 struct Generation {
   std::uint64_t number = 0;
   absl::flat_hash_map<RowIndex, DirtyChunk> chunks;
@@ -87,7 +87,7 @@ class ChunkTable {
   // Restores the next page of a checkpoint. Returns false if it uses an invalid extent or row.
   [[nodiscard]] bool load_page(const TablePage& page);
 
-  RowIndex create_row(VolumeId volume_id, std::uint32_t chunk_index);
+  RowIndex create_row(PairId pair_id, std::uint32_t chunk_index);
   void free_row(RowIndex index);
   void set_version(RowIndex index, Sequence version);
   void clear_blocks(RowIndex index, std::uint32_t first_block, std::uint32_t block_count);

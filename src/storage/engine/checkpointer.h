@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
-#include "storage/checksum_cache.h"
-#include "storage/fail_stop_disk.h"
-#include "storage/store_state.h"
+#include "storage/engine/checksum_cache.h"
+#include "storage/engine/fail_stop_disk.h"
+#include "storage/engine/store_state.h"
 
 namespace bulkhead::storage {
 
@@ -37,7 +37,7 @@ class Checkpointer {
   void queue_rows(std::span<const RowIndex> rows, ChecksumPage page);
   void queue_next_table_page();
   void submit_queued_run();
-  void write_snapshot();
+  void write_manifest();
   void write_superblock(const Superblock& superblock);
 
   FailStopDisk& disk_;

@@ -16,7 +16,7 @@ namespace bulkhead::storage {
 inline constexpr std::uint32_t kFormatVersion = 2;
 inline constexpr std::uint64_t kBlocksPerChunk = kChunkSize / kBlockSize;
 inline constexpr std::uint64_t kSuperblockAreaSize = 2 * kBlockSize;
-inline constexpr std::uint64_t kSegmentCount = 3;
+inline constexpr std::uint64_t kLogAreaCount = 3;
 inline constexpr std::uint64_t kMaxMetadataSize = 256 * kKiB;
 inline constexpr std::uint64_t kMaxCapacity = 512 * kTiB;
 
@@ -38,8 +38,8 @@ using RowIndex = std::uint32_t;
 struct Row {
   static constexpr std::uint32_t kFree = ~std::uint32_t{0};
 
-  VolumeId volume_id = 0;
-  Sequence version = 0;
+  PairId pair_id;
+  Sequence version;
   std::uint64_t written_mask = 0;  // A block whose bit is clear reads as zeros.
   std::uint32_t chunk_index = kFree;
   ExtentIndex extent = kNoExtent;
@@ -53,8 +53,8 @@ inline constexpr std::uint32_t kRowsPerChecksumPage =
 // The sizes of the disk's areas, fixed when it is formatted.
 struct Geometry {
   std::uint64_t capacity = 0;
-  std::uint64_t segment_size = 0;
-  std::uint64_t snapshot_area_size = 0;
+  std::uint64_t log_area_size = 0;
+  std::uint64_t manifest_area_size = 0;
   std::uint64_t spare_extent_count = 0;
 
   static Geometry compute(std::uint64_t capacity, std::uint64_t log_size_limit = kMaxLogSize);
@@ -66,8 +66,8 @@ struct Geometry {
   [[nodiscard]] std::uint64_t get_table_page_count() const;
   [[nodiscard]] std::uint64_t get_checksum_page_count() const;
 
-  [[nodiscard]] std::uint64_t get_segment_offset(std::uint64_t generation) const;
-  [[nodiscard]] std::uint64_t get_snapshot_offset(std::uint64_t generation) const;
+  [[nodiscard]] std::uint64_t get_log_area_offset(std::uint64_t generation) const;
+  [[nodiscard]] std::uint64_t get_manifest_offset(std::uint64_t generation) const;
   [[nodiscard]] std::uint64_t get_table_offset() const;
   [[nodiscard]] std::uint64_t get_checksum_offset() const;
   [[nodiscard]] std::uint64_t get_extent_offset(std::uint64_t extent) const;
@@ -81,14 +81,14 @@ struct Superblock {
   std::uint64_t magic = kMagic;
   std::uint32_t format_version = kFormatVersion;
   Checksum checksum = 0;
-  NodeId node_id = 0;
+  NodeId node_id;
   // A secret in every batch header, so that tenant data in the log cannot pass for one.
   std::uint64_t log_salt = 0;
   Geometry geometry;
   std::uint64_t generation = 0;
   std::uint64_t last_batch = 0;
-  std::uint32_t snapshot_size = 0;
-  Checksum snapshot_checksum = 0;
+  std::uint32_t manifest_size = 0;
+  Checksum manifest_checksum = 0;
 };
 
 // Returns the superblock area: two identical copies.

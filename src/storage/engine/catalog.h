@@ -6,13 +6,13 @@
 #include <map>
 #include <string>
 
-#include "storage/chunk_table.h"
-#include "storage/record.h"
+#include "storage/engine/chunk_table.h"
+#include "storage/engine/record.h"
 #include "storage/store.h"
 
 namespace bulkhead::storage {
 
-struct Replica {
+struct CatalogEntry {
   StoredReplica stored;
   absl::btree_map<std::uint32_t, RowIndex> rows;  // By chunk index.
 };
@@ -23,9 +23,9 @@ class Catalog {
  public:
   Catalog(std::uint64_t capacity, ChunkTable& table) : capacity_(capacity), table_(table) {}
 
-  [[nodiscard]] const std::map<VolumeId, Replica>& get_replicas() const { return replicas_; }
-  [[nodiscard]] const Replica* find_replica(VolumeId id) const;
-  [[nodiscard]] const Replica& get_replica(VolumeId id) const;
+  [[nodiscard]] const std::map<PairId, CatalogEntry>& get_replicas() const { return replicas_; }
+  [[nodiscard]] const CatalogEntry* find_replica(PairId id) const;
+  [[nodiscard]] const CatalogEntry& get_replica(PairId id) const;
   [[nodiscard]] const std::string& get_node_metadata() const { return node_metadata_; }
   [[nodiscard]] std::uint64_t get_provisioned_bytes() const { return provisioned_bytes_; }
 
@@ -41,12 +41,12 @@ class Catalog {
  private:
   [[nodiscard]] Status validate_size(std::uint64_t old_size, std::uint64_t new_size) const;
   void resize_replica(StoredReplica& replica, std::uint64_t size);
-  void store_blocks(Replica& replica, Record& record);
-  void store_zeros(Replica& replica, ByteRange range, Sequence version);
+  void store_blocks(CatalogEntry& replica, Record& record);
+  void store_zeros(CatalogEntry& replica, ByteRange range, Sequence version);
 
   std::uint64_t capacity_;
   ChunkTable& table_;
-  std::map<VolumeId, Replica> replicas_;
+  std::map<PairId, CatalogEntry> replicas_;
   std::string node_metadata_;
   std::uint64_t provisioned_bytes_ = 0;
 };

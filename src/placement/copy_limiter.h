@@ -15,18 +15,18 @@ namespace bulkhead::placement {
 //
 // No report says that a cutover committed. A copy counts once its target appears as a member, or
 // if it was more than half done when another target replaced it.
-class MigrationLimiter {
+class CopyLimiter {
  public:
   static constexpr Duration kWindow = std::chrono::seconds(330);
 
-  void record_attempt(VolumeId volume_id, NodeIndex replaced, NodeIndex target, bool is_mostly_done,
+  void record_attempt(PairId pair_id, NodeIndex replaced, NodeIndex target, bool is_mostly_done,
                       Time now);
-  void observe_members(VolumeId volume_id, NodeIndex member, NodeIndex other_member);
+  void observe_members(PairId pair_id, NodeIndex member, NodeIndex other_member);
   // For a volume whose peer may return: two copies per window.
-  [[nodiscard]] Time get_earliest_optional_start(VolumeId volume_id) const;
+  [[nodiscard]] Time get_earliest_optional_start(PairId pair_id) const;
   // For a volume whose peer is gone, so that waiting gains nothing. Its copies are spaced out only
   // if it has left several servers behind that are still down, and so may be what crashes them.
-  [[nodiscard]] Time get_earliest_required_start(VolumeId volume_id,
+  [[nodiscard]] Time get_earliest_required_start(PairId pair_id,
                                                  absl::FunctionRef<bool(NodeIndex)> is_down) const;
   void remove_expired(Time now);
 
@@ -42,7 +42,7 @@ class MigrationLimiter {
     bool is_last_mostly_done = false;
   };
 
-  absl::flat_hash_map<VolumeId, History> histories_;
+  absl::flat_hash_map<PairId, History> histories_;
 };
 
 }  // namespace bulkhead::placement

@@ -2,10 +2,10 @@
 
 #include <cstdint>
 
-#include "storage/catalog.h"
-#include "storage/chunk_table.h"
-#include "storage/format.h"
-#include "storage/page_directory.h"
+#include "storage/engine/catalog.h"
+#include "storage/engine/chunk_table.h"
+#include "storage/engine/format.h"
+#include "storage/engine/page_directory.h"
 
 namespace bulkhead::storage {
 
@@ -13,7 +13,7 @@ namespace bulkhead::storage {
 struct LogPosition {
   std::uint64_t batch_number = 0;
   std::uint64_t generation = 0;
-  std::uint64_t segment_offset = 0;
+  std::uint64_t log_area_offset = 0;
 };
 
 // What recovery rebuilds from the disk, and the running store then maintains.

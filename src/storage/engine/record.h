@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "storage/encoding.h"
-#include "storage/format.h"
+#include "storage/engine/encoding.h"
+#include "storage/engine/format.h"
 
 namespace bulkhead::storage {
 
@@ -31,9 +31,9 @@ enum class RecordType : std::uint8_t {
 // One mutation, as it is logged and applied.
 struct Record {
   RecordType type = RecordType::kEndGeneration;
-  VolumeId volume_id = 0;
-  ByteRange range;        // For kCreateReplica and kGrowReplica, the length is the new size.
-  Sequence sequence = 0;  // For kInstallBlocks, the chunk's version.
+  PairId pair_id;
+  ByteRange range;    // For kCreateReplica and kGrowReplica, the length is the new size.
+  Sequence sequence;  // For kInstallBlocks, the chunk's version.
   std::string metadata;
 
   // The rest is for kWrite and kInstallBlocks. One checksum for each block of `range`.

@@ -5,8 +5,8 @@
 #include <string_view>
 #include <vector>
 
-#include "storage/encoding.h"
-#include "storage/format.h"
+#include "storage/engine/encoding.h"
+#include "storage/engine/format.h"
 
 namespace bulkhead::storage {
 

@@ -1,29 +1,29 @@
-#include "storage/format.h"
+#include "storage/engine/format.h"
 
 #include <isa-l/crc.h>
 
 #include <algorithm>
 #include <cstring>
 
-#include "storage/encoding.h"
+#include "storage/engine/encoding.h"
 
 namespace bulkhead::storage {
 namespace {
 
-// A segment holds at least the largest mutation and the record that ends a generation.
-constexpr std::uint64_t kMinSegmentSize = kMaxIoSize + 4 * kBlockSize;
+// A log area holds at least the largest mutation and the record that ends a generation.
+constexpr std::uint64_t kMinLogAreaSize = kMaxIoSize + 4 * kBlockSize;
 
 constexpr std::uint64_t divide_rounding_up(std::uint64_t value, std::uint64_t divisor) {
   return round_up(value, divisor) / divisor;
 }
 
 constexpr std::uint64_t kMaxReplicaCount = 65536;
-// Upper bounds on a replica's entry in a snapshot: for each of its chunks, and for any size.
-constexpr std::uint64_t kSnapshotBytesPerChunk = 5 * kKiB + 512;
-constexpr std::uint64_t kSnapshotBytesPerReplica = 17 * kKiB;
+// Upper bounds on a replica's entry in a manifest: for each of its chunks, and for any size.
+constexpr std::uint64_t kManifestBytesPerChunk = 5 * kKiB + 512;
+constexpr std::uint64_t kManifestBytesPerReplica = 17 * kKiB;
 
 // An upper bound on the node's metadata and the page directories.
-constexpr std::uint64_t compute_fixed_snapshot_size(std::uint64_t capacity) {
+constexpr std::uint64_t compute_fixed_manifest_size(std::uint64_t capacity) {
   return kMaxMetadataSize + kBlockSize + capacity / (512 * kKiB);
 }
 
@@ -48,26 +48,27 @@ bool is_all_zeros(std::string_view bytes) {
 }
 
 Geometry Geometry::compute(std::uint64_t capacity, std::uint64_t log_size_limit) {
-  const std::uint64_t max_segment_size =
-      std::max(kMinSegmentSize,
-               round_down(std::min(log_size_limit, kMaxLogSize) / kSegmentCount, kBlockSize));
+  const std::uint64_t max_log_area_size =
+      std::max(kMinLogAreaSize,
+               round_down(std::min(log_size_limit, kMaxLogSize) / kLogAreaCount, kBlockSize));
   const std::uint64_t catalog_size =
-      std::min(divide_rounding_up(capacity, kChunkSize) * kSnapshotBytesPerChunk,
-               kMaxReplicaCount * kSnapshotBytesPerReplica);
+      std::min(divide_rounding_up(capacity, kChunkSize) * kManifestBytesPerChunk,
+               kMaxReplicaCount * kManifestBytesPerReplica);
   return {
       .capacity = capacity,
-      .segment_size =
-          std::clamp(round_up(capacity / 128, kBlockSize), kMinSegmentSize, max_segment_size),
-      .snapshot_area_size =
-          round_up(compute_fixed_snapshot_size(capacity) + catalog_size, kBlockSize),
+      .log_area_size =
+          std::clamp(round_up(capacity / 128, kBlockSize), kMinLogAreaSize, max_log_area_size),
+      .manifest_area_size =
+          round_up(compute_fixed_manifest_size(capacity) + catalog_size, kBlockSize),
       .spare_extent_count = std::clamp(capacity / 16, 2 * kMiB, 512 * kMiB) / kChunkSize,
   };
 }
 
 bool Geometry::is_valid() const {
-  return capacity > 0 && capacity <= kMaxCapacity && segment_size >= kMinSegmentSize &&
-         segment_size <= kGiB && segment_size % kBlockSize == 0 && snapshot_area_size < 4 * kGiB &&
-         snapshot_area_size % kBlockSize == 0 && spare_extent_count <= kTiB / kChunkSize;
+  return capacity > 0 && capacity <= kMaxCapacity && log_area_size >= kMinLogAreaSize &&
+         log_area_size <= kGiB && log_area_size % kBlockSize == 0 &&
+         manifest_area_size < 4 * kGiB && manifest_area_size % kBlockSize == 0 &&
+         spare_extent_count <= kTiB / kChunkSize;
 }
 
 std::uint64_t Geometry::get_replica_limit() const {
@@ -86,16 +87,16 @@ std::uint64_t Geometry::get_checksum_page_count() const {
   return divide_rounding_up(get_row_count(), kRowsPerChecksumPage);
 }
 
-std::uint64_t Geometry::get_segment_offset(std::uint64_t generation) const {
-  return kSuperblockAreaSize + generation % kSegmentCount * segment_size;
+std::uint64_t Geometry::get_log_area_offset(std::uint64_t generation) const {
+  return kSuperblockAreaSize + generation % kLogAreaCount * log_area_size;
 }
 
-std::uint64_t Geometry::get_snapshot_offset(std::uint64_t generation) const {
-  return kSuperblockAreaSize + kSegmentCount * segment_size + generation % 2 * snapshot_area_size;
+std::uint64_t Geometry::get_manifest_offset(std::uint64_t generation) const {
+  return kSuperblockAreaSize + kLogAreaCount * log_area_size + generation % 2 * manifest_area_size;
 }
 
 std::uint64_t Geometry::get_table_offset() const {
-  return get_snapshot_offset(0) + 2 * snapshot_area_size;
+  return get_manifest_offset(0) + 2 * manifest_area_size;
 }
 
 std::uint64_t Geometry::get_checksum_offset() const {
@@ -130,7 +131,7 @@ Result<Superblock> decode_superblock(std::string_view area) {
       continue;
     }
     if (copy.format_version == kFormatVersion && copy.checksum == compute_header_checksum(copy) &&
-        copy.geometry.is_valid() && copy.snapshot_size <= copy.geometry.snapshot_area_size) {
+        copy.geometry.is_valid() && copy.manifest_size <= copy.geometry.manifest_area_size) {
       if (!newest.ok() || copy.generation > newest->generation) newest = copy;
     } else if (!newest.ok() && copy.format_version != kFormatVersion) {
       newest = make_error(StatusCode::kFailedPrecondition,

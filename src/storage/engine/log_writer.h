@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "io/runtime.h"
-#include "storage/fail_stop_disk.h"
-#include "storage/record.h"
-#include "storage/store_state.h"
+#include "storage/engine/fail_stop_disk.h"
+#include "storage/engine/record.h"
+#include "storage/engine/store_state.h"
 
 namespace bulkhead::storage {
 
@@ -19,7 +19,8 @@ class LogWriter {
   // `on_durable` runs after each batch, before the flush completions.
   LogWriter(Runtime& runtime, FailStopDisk& disk, StoreState& state, Callback on_durable);
 
-  // Whether the open generation's segment has room for such a record and for ending the generation.
+  // Whether the open generation's log area has room for such a record and for ending the
+  // generation.
   [[nodiscard]] bool has_room_for(std::size_t metadata_size, std::size_t block_count) const;
   // Returns the number of the record's batch.
   std::uint64_t append_record(const Record& record);

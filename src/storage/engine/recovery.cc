@@ -1,4 +1,4 @@
-#include "storage/recovery.h"
+#include "storage/engine/recovery.h"
 
 #include <algorithm>
 #include <array>
@@ -7,7 +7,7 @@
 #include <optional>
 #include <utility>
 
-#include "storage/log_replayer.h"
+#include "storage/engine/log_replayer.h"
 
 namespace bulkhead::storage {
 namespace {
@@ -79,9 +79,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     BULKHEAD_RETURN_IF_ERROR(check_disk_size(superblock.geometry.get_disk_size()));
     state_ = std::make_unique<StoreState>(superblock);
     replayer_.emplace(*state_);
-    if (superblock.snapshot_size == 0) return read_next_segment();
-    return read_then(superblock.geometry.get_snapshot_offset(superblock.generation),
-                     round_up(superblock.snapshot_size, kBlockSize), &Recovery::load_snapshot);
+    if (superblock.manifest_size == 0) return read_next_log_area();
+    return read_then(superblock.geometry.get_manifest_offset(superblock.generation),
+                     round_up(superblock.manifest_size, kBlockSize), &Recovery::load_manifest);
   }
 
   Status format_disk() {
@@ -90,14 +90,15 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return make_error(StatusCode::kInvalidArgument, "capacity {} is not between 1 and {} bytes",
                         capacity_, kMaxCapacity);
     }
-    const Superblock superblock{.node_id = std::max<NodeId>(runtime_.get_random(), 1),
-                                .log_salt = runtime_.get_random(),
-                                .geometry = Geometry::compute(capacity_, log_size_limit_)};
+    const Superblock superblock{
+        .node_id = std::max<NodeId>(NodeId(runtime_.get_random()), NodeId(1)),
+        .log_salt = runtime_.get_random(),
+        .geometry = Geometry::compute(capacity_, log_size_limit_)};
     BULKHEAD_RETURN_IF_ERROR(check_disk_size(superblock.geometry.get_disk_size()));
     state_ = std::make_unique<StoreState>(superblock);
     if (!prewrites_log_) return write_first_superblock();
-    const Buffer zeros = Buffer::allocate_zeroed(superblock.geometry.segment_size);
-    disk_.write(kSuperblockAreaSize, std::vector(kSegmentCount, zeros), Disk::Durability::kDurable,
+    const Buffer zeros = Buffer::allocate_zeroed(superblock.geometry.log_area_size);
+    disk_.write(kSuperblockAreaSize, std::vector(kLogAreaCount, zeros), Disk::Durability::kDurable,
                 continue_with(&Recovery::write_first_superblock));
     return {};
   }
@@ -106,13 +107,13 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     return write_then(0, encode_superblock(state_->superblock), &Recovery::finish);
   }
 
-  Status load_snapshot() {
-    const auto snapshot = buffer_.as_string_view().substr(0, state_->superblock.snapshot_size);
-    Decoder decoder(snapshot);
-    if (compute_checksum(snapshot) != state_->superblock.snapshot_checksum ||
+  Status load_manifest() {
+    const auto manifest = buffer_.as_string_view().substr(0, state_->superblock.manifest_size);
+    Decoder decoder(manifest);
+    if (compute_checksum(manifest) != state_->superblock.manifest_checksum ||
         !state_->catalog.decode(decoder) || !state_->table_directory.decode(decoder) ||
         !state_->checksum_directory.decode(decoder)) {
-      return make_error(StatusCode::kDataLoss, "the snapshot of checkpoint {} is corrupt",
+      return make_error(StatusCode::kDataLoss, "the manifest of checkpoint {} is corrupt",
                         state_->superblock.generation);
     }
     return read_first_table_slots();
@@ -123,7 +124,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     const PageDirectory& directory = state_->table_directory;
     const std::uint32_t count =
         std::min(kTablePagesPerRead, directory.get_page_count() - next_table_page_);
-    if (count == 0) return read_next_segment();
+    if (count == 0) return read_next_log_area();
     return read_then(directory.get_slot_offset(next_table_page_, 0), count * kBlockSize,
                      &Recovery::read_second_table_slots);
   }
@@ -160,20 +161,20 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   [[nodiscard]] std::uint64_t get_replayed_generation() const {
-    return state_->superblock.generation + segment_count_;
+    return state_->superblock.generation + log_area_count_;
   }
 
-  Status read_next_segment() {
-    if (segment_count_++ == kSegmentCount) return erase_torn_batch();
+  Status read_next_log_area() {
+    if (log_area_count_++ == kLogAreaCount) return erase_torn_batch();
     const Geometry& geometry = state_->get_geometry();
-    return read_then(geometry.get_segment_offset(get_replayed_generation()), geometry.segment_size,
-                     &Recovery::replay_segment);
+    return read_then(geometry.get_log_area_offset(get_replayed_generation()),
+                     geometry.log_area_size, &Recovery::replay_log_area);
   }
 
-  Status replay_segment() {
+  Status replay_log_area() {
     BULKHEAD_RETURN_IF_ERROR(
-        replayer_->replay_segment(get_replayed_generation(), buffer_.as_string_view()));
-    return read_next_segment();
+        replayer_->replay_log_area(get_replayed_generation(), buffer_.as_string_view()));
+    return read_next_log_area();
   }
 
   // Otherwise a second torn write of the same data could complete the discarded batch.
@@ -200,7 +201,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Buffer buffer_;  // What the last read returned.
   Buffer first_slots_;
   std::uint32_t next_table_page_ = 0;
-  std::uint64_t segment_count_ = 0;
+  std::uint64_t log_area_count_ = 0;
 };
 
 }  // namespace

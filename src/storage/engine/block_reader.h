@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "io/runtime.h"
-#include "storage/checksum_cache.h"
-#include "storage/fail_stop_disk.h"
-#include "storage/store_state.h"
+#include "storage/engine/checksum_cache.h"
+#include "storage/engine/fail_stop_disk.h"
+#include "storage/engine/store_state.h"
 
 namespace bulkhead::storage {
 
@@ -26,7 +26,7 @@ class BlockReader {
   BlockReader(Runtime& runtime, FailStopDisk& disk, StoreState& state, ChecksumCache& checksums,
               const DirectWrites& direct_writes, Callback on_drained);
 
-  void read(const Replica& replica, ByteRange range, Completion completion);
+  void read(const CatalogEntry& replica, ByteRange range, Completion completion);
 
  private:
   struct Block {

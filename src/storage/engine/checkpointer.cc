@@ -1,4 +1,4 @@
-#include "storage/checkpointer.h"
+#include "storage/engine/checkpointer.h"
 
 #include <algorithm>
 #include <utility>
@@ -53,7 +53,7 @@ void Checkpointer::advance() {
         queue_next_table_page();
       }
     } else {
-      if (in_flight_count_ == 0) write_snapshot();
+      if (in_flight_count_ == 0) write_manifest();
       return;
     }
   }
@@ -63,8 +63,8 @@ void Checkpointer::advance() {
 std::size_t Checkpointer::compute_queue_depth() const {
   const double logged_generation_count =
       static_cast<double>(state_.table.get_sealed_generation_count() - 1) +
-      static_cast<double>(state_.log_end.segment_offset) /
-          static_cast<double>(state_.get_geometry().segment_size);
+      static_cast<double>(state_.log_end.log_area_offset) /
+          static_cast<double>(state_.get_geometry().log_area_size);
   const double lag = std::clamp(logged_generation_count - state_.checkpoint_progress, 0.0, 1.0);
   return kMinQueueDepth + static_cast<std::size_t>(lag * (kMaxQueueDepth - kMinQueueDepth));
 }
@@ -134,25 +134,25 @@ void Checkpointer::submit_queued_run() {
   });
 }
 
-void Checkpointer::write_snapshot() {
-  std::string snapshot = std::move(generation_->catalog);
-  state_.table_directory.encode(snapshot);
-  state_.checksum_directory.encode(snapshot);
+void Checkpointer::write_manifest() {
+  std::string manifest = std::move(generation_->catalog);
+  state_.table_directory.encode(manifest);
+  state_.checksum_directory.encode(manifest);
   const Geometry& geometry = state_.get_geometry();
-  if (snapshot.size() > geometry.snapshot_area_size) {
+  if (manifest.size() > geometry.manifest_area_size) {
     // The failure handler must run from the event loop, which a flush returns to.
-    return disk_.flush([this, size = snapshot.size()] {
+    return disk_.flush([this, size = manifest.size()] {
       disk_.fail(make_error(StatusCode::kResourceExhausted,
                             "the replicas' metadata needs {} bytes, and its area has {}", size,
-                            state_.get_geometry().snapshot_area_size));
+                            state_.get_geometry().manifest_area_size));
     });
   }
   Superblock superblock = state_.superblock;
   superblock.generation = generation_->number;
   superblock.last_batch = generation_->last_batch;
-  superblock.snapshot_size = static_cast<std::uint32_t>(snapshot.size());
-  superblock.snapshot_checksum = compute_checksum(snapshot);
-  disk_.write(geometry.get_snapshot_offset(superblock.generation), {pad_to_blocks(snapshot)},
+  superblock.manifest_size = static_cast<std::uint32_t>(manifest.size());
+  superblock.manifest_checksum = compute_checksum(manifest);
+  disk_.write(geometry.get_manifest_offset(superblock.generation), {pad_to_blocks(manifest)},
               Disk::Durability::kCached, [this, superblock] {
                 if (is_bug_injected("skip_checkpoint_flush")) return write_superblock(superblock);
                 disk_.flush([this, superblock] { write_superblock(superblock); });
