@@ -30,7 +30,7 @@ std::optional<Violation> check_space(const Zone& zone, const ServerHost& server)
     const Replica* replica = node->get_replicas().find_replica(id);
     const bool is_needed = record.primary_node_id() == store.get_node_id() ||
                            record.mirror_node_id() == store.get_node_id() ||
-                           (replica != nullptr && replica->record.is_standby());
+                           (replica != nullptr && replica->get_record().is_standby());
     // A rebuild writes no tombstone, so it leaves a former member's replica of a deleted volume.
     if ((record.is_deleted() || !is_needed) &&
         !zone.was_deleted_before_restore(get_volume_id(id))) {

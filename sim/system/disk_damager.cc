@@ -15,7 +15,7 @@ bool has_stored_version(const ServerHost& server, VolumeId id, std::uint64_t ver
   if (server.get_node() == nullptr) return false;
   const Replica* replica = server.get_node()->get_replicas().find_replica(get_pair_id(id));
   // The deletion of a replica may not be durable yet.
-  return replica != nullptr ? replica->durable_version >= version
+  return replica != nullptr ? replica->get_durable_version() >= version
                             : server.get_store()->get_pending_bytes() == 0;
 }
 

@@ -57,7 +57,7 @@ bool EtcdRestorer::is_last_call_stored(const Zone::RecordHistory& history) const
     Node* node = server != &victim_ ? server->get_node() : nullptr;
     const Replica* replica =
         node != nullptr ? node->get_replicas().find_replica(PairId(latest.volume_id())) : nullptr;
-    return replica != nullptr && replica->durable_version >= first->version();
+    return replica != nullptr && replica->get_durable_version() >= first->version();
   });
 }
 

@@ -25,13 +25,15 @@ CatchUp::CatchUp(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLin
       send_timer_(runtime) {}
 
 void CatchUp::start_sending(Replica& replica, Sequence peer_sequence) {
-  const auto running = jobs_.find(replica.id);
-  if (running != jobs_.end() && find_next_write(replica.id, running->second) != nullptr) return;
+  const auto running = jobs_.find(replica.get_id());
+  if (running != jobs_.end() && find_next_write(replica.get_id(), running->second) != nullptr)
+    return;
   const pb::Member& peer = replica.get_peer();
-  jobs_[replica.id] = {.serial = ++last_serial_,
-                       .epoch = replica.get_epoch(),
-                       .next_sequence = peer_sequence + 1,
-                       .link = links_.acquire_link(peer)};
+  jobs_.erase(replica.get_id());
+  Job& job = jobs_[replica.get_id()];
+  job.epoch = replica.get_epoch();
+  job.next_sequence = peer_sequence + 1;
+  job.link = links_.acquire_link(peer);
   // The peer has just answered on its other port, so a backoff from the outage is obsolete.
   links_.retry_peer(NodeId(peer.node_id()));
   schedule_sending(Duration::zero());
@@ -55,11 +57,11 @@ void CatchUp::update_replica(PairId id) {
 const UncommittedWrite* CatchUp::find_next_write(PairId id, const Job& job) {
   const Replica* replica = replicas_.find_replica(id);
   if (replica == nullptr || replica->get_epoch() != job.epoch || replica->is_paired() ||
-      !replica->can_pair() || job.next_sequence <= replica->stored->committed_sequence ||
-      job.next_sequence > replica->stored->last_sequence) {
+      !replica->can_pair() || job.next_sequence <= replica->get_stored().committed_sequence ||
+      job.next_sequence > replica->get_stored().last_sequence) {
     return nullptr;
   }
-  const StoredReplica& stored = *replica->stored;
+  const StoredReplica& stored = replica->get_stored();
   return &stored.uncommitted_writes[job.next_sequence - stored.committed_sequence - 1];
 }
 
@@ -111,32 +113,26 @@ void CatchUp::read_content(PairId id, Job& job, ByteRange range) {
     return;
   }
   job.is_reading = true;
-  store_.read(id, range, std::bind_front(&CatchUp::handle_content, this, id, job.serial));
+  store_.read(id, range, job.scope.wrap(std::bind_front(&CatchUp::handle_content, this, id)));
 }
 
-CatchUp::Job* CatchUp::find_job(PairId id, std::uint64_t serial) {
-  const auto found = jobs_.find(id);
-  return found != jobs_.end() && found->second.serial == serial ? &found->second : nullptr;
-}
-
-void CatchUp::handle_content(PairId id, std::uint64_t serial, ReadResult content) {
-  Job* job = find_job(id, serial);
-  if (job == nullptr || find_next_write(id, *job) == nullptr) return;
+void CatchUp::handle_content(PairId id, ReadResult content) {
+  Job& job = jobs_.at(id);
+  if (find_next_write(id, job) == nullptr) return;
   // An error marker would replace the peer's last good content of the block.
-  if (!content.bad_blocks.empty() && !std::exchange(job->is_repair_failed, false)) {
+  if (!content.bad_blocks.empty() && !std::exchange(job.is_repair_failed, false)) {
     return repairer_.repair_blocks(*replicas_.find_replica(id), content.bad_blocks,
-                                   [this, id, serial](bool is_readable) {
-                                     Job* waiting = find_job(id, serial);
-                                     if (waiting == nullptr) return;
-                                     waiting->is_reading = false;
-                                     waiting->is_repair_failed = !is_readable;
+                                   job.scope.wrap([this, &job](bool is_readable) {
+                                     job.is_reading = false;
+                                     job.is_repair_failed = !is_readable;
                                      schedule_sending(Duration::zero());
-                                   });
+                                   }));
   }
-  if (content.bad_blocks.empty() && storage::is_all_zeros(content.data.as_string_view()))
+  if (content.bad_blocks.empty() && storage::is_all_zeros(content.data.as_string_view())) {
     content.data = {};
-  job->is_reading = false;
-  job->content = std::move(content);
+  }
+  job.is_reading = false;
+  job.content = std::move(content);
   schedule_sending(Duration::zero());
 }
 
@@ -170,17 +166,17 @@ void CatchUp::handle_write(NodeId sender, const pb::PeerMessage& message, const 
   Replica* replica = replicas_.find_replica(PairId(message.volume_id()));
   if (replica == nullptr || !replica->has_peer(sender) || !replica->can_pair() ||
       replica->is_paired() || replica->get_epoch() != write.epoch() ||
-      write.sequence() != replica->stored->last_sequence + 1 || !replica->contains(range) ||
+      write.sequence() != replica->get_stored().last_sequence + 1 || !replica->contains(range) ||
       !are_blocks_in_range(write.bad_blocks(), range)) {
     return;
   }
-  std::optional<Buffer> data = assemble_write(replica->id, write, payload);
+  std::optional<Buffer> data = assemble_write(replica->get_id(), write, payload);
   if (!data) return;
   if (is_bug_injected("catch_up_without_data")) data = Buffer();
   replicas_.append_write(*replica, range, *data,
                          {write.bad_blocks().begin(), write.bad_blocks().end()});
   // A sync that is under way has stated an older last sequence.
-  const bool was_syncing = replica->pairing.state == PairState::kSyncing;
+  const bool was_syncing = replica->get_pair_state() == PairState::kSyncing;
   if (was_syncing || write.is_last_write()) replicas_.unpair_replica(*replica);
 }
 

@@ -31,7 +31,6 @@ class CatchUp {
 
  private:
   struct Job {
-    std::uint64_t serial = 0;
     Epoch epoch;
     Sequence next_sequence;
     std::shared_ptr<PeerLink> link;
@@ -39,6 +38,7 @@ class CatchUp {
     bool is_repair_failed = false;
     std::optional<ReadResult> content;  // Of next_sequence.
     std::uint64_t piece_offset = 0;
+    CallbackScope scope;
   };
   struct PartialWrite {
     Sequence sequence;
@@ -50,8 +50,7 @@ class CatchUp {
   const UncommittedWrite* find_next_write(PairId id, const Job& job);
   void send_pieces();
   void read_content(PairId id, Job& job, ByteRange range);
-  void handle_content(PairId id, std::uint64_t serial, ReadResult content);
-  Job* find_job(PairId id, std::uint64_t serial);
+  void handle_content(PairId id, ReadResult content);
   void send_piece(PairId id, Job& job, const UncommittedWrite& write, Pacer& pacer);
   void schedule_sending(Duration delay);
   // Adds a piece, and returns the data if the write is now whole.
@@ -67,7 +66,7 @@ class CatchUp {
   Repairer& repairer_;
   std::map<PairId, Job> jobs_;
   std::map<PairId, PartialWrite> partial_writes_;
-  std::uint64_t last_serial_ = 0;
+
   std::uint64_t sent_bytes_ = 0;
   Timer send_timer_;
 };

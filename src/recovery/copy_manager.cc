@@ -38,14 +38,14 @@ void CopyManager::apply_grants(const pb::Grants& grants, Time expires_at) {
         replica->has_peer(target) || target == context_.replicas.get_node_id()) {
       continue;
     }
-    auto copy = copies_.find(replica->id);
+    auto copy = copies_.find(replica->get_id());
     if (copy != copies_.end() && copy->second.get_target_node_id() != target) {
       if (copy->second.is_cutting_over()) continue;
       copies_.erase(copy);
     }
-    copy = copies_.try_emplace(replica->id, context_, *replica, grant).first;
+    copy = copies_.try_emplace(replica->get_id(), context_, *replica, grant).first;
     copy->second.renew_grant(grant, expires_at);
-    if (!copy->second.is_obsolete()) granted_ids.insert(replica->id);
+    if (!copy->second.is_obsolete()) granted_ids.insert(replica->get_id());
   }
   for (auto copy = copies_.begin(); copy != copies_.end();) {
     if (!granted_ids.contains(copy->first)) {

@@ -30,8 +30,8 @@ constexpr Duration kWriteRateInterval = milliseconds(900);
 
 CopySource::CopySource(CopyContext& context, const Replica& replica, const pb::CopyGrant& grant)
     : context_(context),
-      pair_id_(replica.id),
-      instance_(replica.instance),
+      pair_id_(replica.get_id()),
+      instance_(replica.get_instance()),
       grant_(grant),
       link_(context.links.acquire_link(grant.target())),
       pacer_(context.mtu),
@@ -44,7 +44,7 @@ CopySource::~CopySource() {
     message.set_end_copy(true);
     link_->send(message);
   }
-  if (Replica* replica = find_replica()) std::erase(replica->write_observers, sender_.get());
+  if (Replica* replica = find_replica()) replica->remove_write_observer(sender_.get());
 }
 
 void CopySource::renew_grant(const pb::CopyGrant& grant, Time expires_at) {
@@ -70,7 +70,7 @@ void CopySource::revoke_grant() {
 
 Replica* CopySource::find_replica() const {
   Replica* replica = context_.replicas.find_replica(pair_id_);
-  return replica != nullptr && replica->instance == instance_ ? replica : nullptr;
+  return replica != nullptr && replica->get_instance() == instance_ ? replica : nullptr;
 }
 
 bool CopySource::has_grant() const {
@@ -90,7 +90,7 @@ bool CopySource::is_obsolete() const {
     return true;
   }
   return grant_.purpose() == pb::CopyGrant::REMIRROR && replica->is_paired() &&
-         !replica->degraded_at;
+         !replica->is_degraded();
 }
 
 bool CopySource::is_cutting_over() const {
@@ -145,7 +145,7 @@ void CopySource::run_step() {
     const bool is_seal_stranded =
         state_ == State::kSealed && !has_grant() && !has_sent_everything();
     const bool is_standby = grant_.purpose() == pb::CopyGrant::STANDBY;
-    if (has_lost_race || is_seal_stranded || replica.stored->size != begun_size_ ||
+    if (has_lost_race || is_seal_stranded || replica.get_stored().size != begun_size_ ||
         (is_standby && !is_begun_as_standby_ && state_ < State::kSealing)) {
       restart_copy(Duration::zero());
     }
@@ -169,9 +169,9 @@ void CopySource::run_step() {
     }
     pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
     *message.mutable_finish_copy()->mutable_config() = replica.get_config();
-    message.mutable_finish_copy()->set_last_sequence(replica.stored->last_sequence);
-    if (replica.record.has_markers()) {
-      *message.mutable_finish_copy()->mutable_markers() = replica.record.markers();
+    message.mutable_finish_copy()->set_last_sequence(replica.get_stored().last_sequence);
+    if (replica.get_record().has_markers()) {
+      *message.mutable_finish_copy()->mutable_markers() = replica.get_record().markers();
     }
     send_message(message);
     set_state(State::kFinishing);
@@ -183,10 +183,10 @@ void CopySource::begin_copy(Replica& replica) {
   const Time now = context_.runtime.get_time();
   if (now < retry_at_) return schedule_step(retry_at_ - now);
   copy_id_ = context_.runtime.get_random();
-  begun_size_ = replica.stored->size;
+  begun_size_ = replica.get_stored().size;
   is_begun_as_standby_ = grant_.purpose() == pb::CopyGrant::STANDBY;
-  sender_ = std::make_shared<ChunkSender>(context_.store, pair_id_, [this] { schedule_step(); });
-  replica.write_observers.push_back(sender_.get());
+  sender_ = std::make_unique<ChunkSender>(context_.store, pair_id_, [this] { schedule_step(); });
+  replica.add_write_observer(sender_.get());
   pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
   *message.mutable_begin_copy()->mutable_config() = replica.get_config();
   message.mutable_begin_copy()->set_is_standby(is_begun_as_standby_);
@@ -248,13 +248,13 @@ bool CopySource::should_wait_for_commit() const {
 bool CopySource::should_seal(const Replica& replica) {
   // Only the controller lifts a seal, so without it a seal would block a rejoin.
   if (grant_.purpose() == pb::CopyGrant::STANDBY || !has_grant() || replica.is_sealed() ||
-      !context_.lease.covers_volume(replica.id, context_.runtime.get_time()) ||
+      !context_.lease.covers_volume(replica.get_id(), context_.runtime.get_time()) ||
       link_->get_state() != PeerLink::State::kUp) {
     return false;
   }
   // A frozen volume gains nothing from an early seal, and its peer may still rejoin.
   if (grant_.purpose() == pb::CopyGrant::REMIRROR) {
-    return replica.degraded_at && has_sent_everything();
+    return replica.is_degraded() && has_sent_everything();
   }
   if (sent_bytes_ > kMaxPassCount * context_.store.get_stored_bytes(pair_id_)) return true;
   if (sender_->get_remaining_bytes() > pacer_.get_bytes_per(kFinalPassDuration)) return false;
@@ -268,7 +268,7 @@ bool CopySource::should_seal(const Replica& replica) {
 bool CopySource::is_peer_last_copy(const Replica& replica) const {
   const auto& bad_blocks = sender_->get_bad_blocks();
   if (replica.get_config().retained_node_id() == 0) return !can_list_markers(bad_blocks);
-  return !replica.record.markers().is_incomplete() &&
+  return !replica.get_record().markers().is_incomplete() &&
          !std::ranges::all_of(bad_blocks, std::bind_front(&Replica::is_block_retained, &replica));
 }
 
@@ -286,9 +286,9 @@ bool CopySource::wait_for_repairs(Replica& replica) {
   }
   const Duration waited = now - repairs_requested_at_;
   const bool is_waiting =
-      !replica.is_peer_unusable &&
+      !replica.is_peer_unusable() &&
       (is_peer_last_copy(replica) ? waited < kLastCopyTimeout
-                                  : waited < kRepairTimeout && !replica.link->is_failing());
+                                  : waited < kRepairTimeout && !replica.get_link()->is_failing());
   if (is_waiting) schedule_step(kPollInterval);
   return is_waiting;
 }
@@ -297,23 +297,21 @@ void CopySource::seal_epoch(Replica& replica) {
   sealed_epoch_ = replica.get_epoch();
   context_.replicas.seal_replica(replica);
   set_state(State::kSealing);
-  // The sender expires when this attempt ends.
-  context_.store.flush([this, attempt = std::weak_ptr(sender_)] {
-    if (attempt.expired()) return;
+
+  context_.store.flush(attempt_scope_.wrap([this] {
     state_ = State::kSealed;
     schedule_step();
-  });
+  }));
 }
 
 void CopySource::complete_copy() {
   if (sender_->get_bad_blocks().empty()) return set_state(State::kComplete);
   // The list of error markers must be durable before the cutover is proposed. A member that lost it
   // would neither fetch its blocks from the retained replica nor release that replica.
-  context_.store.flush([this, attempt = std::weak_ptr(sender_)] {
-    if (attempt.expired()) return;
+  context_.store.flush(attempt_scope_.wrap([this] {
     set_state(State::kComplete);
     schedule_step();
-  });
+  }));
 }
 
 void CopySource::handle_message(const pb::PeerMessage& message) {
@@ -353,7 +351,8 @@ void CopySource::handle_link_change(const PeerLink& link) {
 }
 
 void CopySource::restart_copy(Duration delay) {
-  if (Replica* replica = find_replica()) std::erase(replica->write_observers, sender_.get());
+  if (Replica* replica = find_replica()) replica->remove_write_observer(sender_.get());
+  attempt_scope_.cancel();
   sender_.reset();
   next_piece_.reset();
   listed_end_index_ = 0;

@@ -94,7 +94,8 @@ class CopySource {
   std::uint64_t begun_size_ = 0;
   bool is_begun_as_standby_ = false;
   Epoch sealed_epoch_;
-  std::shared_ptr<ChunkSender> sender_;
+  std::unique_ptr<ChunkSender> sender_;
+  CallbackScope attempt_scope_;
   std::optional<ChunkSender::Piece> next_piece_;
   std::uint64_t listed_end_index_ = 0;
   bool needs_chunk_list_ = false;

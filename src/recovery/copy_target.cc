@@ -36,11 +36,11 @@ void CopyTarget::apply_message(CopyInbox::Entry& entry) {
   if (message.has_begin_copy()) return begin_copy(sender, message);
   Replica* replica = find_copy_replica(PairId(message.volume_id()), sender, message.exchange_id());
   if (message.has_end_copy()) {
-    if (replica != nullptr) abandon_candidate(candidates_.at(replica->id));
+    if (replica != nullptr) abandon_candidate(candidates_.at(replica->get_id()));
     return;
   }
   bool is_accepted = replica != nullptr;
-  if (is_accepted) candidates_.at(replica->id).idle_since = runtime_.get_time();
+  if (is_accepted) candidates_.at(replica->get_id()).idle_since = runtime_.get_time();
   if (is_accepted && message.has_list_chunks_from()) {
     send_chunk_list(*replica, message.list_chunks_from());
   } else if (is_accepted && message.has_copy_data()) {
@@ -69,7 +69,7 @@ void CopyTarget::begin_copy(NodeId sender, const pb::PeerMessage& message) {
     const bool is_full = absl::IsResourceExhausted(replica.status());
     return send_failure(sender, message, is_full ? pb::COPY_NO_SPACE : pb::COPY_REFUSED);
   }
-  candidates_[PairId(config.volume_id())] = {.instance = (*replica)->instance,
+  candidates_[PairId(config.volume_id())] = {.instance = (*replica)->get_instance(),
                                              .source = sender,
                                              .copy_id = message.exchange_id(),
                                              .idle_since = runtime_.get_time()};
@@ -81,16 +81,16 @@ Replica* CopyTarget::find_copy_replica(PairId id, NodeId source, std::uint64_t c
   Replica* replica = replicas_.find_replica(id);
   const bool is_owner = candidate != candidates_.end() && candidate->second.source == source &&
                         candidate->second.copy_id == copy_id && replica != nullptr &&
-                        replica->instance == candidate->second.instance &&
-                        replica->role == ReplicaRole::kCandidate;
+                        replica->get_instance() == candidate->second.instance &&
+                        replica->get_role() == ReplicaRole::kCandidate;
   return is_owner ? replica : nullptr;
 }
 
 void CopyTarget::send_chunk_list(const Replica& replica, std::uint64_t first_index) {
-  const Candidate& candidate = candidates_.at(replica.id);
-  pb::PeerMessage message = make_peer_message(replica.id, candidate.copy_id);
+  const Candidate& candidate = candidates_.at(replica.get_id());
+  pb::PeerMessage message = make_peer_message(replica.get_id(), candidate.copy_id);
   pb::ChunkList& list = *message.mutable_chunk_list();
-  const auto chunks = store_.list_chunks(replica.id, first_index, kChunkListSize);
+  const auto chunks = store_.list_chunks(replica.get_id(), first_index, kChunkListSize);
   for (const ChunkVersion& chunk : chunks) {
     list.add_indexes(chunk.index);
     list.add_versions(chunk.version);
@@ -110,19 +110,19 @@ bool CopyTarget::install_data(const Replica& replica, CopyInbox::Entry& entry) {
     return false;
   }
   const std::uint64_t index = range.offset / kChunkSize;
-  if (data.clears_chunk() && store_.get_chunk_version(replica.id, index) != 0) {
-    store_.install_blocks(replica.id, index * kChunkSize, {}, Sequence());
+  if (data.clears_chunk() && store_.get_chunk_version(replica.get_id(), index) != 0) {
+    store_.install_blocks(replica.get_id(), index * kChunkSize, {}, Sequence());
   }
   const Sequence version = data.has_version() ? Sequence(data.version()) : kUnknownVersion;
   if (const auto chunk = std::exchange(entry.staged_chunk, std::nullopt)) {
-    store_.install_chunk(replica.id, index, *chunk, version);
+    store_.install_chunk(replica.get_id(), index, *chunk, version);
   } else if (!payload.empty()) {
     store_.install_blocks(
-        replica.id, range.offset,
+        replica.get_id(), range.offset,
         {std::move(payload), {data.bad_blocks().begin(), data.bad_blocks().end()}}, version);
   }
-  ++candidates_.at(replica.id).received_count;
-  acknowledge_data(replica.id);
+  ++candidates_.at(replica.get_id()).received_count;
+  acknowledge_data(replica.get_id());
   return true;
 }
 
@@ -142,11 +142,12 @@ void CopyTarget::acknowledge_data(PairId id) {
 }
 
 bool CopyTarget::finish_copy(Replica& replica, const pb::FinishCopy& finish) {
-  const PairId id = replica.id;
+  const PairId id = replica.get_id();
   const Candidate owner = candidates_.at(id);
   if (finish.config().volume_id() != id || finish.config().is_deleted()) return false;
   replicas_.apply_config(finish.config(), ReplicaTable::ConfigSource::kPeer);
-  if (replica.role != ReplicaRole::kCandidate || replica.get_epoch() != finish.config().epoch()) {
+  if (replica.get_role() != ReplicaRole::kCandidate ||
+      replica.get_epoch() != finish.config().epoch()) {
     return false;
   }
   replicas_.complete_candidate(replica, owner.source, finish);
@@ -180,15 +181,15 @@ void CopyTarget::handle_inbound_closed(NodeId node_id) {
 
 void CopyTarget::update_replica(PairId id) {
   const Replica* replica = replicas_.find_replica(id);
-  if (replica == nullptr || replica->role != ReplicaRole::kCandidate) {
+  if (replica == nullptr || replica->get_role() != ReplicaRole::kCandidate) {
     // Delayed messages of peers may have created and promoted it after its deletion or removal.
-    if (candidates_.erase(id) != 0 && replica != nullptr && !replica->has_controller_config) {
+    if (candidates_.erase(id) != 0 && replica != nullptr && !replica->has_controller_config()) {
       query_configs_({id});
     }
     return;
   }
   candidates_.try_emplace(
-      id, Candidate{.instance = replica->instance, .idle_since = runtime_.get_time()});
+      id, Candidate{.instance = replica->get_instance(), .idle_since = runtime_.get_time()});
   if (!reclaim_timer_.is_pending()) {
     reclaim_timer_.start(kReclaimInterval, [this] { reclaim_candidates(); });
   }
@@ -197,12 +198,12 @@ void CopyTarget::update_replica(PairId id) {
 // Only a later epoch releases a complete candidate, and its source may be gone for good.
 void CopyTarget::release_candidate(PairId id) {
   const Replica* replica = replicas_.find_replica(id);
-  if (replica == nullptr || replica->role != ReplicaRole::kCandidate) return;
-  if (replica->record.completed_epoch() == 0) return replicas_.evict_candidate(id);
+  if (replica == nullptr || replica->get_role() != ReplicaRole::kCandidate) return;
+  if (replica->get_record().completed_epoch() == 0) return replicas_.evict_candidate(id);
   pb::Proposal proposal;
   proposal.set_kind(pb::Proposal::UNSEAL);
   proposal.set_volume_id(id);
-  proposal.set_epoch(replica->record.completed_epoch());
+  proposal.set_epoch(replica->get_record().completed_epoch());
   send_proposal_(proposal);
 }
 
@@ -237,13 +238,13 @@ void CopyTarget::reclaim_candidates() {
 void CopyTarget::fill_report(pb::NodeReport& report) const {
   for (const auto& [id, candidate] : candidates_) {
     const Replica* replica = replicas_.find_replica(id);
-    if (replica == nullptr || replica->role != ReplicaRole::kCandidate) continue;
+    if (replica == nullptr || replica->get_role() != ReplicaRole::kCandidate) continue;
     pb::CandidateReport& entry = *report.add_candidates();
     entry.set_volume_id(id);
-    entry.set_size_bytes(replica->stored->size);
+    entry.set_size_bytes(replica->get_stored().size);
     entry.set_stored_bytes(store_.get_stored_bytes(id));
-    entry.set_is_complete(replica->record.completed_epoch() != 0);
-    entry.set_is_standby(replica->record.is_standby());
+    entry.set_is_complete(replica->get_record().completed_epoch() != 0);
+    entry.set_is_standby(replica->get_record().is_standby());
   }
 }
 

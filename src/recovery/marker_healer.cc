@@ -42,7 +42,7 @@ void MarkerHealer::run_round() {
     if (replica == nullptr) continue;
     if (replica->needs_retained_replica()) {
       repairer_.repair_blocks(
-          *replica, list_markers(replica->record.markers(), kMaxMarkersPerRound), nullptr);
+          *replica, list_markers(replica->get_record().markers(), kMaxMarkersPerRound), nullptr);
     } else if (replica->is_primary()) {
       propose_release(*replica);
     } else if (std::exchange(healing.has_had_markers, false)) {
@@ -56,16 +56,16 @@ void MarkerHealer::run_round() {
 // The wait for a lost peer is bounded, because the retained node may be the only possible target.
 // A primary whose old disk lacks the list may still have markers, so it relies on its peer alone.
 void MarkerHealer::propose_release(const Replica& replica) {
-  const bool is_peer_healed = replica.is_paired() && !replica.has_peer_markers;
+  const bool is_peer_healed = replica.is_paired() && !replica.has_peer_markers();
   const bool is_peer_lost =
-      replica.degraded_at && runtime_.get_time() - *replica.degraded_at >= kPeerTimeout;
+      replica.is_degraded() && runtime_.get_time() - *replica.get_degraded_at() >= kPeerTimeout;
   if (!replicas_.is_trusted(replica) ||
       !(is_peer_healed || (is_peer_lost && replica.has_marker_list()))) {
     return;
   }
   pb::Proposal proposal;
   proposal.set_kind(pb::Proposal::RELEASE_RETAINED);
-  proposal.set_volume_id(replica.id);
+  proposal.set_volume_id(replica.get_id());
   proposal.set_epoch(replica.get_epoch());
   store_.flush([this, proposal] { send_proposal_(proposal); });
 }

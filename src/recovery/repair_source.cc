@@ -15,7 +15,7 @@ bool can_serve_block(ReplicaTable& replicas, NodeId sender, const pb::PeerMessag
   const Replica* replica = replicas.find_replica(PairId(message.volume_id()));
   const pb::FetchBlock& request = get_block_request(message);
   if (replica == nullptr || !replica->contains({request.offset(), kBlockSize}) ||
-      replica->stored->last_sequence < request.committed_sequence()) {
+      replica->get_stored().last_sequence < request.committed_sequence()) {
     return false;
   }
   if (message.has_fetch_block()) {
@@ -24,8 +24,9 @@ bool can_serve_block(ReplicaTable& replicas, NodeId sender, const pb::PeerMessag
   }
   // A retained replica never changes. It must have been in the pair that the cutover ended,
   // though it may have missed the commit of the cutover that formed that pair.
-  const pb::ReplicaRecord& record = replica->record;
-  return replica->role == ReplicaRole::kRetained && !record.is_stale() && !record.is_suspect() &&
+  const pb::ReplicaRecord& record = replica->get_record();
+  return replica->get_role() == ReplicaRole::kRetained && !record.is_stale() &&
+         !record.is_suspect() &&
          (record.cutover_epoch() == request.epoch() || record.sealed_epoch() == request.epoch());
 }
 

@@ -24,7 +24,7 @@ Repairer::Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerL
 Repairer::~Repairer() {
   for (auto& [address, repair] : repairs_) {
     if (Replica* replica = find_replica(address, repair)) {
-      std::erase(replica->write_observers, &repair);
+      replica->remove_write_observer(&repair);
     }
   }
 }
@@ -32,17 +32,17 @@ Repairer::~Repairer() {
 void Repairer::repair_blocks(Replica& replica, const std::vector<std::uint64_t>& offsets,
                              Completion completion) {
   for (const std::uint64_t offset : offsets) {
-    const auto [entry, is_new] = repairs_.try_emplace({replica.id, offset});
+    const auto [entry, is_new] = repairs_.try_emplace({replica.get_id(), offset});
     if (!is_new) continue;
     Repair& repair = entry->second;
     repair.range = {offset, kBlockSize};
-    repair.instance = replica.instance;
+    repair.instance = replica.get_instance();
     repair.started_at = runtime_.get_time();
-    replica.write_observers.push_back(&repair);
+    replica.add_write_observer(&repair);
     confirm_bad_block(entry->first, repair);
   }
   if (completion) {
-    repairs_.at({replica.id, offsets.back()}).completions.push_back(std::move(completion));
+    repairs_.at({replica.get_id(), offsets.back()}).completions.push_back(std::move(completion));
   }
 }
 
@@ -71,7 +71,7 @@ void Repairer::confirm_bad_block(const BlockAddress& address, Repair& repair) {
 
 Replica* Repairer::find_replica(const BlockAddress& address, const Repair& repair) {
   Replica* replica = replicas_.find_replica(address.first);
-  return replica != nullptr && replica->instance == repair.instance ? replica : nullptr;
+  return replica != nullptr && replica->get_instance() == repair.instance ? replica : nullptr;
 }
 
 void Repairer::send_requests() {
@@ -105,7 +105,7 @@ bool Repairer::request_block(Replica& replica, Repair& repair, bool is_from_reta
   const Time now = runtime_.get_time();
   Request& request = is_from_retained ? repair.retained_request : repair.peer_request;
   if (now < request.sent_at + kRetryInterval) return true;
-  const pb::ErrorMarkers& markers = replica.record.markers();
+  const pb::ErrorMarkers& markers = replica.get_record().markers();
   const pb::Member& member = is_from_retained ? markers.removed_member() : replica.get_peer();
   request.link = links_.acquire_link(member);
   if (request.link->is_failing()) return true;
@@ -117,17 +117,17 @@ bool Repairer::request_block(Replica& replica, Repair& repair, bool is_from_reta
   replicas_.disown_uncommitted_writes(replica, repair.range);
   request.id = runtime_.get_random();
   request.sent_at = now;
-  pb::PeerMessage message = make_peer_message(replica.id, request.id);
+  pb::PeerMessage message = make_peer_message(replica.get_id(), request.id);
   pb::FetchBlock& fetch =
       is_from_retained ? *message.mutable_fetch_retained_block() : *message.mutable_fetch_block();
   fetch.set_offset(repair.range.offset);
   fetch.set_epoch(is_from_retained ? Epoch(markers.cutover_epoch()) : replica.get_epoch());
   fetch.set_committed_sequence(is_from_retained ? Sequence(markers.committed_sequence())
-                                                : replica.stored->committed_sequence);
+                                                : replica.get_stored().committed_sequence);
   request.link->send(message);
   request.link->expect_reply();
   pacer_.charge_message(kBlockSize, now);
-  last_requested_address_ = {replica.id, repair.range.offset};
+  last_requested_address_ = {replica.get_id(), repair.range.offset};
   return true;
 }
 
@@ -172,7 +172,7 @@ void Repairer::finish_repair(const BlockAddress& address, bool is_readable) {
   auto node = repairs_.extract(address);
   Repair& repair = node.mapped();
   if (Replica* replica = find_replica(address, repair)) {
-    std::erase(replica->write_observers, &repair);
+    replica->remove_write_observer(&repair);
   }
   for (Completion& completion : repair.completions) completion(is_readable);
 }

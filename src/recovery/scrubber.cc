@@ -23,15 +23,17 @@ void Scrubber::read_next_chunk() {
   auto& replicas = replicas_.get_replicas();
   for (auto entry = replicas.lower_bound(next_volume_id_); entry != replicas.end(); ++entry) {
     const Replica& replica = entry->second;
-    if (std::exchange(next_volume_id_, replica.id) != replica.id) next_index_ = 0;
-    const auto chunks = store_.list_chunks(replica.id, next_index_, 1);
+    if (std::exchange(next_volume_id_, replica.get_id()) != replica.get_id()) next_index_ = 0;
+    const auto chunks = store_.list_chunks(replica.get_id(), next_index_, 1);
     if (chunks.empty() || !replica.is_intact()) continue;
     next_index_ = chunks.front().index + 1;
     const std::uint64_t offset = chunks.front().index * kChunkSize;
-    store_.read(replica.id, {offset, std::min(kChunkSize, replica.stored->size - offset)},
-                [this, id = replica.id, instance = replica.instance](const ReadResult& content) {
+    store_.read(replica.get_id(),
+                {offset, std::min(kChunkSize, replica.get_stored().size - offset)},
+                [this, id = replica.get_id(),
+                 instance = replica.get_instance()](const ReadResult& content) {
                   Replica* scrubbed = replicas_.find_replica(id);
-                  if (scrubbed != nullptr && scrubbed->instance == instance &&
+                  if (scrubbed != nullptr && scrubbed->get_instance() == instance &&
                       repairer_.get_pending_count() < kMaxPendingRepairCount) {
                     repairer_.repair_blocks(*scrubbed, content.bad_blocks, nullptr);
                   }

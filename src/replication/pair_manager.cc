@@ -6,18 +6,15 @@ namespace bulkhead {
 namespace {
 
 constexpr Duration kRefreshInterval = std::chrono::milliseconds(250);
-constexpr Duration kSyncRetryInterval = std::chrono::milliseconds(500);
-// Every config change unpairs a replica for a moment, which must not start a copy.
-constexpr Duration kRejoinGracePeriod = std::chrono::milliseconds(1000);
 
 pb::SyncState describe_replica(const Replica& replica) {
   pb::SyncState state;
   *state.mutable_config() = replica.get_config();
-  state.set_last_sequence(replica.stored->last_sequence);
-  state.set_committed_sequence(replica.stored->committed_sequence);
-  state.set_cutover_epoch(replica.record.cutover_epoch());
+  state.set_last_sequence(replica.get_stored().last_sequence);
+  state.set_committed_sequence(replica.get_stored().committed_sequence);
+  state.set_cutover_epoch(replica.get_record().cutover_epoch());
   state.set_can_pair(replica.can_pair());
-  state.set_is_suspect(replica.record.is_suspect());
+  state.set_is_suspect(replica.get_record().is_suspect());
   state.set_is_unusable(!replica.is_intact());
   state.set_is_paired(replica.is_paired());
   state.set_has_markers(replica.needs_retained_replica());
@@ -54,65 +51,45 @@ PairManager::PairManager(Runtime& runtime, Store& store, ReplicaTable& replicas,
       retry_timer_(runtime) {}
 
 void PairManager::update_replica(PairId id) {
+  const Time now = runtime_.get_time();
   Replica* replica = replicas_.find_replica(id);
   if (replica == nullptr || !replica->is_member()) {
-    if (replica != nullptr) replica->link.reset();
+    if (replica != nullptr) replica->set_link(nullptr, now);
     unpaired_ids_.erase(id);
     return;
   }
-  const pb::Member& peer = replica->get_peer();
-  if (!replica->link || replica->link->get_node_id() != peer.node_id()) {
-    replica->unpaired_at = runtime_.get_time();
-  }
-  replica->link = links_.acquire_link(peer);
-  update_degradation(*replica);
+  replica->set_link(links_.acquire_link(replica->get_peer()), now);
+  replica->update_degradation(now);
 
-  if (replica->is_paired() && !replica->degraded_at) {
+  if (replica->is_paired() && !replica->is_degraded()) {
     unpaired_ids_.erase(id);
   } else if (unpaired_ids_.insert(id); !retry_timer_.is_pending()) {
     retry_timer_.start(kRefreshInterval, [this] { refresh_unpaired_replicas(); });
   }
-  if (replica->pairing.state == PairState::kUnpaired &&
-      (replica->needs_sync ||
-       runtime_.get_time() - replica->sync_attempted_at >= kSyncRetryInterval)) {
-    start_sync(*replica);
-  }
+  if (replica->is_sync_due(now)) start_sync(*replica);
 }
 
 void PairManager::refresh_unpaired_replicas() {
   for (const PairId id : unpaired_ids_) replicas_.notify_change(id);
 }
 
-void PairManager::update_degradation(Replica& replica) {
-  const Time now = runtime_.get_time();
-  const bool is_rejoin_failing =
-      !replica.is_paired() &&
-      (replica.is_peer_unusable || now - replica.unpaired_at >= kRejoinGracePeriod);
-  if (replica.link->is_failing() || is_rejoin_failing) {
-    if (!replica.degraded_at) replica.degraded_at = now;
-  } else {
-    replica.degraded_at.reset();
-  }
-}
-
 void PairManager::start_sync(Replica& replica) {
-  if (replica.is_primary() && !replica.link->is_connected()) return;
-  replica.needs_sync = false;
-  replica.sync_attempted_at = runtime_.get_time();
+  if (replica.is_primary() && !replica.get_link()->is_connected()) return;
+  replica.record_sync_attempt(runtime_.get_time());
   if (!replica.is_primary() || !replica.can_pair()) {
-    pb::PeerMessage message = make_peer_message(replica.id, 0);
+    pb::PeerMessage message = make_peer_message(replica.get_id(), 0);
     *message.mutable_unpaired() = describe_replica(replica);
     return send_to_peer(replica, message);
   }
-  replica.pairing = {.state = PairState::kSyncing, .id = runtime_.get_random()};
-  store_.flush([this, id = replica.id, pairing_id = replica.pairing.id] {
+  replica.begin_sync(runtime_.get_random());
+  store_.flush([this, id = replica.get_id(), pairing_id = replica.get_pairing_id()] {
     Replica* flushed = replicas_.find_pairing(id, pairing_id);
     if (flushed == nullptr) return;
     pb::PeerMessage message = make_peer_message(id, pairing_id);
     *message.mutable_sync_request() = describe_replica(*flushed);
-    flushed->pairing.announced_version = flushed->get_config().version();
-    flushed->link->send(message);
-    flushed->link->expect_reply();
+    flushed->get_progress().announced_version = flushed->get_config().version();
+    flushed->get_link()->send(message);
+    flushed->get_link()->expect_reply();
   });
 }
 
@@ -141,9 +118,8 @@ void PairManager::handle_message(NodeId sender, const pb::PeerMessage& message) 
 void PairManager::handle_sync_request(Replica& replica, const pb::PeerMessage& message) {
   if (replica.is_primary()) return;
   replicas_.unpair_replica(replica);
-  replica.needs_sync = false;
-  replica.sync_attempted_at = runtime_.get_time();
-  replica.pairing = {.state = PairState::kSyncing, .id = message.exchange_id()};
+  replica.record_sync_attempt(runtime_.get_time());
+  replica.begin_sync(message.exchange_id());
   store_.flush([this, message] {
     Replica* flushed = replicas_.find_pairing(PairId(message.volume_id()), message.exchange_id());
     if (flushed == nullptr) return;
@@ -159,8 +135,8 @@ void PairManager::handle_sync_request(Replica& replica, const pb::PeerMessage& m
 }
 
 void PairManager::handle_sync_reply(Replica& replica, const pb::PeerMessage& message) {
-  if (!replica.is_primary() || replica.pairing.state != PairState::kSyncing ||
-      replica.pairing.id != message.exchange_id()) {
+  if (!replica.is_primary() || replica.get_pair_state() != PairState::kSyncing ||
+      replica.get_pairing_id() != message.exchange_id()) {
     return;
   }
   if (reconcile_with_peer(replica, message.sync_reply()) && message.sync_reply().is_paired()) {
@@ -171,10 +147,10 @@ void PairManager::handle_sync_reply(Replica& replica, const pb::PeerMessage& mes
 }
 
 void PairManager::handle_unpaired(Replica& replica, const pb::SyncState& peer) {
-  if (peer.config().epoch() == replica.get_epoch()) replica.is_peer_unusable = peer.is_unusable();
+  if (peer.config().epoch() == replica.get_epoch()) replica.set_peer_unusable(peer.is_unusable());
   // A primary starts over even while it is syncing: the mirror may have dropped that request.
   replicas_.unpair_replica(replica);
-  replica.needs_sync = replica.is_primary();
+  if (!replica.is_primary()) replica.cancel_prompt_sync();
 }
 
 bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& peer) {
@@ -182,10 +158,10 @@ bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& pee
   const pb::SyncState local = describe_replica(replica);
   // The peer's state may be old, so it can prove only that this replica is stale, not itself.
   if (has_lost_writes(local, peer)) replicas_.mark_stale(replica);
-  replica.has_peer_markers = peer.has_markers();
-  replica.is_peer_unusable = peer.is_unusable() || has_lost_writes(peer, local);
-  if (is_bug_injected("naive_recovery") && replica.degraded_at) replica.is_peer_unusable = true;
-  if (!replica.can_pair() || !peer.can_pair() || replica.is_peer_unusable ||
+  replica.set_peer_markers(peer.has_markers());
+  replica.set_peer_unusable(peer.is_unusable() || has_lost_writes(peer, local) ||
+                            (is_bug_injected("naive_recovery") && replica.is_degraded()));
+  if (!replica.can_pair() || !peer.can_pair() || replica.is_peer_unusable() ||
       (local.is_suspect() && peer.is_suspect())) {
     return false;
   }
@@ -195,20 +171,20 @@ bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& pee
   return local.last_sequence() == peer.last_sequence();
 }
 
-// Leaves `needs_sync` alone: the next attempt waits for news or for the retry interval.
+// The next attempt waits for news or for the retry interval.
 void PairManager::abandon_sync(Replica& replica) {
-  replica.pairing = {};
-  replicas_.notify_change(replica.id);
+  replica.abandon_sync();
+  replicas_.notify_change(replica.get_id());
 }
 
 void PairManager::handle_link_change(const PeerLink& link) {
   for (auto& [id, replica] : replicas_.get_replicas()) {
-    if (replica.link.get() != &link) continue;
+    if (replica.get_link() != &link) continue;
     if (replica.is_primary() && !link.is_connected()) replicas_.unpair_replica(replica);
     // The grace period is for a peer that can be reached.
-    if (!replica.is_paired() && replica.degraded_at && !link.is_failing()) {
-      replica.unpaired_at = runtime_.get_time();
-      replica.is_peer_unusable |= is_bug_injected("naive_recovery");
+    if (!replica.is_paired() && replica.is_degraded() && !link.is_failing()) {
+      replica.restart_grace_period(runtime_.get_time());
+      if (is_bug_injected("naive_recovery")) replica.set_peer_unusable(true);
     }
     replicas_.notify_change(id);
   }
@@ -222,7 +198,7 @@ void PairManager::handle_inbound_closed(NodeId node_id) {
 
 void PairManager::send_to_peer(const Replica& replica, const pb::PeerMessage& message) {
   if (replica.is_primary()) {
-    replica.link->send(message);
+    replica.get_link()->send(message);
   } else {
     inbound_.send(NodeId(replica.get_peer().node_id()), message);
   }

@@ -27,7 +27,6 @@ class PairManager {
   void refresh_unpaired_replicas();
 
  private:
-  void update_degradation(Replica& replica);
   void start_sync(Replica& replica);
   void handle_sync_request(Replica& replica, const pb::PeerMessage& message);
   void handle_sync_reply(Replica& replica, const pb::PeerMessage& message);

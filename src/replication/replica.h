@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/callback_scope.h"
 #include "common/token_bucket.h"
 #include "protocol/node_state.pb.h"
 #include "replication/error_markers.h"
@@ -12,7 +13,10 @@
 
 namespace bulkhead {
 
+// kCandidate -> kPrimary <-> kMirror -> kRetained
 enum class ReplicaRole { kPrimary, kMirror, kCandidate, kRetained };
+// kUnpaired -> kSyncing -> kPaired, and from each back to kUnpaired. Only a member leaves the
+// first.
 enum class PairState { kUnpaired, kSyncing, kPaired };
 
 // Told of each write to a replica, just before the store applies it.
@@ -24,117 +28,195 @@ class WriteObserver {
   ~WriteObserver() = default;
 };
 
-// What lasts from one sync until the pair breaks.
-struct Pairing {
-  PairState state = PairState::kUnpaired;
-  std::uint64_t id = 0;  // Messages and callbacks of any other pairing are ignored.
-
-  // On the primary only:
+// The primary's view of the write stream of one pairing.
+struct StreamProgress {
   Sequence local_durable_sequence;
   Sequence mirror_durable_sequence;
   Sequence announced_sequence;  // The committed sequence that the mirror has been sent.
   std::uint64_t announced_version = 0;
-  bool is_confirmation_pending = false;
   bool has_mirror_light_neighbor = false;
   // One write that the mirror has not acknowledged, sampled to measure its speed.
   Sequence sampled_sequence;
   Time sampled_at;
 };
 
-// One volume on one node. ReplicaTable owns it and makes every change to `record`.
-struct Replica {
-  PairId id;
-  // Distinguishes this replica from an earlier or later one of the same volume.
-  std::uint64_t instance = 0;
-  pb::ReplicaRecord record;
-  const StoredReplica* stored = nullptr;
-  ReplicaRole role = ReplicaRole::kCandidate;
-  // Of the last config that is known to be on disk.
-  Epoch durable_epoch;
-  std::uint64_t durable_version = 0;
-  bool has_controller_config =
-      false;  // The controller has sent one since it was created or loaded.
-
-  std::shared_ptr<PeerLink> link;  // To the other member. Null unless this is a member.
-  Pairing pairing;
-  bool needs_sync = true;
-  // It was loaded from a disk that may have forgotten a seal or a detach, so it must not pair yet.
-  bool awaits_witness = false;
-  bool has_paired = false;       // Since the process started.
-  bool has_every_write = false;  // It has been the primary ever since it last paired.
-  bool is_peer_unusable = false;
-  bool has_peer_markers = false;
-  Time unpaired_at;
-  Time sync_attempted_at;
-  std::optional<Time> degraded_at;
-
-  // Confirmations of the primary's role by the mirror are numbered in the order of their requests.
-  std::uint64_t requested_confirmation = 0;
-  std::uint64_t received_confirmation = 0;
-
-  // Raising it ends the session, so that the client sends its unacknowledged writes again.
-  std::uint64_t session_generation = 0;
-  // These outlast a session, so that a client gains nothing by opening another.
+// Scheduling and statistics, on which safety does not depend. They outlast a session, so that a
+// client gains nothing by opening another.
+struct ReplicaLoad {
   std::uint64_t reading_bytes = 0;  // Of the sessions' reads that the store has not completed.
+  std::uint64_t session_count = 0;
+  std::uint64_t write_count = 0;
   TokenBucket operation_bucket;
   TokenBucket byte_bucket;
   Time hot_until;  // See NeighborGuard.
   bool is_in_flush_batch = false;
   bool is_replicating = false;
-  std::uint64_t write_count = 0;
-  std::vector<WriteObserver*> write_observers;
+};
 
-  [[nodiscard]] const pb::VolumeConfig& get_config() const { return record.config(); }
+// One pair's copy on one node. Transitions that must be saved or announced are private, and
+// ReplicaTable makes them. Every transition aborts unless its precondition holds.
+class Replica {
+ public:
+  Replica(NodeId node_id, std::uint64_t instance, pb::ReplicaRecord record,
+          const StoredReplica& stored, Time now);
+
+  [[nodiscard]] PairId get_id() const { return id_; }
+  // Distinguishes this replica from an earlier or later one of the same pair.
+  [[nodiscard]] std::uint64_t get_instance() const { return instance_; }
+  // Ends when the replica is deleted.
+  [[nodiscard]] const CallbackScope& get_scope() const { return scope_; }
+  [[nodiscard]] const pb::ReplicaRecord& get_record() const { return record_; }
+  [[nodiscard]] const StoredReplica& get_stored() const { return stored_; }
+  [[nodiscard]] ReplicaLoad& get_load() { return load_; }
+  [[nodiscard]] const ReplicaLoad& get_load() const { return load_; }
+
+  // Config and role.
+  [[nodiscard]] const pb::VolumeConfig& get_config() const { return record_.config(); }
   [[nodiscard]] Epoch get_epoch() const { return Epoch(get_config().epoch()); }
-  [[nodiscard]] bool is_primary() const { return role == ReplicaRole::kPrimary; }
-  [[nodiscard]] bool is_member() const { return is_primary() || role == ReplicaRole::kMirror; }
+  [[nodiscard]] bool is_epoch_durable() const { return durable_epoch_ == get_epoch(); }
+  [[nodiscard]] std::uint64_t get_durable_version() const { return durable_version_; }
+  // Whether the controller has sent a config since the replica was created or loaded.
+  [[nodiscard]] bool has_controller_config() const { return has_controller_config_; }
+  [[nodiscard]] ReplicaRole get_role() const { return role_; }
+  [[nodiscard]] bool is_primary() const { return role_ == ReplicaRole::kPrimary; }
+  [[nodiscard]] bool is_member() const { return is_primary() || role_ == ReplicaRole::kMirror; }
+  [[nodiscard]] bool is_sealed() const { return record_.sealed_epoch() == get_epoch(); }
+  // Whether it is a member that has room for the volume and is not known to have lost writes.
+  [[nodiscard]] bool is_intact() const {
+    return is_member() && !record_.is_stale() && stored_.size >= get_config().size_bytes();
+  }
+
+  // The peer.
   [[nodiscard]] const pb::Member& get_peer() const {
     return is_primary() ? get_config().mirror() : get_config().primary();
   }
   [[nodiscard]] bool has_peer(NodeId node_id) const {
     return is_member() && get_peer().node_id() == node_id;
   }
-  [[nodiscard]] bool is_sealed() const { return record.sealed_epoch() == get_epoch(); }
-  [[nodiscard]] bool is_paired() const { return pairing.state == PairState::kPaired; }
-  // Whether it is a member that has room for the volume and is not known to have lost writes.
-  [[nodiscard]] bool is_intact() const {
-    return is_member() && !record.is_stale() && stored->size >= get_config().size_bytes();
-  }
-  [[nodiscard]] bool can_pair() const { return is_intact() && !is_sealed() && !awaits_witness; }
+  // Null unless this is a member.
+  [[nodiscard]] PeerLink* get_link() const { return link_.get(); }
+  [[nodiscard]] bool is_peer_unusable() const { return is_peer_unusable_; }
+  [[nodiscard]] bool has_peer_markers() const { return has_peer_markers_; }
+  // Since when recovery should treat the pair as broken.
+  [[nodiscard]] std::optional<Time> get_degraded_at() const { return degraded_at_; }
+  [[nodiscard]] bool is_degraded() const { return degraded_at_.has_value(); }
+  void set_link(std::shared_ptr<PeerLink> link, Time now);
+  void set_peer_unusable(bool is_unusable) { is_peer_unusable_ = is_unusable; }
+  void set_peer_markers(bool has_markers) { has_peer_markers_ = has_markers; }
+  void restart_grace_period(Time now) { unpaired_at_ = now; }
+  void update_degradation(Time now);
 
+  // Pairing.
+  [[nodiscard]] PairState get_pair_state() const { return pairing_.state; }
+  [[nodiscard]] bool is_paired() const { return pairing_.state == PairState::kPaired; }
+  // Messages and callbacks of any other pairing are ignored.
+  [[nodiscard]] std::uint64_t get_pairing_id() const { return pairing_.id; }
+  [[nodiscard]] StreamProgress& get_progress() { return pairing_.progress; }
+  [[nodiscard]] const StreamProgress& get_progress() const { return pairing_.progress; }
+  [[nodiscard]] bool can_pair() const { return is_intact() && !is_sealed() && !awaits_witness_; }
+  [[nodiscard]] bool has_paired_since_start() const { return has_paired_; }
+  // Whether it has been the primary ever since it last paired.
+  [[nodiscard]] bool has_every_write() const { return has_every_write_; }
+  [[nodiscard]] bool is_sync_due(Time now) const;
+  // Postpones the next sync until there is news or the retry interval has passed.
+  void record_sync_attempt(Time now);
+  void cancel_prompt_sync() { needs_sync_ = false; }
+  void begin_sync(std::uint64_t pairing_id);
+  void abandon_sync();
+
+  // Confirmations of the primary's role by the mirror are numbered in the order of their requests.
+  [[nodiscard]] std::uint64_t get_next_confirmation() const { return requested_confirmation_ + 1; }
+  [[nodiscard]] std::uint64_t get_received_confirmation() const { return received_confirmation_; }
+  [[nodiscard]] bool is_confirmation_pending() const { return pairing_.is_confirmation_pending; }
+  // Returns the request's number.
+  std::uint64_t begin_confirmation();
+  void finish_confirmation(std::uint64_t number);
+
+  // A session ends when this grows, so that the client sends its unacknowledged writes again.
+  [[nodiscard]] std::uint64_t get_session_generation() const { return session_generation_; }
   // Whether a write of a force-detached client may yet arrive with a rejoin and change what the
   // present client has read.
   [[nodiscard]] bool may_lack_fenced_writes() const {
-    return record.settled_attachment_number() < get_config().forced_detach_number();
+    return record_.settled_attachment_number() < get_config().forced_detach_number();
   }
 
+  // Data.
   [[nodiscard]] bool contains(ByteRange range) const {
     return range.offset % kBlockSize == 0 && range.length % kBlockSize == 0 && range.length > 0 &&
-           range.offset <= stored->size && range.length <= stored->size - range.offset;
+           range.offset <= stored_.size && range.length <= stored_.size - range.offset;
   }
+  // The last write to `range` that may be on this replica only, or 0.
+  [[nodiscard]] Sequence find_uncommitted_write(ByteRange range) const;
+  void add_write_observer(WriteObserver* observer) { write_observers_.push_back(observer); }
+  void remove_write_observer(WriteObserver* observer) { std::erase(write_observers_, observer); }
 
   // Whether `record.markers` describes the config's retained replica.
   [[nodiscard]] bool has_marker_list() const {
     return get_config().retained_node_id() != 0 &&
-           get_config().retained_node_id() == record.markers().removed_member().node_id();
+           get_config().retained_node_id() == record_.markers().removed_member().node_id();
   }
   [[nodiscard]] bool needs_retained_replica() const {
     return has_marker_list() &&
-           (!record.markers().chunks().empty() || record.markers().is_incomplete());
+           (!record_.markers().chunks().empty() || record_.markers().is_incomplete());
   }
   // Whether the retained replica may hold the data of the block at `offset`.
   [[nodiscard]] bool is_block_retained(std::uint64_t offset) const {
-    return has_marker_list() && has_marker(record.markers(), offset);
+    return has_marker_list() && has_marker(record_.markers(), offset);
   }
 
-  // The last write to `range` that may be on this replica only, or 0.
-  [[nodiscard]] Sequence find_uncommitted_write(ByteRange range) const {
-    const auto& writes = stored->uncommitted_writes;
-    for (auto write = writes.rbegin(); write != writes.rend(); ++write) {
-      if (write->range.overlaps(range)) return write->sequence;
-    }
-    return Sequence();
-  }
+ private:
+  friend class ReplicaTable;
+
+  // What lasts from one sync until the pair breaks.
+  struct Pairing {
+    PairState state = PairState::kUnpaired;
+    std::uint64_t id = 0;
+    bool is_confirmation_pending = false;
+    StreamProgress progress;
+  };
+
+  [[nodiscard]] ReplicaRole derive_role() const;
+  void adopt_config(const pb::VolumeConfig& config);
+  // Returns whether the record has changed.
+  bool pair(std::uint64_t peer_attachment_number);
+  void unpair(Time now);
+  void seal();
+  void complete_copy(NodeId source_id, const pb::FinishCopy& finish);
+  void announce_write(ByteRange range) const;
+
+  NodeId node_id_;
+  PairId id_;
+  std::uint64_t instance_;
+  pb::ReplicaRecord record_;
+  const StoredReplica& stored_;
+  ReplicaRole role_;
+  // Of the last config that is known to be on disk.
+  Epoch durable_epoch_;
+  std::uint64_t durable_version_ = 0;
+  bool has_controller_config_ = false;
+
+  std::shared_ptr<PeerLink> link_;
+  Pairing pairing_;
+  bool needs_sync_ = true;
+  // It was loaded from a disk that may have forgotten a seal or a detach, so it must not pair yet.
+  bool awaits_witness_ = false;
+  bool has_paired_ = false;
+  bool has_every_write_ = false;
+  bool is_peer_unusable_ = false;
+  bool has_peer_markers_ = false;
+  Time unpaired_at_;
+  Time sync_attempted_at_;
+  std::optional<Time> degraded_at_;
+
+  std::uint64_t requested_confirmation_ = 0;
+  std::uint64_t received_confirmation_ = 0;
+  std::uint64_t session_generation_ = 0;
+  ReplicaLoad load_;
+  std::vector<WriteObserver*> write_observers_;
+  CallbackScope scope_;
 };
+
+// Whether `config` is no tombstone and has the node as its primary or mirror.
+bool names_member(const pb::VolumeConfig& config, NodeId node_id);
 
 }  // namespace bulkhead

@@ -10,18 +10,7 @@ namespace bulkhead {
 namespace {
 
 bool is_incomplete_candidate(const Replica& replica) {
-  return replica.record.is_candidate() && replica.record.completed_epoch() == 0;
-}
-
-bool has_member(const pb::VolumeConfig& config, NodeId node_id) {
-  return config.primary().node_id() == node_id || config.mirror().node_id() == node_id;
-}
-
-bool have_same_members(const pb::VolumeConfig& left, const pb::VolumeConfig& right) {
-  const auto get_members = [](const pb::VolumeConfig& config) {
-    return std::minmax({config.primary().node_id(), config.mirror().node_id()});
-  };
-  return get_members(left) == get_members(right);
+  return replica.get_record().is_candidate() && replica.get_record().completed_epoch() == 0;
 }
 
 }  // namespace
@@ -38,16 +27,17 @@ ReplicaTable::ReplicaTable(Runtime& runtime, Store& store,
 Status ReplicaTable::load_replicas() {
   for (const PairId id : store_.list_replicas()) {
     pb::ReplicaRecord record;
-    if (!record.ParseFromString(store_.find_replica(id)->metadata)) {
+    if (!record.ParseFromString(store_.find_replica(id)->metadata) ||
+        record.config().volume_id() != id) {
       return make_error(StatusCode::kDataLoss, "the record of volume {} is malformed",
                         format_volume_id(id));
     }
-    Replica& replica = index_replica(id, std::move(record));
-    replica.durable_epoch = replica.get_epoch();
-    replica.durable_version = replica.get_config().version();
-    replica.awaits_witness = !is_bug_injected("skip_witness_wait");
+    Replica& replica = index_replica(std::move(record));
+    replica.durable_epoch_ = replica.get_epoch();
+    replica.durable_version_ = replica.get_config().version();
+    replica.awaits_witness_ = !is_bug_injected("skip_witness_wait");
     grow_replica(replica, Eviction::kNone);
-    if (replica.record.has_markers()) load_markers(replica);
+    if (replica.get_record().has_markers()) load_markers(replica);
   }
   return {};
 }
@@ -55,8 +45,8 @@ Status ReplicaTable::load_replicas() {
 // A crash may keep a write and lose the removal of its markers, which was logged after it. The
 // write's commit was logged later still, so the write is then uncommitted.
 void ReplicaTable::load_markers(Replica& replica) {
-  const pb::ErrorMarkers& markers = replica.record.markers();
-  for (const UncommittedWrite& write : replica.stored->uncommitted_writes) {
+  const pb::ErrorMarkers& markers = replica.get_record().markers();
+  for (const UncommittedWrite& write : replica.get_stored().uncommitted_writes) {
     if (write.sequence > markers.last_sequence()) remove_markers(replica, write.range);
   }
 }
@@ -68,8 +58,8 @@ Replica* ReplicaTable::find_replica(PairId id) {
 
 Replica* ReplicaTable::find_pairing(PairId id, std::uint64_t pairing_id) {
   Replica* replica = find_replica(id);
-  const bool is_current = replica != nullptr && replica->pairing.state != PairState::kUnpaired &&
-                          replica->pairing.id == pairing_id;
+  const bool is_current = replica != nullptr && replica->get_pair_state() != PairState::kUnpaired &&
+                          replica->get_pairing_id() == pairing_id;
   return is_current ? replica : nullptr;
 }
 
@@ -79,8 +69,8 @@ const pb::VolumeConfig* ReplicaTable::find_missing_replica(PairId id) const {
 }
 
 bool ReplicaTable::is_trusted(const Replica& replica) const {
-  return replica.is_intact() && !replica.record.is_suspect() &&
-         (is_disk_verified_ || replica.has_paired);
+  return replica.is_intact() && !replica.get_record().is_suspect() &&
+         (is_disk_verified_ || replica.has_paired_since_start());
 }
 
 void ReplicaTable::set_disk_verified(bool is_rolled_back) {
@@ -91,7 +81,7 @@ void ReplicaTable::set_disk_verified(bool is_rolled_back) {
   for (auto& [id, replica] : replicas_) {
     notify_change(id);
     if (!is_rolled_back) continue;
-    replica.record.set_is_suspect(true);
+    replica.record_.set_is_suspect(true);
     save_record(replica);
     unpair_replica(replica);
   }
@@ -99,7 +89,7 @@ void ReplicaTable::set_disk_verified(bool is_rolled_back) {
 
 void ReplicaTable::end_witness_wait() {
   for (auto& [id, replica] : replicas_) {
-    if (std::exchange(replica.awaits_witness, false)) unpair_replica(replica);
+    if (std::exchange(replica.awaits_witness_, false)) unpair_replica(replica);
   }
 }
 
@@ -112,7 +102,7 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
     if (is_named_by(config)) create_member(config);
     return;
   }
-  replica->has_controller_config |= source == ConfigSource::kController;
+  replica->has_controller_config_ |= source == ConfigSource::kController;
   const pb::VolumeConfig& current = replica->get_config();
   if (config.version() < current.version() || config.epoch() < current.epoch()) return;
   // The controller repeats a version when a member's address has changed.
@@ -121,7 +111,7 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
        config.SerializeAsString() == current.SerializeAsString())) {
     return;
   }
-  const bool is_removed = !is_named_by(config) && !replica->record.is_candidate() &&
+  const bool is_removed = !is_named_by(config) && !replica->get_record().is_candidate() &&
                           config.retained_node_id() != node_id_;
   if (config.is_deleted() || is_removed) return delete_replica(id);
   update_config(*replica, config);
@@ -140,60 +130,34 @@ void ReplicaTable::create_member(const pb::VolumeConfig& config) {
 }
 
 void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& config) {
-  pb::ReplicaRecord& record = replica.record;
   const bool is_new_epoch = config.epoch() > replica.get_epoch();
-  // Both members of a new pair took part in its cutover. One that has no record of that has lost
-  // it.
-  if ((is_named_by(config) || config.retained_node_id() == node_id_) && record.is_candidate()) {
-    // An old disk may hold a copy from the member that lost the race in the same epoch. It counts
-    // that member's uncommitted writes, whose sequence numbers the new pair reuses.
-    if (is_named_by(config) && !has_member(config, NodeId(record.source_node_id()))) {
-      record.clear_completed_epoch();
-    }
-    record.set_is_stale(record.completed_epoch() == 0 &&
-                        !is_bug_injected("promote_incomplete_copy"));
-    record.set_cutover_epoch(record.completed_epoch());
-    record.set_is_candidate(false);
-    record.set_is_standby(false);
-  } else if (is_named_by(config) && !have_same_members(config, record.config())) {
-    if (!replica.is_sealed() && !is_bug_injected("skip_seal")) record.set_is_stale(true);
-    record.set_cutover_epoch(replica.get_epoch());
-  }
-  // A candidate that lost its race keeps its chunks for the next attempt.
-  if (is_new_epoch) {
-    record.clear_completed_epoch();
-    record.clear_source_node_id();
-  }
-  if (is_new_epoch && config.retained_node_id() == 0) record.clear_markers();
   const bool is_forced_detach =
-      config.forced_detach_number() > record.config().forced_detach_number();
-  replica.has_every_write &=
-      config.primary().node_id() == node_id_ && config.epoch() <= replica.get_epoch() + 1;
-  if (replica.has_every_write) record.set_settled_attachment_number(config.attachment_number());
-  *record.mutable_config() = config;
-  replica.role = derive_role(record);
+      config.forced_detach_number() > replica.get_config().forced_detach_number();
+  replica.adopt_config(config);
   save_record(replica);
   grow_replica(replica, replica.is_member() ? Eviction::kAllCandidates : Eviction::kNone);
-  if (is_new_epoch) replica.is_peer_unusable = false;
+
   if (is_new_epoch || is_forced_detach || !replica.is_intact()) unpair_replica(replica);
 }
 
 void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
                                 std::vector<std::uint64_t> bad_blocks) {
-  for (WriteObserver* observer : replica.write_observers) observer->observe_write(range);
-  ++replica.write_count;
+  BULKHEAD_CHECK(replica.can_pair() && replica.contains(range), "pair {:016x} offset={} length={}",
+                 replica.get_id(), range.offset, range.length);
+  replica.announce_write(range);
+  ++replica.get_load().write_count;
   // A primary sequences a write only once the one that many before it is committed. The receiver of
   // a catch-up may not have been told.
-  if (replica.stored->uncommitted_writes.size() >= kMaxUncommittedWriteCount) {
-    commit_writes(replica, replica.stored->last_sequence + 1 - kMaxUncommittedWriteCount);
+  if (replica.get_stored().uncommitted_writes.size() >= kMaxUncommittedWriteCount) {
+    commit_writes(replica, replica.get_stored().last_sequence + 1 - kMaxUncommittedWriteCount);
   }
   if (data.empty()) {
-    store_.write_zeros(replica.id, range);
+    store_.write_zeros(replica.get_id(), range);
   } else {
-    store_.write(replica.id, range.offset, std::move(data), std::move(bad_blocks));
+    store_.write(replica.get_id(), range.offset, std::move(data), std::move(bad_blocks));
   }
   // The write is logged first: a crash that loses it must leave its blocks in the list.
-  if (replica.record.has_markers()) remove_markers(replica, range);
+  if (replica.get_record().has_markers()) remove_markers(replica, range);
 }
 
 void ReplicaTable::record_markers(Replica& replica, const absl::btree_set<std::uint64_t>& offsets) {
@@ -201,78 +165,61 @@ void ReplicaTable::record_markers(Replica& replica, const absl::btree_set<std::u
     disown_uncommitted_writes(replica, {offset, kBlockSize});
   // The controller keeps the replica that it has retained first.
   if (replica.get_config().retained_node_id() != 0) return;
-  pb::ErrorMarkers& markers = *replica.record.mutable_markers();
+  pb::ErrorMarkers& markers = *replica.record_.mutable_markers();
   markers.Clear();
   *markers.mutable_removed_member() = replica.get_peer();
-  markers.set_cutover_epoch(replica.record.cutover_epoch());
-  markers.set_committed_sequence(replica.stored->committed_sequence);
-  markers.set_last_sequence(replica.stored->last_sequence);
+  markers.set_cutover_epoch(replica.get_record().cutover_epoch());
+  markers.set_committed_sequence(replica.get_stored().committed_sequence);
+  markers.set_last_sequence(replica.get_stored().last_sequence);
   for (const std::uint64_t offset : offsets) add_marker(markers, offset);
   save_record(replica);
 }
 
 void ReplicaTable::remove_markers(Replica& replica, ByteRange range) {
-  if (erase_markers(*replica.record.mutable_markers(), range)) save_record(replica);
+  if (erase_markers(*replica.record_.mutable_markers(), range)) save_record(replica);
 }
 
 void ReplicaTable::disown_uncommitted_writes(Replica& replica, ByteRange block) {
   if (replica.find_uncommitted_write(block) == 0) return;
-  ++replica.session_generation;
-  notify_change(replica.id);
+  ++replica.session_generation_;
+  notify_change(replica.get_id());
 }
 
 // The data may include a later write than this replica has, so the chunk loses its version.
 void ReplicaTable::replace_bad_block(Replica& replica, std::uint64_t offset, Buffer data) {
-  for (WriteObserver* observer : replica.write_observers) {
-    observer->observe_write({offset, kBlockSize});
-  }
-  store_.install_blocks(replica.id, offset, {.data = std::move(data)}, kUnknownVersion);
-  if (replica.record.has_markers()) remove_markers(replica, {offset, kBlockSize});
+  replica.announce_write({offset, kBlockSize});
+  store_.install_blocks(replica.get_id(), offset, {.data = std::move(data)}, kUnknownVersion);
+  if (replica.get_record().has_markers()) remove_markers(replica, {offset, kBlockSize});
 }
 
 void ReplicaTable::commit_writes(Replica& replica, Sequence sequence) {
-  sequence = std::min(sequence, replica.stored->last_sequence);
-  if (sequence > replica.stored->committed_sequence) store_.commit(replica.id, sequence);
+  sequence = std::min(sequence, replica.get_stored().last_sequence);
+  if (sequence > replica.get_stored().committed_sequence) store_.commit(replica.get_id(), sequence);
 }
 
 void ReplicaTable::pair_replica(Replica& replica, std::uint64_t peer_attachment_number) {
-  const Sequence sequence = replica.stored->last_sequence;
-  commit_writes(replica, sequence);
-  replica.pairing.state = PairState::kPaired;
-  replica.pairing.local_durable_sequence = sequence;
-  replica.pairing.mirror_durable_sequence = sequence;
-  replica.pairing.announced_sequence = sequence;
-  replica.needs_sync = false;
-  replica.has_paired = true;
-  replica.has_every_write = replica.is_primary();
-  if (replica.record.is_suspect() || replica.may_lack_fenced_writes()) {
-    replica.record.set_is_suspect(false);
-    replica.record.set_settled_attachment_number(
-        replica.is_primary() ? replica.get_config().attachment_number() : peer_attachment_number);
-    save_record(replica);
-  }
-  notify_change(replica.id);
+  commit_writes(replica, replica.get_stored().last_sequence);
+  if (replica.pair(peer_attachment_number)) save_record(replica);
+  notify_change(replica.get_id());
 }
 
 void ReplicaTable::unpair_replica(Replica& replica) {
-  if (replica.is_paired()) replica.unpaired_at = runtime_.get_time();
-  replica.pairing = {};
-  replica.needs_sync = true;
-  notify_change(replica.id);
+  replica.unpair(runtime_.get_time());
+  notify_change(replica.get_id());
 }
 
 void ReplicaTable::seal_replica(Replica& replica) {
   if (is_bug_injected("skip_seal")) return;
-  replica.record.set_sealed_epoch(replica.get_epoch());
+  replica.seal();
   if (!is_bug_injected("forget_seal")) save_record(replica);
   unpair_replica(replica);
 }
 
 void ReplicaTable::mark_stale(Replica& replica) {
-  if (replica.record.is_stale()) return;
+  if (replica.get_record().is_stale()) return;
   spdlog::warn("volume {}: this replica has lost acknowledged writes and will be replaced",
-               format_volume_id(replica.id));
-  replica.record.set_is_stale(true);
+               format_volume_id(replica.get_id()));
+  replica.record_.set_is_stale(true);
   save_record(replica);
   unpair_replica(replica);
 }
@@ -293,26 +240,22 @@ Result<Replica*> ReplicaTable::prepare_candidate(const pb::VolumeConfig& config,
     record.set_is_standby(is_standby);
     return create_replica(std::move(record), eviction);
   }
-  if (replica->record.is_standby() != is_standby) {
-    replica->record.set_is_standby(is_standby);
+  if (replica->get_record().is_standby() != is_standby) {
+    replica->record_.set_is_standby(is_standby);
     save_record(*replica);
   }
   grow_replica(*replica, eviction);
-  if (replica->stored->size < config.size_bytes()) {
+  if (replica->get_stored().size < config.size_bytes()) {
     return make_error(StatusCode::kResourceExhausted, "no space to grow volume {}",
-                      format_volume_id(replica->id));
+                      format_volume_id(replica->get_id()));
   }
   return replica;
 }
 
 void ReplicaTable::complete_candidate(Replica& replica, NodeId source_id,
                                       const pb::FinishCopy& finish) {
-  store_.reset_sequence(replica.id, Sequence(finish.last_sequence()));
-  replica.record.clear_markers();
-  if (finish.has_markers()) *replica.record.mutable_markers() = finish.markers();
-  replica.record.set_completed_epoch(replica.get_epoch());
-  replica.record.set_source_node_id(source_id);
-  replica.record.set_is_suspect(false);
+  store_.reset_sequence(replica.get_id(), Sequence(finish.last_sequence()));
+  replica.complete_copy(source_id, finish);
   save_record(replica);
 }
 
@@ -329,14 +272,13 @@ void ReplicaTable::notify_change(PairId id) {
   });
 }
 
-Replica& ReplicaTable::index_replica(PairId id, pb::ReplicaRecord record) {
-  Replica& replica = replicas_[id];
-  replica.id = id;
-  replica.instance = ++last_instance_;
-  replica.role = derive_role(record);
-  replica.record = std::move(record);
-  replica.stored = store_.find_replica(id);
-  replica.unpaired_at = runtime_.get_time();
+Replica& ReplicaTable::index_replica(pb::ReplicaRecord record) {
+  const PairId id(record.config().volume_id());
+  const auto [entry, is_new] =
+      replicas_.try_emplace(id, node_id_, ++last_instance_, std::move(record),
+                            *store_.find_replica(id), runtime_.get_time());
+  BULKHEAD_CHECK(is_new, "pair {:016x} has a replica already", id);
+  Replica& replica = entry->second;
   replica_index_[id] = &replica;
   notify_change(id);
   return replica;
@@ -349,20 +291,20 @@ Result<Replica*> ReplicaTable::create_replica(pb::ReplicaRecord record, Eviction
     status = store_.create_replica(id, record.config().size_bytes(), record.SerializeAsString());
   } while (absl::IsResourceExhausted(status) && evict_one_candidate(eviction));
   BULKHEAD_RETURN_IF_ERROR(status);
-  Replica& replica = index_replica(id, std::move(record));
+  Replica& replica = index_replica(std::move(record));
   save_record(replica);
   return &replica;
 }
 
 void ReplicaTable::grow_replica(Replica& replica, Eviction eviction) {
   const std::uint64_t size = replica.get_config().size_bytes();
-  if (replica.role == ReplicaRole::kRetained || replica.stored->size >= size) return;
-  while (!store_.grow_replica(replica.id, size).ok()) {
+  if (replica.get_role() == ReplicaRole::kRetained || replica.get_stored().size >= size) return;
+  while (!store_.grow_replica(replica.get_id(), size).ok()) {
     if (evict_one_candidate(eviction)) continue;
-    if (replica.is_member()) undersized_ids_.insert(replica.id);
+    if (replica.is_member()) undersized_ids_.insert(replica.get_id());
     return;
   }
-  notify_change(replica.id);
+  notify_change(replica.get_id());
 }
 
 bool ReplicaTable::evict_one_candidate(Eviction eviction) {
@@ -370,12 +312,12 @@ bool ReplicaTable::evict_one_candidate(Eviction eviction) {
   const Replica* victim = nullptr;
   for (const auto& [id, replica] : replicas_) {
     if (!is_incomplete_candidate(replica)) continue;
-    if (replica.record.is_standby() ||
+    if (replica.get_record().is_standby() ||
         (victim == nullptr && eviction == Eviction::kAllCandidates)) {
       victim = &replica;
     }
   }
-  if (victim != nullptr) delete_replica(victim->id);
+  if (victim != nullptr) delete_replica(victim->get_id());
   return victim != nullptr;
 }
 
@@ -400,28 +342,19 @@ void ReplicaTable::retry_allocations() {
 }
 
 void ReplicaTable::save_record(Replica& replica) {
-  store_.set_replica_metadata(replica.id, replica.record.SerializeAsString());
-  notify_change(replica.id);
-  if (replica.durable_version == replica.get_config().version()) return;
-  store_.flush([this, id = replica.id, instance = replica.instance, epoch = replica.get_epoch(),
-                version = replica.get_config().version()] {
-    Replica* saved = find_replica(id);
-    if (saved == nullptr || saved->instance != instance) return;
-    saved->durable_epoch = epoch;
-    saved->durable_version = version;
-    notify_change(id);
-  });
+  store_.set_replica_metadata(replica.get_id(), replica.get_record().SerializeAsString());
+  notify_change(replica.get_id());
+  if (replica.get_durable_version() == replica.get_config().version()) return;
+  store_.flush(replica.get_scope().wrap(
+      [this, &replica, epoch = replica.get_epoch(), version = replica.get_config().version()] {
+        replica.durable_epoch_ = epoch;
+        replica.durable_version_ = version;
+        notify_change(replica.get_id());
+      }));
 }
 
 bool ReplicaTable::is_named_by(const pb::VolumeConfig& config) const {
-  return !config.is_deleted() && has_member(config, node_id_);
-}
-
-ReplicaRole ReplicaTable::derive_role(const pb::ReplicaRecord& record) const {
-  if (record.is_candidate()) return ReplicaRole::kCandidate;
-  if (record.config().primary().node_id() == node_id_) return ReplicaRole::kPrimary;
-  if (record.config().mirror().node_id() == node_id_) return ReplicaRole::kMirror;
-  return ReplicaRole::kRetained;
+  return names_member(config, node_id_);
 }
 
 }  // namespace bulkhead

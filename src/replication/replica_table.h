@@ -76,7 +76,7 @@ class ReplicaTable {
  private:
   enum class Eviction { kNone, kStandbys, kAllCandidates };
 
-  Replica& index_replica(PairId id, pb::ReplicaRecord record);
+  Replica& index_replica(pb::ReplicaRecord record);
   Result<Replica*> create_replica(pb::ReplicaRecord record, Eviction eviction);
   void load_markers(Replica& replica);
   void create_member(const pb::VolumeConfig& config);
@@ -88,7 +88,6 @@ class ReplicaTable {
   void retry_allocations();
   void save_record(Replica& replica);
   [[nodiscard]] bool is_named_by(const pb::VolumeConfig& config) const;
-  [[nodiscard]] ReplicaRole derive_role(const pb::ReplicaRecord& record) const;
 
   Runtime& runtime_;
   Store& store_;

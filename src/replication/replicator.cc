@@ -1,5 +1,6 @@
 #include "replication/replicator.h"
 
+#include "common/check.h"
 #include "common/injected_bug.h"
 
 namespace bulkhead {
@@ -25,20 +26,22 @@ Replicator::Replicator(Runtime& runtime, Store& store, ReplicaTable& replicas,
       activity_timer_(runtime) {}
 
 bool Replicator::can_submit_write(const Replica& replica) {
-  return replica.is_paired() && replica.link->get_state() == PeerLink::State::kUp &&
-         replica.stored->uncommitted_writes.size() < kMaxUncommittedWriteCount;
+  return replica.is_paired() && replica.get_link()->get_state() == PeerLink::State::kUp &&
+         replica.get_stored().uncommitted_writes.size() < kMaxUncommittedWriteCount;
 }
 
 Sequence Replicator::submit_write(Replica& replica, ByteRange range, Buffer data) {
-  const Sequence sequence = replica.stored->last_sequence + 1;
-  pb::PeerMessage message = make_peer_message(replica.id, replica.pairing.id);
+  BULKHEAD_CHECK(replica.is_primary() && can_submit_write(replica), "pair {:016x}",
+                 replica.get_id());
+  const Sequence sequence = replica.get_stored().last_sequence + 1;
+  pb::PeerMessage message = make_peer_message(replica.get_id(), replica.get_pairing_id());
   pb::ReplicatedWrite& write = *message.mutable_write();
   write.set_sequence(sequence);
   write.set_offset(range.offset);
   write.set_length(range.length);
-  write.set_committed_sequence(replica.stored->committed_sequence);
+  write.set_committed_sequence(replica.get_stored().committed_sequence);
   write.set_attachment_number(replica.get_config().attachment_number());
-  replica.pairing.announced_sequence = Sequence(write.committed_sequence());
+  replica.get_progress().announced_sequence = Sequence(write.committed_sequence());
   send_to_mirror(replica, message, data);
   replicas_.append_write(replica, range, std::move(data));
   add_to_flush_batch(replica);
@@ -46,25 +49,26 @@ Sequence Replicator::submit_write(Replica& replica, ByteRange range, Buffer data
 }
 
 void Replicator::request_confirmation(Replica& replica) {
-  if (!replica.is_paired() || replica.pairing.is_confirmation_pending) return;
-  replica.pairing.is_confirmation_pending = true;
-  pb::PeerMessage message = make_peer_message(replica.id, replica.pairing.id);
-  message.mutable_confirm()->set_number(++replica.requested_confirmation);
+  if (!replica.is_paired() || replica.is_confirmation_pending()) return;
+
+  pb::PeerMessage message = make_peer_message(replica.get_id(), replica.get_pairing_id());
+  message.mutable_confirm()->set_number(replica.begin_confirmation());
   message.mutable_confirm()->set_attachment_number(replica.get_config().attachment_number());
   send_to_mirror(replica, message, {});
 }
 
 void Replicator::send_to_mirror(Replica& replica, const pb::PeerMessage& message, Buffer payload) {
   // The mirror needs the volume's size and attachment before the writes that depend on them.
-  if (replica.pairing.announced_version != replica.get_config().version()) {
-    replica.pairing.announced_version = replica.get_config().version();
-    pb::PeerMessage notice = make_peer_message(replica.id, replica.pairing.id);
+  if (replica.get_progress().announced_version != replica.get_config().version()) {
+    replica.get_progress().announced_version = replica.get_config().version();
+    pb::PeerMessage notice = make_peer_message(replica.get_id(), replica.get_pairing_id());
     *notice.mutable_config() = replica.get_config();
-    replica.link->send(notice);
+    replica.get_link()->send(notice);
   }
-  replica.link->send(message, std::move(payload));
-  replica.link->expect_reply();
-  if (!std::exchange(replica.is_replicating, true)) active_ids_.push_back(replica.id);
+  replica.get_link()->send(message, std::move(payload));
+  replica.get_link()->expect_reply();
+  if (!std::exchange(replica.get_load().is_replicating, true))
+    active_ids_.push_back(replica.get_id());
   if (!activity_timer_.is_pending()) {
     activity_timer_.start(kActivityInterval, [this] { check_active_replicas(); });
   }
@@ -79,9 +83,9 @@ void Replicator::handle_primary_message(NodeId sender, const pb::PeerMessage& me
     const pb::ReplicatedWrite& write = message.write();
     if (!is_next_write(*replica, write, payload)) return replicas_.unpair_replica(*replica);
     replicas_.commit_writes(*replica, Sequence(write.committed_sequence()));
-    const std::size_t write_count = replica->stored->uncommitted_writes.size() + 1;
-    neighbor_guard_.record_request(replica->id, {write_count, write_count * payload.size()},
-                                   replica->hot_until, runtime_.get_time());
+    const std::size_t write_count = replica->get_stored().uncommitted_writes.size() + 1;
+    neighbor_guard_.record_request(replica->get_id(), {write_count, write_count * payload.size()},
+                                   replica->get_load().hot_until, runtime_.get_time());
     replicas_.append_write(*replica, {write.offset(), write.length()}, std::move(payload));
     if (is_bug_injected("acknowledge_before_mirror_flush")) {
       return handle_durable(*replica, Sequence(write.sequence()));
@@ -91,7 +95,7 @@ void Replicator::handle_primary_message(NodeId sender, const pb::PeerMessage& me
     if (!is_attachment_current(*replica, message.confirm().attachment_number())) {
       return replicas_.unpair_replica(*replica);
     }
-    pb::PeerMessage reply = make_peer_message(replica->id, replica->pairing.id);
+    pb::PeerMessage reply = make_peer_message(replica->get_id(), replica->get_pairing_id());
     reply.set_confirmed_number(message.confirm().number());
     inbound_.send(sender, reply);
   } else {
@@ -101,7 +105,7 @@ void Replicator::handle_primary_message(NodeId sender, const pb::PeerMessage& me
 
 bool Replicator::is_next_write(const Replica& replica, const pb::ReplicatedWrite& write,
                                const Buffer& payload) {
-  return write.sequence() == replica.stored->last_sequence + 1 &&
+  return write.sequence() == replica.get_stored().last_sequence + 1 &&
          replica.contains({write.offset(), write.length()}) &&
          (payload.empty() || payload.size() == write.length()) &&
          is_attachment_current(replica, write.attachment_number());
@@ -111,19 +115,18 @@ void Replicator::handle_mirror_message(const pb::PeerMessage& message) {
   Replica* replica = replicas_.find_pairing(PairId(message.volume_id()), message.exchange_id());
   if (replica == nullptr || !replica->is_paired() || !replica->is_primary()) return;
   if (message.has_confirmed_number()) {
-    replica->pairing.is_confirmation_pending = false;
-    replica->received_confirmation = message.confirmed_number();
+    replica->finish_confirmation(message.confirmed_number());
     on_progress_(*replica);
   } else {
-    replica->pairing.mirror_durable_sequence = Sequence(message.durable_sequence());
-    replica->pairing.has_mirror_light_neighbor = message.has_light_neighbor();
+    replica->get_progress().mirror_durable_sequence = Sequence(message.durable_sequence());
+    replica->get_progress().has_mirror_light_neighbor = message.has_light_neighbor();
     advance_commit(*replica);
   }
 }
 
 void Replicator::add_to_flush_batch(Replica& replica) {
-  if (std::exchange(replica.is_in_flush_batch, true)) return;
-  unflushed_ids_.push_back(replica.id);
+  if (std::exchange(replica.get_load().is_in_flush_batch, true)) return;
+  unflushed_ids_.push_back(replica.get_id());
   if (!flush_timer_.is_pending()) flush_timer_.start(Duration::zero(), [this] { flush_batch(); });
 }
 
@@ -139,8 +142,8 @@ void Replicator::flush_batch() {
   for (const PairId id : unflushed_ids_) {
     Replica* replica = replicas_.find_replica(id);
     if (replica == nullptr) continue;
-    replica->is_in_flush_batch = false;
-    entries.push_back({id, replica->pairing.id, replica->stored->last_sequence});
+    replica->get_load().is_in_flush_batch = false;
+    entries.push_back({id, replica->get_pairing_id(), replica->get_stored().last_sequence});
   }
   unflushed_ids_.clear();
   store_.flush([this, entries = std::move(entries)] {
@@ -153,21 +156,21 @@ void Replicator::flush_batch() {
 
 void Replicator::handle_durable(Replica& replica, Sequence sequence) {
   if (replica.is_primary()) {
-    replica.pairing.local_durable_sequence = sequence;
+    replica.get_progress().local_durable_sequence = sequence;
     return advance_commit(replica);
   }
-  pb::PeerMessage message = make_peer_message(replica.id, replica.pairing.id);
+  pb::PeerMessage message = make_peer_message(replica.get_id(), replica.get_pairing_id());
   message.set_durable_sequence(sequence);
   message.set_has_light_neighbor(
-      neighbor_guard_.has_light_neighbor(replica.id, runtime_.get_time()));
+      neighbor_guard_.has_light_neighbor(replica.get_id(), runtime_.get_time()));
   inbound_.send(NodeId(replica.get_peer().node_id()), message);
 }
 
 void Replicator::advance_commit(Replica& replica) {
-  const Pairing& pairing = replica.pairing;
-  Sequence sequence = std::min(pairing.local_durable_sequence, pairing.mirror_durable_sequence);
-  if (is_bug_injected("acknowledge_without_mirror")) sequence = pairing.local_durable_sequence;
-  if (sequence <= replica.stored->committed_sequence) return;
+  const StreamProgress& progress = replica.get_progress();
+  Sequence sequence = std::min(progress.local_durable_sequence, progress.mirror_durable_sequence);
+  if (is_bug_injected("acknowledge_without_mirror")) sequence = progress.local_durable_sequence;
+  if (sequence <= replica.get_stored().committed_sequence) return;
   replicas_.commit_writes(replica, sequence);
   on_progress_(replica);
 }
@@ -178,27 +181,29 @@ void Replicator::check_active_replicas() {
   std::erase_if(active_ids_, [&](PairId id) {
     Replica* replica = replicas_.find_replica(id);
     if (replica == nullptr) return true;
-    replica->is_replicating = false;
+    replica->get_load().is_replicating = false;
     if (!replica->is_paired() || !replica->is_primary()) return true;
-    Pairing& pairing = replica->pairing;
-    const StoredReplica& stored = *replica->stored;
-    if (pairing.announced_sequence < stored.committed_sequence) {
-      pairing.announced_sequence = stored.committed_sequence;
-      pb::PeerMessage message = make_peer_message(id, pairing.id);
+    StreamProgress& progress = replica->get_progress();
+    const StoredReplica& stored = replica->get_stored();
+    if (progress.announced_sequence < stored.committed_sequence) {
+      progress.announced_sequence = stored.committed_sequence;
+      pb::PeerMessage message = make_peer_message(id, replica->get_pairing_id());
       message.set_committed_sequence(stored.committed_sequence);
-      replica->link->send(message);
+      replica->get_link()->send(message);
     }
-    if (pairing.mirror_durable_sequence < pairing.sampled_sequence) {
-      replica->link->get_slowness().record_wait(pairing.sampled_at, now);
+    if (progress.mirror_durable_sequence < progress.sampled_sequence) {
+      replica->get_link()->get_slowness().record_wait(progress.sampled_at, now);
     } else {
-      pairing.sampled_sequence = stored.last_sequence;
-      pairing.sampled_at = now;
+      progress.sampled_sequence = stored.last_sequence;
+      progress.sampled_at = now;
     }
-    if (pairing.mirror_durable_sequence < stored.last_sequence || pairing.is_confirmation_pending) {
-      replica->link->expect_reply();
+    if (progress.mirror_durable_sequence < stored.last_sequence ||
+        replica->is_confirmation_pending()) {
+      replica->get_link()->expect_reply();
     }
-    replica->is_replicating = !stored.uncommitted_writes.empty() || pairing.is_confirmation_pending;
-    return !replica->is_replicating;
+    replica->get_load().is_replicating =
+        !stored.uncommitted_writes.empty() || replica->is_confirmation_pending();
+    return !replica->get_load().is_replicating;
   });
   if (!active_ids_.empty()) {
     activity_timer_.start(kActivityInterval, [this] { check_active_replicas(); });

@@ -74,15 +74,14 @@ ClientService::Access ClientService::check_access(const Replica& replica, const 
 // A degraded primary without a lease can prove nothing, so its clients should look elsewhere.
 bool ClientService::can_serve(const Replica& replica) const {
   return replica.is_primary() && context_.replicas.is_trusted(replica) &&
-         (!replica.degraded_at ||
-          context_.lease.covers_volume(replica.id, context_.runtime.get_time()) ||
+         (!replica.is_degraded() ||
+          context_.lease.covers_volume(replica.get_id(), context_.runtime.get_time()) ||
           is_bug_injected("skip_primary_proof"));
 }
 
 bool ClientService::can_open(const Replica& replica, const pb::Open& open) const {
-  return can_serve(replica) && replica.durable_epoch == replica.get_epoch() &&
-         replica.get_epoch() >= open.epoch() &&
-         replica.stored->last_sequence >= open.acknowledged_sequence();
+  return can_serve(replica) && replica.is_epoch_durable() && replica.get_epoch() >= open.epoch() &&
+         replica.get_stored().last_sequence >= open.acknowledged_sequence();
 }
 
 void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& request) {
@@ -133,7 +132,7 @@ void ClientService::handle_watch(ClientId client_id, const pb::ClientMessage& re
   }
   if (access == Access::kGranted) {
     if (request.watch().has_waiting_writer()) watch.writer_arrived_at = context_.runtime.get_time();
-    if (replica.link) replica.link->expect_reply();
+    if (replica.get_link() != nullptr) replica.get_link()->expect_reply();
     context_.replicas.notify_change(id);
   }
   watches_.emplace(id, std::move(watch));
@@ -149,8 +148,7 @@ bool ClientService::try_answer_watch(const Watch& watch) {
   }
   if (access != Access::kGranted) return false;
   // A new primary answers once it can serve, which spares the client a refused Open.
-  const bool is_becoming_ready =
-      can_serve(*replica) && replica->durable_epoch != replica->get_epoch();
+  const bool is_becoming_ready = can_serve(*replica) && !replica->is_epoch_durable();
   if (!can_open(*replica, open) && (replica->get_epoch() <= open.epoch() || is_becoming_ready)) {
     return false;
   }
@@ -185,7 +183,7 @@ void ClientService::handle_io(ClientId client_id, const pb::ClientMessage& reque
   if (replica == nullptr) return;
   const Status status =
       session->submit_request(*replica, request.request_id(), request.io(), std::move(payload));
-  if (!status.ok()) end_session(replica->id, pb::Closed::INVALID, get_message(status));
+  if (!status.ok()) end_session(replica->get_id(), pb::Closed::INVALID, get_message(status));
 }
 
 void ClientService::update_replica(PairId id) {
@@ -205,7 +203,7 @@ void ClientService::update_replica(PairId id) {
 }
 
 void ClientService::advance_session(Replica& replica) {
-  const auto found = sessions_.find(replica.id);
+  const auto found = sessions_.find(replica.get_id());
   if (found != sessions_.end() && found->second.session->find_replica() != nullptr) {
     found->second.session->advance(replica);
   }
@@ -254,10 +252,10 @@ void ClientService::close_connections() {
 }
 
 std::optional<Time> ClientService::get_writer_arrival(const Replica& replica) const {
-  if (const auto found = sessions_.find(replica.id); found != sessions_.end()) {
+  if (const auto found = sessions_.find(replica.get_id()); found != sessions_.end()) {
     if (const auto arrival = found->second.session->get_writer_arrival(replica)) return arrival;
   }
-  for (auto [watch, end] = watches_.equal_range(replica.id); watch != end; ++watch) {
+  for (auto [watch, end] = watches_.equal_range(replica.get_id()); watch != end; ++watch) {
     if (watch->second.writer_arrived_at) return watch->second.writer_arrived_at;
   }
   return std::nullopt;

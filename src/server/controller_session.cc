@@ -38,10 +38,9 @@ Status ControllerSession::start() {
   }
   // The controller would conclude that etcd has lost records, and adopt the other zone's volumes.
   if (!durable_state_.zone().empty() && durable_state_.zone() != zone_) {
-    return make_error(
-        StatusCode::kFailedPrecondition,
-        "the disk belongs to zone {}, not {}; check data_path and zone, or erase the disk",
-        durable_state_.zone(), zone_);
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the disk belongs to zone {}, not {}; check data_path and zone",
+                      durable_state_.zone(), zone_);
   }
   if (!durable_state_.has_end_position()) {
     durable_state_.set_end_position(store_.get_durable_position());
@@ -79,15 +78,15 @@ void ControllerSession::send_registration(bool includes_configs) {
   *registration.mutable_mark() = get_mark();
   registration.set_is_restart(!replicas_.is_disk_verified());
   for (const auto& [id, replica] : replicas_.get_replicas()) {
-    registered_instance_ = std::max(registered_instance_, replica.instance);
+    registered_instance_ = std::max(registered_instance_, replica.get_instance());
     registration.add_volume_ids(id);
-    registration.add_versions(replica.durable_version);
+    registration.add_versions(replica.get_durable_version());
     if (!includes_configs) continue;
     *registration.add_configs() = replica.get_config();
-    if (replica.record.completed_epoch() != 0) {
+    if (replica.get_record().completed_epoch() != 0) {
       pb::CompleteCandidate& candidate = *registration.add_complete_candidates();
       candidate.set_volume_id(id);
-      candidate.set_source_node_id(replica.record.source_node_id());
+      candidate.set_source_node_id(replica.get_record().source_node_id());
     }
     if (replica.is_sealed()) registration.add_sealed_volume_ids(id);
   }
@@ -147,7 +146,7 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
 void ControllerSession::query_unlisted_replicas() {
   std::vector<PairId> ids;
   for (const auto& [id, replica] : replicas_.get_replicas()) {
-    if (replica.instance > registered_instance_) ids.push_back(id);
+    if (replica.get_instance() > registered_instance_) ids.push_back(id);
   }
   if (!ids.empty()) query_configs(ids);
 }
@@ -178,16 +177,14 @@ void ControllerSession::handle_lease(const pb::Lease& lease) {
 
 void ControllerSession::handle_disconnect(const Status& status) {
   if (is_registered_) spdlog::warn("lost the controller: {}", get_message(status));
-  ++connection_number_;
+  connection_scope_.cancel();
   is_registered_ = false;
   applied_update_number_ = 0;
   heartbeats_.stop();
 }
 
 void ControllerSession::run_after_flush(Callback callback) {
-  store_.flush([this, number = connection_number_, callback = std::move(callback)]() mutable {
-    if (number == connection_number_) callback();
-  });
+  store_.flush(connection_scope_.wrap(std::move(callback)));
 }
 
 pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
@@ -201,7 +198,7 @@ pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
     condition.set_epoch(replica->get_epoch());
     if (replica->is_member() && !replicas_.is_trusted(*replica)) {
       condition.set_state(pb::ReplicaCondition::UNUSABLE);
-    } else if (replica->is_member() && replica->degraded_at) {
+    } else if (replica->is_member() && replica->is_degraded()) {
       condition.set_state(pb::ReplicaCondition::LONE);
     }
   }

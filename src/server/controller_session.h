@@ -60,7 +60,7 @@ class ControllerSession {
   Handlers handlers_;
 
   pb::NodeState durable_state_;
-  std::uint64_t connection_number_ = 0;
+  CallbackScope connection_scope_;
   bool is_registered_ = false;
   bool is_stopped_ = false;
   std::uint64_t registered_instance_ = 0;  // Register listed the replicas up to this instance.

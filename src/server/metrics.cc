@@ -9,10 +9,10 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
   Time first_degraded_at = now;
   Time first_writer_arrival = now;
   for (const auto& [id, replica] : node.get_replicas().get_replicas()) {
-    ++counts_by_role.at(static_cast<std::size_t>(replica.role));
-    if (!replica.degraded_at) continue;
+    ++counts_by_role.at(static_cast<std::size_t>(replica.get_role()));
+    if (!replica.is_degraded()) continue;
     ++degraded_count;
-    first_degraded_at = std::min(first_degraded_at, *replica.degraded_at);
+    first_degraded_at = std::min(first_degraded_at, *replica.get_degraded_at());
     first_writer_arrival = std::min(first_writer_arrival,
                                     node.get_clients().get_writer_arrival(replica).value_or(now));
   }

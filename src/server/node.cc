@@ -137,8 +137,9 @@ void Node::update_replica(PairId id) {
   controller_.update_replica(id);
   placement_.update_replica(id);
   const Replica* replica = replicas_.find_replica(id);
-  if (replica != nullptr && replica->link && clients_.get_writer_arrival(*replica)) {
-    replica->link->mark_awaited();
+  if (replica != nullptr && replica->get_link() != nullptr &&
+      clients_.get_writer_arrival(*replica)) {
+    replica->get_link()->mark_awaited();
   }
 }
 

@@ -41,13 +41,13 @@ PlacementSession::PlacementSession(Runtime& runtime, Network& network, LeaderOpt
 void PlacementSession::update_replica(PairId id) {
   has_replica_changed_ = true;
   const Replica* replica = replicas_.find_replica(id);
-  if (replica == nullptr || !replicas_.is_trusted(*replica) || !replica->degraded_at) {
+  if (replica == nullptr || !replicas_.is_trusted(*replica) || !replica->is_degraded()) {
     if (degraded_replicas_.erase(id) != 0) reports_.send_soon();
     return;
   }
   const Urgency urgency{.epoch = replica->get_epoch(),
                         .has_waiting_writer = clients_.get_writer_arrival(*replica).has_value(),
-                        .is_peer_unusable = replica->is_peer_unusable};
+                        .is_peer_unusable = replica->is_peer_unusable()};
   if (std::exchange(degraded_replicas_[id], urgency) != urgency) reports_.send_soon();
 }
 
@@ -80,7 +80,7 @@ std::vector<PlacementSession::InventoryKey> PlacementSession::list_inventory_key
   std::vector<InventoryKey> keys;
   for (const auto& [id, replica] : replicas_.get_replicas()) {
     if (replicas_.is_trusted(replica))
-      keys.emplace_back(id, replica.get_epoch(), replica.stored->size);
+      keys.emplace_back(id, replica.get_epoch(), replica.get_stored().size);
   }
   return keys;
 }
@@ -98,7 +98,7 @@ void PlacementSession::add_inventory(pb::NodeReport& report, Time now) {
   for (auto& [id, replica] : replicas_.get_replicas()) {
     if (!replicas_.is_trusted(replica)) continue;
     *inventory.add_replicas() = describe_replica(replica, now);
-    replica.write_count = 0;
+    replica.get_load().write_count = 0;
   }
   has_sent_inventory_ = true;
   has_replica_changed_ = false;
@@ -109,18 +109,18 @@ void PlacementSession::add_inventory(pb::NodeReport& report, Time now) {
 
 pb::ReplicaReport PlacementSession::describe_replica(const Replica& replica, Time now) const {
   pb::ReplicaReport report;
-  report.set_volume_id(replica.id);
+  report.set_volume_id(replica.get_id());
   report.set_epoch(replica.get_epoch());
   report.set_tenant(replica.get_config().tenant());
-  report.set_size_bytes(replica.stored->size);
-  report.set_stored_bytes(store_.get_stored_bytes(replica.id));
+  report.set_size_bytes(replica.get_stored().size);
+  report.set_stored_bytes(store_.get_stored_bytes(replica.get_id()));
   report.set_is_primary(replica.is_primary());
   report.set_peer_node_id(replica.get_peer().node_id());
-  report.set_write_count(replica.write_count);
-  if (!replica.degraded_at) return report;
-  report.set_degraded_ms(to_milliseconds(now - *replica.degraded_at));
-  report.set_is_peer_unusable(replica.is_peer_unusable);
-  report.set_is_unpaired_since_start(!replica.has_paired);
+  report.set_write_count(replica.get_load().write_count);
+  if (!replica.is_degraded()) return report;
+  report.set_degraded_ms(to_milliseconds(now - *replica.get_degraded_at()));
+  report.set_is_peer_unusable(replica.is_peer_unusable());
+  report.set_is_unpaired_since_start(!replica.has_paired_since_start());
   if (const std::optional<Time> arrival = clients_.get_writer_arrival(replica)) {
     report.set_has_waiting_writer(true);
     report.set_writer_wait_ms(to_milliseconds(now - *arrival));

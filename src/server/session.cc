@@ -32,21 +32,22 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
     : context_(context),
       connection_(connection),
       id_(session_id),
-      pair_id_(replica.id),
-      instance_(replica.instance),
-      generation_(replica.session_generation),
+      pair_id_(replica.get_id()),
+      instance_(replica.get_instance()),
+      generation_(replica.get_session_generation()),
       attachment_number_(replica.get_config().attachment_number()),
       config_version_(replica.get_config().version()),
-      inherited_sequence_(replica.stored->last_sequence),
+      inherited_sequence_(replica.get_stored().last_sequence),
       throttle_timer_(context.runtime) {
+  ++replica.get_load().session_count;
   update_config(replica);
 }
 
 Replica* Session::find_replica() const {
   Replica* replica = context_.replicas.find_replica(pair_id_);
-  const bool is_current = replica != nullptr && replica->instance == instance_ &&
-                          replica->session_generation == generation_ && replica->is_primary() &&
-                          context_.replicas.is_trusted(*replica) &&
+  const bool is_current = replica != nullptr && replica->get_instance() == instance_ &&
+                          replica->get_session_generation() == generation_ &&
+                          replica->is_primary() && context_.replicas.is_trusted(*replica) &&
                           (replica->get_config().attachment_number() == attachment_number_ ||
                            is_bug_injected("keep_fenced_session"));
   return is_current ? replica : nullptr;
@@ -55,8 +56,8 @@ Replica* Session::find_replica() const {
 void Session::update_config(Replica& replica) {
   const pb::VolumeConfig& config = replica.get_config();
   const Time now = context_.runtime.get_time();
-  set_limit(replica.operation_bucket, config.limits().iops(), now);
-  set_limit(replica.byte_bucket, config.limits().bytes_per_second(), now);
+  set_limit(replica.get_load().operation_bucket, config.limits().iops(), now);
+  set_limit(replica.get_load().byte_bucket, config.limits().bytes_per_second(), now);
   if (std::exchange(config_version_, config.version()) == config.version()) return;
   pb::ServerMessage message = make_message(0);
   *message.mutable_config_changed()->mutable_config() = config;
@@ -77,7 +78,7 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
     return make_error(StatusCode::kInvalidArgument,
                       "invalid request: kind={} offset={} length={} payload={} volume size={}",
                       static_cast<int>(io.kind()), io.offset(), io.length(), request.data.size(),
-                      replica.stored->size);
+                      replica.get_stored().size);
   }
   outstanding_bytes_ += request.get_transfer_size();
   if (++outstanding_count_ > kMaxOutstandingCount || outstanding_bytes_ > kMaxOutstandingBytes) {
@@ -86,9 +87,10 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
                       kMaxOutstandingBytes);
   }
   context_.replicator.get_neighbor_guard().record_request(
-      pair_id_, {outstanding_count_, outstanding_bytes_}, replica.hot_until, request.arrived_at);
+      pair_id_, {outstanding_count_, outstanding_bytes_}, replica.get_load().hot_until,
+      request.arrived_at);
   // Placement serves the volumes with a waiting writer first.
-  if (replica.degraded_at && request.is_write() && !get_writer_arrival(replica)) {
+  if (replica.is_degraded() && request.is_write() && !get_writer_arrival(replica)) {
     context_.replicas.notify_change(pair_id_);
   }
   throttled_requests_.push_back(std::move(request));
@@ -98,13 +100,13 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
 
 bool Session::has_light_neighbor(const Replica& replica, const Request& request, Time now) const {
   return context_.replicator.get_neighbor_guard().has_light_neighbor(pair_id_, now) ||
-         (request.is_write() && replica.pairing.has_mirror_light_neighbor);
+         (request.is_write() && replica.get_progress().has_mirror_light_neighbor);
 }
 
 bool Session::fits_window(const Replica& replica, const Request& request, Time now) const {
   const auto started = request.is_write()
                            ? NeighborGuard::Load{sequenced_writes_.size(), sequenced_bytes_}
-                           : NeighborGuard::Load{reading_count_, replica.reading_bytes};
+                           : NeighborGuard::Load{reading_count_, replica.get_load().reading_bytes};
   return !has_light_neighbor(replica, request, now) ||
          NeighborGuard::fits_window(started, request.arrived_at, now);
 }
@@ -134,26 +136,28 @@ void Session::admit_requests(Replica& replica) {
   while (!throttled_requests_.empty()) {
     Request& next = throttled_requests_.front();
     // Only the reads of ended sessions can cause this.
-    if (!next.is_write() && replica.reading_bytes + next.get_transfer_size() > kMaxOutstandingBytes)
+    if (!next.is_write() &&
+        replica.get_load().reading_bytes + next.get_transfer_size() > kMaxOutstandingBytes)
       return;
     if (!next.is_write() && reading_count_ > 0 &&
         !fits_window(replica, next, context_.runtime.get_time())) {
       return;
     }
-    if (replica.operation_bucket.get_rate() > 0 || replica.byte_bucket.get_rate() > 0) {
+    if (replica.get_load().operation_bucket.get_rate() > 0 ||
+        replica.get_load().byte_bucket.get_rate() > 0) {
       const Time now = context_.runtime.get_time();
-      const Duration delay = std::max(get_limit_delay(replica.operation_bucket, now),
-                                      get_limit_delay(replica.byte_bucket, now));
+      const Duration delay = std::max(get_limit_delay(replica.get_load().operation_bucket, now),
+                                      get_limit_delay(replica.get_load().byte_bucket, now));
       if (delay > Duration::zero()) {
         return throttle_timer_.start(delay, [this] {
           if (Replica* current = find_replica()) advance(*current);
         });
       }
-      charge_limit(replica.operation_bucket, 1, now);
-      charge_limit(replica.byte_bucket, next.get_transfer_size(), now);
+      charge_limit(replica.get_load().operation_bucket, 1, now);
+      charge_limit(replica.get_load().byte_bucket, next.get_transfer_size(), now);
     }
     if (next.is_write()) {
-      next.confirmation_number = replica.requested_confirmation + 1;
+      next.confirmation_number = replica.get_next_confirmation();
       unsequenced_writes_.push_back(std::move(next));
     } else {
       start_read(replica, std::move(next));
@@ -170,7 +174,7 @@ void Session::advance(Replica& replica) {
     return true;
   });
   while (!sequenced_writes_.empty() &&
-         sequenced_writes_.front().sequence <= replica.stored->committed_sequence) {
+         sequenced_writes_.front().sequence <= replica.get_stored().committed_sequence) {
     Request& write = sequenced_writes_.front();
     sequenced_bytes_ -= write.get_transfer_size() - write.split_length;
     write.reply.emplace().set_sequence(write.sequence);
@@ -182,7 +186,7 @@ void Session::advance(Replica& replica) {
   // A write needs proof too: once it is logged, a rejoin applies it even if its client is fenced.
   // It follows the commit of earlier sessions' writes, so that those cannot pile up in memory.
   while (!unsequenced_writes_.empty() && Replicator::can_submit_write(replica) &&
-         replica.stored->committed_sequence >= inherited_sequence_ &&
+         replica.get_stored().committed_sequence >= inherited_sequence_ &&
          fits_window(replica, unsequenced_writes_.front(), now) &&
          check_proof(replica, unsequenced_writes_.front(), now)) {
     Request& write = sequenced_writes_.emplace_back(take_next_write(replica, now));
@@ -196,7 +200,7 @@ void Session::advance(Replica& replica) {
 }
 
 bool Session::can_start_read(const Replica& replica, const Request& request) {
-  return !replica.may_lack_fenced_writes() && (!request.is_base_read || replica.has_every_write);
+  return !replica.may_lack_fenced_writes() && (!request.is_base_read || replica.has_every_write());
 }
 
 void Session::start_read(Replica& replica, Request request) {
@@ -209,28 +213,35 @@ void Session::start_read(Replica& replica, Request request) {
     return finish_read(replica, std::move(request));
   }
   const ByteRange range = request.range;
-  replica.reading_bytes += range.length;
+  replica.get_load().reading_bytes += range.length;
   ++reading_count_;
-  context_.store.read(pair_id_, range,
-                      [this, &replicas = context_.replicas, id = pair_id_, instance = instance_,
-                       lifetime = std::weak_ptr(lifetime_),
-                       request = std::move(request)](ReadResult content) mutable {
-                        Replica* current = replicas.find_replica(id);
-                        if (current == nullptr || current->instance != instance) return;
-                        current->reading_bytes -= request.range.length;
-                        if (!lifetime.expired()) --reading_count_;
-                        // A later session may be waiting for these bytes.
-                        if (lifetime.expired() || find_replica() == nullptr)
-                          return replicas.notify_change(id);
-                        if (!throttled_requests_.empty()) advance(*current);
-                        if (!content.bad_blocks.empty()) {
-                          return repair_and_reread(*current, std::move(request),
-                                                   content.bad_blocks);
-                        }
-                        request.data = std::move(content.data);
-                        request.reply.emplace();
-                        finish_read(*current, std::move(request));
-                      });
+  auto on_content = scope_.wrap([this, request = std::move(request)](ReadResult content) mutable {
+    handle_content(std::move(request), std::move(content));
+  });
+  context_.store.read(
+      pair_id_, range,
+      replica.get_scope().wrap([&replicas = context_.replicas, &replica, range,
+                                session_number = replica.get_load().session_count,
+                                on_content = std::move(on_content)](ReadResult content) mutable {
+        replica.get_load().reading_bytes -= range.length;
+        // A later session may be waiting for these bytes.
+        if (session_number != replica.get_load().session_count)
+          replicas.notify_change(replica.get_id());
+        on_content(std::move(content));
+      }));
+}
+
+void Session::handle_content(Request request, ReadResult content) {
+  --reading_count_;
+  Replica* replica = find_replica();
+  if (replica == nullptr) return;
+  if (!throttled_requests_.empty()) advance(*replica);
+  if (!content.bad_blocks.empty()) {
+    return repair_and_reread(*replica, std::move(request), content.bad_blocks);
+  }
+  request.data = std::move(content.data);
+  request.reply.emplace();
+  finish_read(*replica, std::move(request));
 }
 
 void Session::repair_and_reread(Replica& replica, Request request,
@@ -238,22 +249,21 @@ void Session::repair_and_reread(Replica& replica, Request request,
   const std::uint64_t offset = bad_blocks.back();
   context_.repairer.repair_blocks(
       replica, bad_blocks,
-      [this, offset, lifetime = std::weak_ptr(lifetime_),
-       request = std::move(request)](bool is_readable) mutable {
-        Replica* current = lifetime.expired() ? nullptr : find_replica();
+      scope_.wrap([this, offset, request = std::move(request)](bool is_readable) mutable {
+        Replica* current = find_replica();
         if (current == nullptr) return;
         if (is_readable) return start_read(*current, std::move(request));
         *request.reply.emplace().mutable_error() = to_wire_error(make_error(
             StatusCode::kDataLoss, "the block at offset {} is bad on both replicas", offset));
         finish_read(*current, std::move(request));
-      });
+      }));
 }
 
 void Session::describe_blocks(const Replica& replica, Request& request) {
   pb::IoReply& reply = request.reply.emplace();
   const ByteRange range = request.range;
   const auto chunks =
-      context_.store.list_chunks(replica.id, range.offset / kChunkSize,
+      context_.store.list_chunks(replica.get_id(), range.offset / kChunkSize,
                                  std::min(kMaxDescribedChunkCount, range.length / kChunkSize + 2));
   const std::uint64_t end = chunks.size() < kMaxDescribedChunkCount
                                 ? range.get_end()
@@ -275,15 +285,15 @@ void Session::finish_read(Replica& replica, Request request) {
   if (!is_bug_injected("read_uncommitted")) {
     request.sequence = replica.find_uncommitted_write(request.range);
   }
-  request.confirmation_number = replica.requested_confirmation + 1;
+  request.confirmation_number = replica.get_next_confirmation();
   if (try_reply_to_read(replica, request, context_.runtime.get_time())) return;
   unproven_reads_.push_back(std::move(request));
-  if (replica.degraded_at) context_.replicas.notify_change(pair_id_);
+  if (replica.is_degraded()) context_.replicas.notify_change(pair_id_);
 }
 
 bool Session::check_proof(Replica& replica, const Request& request, Time now) {
-  if (context_.lease.covers_volume(replica.id, now) ||
-      replica.received_confirmation >= request.confirmation_number ||
+  if (context_.lease.covers_volume(replica.get_id(), now) ||
+      replica.get_received_confirmation() >= request.confirmation_number ||
       is_bug_injected("skip_primary_proof")) {
     return true;
   }
@@ -292,7 +302,7 @@ bool Session::check_proof(Replica& replica, const Request& request, Time now) {
 }
 
 bool Session::try_reply_to_read(Replica& replica, Request& request, Time now) {
-  if (request.sequence > replica.stored->committed_sequence ||
+  if (request.sequence > replica.get_stored().committed_sequence ||
       !check_proof(replica, request, now)) {
     return false;
   }
@@ -323,7 +333,7 @@ std::optional<Time> Session::get_writer_arrival(const Replica& replica) const {
   if (!unsequenced_writes_.empty()) return unsequenced_writes_.front().arrived_at;
   if (!deferred_reads_.empty()) return deferred_reads_.front().arrived_at;
   for (const Request& read : unproven_reads_) {
-    if (read.sequence > replica.stored->committed_sequence) return read.arrived_at;
+    if (read.sequence > replica.get_stored().committed_sequence) return read.arrived_at;
   }
   return std::nullopt;
 }

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <list>
-#include <memory>
 #include <optional>
 
 #include "protocol/data.pb.h"
@@ -82,6 +81,7 @@ class Session {
   Request take_next_write(const Replica& replica, Time now);
   static bool can_start_read(const Replica& replica, const Request& request);
   void start_read(Replica& replica, Request request);
+  void handle_content(Request request, ReadResult content);
   void repair_and_reread(Replica& replica, Request request,
                          const std::vector<std::uint64_t>& bad_blocks);
   void describe_blocks(const Replica& replica, Request& request);
@@ -112,8 +112,7 @@ class Session {
   std::size_t reading_count_ = 0;
 
   Timer throttle_timer_;
-  // Expires with the session, for completions that may outlive it.
-  std::shared_ptr<const bool> lifetime_ = std::make_shared<const bool>();
+  CallbackScope scope_;
 };
 
 }  // namespace bulkhead

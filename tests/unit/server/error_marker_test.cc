@@ -41,7 +41,14 @@ TEST_F(ErrorMarkerTest, ThousandMarkersAreHealedOnBothMembersBeforeTheRelease) {
 }
 
 TEST_F(ErrorMarkerTest, PrimaryThatHasLostTheListReleasesOnlyAfterItsPeerHasHealed) {
-  find_replica(0)->record.clear_markers();
+  pb::ReplicaRecord record = find_replica(0)->get_record();
+  record.clear_markers();
+  servers[0].shard->get_store()->set_replica_metadata(find_replica(0)->get_id(),
+                                                      record.SerializeAsString());
+  world.run_for(1s);
+  kill_server(0);
+  start_server(0);
+  world.run_for(1s);
   kill_server(2);
   world.run_for(70s);
   start_server(2);
@@ -76,18 +83,18 @@ TEST_F(ErrorMarkerTest, MoveThatFindsABadBlockAfterItsSealKeepsThePeersCopy) {
 // Some of these writes begin or end a log batch.
 TEST_F(ErrorMarkerTest, PowerLossKeepsABlockListedExactlyIfItLosesTheWrite) {
   for (std::uint64_t offset = 0; offset < kVolumeSize; offset += kMiB) {
-    const Sequence sequence = find_replica(2)->stored->last_sequence + 1;
+    const Sequence sequence = find_replica(2)->get_stored().last_sequence + 1;
     const PendingWrite write = start_write(volume_, {offset, kMiB}, 'b');
     const Store& store = *servers[2].shard->get_store();
     ASSERT_TRUE(
-        world.run_until([&] { return find_replica(2)->stored->last_sequence == sequence; }));
+        world.run_until([&] { return find_replica(2)->get_stored().last_sequence == sequence; }));
     const std::uint64_t position = store.get_durable_position();
     ASSERT_TRUE(world.run_until([&] { return store.get_durable_position() > position; }));
     kill_server(2);
     start_server(2);
     ASSERT_TRUE(world.run_until([&] { return find_replica(2) != nullptr; }));
     EXPECT_EQ(find_replica(2)->is_block_retained(offset),
-              find_replica(2)->stored->last_sequence < sequence);
+              find_replica(2)->get_stored().last_sequence < sequence);
     ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 10s));
     world.run_for(1s);
   }

@@ -38,7 +38,7 @@ class NeighborWindowTest : public testing::Test, public ScriptedZone {
       last_write = start_write(hot_volume_, {index * kBlockSize, kBlockSize}, 'b');
     }
     world.run_for(10ms);
-    const std::size_t count = find_replica(0)->stored->uncommitted_writes.size();
+    const std::size_t count = find_replica(0)->get_stored().uncommitted_writes.size();
     servers[0].medium->get_options().is_hung = false;
     EXPECT_TRUE(world.run_until([&] { return last_write->has_value(); }, 100ms));
     return count;
@@ -64,14 +64,14 @@ TEST_F(NeighborWindowTest, LimitsWritesForANeighborOfTheMirror) {
 TEST_F(NeighborWindowTest, SplitsALargeWriteAtChunksAndRepliesAfterTheLast) {
   write_to_neighbor(0);
   const ByteRange range{kBlockSize, 2 * kChunkSize};
-  const Sequence first_sequence = find_replica(0)->stored->last_sequence;
+  const Sequence first_sequence = find_replica(0)->get_stored().last_sequence;
   servers[0].medium->get_options().is_hung = true;
   const PendingWrite write = start_write(hot_volume_, range, 'b');
   world.run_for(10ms);
-  EXPECT_EQ(find_replica(0)->stored->last_sequence, first_sequence + 1);
+  EXPECT_EQ(find_replica(0)->get_stored().last_sequence, first_sequence + 1);
   servers[0].medium->get_options().is_hung = false;
   ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 100ms));
-  EXPECT_EQ(find_replica(0)->stored->committed_sequence, first_sequence + 3);
+  EXPECT_EQ(find_replica(0)->get_stored().committed_sequence, first_sequence + 3);
   EXPECT_EQ(read_value(hot_volume_, range), 'b');
   EXPECT_EQ(read_value(hot_volume_, {0, kBlockSize}), 'a');
   EXPECT_EQ(read_value(hot_volume_, {range.get_end(), kBlockSize}), 'a');
@@ -85,7 +85,7 @@ TEST_F(NeighborWindowTest, LimitsReads) {
     last_read = start_read(hot_volume_, {index * kBlockSize, kBlockSize});
   }
   world.run_for(10ms);
-  EXPECT_EQ(find_replica(0)->reading_bytes, kWindowCount * kBlockSize);
+  EXPECT_EQ(find_replica(0)->get_load().reading_bytes, kWindowCount * kBlockSize);
   servers[0].medium->get_options().is_hung = false;
   EXPECT_TRUE(world.run_until([&] { return last_read->has_value(); }, 100ms));
 }

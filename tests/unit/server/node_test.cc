@@ -288,7 +288,7 @@ TEST_F(NodeTest, OldDiskIsFoundByItsPeerAndNeverServes) {
   world.run_for(1s);
   roll_back_server(0, old_disk);
   EXPECT_EQ(read_value(open_client(), kFirstBlock), std::nullopt);
-  EXPECT_TRUE(find_replica(0)->record.is_stale());
+  EXPECT_TRUE(find_replica(0)->get_record().is_stale());
   ASSERT_EQ(servers[1].report.degraded_replicas_size(), 1);
   EXPECT_TRUE(servers[1].report.degraded_replicas(0).is_peer_unusable());
 }
@@ -311,14 +311,14 @@ TEST_F(NodeTest, OldImageOfACandidateThatLostItsRaceDoesNotMakeItsPeerStale) {
   servers[2].is_rolled_back = true;
   start_server(2);
   world.run_for(2s);
-  EXPECT_TRUE(find_replica(2)->record.is_stale());
-  EXPECT_FALSE(find_replica(1)->record.is_stale());
+  EXPECT_TRUE(find_replica(2)->get_record().is_stale());
+  EXPECT_FALSE(find_replica(1)->get_record().is_stale());
 }
 
 TEST_F(NodeTest, OldImageOfACopyFromTheRemovedMemberDoesNotMakeItsPeerStale) {
   roll_back_server(2, complete_candidate_from_both_members());
   world.run_for(2s);
-  EXPECT_TRUE(find_replica(2)->record.is_stale());
+  EXPECT_TRUE(find_replica(2)->get_record().is_stale());
   EXPECT_EQ(read_value(open_client(), kFirstBlock), 'a');
 }
 
@@ -328,7 +328,8 @@ TEST_F(NodeTest, OldImageOfACopyFromTheRemovedMemberDoesNotPairAtAnEqualSequence
   ASSERT_TRUE(write_value(successor, kFirstBlock, 'c'));
   roll_back_server(2, first_copy);
   world.run_for(2s);
-  ASSERT_EQ(find_replica(2)->stored->last_sequence, find_replica(1)->stored->last_sequence);
+  ASSERT_EQ(find_replica(2)->get_stored().last_sequence,
+            find_replica(1)->get_stored().last_sequence);
   EXPECT_EQ(read_value(successor, kFirstBlock), 'c');
   EXPECT_FALSE(find_replica(1)->is_paired());
   commit_epoch(2, 1, {1, 2});
@@ -361,7 +362,7 @@ TEST_F(NodeTest, OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers
   world.get_fabric().heal();
   world.run_for(10s);
   EXPECT_FALSE(write->has_value());
-  EXPECT_TRUE(find_replica(0)->record.is_stale());
+  EXPECT_TRUE(find_replica(0)->get_record().is_stale());
 }
 
 TEST_F(NodeTest, RestartedNodeRejoinsWithoutTheControllerAfterTheWitnessTimeout) {
@@ -385,8 +386,8 @@ TEST_F(NodeTest, OldDiskWithAnUncommittedWriteIsStale) {
   world.get_fabric().reset_connections(get_host(1));
   world.get_fabric().heal();
   world.run_for(10s);
-  EXPECT_TRUE(find_replica(0)->record.is_stale());
-  EXPECT_FALSE(find_replica(1)->record.is_stale());
+  EXPECT_TRUE(find_replica(0)->get_record().is_stale());
+  EXPECT_FALSE(find_replica(1)->get_record().is_stale());
 }
 
 TEST_F(NodeTest, MemberThatHasDeletedItsReplicaServesNoEmptyOne) {
@@ -428,7 +429,7 @@ TEST_F(NodeTest, VolumeCreatedAfterARollbackIsNotSuspect) {
   world.run_for(1s);
   const Replica* replica = servers[0].shard->get_node()->get_replicas().find_replica(kVolumeId + 1);
   ASSERT_NE(replica, nullptr);
-  EXPECT_FALSE(replica->record.is_suspect());
+  EXPECT_FALSE(replica->get_record().is_suspect());
 }
 
 TEST_F(NodeTest, CandidateThatAPeerPromotesLearnsOfAnEarlierDeletion) {
@@ -445,10 +446,10 @@ TEST_F(NodeTest, CandidateOfAnIdleCopyStaysUntilItsSourceHasVanished) {
   grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
   world.run_for(2s);
   ASSERT_NE(find_replica(2), nullptr);
-  const std::uint64_t instance = find_replica(2)->instance;
+  const std::uint64_t instance = find_replica(2)->get_instance();
   world.run_for(60s);
   ASSERT_NE(find_replica(2), nullptr);
-  EXPECT_EQ(find_replica(2)->instance, instance);
+  EXPECT_EQ(find_replica(2)->get_instance(), instance);
 
   // A power loss leaves the target's connection half open.
   servers[0].process->power_off();
@@ -525,7 +526,8 @@ TEST_F(NodeTest, ReadThatPredatesAWriteFetchesNoBlockThatWouldUndoIt) {
   servers[0].medium->get_options().is_hung = false;
   ASSERT_TRUE(world.run_until(
       [&] {
-        return find_replica(1)->stored->last_sequence == find_replica(0)->stored->last_sequence;
+        return find_replica(1)->get_stored().last_sequence ==
+               find_replica(0)->get_stored().last_sequence;
       },
       1s));
   servers[1].medium->get_options().is_hung = false;

@@ -32,7 +32,7 @@ class ReopenedSessionTest : public testing::Test, public ScriptedZone {
     message.set_session_id(last_session_id_);
     message.mutable_open()->set_attachment_number(config.attachment_number());
     message.mutable_open()->set_attachment_secret(config.attachment_secret());
-    message.mutable_open()->set_acknowledged_sequence(find_replica(0)->stored->last_sequence);
+    message.mutable_open()->set_acknowledged_sequence(find_replica(0)->get_stored().last_sequence);
     connection_->send(message);
     message.mutable_io()->set_kind(kind);
     message.mutable_io()->set_length(kMiB);
@@ -62,11 +62,11 @@ TEST_F(ReopenedSessionTest, ReadsOfEndedSessionsCountAgainstTheLimit) {
 }
 
 TEST_F(ReopenedSessionTest, WritesWaitForThoseOfEndedSessions) {
-  const Sequence sequence = find_replica(0)->stored->last_sequence;
+  const Sequence sequence = find_replica(0)->get_stored().last_sequence;
   set_disk_hung(true);
   for (int index = 0; index < 8; ++index) run_session(pb::IoRequest::WRITE, 2);
-  EXPECT_EQ(find_replica(0)->stored->committed_sequence, sequence);
-  EXPECT_EQ(find_replica(0)->stored->last_sequence, sequence + 2);
+  EXPECT_EQ(find_replica(0)->get_stored().committed_sequence, sequence);
+  EXPECT_EQ(find_replica(0)->get_stored().last_sequence, sequence + 2);
   set_disk_hung(false);
   EXPECT_TRUE(world.run_until([&] { return reply_count_ == 2; }, 5s));
 }
