@@ -20,9 +20,10 @@ class SimListener final : public Listener {
 
 }  // namespace
 
-void Fabric::block_link(const std::string& source_host, const std::string& destination_host) {
+void Fabric::block_link(const std::string& source_host, const std::string& destination_host,
+                        std::size_t max_frame_size) {
   const HostId source = get_host(source_host);
-  blocked_links_.emplace(source, get_host(destination_host));
+  blocked_links_[{source, get_host(destination_host)}] = max_frame_size;
 }
 
 void Fabric::unblock_link(const std::string& source_host, const std::string& destination_host) {
@@ -70,10 +71,12 @@ void Fabric::set_powered(HostId host, bool is_powered) {
   if (is_powered && !was_powered) retry_stalled_sockets();
 }
 
-bool Fabric::is_reachable(HostId source, HostId destination) const {
+bool Fabric::is_reachable(HostId source, HostId destination, std::size_t frame_size) const {
   if (source == destination) return true;
+  const auto link = blocked_links_.find({source, destination});
   return hosts_[destination].is_powered && !hosts_[source].is_isolated &&
-         !hosts_[destination].is_isolated && !blocked_links_.contains({source, destination});
+         !hosts_[destination].is_isolated &&
+         (link == blocked_links_.end() || frame_size <= link->second);
 }
 
 Result<std::unique_ptr<Listener>> Fabric::listen(Process& process, const std::string& address,

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <functional>
@@ -50,8 +49,9 @@ class Fabric {
   Options& get_options() { return options_; }
 
   // Frames on a blocked link stall, and arrive after it is unblocked. Connecting needs both
-  // directions.
-  void block_link(const std::string& source_host, const std::string& destination_host);
+  // directions. With a `max_frame_size`, a connection stalls only at its first larger frame.
+  void block_link(const std::string& source_host, const std::string& destination_host,
+                  std::size_t max_frame_size = 0);
   void unblock_link(const std::string& source_host, const std::string& destination_host);
   // Blocks all links of `host`, in both directions.
   void set_isolated(const std::string& host, bool is_isolated);
@@ -77,7 +77,8 @@ class Fabric {
   // The rest serves the other simulated components.
   HostId get_host(const std::string& name);
   void set_powered(HostId host, bool is_powered);
-  [[nodiscard]] bool is_reachable(HostId source, HostId destination) const;
+  [[nodiscard]] bool is_reachable(HostId source, HostId destination,
+                                  std::size_t frame_size = 1) const;
   Result<std::unique_ptr<Listener>> listen(Process& process, const std::string& address,
                                            Network::AcceptCallback on_accept);
   std::unique_ptr<Connection> connect(Process& process, const ConnectOptions& options);
@@ -106,7 +107,8 @@ class Fabric {
   Options options_;
   absl::flat_hash_map<std::string, HostId> host_ids_;
   std::vector<Host> hosts_;
-  absl::flat_hash_set<std::pair<HostId, HostId>> blocked_links_;
+  // The size of the largest frame that passes.
+  absl::flat_hash_map<std::pair<HostId, HostId>, std::size_t> blocked_links_;
   std::map<std::string, Port> ports_;
   // The open sockets, by order of creation.
   std::map<std::uint64_t, std::shared_ptr<Socket>> sockets_;

@@ -21,6 +21,8 @@ class Process final : public Runtime, public Network {
   void power_off();
   // SIGSTOP and SIGCONT. The clock keeps running.
   void pause() { group_.is_suspended = true; }
+  // Like pause(), for a virtual machine: the monotonic clock stands still until resume().
+  void freeze() { world_.freeze_group(group_); }
   void resume() { world_.resume_group(group_); }
   // From -1, the slowest clock that kMaxClockDrift allows, to 1, the fastest. Timers keep the
   // rate that they started with, so call this first.
@@ -38,7 +40,7 @@ class Process final : public Runtime, public Network {
   // Like schedule(), with `delay` in true time.
   TimerId post(Duration delay, Callback callback);
 
-  Time get_time() override { return clock_origin_ + to_local_time(world_.get_time()); }
+  Time get_time() override { return clock_origin_ + to_local_time(world_.get_group_time(&group_)); }
   WallTime get_wall_time() override;
   std::uint64_t get_random() override { return random_.draw(); }
   TimerId schedule(Duration delay, Callback callback) override;

@@ -22,8 +22,9 @@ Scheduler::EventId Scheduler::schedule(Duration delay, Callback callback, Group*
   }
   const EventId id = (++scheduled_count_ << kSlotIndexBits) | free_slot_indexes_.back();
   free_slot_indexes_.pop_back();
-  get_slot(id) = {id, group, std::move(callback)};
-  queue_.push({now_ + std::max(delay, Duration::zero()), id});
+  delay = std::max(delay, Duration::zero());
+  get_slot(id) = {id, group, get_group_time(group) + delay, std::move(callback)};
+  queue_.push({now_ + delay, id});
   return id;
 }
 
@@ -39,8 +40,18 @@ void Scheduler::cancel_group(const Group* group) {
   }
 }
 
+void Scheduler::freeze_group(Group& group) {
+  group.is_suspended = true;
+  if (!group.frozen_at) group.frozen_at = now_;
+}
+
+Duration Scheduler::get_group_time(const Group* group) const {
+  return group != nullptr ? group->frozen_at.value_or(now_) - group->earlier_frozen_time : now_;
+}
+
 void Scheduler::resume_group(Group& group) {
   group.is_suspended = false;
+  group.earlier_frozen_time += now_ - std::exchange(group.frozen_at, {}).value_or(now_);
   for (const EventId id : std::exchange(group.deferred_ids, {})) queue_.push({now_, id});
 }
 
@@ -76,6 +87,10 @@ bool Scheduler::run_next_event(Duration deadline) {
       continue;
     }
     now_ = time;
+    if (const Duration delay = slot.group_time - get_group_time(slot.group); delay.count() > 0) {
+      queue_.push({now_ + delay, id});
+      continue;
+    }
     ++event_count_;
     add_to_digest(time.count() ^ id);
     running_group_ = slot.group;

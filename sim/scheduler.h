@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <optional>
 #include <queue>
 #include <string>
 #include <vector>
@@ -21,6 +22,9 @@ class Scheduler {
     std::string name;
     bool is_suspended = false;
     std::vector<EventId> deferred_ids;
+    // While a group is frozen its time stands still, so its events move by the same amount.
+    std::optional<Duration> frozen_at;
+    Duration earlier_frozen_time{};
   };
 
   Scheduler() = default;
@@ -44,7 +48,11 @@ class Scheduler {
   // Does nothing if the event has run.
   void cancel(EventId id);
   void cancel_group(const Group* group);
+  void freeze_group(Group& group);
+  // Ends a suspension or a freeze.
   void resume_group(Group& group);
+  // get_time() without the periods in which `group` was frozen. `group` may be null.
+  [[nodiscard]] Duration get_group_time(const Group* group) const;
 
   void run_for(Duration duration);
   // Evaluates `predicate` after every event. Returns false if `timeout` passes first.
@@ -55,6 +63,7 @@ class Scheduler {
   struct Slot {
     EventId id = 0;  // 0 while the slot is free.
     Group* group = nullptr;
+    Duration group_time{};  // When the event is due.
     Callback callback;
   };
   struct QueueEntry {

@@ -65,6 +65,26 @@ Result<Etcd::RangeReply> EtcdCluster::read_range(const Etcd::RangeRequest& reque
   return reply;
 }
 
+const EtcdCluster::StaleMember* EtcdCluster::find_stale_member(HostId client) const {
+  const std::optional<StaleMember>& member = options_.stale_member;
+  return member && member->client == client && member->revision >= compacted_revision_ ? &*member
+                                                                                       : nullptr;
+}
+
+Result<Etcd::RangeReply> EtcdCluster::read_range_for(HostId client, Etcd::RangeRequest request) {
+  const StaleMember* member = find_stale_member(client);
+  if (member == nullptr || (request.revision > 0 && request.revision <= member->revision)) {
+    return read_range(request);
+  }
+  if (request.revision > 0) {
+    return absl::OutOfRangeError("etcdserver: mvcc: required revision is a future revision");
+  }
+  request.revision = member->revision;
+  Result<Etcd::RangeReply> reply = read_range(request);
+  if (reply.ok()) reply->revision = member->revision;
+  return reply;
+}
+
 Result<Etcd::TransactionReply> EtcdCluster::commit(const Etcd::Transaction& transaction) {
   ++request_count_;
   BULKHEAD_RETURN_IF_ERROR(validate_transaction(transaction));
@@ -96,6 +116,7 @@ void EtcdCluster::erase() {
   versions_by_key_.clear();
   revision_ = 1;
   compacted_revision_ = 0;
+  options_.stale_member.reset();
   ++erase_count_;
 }
 
@@ -107,15 +128,20 @@ std::int64_t EtcdCluster::get_mod_revision(const std::string& key) const {
 
 void SimEtcd::read_range(RangeRequest request, Duration timeout,
                          absl::AnyInvocable<void(Result<RangeReply>)> completion) {
-  call<RangeReply>(
-      [&cluster = cluster_, request = std::move(request)] { return cluster.read_range(request); },
-      timeout, std::move(completion));
+  call<RangeReply>([&cluster = cluster_, host = process_.get_host(),
+                    request = std::move(request)] { return cluster.read_range_for(host, request); },
+                   timeout, std::move(completion));
 }
 
 void SimEtcd::commit(Transaction transaction, Duration timeout,
                      absl::AnyInvocable<void(Result<TransactionReply>)> completion) {
   call<TransactionReply>(
-      [&cluster = cluster_, transaction = std::move(transaction)] {
+      [&cluster = cluster_, host = process_.get_host(),
+       transaction = std::move(transaction)]() -> Result<TransactionReply> {
+        const EtcdCluster::StaleMember* member = cluster.find_stale_member(host);
+        if (member != nullptr && member->loses_transactions) {
+          return absl::DeadlineExceededError("etcdserver: request timed out");
+        }
         return cluster.commit(transaction);
       },
       timeout, std::move(completion));

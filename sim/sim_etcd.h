@@ -16,6 +16,13 @@ namespace bulkhead::sim {
 // partitions apply to it.
 class EtcdCluster {
  public:
+  // A member that answers the range reads of one host from an earlier revision.
+  struct StaleMember {
+    HostId client = 0;
+    std::int64_t revision = 0;
+    bool loses_transactions =
+        false;  // They fail as timed out. Otherwise they reach the other members.
+  };
   // May be changed at any time.
   struct Options {
     // For each direction.
@@ -30,6 +37,7 @@ class EtcdCluster {
     // The request is executed again up to `max_late_delay` later, with no reply.
     double duplicate_probability = 0;
     Duration max_late_delay = std::chrono::seconds(3);
+    std::optional<StaleMember> stale_member;
   };
   using CommitObserver = std::function<void(const Etcd::Transaction&)>;
 
@@ -45,6 +53,9 @@ class EtcdCluster {
 
   // Immediate access, for SimEtcd and for tests.
   Result<Etcd::RangeReply> read_range(const Etcd::RangeRequest& request);
+  // Like read_range(), from the stale member if `client` talks to one.
+  Result<Etcd::RangeReply> read_range_for(HostId client, Etcd::RangeRequest request);
+  [[nodiscard]] const StaleMember* find_stale_member(HostId client) const;
   Result<Etcd::TransactionReply> commit(const Etcd::Transaction& transaction);
   // Reads of earlier revisions than the current one fail with kOutOfRange from now on.
   void compact();

@@ -238,16 +238,20 @@ void Socket::schedule_delivery(Duration delay) {
   fabric_.scheduler_.schedule(delay, [self = shared_from_this()] { self->deliver(); });
 }
 
+bool Socket::can_next_packet_arrive() const {
+  const bool has_packet = arrived_count_ < incoming_packets_.size();
+  return fabric_.is_reachable(peer_host_, host_,
+                              has_packet ? incoming_packets_[arrived_count_].get_size() : 1);
+}
+
 void Socket::retry_delivery() {
-  if (!fabric_.is_reachable(peer_host_, host_)) {
-    return fabric_.stalled_sockets_.push_back(shared_from_this());
-  }
+  if (!can_next_packet_arrive()) return fabric_.stalled_sockets_.push_back(shared_from_this());
   schedule_delivery(fabric_.random_.draw_duration({}, fabric_.options_.max_retransmission_delay));
 }
 
 // The kernel's part of receiving.
 void Socket::deliver() {
-  if (!fabric_.is_reachable(peer_host_, host_)) return retry_delivery();
+  if (!can_next_packet_arrive()) return retry_delivery();
   is_delivery_pending_ = false;
   if (process_ == nullptr) {
     incoming_packets_.clear();
@@ -260,7 +264,7 @@ void Socket::deliver() {
   const bool was_idle = arrived_count_ == 0;
   while (arrived_count_ < incoming_packets_.size()) {
     const Duration delay = incoming_packets_[arrived_count_].arrival_time - now;
-    if (delay > Duration::zero()) {
+    if (delay > Duration::zero() || !can_next_packet_arrive()) {
       schedule_delivery(delay);
       break;
     }

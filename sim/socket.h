@@ -56,6 +56,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void flush();
   void enqueue_incoming(Packet packet);
   void schedule_delivery(Duration delay);
+  [[nodiscard]] bool can_next_packet_arrive() const;
   void deliver();
   void dispatch();
   void fail(const Status& status);

@@ -19,6 +19,29 @@ bool has_stored_version(const ServerHost& server, VolumeId id, std::uint64_t ver
                             : server.get_store()->get_pending_bytes() == 0;
 }
 
+storage::Geometry compute_geometry(const Zone& zone) {
+  return storage::Geometry::compute(zone.get_options().server_capacity, kLogSizeLimit);
+}
+
+// The blocks of the log batch with the highest number, or an empty range.
+ByteRange find_last_batch(const Medium& medium, std::uint64_t log_end_offset) {
+  const Buffer area = Buffer::allocate(storage::kSuperblockAreaSize);
+  if (!medium.read(0, {area.data(), area.size()})) return {};
+  const auto superblock = storage::decode_superblock(area.as_string_view());
+  if (!superblock.ok()) return {};
+  ByteRange range;
+  std::uint64_t number = 0;
+  for (const auto& [offset, block] : medium.get_image()) {
+    if (offset >= log_end_offset) break;
+    const auto header = storage::decode_batch_header(
+        {reinterpret_cast<const char*>(block->data()), block->size()}, superblock->log_salt);
+    if (!header || header->number < number) continue;
+    number = header->number;
+    range = {offset, storage::compute_batch_size(header->records_size, header->block_count)};
+  }
+  return range;
+}
+
 }  // namespace
 
 DiskDamager::DiskDamager(World& world, Zone& zone)
@@ -26,8 +49,8 @@ DiskDamager::DiskDamager(World& world, Zone& zone)
       random_(world.get_random().draw()),
       zone_(zone),
       victim_(*random_.draw_element(zone.get_servers())),
-      log_end_offset_(
-          storage::Geometry::compute(zone.get_options().server_capacity).get_manifest_offset(0)) {
+      log_end_offset_(compute_geometry(zone).get_manifest_offset(0)),
+      data_offset_(compute_geometry(zone).get_extent_offset(0)) {
   zone.add_frame_observer([this](const SentFrame& frame) {
     pb::NodeToController message;
     if (frame.receiver.role == Role::kController && frame.sender.name == victim_.get_name() &&
@@ -98,6 +121,15 @@ void DiskDamager::install_old_disk() {
   prevent_unwitnessed_rejoin();
 }
 
+bool DiskDamager::install_recent_disk() {
+  victim_.power_off();
+  if (images_.empty()) return false;
+  const Image& image = random_.draw_chance(0.7) ? images_.back() : random_.draw_element(images_);
+  spdlog::debug("OLD DISK of node {} at {}", image.node_id, image.mark.ShortDebugString());
+  victim_.roll_back(image.blocks);
+  return true;
+}
+
 void DiskDamager::damage_blocks() {
   Medium& medium = victim_.get_medium();
   const Image* image = nullptr;
@@ -111,12 +143,31 @@ void DiskDamager::damage_blocks() {
     if (offset >= log_end_offset_ || is_old) offsets.push_back(offset);
   }
   if (offsets.empty()) return;
-  victim_.mark_damaged();
   for (std::uint64_t count = 1U << random_.draw_below(5); count > 0; --count) {
-    const std::uint64_t offset = random_.draw_element(offsets);
-    spdlog::debug("DAMAGE {} offset {}", victim_.get_name(), offset);
-    random_.draw_chance(0.7) ? medium.corrupt_block(offset) : medium.make_unreadable(offset);
+    damage_block(random_.draw_element(offsets));
   }
+}
+
+void DiskDamager::damage_data_area(double block_probability) {
+  for (const std::uint64_t offset : victim_.get_medium().list_written_offsets()) {
+    if (offset >= data_offset_ && random_.draw_chance(block_probability)) damage_block(offset);
+  }
+}
+
+void DiskDamager::damage_last_batch() {
+  victim_.power_off();
+  const ByteRange batch = find_last_batch(victim_.get_medium(), log_end_offset_);
+  if (batch.length == 0) return;
+  // The store drops the batch, so the disk goes back.
+  victim_.count_rollback();
+  damage_block(batch.offset + random_.draw_below(batch.length / kBlockSize) * kBlockSize);
+}
+
+void DiskDamager::damage_block(std::uint64_t offset) {
+  spdlog::debug("DAMAGE {} offset {}", victim_.get_name(), offset);
+  victim_.mark_damaged();
+  Medium& medium = victim_.get_medium();
+  random_.draw_chance(0.7) ? medium.corrupt_block(offset) : medium.make_unreadable(offset);
 }
 
 void DiskDamager::set_misdirecting(bool is_misdirecting) {

@@ -9,7 +9,7 @@
 namespace bulkhead::sim {
 
 // Destroys data on one server, the victim, which keeps the run within the fault model: every
-// acknowledged write has a second copy elsewhere. It never causes a rollback without a witness.
+// acknowledged write has a second copy elsewhere.
 class DiskDamager {
  public:
   DiskDamager(World& world, Zone& zone);
@@ -17,11 +17,17 @@ class DiskDamager {
   [[nodiscard]] ServerHost& get_victim() const { return victim_; }
 
   void take_image();
-  // Both leave the victim powered off.
+  // These leave the victim powered off.
   void install_empty_disk();
+  // The controller can tell that the disk went back.
   void install_old_disk();
+  // It may be that nobody can. Returns false if there is no image yet.
+  bool install_recent_disk();
+  void damage_last_batch();
+
   // Flips bits in some blocks, or makes them unreadable.
   void damage_blocks();
+  void damage_data_area(double block_probability);
   void set_misdirecting(bool is_misdirecting);
 
  private:
@@ -37,6 +43,8 @@ class DiskDamager {
   // The latest image whose log has since been continued, or null.
   [[nodiscard]] const Image* find_superseded_image() const;
 
+  void damage_block(std::uint64_t offset);
+
   [[nodiscard]] bool do_peers_know_all_changes() const;
   // Until it has a lease, restarts the victim whenever it is about to give up on the controller
   // while a peer lacks a cutover or a detach. This excludes the second limit in
@@ -47,8 +55,8 @@ class DiskDamager {
   Random random_;
   Zone& zone_;
   ServerHost& victim_;
-  // Damage to the end of the log looks like a torn write, so it is a rollback.
   std::uint64_t log_end_offset_;
+  std::uint64_t data_offset_;
   std::vector<Image> images_;
   std::set<std::pair<VolumeId, Epoch>> proposed_epochs_;  // Of the victim's cutovers.
 };

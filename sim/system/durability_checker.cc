@@ -4,26 +4,9 @@
 
 #include "common/check.h"
 #include "protocol/membership.pb.h"
-#include "sim/sim_disk.h"
 
 namespace bulkhead::sim {
 namespace {
-
-ReadResult read_chunk(World& world, Store* store, VolumeId id, ByteRange range) {
-  const StoredReplica* replica = store != nullptr ? store->find_replica(get_pair_id(id)) : nullptr;
-  // A member may learn of a new volume, or of its new size, after the controller.
-  ReadResult result{Buffer::allocate_zeroed(range.length)};
-  if (replica == nullptr || replica->size <= range.offset) return result;
-  bool is_complete = false;
-  store->read(get_pair_id(id), {range.offset, std::min(range.length, replica->size - range.offset)},
-              [&](ReadResult content) {
-                std::ranges::copy(content.data.as_span(), result.data.data());
-                result.bad_blocks = std::move(content.bad_blocks);
-                is_complete = true;
-              });
-  BULKHEAD_CHECK(world.run_until([&] { return is_complete; }));
-  return result;
-}
 
 std::optional<Violation> check_readable_blocks(const VolumeModel& model, ByteRange range,
                                                const ReadResult& content) {
@@ -39,14 +22,6 @@ std::optional<Violation> check_readable_blocks(const VolumeModel& model, ByteRan
   return std::nullopt;
 }
 
-std::optional<pb::ReplicaRecord> read_replica_record(const Store* store, VolumeId id) {
-  const StoredReplica* replica = store != nullptr ? store->find_replica(get_pair_id(id)) : nullptr;
-  if (replica == nullptr) return std::nullopt;
-  pb::ReplicaRecord record;
-  BULKHEAD_CHECK(record.ParseFromString(replica->metadata));
-  return record;
-}
-
 }  // namespace
 
 DurabilityChecker::DurabilityChecker(World& world, Verdict& verdict, Zone& zone)
@@ -55,8 +30,42 @@ DurabilityChecker::DurabilityChecker(World& world, Verdict& verdict, Zone& zone)
   zone.add_delivery_observer([this](const SentFrame& frame, Duration) { handle_frame(frame); });
 }
 
-VolumeModel& DurabilityChecker::add_volume(VolumeId id, std::uint64_t max_size) {
-  return models_.try_emplace(id, id, max_size).first->second;
+VolumeModel& DurabilityChecker::add_volume(VolumeId id) {
+  VolumeModel& model = models_.try_emplace(id, id).first->second;
+  if (may_members_be_outdated_) model.expect_outdated_reads();
+  return model;
+}
+
+void DurabilityChecker::expect_outdated_members() {
+  may_members_be_outdated_ = true;
+  for (auto& [id, model] : models_) model.expect_outdated_reads();
+  // The disk may also have forgotten a seal or a fence.
+  verdict_.suspend_checks({"lost_write", "unstable_read", "torn_block", "two_primaries",
+                           "superseded_read", "fenced_io", "fenced_write", "io_error",
+                           "call_failed", "record_regressed"});
+}
+
+void DurabilityChecker::audit_last_copies() {
+  std::deque<RecoveredDisk> disks;
+  for (const auto& server : zone_.get_servers()) disks.emplace_back(world_, *server);
+  for (const auto& [id, model] : models_) {
+    const pb::VolumeRecord& record = zone_.get_volumes().at(id).back();
+    if (record.is_deleted()) continue;
+    for (const ByteRange range : model.list_checked_ranges(record.size_bytes())) {
+      std::vector<Buffer> copies;
+      for (RecoveredDisk& disk : disks) copies.push_back(disk.read(get_pair_id(id), range).data);
+      for (std::uint64_t position = 0; position < range.length; position += kSectorSize) {
+        const std::uint64_t offset = range.offset + position;
+        if (std::ranges::none_of(copies, [&, &model = model](const Buffer& copy) {
+              return model.holds_acknowledged_write(offset, copy.as_span().subspan(position));
+            })) {
+          return verdict_.report("deleted_last_copy",
+                                 "volume {}: no disk has the acknowledged write at offset {}", id,
+                                 offset);
+        }
+      }
+    }
+  }
 }
 
 void DurabilityChecker::check_acknowledgement(VolumeId id, const VolumeModel::Write& write) {
@@ -144,18 +153,8 @@ void DurabilityChecker::check_rebuilt_record(const pb::VolumeRecord& record,
 
 void DurabilityChecker::audit_server(ServerHost& server) {
   ++audit_count_;
-  World world(world_.get_random().draw());
-  Process process(world, {Role::kServer, kZoneName, "audit"});
-  Medium medium = server.get_medium();
-  medium.set_observer(nullptr);
-  medium.get_options() = {};
-  medium.lose_power();
-  SimDisk disk(process, medium);
-  std::optional<Result<std::unique_ptr<Store>>> opened;
-  Store::open(process, disk, {.is_read_only = true},
-              [&](Result<std::unique_ptr<Store>> store) { opened = std::move(store); });
-  BULKHEAD_CHECK(world.run_until([&] { return opened.has_value(); }));
-  const Status status = opened->status();
+  RecoveredDisk disk(world_, server);
+  const Status status = disk.get_status();
   if (!status.ok() && !absl::IsNotFound(status)) {
     return verdict_.report("unrecoverable_disk", "{}: {}", server.get_name(), get_message(status));
   }
@@ -163,15 +162,16 @@ void DurabilityChecker::audit_server(ServerHost& server) {
     const pb::VolumeRecord& record = history.back();
     if (!record.is_deleted() && models_.contains(id) &&
         std::ranges::count(zone_.get_members(record), &server) > 0) {
-      audit_replica(world, server, status.ok() ? (*opened)->get() : nullptr, record);
+      audit_replica(disk, server, record);
     }
   }
 }
 
-void DurabilityChecker::audit_replica(World& world, const ServerHost& server, Store* store,
+void DurabilityChecker::audit_replica(RecoveredDisk& disk, const ServerHost& server,
                                       const pb::VolumeRecord& record) {
   const VolumeModel& model = models_.at(VolumeId(record.volume_id()));
-  const auto stored = read_replica_record(store, VolumeId(record.volume_id()));
+  const PairId pair_id(record.volume_id());
+  const auto stored = disk.read_record(pair_id);
   if (reinstated_members_.contains({VolumeId(record.volume_id()), server.get_name()}) &&
       (!stored || stored->is_suspect() || stored->is_stale())) {
     return;
@@ -185,9 +185,8 @@ void DurabilityChecker::audit_replica(World& world, const ServerHost& server, St
   }
   // A copy from a damaged disk has error markers until it is repaired.
   const bool may_have_markers = std::ranges::any_of(zone_.get_servers(), &ServerHost::is_damaged);
-  for (std::uint64_t offset = 0; offset < record.size_bytes(); offset += kChunkSize) {
-    const ByteRange range{offset, std::min(kChunkSize, record.size_bytes() - offset)};
-    const ReadResult content = read_chunk(world, store, VolumeId(record.volume_id()), range);
+  for (const ByteRange range : model.list_checked_ranges(record.size_bytes())) {
+    const ReadResult content = disk.read(pair_id, range);
     std::optional<Violation> violation = check_readable_blocks(model, range, content);
     if (!content.bad_blocks.empty() && !may_have_markers) {
       violation = {"bad_block", fmt::format("volume {} offset {}", record.volume_id(),

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "sim/system/recovered_disk.h"
 #include "sim/system/volume_model.h"
 #include "sim/system/zone.h"
 
@@ -14,7 +15,7 @@ class DurabilityChecker {
   // Audits a volume's members whenever they change.
   DurabilityChecker(World& world, Verdict& verdict, Zone& zone);
 
-  VolumeModel& add_volume(VolumeId id, std::uint64_t max_size);
+  VolumeModel& add_volume(VolumeId id);
 
   // The write's data must have reached the durable media of both members of a committed config.
   void check_acknowledgement(VolumeId id, const VolumeModel::Write& write);
@@ -22,6 +23,14 @@ class DurabilityChecker {
   // Recovers a copy of the server's disk after a simulated power loss. Each volume that names the
   // server must have everything that its clients have had acknowledged or have read.
   void audit_server(ServerHost& server);
+
+  // After a rollback that nobody may be able to notice, the members may lack acknowledged writes.
+  // Suspends the checks that assume otherwise.
+  void expect_outdated_members();
+  [[nodiscard]] bool may_members_be_outdated() const { return may_members_be_outdated_; }
+  // Every acknowledged write of a live volume must be on some disk, whether or not of a member.
+  void audit_last_copies();
+
   [[nodiscard]] bool has_reinstated_members() const { return !reinstated_members_.empty(); }
   [[nodiscard]] std::uint64_t get_audit_count() const { return audit_count_; }
 
@@ -29,8 +38,7 @@ class DurabilityChecker {
   void handle_frame(const SentFrame& frame);
   void check_rebuilt_record(const pb::VolumeRecord& record, const pb::VolumeRecord& previous);
   void handle_record(const Zone::RecordHistory& history);
-  void audit_replica(World& world, const ServerHost& server, Store* store,
-                     const pb::VolumeRecord& record);
+  void audit_replica(RecoveredDisk& disk, const ServerHost& server, const pb::VolumeRecord& record);
 
   World& world_;
   Verdict& verdict_;
@@ -41,6 +49,7 @@ class DurabilityChecker {
   // Removed members that a rebuild has named again, because the victim had lost their replacement.
   std::set<std::pair<VolumeId, std::string>> reinstated_members_;
   std::uint64_t audit_count_ = 0;
+  bool may_members_be_outdated_ = false;
 };
 
 }  // namespace bulkhead::sim

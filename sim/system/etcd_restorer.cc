@@ -26,20 +26,29 @@ void EtcdRestorer::take_backup() {
       }
     }
   }
-  // The operator takes a backup after adding servers.
   if (server_names.size() == zone_.get_servers().size()) backup_ = std::move(backup);
 }
 
-void EtcdRestorer::restore_backup() {
-  if (!can_rebuild()) return;
-  spdlog::debug("RESTORE etcd");
+bool EtcdRestorer::restore_backup() {
+  return backup_ &&
+         (workload_.pending.is_enabled("late_servers") ||
+          zone_.get_servers().size() == zone_.get_options().server_count) &&
+         replace_etcd(*backup_);
+}
+
+bool EtcdRestorer::erase_etcd() { return replace_etcd({}); }
+
+bool EtcdRestorer::replace_etcd(const Backup& backup) {
+  if (!can_rebuild(backup)) return false;
+  spdlog::debug("RESTORE etcd with {} keys", backup.operations.size());
   for (const auto& host : zone_.get_control_hosts()) host->kill();
-  zone_.restore_etcd(backup_->operations);
+  zone_.restore_etcd(backup.operations);
+  return true;
 }
 
 // Idempotency keys, the witness of a later rollback, and calls that no server has stored are lost.
-bool EtcdRestorer::can_rebuild() const {
-  return backup_ && backup_->rollback_count == victim_.get_rollback_count() &&
+bool EtcdRestorer::can_rebuild(const Backup& backup) const {
+  return backup.rollback_count == victim_.get_rollback_count() &&
          workload_.pending_call_count == 0 &&
          std::ranges::all_of(zone_.get_volumes(), [this](const auto& entry) {
            return is_last_call_stored(entry.second);

@@ -15,9 +15,11 @@ class EtcdRestorer {
 
   // Does nothing while the records are being rebuilt.
   void take_backup();
-  // Kills the control plane and replaces etcd's content by the backup. Does nothing without a
-  // backup, or if that would lose what only etcd knows: see can_rebuild().
-  void restore_backup();
+  // Kills the control plane and replaces etcd's content by the backup. Does nothing and returns
+  // false without a backup, or if that would lose what only etcd knows: see can_rebuild().
+  bool restore_backup();
+  // Likewise, but etcd stays empty.
+  bool erase_etcd();
 
  private:
   struct Backup {
@@ -25,7 +27,8 @@ class EtcdRestorer {
     std::uint64_t rollback_count = 0;  // The victim's.
   };
 
-  [[nodiscard]] bool can_rebuild() const;
+  bool replace_etcd(const Backup& backup);
+  [[nodiscard]] bool can_rebuild(const Backup& backup) const;
   [[nodiscard]] bool is_last_call_stored(const Zone::RecordHistory& history) const;
   void delete_volume(const pb::VolumeRecord& record);
 

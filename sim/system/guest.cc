@@ -18,10 +18,15 @@ Guest::Guest(GuestContext& context, std::shared_ptr<Agent> agent, const pb::Volu
   reopen(std::move(agent));
 }
 
-void Guest::reopen(std::shared_ptr<Agent> agent) {
+void Guest::close() {
   has_abandoned_operations_ |= std::exchange(pending_count_, 0) > 0;
   timer_.reset();
   volume_.reset();
+}
+
+void Guest::reopen(std::shared_ptr<Agent> agent, bool is_new_writer) {
+  close();
+  if (is_new_writer) writer_number_ = ++context_.writer_count;
   agent_ = std::move(agent);
   timer_.emplace(agent_->process);
   volume_ = agent_->client.open_volume(
@@ -32,11 +37,22 @@ void Guest::reopen(std::shared_ptr<Agent> agent) {
 
 void Guest::set_active(bool is_active) {
   is_active_ = is_active;
+  if (!timer_) return;
   timer_->stop();
   schedule_operation();
 }
 
-void Guest::read_whole_volume() { start_read({0, volume_->get_size()}); }
+void Guest::fill_volume() {
+  for (auto count = context_.profile.initial_write_count; count > 0; --count) {
+    const std::uint64_t block_index = random_.draw_below(volume_->get_size() / kBlockSize);
+    start_write({block_index * kBlockSize, kBlockSize}, /*is_zeros=*/false);
+  }
+}
+
+void Guest::read_whole_volume() {
+  for (const ByteRange range : context_.model.list_checked_ranges(volume_->get_size()))
+    start_read(range);
+}
 
 void Guest::schedule_operation() {
   const IoProfile& profile = context_.profile;
@@ -79,14 +95,14 @@ ByteRange Guest::draw_range() {
 
 void Guest::start_read(ByteRange range) {
   ++pending_count_;
-  spdlog::debug("READ volume {} attachment {} offset {} length {}", config_.volume_id(),
-                get_attachment_number(), range.offset, range.length);
-  volume_->read(range, [this, read = context_.model.begin_read(range),
+  spdlog::debug("READ volume {} writer {} offset {} length {}", config_.volume_id(), writer_number_,
+                range.offset, range.length);
+  volume_->read(range, [this, read = context_.model.begin_read(range, writer_number_),
+                        writer_number = writer_number_,
                         was_fenced = is_fenced()](const Result<Buffer>& data) {
     if (!complete_operation(data.status(), was_fenced)) return;
     ++context_.counters.read_count;
-    if (const auto violation =
-            context_.model.complete_read(read, get_attachment_number(), data->as_span())) {
+    if (const auto violation = context_.model.complete_read(read, writer_number, data->as_span())) {
       context_.verdict.report(*violation);
     }
   });
@@ -95,9 +111,9 @@ void Guest::start_read(ByteRange range) {
 void Guest::start_write(ByteRange range, bool is_zeros) {
   ++pending_count_;
   const VolumeModel::Write& write =
-      context_.model.begin_write(get_attachment_number(), range, is_zeros, is_fenced());
-  spdlog::debug("WRITE #{} volume {} attachment {} offset {} length {}{}", write.order.write_number,
-                config_.volume_id(), get_attachment_number(), range.offset, range.length,
+      context_.model.begin_write(writer_number_, range, is_zeros, is_fenced());
+  spdlog::debug("WRITE #{} volume {} writer {} offset {} length {}{}", write.order.write_number,
+                config_.volume_id(), writer_number_, range.offset, range.length,
                 is_zeros ? " zeros" : "");
   auto on_done = [this, &write](const Status& status) {
     if (!complete_operation(status, write.is_fenced)) return;

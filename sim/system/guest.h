@@ -27,6 +27,8 @@ struct IoProfile {
   double zeros_probability = 0.05;
   // Most I/O goes to this many blocks, spread over the volume.
   std::uint64_t hot_block_count = 8;
+  // A new volume's first guest begins with this many writes all over the volume.
+  std::uint64_t initial_write_count = 0;
 };
 
 struct IoCounters {
@@ -44,6 +46,7 @@ struct GuestContext {
   VolumeModel& model;
   // An operation that begins with an earlier attachment number than this must have no effect.
   std::uint64_t min_attachment_number = 0;
+  std::uint64_t writer_count = 0;
 };
 
 // Issues random I/O on one attachment and checks every result.
@@ -52,8 +55,11 @@ class Guest {
   Guest(GuestContext& context, std::shared_ptr<Agent> agent, const pb::VolumeConfig& config);
 
   // Abandons the pending operations and opens the volume again, like a restarted agent.
-  void reopen(std::shared_ptr<Agent> agent);
+  void reopen(std::shared_ptr<Agent> agent, bool is_new_writer = true);
+  // Abandons the pending operations for good.
+  void close();
   void set_active(bool is_active);
+  void fill_volume();
   void read_whole_volume();
   // From now on the attachment may end at any time.
   void expect_end() { is_end_expected_ = true; }
@@ -78,6 +84,7 @@ class Guest {
   std::shared_ptr<Agent> agent_;
   std::unique_ptr<AttachedVolume> volume_;
   std::optional<Timer> timer_;
+  std::uint64_t writer_number_ = 0;
   std::size_t pending_count_ = 0;
   bool is_active_ = true;
   bool is_end_expected_ = false;

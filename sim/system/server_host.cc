@@ -47,7 +47,7 @@ void ServerHost::power_off() {
 
 void ServerHost::roll_back(Medium::Image blocks) {
   mark_damaged();
-  ++rollback_count_;
+  count_rollback();
   medium_.restore(std::move(blocks));
 }
 

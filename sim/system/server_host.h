@@ -28,6 +28,7 @@ class ServerHost final : public Host {
   [[nodiscard]] bool is_damaged() const { return is_damaged_; }
   // Replaces the disk's content by an earlier one. Requires that the host is off.
   void roll_back(Medium::Image blocks);
+  void count_rollback() { ++rollback_count_; }
   [[nodiscard]] std::uint64_t get_rollback_count() const { return rollback_count_; }
   // Whether a sector that starts with `word` has ever been durable on this server.
   [[nodiscard]] bool has_stored_word(std::uint64_t word) const {

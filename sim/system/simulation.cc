@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kRecoveryTimeout = 10min;
+// Long enough for the servers to delete what they take for obsolete.
+constexpr Duration kCleanupTime = 30s;
 // Far above any run that makes progress.
 constexpr std::uint64_t kMaxEventCount = 20'000'000;
 
@@ -23,19 +25,50 @@ Value draw_choice(Random& random, std::initializer_list<Value> choices) {
   return random.draw_element(choices);
 }
 
-ZoneOptions draw_zone_options(Random& random) {
+struct Scale {
+  const char* name;
+  std::uint64_t weight;  // Low where a run is expensive.
+  std::uint64_t server_capacity;
+  std::uint64_t max_created_size;
+  std::uint64_t max_volume_size;
+  std::uint64_t initial_write_count = 0;
+};
+
+constexpr std::array kScales{
+    Scale{"tiny", 35, 8 * kMiB, 960 * kKiB, 1280 * kKiB},
+    Scale{"small", 35, 32 * kMiB, 960 * kKiB, 1280 * kKiB},
+    Scale{"full_servers", 18, 2 * kMiB, 1 * kMiB, 2560 * kKiB},
+    Scale{"sparse", 6, 512 * kMiB, 32 * kMiB, 64 * kMiB},
+    // More chunks than a copy lists, or marks as bad, in one message.
+    Scale{"many_chunks", 2, 2 * kGiB, 192 * kMiB, 256 * kMiB, 500},
+    // Offsets beyond 32 bits.
+    Scale{"huge", 4, 32 * kGiB, 5 * kGiB, 6 * kGiB},
+};
+
+const Scale& draw_scale(Random& random, const SimulationOptions& options) {
+  std::vector<std::uint64_t> weights;
+  for (const Scale& scale : kScales) {
+    const bool is_enabled = options.scale_name.empty() ? options.pending.is_enabled(scale.name)
+                                                       : options.scale_name == scale.name;
+    weights.push_back(is_enabled ? scale.weight : 0);
+  }
+  return kScales[random.draw_weighted_index(weights)];
+}
+
+ZoneOptions draw_zone_options(Random& random, const Scale& scale) {
   ZoneOptions options;
   options.server_count = random.draw_between(3, 5);
   // Without any one server there are still two racks, so a replica can always be replaced.
   options.rack_count = random.draw_between(options.server_count > 3 ? 2 : 3, options.server_count);
-  options.server_capacity = draw_choice<std::uint64_t>(random, {8 * kMiB, 32 * kMiB});
+  options.server_capacity = scale.server_capacity;
+  options.is_nearly_full = scale.server_capacity < scale.max_volume_size;
   options.server_bytes_per_second = draw_choice<std::uint64_t>(random, {8 * kMiB, 64 * kMiB});
   const double budget_fraction = draw_choice(random, {0.03, 0.2, 0.2});
   options.budget_bytes_per_second = static_cast<std::uint64_t>(
       budget_fraction *
       static_cast<double>(options.server_count * options.server_bytes_per_second));
   // The smaller servers also pause their connections often.
-  if (options.server_capacity == 8 * kMiB) options.pending_write_limit = 256 * kKiB;
+  if (options.server_capacity <= 8 * kMiB) options.pending_write_limit = 256 * kKiB;
   options.scrub.interval = draw_choice<Duration>(random, {5s, 24h});
   if (random.draw_chance(0.5)) {
     // Copies start sooner and more often than in production, so that more of them race.
@@ -53,24 +86,29 @@ ZoneOptions draw_zone_options(Random& random) {
   return options;
 }
 
-IoProfile draw_io_profile(Random& random) {
+IoProfile draw_io_profile(Random& random, const Scale& scale) {
   return {.queue_depth = draw_choice<std::size_t>(random, {1, 4, 16}),
           .max_think_time = draw_choice<Duration>(random, {60ms, 200ms, 200ms, 600ms}),
           .write_probability = draw_choice(random, {0.1, 0.5, 0.5, 0.9}),
           .large_io_probability = draw_choice(random, {0.0, 0.02, 0.1}),
           .partial_block_probability = draw_choice(random, {0.0, 0.3}),
           .zeros_probability = draw_choice(random, {0.0, 0.05, 0.2}),
-          .hot_block_count = draw_choice<std::uint64_t>(random, {1, 4, 32})};
+          .hot_block_count = draw_choice<std::uint64_t>(random, {1, 4, 32}),
+          .initial_write_count = scale.initial_write_count};
 }
 
-TenantProfile draw_tenant_profile(Random& random) {
+TenantProfile draw_tenant_profile(Random& random, const Scale& scale,
+                                  const PendingFeatures& pending) {
   const auto draw_weight = [&] { return draw_choice<std::uint64_t>(random, {0, 0, 1, 4}); };
-  return {.max_action_interval = draw_choice<Duration>(random, {2s, 8s}),
+  return {.max_created_size = scale.max_created_size,
+          .max_size = scale.max_volume_size,
+          .max_action_interval = draw_choice<Duration>(random, {2s, 8s}),
           .detach_weight = draw_weight(),
           .force_detach_weight = draw_weight(),
           .reopen_weight = draw_weight(),
           .resize_weight = draw_weight(),
-          .delete_weight = draw_weight() / 2};
+          .delete_weight = draw_weight() / 2,
+          .second_attach_weight = pending.is_enabled("duplicate_names") ? draw_weight() / 2 : 0};
 }
 
 class Simulation {
@@ -78,7 +116,8 @@ class Simulation {
   Simulation(std::uint64_t seed, const SimulationOptions& options)
       : world_(seed),
         random_(world_.get_random()),
-        zone_(world_, verdict_, draw_zone_options(random_)),
+        scale_(draw_scale(random_, options)),
+        zone_(world_, verdict_, draw_zone_options(random_, scale_)),
         tracer_(world_, zone_, options.log_level),
         durability_(world_, verdict_, zone_),
         budget_(world_, verdict_, zone_),
@@ -89,8 +128,9 @@ class Simulation {
                   zone_,
                   durability_,
                   leases_,
-                  draw_io_profile(random_),
-                  draw_tenant_profile(random_)},
+                  draw_io_profile(random_, scale_),
+                  draw_tenant_profile(random_, scale_, options.pending),
+                  options.pending},
         faults_(workload_, options.fault_kinds) {}
 
   SimulationResult run() {
@@ -102,6 +142,7 @@ class Simulation {
 
  private:
   void start() {
+    spdlog::debug("SCALE {}", scale_.name);
     world_.get_fabric().get_options().latency.maximum =
         draw_choice<Duration>(random_, {200us, 5ms});
     const auto flush_time = draw_choice<Duration>(random_, {500us, 10ms});
@@ -131,6 +172,11 @@ class Simulation {
 
   void check_recovery() {
     for (const auto& tenant : tenants_) tenant->begin_drain();
+    if (durability_.may_members_be_outdated()) {
+      // A volume may now wait for an operator who knows which copy to keep.
+      run_for(kCleanupTime);
+      return durability_.audit_last_copies();
+    }
     wait_until_clear([this] { return find_waiting_tenant(); });
     wait_until_clear([this] { return find_unconverged_state(zone_); });
     if (verdict_.get_violation()) return;
@@ -203,6 +249,7 @@ class Simulation {
 
   World world_;
   Random& random_;
+  const Scale& scale_;
   Verdict verdict_;
   Zone zone_;
   Tracer tracer_;
@@ -229,6 +276,12 @@ Statistics& Statistics::operator+=(const Statistics& other) {
   audit_count += other.audit_count;
   restore_count += other.restore_count;
   return *this;
+}
+
+std::vector<std::string> list_scale_names() {
+  std::vector<std::string> names;
+  for (const Scale& scale : kScales) names.emplace_back(scale.name);
+  return names;
 }
 
 SimulationResult run_simulation(std::uint64_t seed, const SimulationOptions& options) {

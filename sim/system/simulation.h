@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/types.h"
+#include "sim/system/pending_features.h"
 #include "sim/system/verdict.h"
 
 namespace bulkhead::sim {
@@ -32,8 +33,14 @@ struct SimulationResult {
 struct SimulationOptions {
   // The kinds of faults, by name. If empty, the seed chooses a subset.
   std::vector<std::string> fault_kinds;
+  // One of list_scale_names(). If empty, the seed chooses.
+  std::string scale_name;
+  PendingFeatures pending;
   spdlog::level::level_enum log_level = spdlog::level::off;
 };
+
+// A scale is the sizes of the servers and volumes of a run.
+std::vector<std::string> list_scale_names();
 
 // Runs a zone, a workload and faults that are all drawn from `seed`. Then it stops the faults and
 // checks that the zone recovers.

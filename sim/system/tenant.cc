@@ -41,18 +41,19 @@ std::string Tenant::describe_state() const {
 }
 
 void Tenant::create_volume() {
-  size_ = random_.draw_between(1, kMaxSimulatedVolumeSize * 3 / 4 / kBlockSize) * kBlockSize;
+  const std::uint64_t max_block_count = workload_.tenant_profile.max_created_size / kBlockSize;
   volume_id_ = VolumeId();
   pb::ControllerRequest request;
   // After a restore of etcd, a deleted volume may be back under its name.
   request.mutable_create_volume()->set_name(
       fmt::format("volume-{}", workload_.zone.get_etcd().get_erase_count()));
-  request.mutable_create_volume()->set_size_bytes(size_);
+  request.mutable_create_volume()->set_size_bytes(random_.draw_between(1, max_block_count) *
+                                                  kBlockSize);
   call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
     volume_id_ = VolumeId(reply->volume().config().volume_id());
     contexts_.push_back({workload_.world, workload_.verdict, workload_.durability,
                          workload_.io_profile, workload_.counters,
-                         workload_.durability.add_volume(volume_id_, kMaxSimulatedVolumeSize)});
+                         workload_.durability.add_volume(volume_id_)});
     attach_volume();
   });
 }
@@ -65,14 +66,30 @@ void Tenant::attach_volume() {
     guest_ = std::make_unique<Guest>(contexts_.back(), random_.draw_element(workload_.agents),
                                      reply->volume().config());
     guest_->set_active(!is_draining_);
+    if (contexts_.back().writer_count == 1) guest_->fill_volume();
+    schedule_action();
+  });
+}
+
+// Another agent has the same host name, as on a cloned machine.
+void Tenant::attach_on_second_agent() {
+  pb::ControllerRequest request;
+  request.mutable_attach_volume()->set_host(attached_host_);
+  call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
+    if (reply.ok()) {
+      workload_.verdict.report("two_writers", "volume {}: a second agent has attachment {}",
+                               volume_id_, reply->volume().config().attachment_number());
+    }
     schedule_action();
   });
 }
 
 void Tenant::schedule_action() {
   pending_action_.clear();
-  workload_.world.schedule(random_.draw_duration({}, workload_.tenant_profile.max_action_interval),
-                           [this] { run_action(); });
+  Duration delay = random_.draw_duration({}, workload_.tenant_profile.max_action_interval);
+  // Some calls follow each other before the servers have reported the first one's effect.
+  if (random_.draw_chance(0.25)) delay /= 100;
+  workload_.world.schedule(delay, [this] { run_action(); });
 }
 
 void Tenant::run_action() {
@@ -80,12 +97,22 @@ void Tenant::run_action() {
   const TenantProfile& profile = workload_.tenant_profile;
   const std::size_t action = random_.draw_weighted_index(
       std::array{profile.detach_weight, profile.delete_weight, profile.force_detach_weight,
-                 profile.resize_weight, profile.reopen_weight, profile.idle_weight});
-  if (action <= 1) return drain_and_detach(/*is_deleting=*/action == 1);
+                 profile.resize_weight, profile.second_attach_weight, profile.reopen_weight,
+                 profile.idle_weight});
+  if (action <= 1) return begin_detach(/*is_deleting=*/action == 1);
   if (action == 2) return detach_volume(/*is_forced=*/true, /*is_deleting=*/false);
   if (action == 3) return resize_volume();
-  if (action == 4) reopen_volume();
+  if (action == 4) return attach_on_second_agent();
+  if (action == 5) reopen_volume();
   schedule_action();
+}
+
+void Tenant::begin_detach(bool is_deleting) {
+  if (!workload_.pending.is_enabled("departing_writers") || random_.draw_chance(0.5)) {
+    return drain_and_detach(is_deleting);
+  }
+  guest_->close();
+  detach_volume(/*is_forced=*/false, is_deleting);
 }
 
 void Tenant::drain_and_detach(bool is_deleting) {
@@ -93,7 +120,9 @@ void Tenant::drain_and_detach(bool is_deleting) {
   guest_->set_active(false);
   // A detach that is not forced asserts that no write is outstanding.
   if (guest_->get_pending_count() == 0) {
-    return detach_volume(guest_->has_abandoned_operations(), is_deleting);
+    return detach_volume(
+        guest_->has_abandoned_operations() && !workload_.pending.is_enabled("departing_writers"),
+        is_deleting);
   }
   workload_.world.schedule(kTenantPollInterval,
                            [this, is_deleting] { drain_and_detach(is_deleting); });
@@ -112,7 +141,11 @@ void Tenant::detach_volume(bool is_forced, bool is_deleting) {
       former_guests_.push_back(std::move(guest_));
     }
     guest_.reset();
-    is_deleting ? delete_volume() : attach_volume();
+    // The fence has to hold without the help of the next attachment.
+    pending_action_ = "wait after detach";
+    const Duration delay = random_.draw_duration({}, random_.draw_chance(0.7) ? 1ms : 8000ms);
+    workload_.world.schedule(
+        delay, [this, is_deleting] { is_deleting ? delete_volume() : attach_volume(); });
   });
 }
 
@@ -124,7 +157,8 @@ void Tenant::handle_detached(Duration start_time, std::size_t first_record_index
       return workload_.leases.has_held_lease_since(*server, start_time);
     });
   };
-  if (std::ranges::all_of(std::span(get_history()).subspan(first_record_index),
+  if (workload_.pending.is_enabled("strict_fence") ||
+      std::ranges::all_of(std::span(get_history()).subspan(first_record_index),
                           has_member_in_contact)) {
     spdlog::debug("FENCED volume {} attachment {}", volume_id_, guest_->get_attachment_number());
     contexts_.back().min_attachment_number = guest_->get_attachment_number() + 1;
@@ -133,13 +167,32 @@ void Tenant::handle_detached(Duration start_time, std::size_t first_record_index
 
 void Tenant::resize_volume() {
   const std::uint64_t size =
-      random_.draw_between(size_ / kBlockSize, kMaxSimulatedVolumeSize / kBlockSize) * kBlockSize;
+      kBlockSize * random_.draw_between(get_history().back().size_bytes() / kBlockSize,
+                                        workload_.tenant_profile.max_size / kBlockSize);
   pb::ControllerRequest request;
   request.mutable_update_volume()->set_size_bytes(size);
-  call_controller(request, [this, size](const auto&) {
-    size_ = size;
+  call_controller(request, [this, size](const Result<pb::ControllerReply>& reply) {
+    if (reply.ok() && workload_.pending.is_enabled("confirmed_resize")) check_member_sizes(size);
     schedule_action();
   });
+}
+
+// The members may have changed while the reply was on its way, so any config with `size` will do.
+void Tenant::check_member_sizes(std::uint64_t size) {
+  const auto is_too_small = [&](const ServerHost* server) {
+    const Store* store = server->is_damaged() ? nullptr : server->get_store();
+    const StoredReplica* replica =
+        store != nullptr ? store->find_replica(get_pair_id(volume_id_)) : nullptr;
+    return replica != nullptr && replica->size < size;
+  };
+  if (std::ranges::none_of(get_history(), [&](const pb::VolumeRecord& record) {
+        return record.size_bytes() >= size &&
+               std::ranges::none_of(workload_.zone.get_members(record), is_too_small);
+      })) {
+    workload_.verdict.report("unconfirmed_resize",
+                             "volume {}: a member has less than the reported {} bytes", volume_id_,
+                             size);
+  }
 }
 
 void Tenant::delete_volume() {
@@ -154,7 +207,7 @@ void Tenant::reopen_volume() {
   if (random_.draw_chance(0.5)) {
     agent = std::make_shared<Agent>(workload_.world, agent->process.get_identity().name);
   }
-  guest_->reopen(agent);
+  guest_->reopen(agent, workload_.pending.is_enabled("departing_writers"));
 }
 
 void Tenant::call_controller(pb::ControllerRequest request, const Continuation& continuation) {
@@ -165,6 +218,15 @@ void Tenant::call_controller(pb::ControllerRequest request, const Continuation& 
   ++workload_.pending_call_count;
   send_request(request, continuation);
   if (random_.draw_chance(workload_.duplicate_call_probability)) send_duplicate(request);
+}
+
+bool Tenant::is_refusal_allowed(const pb::ControllerRequest& request, const Status& status) const {
+  if (request.has_attach_volume()) return guest_ != nullptr && absl::IsFailedPrecondition(status);
+  if (!request.has_update_volume()) return false;
+  // A resize needs room on both members, which may be gone for good. An earlier one that timed out
+  // may have overtaken it.
+  return is_transient(status) ||
+         get_history().back().size_bytes() > request.update_volume().size_bytes();
 }
 
 // It may overtake the original, or arrive after later calls.
@@ -181,8 +243,7 @@ void Tenant::send_request(const pb::ControllerRequest& request, const Continuati
   workload_.zone.get_controller_client().call(
       request, kCallTimeout,
       [this, request, continuation](const Result<pb::ControllerReply>& reply) {
-        // A resize is optional: it needs room on both members, which may be gone for good.
-        if (reply.ok() || (request.has_update_volume() && is_transient(reply.status()))) {
+        if (reply.ok() || is_refusal_allowed(request, reply.status())) {
           --workload_.pending_call_count;
           return continuation(reply);
         }

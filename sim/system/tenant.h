@@ -7,19 +7,21 @@
 
 #include "sim/system/guest.h"
 #include "sim/system/lease_monitor.h"
+#include "sim/system/pending_features.h"
 
 namespace bulkhead::sim {
 
-inline constexpr std::uint64_t kMaxSimulatedVolumeSize = 5 * kChunkSize;
-
-// The relative frequencies of a tenant's actions on an attached volume.
+// The sizes of a tenant's volumes, and the relative frequencies of its actions on an attached one.
 struct TenantProfile {
+  std::uint64_t max_created_size = 0;
+  std::uint64_t max_size = 0;
   Duration max_action_interval = std::chrono::seconds(5);
   std::uint64_t detach_weight = 1;
   std::uint64_t force_detach_weight = 1;
   std::uint64_t reopen_weight = 1;
   std::uint64_t resize_weight = 1;
   std::uint64_t delete_weight = 1;
+  std::uint64_t second_attach_weight = 1;
   std::uint64_t idle_weight = 1;
 };
 
@@ -32,6 +34,7 @@ struct Workload {
   const LeaseMonitor& leases;
   IoProfile io_profile;
   TenantProfile tenant_profile;
+  PendingFeatures pending;
   // The current process of each compute host.
   std::vector<std::shared_ptr<Agent>> agents;
   IoCounters counters;
@@ -56,17 +59,22 @@ class Tenant {
 
   void create_volume();
   void attach_volume();
+  void attach_on_second_agent();
   void schedule_action();
   void run_action();
+  void begin_detach(bool is_deleting);
   void drain_and_detach(bool is_deleting);
   void detach_volume(bool is_forced, bool is_deleting);
   void handle_detached(Duration start_time, std::size_t first_record_index);
   void resize_volume();
+  void check_member_sizes(std::uint64_t size);
   void delete_volume();
   void reopen_volume();
 
   // Repeats the request, with one idempotency key, until it has a definite result.
   void call_controller(pb::ControllerRequest request, const Continuation& continuation);
+  [[nodiscard]] bool is_refusal_allowed(const pb::ControllerRequest& request,
+                                        const Status& status) const;
   void send_duplicate(const pb::ControllerRequest& request);
   void send_request(const pb::ControllerRequest& request, const Continuation& continuation);
   [[nodiscard]] const Zone::RecordHistory& get_history() const;
@@ -75,7 +83,6 @@ class Tenant {
   Random random_;
   std::string name_;
   VolumeId volume_id_;
-  std::uint64_t size_ = 0;
   std::string attached_host_;
   std::uint64_t request_count_ = 0;
   std::deque<GuestContext> contexts_;  // The last is the current volume's.

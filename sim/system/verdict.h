@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "common/status.h"
@@ -24,15 +25,21 @@ class Verdict {
   }
 
   void report(const Violation& violation) {
-    if (violation_) return;
+    if (violation_ || suspended_checks_.contains(violation.check)) return;
     violation_ = violation;
     spdlog::error("VIOLATION {}: {}", violation.check, violation.details);
+  }
+
+  // For a fault outside of what the checks assume. They stay off for the rest of the run.
+  void suspend_checks(std::initializer_list<std::string> checks) {
+    suspended_checks_.insert(checks);
   }
 
   [[nodiscard]] const std::optional<Violation>& get_violation() const { return violation_; }
 
  private:
   std::optional<Violation> violation_;
+  std::set<std::string> suspended_checks_;
 };
 
 }  // namespace bulkhead::sim

@@ -6,6 +6,7 @@
 namespace bulkhead::sim {
 namespace {
 
+constexpr std::uint64_t kMaxFullyCheckedSize = 4 * kMiB;
 constexpr int kWriteNumberShift = 32;
 constexpr std::size_t kWordSize = sizeof(std::uint64_t);
 
@@ -21,15 +22,51 @@ std::uint64_t load_word(std::span<const std::uint8_t> data, std::size_t position
 
 }  // namespace
 
-VolumeModel::VolumeModel(VolumeId id, std::uint64_t max_size)
-    : id_(id), sectors_(max_size / kSectorSize) {
-  begin_write(0, {0, max_size}, /*is_zeros=*/true, /*is_fenced=*/false);
+VolumeModel::VolumeModel(VolumeId id) : id_(id) {
+  writes_.push_back({.range = {0, kMaxVolumeSize}, .is_zeros = true});
+  zero_writes_.push_back(&writes_.back());
 }
 
-const VolumeModel::Write& VolumeModel::begin_write(std::uint64_t attachment_number, ByteRange range,
+const VolumeModel::Sector& VolumeModel::get_sector(std::uint64_t offset) const {
+  static constexpr Sector kUnwrittenSector;
+  const auto block = blocks_.find(offset / kBlockSize);
+  return block != blocks_.end() ? block->second[offset % kBlockSize / kSectorSize]
+                                : kUnwrittenSector;
+}
+
+VolumeModel::Sector* VolumeModel::find_sector(std::uint64_t offset) {
+  const auto block = blocks_.find(offset / kBlockSize);
+  return block != blocks_.end() ? &block->second[offset % kBlockSize / kSectorSize] : nullptr;
+}
+
+std::vector<ByteRange> VolumeModel::list_checked_ranges(std::uint64_t volume_size) const {
+  std::vector<std::uint64_t> offsets;
+  if (volume_size <= kMaxFullyCheckedSize) {
+    for (std::uint64_t offset = 0; offset < volume_size; offset += kBlockSize)
+      offsets.push_back(offset);
+  } else {
+    for (const auto& [index, sectors] : blocks_) {
+      if (index * kBlockSize < volume_size) offsets.push_back(index * kBlockSize);
+    }
+    std::ranges::sort(offsets);
+  }
+  std::vector<ByteRange> ranges;
+  for (const std::uint64_t offset : offsets) {
+    if (ranges.empty() || ranges.back().get_end() != offset || ranges.back().length == kMaxIoSize) {
+      ranges.push_back({offset, 0});
+    }
+    ranges.back().length += kBlockSize;
+  }
+  return ranges;
+}
+
+const VolumeModel::Write& VolumeModel::begin_write(std::uint64_t writer_number, ByteRange range,
                                                    bool is_zeros, bool is_fenced) {
-  const Order order{attachment_number, static_cast<std::uint32_t>(writes_.size())};
+  const Order order{writer_number, static_cast<std::uint32_t>(writes_.size())};
   writes_.push_back({order, range, is_zeros, is_fenced});
+  for (auto index = range.offset / kBlockSize; index * kBlockSize < range.get_end(); ++index) {
+    blocks_.try_emplace(index);
+  }
   // Zeros do not name their write, so a fenced one must not explain them.
   if (is_zeros && !is_fenced) zero_writes_.push_back(&writes_.back());
   return writes_.back();
@@ -37,8 +74,9 @@ const VolumeModel::Write& VolumeModel::begin_write(std::uint64_t attachment_numb
 
 void VolumeModel::complete_write(const Write& write) {
   for (auto offset = write.range.offset; offset < write.range.get_end(); offset += kSectorSize) {
-    Order& newest = sectors_[offset / kSectorSize].newest_visible;
-    newest = std::max(newest, write.order);
+    Sector& sector = *find_sector(offset);
+    sector.newest_visible = std::max(sector.newest_visible, write.order);
+    sector.newest_acknowledged = std::max(sector.newest_acknowledged, write.order);
   }
 }
 
@@ -62,42 +100,45 @@ bool VolumeModel::is_write_stored(const Write& write, std::uint64_t offset,
                                   absl::FunctionRef<bool(std::uint64_t)> is_stored) const {
   return std::any_of(
       writes_.begin() + write.order.write_number, writes_.end(), [&](const Write& later) {
-        return later.order.attachment_number == write.order.attachment_number &&
-               covers(later, offset) && (later.is_zeros || is_stored(get_word(later, offset)));
+        return later.order.writer_number == write.order.writer_number && covers(later, offset) &&
+               (later.is_zeros || is_stored(get_word(later, offset)));
       });
 }
 
-VolumeModel::Read VolumeModel::begin_read(ByteRange range) const {
+VolumeModel::Read VolumeModel::begin_read(ByteRange range, std::uint64_t writer_number) const {
   Read read{range};
   read.oldest_allowed.reserve(range.length / kSectorSize);
   for (std::uint64_t offset = range.offset; offset < range.get_end(); offset += kSectorSize) {
-    read.oldest_allowed.push_back(sectors_[offset / kSectorSize].newest_visible);
+    const Sector& sector = get_sector(offset);
+    const bool is_own_write = sector.newest_acknowledged.writer_number == writer_number;
+    const Order own_order = is_own_write ? sector.newest_acknowledged : Order();
+    read.oldest_allowed.push_back(may_be_outdated_ ? own_order : sector.newest_visible);
   }
   return read;
 }
 
-std::optional<Violation> VolumeModel::complete_read(const Read& read,
-                                                    std::uint64_t attachment_number,
+std::optional<Violation> VolumeModel::complete_read(const Read& read, std::uint64_t writer_number,
                                                     std::span<const std::uint8_t> data) {
   std::vector<const Write*> matches;
   if (auto violation = match_writes(read, data, matches)) return violation;
   for (std::size_t index = 0; index < matches.size(); ++index) {
     const std::uint64_t offset = read.range.offset + index * kSectorSize;
+    Sector* sector = find_sector(offset);
+    if (sector == nullptr) continue;
     const std::uint64_t word = load_word(data, index * kSectorSize);
-    const Order order = matches[index]->order;
-    Sector& sector = sectors_[offset / kSectorSize];
-    sector.newest_visible = std::max(sector.newest_visible, order);
-    // Zeros may be the attachment's own although an earlier write explains them too.
-    if (order.attachment_number >= attachment_number ||
-        (word == 0 && find_write(offset, 0, {attachment_number, 0}) != nullptr)) {
-      continue;
-    }
-    if (attachment_number > sector.settled_attachment_number) {
-      sector.settled_attachment_number = attachment_number;
-      sector.settled_word = word;
-    } else if (attachment_number == sector.settled_attachment_number &&
-               word != sector.settled_word) {
+    sector->newest_visible = std::max(sector->newest_visible, matches[index]->order);
+    // Zeros may be a later writer's although an earlier write explains them too.
+    const auto is_written_before = [&](std::uint64_t number) {
+      return matches[index]->order.writer_number < number &&
+             (word != 0 || find_write(offset, 0, {number, 0}) == nullptr);
+    };
+    if (writer_number >= sector->settled_writer_number && word != sector->settled_word &&
+        is_written_before(sector->settled_writer_number)) {
       return make_violation("unstable_read", offset, word, read.oldest_allowed[index]);
+    }
+    if (writer_number > sector->settled_writer_number && is_written_before(writer_number)) {
+      sector->settled_writer_number = writer_number;
+      sector->settled_word = word;
     }
   }
   return std::nullopt;
@@ -106,7 +147,12 @@ std::optional<Violation> VolumeModel::complete_read(const Read& read,
 std::optional<Violation> VolumeModel::check_content(ByteRange range,
                                                     std::span<const std::uint8_t> data) const {
   std::vector<const Write*> matches;
-  return match_writes(begin_read(range), data, matches);
+  return match_writes(begin_read(range, 0), data, matches);
+}
+
+bool VolumeModel::holds_acknowledged_write(std::uint64_t offset,
+                                           std::span<const std::uint8_t> data) const {
+  return find_write(offset, load_word(data, 0), get_sector(offset).newest_acknowledged) != nullptr;
 }
 
 std::optional<Violation> VolumeModel::match_writes(const Read& read,
@@ -167,9 +213,9 @@ const VolumeModel::Write* VolumeModel::find_write(std::uint64_t offset, std::uin
 Violation VolumeModel::make_violation(const char* check, std::uint64_t offset, std::uint64_t word,
                                       Order expected) const {
   return {check, fmt::format("volume {} offset {} has write #{} (word {:#x}); expected #{} of "
-                             "attachment {} or a later one",
+                             "writer {} or a later one",
                              id_, offset, word >> kWriteNumberShift, word, expected.write_number,
-                             expected.attachment_number)};
+                             expected.writer_number)};
 }
 
 }  // namespace bulkhead::sim

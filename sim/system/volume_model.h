@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <deque>
@@ -15,14 +18,16 @@ namespace bulkhead::sim {
 
 // The history of one volume, which decides whether a read is linearizable.
 //
-// Writes are totally ordered: by attachment, then by the order of the calls. Each fills its sectors
+// A writer is one client of the volume, from its start until it exits, restarts or is fenced.
+// Writes are totally ordered: by writer, then by the order of the calls. Each fills its sectors
 // with a word that names the write and the sector. A read must return, for each sector, a write
 // that is no older than the newest one that was acknowledged or read there when the read began.
+// Once a writer has read a sector, no other write of an earlier writer may surface there.
 // Ranges are multiples of kSectorSize.
 class VolumeModel {
  public:
   struct Order {
-    std::uint64_t attachment_number = 0;
+    std::uint64_t writer_number = 0;
     std::uint32_t write_number = 0;
     auto operator<=>(const Order&) const = default;
   };
@@ -38,9 +43,9 @@ class VolumeModel {
     std::vector<Order> oldest_allowed;  // For each sector.
   };
 
-  VolumeModel(VolumeId id, std::uint64_t max_size);
+  explicit VolumeModel(VolumeId id);
 
-  const Write& begin_write(std::uint64_t attachment_number, ByteRange range, bool is_zeros,
+  const Write& begin_write(std::uint64_t writer_number, ByteRange range, bool is_zeros,
                            bool is_fenced);
   void complete_write(const Write& write);
   [[nodiscard]] Buffer make_data(const Write& write) const;
@@ -51,21 +56,35 @@ class VolumeModel {
   [[nodiscard]] bool is_write_stored(const Write& write, std::uint64_t offset,
                                      absl::FunctionRef<bool(std::uint64_t)> is_stored) const;
 
-  [[nodiscard]] Read begin_read(ByteRange range) const;
-  std::optional<Violation> complete_read(const Read& read, std::uint64_t attachment_number,
+  [[nodiscard]] Read begin_read(ByteRange range, std::uint64_t writer_number) const;
+  std::optional<Violation> complete_read(const Read& read, std::uint64_t writer_number,
                                          std::span<const std::uint8_t> data);
   // For data that no client has seen, such as the content of a disk. Changes nothing.
   [[nodiscard]] std::optional<Violation> check_content(ByteRange range,
                                                        std::span<const std::uint8_t> data) const;
+  // Whether `data` has the sector's newest acknowledged write or a later one.
+  [[nodiscard]] bool holds_acknowledged_write(std::uint64_t offset,
+                                              std::span<const std::uint8_t> data) const;
+
+  // From now on a read may miss any write that was not acknowledged to its own writer.
+  void expect_outdated_reads() { may_be_outdated_ = true; }
+
+  // Sorted ranges of at most kMaxIoSize bytes that cover a small volume, and every block of a large
+  // one that a write has touched.
+  [[nodiscard]] std::vector<ByteRange> list_checked_ranges(std::uint64_t volume_size) const;
 
  private:
   struct Sector {
     Order newest_visible;
-    // Once an attachment has read the sector, no other write of an earlier one may surface.
-    std::uint64_t settled_attachment_number = 0;
+    Order newest_acknowledged;
+    // The latest writer that has read an earlier writer's data here, and that data.
+    std::uint64_t settled_writer_number = 0;
     std::uint64_t settled_word = 0;
   };
 
+  [[nodiscard]] const Sector& get_sector(std::uint64_t offset) const;
+  // Null if no write has touched the sector's block.
+  Sector* find_sector(std::uint64_t offset);
   // Finds the oldest write that explains each sector of `data`.
   std::optional<Violation> match_writes(const Read& read, std::span<const std::uint8_t> data,
                                         std::vector<const Write*>& matches) const;
@@ -78,7 +97,9 @@ class VolumeModel {
   // By write number. The first stands for the zeros of a new volume.
   std::deque<Write> writes_;
   std::vector<const Write*> zero_writes_;
-  std::vector<Sector> sectors_;
+  // By block index.
+  absl::flat_hash_map<std::uint64_t, std::array<Sector, kBlockSize / kSectorSize>> blocks_;
+  bool may_be_outdated_ = false;
 };
 
 }  // namespace bulkhead::sim

@@ -50,22 +50,25 @@ class ControlHost final : public Host {
 
 NodeOptions make_node_options(const ZoneOptions& zone, std::size_t index) {
   const std::string name = fmt::format("server-{}", index);
-  return {.zone = kZoneName,
-          .server_name = name,
-          .rack = fmt::format("rack-{}", index % zone.rack_count),
-          .address = get_address(name),
-          .recovery_address = name + std::string(kRecoveryPortSuffix),
-          .bandwidth_bytes_per_second = zone.server_bytes_per_second,
-          .pending_write_limit = zone.pending_write_limit,
-          .controllers = Zone::list_controller_addresses(),
-          .placements = list_placement_addresses(),
-          .scrub = zone.scrub};
+  return {
+      .zone = kZoneName,
+      .server_name = name,
+      .rack = fmt::format("rack-{}", index < zone.server_count ? index % zone.rack_count : index),
+      .address = get_address(name),
+      .recovery_address = name + std::string(kRecoveryPortSuffix),
+      .bandwidth_bytes_per_second = zone.server_bytes_per_second,
+      .log_size_limit = kLogSizeLimit,
+      .pending_write_limit = zone.pending_write_limit,
+      .controllers = Zone::list_controller_addresses(),
+      .placements = list_placement_addresses(),
+      .scrub = zone.scrub};
 }
 
 }  // namespace
 
 Zone::Zone(World& world, Verdict& verdict, const ZoneOptions& options)
     : world_(world),
+      verdict_(verdict),
       options_(options),
       etcd_(world, kEtcdHostName),
       api_process_(world, {Role::kApi, "", "api"}),
@@ -102,6 +105,12 @@ Zone::Zone(World& world, Verdict& verdict, const ZoneOptions& options)
 
 void Zone::start() {
   for (Host* host : list_hosts()) host->start();
+}
+
+void Zone::add_server(std::uint64_t capacity) {
+  servers_.push_back(std::make_unique<ServerHost>(world_, verdict_, capacity,
+                                                  make_node_options(options_, servers_.size())));
+  servers_.back()->start();
 }
 
 std::vector<Host*> Zone::list_hosts() const {

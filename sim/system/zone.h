@@ -20,11 +20,15 @@ namespace bulkhead::sim {
 
 inline constexpr char kZoneName[] = "a";
 inline constexpr char kEtcdHostName[] = "etcd";
+// Small, so that large servers also start quickly and make checkpoints.
+inline constexpr std::uint64_t kLogSizeLimit = 3 * kMiB;
 
 struct ZoneOptions {
   std::size_t server_count = 4;
   std::size_t rack_count = 4;
   std::uint64_t server_capacity = 16 * kMiB;
+  // A replica may find no target, until the operator adds servers.
+  bool is_nearly_full = false;
   std::uint64_t server_bytes_per_second = 16 * kMiB;
   std::uint64_t budget_bytes_per_second = 4 * kMiB;
   std::uint64_t pending_write_limit = NodeOptions().pending_write_limit;
@@ -44,6 +48,8 @@ class Zone {
 
   Zone(World& world, Verdict& verdict, const ZoneOptions& options);
   void start();
+  // Starts a new server in a rack of its own.
+  void add_server(std::uint64_t capacity);
 
   [[nodiscard]] const ZoneOptions& get_options() const { return options_; }
   EtcdCluster& get_etcd() { return etcd_; }
@@ -88,6 +94,7 @@ class Zone {
   void record_volume(pb::VolumeRecord record);
 
   World& world_;
+  Verdict& verdict_;
   ZoneOptions options_;
   EtcdCluster etcd_;
   std::map<VolumeId, RecordHistory> volumes_;

@@ -11,28 +11,26 @@ constexpr ByteRange kBlock{kBlockSize, kBlockSize};
 
 class VolumeModelTest : public testing::Test {
  protected:
-  const VolumeModel::Write& begin_write(std::uint64_t attachment_number = 1) {
-    return model_.begin_write(attachment_number, kBlock, /*is_zeros=*/false, /*is_fenced=*/false);
+  const VolumeModel::Write& begin_write(std::uint64_t writer_number = 1) {
+    return model_.begin_write(writer_number, kBlock, /*is_zeros=*/false, /*is_fenced=*/false);
   }
 
   // Returns the name of the failed check, or an empty string.
   std::string complete_read(const VolumeModel::Read& read, const Buffer& data,
-                            std::uint64_t attachment_number = 1) {
-    return model_.complete_read(read, attachment_number, data.as_span())
-        .value_or(Violation())
-        .check;
+                            std::uint64_t writer_number = 1) {
+    return model_.complete_read(read, writer_number, data.as_span()).value_or(Violation()).check;
   }
-  std::string check_read(const Buffer& data, std::uint64_t attachment_number = 1) {
-    return complete_read(model_.begin_read(kBlock), data, attachment_number);
+  std::string check_read(const Buffer& data, std::uint64_t writer_number = 1) {
+    return complete_read(model_.begin_read(kBlock, writer_number), data, writer_number);
   }
 
-  VolumeModel model_{VolumeId(7), kMiB};
+  VolumeModel model_{VolumeId(7)};
   const Buffer zeros_ = Buffer::allocate_zeroed(kBlockSize);
 };
 
 TEST_F(VolumeModelTest, AcknowledgedWriteHidesOlderDataFromLaterReadsOnly) {
   const auto& write = begin_write();
-  const auto concurrent_read = model_.begin_read(kBlock);
+  const auto concurrent_read = model_.begin_read(kBlock, 1);
   model_.complete_write(write);
   EXPECT_EQ(complete_read(concurrent_read, zeros_), "");
   EXPECT_EQ(check_read(zeros_), "stale_read");
@@ -60,14 +58,37 @@ TEST_F(VolumeModelTest, TornFlippedAndMisplacedBlocksAreRejected) {
   data = model_.make_data(write);
   data.data()[100] ^= 1;
   EXPECT_EQ(check_read(data), "corrupt_read");
-  EXPECT_EQ(complete_read(model_.begin_read({0, kBlockSize}), model_.make_data(write)),
+  EXPECT_EQ(complete_read(model_.begin_read({0, kBlockSize}, 1), model_.make_data(write)),
             "corrupt_read");
 }
 
-TEST_F(VolumeModelTest, EarlierAttachmentCannotChangeWhatALaterOneHasRead) {
+TEST_F(VolumeModelTest, EarlierWriterCannotChangeWhatALaterOneHasRead) {
   const Buffer abandoned_data = model_.make_data(begin_write(1));
   EXPECT_EQ(check_read(zeros_, 3), "");
   EXPECT_EQ(check_read(abandoned_data, 3), "unstable_read");
+}
+
+TEST_F(VolumeModelTest, SettledWriteStaysHiddenFromEveryLaterWriter) {
+  const Buffer abandoned_data = model_.make_data(begin_write(1));
+  EXPECT_EQ(check_read(zeros_, 2), "");
+  EXPECT_EQ(check_read(abandoned_data, 3), "unstable_read");
+}
+
+TEST_F(VolumeModelTest, OutdatedVolumeStillOwesEachWriterItsOwnWrites) {
+  model_.complete_write(begin_write(1));
+  model_.expect_outdated_reads();
+  EXPECT_EQ(check_read(zeros_, 1), "stale_read");
+  EXPECT_EQ(check_read(zeros_, 2), "");
+  EXPECT_FALSE(model_.holds_acknowledged_write(kBlock.offset, zeros_.as_span()));
+}
+
+TEST_F(VolumeModelTest, LargeVolumeIsCheckedWhereItWasWritten) {
+  model_.begin_write(1, {5 * kGiB + kSectorSize, kBlockSize}, /*is_zeros=*/false,
+                     /*is_fenced=*/false);
+  const std::vector<ByteRange> ranges = model_.list_checked_ranges(8 * kGiB);
+  ASSERT_EQ(ranges.size(), 1);
+  EXPECT_EQ(ranges[0].offset, 5 * kGiB);
+  EXPECT_EQ(ranges[0].length, 2 * kBlockSize);
 }
 
 TEST_F(VolumeModelTest, FencedWriteIsNeverValid) {

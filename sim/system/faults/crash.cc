@@ -1,0 +1,51 @@
+#include "sim/system/faults/fault_kind.h"
+
+namespace bulkhead::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+void kill_process(FaultContext& context, Host& target) {
+  target.kill();
+  context.start_later(target);
+}
+
+void cut_power(FaultContext& context, Host& target) {
+  target.power_off();
+  context.start_later(target);
+}
+
+void cut_zone_power(FaultContext& context, Host& /*target*/) {
+  for (Host* host : context.zone.list_hosts()) cut_power(context, *host);
+}
+
+void crash_both_members(FaultContext& context, Host& /*target*/) {
+  for (ServerHost* server : context.draw_members()) {
+    (context.random.draw_chance(0.5) ? kill_process : cut_power)(context, *server);
+  }
+}
+
+// The server misses several cutovers, and returns with configs that are long outdated.
+void begin_long_outage(FaultContext& context, Host& target) {
+  const auto is_down = [](const auto& server) { return server->get_process() == nullptr; };
+  if (std::ranges::any_of(context.zone.get_servers(), is_down)) return;
+  target.power_off();
+  context.undo_after(context.random.draw_duration(10s, 40s), [&target] { target.start(); });
+}
+
+void restart_process(FaultContext& context, Host& target) {
+  target.restart(context.random.draw_duration(1ms, 2s));
+}
+
+}  // namespace
+
+std::vector<FaultKind> list_crash_faults() {
+  return {{"kill", kill_process},
+          {"power_loss", cut_power},
+          {"zone_power_loss", cut_zone_power},
+          {"pair_crash", crash_both_members},
+          {"long_outage", begin_long_outage, /*needs_server=*/true},
+          {"restart", restart_process}};
+}
+
+}  // namespace bulkhead::sim

@@ -1,0 +1,34 @@
+#include "sim/system/faults/fault_kind.h"
+
+namespace bulkhead::sim {
+namespace {
+
+void install_empty_disk(FaultContext& context, Host& /*target*/) {
+  context.damager.install_empty_disk();
+  context.start_later(context.damager.get_victim());
+}
+
+void install_old_disk(FaultContext& context, Host& /*target*/) {
+  if (context.random.draw_chance(0.3)) context.crash_servers_with_victim();
+  context.damager.install_old_disk();
+  context.start_later(context.damager.get_victim());
+}
+
+// Only a peer or a client may know that the disk went back, and both may be away, so the zone may
+// serve old data. It must not destroy the newer data, nor serve old data to the client that wrote
+// it.
+void install_unwitnessed_disk(FaultContext& context, Host& /*target*/) {
+  context.crash_servers_with_victim();
+  if (context.damager.install_recent_disk()) context.workload.durability.expect_outdated_members();
+}
+
+}  // namespace
+
+std::vector<FaultKind> list_disk_replacement_faults() {
+  return {{"empty_disk", install_empty_disk},
+          {"old_disk", install_old_disk},
+          {"unwitnessed_old_disk", install_unwitnessed_disk, /*needs_server=*/false,
+           /*frequency=*/0.2}};
+}
+
+}  // namespace bulkhead::sim

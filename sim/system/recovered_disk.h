@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/node_state.pb.h"
+#include "sim/sim_disk.h"
+#include "sim/system/server_host.h"
+
+namespace bulkhead::sim {
+
+// What a server would find on its disk after a power loss now. It works on a copy of the disk, in a
+// world of its own, so the run is not affected.
+class RecoveredDisk {
+ public:
+  RecoveredDisk(World& run_world, ServerHost& server);
+
+  // kNotFound for a blank disk.
+  [[nodiscard]] Status get_status() const { return store_.status(); }
+  [[nodiscard]] std::optional<pb::ReplicaRecord> read_record(PairId id) const;
+  // What the disk lacks reads as zeros: a member may learn of a new volume, or of its new size,
+  // after the controller.
+  ReadResult read(PairId id, ByteRange range);
+
+ private:
+  [[nodiscard]] const StoredReplica* find_replica(PairId id) const;
+
+  World world_;
+  Process process_;
+  Medium medium_;
+  std::optional<SimDisk> disk_;
+  Result<std::unique_ptr<Store>> store_;
+};
+
+}  // namespace bulkhead::sim

@@ -1,0 +1,83 @@
+#include "sim/system/zone_operator.h"
+
+namespace bulkhead::sim {
+
+using namespace std::chrono_literals;
+
+ZoneOperator::ZoneOperator(Workload& workload, DiskDamager& damager)
+    : workload_(workload), world_(workload.world), zone_(workload.zone), damager_(damager) {}
+
+void ZoneOperator::take_out_of_service(const Host& server, pb::SetServerMode::Mode mode,
+                                       std::function<void(Callback undo)> on_done) {
+  if (std::exchange(is_changing_mode_, true)) return;
+  drained_servers_.push_back(&server);
+  set_server_mode(server, mode, [this, &server, on_done = std::move(on_done)] {
+    on_done([this, &server] {
+      set_server_mode(server, pb::SetServerMode::IN_SERVICE, [this] { is_changing_mode_ = false; });
+    });
+  });
+}
+
+void ZoneOperator::set_server_mode(const Host& server, pb::SetServerMode::Mode mode,
+                                   std::function<void()> on_done) {
+  pb::PlacementRequest request;
+  request.mutable_set_server_mode()->set_server_name(server.get_name());
+  request.mutable_set_server_mode()->set_mode(mode);
+  zone_.get_placement_client().call(
+      request, 5s, [this, &server, mode, on_done = std::move(on_done)](const auto& reply) {
+        // Placement does not know a server that has never registered.
+        if (reply.ok() || absl::IsNotFound(reply.status())) return on_done();
+        world_.schedule(100ms, [=, this, &server] { set_server_mode(server, mode, on_done); });
+      });
+}
+
+void ZoneOperator::lose_victim() {
+  is_victim_lost_ = true;
+  damager_.get_victim().mark_damaged();
+  damager_.get_victim().set_disabled(true);
+  damager_.get_victim().power_off();
+}
+
+void ZoneOperator::remove_victim() {
+  pb::ControllerRequest request;
+  request.set_is_operator(true);
+  request.mutable_remove_server()->set_server_name(damager_.get_victim().get_name());
+  request.mutable_remove_server()->set_is_forced(true);
+  // By then the controller has declared the victim down.
+  world_.schedule(2s, [this, request] { zone_.call_until_answered(request); });
+}
+
+void ZoneOperator::begin_cleanup() {
+  const bool was_restored = zone_.get_etcd().get_erase_count() > 0;
+  if (is_victim_lost_ && (was_restored || world_.get_random().draw_chance(0.3))) {
+    remove_lost_victim();
+  }
+  // A delayed duplicate of a drain call may take effect after the call that ended the drain.
+  world_.schedule(10s, [this] {
+    for (const Host* server : drained_servers_) {
+      set_server_mode(*server, pb::SetServerMode::IN_SERVICE, [] {});
+    }
+    if (zone_.get_options().is_nearly_full) add_capacity();
+  });
+}
+
+// A rebuild waits for every node, and a late report may name a further one of the lost server.
+void ZoneOperator::remove_lost_victim() {
+  remove_victim();
+  world_.schedule(10s, [this] {
+    if (zone_.is_rebuilding()) return remove_lost_victim();
+    if (!workload_.durability.has_reinstated_members()) return;
+    // Such a member is stale, so the volume needs a target besides it.
+    damager_.install_empty_disk();
+    damager_.get_victim().set_disabled(false);
+    damager_.get_victim().start();
+  });
+}
+
+// Enough for both replicas of every volume.
+void ZoneOperator::add_capacity() {
+  for (int count = 0; count < 2; ++count)
+    zone_.add_server(16 * zone_.get_options().server_capacity);
+}
+
+}  // namespace bulkhead::sim
