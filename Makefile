@@ -9,6 +9,9 @@ PYTEST_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 2 : $(JOBS) / 4 )))
 EXCLUSIVE_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 1 : $(JOBS) / 4 )))
 # Compiles each component's files in batches: faster from scratch, slower after an edit.
 UNITY_BUILD ?= OFF
+BUILD_DIRECTORY ?= build
+SANITIZE_DIRECTORY := $(BUILD_DIRECTORY)-sanitize
+export BULKHEAD_BUILD_DIRECTORY := $(BUILD_DIRECTORY)
 CONFIGURE := cmake --log-level=WARNING -DCMAKE_UNITY_BUILD=$(UNITY_BUILD) --preset
 # Debian's interpreter is the one that sees Debian's python3-* packages.
 PYTHON := /usr/bin/python3
@@ -22,18 +25,18 @@ TYPED_PYTHON_SOURCES = $(filter-out tests/integration/% %/conftest.py,\
 .NOTPARALLEL:
 .PHONY: bench build build-all demo test lint lint-python lint-format lint-tidy lint-names \
         format package scenario test-concurrent test-exclusive build-sanitize test-sanitize \
-        install-build-packages install-test-packages clean
+        test-delayed install-build-packages install-test-packages clean
 
 build: install-build-packages
-	$(CONFIGURE) release
-	cmake --build build -j $(JOBS) --target bulkhead
+	$(CONFIGURE) release -B $(BUILD_DIRECTORY)
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target bulkhead
 
 build-all: install-test-packages
-	$(CONFIGURE) release
-	cmake --build build -j $(JOBS)
+	$(CONFIGURE) release -B $(BUILD_DIRECTORY)
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
 
 demo: build
-	$(PYTHON) tools/demo/demo.py --bulkhead build/bin/bulkhead
+	$(PYTHON) tools/demo/demo.py --bulkhead $(BUILD_DIRECTORY)/bin/bulkhead
 
 # For example: make scenario NAME=link-flap SIZE=stand-in OPTIONS='--seed 2'
 SIZE ?= small
@@ -43,12 +46,17 @@ scenario: build-all
 test: test-concurrent test-exclusive
 
 test-concurrent: build-all
-	ctest --test-dir build -j $(JOBS) --output-on-failure
+	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure
 	$(PYTEST) -n $(PYTEST_JOBS) -m 'not exclusive'
 
-# These assert latencies, so each needs its cores to itself.
+# These assert latencies, so each worker is pinned to cores of its own.
 test-exclusive: build-all
 	$(PYTEST) -n $(EXCLUSIVE_JOBS) -m exclusive
+
+# Shows that no test depends on scheduling: random daemons are paused for two seconds each.
+DELAY_SEED ?= 1
+test-delayed: build-all
+	$(PYTEST) -n $(PYTEST_JOBS) -m 'not exclusive' --delay-seed $(DELAY_SEED)
 
 # The last benchmark needs root.
 bench: build-all
@@ -61,12 +69,12 @@ bench: build-all
 	PYTHONPATH=tests $(PYTHON) -m bench.stall
 
 build-sanitize: install-test-packages
-	$(CONFIGURE) sanitize
-	cmake --build build-sanitize -j $(JOBS)
+	$(CONFIGURE) sanitize -B $(SANITIZE_DIRECTORY)
+	cmake --build $(SANITIZE_DIRECTORY) -j $(JOBS)
 
 test-sanitize: build-sanitize
-	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --label-exclude 'model|simulator'
-	BULKHEAD_BUILD_DIRECTORY=build-sanitize $(PYTEST) -n $(PYTEST_JOBS) -m sanitize
+	ctest --test-dir $(SANITIZE_DIRECTORY) -j $(JOBS) --output-on-failure --label-exclude 'model|simulator'
+	BULKHEAD_BUILD_DIRECTORY=$(SANITIZE_DIRECTORY) $(PYTEST) -n $(PYTEST_JOBS) -m sanitize
 
 lint: lint-format lint-python lint-names lint-tidy
 
@@ -83,15 +91,15 @@ lint-python: install-test-packages
 
 # Needs the compilation database and the generated protobuf headers.
 lint-tidy: install-test-packages build
-	@jq -r '[.[].file | select(endswith(".pb.cc") | not)] | unique[]' build/compile_commands.json | \
-	  xargs -d '\n' -n 1 -P $(JOBS) clang-tidy -p build --quiet \
+	@jq -r '[.[].file | select(endswith(".pb.cc") | not)] | unique[]' $(BUILD_DIRECTORY)/compile_commands.json | \
+	  xargs -d '\n' -n 1 -P $(JOBS) clang-tidy -p $(BUILD_DIRECTORY) --quiet \
 	  --extra-arg=-fno-caret-diagnostics --extra-arg=-Wno-unknown-warning-option
 
 format:
 	@clang-format -i $(CXX_SOURCES) $(call list_files,*.h)
 
 package: build
-	cpack --config build/CPackConfig.cmake -B build/package
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B $(BUILD_DIRECTORY)/package
 
 install-build-packages:
 	@tools/install-packages packages.txt
@@ -100,4 +108,4 @@ install-test-packages:
 	@tools/install-packages packages.txt packages-test.txt
 
 clean:
-	rm -rf build build-sanitize
+	rm -rf $(BUILD_DIRECTORY) $(SANITIZE_DIRECTORY)

@@ -2,10 +2,11 @@ import os
 import re
 import shutil
 import signal
+import threading
 from collections.abc import Sequence
 from dataclasses import dataclass, fields
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 from harness.cli import Cli
 from harness.waiting import wait_until
@@ -63,11 +64,14 @@ class Cluster:
     `options` are those of `dev up`: servers_per_zone=3, netns=True, set=["server.KEY=VALUE"].
     """
 
+    running_clusters: ClassVar[set["Cluster"]] = set()
+
     def __init__(self, directory: Path, injected_bugs: Sequence[str] = (), **options: Any) -> None:
         self.directory = directory
         self.config_path = directory / "client.toml"
         self.cli = Cli(self.config_path, injected_bugs)
         self.options = options
+        self.signal_lock = threading.RLock()
 
     def __enter__(self) -> "Cluster":
         self.start()
@@ -86,8 +90,10 @@ class Cluster:
                 if item is not False:
                     arguments.append(option if item is True else f"{option}={item}")
         self.run_dev("up", *arguments)
+        self.running_clusters.add(self)
 
     def stop(self) -> None:
+        self.running_clusters.discard(self)
         self.run_dev("down")
 
     def destroy(self) -> None:
@@ -119,7 +125,8 @@ class Cluster:
         for name in names:
             if (pid := pids[name]) is None:
                 raise ProcessLookupError(f"{name} is not running")
-            os.kill(pid, signal_number)
+            with self.signal_lock:
+                os.kill(pid, signal_number)
             signaled_pids.append(pid)
         return signaled_pids
 
@@ -128,7 +135,8 @@ class Cluster:
         self.stop_processes(*names)  # Waits for the exit.
 
     def pause_processes(self, *names: str) -> None:
-        wait_until_paused(self.send_signal(signal.SIGSTOP, *names))
+        with self.signal_lock:
+            wait_until_paused(self.send_signal(signal.SIGSTOP, *names))
 
     def resume_processes(self, *names: str) -> None:
         self.send_signal(signal.SIGCONT, *names)
@@ -171,6 +179,9 @@ class Cluster:
 
     def get_recovery_status(self, zone: str = "a") -> Any:
         return self.cli.run("recovery", "status", "--zone", zone)
+
+    def wait_for_empty_queue(self, zone: str = "a") -> None:
+        wait_until(lambda: self.get_recovery_status(zone)["queued_count"] == 0, "no copy is queued")
 
     def set_budget(self, budget: str, zone: str = "a") -> Any:
         return self.cli.run("recovery", "set-budget", "--zone", zone, budget)

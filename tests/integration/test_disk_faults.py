@@ -55,9 +55,15 @@ def wait_for_exit(cluster, server):
 
 def test_read_repairs_a_bad_block_instead_of_returning_it(start_cluster):
     cluster, volume, handle = start_cluster_with_data(start_cluster)
+    # This moves the primary's role back to the damaged replica after any failover.
+    cluster.cli.run("server", "maintenance", volume["mirror"], "--zone", "a")
     corrupt_block(cluster, volume["primary"])
-    assert read_range(handle, MIB) == DATA
-    assert read_metrics(cluster, volume["primary"])["server_repaired_blocks_total"] == 1
+
+    def read_and_count_repairs():
+        assert read_range(handle, MIB) == DATA
+        return read_metrics(cluster, volume["primary"])["server_repaired_blocks_total"]
+
+    assert wait_until(read_and_count_repairs, "a read has repaired the block") == 1
     cluster.kill_processes(volume["mirror"])
     assert read_range(handle, MIB) == DATA
 
@@ -79,7 +85,8 @@ def test_block_that_is_bad_on_both_replicas_fails_until_it_is_overwritten(start_
     with pytest.raises(nbd.Error) as failure:
         read_range(handle, BLOCK_SIZE, BAD_OFFSET)
     assert failure.value.errnum == errno.EIO
-    assert read_metrics(cluster, volume["primary"])["server_lost_blocks_total"] == 1
+    assert max(read_metrics(cluster, volume[role])["server_lost_blocks_total"]
+               for role in ("primary", "mirror")) == 1
     assert read_range(handle, BAD_OFFSET) == DATA[:BAD_OFFSET]
     write_range(handle, BAD_BLOCK, BAD_OFFSET)
     assert read_range(handle, MIB) == DATA

@@ -29,6 +29,7 @@ def copy_directory(source, destination):
 @pytest.mark.parametrize("outage", ["down", "kill"])
 def test_everything_survives_an_outage_of_all_processes(start_cluster, outage):
     cluster = start_cluster(zones=2, servers_per_zone=3)
+    cluster.set_budget("0")  # A copy that zone a needed would stay in the queue.
     cluster.set_budget("7MiB/s", zone="b")
     cluster.create_volume("deleted", VOLUME_SIZE)
     cluster.cli.run("volume", "delete", "deleted")
@@ -48,7 +49,8 @@ def test_everything_survives_an_outage_of_all_processes(start_cluster, outage):
     assert {volume["id"] for volume in cluster.cli.run("volume", "list")["volumes"]} == identifiers
     assert cluster.get_recovery_status("b")["budget_bytes_per_second"] >= 7 * MIB
     assert cluster.get_recovery_status("b")["budget"] != "20%"
-    assert cluster.get_recovery_status("a")["copied_bytes_total"] == 0
+    cluster.wait_for_health("a")
+    cluster.wait_for_empty_queue()
 
 
 def test_new_volume_reads_as_zeros_where_a_deleted_one_was(start_cluster):
@@ -76,10 +78,11 @@ def test_new_volume_reads_as_zeros_where_a_deleted_one_was(start_cluster):
 @pytest.mark.parametrize("role", ["primary", "mirror"])
 @pytest.mark.parametrize("disk", ["empty", "old"])
 def test_server_with_an_empty_or_old_disk_returns_no_old_data(cluster, tmp_path, role, disk):
-    server = cluster.get_process(cluster.create_volume("volume", VOLUME_SIZE)[role])
+    cluster.set_budget("0")
+    cluster.create_volume("volume", VOLUME_SIZE)
     uri = cluster.attach_volume("volume")
     write_volume(uri, seed=1)
-    cluster.set_budget("0")
+    server = cluster.get_process(cluster.get_volume("volume")[role])
     cluster.kill_processes(server.name)
     copy_directory(server.data_directory, tmp_path / "backup")
     cluster.start_processes(server.name)

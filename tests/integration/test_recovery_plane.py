@@ -71,6 +71,7 @@ def test_drain_moves_every_replica_of_volumes_that_are_written(cluster):
 
 
 def test_maintenance_hands_over_primaries_without_copying(cluster):
+    cluster.set_budget("0")  # A copy that maintenance asked for would stay in the queue.
     volumes = create_attached_volumes(cluster, 12, 16 * MIB)
     server = get_members(cluster, 0)[0]
     with TenantLoad(cluster, volumes, iops=1000, prefill="1MiB") as load:
@@ -79,7 +80,7 @@ def test_maintenance_hands_over_primaries_without_copying(cluster):
             lambda: all(get_members(cluster, index)[0] != server for index in range(len(volumes))),
             f"{server} is the primary of no volume")
         stop_load(load)
-    assert cluster.get_recovery_status()["copied_bytes_total"] == 0
+    cluster.wait_for_empty_queue()
 
 
 def test_budget_survives_the_loss_of_both_placement_processes(cluster):
