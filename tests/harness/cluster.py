@@ -181,7 +181,8 @@ class Cluster:
         return self.cli.run("recovery", "status", "--zone", zone)
 
     def wait_for_empty_queue(self, zone: str = "a") -> None:
-        wait_until(lambda: self.get_recovery_status(zone)["queued_count"] == 0, "no copy is queued")
+        wait_until(
+            lambda: not self.get_recovery_status(zone)["queued_count"], "no copy is queued")
 
     def set_budget(self, budget: str, zone: str = "a") -> Any:
         return self.cli.run("recovery", "set-budget", "--zone", zone, budget)
