@@ -5,6 +5,7 @@
 #include "common/parallel.h"
 #include "deployment/config_files.h"
 #include "deployment/prometheus_config.h"
+#include "security/certificate.h"
 
 namespace bulkhead {
 namespace {
@@ -13,6 +14,20 @@ namespace fs = std::filesystem;
 
 // The work is mostly waiting for fsync, which concurrent calls share.
 constexpr std::size_t kMaxThreadCount = 64;
+
+// A new CA would be trusted by none of the processes that are configured already.
+Status check_issuers_exist(const fs::path& directory, const RegionSpec& region) {
+  for (const ProcessSpec& process : region.processes) {
+    const std::string scope = get_issuer_scope(process.role, process.zone);
+    const fs::path path = directory / "pki" / (scope + ".crt");
+    if (fs::exists(path) || !fs::exists(get_config_path(directory, process))) continue;
+    return make_error(StatusCode::kNotFound,
+                      "{} is missing, but that CA has issued the certificate of {}\nRestore it "
+                      "from a backup, or from the ca.pem of a host.",
+                      path.string(), process.name);
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -24,6 +39,7 @@ fs::path get_client_config_path(const fs::path& directory) { return directory / 
 
 Result<Provisioner> Provisioner::open(const fs::path& directory, const RegionSpec& region) {
   BULKHEAD_RETURN_IF_ERROR(create_private_directory(directory));
+  BULKHEAD_RETURN_IF_ERROR(check_issuers_exist(directory, region));
   BULKHEAD_ASSIGN_OR_RETURN(pki, Pki::open(directory / "pki", region.list_zones()));
   BULKHEAD_ASSIGN_OR_RETURN(token_keys, TokenKeys::load_or_create(directory / kTokenKeyFileName));
   return Provisioner(directory, region, std::move(pki), std::move(token_keys));

@@ -5,6 +5,9 @@
 #include <openssl/ec.h>
 #include <openssl/rand.h>
 
+#include <array>
+#include <cstring>
+
 #include "common/check.h"
 #include "common/names.h"
 #include "security/crypto.h"
@@ -109,8 +112,22 @@ CertifiedKey create_authority(const std::string& scope) {
   return authority;
 }
 
+std::string read_authority_scope(const X509& authority) {
+  return get_field(X509_get_subject_name(&authority), NID_organizationalUnitName);
+}
+
+std::uint64_t compute_authority_id(const X509& authority) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  BULKHEAD_CHECK(X509_pubkey_digest(&authority, EVP_sha256(), digest.data(), nullptr) == 1, "{}",
+                 take_openssl_error());
+  std::uint64_t id = 0;
+  std::memcpy(&id, digest.data(), sizeof(id));
+  return id;
+}
+
 Result<CertifiedKey> issue_certificate(const CertifiedKey& authority, const Identity& identity,
-                                       const std::vector<std::string>& hosts, Duration validity) {
+                                       const std::vector<std::string>& hosts, Duration validity,
+                                       const std::optional<ZoneIdentity>& zone_identity) {
   if (!is_plain_name(identity.name) || identity.name.size() > kMaxNameLength) {
     return make_error(StatusCode::kInvalidArgument,
                       "name {:?} must be 1 to {} letters, digits, '-', '.' or '_'", identity.name,
@@ -122,6 +139,10 @@ Result<CertifiedKey> issue_certificate(const CertifiedKey& authority, const Iden
   CertifiedKey result =
       create_unsigned(get_role_name(identity.role), identity.zone, identity.name, validity);
   X509* certificate = result.certificate.get();
+  if (zone_identity) {
+    add_field(X509_get_subject_name(certificate), NID_serialNumber,
+              format_zone_identity(*zone_identity));
+  }
   X509* issuer = authority.certificate.get();
   add_extension(certificate, issuer, NID_basic_constraints, "critical,CA:FALSE");
   add_extension(certificate, issuer, NID_key_usage, "critical,digitalSignature");
@@ -131,6 +152,10 @@ Result<CertifiedKey> issue_certificate(const CertifiedKey& authority, const Iden
   if (!names.empty()) add_extension(certificate, issuer, NID_subject_alt_name, alternative_names);
   sign_certificate(certificate, authority);
   return result;
+}
+
+std::optional<ZoneIdentity> read_zone_identity(const X509& certificate) {
+  return parse_zone_identity(get_field(X509_get_subject_name(&certificate), NID_serialNumber));
 }
 
 std::optional<Identity> read_identity(const X509& certificate) {

@@ -8,6 +8,7 @@
 #include "common/types.h"
 #include "security/identity.h"
 #include "security/openssl.h"
+#include "security/zone_identity.h"
 
 namespace bulkhead {
 
@@ -20,10 +21,16 @@ struct CertifiedKey {
 std::string get_issuer_scope(Role role, const std::string& zone);
 
 CertifiedKey create_authority(const std::string& scope);
-// The subject is O=Bulkhead, OU=role, L=zone, CN=name.
-Result<CertifiedKey> issue_certificate(const CertifiedKey& authority, const Identity& identity,
-                                       const std::vector<std::string>& hosts, Duration validity);
+std::string read_authority_scope(const X509& authority);
+// Derived from the CA's public key, and so as random as that.
+std::uint64_t compute_authority_id(const X509& authority);
 
+// The subject is O=Bulkhead, OU=role, L=zone, CN=name, serialNumber=zone_identity.
+Result<CertifiedKey> issue_certificate(const CertifiedKey& authority, const Identity& identity,
+                                       const std::vector<std::string>& hosts, Duration validity,
+                                       const std::optional<ZoneIdentity>& zone_identity = {});
+
+std::optional<ZoneIdentity> read_zone_identity(const X509& certificate);
 // Empty if the subject is no identity, or one outside the scope of its issuer. The caller verifies
 // the signature.
 std::optional<Identity> read_identity(const X509& certificate);

@@ -45,6 +45,17 @@ Result<OpenSslPtr<X509>> load_certificate(const std::filesystem::path& path) {
   return decode_pem(text, PEM_read_bio_X509, path, "a certificate");
 }
 
+Result<std::vector<OpenSslPtr<X509>>> load_certificates(const std::filesystem::path& path) {
+  BULKHEAD_ASSIGN_OR_RETURN(text, read_file(path));
+  const OpenSslPtr<BIO> input(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+  std::vector<OpenSslPtr<X509>> certificates;
+  while (X509* certificate = PEM_read_bio_X509(input.get(), nullptr, refuse_password, nullptr)) {
+    certificates.emplace_back(certificate);
+  }
+  ERR_clear_error();  // The end of the input is reported as an error.
+  return certificates;
+}
+
 Result<OpenSslPtr<EVP_PKEY>> load_private_key(const std::filesystem::path& path) {
   BULKHEAD_ASSIGN_OR_RETURN(text, read_secret_file(path));
   return decode_pem(text, PEM_read_bio_PrivateKey, path, "an unencrypted private key");

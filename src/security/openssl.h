@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "common/status.h"
 
@@ -29,6 +30,8 @@ using OpenSslPtr = std::unique_ptr<Object, OpenSslDeleter>;
 std::string take_openssl_error();
 
 Result<OpenSslPtr<X509>> load_certificate(const std::filesystem::path& path);
+// All those of a bundle, up to the first invalid one.
+Result<std::vector<OpenSslPtr<X509>>> load_certificates(const std::filesystem::path& path);
 Result<OpenSslPtr<EVP_PKEY>> load_private_key(const std::filesystem::path& path);
 std::string encode_pem(const X509& certificate);
 std::string encode_pem(const EVP_PKEY& private_key);

@@ -1,5 +1,8 @@
 #include "security/pki.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <map>
 
 #include "common/file_descriptor.h"
@@ -11,7 +14,8 @@ namespace bulkhead {
 
 struct Pki::State {
   std::filesystem::path directory;
-  std::map<std::string, CertifiedKey> authorities;  // By the file name's stem.
+  std::map<std::string, CertifiedKey> authorities;      // By the file name's stem.
+  std::map<std::string, ZoneIdentity> zone_identities;  // By the zone's name.
 };
 
 namespace {
@@ -29,11 +33,34 @@ Status check_zone_name(const std::string& zone) {
 Status ensure_authority(const std::filesystem::path& directory, const std::string& scope) {
   const std::filesystem::path certificate_path = directory / (scope + ".crt");
   if (::access(certificate_path.c_str(), F_OK) == 0) return {};
+  const std::filesystem::path key_path = directory / (scope + ".key");
+  if (::access(key_path.c_str(), F_OK) == 0) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the CA key {} has no certificate\nRestore {} from a backup, or from the "
+                      "ca.pem of a host. Remove the key only if it has never issued a certificate.",
+                      key_path.string(), certificate_path.string());
+  }
   const CertifiedKey authority = create_authority(scope);
-  BULKHEAD_RETURN_IF_ERROR(
-      write_file_atomically(directory / (scope + ".key"), encode_pem(*authority.key)));
+  BULKHEAD_RETURN_IF_ERROR(write_file_atomically(key_path, encode_pem(*authority.key)));
   return write_file_atomically(certificate_path, encode_pem(*authority.certificate),
                                FileAccess::kWorldReadable);
+}
+
+// The ids start as those of the CAs, which is also what a certificate without ids implies. The file
+// keeps them when a CA is replaced.
+Result<ZoneIdentity> load_or_create_zone_identity(const std::filesystem::path& path,
+                                                  const ZoneIdentity& initial_identity) {
+  if (::access(path.c_str(), F_OK) != 0) {
+    BULKHEAD_RETURN_IF_ERROR(write_file_atomically(
+        path, format_zone_identity(initial_identity) + "\n", FileAccess::kWorldReadable));
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(text, read_file(path));
+  absl::StripAsciiWhitespace(&text);
+  if (const std::optional<ZoneIdentity> identity = parse_zone_identity(text)) return *identity;
+  return make_error(StatusCode::kDataLoss,
+                    "{} is damaged\nRestore it from a backup, or from the subject's serialNumber "
+                    "in a certificate of the zone.",
+                    path.string());
 }
 
 bool is_trusted_by(const Identity& identity, const std::string& scope) {
@@ -71,6 +98,22 @@ Result<Pki> Pki::open(const std::filesystem::path& directory,
     state->authorities[path.stem()] = {std::move(certificate), std::move(key)};
   }
   if (error) return make_system_error(error.value(), "cannot list {}", directory.string());
+  const auto get_authority_id = [&state](Role role, const std::string& zone) {
+    return compute_authority_id(*state->authorities.at(get_issuer_scope(role, zone)).certificate);
+  };
+  std::uint64_t region_id = get_authority_id(Role::kApi, "");
+  // The existing zones go first, so that a new one shares their region id after a change of CA.
+  std::vector<std::string> ordered_zones = zones;
+  std::ranges::stable_partition(ordered_zones, [&](const std::string& zone) {
+    return ::access((directory / (zone + ".id")).c_str(), F_OK) == 0;
+  });
+  for (const std::string& zone : ordered_zones) {
+    BULKHEAD_ASSIGN_OR_RETURN(
+        identity, load_or_create_zone_identity(directory / (zone + ".id"),
+                                               {region_id, get_authority_id(Role::kServer, zone)}));
+    state->zone_identities[zone] = identity;
+    region_id = identity.region_id;
+  }
   return Pki(std::move(state));
 }
 
@@ -87,7 +130,13 @@ Result<TlsFiles> Pki::issue_credentials(const Identity& identity,
     return make_error(StatusCode::kNotFound, "{} has no CA for zone {:?}",
                       state_->directory.string(), identity.zone);
   }
-  BULKHEAD_ASSIGN_OR_RETURN(issued, issue_certificate(issuer->second, identity, hosts, validity));
+  std::optional<ZoneIdentity> zone_identity;
+  if (const auto entry = state_->zone_identities.find(identity.zone);
+      entry != state_->zone_identities.end()) {
+    zone_identity = entry->second;
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(
+      issued, issue_certificate(issuer->second, identity, hosts, validity, zone_identity));
   std::string bundle;
   for (const auto& [name, authority] : state_->authorities) {
     const std::string scope = name.substr(0, name.find('@'));

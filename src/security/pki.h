@@ -28,12 +28,13 @@ struct TlsFiles {
 // A CA's certificate names its scope, and a peer is refused if its identity is outside the scope of
 // its issuer. etcd trusts only ZONE.control, so a server's key does not open it.
 // During a rotation, a CA named SCOPE@ANYTHING is trusted like SCOPE, and issues nothing.
+// The file ZONE.id holds the ZoneIdentity that the zone's certificates state.
 class Pki {
  public:
   static constexpr Duration kDefaultValidity = std::chrono::days(365);
 
   // Creates the directory, and whichever CAs of the region and of `zones` it lacks. Loads all the
-  // CAs that it has.
+  // CAs that it has. Never replaces a key.
   static Result<Pki> open(const std::filesystem::path& directory,
                           const std::vector<std::string>& zones);
 
