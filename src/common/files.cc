@@ -10,7 +10,6 @@
 #include "common/file_descriptor.h"
 
 namespace bulkhead {
-namespace {
 
 bool write_all(int descriptor, std::string_view content) {
   while (!content.empty()) {
@@ -20,8 +19,6 @@ bool write_all(int descriptor, std::string_view content) {
   }
   return true;
 }
-
-}  // namespace
 
 Status write_file_atomically(const std::filesystem::path& path, std::string_view content,
                              FileAccess access) {

@@ -11,6 +11,8 @@ namespace bulkhead {
 
 enum class FileAccess { kOwnerOnly, kWorldReadable };
 
+// On failure, errno has the cause.
+[[nodiscard]] bool write_all(int descriptor, std::string_view content);
 // Replaces `path` atomically and durably: after a crash it has the old or the new content.
 Status write_file_atomically(const std::filesystem::path& path, std::string_view content,
                              FileAccess access = FileAccess::kOwnerOnly);

@@ -7,6 +7,8 @@
 #include "common/config_reader.h"
 #include "common/file_descriptor.h"
 #include "common/status.h"
+#include "daemon/background_writer.h"
+#include "daemon/daemon_config.h"
 #include "io/event_loop.h"
 #include "io/network.h"
 #include "io/tcp_network.h"
@@ -30,11 +32,11 @@ struct IoContext {
 //   daemon->run();
 class Daemon {
  public:
-  // Reads the common keys (name, tls.*, log_level, metrics_address, busy_poll) and calls
-  // config.finish(). Checks that the certificate has `role` and `zone`, sets up logging, raises the
-  // descriptor limit and blocks the signals that run() handles, so call it before starting threads.
+  // Loads the DaemonConfig, sets up logging, raises the descriptor limit and blocks the signals
+  // that run() handles, so call it before starting threads.
   static Result<std::unique_ptr<Daemon>> create(ConfigReader& config, Role role,
                                                 std::string_view zone = {});
+  ~Daemon();
 
   // Runs the main loop until it is stopped. SIGTERM or SIGINT calls `on_stop`, which must lead to
   // get_loop().stop(); without `on_stop`, or on a second signal, the loop stops at once. SIGHUP
@@ -48,8 +50,10 @@ class Daemon {
 
   [[nodiscard]] EventLoop& get_loop() { return *main_.loop; }
   [[nodiscard]] Network& get_network() { return *main_.network; }
-  [[nodiscard]] const std::shared_ptr<TlsContext>& get_tls() const { return tls_; }
-  [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] const std::shared_ptr<TlsContext>& get_tls() const { return config_.tls; }
+  [[nodiscard]] const std::string& get_name() const { return config_.name; }
+  // Zero for a regional role.
+  [[nodiscard]] const ZoneIdentity& get_zone_identity() const { return config_.zone_identity; }
   // It listens only if metrics_address is configured.
   [[nodiscard]] MetricsEndpoint& get_metrics() { return *metrics_; }
 
@@ -58,10 +62,8 @@ class Daemon {
   void watch_signals();
   void handle_signal(int signal_number);
 
-  std::string name_;
-  Encryption encryption_ = Encryption::kBetweenMachines;
-  EventLoopOptions loop_options_;
-  std::shared_ptr<TlsContext> tls_;
+  DaemonConfig config_;
+  std::shared_ptr<BackgroundWriter> log_writer_;
   FileDescriptor signals_;
   IoContext main_;
   std::unique_ptr<MetricsEndpoint> metrics_;

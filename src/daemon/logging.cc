@@ -19,9 +19,7 @@ constexpr std::size_t kMaxMessageLength = 4096;
 
 class StructuredSink final : public spdlog::sinks::base_sink<std::mutex> {
  public:
-  explicit StructuredSink(spdlog::sink_ptr output) : output_(std::move(output)) {
-    output_->set_formatter(std::make_unique<spdlog::pattern_formatter>(
-        "time=%Y-%m-%dT%H:%M:%S.%eZ level=%l process=%n %v", spdlog::pattern_time_type::utc));
+  explicit StructuredSink(std::shared_ptr<BackgroundWriter> writer) : writer_(std::move(writer)) {
     // A bucket starts empty, so it is dated far enough back to be full.
     const Time start = std::chrono::steady_clock::now() - std::chrono::hours(1);
     for (Limit& limit : limits_) limit.bucket.set_rate(kLinesPerSecond, kBurstLineCount, start);
@@ -47,25 +45,31 @@ class StructuredSink final : public spdlog::sinks::base_sink<std::mutex> {
     const std::string_view message(event.payload.data(), event.payload.size());
     std::string fields = fmt::format("message={:?}", message.substr(0, kMaxMessageLength));
     if (limit.dropped_count > 0) {
-      fields += fmt::format(" dropped_lines={}", std::exchange(limit.dropped_count, 0));
+      fields += fmt::format(" dropped_lines={}", limit.dropped_count);
     }
     spdlog::details::log_msg line = event;
     line.payload = fields;
-    output_->log(line);
+    limit.dropped_count = writer_->try_write(line) ? 0 : limit.dropped_count + 1;
   }
 
-  void flush_() override { output_->flush(); }
+  void flush_() override { writer_->flush(); }
 
-  spdlog::sink_ptr output_;
+  std::shared_ptr<BackgroundWriter> writer_;
   std::array<Limit, spdlog::level::n_levels> limits_;
 };
 
 }  // namespace
 
+spdlog::sink_ptr apply_log_format(spdlog::sink_ptr sink) {
+  sink->set_formatter(std::make_unique<spdlog::pattern_formatter>(
+      "time=%Y-%m-%dT%H:%M:%S.%eZ level=%l process=%n %v", spdlog::pattern_time_type::utc));
+  return sink;
+}
+
 std::shared_ptr<spdlog::logger> create_logger(const std::string& process_name,
-                                              spdlog::sink_ptr sink) {
+                                              std::shared_ptr<BackgroundWriter> writer) {
   return std::make_shared<spdlog::logger>(process_name,
-                                          std::make_shared<StructuredSink>(std::move(sink)));
+                                          std::make_shared<StructuredSink>(std::move(writer)));
 }
 
 }  // namespace bulkhead

@@ -61,14 +61,17 @@ TEST_F(DaemonTest, ReloadsOnSighupAndStopsOnSecondSigterm) {
 
 TEST(LoggingTest, EscapesTextAndLimitsEachLevel) {
   std::ostringstream output;
-  const auto logger =
-      create_logger("a-1", std::make_shared<spdlog::sinks::ostream_sink_mt>(output));
+  const auto logger = create_logger(
+      "a-1", std::make_shared<BackgroundWriter>(
+                 apply_log_format(std::make_shared<spdlog::sinks::ostream_sink_mt>(output)), kMiB));
   logger->info("volume {}", "x\"\nlevel=error");
+  logger->flush();
   EXPECT_THAT(
       output.str(),
       testing::EndsWith("Z level=info process=a-1 message=\"volume x\\\"\\nlevel=error\"\n"));
   for (int index = 0; index < 50'000; ++index) logger->info("repeated");
   logger->error("important");
+  logger->flush();
   EXPECT_LT(std::ranges::count(output.str(), '\n'), 5000);
   EXPECT_THAT(output.str(), HasSubstr("important"));
 }
