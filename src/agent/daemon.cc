@@ -1,6 +1,7 @@
 #include "agent/daemon.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 
 #include <algorithm>
 #include <thread>
@@ -20,6 +21,16 @@ std::int64_t get_default_thread_count() {
   return std::clamp<std::int64_t>(std::thread::hardware_concurrency() / 4, 1, 8);
 }
 
+// With a file system of this host on a volume, writeback depends on the agent. Without this flag,
+// an allocation of the agent could wait for that writeback, and deadlock. Later threads inherit it.
+void mark_as_io_flusher() {
+  if (::prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0) == 0) return;
+  spdlog::warn(
+      "{}; without CAP_SYS_RESOURCE, mounting a volume on this host can deadlock when memory is "
+      "low",
+      get_message(make_system_error(errno, "cannot set PR_SET_IO_FLUSHER")));
+}
+
 }  // namespace
 
 Status run_agent(const std::filesystem::path& config_path) {
@@ -29,6 +40,7 @@ Status run_agent(const std::filesystem::path& config_path) {
   const std::int64_t thread_count =
       config.get_integer("thread_count", 1, kMaxThreadCount, get_default_thread_count());
   BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kAgent));
+  mark_as_io_flusher();
 
   const auto socket_directory =
       std::filesystem::absolute(configured_socket_directory).lexically_normal();

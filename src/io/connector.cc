@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include "io/resolver.h"
+#include "io/address_cache.h"
 
 namespace bulkhead {
 
@@ -33,9 +33,11 @@ void Connector::resolve_candidates() {
   if (auto numeric = resolve_address(*address, true); numeric.ok()) {
     return try_candidates(std::move(numeric));
   }
-  resolve_in_background(loop_, *address, [weak = weak_from_this()](auto candidates) {
-    if (const auto self = weak.lock()) self->try_candidates(std::move(candidates));
-  });
+  AddressCache::get_instance().resolve_address(loop_, *address,
+                                               [weak = weak_from_this()](auto candidates) {
+                                                 if (const auto self = weak.lock())
+                                                   self->try_candidates(std::move(candidates));
+                                               });
 }
 
 void Connector::try_candidates(Result<std::vector<SocketAddress>> candidates) {

@@ -40,6 +40,7 @@ Result<std::shared_ptr<const DiskFile>> open_disk_file(const DiskFileOptions& op
       O_RDWR | O_CLOEXEC | (is_device ? O_EXCL : (options.creation_size > 0 ? O_CREAT : 0));
   auto file = std::make_shared<DiskFile>();
   file->path = options.path;
+  file->is_device = is_device;
   int error = retry_until_released(EBUSY, [&] {
     file->descriptor = FileDescriptor(::open(path.c_str(), flags, 0600));
     return file->descriptor.is_open() ? 0 : -1;

@@ -24,7 +24,8 @@ struct DiskFileOptions {
 struct DiskFile {
   std::filesystem::path path;
   FileDescriptor descriptor;
-  std::uint64_t size = 0;     // A multiple of kBlockSize.
+  std::uint64_t size = 0;  // A multiple of kBlockSize.
+  bool is_device = false;
   bool is_in_memory = false;  // On tmpfs.
 };
 

@@ -94,6 +94,8 @@ class Network {
                                                    AcceptCallback on_accept) = 0;
   // Failures are reported through on_closed.
   virtual std::unique_ptr<Connection> connect(const ConnectOptions& options) = 0;
+  // Announces a later connect() to `address`, which then need not wait for DNS.
+  virtual void prefetch_address(const std::string& /*address*/) {}
   // Whether a connection resumes within about a second of its link healing, however long the
   // outage was. Otherwise the delay grows with the outage.
   [[nodiscard]] virtual bool is_retransmission_prompt() const = 0;

@@ -18,9 +18,15 @@ void release_tail(Buffer& buffer) {
   ::madvise(buffer.data() + kHeadSize, buffer.size() - kHeadSize, MADV_DONTNEED);
 }
 
+Buffer allocate_zeroed_page(std::size_t page_size) {
+  const Buffer memory = Buffer::allocate_zeroed(2 * page_size);
+  const auto address = reinterpret_cast<std::uintptr_t>(memory.data());
+  return memory.slice(round_up(address, page_size) - address, page_size);
+}
+
 }  // namespace
 
-ReceiveBuffers::ReceiveBuffers() : entries_(Buffer::allocate_zeroed(kBlockSize)) {
+ReceiveBuffers::ReceiveBuffers(std::size_t page_size) : entries_(allocate_zeroed_page(page_size)) {
   for (unsigned index = 0; index < kCount; ++index) {
     slots_[index].buffer = Buffer::allocate(kSize);
     provide_buffer(index);

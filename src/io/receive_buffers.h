@@ -1,6 +1,7 @@
 #pragma once
 
 #include <liburing.h>
+#include <unistd.h>
 
 #include <array>
 
@@ -16,7 +17,8 @@ class ReceiveBuffers {
   static constexpr unsigned kCount = 32;
   static constexpr std::size_t kSize = 64 * kKiB;
 
-  ReceiveBuffers();
+  // The kernel refuses a ring that does not start at a page boundary.
+  explicit ReceiveBuffers(std::size_t page_size = ::getpagesize());
 
   // The kCount entries to register with the kernel.
   [[nodiscard]] io_uring_buf* get_entries();

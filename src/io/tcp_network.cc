@@ -1,6 +1,7 @@
 #include "io/tcp_network.h"
 
 #include "common/check.h"
+#include "io/address_cache.h"
 #include "io/frame_connection.h"
 #include "io/socket.h"
 
@@ -30,6 +31,8 @@ class TcpNetwork final : public Network {
                      .session_key = options.session_key});
     return std::make_unique<FrameConnection>(loop_, std::move(stream), encryption_);
   }
+
+  void prefetch_address(const std::string& address) override { prefetch_host_address(address); }
 
   [[nodiscard]] bool is_retransmission_prompt() const override {
     return can_limit_retransmission_timeout();

@@ -102,6 +102,10 @@ class ThreadedNetwork final : public Network {
     return tcp_network_->connect(options);
   }
 
+  void prefetch_address(const std::string& address) override {
+    tcp_network_->prefetch_address(address);
+  }
+
   [[nodiscard]] bool is_retransmission_prompt() const override {
     return tcp_network_->is_retransmission_prompt();
   }

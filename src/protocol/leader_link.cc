@@ -21,6 +21,7 @@ LeaderLink::LeaderLink(Runtime& runtime, Network& network, LeaderOptions options
       retry_timer_(runtime),
       silence_timer_(runtime) {
   BULKHEAD_CHECK(!options_.addresses.empty());
+  for (const std::string& address : options_.addresses) network_.prefetch_address(address);
 }
 
 void LeaderLink::start() {

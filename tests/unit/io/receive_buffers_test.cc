@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <deque>
 #include <span>
 
 namespace bulkhead {
@@ -60,6 +61,16 @@ TEST_F(ReceiveBuffersTest, BusyLoopKeepsItsPagesUntilTheBurstEnds) {
   EXPECT_GE(count_resident_pages(), 4 * ReceiveBuffers::kCount);
   receive_in_each_buffer(100, milliseconds(100));
   EXPECT_LE(count_resident_pages(), 2 * ReceiveBuffers::kCount);
+}
+
+TEST(ReceiveRingTest, StartsAtAPageBoundaryForEveryPageSize) {
+  for (const std::size_t page_size : {4 * kKiB, 16 * kKiB, 64 * kKiB}) {
+    std::deque<ReceiveBuffers> rings;  // Several, because one could be aligned by chance.
+    for (int count = 0; count < 8; ++count) {
+      const io_uring_buf* entries = rings.emplace_back(page_size).get_entries();
+      EXPECT_EQ(reinterpret_cast<std::uintptr_t>(entries) % page_size, 0) << page_size;
+    }
+  }
 }
 
 }  // namespace
