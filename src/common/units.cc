@@ -117,6 +117,25 @@ std::optional<std::uint64_t> get_byte_multiplier(std::string lowercase_unit) {
   return get_prefix_multiplier(lowercase_unit, has_byte_suffix ? 1000 : 1024);
 }
 
+// Whether people write `unit` both for bits and for bytes: "10G", "10GB" and "10GBPS" are all
+// common names of a 10 Gbit/s link. convert_to_rate() refuses "mb/s" itself.
+bool is_ambiguous_rate_unit(const std::string& unit) {
+  std::string prefix = absl::AsciiStrToLower(unit);
+  const bool is_per_second = remove_suffix(prefix, {"ps", "/second", "/sec", "/s"});
+  const bool has_letter_b = remove_suffix(prefix, {"b"});
+  if (prefix.empty() || !get_prefix_multiplier(prefix, 1000)) return false;
+  if (!has_letter_b) return true;
+  const bool has_lowercase_b = unit[prefix.size()] == 'b';
+  if (prefix.ends_with('i')) return has_lowercase_b && absl::ascii_isupper(unit.front());
+  return !has_lowercase_b && (!is_per_second || unit.ends_with("PS"));
+}
+
+Status check_rate_unit(std::string_view text, const Syntax& syntax) {
+  BULKHEAD_ASSIGN_OR_RETURN(quantity, parse_quantity(text, syntax));
+  if (!is_ambiguous_rate_unit(quantity.unit)) return {};
+  return syntax.reject(text, "the unit could mean bits or bytes");
+}
+
 Result<std::uint64_t> convert_to_rate(const Quantity& quantity, std::string_view text,
                                       const Syntax& syntax) {
   std::string unit = quantity.get_lowercase_unit();
@@ -177,6 +196,7 @@ Result<std::uint64_t> parse_size(std::string_view text) {
 }
 
 Result<std::uint64_t> parse_rate(std::string_view text) {
+  BULKHEAD_RETURN_IF_ERROR(check_rate_unit(text, kRateSyntax));
   BULKHEAD_ASSIGN_OR_RETURN(quantity, parse_quantity(text, kRateSyntax));
   if (quantity.unit.empty() && quantity.numerator != 0)
     return kRateSyntax.reject(text, "the unit is missing");
@@ -197,6 +217,11 @@ Result<Duration> parse_duration(std::string_view text) {
 }
 
 Result<Budget> parse_budget(std::string_view text) {
+  BULKHEAD_RETURN_IF_ERROR(check_rate_unit(text, kBudgetSyntax));
+  return parse_stored_budget(text);
+}
+
+Result<Budget> parse_stored_budget(std::string_view text) {
   BULKHEAD_ASSIGN_OR_RETURN(quantity, parse_quantity(text, kBudgetSyntax));
   if (quantity.unit == "%") {
     const absl::uint128 whole = quantity.denominator * 100;

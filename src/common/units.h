@@ -11,7 +11,7 @@ namespace bulkhead {
 
 // Bytes, from "4096", "64MiB", "64M" or "1.5 GiB".
 Result<std::uint64_t> parse_size(std::string_view text);
-// Bytes per second, from "10Gbit" or "50MiB/s".
+// Bytes per second, from "10Gbit" or "50MiB/s". Refuses a unit that could mean either, as in "10G".
 Result<std::uint64_t> parse_rate(std::string_view text);
 // From "250ms", "1.5s", "10m", "12h" or "30d".
 Result<Duration> parse_duration(std::string_view text);
@@ -23,6 +23,8 @@ struct Budget {
 };
 // From "20%", "50MiB/s" or "0".
 Result<Budget> parse_budget(std::string_view text);
+// For a budget in etcd, which may have a unit that parse_budget() refuses: "50M" is 50 MiB/s.
+Result<Budget> parse_stored_budget(std::string_view text);
 
 std::string format_size(std::uint64_t bytes);
 std::string format_duration(Duration duration);

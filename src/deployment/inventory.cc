@@ -129,8 +129,16 @@ class InventoryReader {
     read_control_plane(zone, key + ".control");
     const std::vector<std::string> racks = reader_.list_keys(key + ".racks");
     std::set<std::string> used_racks;
+    std::map<std::string, std::string> racks_by_normalized_name;
     for (const std::string& rack : racks) {
       const std::string rack_key = fmt::format("{}.racks.{}", key, rack);
+      const auto [other, is_distinct] = racks_by_normalized_name.emplace(
+          absl::AsciiStrToLower(absl::StripAsciiWhitespace(rack)), rack);
+      if (!is_distinct) {
+        reader_.reject_value(rack_key, fmt::format("it differs from rack {:?} only in letter case "
+                                                   "or spacing; merge them, or rename one",
+                                                   other->second));
+      }
       for (const std::string& host : read_hosts(rack_key)) {
         describe_server(add_process(Role::kServer, zone, host, rack_key), rack);
         used_racks.insert(rack);

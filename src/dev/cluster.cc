@@ -59,8 +59,8 @@ Status check_no_file_is_overwritten(const fs::path& directory) {
 
 Status check_options_are_compatible(const ClusterOptions& current, const ClusterOptions& next) {
   const auto have_same_budget = [&] {
-    const Budget left = parse_budget(current.recovery_budget).value_or(Budget());
-    const Budget right = parse_budget(next.recovery_budget).value_or(Budget());
+    const Budget left = parse_stored_budget(current.recovery_budget).value_or(Budget());
+    const Budget right = parse_stored_budget(next.recovery_budget).value_or(Budget());
     return left.is_fraction == right.is_fraction && left.value == right.value;
   };
   for (const auto& [option, is_compatible] : {

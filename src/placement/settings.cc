@@ -63,7 +63,7 @@ Result<Settings> decode_settings(const pb::PlacementRecord& record,
                       record.format_version(), kRecordFormatVersion);
   }
   BULKHEAD_ASSIGN_OR_RETURN(
-      budget, parse_budget(record.budget().empty() ? default_budget : record.budget()));
+      budget, parse_stored_budget(record.budget().empty() ? default_budget : record.budget()));
   const pb::UpdateRecoverySettings& stored = record.settings();
   Settings settings{.budget = budget, .is_paused = stored.is_paused()};
   if (stored.has_is_rebalancing_enabled()) {

@@ -111,6 +111,18 @@ def test_generate_removes_unlisted_hosts_and_never_replaces_the_token_key(tmp_pa
     assert "no token key" in Cli().run_failing("region", "generate", *options)
 
 
+@pytest.mark.parametrize("extensions", [["crt"], ["crt", "key"]])
+def test_generate_never_replaces_a_ca_whose_files_are_missing(tmp_path, extensions):
+    options = ("--inventory", tmp_path / "inventory.toml", "--dir", tmp_path / "region")
+    write_inventory(tmp_path / "inventory.toml", "127.1.1")
+    Cli().run("region", "generate", *options)
+    for extension in extensions:
+        (tmp_path / f"region/pki/a.servers.{extension}").unlink()
+    before = {path: path.read_bytes() for path in tmp_path.glob("region/pki/*")}
+    assert "a.servers.crt is missing" in Cli().run_failing("region", "generate", *options)
+    assert {path: path.read_bytes() for path in tmp_path.glob("region/pki/*")} == before
+
+
 def test_every_step_of_a_ca_rotation_trusts_the_certificates_of_the_step_before(tmp_path):
     write_inventory(tmp_path / "inventory.toml", "127.1.1")
     for name in ("region", "scratch"):
@@ -157,6 +169,8 @@ def test_server_group_overrides_only_its_keys_on_its_hosts(tmp_path):
     ('"198.51.100.12"', '"198.51.100.256"', "not an IPv4 address or a DNS name"),
     ('"3.5TiB"', "3500", "write the unit"),
     ('"10Gbit"', "10", "unit is missing"),
+    ('"10Gbit"', '"10G"', "bits or bytes"),
+    ("racks.a2", "racks.A1", "only in letter case"),
     ("racks.a1", 'racks."a.1"', "must not contain '.'"),
     ('hosts = ["203.0.113.31"', 'hosts = ["203.0.113.99"', "in no rack"),
     ("zones.b", "zones.B", "lowercase"),

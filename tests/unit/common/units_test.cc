@@ -37,11 +37,20 @@ TEST(UnitsTest, DistinguishesBitsFromBytesInRates) {
                            "1.25GB/s", "1250 MBps", "1250000000 B/s"}) {
     EXPECT_EQ(parse_rate(text), Result<std::uint64_t>(1'250'000'000)) << text;
   }
-  for (const char* text : {"50MiB/s", "50 mib / s", "50MiB", "50M", "50MiB/sec"}) {
+  for (const char* text : {"50MiB/s", "50 mib / s", "50MiB", "50MIB/S", "50MiB/sec"}) {
     EXPECT_EQ(parse_rate(text), Result<std::uint64_t>(50 * kMiB)) << text;
   }
   EXPECT_THAT(get_message(parse_rate("125").status()), HasSubstr("unit is missing"));
   EXPECT_THAT(get_message(parse_rate("50mb/s").status()), HasSubstr("bits or bytes"));
+}
+
+TEST(UnitsTest, RefusesRatesThatCouldBeBitsOrBytes) {
+  for (const char* text :
+       {"10G", "10g", "10 G/s", "10Gi", "100M", "10Gps", "10GB", "10gb", "10GBPS", "10Gib/s"}) {
+    EXPECT_THAT(get_message(parse_rate(text).status()), HasSubstr("bits or bytes")) << text;
+    EXPECT_THAT(get_message(parse_budget(text).status()), HasSubstr("bits or bytes")) << text;
+  }
+  EXPECT_DOUBLE_EQ(parse_stored_budget("50M")->value, 50 * kMiB);
 }
 
 TEST(UnitsTest, ParsesDurations) {
