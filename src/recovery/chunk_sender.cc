@@ -32,7 +32,7 @@ void ChunkSender::observe_write(ByteRange range) {
   const std::uint64_t first_index = range.offset / kChunkSize;
   const std::uint64_t end_index = round_up(range.get_end(), kChunkSize) / kChunkSize;
   const auto add_chunk = [&](std::uint64_t index) {
-    dirty_.add_blocks(index, DirtyBlocks::compute_mask(index, range));
+    dirty_.add_blocks(index, compute_block_mask(index, range));
   };
   if (range.length <= kMaxIoSize) {
     written_bytes_ += range.length;
@@ -113,7 +113,7 @@ void ChunkSender::skip_zero_blocks(ChunkRead& read) {
     const std::uint64_t offset = read.range.offset + start;
     if (storage::is_all_zeros(content.data.as_string_view().substr(start, kBlockSize)) &&
         !std::binary_search(content.bad_blocks.begin(), content.bad_blocks.end(), offset)) {
-      read.mask &= ~DirtyBlocks::compute_mask(read.index, {offset, kBlockSize});
+      read.mask &= ~compute_block_mask(read.index, {offset, kBlockSize});
     }
   }
 }
@@ -133,7 +133,7 @@ std::optional<ChunkSender::Piece> ChunkSender::take_piece(std::uint64_t size_lim
     const std::uint64_t run_size = std::countr_one(read.mask >> first_block) * kBlockSize;
     const ByteRange range{read.index * kChunkSize + first_block * kBlockSize,
                           std::min(run_size, size_limit)};
-    read.mask &= ~DirtyBlocks::compute_mask(read.index, range);
+    read.mask &= ~compute_block_mask(read.index, range);
     piece.header.set_offset(range.offset);
     bad_blocks_.erase(bad_blocks_.lower_bound(range.offset),
                       bad_blocks_.lower_bound(range.get_end()));

@@ -21,14 +21,6 @@ class DirtyBlocks {
     Mask mask = 0;
   };
 
-  // The blocks of chunk `index` that lie in `range`, which overlaps the chunk.
-  static Mask compute_mask(std::uint64_t index, ByteRange range) {
-    const std::uint64_t start = index * kChunkSize;
-    const std::uint64_t first = (std::max(range.offset, start) - start) / kBlockSize;
-    const std::uint64_t end = (std::min(range.get_end(), start + kChunkSize) - start) / kBlockSize;
-    return (kWholeChunk >> (std::numeric_limits<Mask>::digits - (end - first))) << first;
-  }
-
   void add_blocks(std::uint64_t index, Mask mask) {
     Mask& current = masks_[index];
     block_count_ += std::popcount(mask & ~current);

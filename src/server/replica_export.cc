@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 #include "common/file_descriptor.h"
@@ -29,19 +28,32 @@ Status write_fully(const FileDescriptor& file, std::uint64_t offset, Buffer data
   return {};
 }
 
-Status copy_chunks(EventLoop& loop, Store& store, PairId pair_id, const FileDescriptor& output,
-                   ExportSummary& summary) {
-  if (::ftruncate(output.get(), static_cast<off_t>(summary.size)) != 0) {
-    return make_system_error(errno, "cannot extend the image to {} bytes", summary.size);
-  }
-  for (const ChunkVersion& chunk :
-       store.list_chunks(pair_id, 0, std::numeric_limits<std::size_t>::max())) {
-    const std::uint64_t offset = chunk.index * kChunkSize;
+Status copy_range(EventLoop& loop, Store& store, PairId pair_id, ByteRange range,
+                  const FileDescriptor& output, ExportSummary& summary) {
+  for (std::uint64_t offset = range.offset; offset < range.get_end(); offset += kMaxIoSize) {
     const auto content = wait_for_value<ReadResult>(loop, [&](auto completion) {
-      store.read(pair_id, {offset, std::min(kChunkSize, summary.size - offset)}, completion);
+      store.read(pair_id, {offset, std::min(kMaxIoSize, range.get_end() - offset)}, completion);
     });
     std::ranges::copy(content.bad_blocks, std::back_inserter(summary.bad_blocks));
     BULKHEAD_RETURN_IF_ERROR(write_fully(output, offset, content.data));
+  }
+  return {};
+}
+
+Status copy_data(EventLoop& loop, Store& store, PairId pair_id, const FileDescriptor& output,
+                 ExportSummary& summary) {
+  if (::ftruncate(output.get(), static_cast<off_t>(summary.size)) != 0) {
+    return make_system_error(errno, "cannot extend the image to {} bytes", summary.size);
+  }
+  for (std::uint64_t offset = 0; offset < summary.size;) {
+    const auto page = wait_for_value<ChangePage>(loop, [&](auto completion) {
+      store.list_changes(pair_id, Sequence(), {offset, summary.size - offset}, completion);
+    });
+    for (const Change& change : page.changes) {
+      if (change.is_zero) continue;
+      BULKHEAD_RETURN_IF_ERROR(copy_range(loop, store, pair_id, change.range, output, summary));
+    }
+    offset = page.end_offset;
   }
   if (::fsync(output.get()) != 0) return make_system_error(errno, "cannot flush the image");
   return {};
@@ -69,7 +81,7 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
   const FileDescriptor output(
       ::open(output_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!output.is_open()) return make_system_error(errno, "cannot create {}", output_path.string());
-  if (Status status = copy_chunks(loop, store, pair_id, output, summary); !status.ok()) {
+  if (Status status = copy_data(loop, store, pair_id, output, summary); !status.ok()) {
     ::unlink(output_path.c_str());
     return status;
   }

@@ -9,7 +9,6 @@ namespace {
 // The limits that data.proto states.
 constexpr std::size_t kMaxOutstandingCount = 1024;
 constexpr std::uint64_t kMaxOutstandingBytes = 32 * kMiB;
-constexpr std::size_t kMaxDescribedChunkCount = 16384;
 // An idle volume saves up this much of its I/O limits.
 constexpr double kBurstSeconds = 1;
 
@@ -209,8 +208,12 @@ void Session::start_read(Replica& replica, Request request) {
     return context_.replicas.notify_change(pair_id_);
   }
   if (request.kind == pb::IoRequest::BLOCK_STATUS) {
-    describe_blocks(replica, request);
-    return finish_read(replica, std::move(request));
+    const ByteRange range = request.range;
+    return context_.store.list_changes(
+        pair_id_, Sequence(), range,
+        scope_.wrap([this, request = std::move(request)](const ChangePage& page) mutable {
+          describe_blocks(std::move(request), page);
+        }));
   }
   const ByteRange range = request.range;
   replica.get_load().reading_bytes += range.length;
@@ -259,26 +262,21 @@ void Session::repair_and_reread(Replica& replica, Request request,
       }));
 }
 
-void Session::describe_blocks(const Replica& replica, Request& request) {
+void Session::describe_blocks(Request request, const ChangePage& page) {
+  Replica* replica = find_replica();
+  if (replica == nullptr) return;
   pb::IoReply& reply = request.reply.emplace();
-  const ByteRange range = request.range;
-  const auto chunks =
-      context_.store.list_chunks(replica.get_id(), range.offset / kChunkSize,
-                                 std::min(kMaxDescribedChunkCount, range.length / kChunkSize + 2));
-  const std::uint64_t end = chunks.size() < kMaxDescribedChunkCount
-                                ? range.get_end()
-                                : std::min(range.get_end(), chunks.back().index * kChunkSize);
-  reply.set_described_length(end - range.offset);
+  reply.set_described_length(page.end_offset - request.range.offset);
   pb::DataRange* last = nullptr;
-  for (const ChunkVersion& chunk : chunks) {
-    const std::uint64_t start = std::max(range.offset, chunk.index * kChunkSize);
-    if (start >= end) break;
-    if (last == nullptr || last->offset() + last->length() != start) {
+  for (const Change& change : page.changes) {
+    if (change.is_zero) continue;
+    if (last == nullptr || last->offset() + last->length() != change.range.offset) {
       last = reply.add_data_ranges();
-      last->set_offset(start);
+      last->set_offset(change.range.offset);
     }
-    last->set_length(std::min(end, (chunk.index + 1) * kChunkSize) - last->offset());
+    last->set_length(change.range.get_end() - last->offset());
   }
+  finish_read(*replica, std::move(request));
 }
 
 void Session::finish_read(Replica& replica, Request request) {

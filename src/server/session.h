@@ -84,7 +84,7 @@ class Session {
   void handle_content(Request request, ReadResult content);
   void repair_and_reread(Replica& replica, Request request,
                          const std::vector<std::uint64_t>& bad_blocks);
-  void describe_blocks(const Replica& replica, Request& request);
+  void describe_blocks(Request request, const ChangePage& page);
   void finish_read(Replica& replica, Request request);
   bool check_proof(Replica& replica, const Request& request, Time now);
   bool try_reply_to_read(Replica& replica, Request& request, Time now);

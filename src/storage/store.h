@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -21,6 +24,14 @@ inline constexpr std::uint64_t kChunkSize = 256 * kKiB;
 inline constexpr Sequence kUnknownVersion(~Sequence{0});
 // The write-ahead log of a large shard.
 inline constexpr std::uint64_t kMaxLogSize = 48 * kMiB;
+
+// One bit for each block of chunk `index` that lies in `range`, which overlaps the chunk.
+inline std::uint64_t compute_block_mask(std::uint64_t index, ByteRange range) {
+  const std::uint64_t start = index * kChunkSize;
+  const std::uint64_t first = (std::max(range.offset, start) - start) / kBlockSize;
+  const std::uint64_t end = (std::min(range.get_end(), start + kChunkSize) - start) / kBlockSize;
+  return ~std::uint64_t{0} >> (kChunkSize / kBlockSize - (end - first)) << first;
+}
 
 // Callers keep each replica within these two limits. A manifest then always fits its slot.
 inline constexpr std::size_t kMaxUncommittedWriteCount = 1024;
@@ -42,12 +53,60 @@ struct StoredReplica {
   Sequence committed_sequence;
   // One entry for each sequence number in (committed_sequence, last_sequence], in order.
   std::deque<UncommittedWrite> uncommitted_writes;
+  // The lowest `base`, besides 0, that list_changes() accepts. Earlier trims are forgotten.
+  Sequence oldest_listable_sequence;
+  // The number of marked bad blocks, for each BlockOrigin::cutover_epoch that has any.
+  std::map<Epoch, std::uint64_t> bad_block_counts;
 };
 
 // A chunk that holds data. Its version is the sequence number of the last write that touched it.
 struct ChunkVersion {
   std::uint64_t index = 0;
   Sequence version;
+};
+
+struct Change {
+  ByteRange range;
+  // No write or trim after this one has changed the range. May be kUnknownVersion.
+  Sequence version;
+  bool is_zero = false;  // The range reads as zeros. Otherwise it may hold data.
+
+  bool operator==(const Change&) const = default;
+};
+
+struct ChangePage {
+  std::vector<Change> changes;  // In order and disjoint. May be empty although more follow.
+  // The page describes the requested range up to this offset, and the next one begins there.
+  std::uint64_t end_offset = 0;
+};
+
+// Tells which former members hold the content of a bad block. The store only keeps it; the rule is
+// in replication/bad_blocks.h.
+struct BlockOrigin {
+  Epoch cutover_epoch;  // Of the pair in which the block was found bad.
+  Sequence sequence;    // No later write to the block had been committed.
+  bool has_uncommitted_write = false;
+  bool precedes_cutover = false;  // `sequence` was assigned before that pair was formed.
+
+  bool operator==(const BlockOrigin&) const = default;
+};
+
+struct BadBlock {
+  std::uint64_t offset = 0;
+  BlockOrigin origin;
+
+  bool operator==(const BadBlock&) const = default;
+};
+
+// Recovery dropped a last log batch that it could not prove torn. Its mutations, of any kind, may
+// have been flushed, and so acknowledged.
+struct LogDamage {
+  bool affects_all_replicas = false;
+  std::vector<PairId> pair_ids;  // Sorted. Empty if all replicas are affected.
+
+  [[nodiscard]] bool affects(PairId id) const {
+    return affects_all_replicas || std::ranges::binary_search(pair_ids, id);
+  }
 };
 
 struct ReadResult {
@@ -106,6 +165,13 @@ class Store {
   [[nodiscard]] virtual std::uint64_t get_durable_position() const = 0;
   [[nodiscard]] virtual const std::string& get_node_metadata() const = 0;
   virtual void set_node_metadata(std::string metadata) = 0;
+  // The scrubber's progress, in at most 256 bytes.
+  [[nodiscard]] virtual const std::string& get_scrub_state() const = 0;
+  virtual void set_scrub_state(std::string state) = 0;
+  // The one exception to the prefix that a crash keeps. It is durable before the damaged batch is
+  // gone, and stays set, across restarts too, until it is cleared.
+  [[nodiscard]] virtual const std::optional<LogDamage>& get_log_damage() const = 0;
+  virtual void clear_log_damage() = 0;
 
   [[nodiscard]] virtual std::vector<PairId> list_replicas() const = 0;
   // Null if there is none. The pointer is valid until the replica is deleted.
@@ -113,7 +179,8 @@ class Store {
   // Both fail with kResourceExhausted if the provisioned bytes would exceed the capacity.
   virtual Status create_replica(PairId id, std::uint64_t size, std::string metadata) = 0;
   virtual Status grow_replica(PairId id, std::uint64_t size) = 0;
-  // The id may be created again at once. Reads in flight complete with unspecified content.
+  // The id may be created again at once. Reads and listings in flight complete with unspecified
+  // content.
   virtual void delete_replica(PairId id) = 0;
   virtual void set_replica_metadata(PairId id, std::string metadata) = 0;
 
@@ -139,8 +206,18 @@ class Store {
   virtual void install_chunk(PairId id, std::uint64_t index, const StagedChunk& chunk,
                              Sequence version) = 0;
   virtual void discard_chunk(const StagedChunk& chunk) = 0;
-  // For copies. Sets last_sequence and committed_sequence, and clears uncommitted_writes.
+  // For copies. Sets last_sequence, committed_sequence and oldest_listable_sequence, and clears
+  // uncommitted_writes.
   virtual void reset_sequence(PairId id, Sequence sequence) = 0;
+
+  // Remembers that the blocks at `offsets`, which are increasing, are bad. A mark replaces an
+  // earlier one, does not affect reads, and is removed by the mutation that next changes its block.
+  // Blocks that hold no data get none.
+  virtual void mark_bad_blocks(PairId id, std::span<const std::uint64_t> offsets,
+                               const BlockOrigin& origin) = 0;
+  // The first `limit` marked blocks in `range`.
+  [[nodiscard]] virtual std::vector<BadBlock> list_bad_blocks(PairId id, ByteRange range,
+                                                              std::size_t limit) const = 0;
 
   // Completes once all earlier mutations are durable. Completions run in call order.
   virtual void flush(Callback completion) = 0;
@@ -151,7 +228,15 @@ class Store {
   // `range` is at most kMaxIoSize long.
   virtual void read(PairId id, ByteRange range,
                     absl::AnyInvocable<void(ReadResult)> completion) = 0;
-  // Up to `limit` chunks that hold data, from `first_index` on, in order. The rest read as zeros.
+  // Lists a superset of what the writes and trims after `base` have changed in a nonempty prefix of
+  // `range`, at some moment between call and completion. The work of a call is bounded. With a
+  // `base` of 0, whatever is not listed reads as zeros. The replica's sequence must not be reset
+  // meanwhile.
+  virtual void list_changes(PairId id, Sequence base, ByteRange range,
+                            absl::AnyInvocable<void(ChangePage)> completion) = 0;
+
+  // For copies. Up to `limit` chunks that hold data, from `first_index` on, in order. The rest read
+  // as zeros.
   [[nodiscard]] virtual std::vector<ChunkVersion> list_chunks(PairId id, std::uint64_t first_index,
                                                               std::size_t limit) const = 0;
   // 0 if the chunk holds no data.

@@ -19,6 +19,7 @@ bool replay_batch(StoreState& state, std::string_view records, std::size_t block
       encode_batch(kSuperblock.log_salt, state.log_end.batch_number, records, block_count)
           .as_string_view());
   log_area.append(block_count * kBlockSize, 'x');
+  if (log_area.size() > kSuperblock.geometry.log_area_size) return false;
   state.log_end.log_area_offset = 0;
   return LogReplayer(state).replay_log_area(state.log_end.generation, log_area).ok();
 }
@@ -30,10 +31,11 @@ std::optional<Record> make_plausible_record(Decoder& decoder) {
   } fields{};
   if (!decoder.read_value(fields)) return std::nullopt;
   static const Checksum kBlockChecksum = compute_checksum(std::string(kBlockSize, 'x'));
-  Record record{.type = static_cast<RecordType>(fields.type % 12 + 1),
-                .pair_id = PairId(fields.pair_id % 2U),
-                .range = {fields.offset * 16 * kBlockSize, fields.length * kBlockSize},
-                .sequence = Sequence(fields.sequence)};
+  Record record{
+      .type = static_cast<RecordType>(fields.type % static_cast<int>(RecordType::kLast) + 1),
+      .pair_id = PairId(fields.pair_id % 2U),
+      .range = {fields.offset * 16 * kBlockSize, fields.length * kBlockSize},
+      .sequence = Sequence(fields.sequence)};
   record.checksums.resize(fields.length, fields.checksum < 2 ? fields.checksum : kBlockChecksum);
   record.extents.resize(split_into_chunks(record.range).size(), ExtentIndex{fields.extent} - 1);
   return record;
@@ -53,10 +55,12 @@ void replay_plausible_records(std::string_view input) {
     state.table.release_extents();
     state.table.assign_extents();
   }
-  const std::string manifest = state.catalog.encode();
+  const EncodedCatalog manifest = state.catalog.encode();
   StoreState restored(kSuperblock);
-  Decoder manifest_decoder(manifest);
-  BULKHEAD_CHECK(restored.catalog.decode(manifest_decoder));
+  Decoder head_decoder(manifest.head);
+  Decoder tail_decoder(manifest.tail);
+  BULKHEAD_CHECK(restored.catalog.decode_head(head_decoder) &&
+                 restored.catalog.decode_tail(tail_decoder));
   BULKHEAD_CHECK(restored.catalog.encode() == manifest);
 }
 
@@ -68,8 +72,8 @@ void decode_raw_bytes(std::string_view input) {
   StoreState loaded(kSuperblock);
   Decoder decoder(input);
   TablePage page;
-  if (loaded.catalog.decode(decoder) && loaded.table_directory.decode(decoder) &&
-      decoder.read_value(page)) {
+  if (loaded.catalog.decode_head(decoder) && loaded.catalog.decode_tail(decoder) &&
+      loaded.table_directory.decode(decoder) && decoder.read_value(page)) {
     std::ignore = loaded.table.load_page(page);
   }
 }

@@ -11,6 +11,10 @@
 namespace bulkhead::storage {
 namespace {
 
+constexpr std::size_t kMaxScrubStateSize = 256;
+// The rows that one call of list_changes() visits.
+constexpr std::size_t kMaxListedRowCount = 16384;
+
 void append_write(StoredReplica& replica, ByteRange range) {
   replica.uncommitted_writes.push_back({++replica.last_sequence, range});
 }
@@ -56,13 +60,13 @@ const CatalogEntry& Catalog::get_replica(PairId id) const {
 }
 
 Status Catalog::validate_record(const Record& record) const {
-  if (record.metadata.size() > kMaxMetadataSize) {
+  const std::size_t size_limit =
+      record.type == RecordType::kSetScrubState ? kMaxScrubStateSize : kMaxMetadataSize;
+  if (record.metadata.size() > size_limit) {
     return make_error(StatusCode::kInvalidArgument, "metadata of {} bytes exceeds the limit of {}",
-                      record.metadata.size(), kMaxMetadataSize);
+                      record.metadata.size(), size_limit);
   }
-  if (record.type == RecordType::kSetNodeMetadata || record.type == RecordType::kEndGeneration) {
-    return {};
-  }
+  if (!record.is_for_replica()) return {};
   const CatalogEntry* replica = find_replica(record.pair_id);
   if (record.type == RecordType::kCreateReplica) {
     if (replica == nullptr) return validate_size(0, record.range.length);
@@ -104,11 +108,7 @@ Status Catalog::validate_size(std::uint64_t old_size, std::uint64_t new_size) co
 }
 
 void Catalog::apply_record(Record record) {
-  if (record.type == RecordType::kEndGeneration) return;
-  if (record.type == RecordType::kSetNodeMetadata) {
-    node_metadata_ = std::move(record.metadata);
-    return;
-  }
+  if (!record.is_for_replica()) return apply_node_record(std::move(record));
   CatalogEntry& replica = replicas_[record.pair_id];
   StoredReplica& stored = replica.stored;
   switch (record.type) {
@@ -127,10 +127,11 @@ void Catalog::apply_record(Record record) {
       store_blocks(replica, record);
       break;
     case RecordType::kFreeChunk:
-      store_zeros(replica, {round_down(record.range.offset, kChunkSize), kChunkSize}, Sequence());
+      free_chunk(replica, record.range.offset / kChunkSize);
       break;
     case RecordType::kResetSequence:
       stored.last_sequence = stored.committed_sequence = record.sequence;
+      stored.oldest_listable_sequence = record.sequence;
       stored.uncommitted_writes.clear();
       break;
     case RecordType::kCreateReplica:
@@ -144,12 +145,56 @@ void Catalog::apply_record(Record record) {
       break;
     case RecordType::kDeleteReplica:
       for (const auto& [chunk_index, row] : replica.rows) table_.free_row(row);
+      for (const auto& [chunk_index, row] : replica.trimmed_rows) table_.free_row(row);
       resize_replica(stored, 0);
       replicas_.erase(record.pair_id);
       break;
-    case RecordType::kSetNodeMetadata:
-    case RecordType::kEndGeneration:
+    case RecordType::kMarkBadBlocks:
+      mark_bad_blocks(replica, record);
       break;
+    default:
+      break;
+  }
+}
+
+void Catalog::apply_node_record(Record record) {
+  if (record.type == RecordType::kSetNodeMetadata)
+    node_metadata_ = std::move(record.metadata);
+  else if (record.type == RecordType::kSetScrubState)
+    scrub_state_ = std::move(record.metadata);
+  else if (record.type == RecordType::kAddLogDamage)
+    add_log_damage(record);
+  else if (record.type == RecordType::kClearLogDamage)
+    log_damage_.reset();
+}
+
+void Catalog::add_log_damage(const Record& record) {
+  LogDamage& damage = log_damage_ ? *log_damage_ : log_damage_.emplace();
+  Decoder decoder(record.metadata);
+  for (PairId id; decoder.read_value(id);) {
+    if (!damage.affects(id))
+      damage.pair_ids.insert(std::ranges::lower_bound(damage.pair_ids, id), id);
+  }
+  if (record.sequence != 0 || damage.pair_ids.size() > kMaxDamagedPairCount) {
+    damage = {.affects_all_replicas = true};
+  }
+}
+
+void Catalog::mark_bad_blocks(CatalogEntry& replica, const Record& record) {
+  MarkGroup group;
+  if (!Decoder(record.metadata).read_value(group)) return;
+  const auto entry = replica.rows.find(group.chunk_index);
+  if (entry == replica.rows.end()) return;
+  group.block_mask &= table_.get_row(entry->second).written_mask;
+  replica.bad_blocks.add_group(group);
+}
+
+void Catalog::free_chunk(CatalogEntry& replica, std::uint64_t index) {
+  replica.bad_blocks.erase_marks({index * kChunkSize, kChunkSize});
+  for (CatalogEntry::Rows* rows : {&replica.rows, &replica.trimmed_rows}) {
+    if (const auto entry = rows->extract(static_cast<std::uint32_t>(index))) {
+      table_.free_row(entry.mapped());
+    }
   }
 }
 
@@ -159,11 +204,17 @@ void Catalog::resize_replica(StoredReplica& replica, std::uint64_t size) {
 }
 
 void Catalog::store_blocks(CatalogEntry& replica, Record& record) {
+  replica.bad_blocks.erase_marks(record.range);
   const auto* extent = record.extents.begin();
   auto* logged_block = record.logged_blocks.begin();
   for (const ChunkSpan& span : split_into_chunks(record.range)) {
     const auto [entry, is_new] = replica.rows.try_emplace(span.chunk_index);
-    if (is_new) entry->second = table_.create_row(record.pair_id, span.chunk_index);
+    if (is_new) {
+      const auto trimmed = replica.trimmed_rows.extract(span.chunk_index);
+      if (trimmed) table_.reuse_row(trimmed.mapped());
+      entry->second =
+          trimmed ? trimmed.mapped() : table_.create_row(record.pair_id, span.chunk_index);
+    }
     const RowIndex row = entry->second;
     table_.set_version(row, record.sequence);
 
@@ -188,26 +239,72 @@ void Catalog::store_blocks(CatalogEntry& replica, Record& record) {
 
 void Catalog::store_zeros(CatalogEntry& replica, ByteRange range, Sequence version) {
   if (range.length == 0) return;
+  replica.bad_blocks.erase_marks(range);
   auto entry = replica.rows.lower_bound(static_cast<std::uint32_t>(range.offset / kChunkSize));
   while (entry != replica.rows.end() && entry->first * kChunkSize < range.get_end()) {
     const std::uint64_t chunk_start = entry->first * kChunkSize;
     const std::uint64_t chunk_end = std::min(chunk_start + kChunkSize, replica.stored.size);
     const std::uint64_t start = std::max(chunk_start, range.offset);
     const std::uint64_t end = std::min(chunk_end, range.get_end());
-    if (start == chunk_start && end == chunk_end) {
-      table_.free_row(entry->second);
-      entry = replica.rows.erase(entry);
-      continue;
-    }
     table_.clear_blocks(entry->second,
                         static_cast<std::uint32_t>((start - chunk_start) / kBlockSize),
                         static_cast<std::uint32_t>((end - start) / kBlockSize));
     table_.set_version(entry->second, version);
-    ++entry;
+    if (start == chunk_start && end == chunk_end) {
+      replica.trimmed_rows.insert(*entry);
+      entry = replica.rows.erase(entry);
+    } else {
+      ++entry;
+    }
   }
 }
 
-std::string Catalog::encode() const {
+Status Catalog::validate_listing(PairId id, Sequence base, ByteRange range) const {
+  const CatalogEntry* replica = find_replica(id);
+  if (replica == nullptr || range.length == 0 ||
+      (base != 0 && base < replica->stored.oldest_listable_sequence)) {
+    return make_error(StatusCode::kOutOfRange, "volume {} cannot list {} bytes from sequence {}",
+                      format_volume_id(id), range.length, base);
+  }
+  return validate_range(replica->stored, range);
+}
+
+ChangePage Catalog::list_changes(PairId id, Sequence base, ByteRange range) const {
+  const CatalogEntry& replica = get_replica(id);
+  const auto first_index = static_cast<std::uint32_t>(range.offset / kChunkSize);
+  auto next_data = replica.rows.lower_bound(first_index);
+  auto next_trimmed = replica.trimmed_rows.lower_bound(first_index);
+  ChangePage page{.end_offset = range.get_end()};
+  for (std::size_t count = 0;
+       next_data != replica.rows.end() || next_trimmed != replica.trimmed_rows.end(); ++count) {
+    const bool is_zero =
+        next_data == replica.rows.end() ||
+        (next_trimmed != replica.trimmed_rows.end() && next_trimmed->first < next_data->first);
+    const auto [index, row] = *(is_zero ? next_trimmed : next_data)++;
+    const std::uint64_t start = std::max(index * kChunkSize, range.offset);
+    if (start >= range.get_end() || count == kMaxListedRowCount) {
+      page.end_offset = std::min(start, range.get_end());
+      break;
+    }
+    const Sequence version = table_.get_row(row).version;
+    if (base != 0 && version <= base) continue;
+    std::vector<Change>& changes = page.changes;
+    if (changes.empty() || changes.back().range.get_end() != start ||
+        changes.back().version != version || changes.back().is_zero != is_zero) {
+      changes.push_back({{start, 0}, version, is_zero});
+    }
+    changes.back().range.length += std::min((index + 1) * kChunkSize, range.get_end()) - start;
+  }
+  return page;
+}
+
+EncodedCatalog Catalog::encode() const {
+  std::string tail;
+  append_array(tail, scrub_state_);
+  const LogDamage damage = log_damage_.value_or(LogDamage());
+  append_value(tail, static_cast<std::uint8_t>(log_damage_.has_value()));
+  append_value(tail, static_cast<std::uint8_t>(damage.affects_all_replicas));
+  append_array(tail, damage.pair_ids);
   std::string output;
   append_array(output, node_metadata_);
   append_value(output, static_cast<std::uint32_t>(replicas_.size()));
@@ -222,11 +319,13 @@ std::string Catalog::encode() const {
       append_integer(output, write.range.offset / kBlockSize, index_size);
       append_integer(output, write.range.length / kBlockSize, index_size);
     }
+    append_value(tail, replica.stored.oldest_listable_sequence);
+    replica.bad_blocks.encode(tail);
   }
-  return output;
+  return {std::move(output), std::move(tail)};
 }
 
-bool Catalog::decode(Decoder& decoder) {
+bool Catalog::decode_head(Decoder& decoder) {
   std::uint32_t replica_count = 0;
   if (!decoder.read_array(node_metadata_) || !decoder.read_value(replica_count)) return false;
   for (std::uint32_t i = 0; i < replica_count; ++i) {
@@ -254,14 +353,38 @@ bool Catalog::decode(Decoder& decoder) {
       }
       append_write(stored, {first_block * kBlockSize, block_count * kBlockSize});
     }
+    stored.oldest_listable_sequence = stored.last_sequence;  // Format 2 kept no trims.
+  }
+  return true;
+}
+
+bool Catalog::decode_tail(Decoder& decoder) {
+  if (decoder.is_at_end()) return true;
+  std::uint8_t has_damage = 0;
+  std::uint8_t affects_all_replicas = 0;
+  std::vector<PairId> damaged_ids;
+  if (!decoder.read_array(scrub_state_) || !decoder.read_value(has_damage) ||
+      !decoder.read_value(affects_all_replicas) || !decoder.read_array(damaged_ids)) {
+    return false;
+  }
+  if (has_damage != 0) log_damage_ = {affects_all_replicas != 0, std::move(damaged_ids)};
+  for (auto& [id, replica] : replicas_) {
+    if (!decoder.read_value(replica.stored.oldest_listable_sequence) ||
+        !replica.bad_blocks.decode(decoder)) {
+      return false;
+    }
   }
   return true;
 }
 
 bool Catalog::load_row(RowIndex index, const Row& row) {
   const auto entry = replicas_.find(row.pair_id);
-  return entry != replicas_.end() && row.chunk_index * kChunkSize < entry->second.stored.size &&
-         entry->second.rows.emplace(row.chunk_index, index).second;
+  if (entry == replicas_.end()) return false;
+  CatalogEntry& replica = entry->second;
+  const bool is_trimmed = row.written_mask == 0;
+  return row.chunk_index * kChunkSize < replica.stored.size &&
+         !(is_trimmed ? replica.rows : replica.trimmed_rows).contains(row.chunk_index) &&
+         (is_trimmed ? replica.trimmed_rows : replica.rows).emplace(row.chunk_index, index).second;
 }
 
 }  // namespace bulkhead::storage

@@ -84,8 +84,8 @@ void Checkpointer::start_next_checksum_page() {
 }
 
 void Checkpointer::queue_rows(std::span<const RowIndex> rows, ChecksumPage page) {
-  // Recovery is certain to replay the batches before the last durable one. Damage to that one would
-  // pass for a torn write.
+  // Recovery is certain to replay the batches before the last durable one, which it drops if it is
+  // damaged.
   const std::uint64_t end_batch = is_bug_injected("skip_block_early") ? ~0ULL : durable_batch_;
   static_assert(kRowsPerTablePage % kRowsPerChecksumPage == 0);
   const ChangedPage& table_page = generation_->table_pages.at(rows[0] / kRowsPerTablePage);
@@ -135,9 +135,10 @@ void Checkpointer::submit_queued_run() {
 }
 
 void Checkpointer::write_manifest() {
-  std::string manifest = std::move(generation_->catalog);
+  std::string manifest = std::move(generation_->catalog.head);
   state_.table_directory.encode(manifest);
   state_.checksum_directory.encode(manifest);
+  manifest += generation_->catalog.tail;
   const Geometry& geometry = state_.get_geometry();
   if (manifest.size() > geometry.manifest_area_size) {
     // The failure handler must run from the event loop, which a flush returns to.

@@ -143,7 +143,7 @@ bool ChunkTable::claim_direct_extent(ExtentIndex extent) {
   return extents_.claim(extent);
 }
 
-void ChunkTable::seal_generation(std::string catalog, std::uint64_t last_batch) {
+void ChunkTable::seal_generation(EncodedCatalog catalog, std::uint64_t last_batch) {
   Generation& sealed = get_open_generation();
   sealed.catalog = std::move(catalog);
   sealed.last_batch = last_batch;

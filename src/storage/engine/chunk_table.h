@@ -48,6 +48,15 @@ struct ChangedPage {
   std::shared_ptr<const TablePage> content;
 };
 
+// The catalog's two parts of a manifest. The page directories lie between them, and end the
+// manifest of format 2.
+struct EncodedCatalog {
+  std::string head;
+  std::string tail;
+
+  bool operator==(const EncodedCatalog&) const = default;
+};
+
 // The mutations of one log area, which one checkpoint writes to their final locations.
 struct Generation {
   std::uint64_t number = 0;
@@ -59,7 +68,7 @@ struct Generation {
   std::uint64_t active_read_count = 0;
 
   // Set by sealing.
-  std::string catalog;
+  EncodedCatalog catalog;
   std::uint64_t last_batch = 0;
 };
 
@@ -68,7 +77,8 @@ struct BlockLocation {
   ExtentIndex extent = kNoExtent;
 };
 
-// The rows of all chunks that hold data, the extents, and the generations that await a checkpoint.
+// The rows of all chunks that hold data or were trimmed, the extents, and the generations that
+// await a checkpoint.
 //
 // A row's `extent` is the one as of the current checkpoint, and its other fields are up to date.
 // Only checkpoints release extents and allocate them for logged blocks, so a mutation never waits
@@ -89,6 +99,8 @@ class ChunkTable {
 
   RowIndex create_row(PairId pair_id, std::uint32_t chunk_index);
   void free_row(RowIndex index);
+  // Prepares the row of a trimmed chunk for data.
+  void reuse_row(RowIndex index) { relocate_chunk(index, kNoExtent); }
   void set_version(RowIndex index, Sequence version);
   void clear_blocks(RowIndex index, std::uint32_t first_block, std::uint32_t block_count);
   void set_block(RowIndex index, DirtyBlock block);
@@ -109,7 +121,7 @@ class ChunkTable {
   [[nodiscard]] Generation& get_open_generation() { return generations_.back(); }
   [[nodiscard]] Generation& get_oldest_generation() { return generations_.front(); }
   [[nodiscard]] std::size_t get_sealed_generation_count() const { return generations_.size() - 1; }
-  void seal_generation(std::string catalog, std::uint64_t last_batch);
+  void seal_generation(EncodedCatalog catalog, std::uint64_t last_batch);
 
   // The steps of a checkpoint of the oldest generation, which must be sealed and durable in the
   // log. The first is idempotent.

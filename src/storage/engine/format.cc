@@ -123,21 +123,29 @@ Buffer encode_superblock(Superblock superblock) {
 Result<Superblock> decode_superblock(std::string_view area) {
   Result<Superblock> newest = make_error(
       StatusCode::kFailedPrecondition,
-      "the disk is not blank and has no Bulkhead superblock; check data_path, or erase the disk");
+      "the shard has no valid superblock; keep the disk until its volumes are healthy, because it "
+      "may hold a last copy");
   for (std::uint64_t offset = 0; offset < std::min(area.size(), kSuperblockAreaSize);
        offset += kBlockSize) {
     Superblock copy;
     if (!Decoder(area.substr(offset)).read_value(copy) || copy.magic != Superblock::kMagic) {
       continue;
     }
-    if (copy.format_version == kFormatVersion && copy.checksum == compute_header_checksum(copy) &&
+    const bool is_known_version =
+        copy.format_version >= kOldestFormatVersion && copy.format_version <= kFormatVersion;
+    if (is_known_version && copy.checksum == compute_header_checksum(copy) &&
         copy.geometry.is_valid() && copy.manifest_size <= copy.geometry.manifest_area_size) {
-      if (!newest.ok() || copy.generation > newest->generation) newest = copy;
-    } else if (!newest.ok() && copy.format_version != kFormatVersion) {
-      newest = make_error(StatusCode::kFailedPrecondition,
-                          "the disk has format version {} and this program reads version {}; run "
-                          "the release that wrote it",
-                          copy.format_version, kFormatVersion);
+      // After a torn upgrade, the older version wins so that both copies are written again.
+      if (!newest.ok() || copy.generation > newest->generation ||
+          (copy.generation == newest->generation && copy.format_version < newest->format_version)) {
+        newest = copy;
+      }
+    } else if (!newest.ok() && !is_known_version) {
+      newest =
+          make_error(StatusCode::kFailedPrecondition,
+                     "the disk has format version {} and this program reads versions {} to {}; "
+                     "run the release that wrote it",
+                     copy.format_version, kOldestFormatVersion, kFormatVersion);
     } else if (!newest.ok()) {
       newest = make_error(StatusCode::kDataLoss, "the superblock is corrupt");
     }

@@ -13,7 +13,8 @@
 
 namespace bulkhead::storage {
 
-inline constexpr std::uint32_t kFormatVersion = 2;
+inline constexpr std::uint32_t kFormatVersion = 3;
+inline constexpr std::uint32_t kOldestFormatVersion = 2;
 inline constexpr std::uint64_t kBlocksPerChunk = kChunkSize / kBlockSize;
 inline constexpr std::uint64_t kSuperblockAreaSize = 2 * kBlockSize;
 inline constexpr std::uint64_t kLogAreaCount = 3;

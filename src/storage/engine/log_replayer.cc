@@ -1,35 +1,64 @@
 #include "storage/engine/log_replayer.h"
 
+#include <absl/container/btree_set.h>
+#include <spdlog/spdlog.h>
+
+#include <bit>
+#include <cstring>
 #include <utility>
 
+#include "common/check.h"
 #include "common/injected_bug.h"
 
 namespace bulkhead::storage {
 namespace {
 
-// Returns nothing unless the whole batch at the start of `bytes` is intact.
-std::optional<std::vector<Record>> decode_batch(const BatchHeader& header, std::string_view bytes) {
+// The number in the header that replaces a torn batch's.
+constexpr std::uint64_t kErasedBatchNumber = 0;
+// Other data comes this close to the 64 random bits of the salt with a probability below 1e-9.
+constexpr int kMaxSaltDistance = 8;
+
+// Returns nothing unless the records of the batch at the start of `bytes` are intact.
+std::optional<std::vector<Record>> decode_records(const BatchHeader& header,
+                                                  std::string_view bytes) {
   if (compute_batch_size(header.records_size, header.block_count) > bytes.size()) {
     return std::nullopt;
   }
   const std::string_view encoded = bytes.substr(sizeof(header), header.records_size);
   if (encoded.empty() || compute_checksum(encoded) != header.records_checksum) return std::nullopt;
-  std::string_view blocks =
-      bytes.substr(compute_batch_size(header.records_size, 0), header.block_count * kBlockSize);
-
   std::vector<Record> records;
   for (Decoder decoder(encoded); !decoder.is_at_end();) {
     std::optional<Record> record = decode_record(decoder);
     if (!record) return std::nullopt;
-    for (const Checksum checksum : list_logged_checksums(*record)) {
-      const std::string_view block = blocks.substr(0, kBlockSize);
-      if (block.empty() || compute_checksum(block) != checksum) return std::nullopt;
-      record->logged_blocks.push_back(Buffer::copy_from(block));
-      blocks.remove_prefix(kBlockSize);
-    }
     records.push_back(*std::move(record));
   }
   return records;
+}
+
+// Returns whether all data blocks of the batch are intact.
+bool load_blocks(const BatchHeader& header, std::string_view bytes, std::vector<Record>& records) {
+  std::string_view blocks =
+      bytes.substr(compute_batch_size(header.records_size, 0), header.block_count * kBlockSize);
+  for (Record& record : records) {
+    for (const Checksum checksum : list_logged_checksums(record)) {
+      const std::string_view block = blocks.substr(0, kBlockSize);
+      if (block.empty() || compute_checksum(block) != checksum) return false;
+      record.logged_blocks.push_back(Buffer::copy_from(block));
+      blocks.remove_prefix(kBlockSize);
+    }
+  }
+  return true;
+}
+
+LogDamage derive_damage(const std::optional<std::vector<Record>>& records) {
+  if (!records) return {.affects_all_replicas = true};
+  absl::btree_set<PairId> ids;
+  for (const Record& record : *records) {
+    // Nothing is acknowledged on the strength of a durable commit.
+    if (record.is_for_replica() && record.type != RecordType::kCommit) ids.insert(record.pair_id);
+  }
+  if (ids.size() > kMaxDamagedPairCount) return {.affects_all_replicas = true};
+  return {.pair_ids = {ids.begin(), ids.end()}};
 }
 
 Status make_batch_error(std::uint64_t batch_number, std::string_view cause) {
@@ -39,17 +68,21 @@ Status make_batch_error(std::uint64_t batch_number, std::string_view cause) {
 }  // namespace
 
 Status LogReplayer::replay_log_area(std::uint64_t generation, std::string_view log_area) {
+  state_.log_sectors.load_sectors({.generation = generation}, log_area);
   const LogPosition& end = state_.log_end;
   while (end.generation == generation) {
     const std::string_view bytes = log_area.substr(end.log_area_offset);
     const auto header = decode_batch_header(bytes, state_.superblock.log_salt);
     if (!header || header->number != end.batch_number) break;
-    auto records = decode_batch(*header, bytes);
-    if (!records) break;
+    auto records = decode_records(*header, bytes);
+    if (!records || !load_blocks(*header, bytes, *records)) break;
+    next_sector_checksum_ = find_next_sector_checksum(*header, bytes);
     BULKHEAD_RETURN_IF_ERROR(apply_batch(
         *std::move(records), compute_batch_size(header->records_size, header->block_count)));
   }
-  if (end.generation > generation || is_bug_injected("treat_corruption_as_torn_tail")) return {};
+  if (end.generation > generation) return {};
+  if (end.generation == generation) examine_tail(log_area.substr(end.log_area_offset));
+  if (is_bug_injected("treat_corruption_as_torn_tail")) return {};
   return check_for_later_batches(generation, log_area);
 }
 
@@ -88,15 +121,79 @@ Status LogReplayer::check_for_later_batches(std::uint64_t generation, std::strin
   const LogPosition& end = state_.log_end;
   for (std::uint64_t offset = 0; offset < log_area.size(); offset += kBlockSize) {
     const auto header = decode_batch_header(log_area.substr(offset), state_.superblock.log_salt);
-    if (!header || header->number < end.batch_number) continue;
+    if (!header || header->number == kErasedBatchNumber) continue;
+    // The last valid batch may belong to the checkpoint, and so was not replayed.
+    if (header->number + 1 == end.batch_number) {
+      next_sector_checksum_ = find_next_sector_checksum(*header, log_area.substr(offset));
+    }
+    if (header->number < end.batch_number) continue;
     if (header->number != end.batch_number || generation != end.generation ||
         offset != end.log_area_offset) {
       return make_batch_error(end.batch_number,
                               fmt::format("batch {} was written after it", header->number));
     }
-    torn_batch_offset_ = state_.get_geometry().get_log_area_offset(generation) + offset;
   }
   return {};
+}
+
+void LogReplayer::examine_tail(std::string_view tail) {
+  tail_block_ = Buffer::copy_from(tail.substr(0, kBlockSize));
+  const auto header = decode_batch_header(tail, state_.superblock.log_salt);
+  if (!header || header->number != state_.log_end.batch_number) return;
+  is_tail_torn_ =
+      has_unwritten_sector(*header, tail) || is_bug_injected("treat_damage_as_torn_write");
+  if (!is_tail_torn_) tail_damage_ = derive_damage(decode_records(*header, tail));
+}
+
+// The tail does not begin with the next batch's header. It must then be as the last batch found it.
+bool LogReplayer::is_tail_header_damaged() const {
+  const std::uint64_t salt = state_.superblock.log_salt;
+  const std::string_view sector = tail_block_.as_string_view().substr(0, kSectorSize);
+  const auto header = decode_batch_header(sector, salt);
+  if ((header && header->number == kErasedBatchNumber) ||
+      is_bug_injected("treat_damage_as_torn_write")) {
+    return false;
+  }
+  if (next_sector_checksum_) return compute_checksum(sector) != *next_sector_checksum_;
+  BatchHeader invalid;
+  return !header && Decoder(sector).read_value(invalid) &&
+         std::popcount(invalid.log_salt ^ salt) <= kMaxSaltDistance;
+}
+
+// An invalid batch must not stay, or a second torn write of the same data could complete it.
+Result<std::optional<LogPatch>> LogReplayer::finish_replay() {
+  if (tail_block_.empty()) return std::nullopt;
+  if (!is_tail_torn_ && !tail_damage_ && is_tail_header_damaged()) {
+    tail_damage_ = {.affects_all_replicas = true};
+  }
+  if (!is_tail_torn_ && !tail_damage_) return std::nullopt;
+  const LogPosition position = state_.log_end;
+  BULKHEAD_ASSIGN_OR_RETURN(
+      head, tail_damage_ ? apply_damage_batch(*tail_damage_)
+                         : encode_batch(state_.superblock.log_salt, kErasedBatchNumber, {}, 0));
+  std::memcpy(tail_block_.data(), head.data(), kSectorSize);
+  state_.log_sectors.load_sectors(position, tail_block_.as_string_view());
+  return LogPatch{
+      state_.get_geometry().get_log_area_offset(position.generation) + position.log_area_offset,
+      tail_block_};
+}
+
+// It ends the generation, because the log area may have room for only this one block.
+Result<Buffer> LogReplayer::apply_damage_batch(const LogDamage& damage) {
+  spdlog::warn("log batch {} is damaged and was dropped; {} replicas may have lost writes",
+               state_.log_end.batch_number,
+               damage.affects_all_replicas ? "all" : std::to_string(damage.pair_ids.size()));
+  std::vector<Record> records{{.type = RecordType::kAddLogDamage,
+                               .sequence = Sequence(damage.affects_all_replicas ? 1 : 0)},
+                              {.type = RecordType::kEndGeneration}};
+  for (const PairId id : damage.pair_ids) append_value(records.front().metadata, id);
+  std::string encoded;
+  for (const Record& record : records) encode_record(record, encoded);
+  Buffer head = state_.log_sectors.encode_head(state_.log_end, encoded, {}, true);
+  BULKHEAD_CHECK(is_all_zeros(head.as_string_view().substr(kSectorSize)), "size={}",
+                 encoded.size());
+  BULKHEAD_RETURN_IF_ERROR(apply_batch(std::move(records), head.size()));
+  return head;
 }
 
 }  // namespace bulkhead::storage

@@ -10,24 +10,36 @@
 
 namespace bulkhead::storage {
 
-// Applies the log to the state of the last checkpoint, and tells a torn tail from corruption.
+// One block that replaces the start of an invalid last batch. Only its first sector differs from
+// the disk's content, so the write is atomic.
+struct LogPatch {
+  std::uint64_t disk_offset = 0;
+  Buffer block;
+};
+
+// Applies the log to the state of the last checkpoint, and tells a torn tail from damage.
 class LogReplayer {
  public:
   explicit LogReplayer(StoreState& state) : state_(state) {}
 
   // Call it for each of the kLogAreaCount generations after the checkpoint, in order.
   Status replay_log_area(std::uint64_t generation, std::string_view log_area);
-  // The disk offset of the header of a torn batch, if there is one.
-  [[nodiscard]] std::optional<std::uint64_t> get_torn_batch_offset() const {
-    return torn_batch_offset_;
-  }
+  // Call it last. The state then assumes that the patch, if there is one, is written.
+  Result<std::optional<LogPatch>> finish_replay();
 
  private:
   Status apply_batch(std::vector<Record> records, std::uint64_t batch_size);
   Status check_for_later_batches(std::uint64_t generation, std::string_view log_area);
+  void examine_tail(std::string_view tail);
+  [[nodiscard]] bool is_tail_header_damaged() const;
+  Result<Buffer> apply_damage_batch(const LogDamage& damage);
 
   StoreState& state_;
-  std::optional<std::uint64_t> torn_batch_offset_;
+  // What the last valid batch found in the sector that follows it.
+  std::optional<Checksum> next_sector_checksum_;
+  Buffer tail_block_;  // The block after the last valid batch. Empty if the log is full.
+  bool is_tail_torn_ = false;
+  std::optional<LogDamage> tail_damage_;
 };
 
 }  // namespace bulkhead::storage

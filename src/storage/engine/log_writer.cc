@@ -29,7 +29,8 @@ LogWriter::LogWriter(Runtime& runtime, FailStopDisk& disk, StoreState& state, Ca
       flush_timer_(runtime) {}
 
 bool LogWriter::has_room_for(std::size_t metadata_size, std::size_t block_count) const {
-  const std::uint64_t size = compute_batch_size(kMaxRecordOverhead + metadata_size, block_count);
+  const std::uint64_t size =
+      LogSectors::compute_size(kMaxRecordOverhead + metadata_size, block_count);
   return state_.log_end.log_area_offset + size + kBlockSize <= state_.get_geometry().log_area_size;
 }
 
@@ -50,11 +51,12 @@ std::uint64_t LogWriter::append_record(const Record& record) {
   batch.pending_bytes += added_bytes;
   pending_bytes_ += added_bytes;
   end.log_area_offset = batch.position.log_area_offset +
-                        compute_batch_size(batch.records.size(), batch.get_block_count());
+                        LogSectors::compute_size(batch.records.size(), batch.get_block_count());
 
   batch.is_closed = batch.get_block_count() >= kFullBatchBlockCount;
   if (record.type == RecordType::kEndGeneration) {
     batch.is_closed = true;
+    batch.ends_generation = true;
     ++end.generation;
     end.log_area_offset = 0;
   }
@@ -124,8 +126,8 @@ void LogWriter::write_next_batch() {
   if (batch.direct_write_count > 0) return;
 
   is_writing_ = true;
-  batch.buffers.front() = encode_batch(state_.superblock.log_salt, position.batch_number,
-                                       batch.records, batch.get_block_count());
+  batch.buffers.front() = state_.log_sectors.encode_head(
+      position, batch.records, std::span(batch.buffers).subspan(1), batch.ends_generation);
   disk_.write(
       state_.get_geometry().get_log_area_offset(position.generation) + position.log_area_offset,
       std::move(batch.buffers),

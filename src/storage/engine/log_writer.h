@@ -42,6 +42,7 @@ class LogWriter {
     std::uint64_t pending_bytes = 0;
     std::uint32_t direct_write_count = 0;
     bool is_closed = false;
+    bool ends_generation = false;
     bool is_urgent = false;  // False while it has only commits, which wait for the next write.
 
     [[nodiscard]] std::size_t get_block_count() const { return buffers.size() - 1; }

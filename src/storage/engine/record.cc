@@ -52,7 +52,7 @@ std::optional<Record> decode_record(Decoder& decoder) {
       !decoder.read_value(record.range) || !decoder.read_value(record.sequence)) {
     return std::nullopt;
   }
-  if (record.type < RecordType::kWrite || record.type > RecordType::kEndGeneration ||
+  if (record.type < RecordType::kWrite || record.type > RecordType::kLast ||
       record.range.offset > kMaxVolumeSize || record.range.length > kMaxVolumeSize ||
       record.range.offset % kBlockSize != 0 || record.range.length % kBlockSize != 0) {
     return std::nullopt;

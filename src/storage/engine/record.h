@@ -26,7 +26,18 @@ enum class RecordType : std::uint8_t {
   kSetReplicaMetadata = 10,
   kSetNodeMetadata = 11,
   kEndGeneration = 12,
+  kSectorTable = 13,   // See LogSectors.
+  kAddLogDamage = 14,  // The metadata lists the affected pairs; `sequence` is 1 if all are.
+  kClearLogDamage = 15,
+  kSetScrubState = 16,
+  kMarkBadBlocks = 17,  // The metadata is a MarkGroup.
+  kLast = kMarkBadBlocks,
 };
+
+// The encoded size of a record without blocks, besides its metadata.
+inline constexpr std::uint64_t kMetadataRecordOverhead = sizeof(RecordType) + sizeof(PairId) +
+                                                         sizeof(ByteRange) + sizeof(Sequence) +
+                                                         sizeof(std::uint32_t);
 
 // One mutation, as it is logged and applied.
 struct Record {
@@ -44,6 +55,9 @@ struct Record {
   absl::InlinedVector<Buffer, 1> logged_blocks;
   std::uint64_t batch_number = 0;  // Not encoded. Set once the record is in a batch.
 
+  [[nodiscard]] bool is_for_replica() const {
+    return type < RecordType::kSetNodeMetadata || type == RecordType::kMarkBadBlocks;
+  }
   [[nodiscard]] bool has_blocks() const {
     return type == RecordType::kWrite || type == RecordType::kInstallBlocks;
   }

@@ -41,9 +41,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     return [self = shared_from_this(), step](Status status) {
       if (status.ok()) status = (*self.*step)();
       if (status.code() == StatusCode::kDataLoss) {
-        status = make_error(StatusCode::kDataLoss,
-                            "{}; replace or erase the disk, and its replicas are copied again",
-                            get_message(status));
+        status = make_error(
+            StatusCode::kDataLoss,
+            "{}; keep the disk until its volumes are healthy, because it may hold a last copy",
+            get_message(status));
       }
       if (!status.ok()) self->completion_(status);
     };
@@ -96,6 +97,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         .geometry = Geometry::compute(capacity_, log_size_limit_)};
     BULKHEAD_RETURN_IF_ERROR(check_disk_size(superblock.geometry.get_disk_size()));
     state_ = std::make_unique<StoreState>(superblock);
+    replayer_.emplace(*state_);
     if (!prewrites_log_) return write_first_superblock();
     const Buffer zeros = Buffer::allocate_zeroed(superblock.geometry.log_area_size);
     disk_.write(kSuperblockAreaSize, std::vector(kLogAreaCount, zeros), Disk::Durability::kDurable,
@@ -103,16 +105,17 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     return {};
   }
 
+  // Batches record what they overwrite, so even a new log is read.
   Status write_first_superblock() {
-    return write_then(0, encode_superblock(state_->superblock), &Recovery::finish);
+    return write_then(0, encode_superblock(state_->superblock), &Recovery::read_next_log_area);
   }
 
   Status load_manifest() {
     const auto manifest = buffer_.as_string_view().substr(0, state_->superblock.manifest_size);
     Decoder decoder(manifest);
     if (compute_checksum(manifest) != state_->superblock.manifest_checksum ||
-        !state_->catalog.decode(decoder) || !state_->table_directory.decode(decoder) ||
-        !state_->checksum_directory.decode(decoder)) {
+        !state_->catalog.decode_head(decoder) || !state_->table_directory.decode(decoder) ||
+        !state_->checksum_directory.decode(decoder) || !state_->catalog.decode_tail(decoder)) {
       return make_error(StatusCode::kDataLoss, "the manifest of checkpoint {} is corrupt",
                         state_->superblock.generation);
     }
@@ -165,7 +168,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   Status read_next_log_area() {
-    if (log_area_count_++ == kLogAreaCount) return erase_torn_batch();
+    if (log_area_count_++ == kLogAreaCount) return upgrade_superblock();
     const Geometry& geometry = state_->get_geometry();
     return read_then(geometry.get_log_area_offset(get_replayed_generation()),
                      geometry.log_area_size, &Recovery::replay_log_area);
@@ -177,11 +180,18 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     return read_next_log_area();
   }
 
-  // Otherwise a second torn write of the same data could complete the discarded batch.
-  Status erase_torn_batch() {
-    const std::optional<std::uint64_t> offset = replayer_->get_torn_batch_offset();
-    if (!offset || is_read_only_) return finish();
-    return write_then(*offset, Buffer::allocate_zeroed(kBlockSize), &Recovery::finish);
+  // An older program must refuse the disk before the log holds a record that it would take for
+  // torn.
+  Status upgrade_superblock() {
+    if (is_read_only_ || state_->superblock.format_version == kFormatVersion) return patch_log();
+    state_->superblock.format_version = kFormatVersion;
+    return write_then(0, encode_superblock(state_->superblock), &Recovery::patch_log);
+  }
+
+  Status patch_log() {
+    BULKHEAD_ASSIGN_OR_RETURN(patch, replayer_->finish_replay());
+    if (!patch || is_read_only_) return finish();
+    return write_then(patch->disk_offset, patch->block, &Recovery::finish);
   }
 
   Status finish() {

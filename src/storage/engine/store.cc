@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "common/callback_scope.h"
 #include "common/check.h"
 #include "storage/engine/block_arena.h"
 #include "storage/engine/block_reader.h"
@@ -45,7 +46,8 @@ bool is_dense_chunk(std::span<const Checksum> checksums) {
 class DiskStore final : public Store {
  public:
   DiskStore(Runtime& runtime, Disk& disk, StoreOptions options, std::unique_ptr<StoreState> state)
-      : is_read_only_(options.is_read_only),
+      : runtime_(runtime),
+        is_read_only_(options.is_read_only),
         state_(std::move(state)),
         catalog_(state_->catalog),
         table_(state_->table),
@@ -79,6 +81,18 @@ class DiskStore final : public Store {
   }
   void set_node_metadata(std::string metadata) override {
     submit_record({.type = RecordType::kSetNodeMetadata, .metadata = std::move(metadata)});
+  }
+  [[nodiscard]] const std::string& get_scrub_state() const override {
+    return catalog_.get_scrub_state();
+  }
+  void set_scrub_state(std::string state) override {
+    submit_record({.type = RecordType::kSetScrubState, .metadata = std::move(state)});
+  }
+  [[nodiscard]] const std::optional<LogDamage>& get_log_damage() const override {
+    return catalog_.get_log_damage();
+  }
+  void clear_log_damage() override {
+    if (get_log_damage()) submit_record({.type = RecordType::kClearLogDamage});
   }
 
   [[nodiscard]] std::vector<PairId> list_replicas() const override {
@@ -184,6 +198,26 @@ class DiskStore final : public Store {
     submit_record({.type = RecordType::kResetSequence, .pair_id = id, .sequence = sequence});
   }
 
+  void mark_bad_blocks(PairId id, std::span<const std::uint64_t> offsets,
+                       const BlockOrigin& origin) override {
+    while (!offsets.empty()) {
+      const std::uint64_t index = offsets.front() / kChunkSize;
+      std::uint64_t mask = 0;
+      for (; !offsets.empty() && offsets.front() / kChunkSize == index;
+           offsets = offsets.subspan(1)) {
+        mask |= compute_block_mask(index, {offsets.front(), kBlockSize});
+      }
+      submit_record({.type = RecordType::kMarkBadBlocks,
+                     .pair_id = id,
+                     .metadata = std::string(view_bytes(MarkGroup::create(index, mask, origin)))});
+    }
+  }
+
+  [[nodiscard]] std::vector<BadBlock> list_bad_blocks(PairId id, ByteRange range,
+                                                      std::size_t limit) const override {
+    return catalog_.get_replica(id).bad_blocks.list_marks(range, limit);
+  }
+
   void flush(Callback completion) override { log_.flush(std::move(completion)); }
   [[nodiscard]] std::uint64_t get_pending_bytes() const override {
     return log_.get_pending_bytes();
@@ -191,6 +225,20 @@ class DiskStore final : public Store {
 
   void read(PairId id, ByteRange range, absl::AnyInvocable<void(ReadResult)> completion) override {
     reader_.read(catalog_.get_replica(id), range, std::move(completion));
+  }
+
+  void list_changes(PairId id, Sequence base, ByteRange range,
+                    absl::AnyInvocable<void(ChangePage)> completion) override {
+    const Status status = catalog_.validate_listing(id, base, range);
+    BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
+    // Listing only then keeps many concurrent calls from holding a page each.
+    runtime_.schedule(
+        Duration::zero(),
+        callbacks_.wrap([this, id, base, range, completion = std::move(completion)]() mutable {
+          completion(catalog_.validate_listing(id, base, range).ok()
+                         ? catalog_.list_changes(id, base, range)
+                         : ChangePage{.end_offset = range.get_end()});
+        }));
   }
 
   [[nodiscard]] std::vector<ChunkVersion> list_chunks(PairId id, std::uint64_t first_index,
@@ -333,6 +381,7 @@ class DiskStore final : public Store {
 
   void try_checkpoint() { checkpointer_.try_start(log_.get_durable_batch()); }
 
+  Runtime& runtime_;
   bool is_read_only_;
   std::unique_ptr<StoreState> state_;
   Catalog& catalog_;
@@ -345,6 +394,7 @@ class DiskStore final : public Store {
   Checkpointer checkpointer_;
   BlockReader reader_;
   Timer generation_timer_;
+  CallbackScope callbacks_;
 };
 
 }  // namespace

@@ -5,16 +5,10 @@
 #include "storage/engine/catalog.h"
 #include "storage/engine/chunk_table.h"
 #include "storage/engine/format.h"
+#include "storage/engine/log_sectors.h"
 #include "storage/engine/page_directory.h"
 
 namespace bulkhead::storage {
-
-// Where the next log batch goes.
-struct LogPosition {
-  std::uint64_t batch_number = 0;
-  std::uint64_t generation = 0;
-  std::uint64_t log_area_offset = 0;
-};
 
 // What recovery rebuilds from the disk, and the running store then maintains.
 struct StoreState {
@@ -25,6 +19,7 @@ struct StoreState {
                            get_geometry().get_checksum_page_count()),
         table(get_geometry(), checkpoint.generation + 1),
         catalog(get_geometry().capacity, table),
+        log_sectors(checkpoint),
         log_end{checkpoint.last_batch + 1, checkpoint.generation + 1, 0} {}
 
   [[nodiscard]] const Geometry& get_geometry() const { return superblock.geometry; }
@@ -34,7 +29,8 @@ struct StoreState {
   PageDirectory checksum_directory;
   ChunkTable table;
   Catalog catalog;
-  LogPosition log_end;
+  LogSectors log_sectors;
+  LogPosition log_end;  // Where the next batch goes.
   // The share of its chunks that the running checkpoint has written; 0 between checkpoints.
   double checkpoint_progress = 0;
 };

@@ -19,7 +19,7 @@ RC_GTEST_PROP(DirtyBlocksTest, ReturnsExactlyTheAddedBlocks, ()) {
     for (std::uint64_t block = first; block < end; ++block) expected_blocks.insert(block);
     const ByteRange range{first * kBlockSize, (end - first) * kBlockSize};
     for (auto index = first / kBlocksPerChunk; index <= (end - 1) / kBlocksPerChunk; ++index) {
-      dirty.add_blocks(index, DirtyBlocks::compute_mask(index, range));
+      dirty.add_blocks(index, compute_block_mask(index, range));
     }
   }
   RC_ASSERT(dirty.get_byte_count() == expected_blocks.size() * kBlockSize);

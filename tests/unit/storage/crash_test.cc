@@ -5,6 +5,7 @@
 
 #include <cstdlib>
 #include <map>
+#include <set>
 #include <string>
 
 #include "common/injected_bug.h"
@@ -22,35 +23,60 @@ struct ModelReplica {
   Sequence committed_sequence;
   std::vector<ByteRange> uncommitted_ranges;
   Tags blocks;
+  // Of the chunks that were ever written, and not freed by a copy since.
   std::map<std::uint64_t, Sequence> chunk_versions;
+  std::set<std::uint64_t> rezeroed_chunks;
+  Sequence oldest_listable_sequence;
+  std::map<std::uint64_t, BlockOrigin> marks;
 
   [[nodiscard]] Sequence get_last_sequence() const {
     return committed_sequence + uncommitted_ranges.size();
   }
   [[nodiscard]] std::uint64_t get_size() const { return blocks.size() * kBlockSize; }
-  bool operator==(const ModelReplica&) const = default;
+  [[nodiscard]] bool has_data(std::uint64_t index) const {
+    const auto chunk = std::span(blocks).subspan(index * kBlocksPerChunk);
+    return std::ranges::any_of(chunk.first(std::min(chunk.size(), kBlocksPerChunk)),
+                               std::identity());
+  }
+  // The store may or may not raise the version of a chunk of zeros that is zeroed again.
+  bool operator==(const ModelReplica& other) const {
+    const auto get_fields = [](const ModelReplica& replica) {
+      return std::tie(replica.metadata, replica.committed_sequence, replica.uncommitted_ranges,
+                      replica.blocks, replica.oldest_listable_sequence, replica.marks);
+    };
+    return get_fields(*this) == get_fields(other) &&
+           std::ranges::equal(
+               chunk_versions, other.chunk_versions, [&](const auto& left, const auto& right) {
+                 return left == right ||
+                        (left.first == right.first && (rezeroed_chunks.contains(left.first) ||
+                                                       other.rezeroed_chunks.contains(left.first)));
+               });
+  }
 
   void set_blocks(std::uint64_t offset, const Tags& tags, Sequence version) {
     for (std::size_t i = 0; i < tags.size(); ++i) {
+      const std::uint64_t index = (offset / kBlockSize + i) / kBlocksPerChunk;
       blocks[offset / kBlockSize + i] = tags[i];
-      chunk_versions[(offset / kBlockSize + i) / kBlocksPerChunk] = version;
+      marks.erase(offset + i * kBlockSize);
+      chunk_versions[index] = version;
+      rezeroed_chunks.erase(index);
     }
   }
 
   void set_zeros(ByteRange range, Sequence version) {
-    std::fill_n(&blocks[range.offset / kBlockSize], range.length / kBlockSize, 0);
     for (auto& [index, chunk_version] : chunk_versions) {
-      if (range.overlaps({index * kChunkSize, kChunkSize})) chunk_version = version;
+      if (!range.overlaps({index * kChunkSize, kChunkSize})) continue;
+      chunk_version = version;
+      if (!has_data(index)) rezeroed_chunks.insert(index);
     }
-    std::erase_if(chunk_versions, [&](const auto& chunk) {
-      const std::uint64_t start = chunk.first * kChunkSize;
-      return range.offset <= start && range.get_end() >= std::min(start + kChunkSize, get_size());
-    });
+    std::fill_n(&blocks[range.offset / kBlockSize], range.length / kBlockSize, 0);
+    marks.erase(marks.lower_bound(range.offset), marks.lower_bound(range.get_end()));
   }
 };
 
 struct Model {
   std::string node_metadata;
+  std::string scrub_state;
   std::map<PairId, ModelReplica> replicas;
 
   [[nodiscard]] std::uint64_t get_provisioned_bytes() const {
@@ -108,7 +134,7 @@ class Workload {
     const sim::Medium::Image old_blocks = store_.medium.get_image();
     run_steps();
     const Model expected = history_.back();
-    // Damage to the last batch looks like a torn write, so that batch holds nothing of interest.
+    // A lost write of the last batch cannot be detected, so that batch holds nothing of interest.
     store_.flush();
     store_->set_node_metadata(expected.node_metadata);
     store_.flush();
@@ -126,6 +152,39 @@ class Workload {
       }
     }
     require(actual == expected, "damage changed the content");
+    return violation_;
+  }
+
+  // One flipped bit in the log, also in a batch that was just flushed, is never a silent loss.
+  std::string run_with_flipped_log_bit() {
+    if (!recover()) return violation_;
+    run_steps();
+    store_.flush();
+    const sim::Medium::Image old_blocks = store_.medium.get_image();
+    Model model = history_.back();
+    mutate(model);
+    store_.flush();
+    store_.lose_power();
+    const std::uint64_t log_end = Geometry::compute(capacity_).get_manifest_offset(0);
+    std::vector<std::uint64_t> offsets;
+    for (const auto& [offset, block] : store_.medium.get_image()) {
+      const auto old_block = old_blocks.find(offset);
+      const bool is_new = old_block == old_blocks.end() || old_block->second != block;
+      if (is_new && offset >= kSuperblockAreaSize && offset < log_end) offsets.push_back(offset);
+    }
+    if (offsets.empty()) return violation_;
+    store_.medium.corrupt_block(random_.draw_element(offsets));
+    if (!store_.open().ok()) return violation_;
+    const Model actual = extract_model();
+    for (const auto& [id, replica] : model.replicas) {
+      const auto found = actual.replicas.find(id);
+      const auto& damage = store_->get_log_damage();
+      require((damage && damage->affects(id)) ||
+                  (found != actual.replicas.end() &&
+                   found->second.get_last_sequence() == replica.get_last_sequence() &&
+                   found->second.metadata == replica.metadata),
+              "a flushed mutation was lost silently");
+    }
     return violation_;
   }
 
@@ -162,6 +221,7 @@ class Workload {
     staged_chunks_.clear();
     const Status status = store_.open({.checksum_cache_size = random_.draw_below(4) * kBlockSize});
     if (!require(status.ok(), get_message(status))) return false;
+    require(!store_->get_log_damage(), "a crash was taken for damage");
     require(store_->get_durable_position() >= durable_position_, "the durable position fell");
     durable_position_ = store_->get_durable_position();
     Model recovered = extract_model();
@@ -173,7 +233,8 @@ class Workload {
   }
 
   Model extract_model() {
-    Model model{.node_metadata = store_->get_node_metadata()};
+    Model model{.node_metadata = store_->get_node_metadata(),
+                .scrub_state = store_->get_scrub_state()};
     for (const PairId id : store_->list_replicas()) {
       const StoredReplica& stored = *store_->find_replica(id);
       ModelReplica& replica = model.replicas[id];
@@ -184,9 +245,19 @@ class Workload {
         require(write.sequence == replica.get_last_sequence(), "wrong uncommitted sequence");
       }
       require(stored.last_sequence == replica.get_last_sequence(), "wrong last_sequence");
-      for (const ChunkVersion& chunk : store_->list_chunks(id, 0, 1000)) {
-        replica.chunk_versions[chunk.index] = chunk.version;
+      replica.oldest_listable_sequence = stored.oldest_listable_sequence;
+      for (const Change& change : store_.list_changes(id, Sequence(), {0, stored.size}).changes) {
+        for (auto offset = change.range.offset; offset < change.range.get_end();
+             offset += kChunkSize) {
+          replica.chunk_versions[offset / kChunkSize] = change.version;
+        }
       }
+      std::map<Epoch, std::uint64_t> mark_counts;
+      for (const BadBlock& block : store_->list_bad_blocks(id, {0, stored.size}, stored.size)) {
+        replica.marks[block.offset] = block.origin;
+        ++mark_counts[block.origin.cutover_epoch];
+      }
+      require(mark_counts == stored.bad_block_counts, "wrong counts of bad blocks");
       for (std::uint64_t offset = 0; offset < stored.size; offset += kMaxIoSize) {
         const std::uint64_t length = std::min(kMaxIoSize, stored.size - offset);
         std::ranges::copy(store_.read(id, offset, length / kBlockSize),
@@ -278,6 +349,10 @@ class Workload {
     const std::uint64_t choice = random_.draw_below(100);
     if (!staged_chunks_.empty() && random_.draw_chance(0.1)) {
       install_staged_chunk(id, replica);
+    } else if (choice < 8) {
+      mark_bad_blocks(id, replica);
+    } else if (choice < 10) {
+      store_->set_scrub_state(model.scrub_state = draw_metadata());
     } else if (choice < 60) {
       const ByteRange range = draw_range(replica.get_size(), kMaxIoSize);
       const Tags tags = draw_tags(range);
@@ -300,6 +375,7 @@ class Workload {
     } else if (choice < 94) {
       replica.uncommitted_ranges.clear();
       store_->reset_sequence(id, replica.committed_sequence = Sequence(random_.draw_below(1000)));
+      replica.oldest_listable_sequence = replica.committed_sequence;
     } else if (choice < 96) {
       store_->set_replica_metadata(id, replica.metadata = draw_metadata());
     } else if (choice < 98) {
@@ -316,6 +392,7 @@ class Workload {
     const std::uint64_t end = std::min(start + kChunkSize, replica.get_size());
     if (random_.draw_chance(0.2)) {
       replica.set_zeros({start, end - start}, Sequence());
+      replica.chunk_versions.erase(start / kChunkSize);
       return store_->install_blocks(id, start, {}, Sequence());
     }
     range.length = std::min(range.length, end - range.offset);
@@ -323,6 +400,20 @@ class Workload {
     const Sequence version = random_.draw_chance(0.3) ? kUnknownVersion : Sequence(++last_tag_);
     replica.set_blocks(range.offset, tags, version);
     store_->install_blocks(id, range.offset, make_content(range.offset, tags), version);
+  }
+
+  void mark_bad_blocks(PairId id, ModelReplica& replica) {
+    const BlockOrigin origin{Epoch(random_.draw_below(3)), Sequence(random_.draw_below(2)),
+                             random_.draw_chance(0.5), random_.draw_chance(0.5)};
+    const std::uint64_t start = round_down(random_.draw_below(replica.get_size()), kChunkSize);
+    std::vector<std::uint64_t> offsets;
+    for (auto offset = start; offset < std::min(start + kChunkSize, replica.get_size());
+         offset += kBlockSize) {
+      if (random_.draw_chance(0.5)) continue;
+      offsets.push_back(offset);
+      if (replica.blocks[offset / kBlockSize] != 0) replica.marks[offset] = origin;
+    }
+    store_->mark_bad_blocks(id, offsets, origin);
   }
 
   void install_staged_chunk(PairId id, ModelReplica& replica) {
@@ -388,6 +479,10 @@ TEST(CrashTest, NeverReturnsWrongDataFromADamagedDisk) {
   EXPECT_EQ(find_violation(&Workload::run_with_damage), "");
 }
 
+TEST(CrashTest, ReportsEveryReplicaThatAFlippedLogBitCostsAMutation) {
+  EXPECT_EQ(find_violation(&Workload::run_with_flipped_log_bit), "");
+}
+
 TEST(CrashTest, CatchesEveryInjectedBug) {
   const std::map<std::string, Scenario> scenarios = {
       {"skip_log_flush", &Workload::run_with_crashes},
@@ -396,6 +491,7 @@ TEST(CrashTest, CatchesEveryInjectedBug) {
       {"skip_block_early", &Workload::run_with_crashes},
       {"ignore_checksum", &Workload::run_with_damage},
       {"treat_corruption_as_torn_tail", &Workload::run_with_damage},
+      {"treat_damage_as_torn_write", &Workload::run_with_flipped_log_bit},
   };
   for (const auto& [bug, scenario] : scenarios) {
     set_injected_bugs(bug);

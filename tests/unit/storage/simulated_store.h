@@ -113,6 +113,13 @@ class SimulatedStore {
     return *tags;
   }
 
+  ChangePage list_changes(PairId id, Sequence base, ByteRange range) {
+    std::optional<ChangePage> page;
+    store_->list_changes(id, base, range, [&](ChangePage result) { page = std::move(result); });
+    BULKHEAD_CHECK(world.run_until([&] { return page.has_value(); }));
+    return *page;
+  }
+
   // Lets the checkpoints finish and the caches empty.
   void run_until_idle() { world.run_for(std::chrono::minutes(1)); }
 

@@ -274,7 +274,7 @@ TEST(StoreOpenTest, RefusesAnUnknownFormatVersion) {
 TEST(StoreOpenTest, RefusesForeignData) {
   SimulatedStore store(kCapacity);
   store.medium.write(64 * kKiB, make_content(0, {5}).data.as_span());
-  EXPECT_THAT(get_message(store.open()), HasSubstr("not blank"));
+  EXPECT_THAT(get_message(store.open()), HasSubstr("no valid superblock"));
   EXPECT_EQ(store.medium.get_counters().write_count, 0);
 }
 

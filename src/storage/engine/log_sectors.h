@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "storage/engine/format.h"
+
+namespace bulkhead::storage {
+
+// A power loss leaves each sector with either its old or its new content.
+inline constexpr std::uint64_t kSectorSize = 512;
+
+// Where a log batch begins.
+struct LogPosition {
+  std::uint64_t batch_number = 0;
+  std::uint64_t generation = 0;
+  std::uint64_t log_area_offset = 0;
+};
+
+// The checksum of each sector of the log. A batch begins with a sector table, which lists the
+// checksums of the sectors that it overwrites. One of them that is still on the disk proves that
+// the batch was never complete ("Recovery" in docs/disk-format.md).
+class LogSectors {
+ public:
+  // The size of a batch with its sector table. `records_size` does not include that table.
+  static std::uint64_t compute_size(std::uint64_t records_size, std::uint64_t block_count);
+
+  explicit LogSectors(const Superblock& superblock)
+      : geometry_(superblock.geometry), log_salt_(superblock.log_salt) {}
+
+  // Call it for each whole log area before encode_head(), and for writes that bypass that.
+  void load_sectors(const LogPosition& position, std::string_view bytes);
+  // Returns the part of a batch that precedes `blocks`. Batches are written in call order.
+  Buffer encode_head(const LogPosition& position, std::string_view records,
+                     std::span<const Buffer> blocks, bool ends_generation);
+
+ private:
+  [[nodiscard]] std::size_t get_index(std::uint64_t generation, std::uint64_t offset) const;
+
+  Geometry geometry_;
+  std::uint64_t log_salt_;
+  std::vector<Checksum> checksums_;
+};
+
+// For both, `batch` begins with a valid header and extends to the end of its log area.
+// Whether a sector still holds what the batch was to overwrite.
+bool has_unwritten_sector(const BatchHeader& header, std::string_view batch);
+// The checksum of the sector that the next batch's header overwrites. Format 2 has none.
+std::optional<Checksum> find_next_sector_checksum(const BatchHeader& header,
+                                                  std::string_view batch);
+
+}  // namespace bulkhead::storage

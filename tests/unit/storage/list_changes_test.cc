@@ -1,0 +1,72 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/storage/simulated_store.h"
+
+namespace bulkhead::storage {
+namespace {
+
+constexpr PairId kPair(7);
+constexpr ByteRange kAllBlocks{0, 8 * kGiB};
+
+class ListChangesTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(store_.open().ok());
+    ASSERT_TRUE(store_->create_replica(kPair, kAllBlocks.length, "").ok());
+  }
+
+  std::vector<Change> list_changes(std::uint64_t base, ByteRange range = kAllBlocks) {
+    return store_.list_changes(kPair, Sequence(base), range).changes;
+  }
+
+  SimulatedStore store_{kAllBlocks.length};
+};
+
+TEST_F(ListChangesTest, ListsWritesAndTrimsAfterTheBaseAcrossRestarts) {
+  for (std::uint64_t index = 0; index < 4; ++index) store_.write(kPair, index * kChunkSize, {1});
+  store_->write_zeros(kPair, {kChunkSize, 2 * kChunkSize});
+  const Change first_write{{0, kChunkSize}, Sequence(1)};
+  const Change trim{{kChunkSize, 2 * kChunkSize}, Sequence(5), true};
+  const Change last_write{{3 * kChunkSize, kChunkSize}, Sequence(4)};
+  // From the log, and then from a checkpoint.
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    ASSERT_TRUE(store_.flush());
+    ASSERT_TRUE(store_.restart().ok());
+    EXPECT_EQ(list_changes(0), (std::vector{first_write, trim, last_write}));
+    EXPECT_EQ(list_changes(1), (std::vector{trim, last_write}));
+    EXPECT_EQ(list_changes(4), std::vector{trim});
+    EXPECT_TRUE(list_changes(5).empty());
+    EXPECT_EQ(store_->get_stored_bytes(kPair), 2 * kChunkSize);
+    EXPECT_EQ(store_->find_replica(kPair)->oldest_listable_sequence, 0);
+    store_.run_until_idle();
+  }
+}
+
+TEST_F(ListChangesTest, ClipsChangesToTheRange) {
+  store_.write(kPair, kChunkSize - kBlockSize, {1, 2});
+  const ByteRange range{kBlockSize, kChunkSize};
+  EXPECT_EQ(list_changes(0, range), (std::vector<Change>{{range, Sequence(1)}}));
+}
+
+TEST_F(ListChangesTest, PageEndsAfterBoundedWorkAlthoughItIsEmpty) {
+  for (std::uint64_t offset = 0; offset < kAllBlocks.length; offset += kChunkSize) {
+    store_->install_blocks(kPair, offset, make_content(offset, {0}), Sequence(1));
+  }
+  store_->reset_sequence(kPair, Sequence(1));
+  const ByteRange last_chunk{kAllBlocks.length - kChunkSize, kChunkSize};
+  store_.write(kPair, last_chunk.offset, {1});
+  const ChangePage page = store_.list_changes(kPair, Sequence(1), kAllBlocks);
+  EXPECT_TRUE(page.changes.empty());
+  ASSERT_EQ(page.end_offset, 4 * kGiB);
+  EXPECT_EQ(list_changes(1, {page.end_offset, 4 * kGiB}),
+            (std::vector<Change>{{last_chunk, Sequence(2)}}));
+}
+
+TEST_F(ListChangesTest, CopyCannotListFromBeforeItsCompletion) {
+  store_->reset_sequence(kPair, Sequence(9));
+  EXPECT_EQ(store_->find_replica(kPair)->oldest_listable_sequence, 9);
+  EXPECT_DEATH(list_changes(8), "");
+}
+
+}  // namespace
+}  // namespace bulkhead::storage

@@ -1,0 +1,166 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "storage/engine/log_sectors.h"
+#include "storage/engine/record.h"
+#include "tests/unit/storage/simulated_store.h"
+
+namespace bulkhead::storage {
+namespace {
+
+constexpr PairId kWrittenPair(7);
+constexpr PairId kIdlePair(8);
+constexpr Tag kTag = 0x1234'5678'9abc'def0;
+
+// The last batch is the first after a checkpoint, in a log area that earlier batches have used.
+class LogDamageTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    spdlog::set_level(spdlog::level::err);
+    ASSERT_TRUE(store_.open().ok());
+    for (const PairId id : {kWrittenPair, kIdlePair}) {
+      ASSERT_TRUE(store_->create_replica(id, kMiB, "").ok());
+    }
+    for (Tag tag = 1; tag <= kLogAreaCount; ++tag) {
+      store_.write(kIdlePair, 0, {tag, tag});
+      store_.run_until_idle();
+    }
+  }
+
+  void write_last_batch(const Buffer& block) {
+    old_blocks_ = store_.medium.get_image();
+    store_->write(kWrittenPair, 0, block, {});
+    ASSERT_TRUE(store_.flush());
+    store_.lose_power();
+    new_blocks_ = store_.medium.get_image();
+    batch_offset_ = std::ranges::mismatch(new_blocks_, old_blocks_).in1->first;
+  }
+
+  // Restores the disk as the batch left it, and changes the batch's two blocks.
+  void modify_batch(const std::function<void(std::span<std::uint8_t>)>& modify) {
+    store_.lose_power();
+    store_.medium.restore(new_blocks_);
+    std::vector<std::uint8_t> bytes(2 * kBlockSize);
+    ASSERT_TRUE(store_.medium.read(batch_offset_, bytes));
+    modify(bytes);
+    store_.medium.write(batch_offset_, bytes, /*is_durable=*/true);
+  }
+
+  void flip_bit(std::size_t bit) {
+    modify_batch([bit](auto bytes) { bytes[bit / 8] ^= 1U << bit % 8; });
+  }
+
+  [[nodiscard]] bool has_write() { return store_->find_replica(kWrittenPair)->last_sequence == 1; }
+
+  SimulatedStore store_{4 * kMiB};
+  sim::Medium::Image old_blocks_;
+  sim::Medium::Image new_blocks_;
+  std::uint64_t batch_offset_ = 0;
+};
+
+TEST_F(LogDamageTest, NoFlippedBitIsTakenForATornWrite) {
+  write_last_batch(make_content(0, {kTag}).data);
+  for (std::size_t byte = 0; byte < 2 * kBlockSize; byte += byte < 200 ? 1 : 61) {
+    flip_bit(8 * byte + byte % 8);
+    ASSERT_TRUE(store_.open().ok()) << byte;
+    const bool is_padding = byte >= kSectorSize && byte < kBlockSize;
+    ASSERT_EQ(has_write(), is_padding) << byte;
+    const auto& damage = store_->get_log_damage();
+    ASSERT_EQ(damage && damage->affects(kWrittenPair), !is_padding) << byte;
+    ASSERT_EQ(damage && damage->affects(kIdlePair), byte < kSectorSize) << byte;
+  }
+}
+
+TEST_F(LogDamageTest, FlippedBitThatRestoresTheOldSectorIsDamage) {
+  Buffer block = make_content(0, {1}).data;  // What the batch overwrites.
+  block.data()[0] ^= 2;
+  write_last_batch(block);
+  flip_bit(8 * kBlockSize + 1);
+  ASSERT_EQ(*store_.medium.get_image().at(batch_offset_ + kBlockSize),
+            *old_blocks_.at(batch_offset_ + kBlockSize));
+  ASSERT_TRUE(store_.open().ok());
+  EXPECT_TRUE(store_->get_log_damage());
+}
+
+TEST_F(LogDamageTest, OverwrittenSectorIsDamage) {
+  write_last_batch(make_content(0, {kTag}).data);
+  for (const std::uint64_t offset : {std::uint64_t{0}, kBlockSize}) {
+    for (const std::uint8_t value : {0, 0xa5}) {
+      modify_batch(
+          [&](auto bytes) { std::ranges::fill(bytes.subspan(offset, kSectorSize), value); });
+      ASSERT_TRUE(store_.open().ok());
+      EXPECT_TRUE(store_->get_log_damage()) << offset << " " << int{value};
+    }
+  }
+}
+
+TEST_F(LogDamageTest, NoUnwrittenSectorIsTakenForDamage) {
+  write_last_batch(make_content(0, {kTag}).data);
+  for (std::uint64_t offset = 0; offset < 2 * kBlockSize; offset += kSectorSize) {
+    const auto& old_block = *old_blocks_.at(batch_offset_ + round_down(offset, kBlockSize));
+    modify_batch([&](auto bytes) {
+      std::copy_n(&old_block[offset % kBlockSize], kSectorSize, &bytes[offset]);
+    });
+    for (int restart_count = 0; restart_count < 2; ++restart_count) {
+      ASSERT_TRUE(store_.restart().ok());
+      EXPECT_FALSE(store_->get_log_damage()) << offset;
+      EXPECT_EQ(has_write(), offset > 0 && offset < kBlockSize) << offset;
+    }
+  }
+}
+
+TEST_F(LogDamageTest, DamageSurvivesAPowerLossAtAnyMomentUntilItIsCleared) {
+  write_last_batch(make_content(0, {kTag}).data);
+  for (std::uint64_t event_count = 0; event_count < 60; ++event_count) {
+    flip_bit(8 * kBlockSize);
+    store_.start_opening();
+    const std::uint64_t end = store_.world.get_event_count() + event_count;
+    std::ignore = store_.world.run_until([&] { return store_.world.get_event_count() >= end; });
+    ASSERT_TRUE(store_.restart().ok());
+    ASSERT_TRUE(store_->get_log_damage()) << event_count;
+  }
+  store_.run_until_idle();
+  ASSERT_TRUE(store_.restart().ok());
+  ASSERT_TRUE(store_->get_log_damage());
+  EXPECT_THAT(store_->get_log_damage()->pair_ids, testing::ElementsAre(kWrittenPair));
+  store_->clear_log_damage();
+  ASSERT_TRUE(store_.flush());
+  ASSERT_TRUE(store_.restart().ok());
+  EXPECT_FALSE(store_->get_log_damage());
+}
+
+TEST_F(LogDamageTest, ReadOnlyStoreReportsDamageAndKeepsTheBatch) {
+  write_last_batch(make_content(0, {kTag}).data);
+  flip_bit(8 * kBlockSize);
+  const sim::Medium::Image blocks = store_.medium.get_image();
+  ASSERT_TRUE(store_.open({.is_read_only = true}).ok());
+  EXPECT_TRUE(store_->get_log_damage());
+  store_.run_until_idle();
+  EXPECT_EQ(store_.medium.get_image(), blocks);
+}
+
+TEST(Format2Test, UpgradesTheSuperblockAndReportsADamagedHeader) {
+  const Superblock superblock{.format_version = 2,
+                              .log_salt = 0x0123'4567'89ab'cdef,
+                              .geometry = Geometry::compute(4 * kMiB)};
+  std::string records;
+  encode_record({.type = RecordType::kCreateReplica, .pair_id = kWrittenPair, .range = {0, kMiB}},
+                records);
+  for (const bool is_damaged : {false, true}) {
+    SimulatedStore store(4 * kMiB);
+    const Buffer batch = encode_batch(superblock.log_salt, 1, records, 0);
+    batch.data()[3] ^= is_damaged ? 1 : 0;
+    store.medium.write(0, encode_superblock(superblock).as_span());
+    store.medium.write(superblock.geometry.get_log_area_offset(1), batch.as_span());
+    ASSERT_TRUE(store.open().ok());
+    EXPECT_EQ(store->get_log_damage().has_value(), is_damaged);
+    EXPECT_EQ(store->find_replica(kWrittenPair) == nullptr, is_damaged);
+    const Buffer area = Buffer::allocate(kSuperblockAreaSize);
+    ASSERT_TRUE(store.medium.read(0, area.as_span()));
+    EXPECT_EQ(decode_superblock(area.as_string_view())->format_version, kFormatVersion);
+  }
+}
+
+}  // namespace
+}  // namespace bulkhead::storage
