@@ -69,7 +69,10 @@ paths:
       responses: {"200": *volume, default: *error}
     patch: &update_volume
       summary: Grow a volume or replace its I/O limits
-      parameters: [*idempotency_key]
+      description: >
+        A resize succeeds once both members have reserved the space. It replaces a pending one, and
+        a resize to the present size cancels that. Limits apply at once, even if the resize fails.
+      parameters: [*idempotency_key, &revision {$ref: "#/components/parameters/Revision"}]
       requestBody:
         required: true
         content:
@@ -84,14 +87,14 @@ paths:
       responses: {"200": *volume, default: *error}
     delete: &delete_volume
       summary: Delete a detached volume
-      parameters: [*idempotency_key]
+      parameters: [*idempotency_key, *revision]
       responses: {"200": *empty, default: *error}
   /v1/volumes/{volume_id}/attach:
     parameters: [*volume_id]
     post: &attach_volume
       summary: Attach a volume to a host
-      description: Returns the existing attachment if `host` already holds it.
-      parameters: [*idempotency_key]
+      description: Returns the existing attachment if it has the same `host` and the same `agent_id`.
+      parameters: [*idempotency_key, *revision]
       requestBody:
         required: true
         content:
@@ -101,7 +104,12 @@ paths:
               additionalProperties: false
               required: [host]
               properties:
-                host: {type: string, minLength: 1, maxLength: 255}
+                host: &host {type: string, minLength: 1, maxLength: 255}
+                agent_id: &agent_id
+                  description: The agent's durable random id, or a random id of a library's client
+                  type: string
+                  minLength: 1
+                  maxLength: 64
       responses:
         "200":
           description: The attachment, which the agent's control socket accepts as it is
@@ -111,8 +119,11 @@ paths:
     parameters: [*volume_id]
     post: &detach_volume
       summary: End an attachment
-      description: Without `force`, `host` is required and must hold the attachment.
-      parameters: [*idempotency_key]
+      description: >
+        Succeeds once the attachment is fenced. Without `force`, `host` is required. If the request
+        and the attachment both have an `agent_id`, the two must be equal; otherwise `host` must
+        hold the attachment. A forced detach with neither field fences whichever host has it.
+      parameters: [*idempotency_key, *revision]
       requestBody:
         required: true
         content:
@@ -121,7 +132,8 @@ paths:
               type: object
               additionalProperties: false
               properties:
-                host: {type: string, maxLength: 255}
+                host: *host
+                agent_id: *agent_id
                 force: {type: boolean, default: false}
       responses: {"200": *volume, default: *error}
   /v1/volumes/{volume_id}/explanation:
@@ -153,6 +165,48 @@ paths:
           description: The zone's recovery status
           content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryStatus"}}}
         default: *error
+  /v1/volumes/{volume_id}/kept-copies:
+    parameters: [*volume_id]
+    get: &list_kept_copies
+      summary: List the copies that servers keep of a volume (operators)
+      description: By id, it also works for a volume that the zone has no record of.
+      responses:
+        "200":
+          description: The copies
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [kept_copies]
+                properties:
+                  kept_copies: {$ref: "#/components/schemas/KeptCopies"}
+        default: *error
+  /v1/volumes/{volume_id}/promote:
+    parameters: [*volume_id]
+    post: &promote_copy
+      summary: Continue an unavailable volume from a kept copy (operators)
+      description: Loses every write after `last_sequence`, and ends the attachment.
+      parameters: [*idempotency_key, *revision]
+      requestBody: &copy_selector
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [server, last_sequence]
+              properties:
+                server: {type: string}
+                last_sequence: {type: integer, description: "The kept copy's, as listed"}
+      responses: {"200": *volume, default: *error}
+  /v1/volumes/{volume_id}/discard-copy:
+    parameters: [*volume_id]
+    post: &discard_copy
+      summary: Delete a former member's kept copy (operators)
+      description: Fails while the volume is unavailable.
+      requestBody: *copy_selector
+      responses: {"200": *empty, default: *error}
   /v1/zones/{zone}/volumes/{name}:
     parameters: [*zone, &name {$ref: "#/components/parameters/Name"}]
     get: *get_volume
@@ -170,6 +224,15 @@ paths:
   /v1/zones/{zone}/volumes/{name}/priority:
     parameters: [*zone, *name]
     put: *prioritize_volume
+  /v1/zones/{zone}/volumes/{name}/kept-copies:
+    parameters: [*zone, *name]
+    get: *list_kept_copies
+  /v1/zones/{zone}/volumes/{name}/promote:
+    parameters: [*zone, *name]
+    post: *promote_copy
+  /v1/zones/{zone}/volumes/{name}/discard-copy:
+    parameters: [*zone, *name]
+    post: *discard_copy
   /v1/zones/{zone}/recovery:
     parameters: [*zone]
     get:
@@ -213,7 +276,7 @@ paths:
     parameters: [*zone, &server {name: server, in: path, required: true, schema: {type: string}}]
     delete:
       summary: Remove a stopped server (operators)
-      description: Without `force`, fails while the server has a replica.
+      description: Without `force`, fails while the server has a replica or a `retention_reason`.
       parameters:
         - {name: force, in: query, schema: {type: boolean, default: false}}
       responses: {"200": *empty, default: *error}
@@ -292,10 +355,15 @@ components:
       in: header
       description: Makes the call safe to repeat after a timeout or a 5xx response.
       schema: {type: string, minLength: 1, maxLength: 128}
+    Revision:
+      name: revision
+      in: query
+      description: The volume's `revision` that the caller last read. Any other revision gives 412.
+      schema: {type: string, pattern: "^[0-9a-f]{16}$"}
   responses:
     Error:
       description: >
-        400, 401, 403, 404, 405, 409, 413 and 431 are final. Repeat after 429 and 503, with
+        400, 401, 403, 404, 405, 409, 412, 413 and 431 are final. Repeat after 429 and 503, with
         the same idempotency key. 507 means that the zone is full.
       headers:
         Retry-After:
@@ -325,7 +393,7 @@ components:
         code:
           enum: [invalid_argument, unauthenticated, permission_denied, not_found, method_not_allowed,
                  already_exists, conflict, request_too_large, quota_exceeded, zone_full, overloaded,
-                 unavailable, timeout, internal]
+                 unavailable, timeout, pending, revision_mismatch, internal]
         cause: {type: string}
         remedy: {type: string}
     ErrorBody:
@@ -344,7 +412,7 @@ components:
       type: object
       additionalProperties: false
       required: [id, name, zone, tenant, size_bytes, epoch, primary, mirror, health, health_reason,
-                 attached_host, limits, created_at]
+                 attached_host, attached_agent_id, pending_operations, revision, limits, created_at]
       properties:
         id: {$ref: "#/components/schemas/VolumeId"}
         name: {type: string}
@@ -356,7 +424,21 @@ components:
         mirror: {type: string}
         health: {enum: [healthy, degraded, unavailable]}
         health_reason: {type: string, description: Why the volume is not writable; empty if it is}
-        attached_host: {type: [string, "null"]}
+        attached_host: {type: [string, "null"], description: Null once the last attachment is fenced}
+        attached_agent_id: {type: [string, "null"]}
+        pending_operations:
+          description: Changes that are recorded, and that the members have not confirmed yet
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [kind]
+            properties:
+              kind: {type: string, examples: [detach, resize, promote]}
+              size_bytes: *count
+        revision:
+          description: Changes with every applied call. Null while the controller is an earlier release
+          type: [string, "null"]
         limits: {$ref: "#/components/schemas/Limits"}
         created_at: {type: string, format: date-time}
     VolumePage:
@@ -371,12 +453,13 @@ components:
       description: Holds a secret that opens the volume until it is detached.
       type: object
       additionalProperties: false
-      required: [id, name, zone, host, size_bytes, controllers, config]
+      required: [id, name, zone, host, agent_id, size_bytes, controllers, config]
       properties:
         id: {$ref: "#/components/schemas/VolumeId"}
         name: {type: string}
         zone: {type: string}
         host: {type: string}
+        agent_id: {type: [string, "null"]}
         size_bytes: *count
         controllers: {type: array, items: {type: string, description: "host:port"}}
         config:
@@ -487,15 +570,30 @@ components:
         replica_count: *count
         primary_count: *count
         stored_bytes: *count
+    KeptCopies:
+      description: Complete copies that serve no client, the newest first. A stopped server's may be missing.
+      type: array
+      items:
+        type: object
+        additionalProperties: false
+        required: [server, is_up, reason, member_epoch, last_sequence, size_bytes]
+        properties:
+          server: {type: string}
+          is_up: {type: boolean}
+          reason: {enum: [unconfirmed, later_writes, other_history, missing_blocks, untrusted_member]}
+          member_epoch: {type: integer, description: The last epoch in which the server was a member}
+          last_sequence: {type: integer, description: The sequence number of the copy's last write}
+          size_bytes: *count
     Explanation:
       type: object
       additionalProperties: false
-      required: [volume, is_last_detach_forced, recovery, recovery_error]
+      required: [volume, is_last_detach_forced, kept_copies, recovery, recovery_error]
       properties:
         volume: {$ref: "#/components/schemas/Volume"}
         is_last_detach_forced:
           type: boolean
           description: If so, and the volume has been degraded since, its reads may wait too
+        kept_copies: {$ref: "#/components/schemas/KeptCopies"}
         recovery:
           description: Null if the volume is not in the queue, or with `recovery_error`
           oneOf: [{$ref: "#/components/schemas/RecoveryEntry"}, {type: "null"}]
@@ -505,7 +603,8 @@ components:
       type: object
       additionalProperties: false
       required: [name, rack, address, is_up, shard_count, incarnation, capacity_bytes,
-                 provisioned_bytes, bandwidth_bytes_per_second, primary_count, mirror_count]
+                 provisioned_bytes, bandwidth_bytes_per_second, primary_count, mirror_count,
+                 retention_reason]
       properties:
         name: {type: string}
         rack: {type: string}
@@ -518,6 +617,9 @@ components:
         bandwidth_bytes_per_second: *count
         primary_count: *count
         mirror_count: *count
+        retention_reason:
+          description: Why the disk may hold needed data besides those replicas. A drain waits for null
+          type: [string, "null"]
     ZoneSummary:
       type: object
       additionalProperties: false

@@ -62,6 +62,7 @@ void Tenant::attach_volume() {
   attached_host_ = fmt::format("host-{}", request_count_);
   pb::ControllerRequest request;
   request.mutable_attach_volume()->set_host(attached_host_);
+  request.mutable_attach_volume()->set_agent_id("agent-of-" + attached_host_);
   call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
     guest_ = std::make_unique<Guest>(contexts_.back(), random_.draw_element(workload_.agents),
                                      reply->volume().config());
@@ -75,6 +76,7 @@ void Tenant::attach_volume() {
 void Tenant::attach_on_second_agent() {
   pb::ControllerRequest request;
   request.mutable_attach_volume()->set_host(attached_host_);
+  request.mutable_attach_volume()->set_agent_id("second-agent");
   call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
     if (reply.ok()) {
       workload_.verdict.report("two_writers", "volume {}: a second agent has attachment {}",
@@ -224,8 +226,8 @@ bool Tenant::is_refusal_allowed(const pb::ControllerRequest& request, const Stat
   if (request.has_attach_volume()) return guest_ != nullptr && absl::IsFailedPrecondition(status);
   if (!request.has_update_volume()) return false;
   // A resize needs room on both members, which may be gone for good. An earlier one that timed out
-  // may have overtaken it.
-  return is_transient(status) ||
+  // may have overtaken or replaced it.
+  return is_transient(status) || absl::IsAborted(status) ||
          get_history().back().size_bytes() > request.update_volume().size_bytes();
 }
 

@@ -1,5 +1,7 @@
 #include "api/errors.h"
 
+#include "protocol/error.h"
+
 namespace bulkhead {
 namespace {
 
@@ -10,6 +12,14 @@ constexpr std::string_view kRetryRemedy = "Repeat the call after the time in Ret
 
 ApiError to_api_error(const Status& status) {
   std::string cause = get_message(status);
+  if (get_reason(status) == pb::Error::OPERATION_PENDING) {
+    return {503, "pending", std::move(cause),
+            "Repeat the call with the same Idempotency-Key after the time in Retry-After."};
+  }
+  if (get_reason(status) == pb::Error::REVISION_MISMATCH) {
+    return {412, "revision_mismatch", std::move(cause),
+            "Read the volume again, and repeat the call with its revision if it still applies."};
+  }
   switch (status.code()) {
     case StatusCode::kInvalidArgument:
       return make_http_error(400, std::move(cause));
@@ -25,7 +35,7 @@ ApiError to_api_error(const Status& status) {
       return {404, "not_found", std::move(cause), "Check the zone and the name or id."};
     case StatusCode::kAlreadyExists:
       return {409, "already_exists", std::move(cause),
-              "Choose another name, or use the existing volume."};
+              "Choose another name or Idempotency-Key, or use the existing volume."};
     case StatusCode::kFailedPrecondition:
     case StatusCode::kAborted:
       return {409, "conflict", std::move(cause), "Resolve the cause, then repeat the call."};

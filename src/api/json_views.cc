@@ -23,6 +23,7 @@ struct ServerTotals {
   std::uint64_t bandwidth_bytes_per_second = 0;
   std::uint64_t primary_count = 0;
   std::uint64_t mirror_count = 0;
+  std::string retention_reason;
 };
 
 std::map<std::string_view, ServerTotals> group_nodes_by_server(const pb::ZoneStatus& status) {
@@ -39,6 +40,7 @@ std::map<std::string_view, ServerTotals> group_nodes_by_server(const pb::ZoneSta
     server.bandwidth_bytes_per_second += description.bandwidth_bytes_per_second();
     server.primary_count += node.primary_count();
     server.mirror_count += node.mirror_count();
+    if (server.retention_reason.empty()) server.retention_reason = node.retention_reason();
   }
   return servers;
 }
@@ -66,6 +68,18 @@ JsonView render_array(const Range& range, Render render) {
   return array;
 }
 
+JsonView render_optional_text(const std::string& text) {
+  return text.empty() ? JsonView() : JsonView(text);
+}
+
+JsonView render_operation(const pb::VolumeOperation& operation) {
+  if (operation.has_resize()) {
+    return {{"kind", "resize"}, {"size_bytes", operation.resize().size_bytes()}};
+  }
+  if (operation.has_promotion()) return {{"kind", "promote"}};
+  return {{"kind", operation.has_fence() ? "detach" : "unknown"}};
+}
+
 }  // namespace
 
 JsonView render_error(const ApiError& error) {
@@ -85,6 +99,10 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
           {"health", absl::AsciiStrToLower(pb::Volume::Health_Name(volume.health()))},
           {"health_reason", volume.health_reason()},
           {"attached_host", volume.is_attached() ? JsonView(volume.attached_host()) : JsonView()},
+          {"attached_agent_id", render_optional_text(volume.agent_id())},
+          {"pending_operations", render_array(config.operations(), render_operation)},
+          {"revision", volume.revision() != 0 ? JsonView(fmt::format("{:016x}", volume.revision()))
+                                              : JsonView()},
           {"limits",
            {{"iops", config.limits().iops()},
             {"bytes_per_second", config.limits().bytes_per_second()}}},
@@ -102,9 +120,22 @@ JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume) 
           {"name", volume.name()},
           {"zone", zone.name},
           {"host", volume.attached_host()},
+          {"agent_id", render_optional_text(volume.agent_id())},
           {"size_bytes", volume.config().size_bytes()},
           {"controllers", zone.controllers},
           {"config", JsonView::parse(config)}};
+}
+
+JsonView render_kept_copies(const pb::Volume& volume) {
+  return render_array(volume.kept_copies(), [](const pb::KeptCopyStatus& status) -> JsonView {
+    const pb::KeptCopy& copy = status.copy();
+    return {{"server", status.server_name()},
+            {"is_up", status.is_up()},
+            {"reason", absl::AsciiStrToLower(pb::KeptCopy::Reason_Name(copy.reason()))},
+            {"member_epoch", copy.member_epoch()},
+            {"last_sequence", copy.last_sequence()},
+            {"size_bytes", copy.size_bytes()}};
+  });
 }
 
 JsonView render_recovery_entry(const std::string& zone, const pb::RecoveryEntry& entry) {
@@ -194,7 +225,8 @@ JsonView render_server_list(const std::string& zone, const pb::ZoneStatus& statu
             {"provisioned_bytes", server.provisioned_bytes},
             {"bandwidth_bytes_per_second", server.bandwidth_bytes_per_second},
             {"primary_count", server.primary_count},
-            {"mirror_count", server.mirror_count}};
+            {"mirror_count", server.mirror_count},
+            {"retention_reason", render_optional_text(server.retention_reason)}};
   };
   return {{"zone", zone},
           {"summary", render_zone_summary(status)},

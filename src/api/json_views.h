@@ -17,6 +17,7 @@ using JsonView = nlohmann::ordered_json;
 JsonView render_error(const ApiError& error);
 JsonView render_volume(const std::string& zone, const pb::Volume& volume);
 JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume);
+JsonView render_kept_copies(const pb::Volume& volume);
 JsonView render_recovery_entry(const std::string& zone, const pb::RecoveryEntry& entry);
 JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatus& status);
 JsonView render_zone_summary(const pb::ZoneStatus& status);

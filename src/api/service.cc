@@ -102,7 +102,12 @@ Status ApiService::start_call(const Route& route, const CallPointer& call) {
     return make_error(StatusCode::kInvalidArgument, "query parameter '{}' is unknown", key);
   }
   BULKHEAD_ASSIGN_OR_RETURN(timeout, read_timeout(call->request));
-  call->deadline = context_.runtime.get_time() + timeout;
+  const Time now = context_.runtime.get_time();
+  call->deadline = call->request.received_at.value_or(now) + timeout;
+  if (call->deadline <= now || call->request.is_abandoned) {
+    return make_shed_error(StatusCode::kDeadlineExceeded,
+                           "the request expired before this API instance could read it");
+  }
   if (const auto key = find_header(call->request.headers, "Idempotency-Key")) {
     BULKHEAD_RETURN_IF_ERROR(check_printable("Idempotency-Key", *key, kMaxIdempotencyKeyLength));
     call->idempotency_key = *key;
@@ -118,8 +123,12 @@ Result<TokenClaims> ApiService::authenticate_request(const HttpRequest& request)
   }
   Result<TokenClaims> claims =
       context_.keys.verify_token(header.substr(kScheme.size()), context_.runtime.get_wall_time());
-  if (claims.ok() && context_.revocations->is_revoked(claims->id)) {
+  if (!claims.ok()) return claims;
+  if (context_.revocations->is_revoked(claims->id)) {
     return make_error(StatusCode::kUnauthenticated, "token {} is revoked", claims->id);
+  }
+  if (const Status status = check_tenant_role(*claims); !status.ok()) {
+    return absl::UnauthenticatedError(status.message());
   }
   return claims;
 }

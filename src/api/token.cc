@@ -51,6 +51,13 @@ Result<TokenClaims> decode_claims(std::string_view encoded) {
 
 }  // namespace
 
+Status check_tenant_role(const TokenClaims& claims) {
+  if (claims.is_operator || claims.tenant != kOperatorTenant) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "the tenant name '{}' is reserved for the operator role: choose another name",
+                    kOperatorTenant);
+}
+
 std::string generate_token_id() {
   return absl::BytesToHexString(generate_random_bytes(kTokenIdSize));
 }

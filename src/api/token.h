@@ -24,6 +24,12 @@ struct TokenClaims {
   bool operator==(const TokenClaims&) const = default;
 };
 
+// The tenant of the token that a deployment generates. It owns the operators' own volumes.
+inline constexpr char kOperatorTenant[] = "operator";
+
+// Fails for a tenant's token that would share the volumes of kOperatorTenant.
+Status check_tenant_role(const TokenClaims& claims);
+
 std::string generate_token_id();
 Status check_token_id(std::string_view id);
 // The offset of the first token in `text`, or npos.

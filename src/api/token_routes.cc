@@ -37,6 +37,7 @@ Result<TokenClaims> read_claims(const RoutedCall& call) {
   if (role != "tenant" && role != "operator") {
     return make_error(StatusCode::kInvalidArgument, "role is '{}', not tenant or operator", role);
   }
+  BULKHEAD_RETURN_IF_ERROR(check_tenant_role(claims));
   if (lifetime_seconds == 0 || lifetime_seconds > kMaxLifetimeSeconds) {
     return make_error(StatusCode::kInvalidArgument, "lifetime_seconds is {}, not from 1 to {}",
                       lifetime_seconds, kMaxLifetimeSeconds);

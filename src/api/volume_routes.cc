@@ -1,5 +1,7 @@
 // Calls about one volume.
 
+#include <absl/strings/numbers.h>
+
 #include "api/json_reader.h"
 #include "api/router.h"
 #include "common/names.h"
@@ -9,6 +11,7 @@ namespace bulkhead {
 namespace {
 
 constexpr std::size_t kMaxHostLength = 255;
+constexpr std::size_t kMaxAgentIdLength = 64;
 
 // A request for the volume of the call's path, and the zone that has it.
 struct VolumeRequest {
@@ -18,6 +21,14 @@ struct VolumeRequest {
 
 Result<VolumeRequest> make_volume_request(const RoutedCall& call) {
   pb::ControllerRequest request = call.make_controller_request();
+  if (const auto text = call.query.find("revision"); text != call.query.end()) {
+    std::uint64_t revision = 0;
+    if (!absl::SimpleHexAtoi(text->second, &revision) || revision == 0) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "revision is '{}', not the field 'revision' of a volume", text->second);
+    }
+    request.set_revision(revision);
+  }
   Result<ZoneClient*> zone;
   if (const auto text = call.path_parameters.find("volume_id");
       text != call.path_parameters.end()) {
@@ -56,6 +67,10 @@ void respond_with_volume(const CallPointer& call, ZoneClient& zone, const pb::Vo
   call->respond(render_volume(zone.get_name(), volume));
 }
 
+void respond_with_empty_object(const CallPointer& call, ZoneClient&, const pb::Volume&) {
+  call->respond(JsonView::object());
+}
+
 std::uint64_t read_size(JsonReader& body) {
   const std::uint64_t size = body.get_count("size_bytes");
   if (size == 0 || size > kMaxVolumeSize || size % kBlockSize != 0) {
@@ -80,6 +95,14 @@ std::string read_host(JsonReader& body) {
   std::string host = body.get_string("host");
   body.record_error(check_printable("host", host, kMaxHostLength));
   return host;
+}
+
+// Empty if the field is absent.
+std::string read_agent_id(JsonReader& body) {
+  if (!body.has_field("agent_id")) return "";
+  std::string agent_id = body.get_string("agent_id");
+  body.record_error(check_printable("agent_id", agent_id, kMaxAgentIdLength));
+  return agent_id;
 }
 
 Status create_volume(const CallPointer& call) {
@@ -127,16 +150,14 @@ Status update_volume(const CallPointer& call) {
 Status delete_volume(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
   target.request.mutable_delete_volume();
-  return send_volume_request(call, std::move(target),
-                             [](const CallPointer& call, ZoneClient&, const pb::Volume&) {
-                               call->respond(JsonView::object());
-                             });
+  return send_volume_request(call, std::move(target), respond_with_empty_object);
 }
 
 Status attach_volume(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
   JsonReader body = JsonReader::parse(call->request.body);
   target.request.mutable_attach_volume()->set_host(read_host(body));
+  target.request.mutable_attach_volume()->set_agent_id(read_agent_id(body));
   BULKHEAD_RETURN_IF_ERROR(body.finish());
   return send_volume_request(
       call, std::move(target),
@@ -150,15 +171,17 @@ Status detach_volume(const CallPointer& call) {
   pb::DetachVolume& detach = *target.request.mutable_detach_volume();
   JsonReader body = JsonReader::parse(call->request.body);
   detach.set_is_forced(body.get_bool("force", false));
-  detach.set_host(detach.is_forced() ? body.get_string("host", "") : read_host(body));
+  // An empty host is refused: it is more likely an unset variable than a request to fence any host.
+  if (!detach.is_forced() || body.has_field("host")) detach.set_host(read_host(body));
+  detach.set_agent_id(read_agent_id(body));
   BULKHEAD_RETURN_IF_ERROR(body.finish());
   return send_volume_request(call, std::move(target), respond_with_volume);
 }
 
 bool is_last_detach_forced(const pb::Volume& volume) {
   const std::uint64_t forced_number = volume.config().forced_detach_number();
-  return forced_number != 0 &&
-         forced_number + (volume.is_attached() ? 1 : 0) == volume.config().attachment_number();
+  return forced_number != 0 && forced_number + (volume.config().attached_host().empty() ? 0 : 1) ==
+                                   volume.config().attachment_number();
 }
 
 // Adds placement's entry for the volume, or the reason that it is unavailable.
@@ -170,6 +193,7 @@ void respond_with_explanation(const CallPointer& call, ZoneClient& zone, const p
                       [call, &zone, volume](const Result<pb::PlacementReply>& reply) {
                         JsonView body = {{"volume", render_volume(zone.get_name(), volume)},
                                          {"is_last_detach_forced", is_last_detach_forced(volume)},
+                                         {"kept_copies", render_kept_copies(volume)},
                                          {"recovery", nullptr},
                                          {"recovery_error", nullptr}};
                         if (!reply.ok()) {
@@ -184,8 +208,37 @@ void respond_with_explanation(const CallPointer& call, ZoneClient& zone, const p
 
 Status explain_volume(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
-  target.request.mutable_get_volume();
+  target.request.mutable_get_volume()->set_includes_kept_copies(true);
   return send_volume_request(call, std::move(target), respond_with_explanation);
+}
+
+Status list_kept_copies(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  target.request.mutable_list_kept_copies();
+  return send_volume_request(
+      call, std::move(target), [](const CallPointer& call, ZoneClient&, const pb::Volume& volume) {
+        call->respond(JsonView::object({{"kept_copies", render_kept_copies(volume)}}));
+      });
+}
+
+Status read_copy_selector(const RoutedCall& call, pb::CopySelector& selector) {
+  JsonReader body = JsonReader::parse(call.request.body);
+  selector.set_server_name(body.get_string("server"));
+  body.record_error(check_printable("server", selector.server_name(), kMaxHostLength));
+  selector.set_last_sequence(body.get_count("last_sequence"));
+  return body.finish();
+}
+
+Status promote_copy(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  BULKHEAD_RETURN_IF_ERROR(read_copy_selector(*call, *target.request.mutable_promote_copy()));
+  return send_volume_request(call, std::move(target), respond_with_volume);
+}
+
+Status discard_copy(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  BULKHEAD_RETURN_IF_ERROR(read_copy_selector(*call, *target.request.mutable_discard_copy()));
+  return send_volume_request(call, std::move(target), respond_with_empty_object);
 }
 
 void send_priority(const CallPointer& call, ZoneClient& zone, VolumeId id, bool is_prioritized) {
@@ -220,12 +273,15 @@ void add_volume_routes(Router& router) {
   router.add_route({"POST", "/v1/zones/{zone}/volumes", Access::kTenant, create_volume});
   for (const std::string path : {"/v1/volumes/{volume_id}", "/v1/zones/{zone}/volumes/{name}"}) {
     router.add_route({"GET", path, Access::kTenant, show_volume});
-    router.add_route({"PATCH", path, Access::kTenant, update_volume});
-    router.add_route({"DELETE", path, Access::kTenant, delete_volume});
-    router.add_route({"POST", path + "/attach", Access::kTenant, attach_volume});
-    router.add_route({"POST", path + "/detach", Access::kTenant, detach_volume});
+    router.add_route({"PATCH", path, Access::kTenant, update_volume, {"revision"}});
+    router.add_route({"DELETE", path, Access::kTenant, delete_volume, {"revision"}});
+    router.add_route({"POST", path + "/attach", Access::kTenant, attach_volume, {"revision"}});
+    router.add_route({"POST", path + "/detach", Access::kTenant, detach_volume, {"revision"}});
     router.add_route({"GET", path + "/explanation", Access::kTenant, explain_volume});
     router.add_route({"PUT", path + "/priority", Access::kOperator, prioritize_volume});
+    router.add_route({"GET", path + "/kept-copies", Access::kOperator, list_kept_copies});
+    router.add_route({"POST", path + "/promote", Access::kOperator, promote_copy, {"revision"}});
+    router.add_route({"POST", path + "/discard-copy", Access::kOperator, discard_copy});
   }
 }
 

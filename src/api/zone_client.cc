@@ -75,8 +75,12 @@ void ZoneClient::call_lane(Lane<Client>& lane, Request request, const CallTicket
             std::move(request), permit->timeout,
             [&lane, id = permit->id, completion = std::move(completion)](auto reply) mutable {
               const bool is_timeout = reply.status().code() == StatusCode::kDeadlineExceeded;
-              // kUnavailable: the service timed out on etcd or placement.
-              lane.gate->finish_call(id, !is_timeout && !absl::IsUnavailable(reply.status()));
+              // The service timed out on etcd or placement. A pending operation concerns one
+              // volume.
+              const bool is_unavailable =
+                  absl::IsUnavailable(reply.status()) &&
+                  get_reason(reply.status()) != pb::Error::OPERATION_PENDING;
+              lane.gate->finish_call(id, !is_timeout && !is_unavailable);
               if (!is_timeout) return completion(std::move(reply));
               completion(make_error(StatusCode::kDeadlineExceeded, "{}: {}",
                                     lane.gate->get_description(), get_message(reply.status())));

@@ -59,8 +59,10 @@ Result<std::unique_ptr<ApiClient>> ApiClient::create(const ClientConfig& config,
   client->limits_ = limits;
   client->loop_ = std::move(loop);
   for (const std::string& address : config.api_addresses) {
-    const HttpClientOptions options{
-        .connect = {.address = address, .tls = tls, .timeout = std::chrono::seconds(2)}};
+    const HttpClientOptions options{.connect = {.address = address,
+                                                .tls = tls,
+                                                .role = Role::kApi,
+                                                .timeout = std::chrono::seconds(2)}};
     client->clients_.push_back(std::make_unique<HttpClient>(*client->loop_, options));
   }
   client->preferred_index_ = client->loop_->get_random() % client->clients_.size();
@@ -129,11 +131,12 @@ void ApiClient::handle_response(PendingCall& pending, const Result<HttpResponse>
     }
   } else {
     const bool is_untrusted = response.status().code() == StatusCode::kUnauthenticated;
-    pending.result =
-        make_error(StatusCode::kUnavailable, "cannot call the API at {}: {}\nCheck that {}.",
-                   address, get_message(response.status()),
-                   is_untrusted ? "`ca` in the client configuration is this region's CA"
-                                : "an api process is running at `api` of the client configuration");
+    pending.result = make_error(
+        StatusCode::kUnavailable, "cannot call the API at {}: {}\nCheck that {}.", address,
+        get_message(response.status()),
+        is_untrusted
+            ? "`ca` in the client configuration is this region's CA, and `api` an api process"
+            : "an api process is running at `api` of the client configuration");
     pending.client_index = (pending.client_index + 1) % clients_.size();
     delay = pending.policy.handle_connection_failure(jitter_fraction, now);
   }

@@ -59,17 +59,28 @@ Result<json> fetch_server(const CliSession& session, const std::string& name) {
       session.get_zone(), name);
 }
 
-// Reports progress until the server has no primary, and with `includes_mirrors` no replica.
+// Reports progress until the server has no primary, and with `includes_mirrors` no data that the
+// zone needs.
 Result<json> wait_for_evacuation(const CliSession& session, const std::string& name,
                                  bool includes_mirrors) {
   for (std::string last_progress;; std::this_thread::sleep_for(kServerPollInterval)) {
     BULKHEAD_ASSIGN_OR_RETURN(server, fetch_server(session, name));
     std::size_t count = server.at("primary_count");
     if (includes_mirrors) count += server.at("mirror_count").get<std::size_t>();
-    if (count == 0) return server;
-    const std::string progress =
-        fmt::format("{} left{}", format_count(count, includes_mirrors ? "replica" : "primary role"),
-                    describe_queue(session));
+    std::string progress;
+    if (count > 0) {
+      progress = fmt::format("{} left{}",
+                             format_count(count, includes_mirrors ? "replica" : "primary role"),
+                             describe_queue(session));
+    } else if (includes_mirrors && server["retention_reason"].is_string()) {
+      progress = fmt::format("{} {}", name, format_field(server, "retention_reason"));
+      if (!server.at("is_up")) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "{}\nKeep its disk, start the server and repeat the drain.", progress);
+      }
+    } else {
+      return server;
+    }
     if (std::exchange(last_progress, progress) != progress) print_note(progress);
   }
 }
@@ -162,7 +173,7 @@ CommandList list_server_commands() {
           {"server remove",
            "Forget a server that is drained and stopped",
            "server remove a-server-1 --zone a",
-           {server, zone, {"--force", kFlag, "", "Although volumes still have replicas on it"}}},
+           {server, zone, {"--force", kFlag, "", "Although it may hold data that the zone needs"}}},
           remove_server),
   };
 }

@@ -126,8 +126,8 @@ Status resize_volume(const CliSession& session) {
   json body;
   BULKHEAD_RETURN_IF_ERROR(
       session.arguments.parse_into("--size", parse_volume_size, body["size_bytes"]));
-  BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kRefuse));
-  BULKHEAD_ASSIGN_OR_RETURN(volume, session.api.call({"PATCH", target, body}));
+  BULKHEAD_ASSIGN_OR_RETURN(current, fetch_volume(session, UncertainName::kRefuse));
+  BULKHEAD_ASSIGN_OR_RETURN(volume, change_volume(session, current, "PATCH", "", body));
   return print_result(session.arguments, volume, format_volume);
 }
 
@@ -137,9 +137,12 @@ Status set_volume_limits(const CliSession& session) {
                       "no limit is given\nPass --iops, --bandwidth or both.");
   }
   BULKHEAD_ASSIGN_OR_RETURN(current, fetch_volume(session, UncertainName::kRefuse));
-  json body{{"limits", current.at("limits")}};
-  BULKHEAD_RETURN_IF_ERROR(parse_limits_into(session.arguments, body["limits"]));
-  BULKHEAD_ASSIGN_OR_RETURN(volume, session.api.call({"PATCH", get_volume_target(current), body}));
+  const auto build_body = [&](const json& latest) -> Result<json> {
+    json body{{"limits", latest.at("limits")}};
+    BULKHEAD_RETURN_IF_ERROR(parse_limits_into(session.arguments, body["limits"]));
+    return body;
+  };
+  BULKHEAD_ASSIGN_OR_RETURN(volume, change_volume_with(session, current, "PATCH", "", build_body));
   return print_result(session.arguments, volume, format_volume);
 }
 
@@ -147,7 +150,7 @@ Status delete_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kRefuse));
   const std::string remedy =
       fmt::format("Run `bulkhead volume detach {}` on that host.", format_field(volume, "id"));
-  BULKHEAD_RETURN_IF_ERROR(add_remedy(session.api.call({"DELETE", get_volume_target(volume)}),
+  BULKHEAD_RETURN_IF_ERROR(add_remedy(change_volume(session, volume, "DELETE", "", nullptr),
                                       StatusCode::kFailedPrecondition, remedy)
                                .status());
   const json result{

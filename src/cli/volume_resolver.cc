@@ -15,6 +15,9 @@ using nlohmann::json;
 constexpr std::string_view kNotFoundRemedy =
     "`bulkhead volume list` shows the volumes. Another tenant's volume needs its id.";
 
+// Each mismatch of the revision means that another caller's change has succeeded.
+constexpr int kMaxChangeAttemptCount = 32;
+
 struct NameSearch {
   std::vector<json> matches;
   std::vector<std::string> unanswered_zones;
@@ -81,14 +84,28 @@ Result<json> search_zones(ApiClient& api, const std::string& name, UncertainName
                     kNotFoundRemedy);
 }
 
-// Empty for a bare name.
-std::string find_direct_target(const CliSession& session) {
+// Empty for a bare name without --zone.
+Result<std::string> find_direct_target(const CliSession& session) {
   const std::string name = session.arguments.get_text("NAME");
-  if (parse_volume_id(name).ok()) return "/v1/volumes/" + encode_url_component(name);
-  if (const std::size_t slash = name.find('/'); slash != std::string::npos) {
-    return make_name_target(absl::AsciiStrToLower(name.substr(0, slash)), name.substr(slash + 1));
+  std::string zone = session.get_zone();
+  std::string target = zone.empty() ? "" : make_name_target(zone, name);
+  if (const auto id = parse_volume_id(name); id.ok()) {
+    zone = id->zone;
+    target = "/v1/volumes/" + encode_url_component(name);
+  } else if (const std::size_t slash = name.find('/'); slash != std::string::npos) {
+    zone = absl::AsciiStrToLower(name.substr(0, slash));
+    target = make_name_target(zone, name.substr(slash + 1));
   }
-  return session.get_zone().empty() ? "" : make_name_target(session.get_zone(), name);
+  if (session.arguments.has("--zone") && session.get_zone().empty()) {
+    return absl::InvalidArgumentError("--zone is empty\nName a zone, or leave the option out.");
+  }
+  if (session.arguments.has("--zone") && zone != session.get_zone()) {
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "{:?} names zone {}, but --zone is {}\nCorrect the name, or leave --zone out.", name, zone,
+        session.get_zone());
+  }
+  return target;
 }
 
 }  // namespace
@@ -102,17 +119,37 @@ Parameter make_zone_filter_parameter() {
 }
 
 Result<std::string> resolve_volume(const CliSession& session, UncertainName uncertain_name) {
-  if (std::string target = find_direct_target(session); !target.empty()) return target;
+  BULKHEAD_ASSIGN_OR_RETURN(target, find_direct_target(session));
+  if (!target.empty()) return target;
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, uncertain_name));
   return get_volume_target(volume);
 }
 
 Result<json> fetch_volume(const CliSession& session, UncertainName uncertain_name) {
-  const std::string target = find_direct_target(session);
+  BULKHEAD_ASSIGN_OR_RETURN(target, find_direct_target(session));
   if (!target.empty()) {
     return add_remedy(session.api.call({"GET", target}), StatusCode::kNotFound, kNotFoundRemedy);
   }
   return search_zones(session.api, session.arguments.get_text("NAME"), uncertain_name);
+}
+
+Result<json> change_volume(const CliSession& session, const json& volume, const std::string& method,
+                           std::string_view suffix, const json& body) {
+  return change_volume_with(session, volume, method, suffix,
+                            [&](const json&) -> Result<json> { return body; });
+}
+
+Result<json> change_volume_with(const CliSession& session, json volume, const std::string& method,
+                                std::string_view suffix, const BodyBuilder& build_body) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    BULKHEAD_ASSIGN_OR_RETURN(body, build_body(volume));
+    std::string target = fmt::format("{}{}", get_volume_target(volume), suffix);
+    if (volume["revision"].is_string()) target += "?revision=" + format_field(volume, "revision");
+    Result<json> result = session.api.call({method, target, body});
+    if (!absl::IsAborted(result.status()) || attempt_count == kMaxChangeAttemptCount) return result;
+    BULKHEAD_ASSIGN_OR_RETURN(current, session.api.call({"GET", get_volume_target(volume)}));
+    volume = std::move(current);
+  }
 }
 
 std::string get_volume_target(const json& volume) {

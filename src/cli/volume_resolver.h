@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "cli/session.h"
@@ -17,6 +18,18 @@ enum class UncertainName { kAccept, kRefuse };
 // that only one zone has (or that --zone qualifies).
 Result<std::string> resolve_volume(const CliSession& session, UncertainName uncertain_name);
 Result<nlohmann::json> fetch_volume(const CliSession& session, UncertainName uncertain_name);
+
+// Sends a change to the target of `volume` followed by `suffix`. It carries the volume's revision,
+// so that it cannot take effect after a later change. If another caller was first, it is sent again
+// with the new revision.
+Result<nlohmann::json> change_volume(const CliSession& session, const nlohmann::json& volume,
+                                     const std::string& method, std::string_view suffix,
+                                     const nlohmann::json& body);
+// For a body that depends on the volume's state.
+using BodyBuilder = std::function<Result<nlohmann::json>(const nlohmann::json& volume)>;
+Result<nlohmann::json> change_volume_with(const CliSession& session, nlohmann::json volume,
+                                          const std::string& method, std::string_view suffix,
+                                          const BodyBuilder& build_body);
 
 // The target and the ZONE/NAME of a Volume or Attachment object.
 std::string get_volume_target(const nlohmann::json& volume);

@@ -17,6 +17,17 @@ std::string format_limits(const json& limits) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+std::string format_operations(const json& volume) {
+  std::vector<std::string> parts;
+  for (const json& operation : volume.value("pending_operations", json::array())) {
+    parts.push_back(format_field(operation, "kind"));
+    if (operation.contains("size_bytes")) {
+      parts.back() += " to " + format_size_field(operation, "size_bytes");
+    }
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
 std::string format_health(const json& volume) {
   const std::string name = get_qualified_name(volume);
   if (volume.at("health") == "healthy") {
@@ -48,7 +59,32 @@ std::string format_recovery(const json& volume, const json& entry) {
   return text + "\n" + format_recovery_entries(json::array({entry}));
 }
 
+std::string format_kept_copies(const json& volume, const json& copies) {
+  std::string text;
+  for (const json& copy : copies) {
+    text += fmt::format("{}{} keeps a copy as of epoch {} and sequence number {}. It {}.\n",
+                        format_field(copy, "server"), copy.at("is_up") ? "" : " (down)",
+                        format_field(copy, "member_epoch"), format_field(copy, "last_sequence"),
+                        describe_kept_copy(copy));
+  }
+  if (copies.empty() || volume.at("health") != "unavailable") return text;
+  return text + fmt::format(
+                    "If both members are lost for good, this says what a promotion loses:\n"
+                    "  bulkhead volume promote {} --from {}\n",
+                    format_field(volume, "id"), format_field(copies.front(), "server"));
+}
+
 }  // namespace
+
+std::string describe_kept_copy(const json& copy) {
+  const std::string reason = format_field(copy, "reason");
+  if (reason == "later_writes") return "has writes that the members lack";
+  if (reason == "other_history") return "belongs to another history than the members";
+  if (reason == "missing_blocks") return "may have blocks that a member cannot read";
+  if (reason == "untrusted_member")
+    return "is a member's replica that may lack acknowledged writes";
+  return "is kept until both members have shown that they hold its data";
+}
 
 std::string get_qualified_name(const json& volume) {
   return format_field(volume, "zone") + "/" + format_field(volume, "name");
@@ -67,6 +103,7 @@ std::string format_volume(const json& volume) {
                        {"Mirror", format_field(volume, "mirror")},
                        {"Epoch", format_field(volume, "epoch")},
                        {"Attached to", format_field(volume, "attached_host")},
+                       {"Pending", format_operations(volume)},
                        {"Limits", format_limits(volume.at("limits"))},
                        {"Created", format_field(volume, "created_at")}});
 }
@@ -103,7 +140,7 @@ std::string format_explanation(const json& explanation) {
   } else if (const json& entry = explanation.at("recovery"); !entry.is_null()) {
     text += format_recovery(volume, entry);
   }
-  return text;
+  return text + format_kept_copies(volume, explanation.value("kept_copies", json::array()));
 }
 
 }  // namespace bulkhead

@@ -10,11 +10,16 @@ constexpr Duration kIdleTimeout = std::chrono::minutes(5);
 constexpr std::size_t kMaxUnsentBytes = 2 * kMaxMessageSize;
 constexpr std::size_t kMaxRequestSize = 4 * kKiB;
 
+bool needs_operator(const pb::ControllerRequest& request) {
+  return request.has_list_nodes() || request.has_remove_server() ||
+         request.has_list_kept_copies() || request.has_promote_copy() || request.has_discard_copy();
+}
+
 Status check_request(const pb::ControllerRequest& request, std::size_t size, Role role) {
   if (role != Role::kApi && !request.has_locate_volume()) {
     return absl::PermissionDeniedError("an agent may only locate its attached volumes");
   }
-  if ((request.has_list_nodes() || request.has_remove_server()) && !request.is_operator()) {
+  if (needs_operator(request) && !request.is_operator()) {
     return absl::PermissionDeniedError("this request needs the operator role");
   }
   if (size > kMaxRequestSize && !request.has_sync_revocations()) {
@@ -22,6 +27,13 @@ Status check_request(const pb::ControllerRequest& request, std::size_t size, Rol
                       size, kMaxRequestSize);
   }
   return {};
+}
+
+// Executing these late does no harm.
+bool is_order_independent(const pb::ControllerRequest& request) {
+  return request.has_get_volume() || request.has_list_volumes() || request.has_locate_volume() ||
+         request.has_list_nodes() || request.has_list_kept_copies() ||
+         request.has_sync_revocations();
 }
 
 }  // namespace
@@ -49,8 +61,7 @@ void AdminCall::send_reply(Result<pb::ControllerReply> reply) const {
   } else {
     *message.mutable_error() = to_wire_error(reply.status());
   }
-  message.set_request_id(request_.request_id());
-  client->second.connection->send(message);
+  server_.send_reply(client->second, request_, std::move(message));
 }
 
 void AdminServer::accept(std::unique_ptr<Connection> connection) {
@@ -86,9 +97,19 @@ void AdminServer::handle_frame(std::uint64_t client_id, const Frame& frame) {
   }
   if (!handlers_.is_leader()) {
     pb::ControllerReply reply;
-    reply.set_request_id(request.request_id());
     reply.set_is_not_leader(true);
-    return client.connection->send(reply);
+    return send_reply(client, request, std::move(reply));
+  }
+  const Time now = runtime_.get_time();
+  std::uint64_t timeout_ms = std::min(request.timeout_ms(), kMaxTimeoutMs);
+  if (request.has_deadline_ms() && !is_order_independent(request)) {
+    const std::int64_t clock_ms = to_milliseconds(now.time_since_epoch());
+    if (request.deadline_ms() <= clock_ms) {
+      pb::ControllerReply reply;
+      reply.set_is_expired(true);
+      return send_reply(client, request, std::move(reply));
+    }
+    timeout_ms = std::min<std::uint64_t>(timeout_ms, request.deadline_ms() - clock_ms);
   }
 
   Status status = check_request(request, frame.message.size(), client.connection->get_peer().role);
@@ -98,13 +119,19 @@ void AdminServer::handle_frame(std::uint64_t client_id, const Frame& frame) {
     status = make_error(StatusCode::kUnavailable,
                         "the zone's controller has {} such calls under way: retry later", limit);
   }
-  const std::chrono::milliseconds timeout(std::min(request.timeout_ms(), kMaxTimeoutMs));
-  if (status.ok() && timeout.count() == 0) {
+  if (status.ok() && timeout_ms == 0) {
     status = absl::DeadlineExceededError("the request expired before it arrived");
   }
   auto call = std::make_shared<const AdminCall>(*this, client_id, std::move(request),
-                                                runtime_.get_time() + timeout);
+                                                now + std::chrono::milliseconds(timeout_ms));
   status.ok() ? handlers_.on_call(std::move(call)) : call->send_reply(status);
+}
+
+void AdminServer::send_reply(Client& client, const pb::ControllerRequest& request,
+                             pb::ControllerReply reply) {
+  reply.set_request_id(request.request_id());
+  reply.set_clock_ms(to_milliseconds(runtime_.get_time().time_since_epoch()));
+  client.connection->send(reply);
 }
 
 std::size_t& AdminServer::get_call_count(const pb::ControllerRequest& request) {

@@ -68,6 +68,7 @@ class AdminServer {
 
   void watch_idleness(std::uint64_t client_id);
   void handle_frame(std::uint64_t client_id, const Frame& frame);
+  void send_reply(Client& client, const pb::ControllerRequest& request, pb::ControllerReply reply);
   std::size_t& get_call_count(const pb::ControllerRequest& request);
 
   Runtime& runtime_;

@@ -2,8 +2,10 @@
 
 #include "common/units.h"
 #include "controller/completion_counter.h"
+#include "controller/kept_copies.h"
 #include "controller/volume_rules.h"
 #include "controller/zone_views.h"
+#include "protocol/volume_operation.h"
 
 namespace bulkhead {
 namespace {
@@ -12,7 +14,10 @@ using Priority = RecordWriter::Priority;
 using Request = pb::ControllerRequest;
 
 // Leaves time for the error to reach the caller before its own timeout.
-constexpr double kPlacementTimeShare = 0.9;
+Duration get_wait_timeout(const AdminCall& call) {
+  constexpr double kRemainingTimeShare = 0.9;
+  return from_seconds(std::max(0.0, to_seconds(call.get_remaining_time()) * kRemainingTimeShare));
+}
 
 }  // namespace
 
@@ -24,6 +29,7 @@ AdminService::AdminService(Runtime& runtime, Network& network, LeaderOptions pla
       zone_(zone),
       nodes_(nodes),
       configs_(configs),
+      operations_(runtime, zone, nodes, configs),
       placement_(runtime, network, std::move(placement)) {}
 
 void AdminService::handle_call(const AdminCallPointer& call) {
@@ -36,7 +42,11 @@ void AdminService::handle_call(const AdminCallPointer& call) {
     case Request::kDetachVolume:
     case Request::kUpdateVolume:
     case Request::kDeleteVolume:
+    case Request::kPromoteCopy:
       return change_volume(call);
+    case Request::kListKeptCopies:
+    case Request::kDiscardCopy:
+      return handle_kept_copy_call(call);
     case Request::kLocateVolume:
       return locate_volume(call);
     case Request::kRemoveServer:
@@ -47,6 +57,9 @@ void AdminService::handle_call(const AdminCallPointer& call) {
       const auto record = find_volume(request);
       if (!record.ok()) return reply_after_confirmation(call, record.status());
       reply = make_volume_reply(request, **record);
+      if (request.get_volume().includes_kept_copies()) {
+        add_kept_copies(zone_, VolumeId((*record)->volume_id()), *reply.mutable_volume());
+      }
       break;
     }
     case Request::kListVolumes:
@@ -98,6 +111,9 @@ void AdminService::place_volume(const AdminCallPointer& call, pb::VolumeRecord r
   request.mutable_place_volume()->set_size_bytes(record.size_bytes());
   auto on_placed = [this, call,
                     record = std::move(record)](Result<pb::PlacementReply> reply) mutable {
+    if (call->get_remaining_time() <= Duration::zero()) {
+      reply = absl::DeadlineExceededError("the request expired during its placement");
+    }
     if (reply.ok()) {
       record.set_primary_node_id(reply->placed().primary_node_id());
       record.set_mirror_node_id(reply->placed().mirror_node_id());
@@ -124,13 +140,19 @@ void AdminService::finish_create(const AdminCall& call) {
   const Request& request = call.get_request();
   remove_reservation(request.tenant(), {1, request.create_volume().size_bytes()});
   const auto pending = creates_.extract({request.tenant(), request.create_volume().name()});
-  for (const AdminCallPointer& waiter : pending.mapped()) create_volume(waiter);
+  for (const AdminCallPointer& waiter : pending.mapped()) handle_call(waiter);
 }
 
 // `reserved` is the record for whose members placement has reserved the call's growth.
 void AdminService::change_volume(const AdminCallPointer& call, const pb::VolumeRecord* reserved) {
   if (call->is_abandoned()) return;
   const Request& request = call->get_request();
+  // A create whose caller has timed out must not take effect after a later delete has found
+  // nothing.
+  if (const auto pending = creates_.find({request.tenant(), request.volume().name()});
+      pending != creates_.end()) {
+    return pending->second.push_back(call);
+  }
   const auto found = find_volume(request);
   if (!found.ok()) return reply_after_confirmation(call, found.status());
   const pb::VolumeRecord& current = **found;
@@ -143,7 +165,19 @@ void AdminService::change_volume(const AdminCallPointer& call, const pb::VolumeR
   auto planned = plan_change(current, request, request.has_attach_volume() ? draw_secret() : "");
   if (!planned.ok()) return reply_after_confirmation(call, planned.status());
   if (!planned->has_value()) return complete_change(call, id, false);
-  const Reservation growth{0, (*planned)->size_bytes() - current.size_bytes()};
+  if (request.has_attach_volume() &&
+      find_operation(current, pb::VolumeOperation::kFence) != nullptr) {
+    return wait_for_operation(call, id, pb::VolumeOperation::kFence,
+                              [this, call] { change_volume(call); });
+  }
+  if (request.has_promote_copy()) {
+    if (Status status = apply_promotion(zone_, request.promote_copy(), **planned); !status.ok()) {
+      return reply_after_confirmation(call, status);
+    }
+  }
+  const std::uint64_t reserved_size = get_reserved_size(current);
+  const Reservation growth{0,
+                           std::max(get_reserved_size(**planned), reserved_size) - reserved_size};
   if (growth.size_bytes > 0) {
     // An operator's quota is not the owner's.
     const pb::Quota quota = request.tenant() == current.tenant() ? request.quota() : pb::Quota();
@@ -151,24 +185,27 @@ void AdminService::change_volume(const AdminCallPointer& call, const pb::VolumeR
       return reply_after_confirmation(call, status);
     }
     if (reserved == nullptr || reserved->volume_id() != id ||
+        get_reserved_size(*reserved) > reserved_size ||
         !is_member(current, NodeId(reserved->primary_node_id())) ||
         !is_member(current, NodeId(reserved->mirror_node_id()))) {
-      return reserve_growth(call, current);
+      return reserve_growth(call, current, growth.size_bytes);
     }
   }
   add_reservation(current.tenant(), growth);
   configs_.commit_record(**std::move(planned), Priority::kRequest, [this, call, id, growth] {
     remove_reservation(zone_.volumes.find(id)->tenant(), growth);
+    operations_.reconcile_volume(id);
     complete_change(call, id, true);
   });
 }
 
 // The volume is not held meanwhile, so a slow placement service cannot delay its failover.
-void AdminService::reserve_growth(const AdminCallPointer& call, const pb::VolumeRecord& current) {
+void AdminService::reserve_growth(const AdminCallPointer& call, const pb::VolumeRecord& current,
+                                  std::uint64_t added_bytes) {
   pb::PlacementRequest request;
   pb::ReserveGrowth& growth = *request.mutable_reserve_growth();
   growth.set_volume_id(current.volume_id());
-  growth.set_added_bytes(call->get_request().update_volume().size_bytes() - current.size_bytes());
+  growth.set_added_bytes(added_bytes);
   growth.set_primary_node_id(current.primary_node_id());
   growth.set_mirror_node_id(current.mirror_node_id());
   call_placement(*call, std::move(request),
@@ -177,17 +214,40 @@ void AdminService::reserve_growth(const AdminCallPointer& call, const pb::Volume
                  });
 }
 
+// A repeated request waits for the operation too: the first may not have finished.
 void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bool has_committed) {
-  const pb::VolumeRecord& record = *zone_.volumes.find(id);
-  auto send = [this, call, has_committed,
-               reply = make_volume_reply(call->get_request(), record)]() mutable {
+  auto send = [this, call, id, has_committed] {
+    const Request& request = call->get_request();
+    const pb::VolumeRecord& record = *zone_.volumes.find(id);
+    Result<pb::ControllerReply> reply = make_volume_reply(request, record);
+    if (record.size_bytes() < request.update_volume().size_bytes()) {
+      reply = make_error(StatusCode::kAborted,
+                         "the resize was rolled back, cancelled or replaced, and volume {} has {}: "
+                         "repeat it with a new idempotency key",
+                         record.name(), format_size(record.size_bytes()));
+    }
     has_committed ? call->send_reply(std::move(reply))
                   : reply_after_confirmation(call, std::move(reply));
   };
-  // A repeated detach waits too: the first may not have finished.
-  if (call->get_request().has_detach_volume())
-    return configs_.fence_attachment(id, std::move(send));
-  send();
+  const Request& request = call->get_request();
+  if (request.has_detach_volume()) {
+    wait_for_operation(call, id, pb::VolumeOperation::kFence, std::move(send));
+  } else if (request.has_promote_copy()) {
+    wait_for_operation(call, id, pb::VolumeOperation::kPromotion, std::move(send));
+  } else if (request.update_volume().size_bytes() > zone_.volumes.find(id)->size_bytes()) {
+    wait_for_operation(call, id, pb::VolumeOperation::kResize, std::move(send));
+  } else {
+    send();
+  }
+}
+
+void AdminService::wait_for_operation(const AdminCallPointer& call, VolumeId id,
+                                      OperationReconciler::Kind kind, Callback on_done) {
+  operations_.wait_for_operation(
+      id, kind, get_wait_timeout(*call),
+      [call, on_done = std::move(on_done)](const Status& status) mutable {
+        status.ok() ? on_done() : call->send_reply(status);
+      });
 }
 
 void AdminService::locate_volume(const AdminCallPointer& call) {
@@ -209,6 +269,30 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
     return call->send_reply(absl::UnavailableError("etcd has no record of this attachment"));
   }
   reply_after_confirmation(call, absl::PermissionDeniedError("the attachment has ended"));
+}
+
+// A server may keep a copy of a volume that has no record, so an id needs none.
+void AdminService::handle_kept_copy_call(const AdminCallPointer& call) {
+  const Request& request = call->get_request();
+  const auto record = find_volume(request);
+  if (!record.ok() && (request.volume().volume_id() == 0 || !absl::IsNotFound(record.status()))) {
+    return reply_after_confirmation(call, record.status());
+  }
+  const VolumeId id(record.ok() ? (*record)->volume_id() : request.volume().volume_id());
+  if (request.has_list_kept_copies()) {
+    pb::ControllerReply reply;
+    add_kept_copies(zone_, id, *reply.mutable_volume());
+    return reply_after_confirmation(call, std::move(reply));
+  }
+  const auto node_id = plan_discard(zone_, id, record.value_or(nullptr), request.discard_copy());
+  if (!node_id.ok()) return reply_after_confirmation(call, node_id.status());
+  nodes_.get_channel(*node_id).push_discard(id);
+  nodes_.get_channel(*node_id).fence(id, [this, call, id, node_id = *node_id](bool) {
+    if (!zone_.nodes.get_node(node_id).kept_copies.contains(id)) {
+      return call->send_reply(pb::ControllerReply());
+    }
+    call->send_reply(absl::UnavailableError("the server has not confirmed the discard: retry"));
+  });
 }
 
 void AdminService::remove_server(const AdminCallPointer& call) {
@@ -234,6 +318,15 @@ void AdminService::remove_server(const AdminCallPointer& call) {
                          "server {} holds {} replicas: wait until they are re-mirrored, or force "
                          "the removal",
                          removal.server_name(), replica_count));
+  }
+  const std::uint64_t unavailable_count = describe_zone(zone_).unavailable_count();
+  for (const NodeId id : ids) {
+    const std::string reason =
+        explain_retention(zone_, zone_.nodes.get_node(id), unavailable_count);
+    if (reason.empty() || removal.is_forced()) continue;
+    return reply_after_confirmation(
+        call,
+        make_error(StatusCode::kFailedPrecondition, "server {} {}", removal.server_name(), reason));
   }
   CompletionCounter counter([call] { call->send_reply(pb::ControllerReply()); });
   for (const NodeId id : ids) nodes_.retire_node(id, counter.add_callback());
@@ -317,9 +410,7 @@ void AdminService::remove_reservation(const std::string& tenant, Reservation res
 
 void AdminService::call_placement(const AdminCall& call, pb::PlacementRequest request,
                                   absl::AnyInvocable<void(Result<pb::PlacementReply>)> completion) {
-  const Duration timeout =
-      from_seconds(std::max(0.0, to_seconds(call.get_remaining_time()) * kPlacementTimeShare));
-  placement_.call(std::move(request), timeout,
+  placement_.call(std::move(request), get_wait_timeout(call),
                   [completion = std::move(completion)](Result<pb::PlacementReply> reply) mutable {
                     if (absl::IsDeadlineExceeded(reply.status())) {
                       reply = make_error(StatusCode::kUnavailable,

@@ -6,6 +6,7 @@
 
 #include "controller/admin_server.h"
 #include "controller/config_manager.h"
+#include "controller/operation_reconciler.h"
 #include "protocol/placement.pb.h"
 #include "protocol/rpc_client.h"
 
@@ -33,9 +34,14 @@ class AdminService {
   void place_volume(const AdminCallPointer& call, pb::VolumeRecord record);
   void finish_create(const AdminCall& call);
   void change_volume(const AdminCallPointer& call, const pb::VolumeRecord* reserved = nullptr);
-  void reserve_growth(const AdminCallPointer& call, const pb::VolumeRecord& current);
+  void reserve_growth(const AdminCallPointer& call, const pb::VolumeRecord& current,
+                      std::uint64_t added_bytes);
   void complete_change(const AdminCallPointer& call, VolumeId id, bool has_committed);
+  // Replies with the error if the operation fails or stays pending.
+  void wait_for_operation(const AdminCallPointer& call, VolumeId id, OperationReconciler::Kind kind,
+                          Callback on_done);
   void locate_volume(const AdminCallPointer& call);
+  void handle_kept_copy_call(const AdminCallPointer& call);
   void remove_server(const AdminCallPointer& call);
   void synchronize_revocations(const AdminCallPointer& call);
 
@@ -58,8 +64,9 @@ class AdminService {
   ZoneState& zone_;
   NodeService& nodes_;
   ConfigManager& configs_;
+  OperationReconciler operations_;
   RpcClient<pb::PlacementRequest, pb::PlacementReply> placement_;
-  // For each create under way, the later creates of the same name.
+  // For each create under way, the later changes that address its name.
   std::map<VolumeName, std::vector<AdminCallPointer>> creates_;
   std::map<std::string, Reservation> reservations_;
 };

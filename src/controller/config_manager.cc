@@ -111,23 +111,6 @@ void ConfigManager::push_config(NodeId node_id, VolumeId id) {
   if (zone_.nodes.find(node_id) != nullptr) nodes_.get_channel(node_id).push_config(id);
 }
 
-void ConfigManager::fence_attachment(VolumeId id, Callback on_fenced) {
-  if (is_bug_injected("skip_detach_fencing")) return on_fenced();
-  // The primary's acknowledgement is enough. Otherwise both members' fences are needed.
-  auto complete = [callback = std::make_shared<Callback>(std::move(on_fenced))] {
-    if (*callback) std::exchange(*callback, nullptr)();
-  };
-  CompletionCounter both(complete);
-  const pb::VolumeRecord& record = *zone_.volumes.find(id);
-  nodes_.get_channel(NodeId(record.primary_node_id()))
-      .fence(id, [complete, count_down = both.add_callback()](bool is_acknowledged) mutable {
-        is_acknowledged ? complete() : count_down();
-      });
-  nodes_.get_channel(NodeId(record.mirror_node_id()))
-      .fence(id, [count_down = both.add_callback()](bool) mutable { count_down(); });
-  both.finish();
-}
-
 void ConfigManager::check_failover(VolumeId id) {
   const pb::VolumeRecord* record = zone_.volumes.find(id);
   if (record == nullptr || record->is_deleted() || record->is_unconfirmed() || is_changing(id))

@@ -31,8 +31,6 @@ class ConfigManager {
   // must not have kReconfiguration.
   void commit_record(pb::VolumeRecord record, RecordWriter::Priority priority,
                      Callback on_published);
-  // Calls back once no member can serve an attachment that ended before this call.
-  void fence_attachment(VolumeId id, Callback on_fenced);
 
   void check_failover(VolumeId id);
   void handle_proposal(NodeId sender_id, const pb::Proposal& proposal);

@@ -68,6 +68,7 @@ void NodeChannel::close() {
   connection_ = nullptr;
   flush_timer_.stop();
   unsent_volume_ids_.clear();
+  unsent_discarded_ids_.clear();
   unsent_peer_ids_.clear();
   down_peer_ids_.clear();
   sent_update_number_ = 0;
@@ -80,6 +81,11 @@ void NodeChannel::push_config(VolumeId id) {
   if (unsent_volume_ids_.size() >= kMaxConfigsPerUpdate) flush();
   unsent_volume_ids_.insert(id);
   schedule_flush();
+}
+
+void NodeChannel::push_discard(VolumeId id) {
+  push_config(id);
+  if (connection_ != nullptr) unsent_discarded_ids_.insert(id);
 }
 
 void NodeChannel::push_liveness(const NodeState& peer) {
@@ -106,6 +112,9 @@ void NodeChannel::flush() {
     zone_.nodes.fill_config(*record, *update.add_configs());
     if (is_member(*record, node_id_))
       push_liveness(zone_.nodes.get_node(get_peer_id(*record, node_id_)));
+  }
+  for (const VolumeId id : std::exchange(unsent_discarded_ids_, {})) {
+    update.add_discarded_volume_ids(id);
   }
   for (const NodeId id : std::exchange(unsent_peer_ids_, {})) {
     down_peer_ids_.contains(id) ? update.add_down_node_ids(id) : update.add_up_node_ids(id);

@@ -30,6 +30,8 @@ class NodeChannel {
 
   // Sends the volume's record as this node may see it, batched with other pushes.
   void push_config(VolumeId id);
+  // See ConfigUpdate.discarded_volume_ids.
+  void push_discard(VolumeId id);
   // Tells the node that `peer` is presumed down or is up again, unless it has been told.
   void push_liveness(const NodeState& peer);
 
@@ -63,6 +65,7 @@ class NodeChannel {
 
   Connection* connection_ = nullptr;
   absl::btree_set<VolumeId> unsent_volume_ids_;
+  absl::btree_set<VolumeId> unsent_discarded_ids_;
   absl::btree_set<NodeId> unsent_peer_ids_;
   absl::btree_set<NodeId> down_peer_ids_;
   std::uint64_t sent_update_number_ = 0;

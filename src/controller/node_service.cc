@@ -4,6 +4,7 @@
 
 #include "common/injected_bug.h"
 #include "controller/completion_counter.h"
+#include "controller/kept_copies.h"
 #include "controller/volume_policy.h"
 #include "protocol/timing.h"
 
@@ -191,6 +192,9 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   const bool was_resigning = std::exchange(node.is_resigning, heartbeat.is_resigning());
   resigning_node_count_ += (node.is_resigning ? 1 : 0) - (was_resigning ? 1 : 0);
   const std::vector<VolumeId> changed_ids = update_conditions(node, heartbeat);
+  if (update_kept_copies(node, heartbeat, is_first)) zone_.nodes.store_record(node.get_id());
+  node.undersized_ids.clear();
+  for (const std::uint64_t id : heartbeat.undersized_volume_ids()) node.undersized_ids.emplace(id);
   if (!node.is_up()) {
     set_liveness(session, Liveness::kUp);
   } else if (is_first || was_resigning != node.is_resigning) {

@@ -1,6 +1,7 @@
 #include "controller/node_table.h"
 
 #include "controller/etcd_keys.h"
+#include "controller/shared_fields.h"
 
 namespace bulkhead {
 
@@ -16,6 +17,13 @@ bool has_same_addresses(const pb::Member& left, const pb::Member& right) {
 pb::ReplicaCondition::State NodeState::get_condition(VolumeId id) const {
   const auto iterator = conditions.find(id);
   return iterator == conditions.end() ? pb::ReplicaCondition::PAIRED : iterator->second;
+}
+
+const pb::KeptCopy* NodeState::find_former_replica() const {
+  for (const auto& [id, copy] : kept_copies) {
+    if (copy.reason() != pb::KeptCopy::UNTRUSTED_MEMBER) return &copy;
+  }
+  return nullptr;
 }
 
 void NodeTable::load_record(pb::NodeRecord record) {
@@ -109,22 +117,8 @@ void NodeTable::fill_config(const pb::VolumeRecord& record, pb::VolumeConfig& co
   };
   fill_member(NodeId(record.primary_node_id()), *config.mutable_primary());
   fill_member(NodeId(record.mirror_node_id()), *config.mutable_mirror());
-  config.set_volume_id(record.volume_id());
-  config.set_version(record.version());
-  config.set_epoch(record.epoch());
-  config.set_size_bytes(record.size_bytes());
-  config.set_tenant(record.tenant());
-  config.set_name(record.name());
-  config.set_created_unix_seconds(record.created_unix_seconds());
+  copy_shared_fields(record, config);
   config.set_were_replicas_created(record.were_replicas_created());
-  config.set_is_deleted(record.is_deleted());
-  config.set_retained_node_id(record.retained_node_id());
-  config.set_attachment_number(record.attachment_number());
-  config.set_forced_detach_number(record.forced_detach_number());
-  if (!record.attachment_secret().empty()) {
-    config.set_attached_host(record.attached_host());
-    config.set_attachment_secret(record.attachment_secret());
-  }
   if (record.iops_limit() != 0 || record.bytes_per_second_limit() != 0) {
     config.mutable_limits()->set_iops(record.iops_limit());
     config.mutable_limits()->set_bytes_per_second(record.bytes_per_second_limit());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
@@ -24,6 +25,8 @@ struct NodeState {
   bool is_resigning = false;
   // The node's replicas that are not paired.
   absl::btree_map<VolumeId, pb::ReplicaCondition::State> conditions;
+  absl::btree_set<VolumeId> undersized_ids;  // See Heartbeat.undersized_volume_ids.
+  absl::btree_map<VolumeId, pb::KeptCopy> kept_copies;
 
   [[nodiscard]] const pb::Member& get_member() const { return record.description().member(); }
   [[nodiscard]] NodeId get_id() const { return NodeId(get_member().node_id()); }
@@ -32,6 +35,8 @@ struct NodeState {
     return liveness == Liveness::kSuspected || liveness == Liveness::kDown;
   }
   [[nodiscard]] pb::ReplicaCondition::State get_condition(VolumeId id) const;
+  // A kept copy of a volume of which the node is no member, or null.
+  [[nodiscard]] const pb::KeptCopy* find_former_replica() const;
   void raise_mark(const pb::DiskMark& mark) {
     if (is_lower_mark(record.mark(), mark)) *record.mutable_mark() = mark;
   }

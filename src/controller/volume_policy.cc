@@ -28,6 +28,10 @@ std::string explain_unusable(const char* role, const NodeState& member) {
 
 }  // namespace
 
+bool may_serve(VolumeId id, const NodeState& member) {
+  return member.liveness != Liveness::kDown && member.get_condition(id) != Condition::UNUSABLE;
+}
+
 bool can_become_primary(VolumeId id, const NodeState& member) {
   return is_usable(id, member) && !member.is_resigning;
 }

@@ -7,6 +7,8 @@
 
 namespace bulkhead {
 
+// False only if the member is known to be down, or to have no usable replica.
+bool may_serve(VolumeId id, const NodeState& member);
 // Whether the member could serve as the volume's primary, and wants to.
 bool can_become_primary(VolumeId id, const NodeState& member);
 bool should_fail_over(VolumeId id, const NodeState& primary, const NodeState& mirror);

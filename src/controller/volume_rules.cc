@@ -4,10 +4,13 @@
 
 #include <algorithm>
 
+#include "common/injected_bug.h"
 #include "common/names.h"
 #include "common/types.h"
 #include "common/units.h"
 #include "controller/fingerprint.h"
+#include "protocol/error.h"
+#include "protocol/volume_operation.h"
 
 namespace bulkhead {
 namespace {
@@ -39,29 +42,75 @@ Status make_attached_error(const pb::VolumeRecord& record, const char* remedy) {
                     record.name(), record.attached_host(), remedy);
 }
 
+// Replaces a pending operation of the same kind.
+pb::VolumeOperation& start_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase kind) {
+  remove_operation(record, kind);
+  pb::VolumeOperation& operation = *record.add_operations();
+  operation.set_number(record.change_count());
+  return operation;
+}
+
+// Two hosts may share a name, and two clones of one image an agent's id, so both must match.
+bool is_holder(const pb::VolumeRecord& record, const pb::AttachVolume& attach) {
+  if (is_bug_injected("attach_by_host_name")) return record.attached_host() == attach.host();
+  return !attach.agent_id().empty() && attach.agent_id() == get_agent_id(record) &&
+         attach.host() == record.attached_host();
+}
+
+// Whether `detach` ends the attachment of `record`. The id decides, since a host may be renamed.
+bool is_target(const pb::VolumeRecord& record, const pb::DetachVolume& detach) {
+  if (!is_attached(record)) return false;
+  if (const std::string agent_id = get_agent_id(record);
+      !agent_id.empty() && !detach.agent_id().empty()) {
+    return agent_id == detach.agent_id();
+  }
+  if (!detach.host().empty()) return detach.host() == record.attached_host();
+  return detach.is_forced() && detach.agent_id().empty();
+}
+
 Status apply_attach(pb::VolumeRecord& record, const pb::AttachVolume& attach,
                     const std::string& new_secret) {
   BULKHEAD_RETURN_IF_ERROR(check_label("host", attach.host()));
-  if (is_attached(record)) {
-    return record.attached_host() == attach.host()
-               ? Status()
-               : make_attached_error(record, "detach it there, or force a detach");
+  if (!attach.agent_id().empty()) {
+    BULKHEAD_RETURN_IF_ERROR(check_label("agent_id", attach.agent_id()));
   }
-  record.set_attachment_number(record.attachment_number() + 1);
-  record.set_attachment_secret(new_secret);
-  record.set_attached_host(attach.host());
+  if (!is_attached(record)) {
+    record.set_attachment_number(record.attachment_number() + 1);
+    record.set_attachment_secret(new_secret);
+    record.set_attached_host(attach.host());
+    record.mutable_attachment()->set_number(record.attachment_number());
+    record.mutable_attachment()->set_agent_id(attach.agent_id());
+  } else if (!is_holder(record, attach)) {
+    return make_attached_error(
+        record, record.attached_host() == attach.host()
+                    ? "the request does not have that attachment's agent_id, and may come from "
+                      "another host of the same name; detach it there, or force a detach"
+                    : "detach it there, or force a detach");
+  }
   return {};
+}
+
+void end_attachment(pb::VolumeRecord& record, bool is_forced) {
+  record.set_attachment_number(record.attachment_number() + 1);
+  if (is_forced) record.set_forced_detach_number(record.attachment_number());
+  record.clear_attachment_secret();
+  record.clear_attached_host();
+  record.clear_attachment();
 }
 
 Status apply_detach(pb::VolumeRecord& record, const pb::DetachVolume& detach) {
   if (!is_attached(record)) return {};
-  if (!detach.is_forced() && record.attached_host() != detach.host()) {
-    return make_attached_error(record, "detach it there, or force the detach");
+  if (!is_target(record, detach)) {
+    return make_attached_error(
+        record, detach.is_forced()
+                    ? "the request names another host or agent, so nothing was fenced"
+                    : "the request names another host or agent; detach it there, or force the "
+                      "detach");
   }
-  record.set_attachment_number(record.attachment_number() + 1);
-  if (detach.is_forced()) record.set_forced_detach_number(record.attachment_number());
-  record.clear_attachment_secret();
-  record.clear_attached_host();
+  start_operation(record, pb::VolumeOperation::kFence)
+      .mutable_fence()
+      ->set_host(record.attached_host());
+  end_attachment(record, detach.is_forced());
   return {};
 }
 
@@ -75,13 +124,29 @@ Status apply_update(pb::VolumeRecord& record, const pb::UpdateVolume& update) {
                       record.name(), format_size(record.size_bytes()),
                       format_size(update.size_bytes()));
   }
-  record.set_size_bytes(update.size_bytes());
+  if (update.size_bytes() == record.size_bytes()) {
+    remove_operation(record, pb::VolumeOperation::kResize);
+  } else if (update.size_bytes() != get_reserved_size(record)) {
+    start_operation(record, pb::VolumeOperation::kResize)
+        .mutable_resize()
+        ->set_size_bytes(update.size_bytes());
+  }
   return {};
 }
 
+// A pending fence does not prevent it, or a volume that has lost both members would stay for ever.
 Status apply_delete(pb::VolumeRecord& record) {
   if (is_attached(record)) return make_attached_error(record, "detach it first");
   record.set_is_deleted(true);
+  record.clear_operations();
+  return {};
+}
+
+// The members that could confirm a pending operation are gone. apply_promotion() replaces them.
+Status start_promotion(pb::VolumeRecord& record) {
+  end_attachment(record, /*is_forced=*/true);
+  record.clear_operations();
+  start_operation(record, pb::VolumeOperation::kPromotion).mutable_promotion();
   return {};
 }
 
@@ -90,7 +155,75 @@ Status apply_request(pb::VolumeRecord& record, const pb::ControllerRequest& requ
   if (request.has_attach_volume()) return apply_attach(record, request.attach_volume(), new_secret);
   if (request.has_detach_volume()) return apply_detach(record, request.detach_volume());
   if (request.has_update_volume()) return apply_update(record, request.update_volume());
+  if (request.has_promote_copy()) return start_promotion(record);
   return apply_delete(record);
+}
+
+std::uint64_t compute_body_digest(const pb::ControllerRequest& request) {
+  const auto* field = pb::ControllerRequest::descriptor()->FindFieldByNumber(request.body_case());
+  return compute_fingerprint(
+      pb::ControllerRequest::GetReflection()->GetMessage(request, field).SerializeAsString());
+}
+
+const pb::AppliedRequest* find_applied_request(const pb::VolumeRecord& record,
+                                               std::uint64_t fingerprint) {
+  const auto found =
+      std::ranges::find(record.applied_requests(), fingerprint, &pb::AppliedRequest::fingerprint);
+  return found == record.applied_requests().end() ? nullptr : &*found;
+}
+
+void remember_request(pb::VolumeRecord& record, const pb::ControllerRequest& request) {
+  const std::uint64_t fingerprint = compute_request_fingerprint(request);
+  if (fingerprint == 0) return;
+  if (request.has_create_volume()) {
+    record.set_create_fingerprint(fingerprint);
+  } else {
+    auto& fingerprints = *record.mutable_request_fingerprints();
+    if (fingerprints.size() >= kRememberedRequestCount) fingerprints.erase(fingerprints.begin());
+    fingerprints.Add(fingerprint);
+  }
+  auto& applied_requests = *record.mutable_applied_requests();
+  const auto is_forgotten = [&](const pb::AppliedRequest& entry) {
+    return entry.fingerprint() != record.create_fingerprint() &&
+           !has_applied_request(record, entry.fingerprint());
+  };
+  applied_requests.erase(
+      std::remove_if(applied_requests.begin(), applied_requests.end(), is_forgotten),
+      applied_requests.end());
+  pb::AppliedRequest& applied = *applied_requests.Add();
+  applied.set_fingerprint(fingerprint);
+  applied.set_body_digest(compute_body_digest(request));
+  applied.set_attachment_number(record.attachment_number());
+}
+
+Status check_same_body(const pb::VolumeRecord& record, const pb::ControllerRequest& request) {
+  const auto* applied = find_applied_request(record, compute_request_fingerprint(request));
+  if (applied == nullptr || applied->body_digest() == compute_body_digest(request)) return {};
+  return make_error(StatusCode::kAlreadyExists,
+                    "the idempotency key was used for a different request to volume {}: use a new "
+                    "key",
+                    record.name());
+}
+
+// A repetition succeeds only if its caller may still rely on the first call's effect.
+Status check_repeated_change(const pb::VolumeRecord& record, const pb::ControllerRequest& request) {
+  BULKHEAD_RETURN_IF_ERROR(check_same_body(record, request));
+  if (request.has_attach_volume()) {
+    const auto* applied = find_applied_request(record, compute_request_fingerprint(request));
+    if (applied != nullptr ? applied->attachment_number() != record.attachment_number()
+                           : record.attached_host() != request.attach_volume().host()) {
+      return make_error(StatusCode::kAborted,
+                        "the idempotency key's attachment of volume {} has ended: use a new key",
+                        record.name());
+    }
+  }
+  if (request.has_detach_volume() && is_target(record, request.detach_volume())) {
+    return make_error(StatusCode::kAborted,
+                      "volume {} was attached to host {} after the idempotency key's detach: use a "
+                      "new key to end that attachment",
+                      record.name(), record.attached_host());
+  }
+  return {};
 }
 
 }  // namespace
@@ -113,7 +246,7 @@ Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request) {
   record.set_name(create.name());
   record.set_size_bytes(create.size_bytes());
   record.set_created_size_bytes(create.size_bytes());
-  record.set_create_fingerprint(compute_request_fingerprint(request));
+  remember_request(record, request);
   set_limits(record, create.limits());
   return record;
 }
@@ -131,6 +264,7 @@ Status check_repeated_create(const pb::VolumeRecord& existing,
                       "the idempotency key created volume {} with {} bytes: use a new key",
                       existing.name(), existing.created_size_bytes());
   }
+  BULKHEAD_RETURN_IF_ERROR(check_same_body(existing, request));
   if (existing.is_deleted()) {
     return make_error(StatusCode::kAborted,
                       "the idempotency key created volume {}, which was deleted: use a new key",
@@ -142,29 +276,44 @@ Status check_repeated_create(const pb::VolumeRecord& existing,
 Result<std::optional<pb::VolumeRecord>> plan_change(const pb::VolumeRecord& current,
                                                     const pb::ControllerRequest& request,
                                                     const std::string& new_secret) {
-  const std::uint64_t fingerprint = compute_request_fingerprint(request);
-  if (has_applied_request(current, fingerprint)) {
-    if (request.has_attach_volume() && current.attached_host() != request.attach_volume().host()) {
-      return make_error(StatusCode::kAborted,
-                        "the idempotency key's attachment of volume {} has ended: use a new key",
-                        current.name());
-    }
+  if (has_applied_request(current, compute_request_fingerprint(request))) {
+    BULKHEAD_RETURN_IF_ERROR(check_repeated_change(current, request));
     return std::nullopt;
   }
   // A delete by id needs no key to be repeatable.
   if (current.is_deleted()) return std::nullopt;
-
-  pb::VolumeRecord record = current;
-  BULKHEAD_RETURN_IF_ERROR(apply_request(record, request, new_secret));
-  if (fingerprint == 0) {
-    if (record.SerializeAsString() == current.SerializeAsString()) return std::nullopt;
-    return record;
+  if (request.revision() != 0 && request.revision() != compute_revision(current)) {
+    return add_reason(
+        make_error(StatusCode::kAborted, "volume {} has revision {:016x}, not {:016x}",
+                   current.name(), compute_revision(current), request.revision()),
+        pb::Error::REVISION_MISMATCH);
   }
-  // Even a request that changes nothing now must not take effect when a duplicate arrives later.
-  auto& fingerprints = *record.mutable_request_fingerprints();
-  if (fingerprints.size() >= kRememberedRequestCount) fingerprints.erase(fingerprints.begin());
-  fingerprints.Add(fingerprint);
+
+  // A request without effect is committed too. That voids its own duplicates, and every earlier
+  // request that has a revision and is still in transit.
+  pb::VolumeRecord record = current;
+  record.set_change_count(current.change_count() + 1);
+  BULKHEAD_RETURN_IF_ERROR(apply_request(record, request, new_secret));
+  remember_request(record, request);
   return record;
+}
+
+void remove_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase kind) {
+  auto& operations = *record.mutable_operations();
+  const auto found = std::ranges::find(operations, kind, &pb::VolumeOperation::kind_case);
+  if (found != operations.end()) operations.erase(found);
+}
+
+// The other fields cover a change by a controller that does not know `change_count`.
+std::uint64_t compute_revision(const pb::VolumeRecord& record) {
+  return compute_fingerprint(fmt::format(
+      "{}:{}:{}:{}:{}:{}", record.volume_id(), record.change_count(), record.attachment_number(),
+      record.size_bytes(), record.iops_limit(), record.bytes_per_second_limit()));
+}
+
+std::string get_agent_id(const pb::VolumeRecord& record) {
+  const pb::Attachment& attachment = record.attachment();
+  return attachment.number() == record.attachment_number() ? attachment.agent_id() : "";
 }
 
 bool has_applied_request(const pb::VolumeRecord& record, std::uint64_t fingerprint) {

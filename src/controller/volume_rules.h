@@ -23,12 +23,18 @@ Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request);
 Status check_repeated_create(const pb::VolumeRecord& existing,
                              const pb::ControllerRequest& request);
 
-// The record after an attach, detach, update or delete, or nothing if it stays as it is.
-// `new_secret` is used if an attachment starts.
+// The record after an attach, detach, update, promotion or delete, or nothing for a repeated
+// request. `new_secret` is used if an attachment starts.
 Result<std::optional<pb::VolumeRecord>> plan_change(const pb::VolumeRecord& current,
                                                     const pb::ControllerRequest& request,
                                                     const std::string& new_secret);
 
+void remove_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase kind);
+
+// See Volume.revision. Never 0. A failover or a cutover does not change it.
+std::uint64_t compute_revision(const pb::VolumeRecord& record);
+// Empty if the volume is detached, or was attached without an agent id.
+std::string get_agent_id(const pb::VolumeRecord& record);
 bool has_applied_request(const pb::VolumeRecord& record, std::uint64_t fingerprint);
 bool is_current_attachment(const pb::VolumeRecord& record, const pb::LocateVolume& attachment);
 

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "common/mix_bits.h"
+#include "protocol/volume_operation.h"
 
 namespace bulkhead {
 namespace {
@@ -18,7 +19,9 @@ bool have_same_index_keys(const pb::VolumeRecord& left, const pb::VolumeRecord& 
   const auto get_keys = [](const pb::VolumeRecord& record) {
     return std::tuple(std::minmax({record.primary_node_id(), record.mirror_node_id()}),
                       std::string_view(record.tenant()), std::string_view(record.name()),
-                      record.size_bytes(), record.create_fingerprint(), record.is_unconfirmed());
+                      get_reserved_size(record), record.create_fingerprint(),
+                      record.is_unconfirmed(), record.retained_node_id(),
+                      record.operations().empty());
   };
   return !left.is_deleted() && !right.is_deleted() && get_keys(left) == get_keys(right);
 }
@@ -143,11 +146,15 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
     ++node.volume_counts_by_peer[get_peer_id(record, node_id)];
     node.version_digest += hash_version(id, record.version());
     node.primary_count += node_id == record.primary_node_id() ? 1 : 0;
-    node.size_bytes += record.size_bytes();
+    node.size_bytes += get_reserved_size(record);
   }
+  if (record.retained_node_id() != 0) {
+    nodes_[NodeId(record.retained_node_id())].retained_ids.insert(id);
+  }
+  if (!record.operations().empty()) operation_ids_.insert(id);
   TenantUsage& tenant = tenants_[record.tenant()];
   tenant.names_and_ids.emplace(record.name(), id);
-  tenant.size_bytes += record.size_bytes();
+  tenant.size_bytes += get_reserved_size(record);
 }
 
 void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
@@ -167,11 +174,15 @@ void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
     if (--peer->second == 0) node.volume_counts_by_peer.erase(peer);
     node.version_digest -= hash_version(VolumeId(record.volume_id()), record.version());
     node.primary_count -= node_id == record.primary_node_id() ? 1 : 0;
-    node.size_bytes -= record.size_bytes();
+    node.size_bytes -= get_reserved_size(record);
   }
+  if (record.retained_node_id() != 0) {
+    nodes_[NodeId(record.retained_node_id())].retained_ids.erase(VolumeId(record.volume_id()));
+  }
+  operation_ids_.erase(VolumeId(record.volume_id()));
   TenantUsage& tenant = tenants_[record.tenant()];
   tenant.names_and_ids.erase({record.name(), VolumeId(record.volume_id())});
-  tenant.size_bytes -= record.size_bytes();
+  tenant.size_bytes -= get_reserved_size(record);
   if (tenant.names_and_ids.empty()) tenants_.erase(record.tenant());
 }
 

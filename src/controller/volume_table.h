@@ -32,6 +32,7 @@ class VolumeTable {
   // Neither counts tombstones.
   struct NodeUsage {
     absl::btree_set<VolumeId> volume_ids;
+    absl::btree_set<VolumeId> retained_ids;  // The volumes whose retained node it is.
     absl::btree_map<NodeId, std::uint32_t> volume_counts_by_peer;
     std::uint64_t version_digest = 0;  // A sum of hashes of the ids and versions.
     std::uint64_t primary_count = 0;
@@ -77,6 +78,10 @@ class VolumeTable {
   [[nodiscard]] const absl::btree_set<VolumeId>& get_unconfirmed_ids() const {
     return unconfirmed_ids_;
   }
+  // The volumes that have a pending operation.
+  [[nodiscard]] const absl::btree_set<VolumeId>& get_operation_ids() const {
+    return operation_ids_;
+  }
   [[nodiscard]] std::size_t get_volume_count() const {
     return records_.size() - tombstone_ids_.size();
   }
@@ -93,6 +98,7 @@ class VolumeTable {
   std::map<std::string, TenantUsage> tenants_;
   absl::btree_set<VolumeId> tombstone_ids_;
   absl::btree_set<VolumeId> unconfirmed_ids_;
+  absl::btree_set<VolumeId> operation_ids_;
 };
 
 }  // namespace bulkhead

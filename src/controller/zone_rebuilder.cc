@@ -5,6 +5,7 @@
 #include "common/names.h"
 #include "controller/completion_counter.h"
 #include "controller/etcd_keys.h"
+#include "controller/shared_fields.h"
 #include "controller/volume_rules.h"
 
 namespace bulkhead {
@@ -14,23 +15,11 @@ constexpr auto kPriority = RecordWriter::Priority::kReconfiguration;
 
 // Keeps the record's idempotency keys, which configs lack.
 void copy_config(const pb::VolumeConfig& config, pb::VolumeRecord& record) {
-  record.set_volume_id(config.volume_id());
-  record.set_version(config.version());
-  record.set_epoch(config.epoch());
+  copy_shared_fields(config, record);
   record.set_primary_node_id(config.primary().node_id());
   record.set_mirror_node_id(config.mirror().node_id());
-  record.set_retained_node_id(config.retained_node_id());
-  record.set_size_bytes(config.size_bytes());
-  record.set_tenant(config.tenant());
-  record.set_name(config.name());
-  record.set_attachment_number(config.attachment_number());
-  record.set_forced_detach_number(config.forced_detach_number());
-  record.set_attachment_secret(config.attachment_secret());
-  record.set_attached_host(config.attached_host());
-  record.set_is_deleted(config.is_deleted());
   record.set_iops_limit(config.limits().iops());
   record.set_bytes_per_second_limit(config.limits().bytes_per_second());
-  record.set_created_unix_seconds(config.created_unix_seconds());
 }
 
 }  // namespace

@@ -2,7 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "common/volume_id.h"
 #include "controller/volume_policy.h"
+#include "controller/volume_rules.h"
+#include "protocol/volume_operation.h"
 
 namespace bulkhead {
 namespace {
@@ -80,6 +83,13 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
   }
   volume.set_is_attached(!record.attachment_secret().empty());
   volume.set_attached_host(record.attached_host());
+  volume.set_agent_id(get_agent_id(record));
+  const pb::VolumeOperation* fence = find_operation(record, pb::VolumeOperation::kFence);
+  if (fence != nullptr && !volume.is_attached()) {
+    volume.set_is_attached(true);
+    volume.set_attached_host(fence->fence().host());
+  }
+  volume.set_revision(compute_revision(record));
   volume.set_created_unix_seconds(record.created_unix_seconds());
   return volume;
 }
@@ -113,8 +123,41 @@ pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& 
   return page;
 }
 
+std::string explain_retention(const ZoneState& zone, const NodeState& node,
+                              std::uint64_t unavailable_count) {
+  if (node.record.is_unreported()) {
+    return "has not reported since the zone's records were rebuilt, and may hold volumes that they "
+           "lack: start it";
+  }
+  if (const auto& ids = zone.volumes.get_node_usage(node.get_id()).retained_ids; !ids.empty()) {
+    return fmt::format(
+        "may hold the only good copy of some blocks of volume {}: keep it running until the "
+        "members have fetched them",
+        format_volume_id(*ids.begin()));
+  }
+  if (const pb::KeptCopy* copy = node.find_former_replica()) {
+    return fmt::format(
+        "keeps a copy of volume {} that may have data that no member has: if that lasts, promote "
+        "or "
+        "discard the copy",
+        format_volume_id(VolumeId(copy->volume_id())));
+  }
+  if (node.record.has_former_replicas()) {
+    return "kept copies that may have data that no member has: start it";
+  }
+  // It may be a former member, and only a running node can tell which copies it still has.
+  if (!node.is_up() && unavailable_count > 0) {
+    return fmt::format(
+        "is down, and may hold the last copy of one of the zone's {} unavailable volumes: start "
+        "it, or recover those volumes first",
+        unavailable_count);
+  }
+  return "";
+}
+
 pb::ZoneStatus describe_zone(const ZoneState& zone) {
   pb::ZoneStatus status;
+  count_volumes_by_health(zone, status);
   for (const auto& [id, node] : zone.nodes.get_nodes()) {
     const VolumeTable::NodeUsage& usage = zone.volumes.get_node_usage(id);
     if (!zone.nodes.is_in_service(id) && usage.volume_ids.empty()) continue;
@@ -125,8 +168,8 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
     entry.set_primary_count(usage.primary_count);
     entry.set_mirror_count(usage.volume_ids.size() - usage.primary_count);
     entry.set_provisioned_bytes(usage.size_bytes);
+    entry.set_retention_reason(explain_retention(zone, node, status.unavailable_count()));
   }
-  count_volumes_by_health(zone, status);
   return status;
 }
 

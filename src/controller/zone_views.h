@@ -13,6 +13,10 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
 pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& request);
 // Visits only the volumes that have a member in trouble.
 pb::ZoneStatus describe_zone(const ZoneState& zone);
+// Why the node's disk may hold data that the zone needs, apart from its member replicas, as a
+// phrase that follows the server's name. Empty if it holds none.
+std::string explain_retention(const ZoneState& zone, const NodeState& node,
+                              std::uint64_t unavailable_count);
 // Names a server that the unconfirmed `record` waits for, or that may hold a volume without one.
 Status make_unconfirmed_error(const ZoneState& zone, const pb::VolumeRecord& record = {});
 

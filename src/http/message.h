@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "common/types.h"
 #include "security/identity.h"
 
 namespace bulkhead {
@@ -22,7 +23,9 @@ struct HttpRequest {
   std::string body;
   // Set by the server.
   std::string peer_address;
-  std::optional<Role> peer_role;  // Empty without a client certificate.
+  std::optional<Role> peer_role;    // Empty without a client certificate.
+  std::optional<Time> received_at;  // By the kernel.
+  bool is_abandoned = false;  // The client had closed the connection before the request was read.
 };
 
 struct HttpResponse {

@@ -106,9 +106,11 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     timer_.stop();
     move_to_end_of(server_.busy_connections);
     const std::optional<Identity>& peer = stream_->get_peer_identity();
+    const std::optional<Duration> age = stream_->get_input_age();
     server_.handler({std::move(message.method), std::move(message.target),
                      std::move(message.headers), std::move(message.body),
-                     stream_->get_peer_address(), peer ? std::optional(peer->role) : std::nullopt},
+                     stream_->get_peer_address(), peer ? std::optional(peer->role) : std::nullopt,
+                     server_.loop.get_time() - age.value_or(Duration::zero()), !age.has_value()},
                     [weak_self = weak_from_this()](HttpResponse response) {
                       if (const auto self = weak_self.lock())
                         self->send_response(std::move(response));

@@ -147,6 +147,14 @@ bool has_received_fin(int socket) {
          info.tcpi_state == TCP_CLOSE_WAIT;
 }
 
+std::optional<Duration> get_input_age(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return Duration::zero();
+  if (info.tcpi_state != TCP_ESTABLISHED) return std::nullopt;
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
 std::string get_local_address(int socket) {
   SocketAddress address;
   return ::getsockname(socket, address.get(), &address.size) == 0 ? address.format() : "";

@@ -9,6 +9,7 @@
 
 #include "common/file_descriptor.h"
 #include "common/status.h"
+#include "common/types.h"
 #include "io/address.h"
 
 namespace bulkhead {
@@ -44,6 +45,9 @@ void set_reset_on_close(int socket, bool is_enabled);
 bool has_unacknowledged_bytes(int socket);
 // A receive also returns 0 after a reset whose error another call has consumed.
 bool has_received_fin(int socket);
+// The time since the kernel last received data, or nothing once the peer has closed or reset the
+// connection. Zero for a Unix socket.
+std::optional<Duration> get_input_age(int socket);
 // Empty on failure.
 std::string get_local_address(int socket);
 

@@ -44,6 +44,10 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   [[nodiscard]] const std::string& get_peer_address() const { return peer_address_; }
   [[nodiscard]] const std::optional<Identity>& get_peer_identity() const { return peer_identity_; }
 
+  [[nodiscard]] std::optional<Duration> get_input_age() const {
+    return bulkhead::get_input_age(socket_.get());
+  }
+
   [[nodiscard]] bool is_writable() const {
     return state_ != State::kClosed && !is_close_requested_;
   }

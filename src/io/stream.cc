@@ -27,6 +27,9 @@ class OwnedStream final : public Stream {
   [[nodiscard]] const std::optional<Identity>& get_peer_identity() const override {
     return stream_->get_peer_identity();
   }
+  [[nodiscard]] std::optional<Duration> get_input_age() const override {
+    return stream_->get_input_age();
+  }
 
  private:
   SocketStreamHandle stream_;

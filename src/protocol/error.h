@@ -5,16 +5,34 @@
 
 namespace bulkhead {
 
+inline constexpr absl::string_view kErrorReasonPayload = "bulkhead/reason";
+
+inline Status add_reason(Status status, pb::Error::Reason reason) {
+  if (reason != pb::Error::NONE) {
+    status.SetPayload(kErrorReasonPayload, absl::Cord(pb::Error::Reason_Name(reason)));
+  }
+  return status;
+}
+
+inline pb::Error::Reason get_reason(const Status& status) {
+  pb::Error::Reason reason = pb::Error::NONE;
+  if (const auto name = status.GetPayload(kErrorReasonPayload)) {
+    pb::Error::Reason_Parse(std::string(*name), &reason);
+  }
+  return reason;
+}
+
 inline pb::Error to_wire_error(const Status& status) {
   pb::Error error;
   error.set_code(static_cast<int>(status.code()));
   error.set_message(get_message(status));
+  error.set_reason(get_reason(status));
   return error;
 }
 
 // An absent pb::Error has code 0, which is OK.
 inline Status to_status(const pb::Error& error) {
-  return {static_cast<StatusCode>(error.code()), error.message()};
+  return add_reason({static_cast<StatusCode>(error.code()), error.message()}, error.reason());
 }
 
 }  // namespace bulkhead

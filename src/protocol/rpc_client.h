@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "protocol/error.h"
@@ -42,6 +43,9 @@ class RpcClient {
   [[nodiscard]] std::size_t get_pending_count() const { return calls_.size(); }
 
  private:
+  // See ControllerRequest.deadline_ms.
+  static constexpr bool kHasDeadlines = requires(Request request) { request.deadline_ms(); };
+
   struct Call {
     explicit Call(Runtime& runtime) : timer(runtime) {}
     Request request;
@@ -54,11 +58,16 @@ class RpcClient {
     const std::int64_t timeout_ms = to_milliseconds(call.deadline - runtime_.get_time());
     if (timeout_ms <= 0) return;
     call.request.set_timeout_ms(timeout_ms);
+    if constexpr (kHasDeadlines) {
+      call.request.set_deadline_ms(
+          clock_offset_ ? to_milliseconds((call.deadline + *clock_offset_).time_since_epoch()) : 0);
+    }
     link_.send(call.request);
     link_.expect_frame();
   }
 
   void resend_calls() {
+    clock_offset_.reset();
     for (auto& [id, call] : calls_) send_request(call);
   }
 
@@ -69,6 +78,14 @@ class RpcClient {
     link_.reset_backoff();
     last_failure_.clear();
     const std::uint64_t id = reply.request_id();
+    if constexpr (kHasDeadlines) {
+      clock_offset_ = Time(std::chrono::milliseconds(reply.clock_ms())) - runtime_.get_time();
+      if (reply.is_expired()) {
+        if (const auto call = calls_.find(id); call != calls_.end()) send_request(call->second);
+        if (!calls_.empty()) link_.expect_frame();
+        return;
+      }
+    }
     if (reply.error().code() != 0) {
       complete_call(id, to_status(reply.error()));
     } else {
@@ -91,6 +108,9 @@ class RpcClient {
   std::map<std::uint64_t, Call> calls_;
   std::uint64_t last_request_id_ = 0;
   std::string last_failure_;
+  // The leader's clock minus this one. The reply's delay lowers it, so no deadline is sent too
+  // late.
+  std::optional<Duration> clock_offset_;
   LeaderLink link_;
 };
 

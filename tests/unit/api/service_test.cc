@@ -31,6 +31,7 @@ class FakeController {
 
   sim::Process process;
   bool ignores_creates = false;
+  Status error;  // The answer to calls about one volume.
   std::set<std::string> revoked_ids;
   pb::ControllerRequest last_request;
 
@@ -54,6 +55,7 @@ class FakeController {
       reply.mutable_page()->set_next_page_token(is_first ? "next" : "");
     } else {
       last_request = request;
+      *reply.mutable_error() = to_wire_error(error);
       reply.mutable_volume()->mutable_config()->set_volume_id(1);
     }
     peer.send(reply);
@@ -209,6 +211,40 @@ TEST_F(ApiServiceTest, PassesDeadlineKeyAndQuotaToTheZone) {
   EXPECT_NEAR(received.timeout_ms(), 690, 10);
   EXPECT_THAT(audit_log_, HasSubstr(R"("target":"/v1/zones/b/volumes/v")"));
   EXPECT_THAT(audit_log_, Not(HasSubstr(issued.body["token"])));
+}
+
+TEST_F(ApiServiceTest, TimeoutRunsFromTheKernelsReceiptOfTheRequest) {
+  HttpRequest request = make_create("a");
+  request.headers.emplace_back("Bulkhead-Timeout-Ms", "700");
+  request.received_at = instances_.back().process.get_time() - 500ms;
+  EXPECT_EQ(send_request(request).response.status, 201);
+  EXPECT_NEAR(controllers_.at("a").last_request.timeout_ms(), 190, 10);
+
+  controllers_.at("a").last_request.Clear();
+  world_.run_for(200ms);
+  EXPECT_EQ(send_request(request).body["error"]["code"], "timeout");
+  EXPECT_FALSE(controllers_.at("a").last_request.has_create_volume());
+}
+
+TEST_F(ApiServiceTest, TenantCannotHaveTheOperatorsName) {
+  EXPECT_EQ(
+      send_request(make_request("POST", "/v1/tokens", R"({"tenant": "operator"})")).response.status,
+      400);
+  const std::string earlier_token =
+      keys_.issue_token({"id", "operator", false, WallTime(std::chrono::years(200))});
+  EXPECT_EQ(send_request(make_request("DELETE", "/v1/zones/a/volumes/v", "", earlier_token))
+                .response.status,
+            401);
+}
+
+TEST_F(ApiServiceTest, PendingOperationsDoNotOpenTheCircuit) {
+  controllers_.at("a").error =
+      add_reason(absl::UnavailableError("no member is up"), pb::Error::OPERATION_PENDING);
+  for (int index = 0; index < 20; ++index) {
+    const Outcome outcome =
+        send_request(make_request("POST", "/v1/zones/a/volumes/v/detach", R"({"force":true})"));
+    EXPECT_EQ(outcome.body["error"]["code"], "pending");
+  }
 }
 
 TEST_F(ApiServiceTest, ListingSkipsAndNamesAHungZone) {

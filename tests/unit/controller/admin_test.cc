@@ -13,11 +13,6 @@ constexpr char kDelete[] = "volume {name: 'v'} idempotency_key: 'x' delete_volum
 
 class AdminTest : public ZoneTest {
  protected:
-  void replace_leader() {
-    get_leader().controller.stop([] {});
-    world_.run_for(3s);
-  }
-
   bool can_primary_serve_after_detach() {
     create_volume("v");
     call_for_volume(kAttach);
@@ -73,7 +68,7 @@ TEST_F(AdminTest, RepeatedAttachAndDetachSpareLaterState) {
   EXPECT_NE(
       call_for_volume("volume {name: 'v'} attach_volume {host: 'h'}").config().attachment_secret(),
       secret);
-  call_for_volume(kDetach);
+  EXPECT_EQ(get_code(kDetach), StatusCode::kAborted);
   EXPECT_TRUE(get_volume("v").is_attached());
   EXPECT_EQ(get_volume("v").config().attachment_secret(), "");
 }

@@ -45,7 +45,8 @@ TEST_F(RebuildTest, RecoversEveryChangeSinceTheBackup) {
   const std::vector<Etcd::Entry> backup = read_all_keys();
   call_for_volume("volume {name: 'deleted'} delete_volume {}");
   const VolumeId new_id = create_volume("new");
-  call_for_volume("volume {name: 'new'} attach_volume {host: 'h'}");
+  call_for_volume("volume {name: 'new'} attach_volume {host: 'h' agent_id: 'i'}");
+  const std::uint64_t revision = get_volume("new").revision();
   get_node(NodeId(2)).propose(pb::Proposal::CUTOVER, moved_id, Epoch(1), NodeId(3));
   world_.run_for(1s);
 
@@ -54,6 +55,8 @@ TEST_F(RebuildTest, RecoversEveryChangeSinceTheBackup) {
   EXPECT_EQ(get_volume("moved").config().mirror().node_id(), 3);
   EXPECT_EQ(get_volume("new").config().volume_id(), new_id);
   EXPECT_EQ(get_volume("new").attached_host(), "h");
+  EXPECT_EQ(get_volume("new").agent_id(), "i");
+  EXPECT_EQ(get_volume("new").revision(), revision);
   EXPECT_EQ(get_volume("new").health(), pb::Volume::HEALTHY);
   EXPECT_EQ(get_code("volume {name: 'deleted'} get_volume {}"), StatusCode::kNotFound);
   EXPECT_FALSE(get_node(NodeId(1)).last_registered.is_rolled_back());

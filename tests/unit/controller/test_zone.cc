@@ -63,6 +63,9 @@ void FakeNode::send_heartbeat() {
   heartbeat.set_is_resigning(is_resigning);
   heartbeat.set_is_stopped(is_stopped);
   heartbeat.set_client_address(is_behind_proxy ? "proxy" : link_.get_client_address());
+  for (const VolumeId id : undersized_ids) heartbeat.add_undersized_volume_ids(id);
+  for (const auto& [id, copy] : kept_copies) *heartbeat.add_kept_copies() = copy;
+  for (const VolumeId id : std::exchange(unkept_ids_, {})) heartbeat.add_unkept_volume_ids(id);
   for (const auto& [id, state] : conditions_) {
     pb::ReplicaCondition& condition = *heartbeat.add_conditions();
     condition.set_volume_id(id);
@@ -107,6 +110,10 @@ void FakeNode::handle_frame(const Frame& frame) {
     apply_configs(last_registered.configs());
   }
   apply_configs(message.update().configs());
+  for (const std::uint64_t id : message.update().discarded_volume_ids()) {
+    kept_copies.erase(VolumeId(id));
+    unkept_ids_.emplace_back(id);
+  }
   for (const NodeId id : convert_integers<NodeId>(message.update().down_node_ids()))
     down_node_ids.insert(id);
   for (const NodeId id : convert_integers<NodeId>(message.update().up_node_ids()))
@@ -120,6 +127,11 @@ void FakeNode::apply_configs(const google::protobuf::RepeatedPtrField<pb::Volume
     pb::VolumeConfig& stored = configs[VolumeId(config.volume_id())];
     EXPECT_GE(config.version(), stored.version());
     stored = config;
+    const VolumeId id(config.volume_id());
+    if (config.history_id() == config.epoch() && is_primary(id) && kept_copies.erase(id) != 0) {
+      unkept_ids_.push_back(id);
+      conditions_[id] = pb::ReplicaCondition::LONE;
+    }
     if (config.is_deleted()) configs.erase(VolumeId(config.volume_id()));
   }
 }
@@ -159,12 +171,12 @@ void ZoneTest::accept_placement_client(std::unique_ptr<Connection> connection) {
   placement_connections_.push_back(std::move(connection));
 }
 
-ZoneTest::PendingReply ZoneTest::start_call(const std::string& text) {
+ZoneTest::PendingReply ZoneTest::start_call(const std::string& text, Duration timeout) {
   pb::ControllerRequest request;
   EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request)) << text;
   if (request.tenant().empty()) request.set_tenant("alice");
   auto pending = std::make_shared<PendingReply::element_type>();
-  client_.call(std::move(request), 10s,
+  client_.call(std::move(request), timeout,
                [pending](Result<pb::ControllerReply> reply) { *pending = std::move(reply); });
   return pending;
 }
@@ -193,6 +205,11 @@ pb::Volume ZoneTest::get_volume(const std::string& name) {
 
 ZoneTest::ControllerProcess& ZoneTest::get_leader() {
   return controllers_[0].controller.is_serving() ? controllers_[0] : controllers_[1];
+}
+
+void ZoneTest::replace_leader() {
+  get_leader().controller.stop([] {});
+  world_.run_for(3s);
 }
 
 Duration ZoneTest::wait_until(absl::FunctionRef<bool()> predicate) {

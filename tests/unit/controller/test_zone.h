@@ -30,6 +30,8 @@ class FakeNode {
   std::map<VolumeId, pb::VolumeConfig> configs;
   std::map<VolumeId, NodeId> source_node_ids;  // Of the complete candidates.
   std::vector<VolumeId> sealed_volume_ids;
+  std::map<VolumeId, pb::KeptCopy> kept_copies;
+  std::set<VolumeId> undersized_ids;
   std::set<NodeId> down_node_ids;
   pb::Registered last_registered;
   bool is_restart = false;
@@ -45,6 +47,7 @@ class FakeNode {
   LeaderLink link_;
   Timer heartbeat_timer_;
   std::map<VolumeId, pb::ReplicaCondition::State> conditions_;
+  std::vector<VolumeId> unkept_ids_;
   std::vector<Time> heartbeat_times_;
   std::uint64_t applied_update_number_ = 0;
   Time lease_expires_at_ = Time::min();
@@ -90,7 +93,7 @@ class ZoneTest : public testing::Test {
   ~ZoneTest() override { set_injected_bugs(""); }
 
   // `text` is a ControllerRequest in text format. The tenant is "alice" unless it names another.
-  PendingReply start_call(const std::string& text);
+  PendingReply start_call(const std::string& text, Duration timeout = std::chrono::seconds(10));
   Result<pb::ControllerReply> wait_for_reply(const PendingReply& reply);
   Result<pb::ControllerReply> call(const std::string& text) {
     return wait_for_reply(start_call(text));
@@ -103,6 +106,7 @@ class ZoneTest : public testing::Test {
 
   FakeNode& get_node(NodeId id) { return nodes_.at(id - 1); }
   ControllerProcess& get_leader();
+  void replace_leader();
   // Returns the time until `predicate` holds, and expects that it does.
   Duration wait_until(absl::FunctionRef<bool()> predicate);
 

@@ -1,0 +1,100 @@
+// Commands that promote or discard a copy that a server has kept.
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/volume_resolver.h"
+#include "cli/volume_view.h"
+
+namespace bulkhead {
+namespace {
+
+using nlohmann::json;
+using enum Parameter::Kind;
+
+// The newest kept copy on the server --from.
+Result<json> select_copy(const CliSession& session, const json& document) {
+  const std::string server = session.arguments.get_text("--from");
+  for (const json& copy : document.value("kept_copies", json::array())) {
+    if (copy.at("server") == server) return copy;
+  }
+  return make_error(StatusCode::kNotFound,
+                    "server {:?} has reported no kept copy of {}\nStart the server. `bulkhead "
+                    "volume explain` lists the copies.",
+                    server, session.arguments.get_text("NAME"));
+}
+
+json make_selector(const json& copy) {
+  return {{"server", copy.at("server")}, {"last_sequence", copy.at("last_sequence")}};
+}
+
+std::string describe_promotion_loss(const json& explanation, const json& copy) {
+  std::string text = fmt::format(
+      "every write after sequence number {}, the last that {} stored as a member in epoch {} (the "
+      "volume has reached epoch {})",
+      format_field(copy, "last_sequence"), format_field(copy, "server"),
+      format_field(copy, "member_epoch"), format_field(explanation.at("volume"), "epoch"));
+  const json& newest = explanation.at("kept_copies").front();
+  if (newest != copy) {
+    text += fmt::format("; the copy on {} is at least as new", format_field(newest, "server"));
+  }
+  return text;
+}
+
+Status promote_copy(const CliSession& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kRefuse));
+  BULKHEAD_ASSIGN_OR_RETURN(explanation, session.api.call({"GET", target + "/explanation"}));
+  BULKHEAD_ASSIGN_OR_RETURN(copy, select_copy(session, explanation));
+  const std::string loss = describe_promotion_loss(explanation, copy);
+  if (!session.arguments.has("--accept-data-loss")) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the promotion would end the attachment and lose {}\nStart a member if you "
+                      "can. If both are lost for good, repeat this with --accept-data-loss.",
+                      loss);
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(volume, change_volume(session, explanation.at("volume"), "POST",
+                                                  "/promote", make_selector(copy)));
+  volume["lost_writes_after_sequence"] = copy.at("last_sequence");
+  return print_result(session.arguments, volume,
+                      fmt::format("Promoted the copy of {} on {}. The volume has lost {}.\nAttach "
+                                  "it again, and check its file system.",
+                                  get_qualified_name(volume), format_field(copy, "server"), loss));
+}
+
+// The volume may have no record, and then has no explanation.
+Status discard_copy(const CliSession& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kRefuse));
+  BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", target + "/kept-copies"}));
+  BULKHEAD_ASSIGN_OR_RETURN(copy, select_copy(session, list));
+  if (!session.arguments.has("--accept-data-loss")) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the copy on {} {}\nIf `bulkhead volume export` has saved it, or it is not "
+                      "needed, repeat this with --accept-data-loss.",
+                      format_field(copy, "server"), describe_kept_copy(copy));
+  }
+  BULKHEAD_RETURN_IF_ERROR(
+      session.api.call({"POST", target + "/discard-copy", make_selector(copy)}).status());
+  return print_result(session.arguments, copy,
+                      fmt::format("Discarded the copy on {}.", format_field(copy, "server")));
+}
+
+}  // namespace
+
+CommandList list_kept_copy_commands() {
+  const std::vector<Parameter> parameters{
+      make_volume_parameter(),
+      make_zone_filter_parameter(),
+      {"--from", kRequired, "SERVER", "The server that keeps the copy; see `volume explain`"},
+      {"--accept-data-loss", kFlag, "", "Without it, only say what would be lost"}};
+  return {
+      make_api_command(
+          {"volume promote", "Continue a volume that has lost both replicas from a kept copy",
+           "volume promote a/db --from a-server-2 --accept-data-loss", parameters},
+          promote_copy),
+      make_api_command(
+          {"volume discard-copy", "Delete a copy that a former member has kept",
+           "volume discard-copy a/db --from a-server-2 --accept-data-loss", parameters},
+          discard_copy),
+  };
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,108 @@
+#include "controller/kept_copies.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "common/volume_id.h"
+#include "controller/volume_policy.h"
+#include "controller/zone_views.h"
+
+namespace bulkhead {
+namespace {
+
+Result<const NodeState*> find_holder(const ZoneState& zone, VolumeId id,
+                                     const pb::CopySelector& selector) {
+  // A server's shards may each have a copy.
+  for (const NodeId node_id : zone.nodes.list_server_nodes(selector.server_name())) {
+    const NodeState& node = *zone.nodes.find(node_id);
+    const auto copy = node.kept_copies.find(id);
+    if (copy == node.kept_copies.end() ||
+        copy->second.last_sequence() != selector.last_sequence()) {
+      continue;
+    }
+    if (node.is_up()) return &node;
+    return make_error(StatusCode::kFailedPrecondition, "server {} is down: start it",
+                      selector.server_name());
+  }
+  return make_error(StatusCode::kNotFound,
+                    "server {} has reported no kept copy of volume {} with last_sequence {}",
+                    selector.server_name(), format_volume_id(id), selector.last_sequence());
+}
+
+}  // namespace
+
+bool update_kept_copies(NodeState& node, const pb::Heartbeat& heartbeat, bool is_first) {
+  if (!is_first && heartbeat.kept_copies().empty() && heartbeat.unkept_volume_ids().empty()) {
+    return false;
+  }
+  if (is_first) node.kept_copies.clear();
+  for (const std::uint64_t id : heartbeat.unkept_volume_ids()) node.kept_copies.erase(VolumeId(id));
+  for (const pb::KeptCopy& copy : heartbeat.kept_copies()) {
+    node.kept_copies[VolumeId(copy.volume_id())] = copy;
+  }
+  const bool had_former_replicas = node.record.has_former_replicas();
+  node.record.set_has_former_replicas(node.find_former_replica() != nullptr);
+  return had_former_replicas != node.record.has_former_replicas();
+}
+
+void add_kept_copies(const ZoneState& zone, VolumeId id, pb::Volume& volume) {
+  for (const auto& [node_id, node] : zone.nodes.get_nodes()) {
+    const auto copy = node.kept_copies.find(id);
+    if (copy == node.kept_copies.end() || node.record.is_replaced()) continue;
+    pb::KeptCopyStatus& status = *volume.add_kept_copies();
+    status.set_server_name(node.get_member().server_name());
+    status.set_is_up(node.is_up());
+    *status.mutable_copy() = copy->second;
+  }
+  const auto get_age_key = [](const pb::KeptCopyStatus* status) {
+    const pb::KeptCopy& copy = status->copy();
+    return std::tuple(copy.history_id(), copy.cutover_epoch(), copy.last_sequence());
+  };
+  std::stable_sort(
+      volume.mutable_kept_copies()->pointer_begin(), volume.mutable_kept_copies()->pointer_end(),
+      [&](const auto* left, const auto* right) { return get_age_key(left) > get_age_key(right); });
+}
+
+Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
+                       pb::VolumeRecord& record) {
+  const VolumeId id(record.volume_id());
+  for (const std::uint64_t member_id : {record.primary_node_id(), record.mirror_node_id()}) {
+    const NodeState* member = zone.nodes.find(NodeId(member_id));
+    if (member == nullptr || !may_serve(id, *member)) continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "server {} may have a usable replica of volume {}, and a promotion would "
+                      "lose its writes: wait for the volume's recovery",
+                      member->get_member().server_name(), record.name());
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(holder, find_holder(zone, id, selector));
+  // The mirror never pairs in the new history, and is replaced by a copy.
+  if (holder->get_id() != NodeId(record.primary_node_id())) {
+    record.set_mirror_node_id(record.primary_node_id());
+  }
+  record.set_primary_node_id(holder->get_id());
+  record.set_epoch(record.epoch() + 1);
+  record.set_history_id(record.epoch());
+  record.set_were_replicas_created(true);
+  record.clear_retained_node_id();
+  return {};
+}
+
+Result<NodeId> plan_discard(const ZoneState& zone, VolumeId id, const pb::VolumeRecord* record,
+                            const pb::CopySelector& selector) {
+  BULKHEAD_ASSIGN_OR_RETURN(holder, find_holder(zone, id, selector));
+  if (holder->kept_copies.at(id).reason() == pb::KeptCopy::UNTRUSTED_MEMBER) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "server {} is a member of volume {}: wait until a copy has replaced it",
+                      selector.server_name(), format_volume_id(id));
+  }
+  if (record != nullptr && !record->is_deleted() &&
+      describe_volume(zone, *record, false).health() == pb::Volume::UNAVAILABLE) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "volume {} is unavailable, so this may be its last copy: promote it, or "
+                      "delete the volume",
+                      record->name());
+  }
+  return holder->get_id();
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "controller/zone_state.h"
+#include "protocol/admin.pb.h"
+
+namespace bulkhead {
+
+// The operator's view of the copies that servers keep, and the rules for promoting or discarding
+// one. See KeptCopy.
+
+// Applies the heartbeat's changes. Returns whether the node's record has changed.
+bool update_kept_copies(NodeState& node, const pb::Heartbeat& heartbeat, bool is_first);
+
+// Adds the copies that the nodes have reported in this term, the newest first.
+void add_kept_copies(const ZoneState& zone, VolumeId id, pb::Volume& volume);
+
+// Makes the selected copy the primary of a new history. Fails while a member may still serve.
+Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
+                       pb::VolumeRecord& record);
+
+// The node that holds the selected copy, if the copy may be deleted. `record` is null for a volume
+// that has none.
+Result<NodeId> plan_discard(const ZoneState& zone, VolumeId id, const pb::VolumeRecord* record,
+                            const pb::CopySelector& selector);
+
+}  // namespace bulkhead

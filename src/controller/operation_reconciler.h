@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <list>
+#include <map>
+
+#include "controller/config_manager.h"
+
+namespace bulkhead {
+
+// Completes the VolumeOperations in the zone's records. It has the members store the config that
+// carries an operation, and then commits the outcome. The records are its only durable state, so a
+// new leader resumes every operation.
+class OperationReconciler {
+ public:
+  using Kind = pb::VolumeOperation::KindCase;
+  using Completion = absl::AnyInvocable<void(Status)>;
+
+  OperationReconciler(Runtime& runtime, ZoneState& zone, NodeService& nodes,
+                      ConfigManager& configs);
+
+  // Calls back, possibly at once, when the volume's record has no operation of `kind`. The status
+  // is an error if the operation was rolled back. Its reason is OPERATION_PENDING if `timeout` has
+  // passed or a needed member is down; the operation then stays in the record.
+  void wait_for_operation(VolumeId id, Kind kind, Duration timeout, Completion completion);
+  // Call after committing a record that starts, replaces or cancels an operation.
+  void reconcile_volume(VolumeId id);
+
+ private:
+  // What the members answered to one push of a volume's config.
+  struct Confirmation {
+    pb::VolumeRecord record;  // As it was pushed.
+    int stored_count = 0;     // Of members that have a usable replica.
+    bool is_primary_trusted = false;
+    std::string undersized_server_name;
+  };
+  struct Waiter {
+    explicit Waiter(Runtime& runtime) : timer(runtime) {}
+    Kind kind = Kind::KIND_NOT_SET;
+    Completion completion;
+    Timer timer;
+  };
+
+  void scan_operations();
+  void request_confirmation(const pb::VolumeRecord& record);
+  void commit_outcomes(const Confirmation& confirmation);
+  // Completes the waiters whose operation has ended or is blocked.
+  void notify_waiters(VolumeId id, const Status& resize_outcome = {});
+  void complete_waiter(VolumeId id, std::list<Waiter>::iterator waiter, const Status& status);
+
+  [[nodiscard]] bool is_blocked(const pb::VolumeRecord& record, Kind kind) const;
+  [[nodiscard]] Status make_pending_error(const pb::VolumeRecord& record, Kind kind) const;
+
+  Runtime& runtime_;
+  ZoneState& zone_;
+  NodeService& nodes_;
+  ConfigManager& configs_;
+  // The volumes for which a confirmation or its commit is under way.
+  absl::flat_hash_set<VolumeId> active_ids_;
+  std::map<VolumeId, std::list<Waiter>> waiters_;
+  VolumeId last_scanned_id_;
+  Timer scan_timer_;
+  CallbackScope scope_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "protocol/controller_record.pb.h"
+#include "protocol/volume.pb.h"
+
+namespace bulkhead {
+
+// Copies the fields that VolumeRecord and VolumeConfig share, in either direction. One list serves
+// both, so that whatever the members store is restored by a rebuild.
+template <typename Source, typename Target>
+void copy_shared_fields(const Source& source, Target& target) {
+  target.set_volume_id(source.volume_id());
+  target.set_version(source.version());
+  target.set_epoch(source.epoch());
+  target.set_history_id(source.history_id());
+  target.set_size_bytes(source.size_bytes());
+  target.set_tenant(source.tenant());
+  target.set_name(source.name());
+  target.set_created_unix_seconds(source.created_unix_seconds());
+  target.set_is_deleted(source.is_deleted());
+  target.set_retained_node_id(source.retained_node_id());
+  target.set_change_count(source.change_count());
+  *target.mutable_operations() = source.operations();
+
+  target.set_attachment_number(source.attachment_number());
+  target.set_forced_detach_number(source.forced_detach_number());
+  target.set_attachment_secret(source.attachment_secret());
+  target.set_attached_host(source.attached_host());
+  target.clear_attachment();
+  if (source.has_attachment()) *target.mutable_attachment() = source.attachment();
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,112 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/controller/test_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr char kPromote[] =
+    "is_operator: true idempotency_key: 'p' volume {name: 'v'} "
+    "promote_copy {server_name: 'server-3' last_sequence: 7}";
+constexpr char kDiscard[] =
+    "is_operator: true volume {name: 'v'} discard_copy {server_name: 'server-3' last_sequence: 7}";
+
+class KeptCopiesTest : public ZoneTest {
+ protected:
+  void keep_copy(NodeId node_id, VolumeId id, std::uint64_t last_sequence) {
+    pb::KeptCopy& copy = get_node(node_id).kept_copies[id];
+    copy.set_volume_id(id);
+    copy.set_last_sequence(last_sequence);
+    world_.run_for(1s);
+  }
+  void crash_nodes(std::initializer_list<std::uint64_t> ids) {
+    for (const std::uint64_t id : ids) get_node(NodeId(id)).process.crash();
+    world_.run_for(5s);
+  }
+  // Empty if the removal succeeds.
+  std::string try_remove_server(const std::string& name) {
+    const auto reply =
+        call(fmt::format("is_operator: true remove_server {{server_name: '{}'}}", name));
+    return reply.ok() ? "" : get_message(reply.status());
+  }
+
+  const VolumeId id_ = create_volume("v");
+};
+
+TEST_F(KeptCopiesTest, ListsTheNewestCopyFirst) {
+  keep_copy(NodeId(3), id_, 7);
+  keep_copy(NodeId(4), id_, 9);
+  const pb::Volume volume =
+      call_for_volume("volume {name: 'v'} get_volume {includes_kept_copies: true}");
+  ASSERT_EQ(volume.kept_copies_size(), 2);
+  EXPECT_EQ(volume.kept_copies(0).server_name(), "server-4");
+}
+
+TEST_F(KeptCopiesTest, PromotionStartsANewHistoryAndEndsTheAttachment) {
+  call_for_volume("volume {name: 'v'} attach_volume {host: 'h'}");
+  keep_copy(NodeId(3), id_, 7);
+  crash_nodes({1, 2});
+  const pb::Volume volume = call_for_volume(kPromote);
+  EXPECT_EQ(volume.config().primary().node_id(), 3);
+  EXPECT_EQ(volume.config().history_id(), volume.config().epoch());
+  EXPECT_EQ(volume.health(), pb::Volume::DEGRADED);
+  EXPECT_FALSE(volume.is_attached());
+  EXPECT_TRUE(get_node(NodeId(3)).kept_copies.empty());
+  EXPECT_EQ(call_for_volume(kPromote).config().epoch(), volume.config().epoch());
+}
+
+TEST_F(KeptCopiesTest, PromotionIsRefusedWhileAMemberMayServeOrForAnotherCopy) {
+  keep_copy(NodeId(3), id_, 7);
+  crash_nodes({1});
+  EXPECT_EQ(get_code(kPromote), StatusCode::kFailedPrecondition);
+  crash_nodes({2});
+  EXPECT_EQ(get_code("volume {name: 'v'} promote_copy {server_name: 'server-3' last_sequence: 7}"),
+            StatusCode::kPermissionDenied);
+  keep_copy(NodeId(3), id_, 8);
+  EXPECT_EQ(get_code(kPromote), StatusCode::kNotFound);
+}
+
+TEST_F(KeptCopiesTest, DiscardsACopyUnlessItMayBeTheLast) {
+  keep_copy(NodeId(3), id_, 7);
+  EXPECT_EQ(get_code(kDiscard), StatusCode::kOk);
+  EXPECT_TRUE(get_node(NodeId(3)).kept_copies.empty());
+  keep_copy(NodeId(3), id_, 7);
+  crash_nodes({1, 2});
+  EXPECT_EQ(get_code(kDiscard), StatusCode::kFailedPrecondition);
+}
+
+TEST_F(KeptCopiesTest, ServerThatKeptACopyOfAnUnknownVolumeIsNotRemoved) {
+  keep_copy(NodeId(3), VolumeId(id_ + 1), 7);
+  crash_nodes({3, 4});
+  replace_leader();
+  world_.run_for(5s);
+  EXPECT_THAT(try_remove_server("server-3"), HasSubstr("kept copies"));
+  EXPECT_EQ(try_remove_server("server-4"), "");
+}
+
+TEST_F(KeptCopiesTest, ServerWithARetainedReplicaIsNotRemoved) {
+  crash_nodes({2});
+  pb::NodeToController message;
+  pb::Proposal& cutover = *message.mutable_proposal();
+  cutover.set_volume_id(id_);
+  cutover.set_epoch(1);
+  cutover.set_candidate_node_id(3);
+  cutover.set_retains_removed_member(true);
+  get_node(NodeId(1)).send(message);
+  world_.run_for(1s);
+  EXPECT_THAT(try_remove_server("server-2"), HasSubstr("only good copy"));
+  get_node(NodeId(1)).propose(pb::Proposal::RELEASE_RETAINED, id_, Epoch(2));
+  world_.run_for(1s);
+  EXPECT_EQ(try_remove_server("server-2"), "");
+}
+
+TEST_F(KeptCopiesTest, StoppedServerIsNotRemovedWhileAVolumeIsUnavailable) {
+  crash_nodes({1, 2, 3});
+  EXPECT_THAT(try_remove_server("server-3"), HasSubstr("last copy"));
+}
+
+}  // namespace
+}  // namespace bulkhead

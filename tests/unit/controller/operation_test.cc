@@ -1,0 +1,120 @@
+// Detaches and resizes, which succeed only once the members have confirmed them.
+
+#include "common/injected_bug.h"
+#include "protocol/volume_operation.h"
+#include "tests/unit/controller/test_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr char kForcedDetach[] =
+    "volume {name: 'v'} idempotency_key: 'f' detach_volume {is_forced: true}";
+constexpr char kResize[] =
+    "volume {name: 'v'} idempotency_key: 'r' update_volume {size_bytes: 8192}";
+
+class OperationTest : public ZoneTest {
+ protected:
+  OperationTest() { call_for_volume("volume {name: 'v'} attach_volume {host: 'h'}"); }
+
+  bool is_pending(const std::string& text) {
+    return get_reason(call(text).status()) == pb::Error::OPERATION_PENDING;
+  }
+
+  const VolumeId id_ = create_volume("v");
+  FakeNode& primary_ = get_node(NodeId(1));
+  FakeNode& mirror_ = get_node(NodeId(2));
+};
+
+TEST_F(OperationTest, DetachIsPendingUntilAMemberHasStoredIt) {
+  primary_.process.pause();
+  mirror_.process.pause();
+  EXPECT_TRUE(is_pending(kForcedDetach));
+  world_.run_for(5s);
+  EXPECT_TRUE(is_pending(kForcedDetach));
+  EXPECT_TRUE(is_pending("volume {name: 'v'} attach_volume {host: 'g'}"));
+  EXPECT_EQ(get_volume("v").attached_host(), "h");
+
+  replace_leader();
+  mirror_.process.resume();
+  world_.run_for(5s);
+  EXPECT_FALSE(get_volume("v").is_attached());
+  EXPECT_EQ(mirror_.configs.at(id_).attachment_secret(), "");
+  EXPECT_FALSE(call_for_volume(kForcedDetach).is_attached());
+}
+
+TEST_F(OperationTest, ControlThatFencesByLeaseExpiryReportsAnUnstoredDetach) {
+  set_injected_bugs("fence_by_lease_expiry");
+  primary_.process.pause();
+  mirror_.process.pause();
+  call_for_volume(kForcedDetach);
+  EXPECT_NE(primary_.configs.at(id_).attachment_secret(), "");
+  EXPECT_NE(mirror_.configs.at(id_).attachment_secret(), "");
+}
+
+TEST_F(OperationTest, MemberWithoutAReplicaDoesNotConfirmADetach) {
+  mirror_.set_condition(id_, pb::ReplicaCondition::UNUSABLE);
+  primary_.process.pause();
+  EXPECT_TRUE(is_pending(kForcedDetach));
+}
+
+TEST_F(OperationTest, VolumeThatHasLostBothMembersCanBeDeleted) {
+  primary_.process.crash();
+  mirror_.process.crash();
+  EXPECT_TRUE(is_pending(kForcedDetach));
+  call_for_volume("volume {name: 'v'} delete_volume {}");
+}
+
+TEST_F(OperationTest, SizeGrowsOnlyAfterBothMembersHaveReservedIt) {
+  mirror_.process.pause();
+  EXPECT_TRUE(is_pending(kResize));
+  EXPECT_EQ(primary_.configs.at(id_).size_bytes(), 4096);
+  EXPECT_EQ(get_reserved_size(primary_.configs.at(id_)), 8192);
+  EXPECT_EQ(get_code("quota {size_bytes: 8192} create_volume {name: 'w' size_bytes: 4096}"),
+            StatusCode::kOutOfRange);
+  EXPECT_FALSE(call_for_volume(kForcedDetach).is_attached());
+
+  replace_leader();
+  mirror_.process.resume();
+  world_.run_for(5s);
+  EXPECT_EQ(mirror_.configs.at(id_).size_bytes(), 8192);
+  EXPECT_EQ(call_for_volume(kResize).config().operations_size(), 0);
+}
+
+TEST_F(OperationTest, ResizeIsRolledBackIfAMemberHasNoSpace) {
+  mirror_.undersized_ids.insert(id_);
+  EXPECT_EQ(get_code(kResize), StatusCode::kResourceExhausted);
+  EXPECT_EQ(get_code(kResize), StatusCode::kAborted);
+  EXPECT_EQ(get_reserved_size(get_volume("v").config()), 4096);
+  EXPECT_EQ(get_reserved_size(primary_.configs.at(id_)), 4096);
+}
+
+TEST_F(OperationTest, ControlWithoutConfirmationGrowsBeyondAMembersSpace) {
+  set_injected_bugs("unconfirmed_resize");
+  mirror_.undersized_ids.insert(id_);
+  EXPECT_EQ(call_for_volume(kResize).config().size_bytes(), 8192);
+}
+
+TEST_F(OperationTest, ResizeToThePresentSizeCancelsAPendingOne) {
+  mirror_.process.pause();
+  const PendingReply resize = start_call(kResize);
+  world_.run_for(100ms);
+  call_for_volume("volume {name: 'v'} update_volume {size_bytes: 4096}");
+  EXPECT_EQ(wait_for_reply(resize).status().code(), StatusCode::kAborted);
+  mirror_.process.resume();
+  world_.run_for(5s);
+  EXPECT_EQ(get_reserved_size(mirror_.configs.at(id_)), 4096);
+}
+
+TEST_F(OperationTest, ResizeWaitsForTheMemberThatACutoverAdds) {
+  mirror_.process.crash();
+  EXPECT_TRUE(is_pending(kResize));
+  get_node(NodeId(3)).undersized_ids.insert(id_);
+  primary_.propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
+  world_.run_for(2s);
+  EXPECT_EQ(get_reserved_size(get_volume("v").config()), 4096);
+}
+
+}  // namespace
+}  // namespace bulkhead
