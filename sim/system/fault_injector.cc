@@ -87,7 +87,7 @@ void FaultInjector::schedule_random_fault() {
     if (!context_.zone_operator.is_changing_mode() && random_.draw_chance(0.1)) {
       context_.restorer.take_backup();
     }
-    inject_fault(nullptr);
+    inject_fault(draw_kind(), nullptr);
     schedule_random_fault();
   });
 }
@@ -106,12 +106,21 @@ void FaultInjector::schedule_triggered_fault(const std::string& host_name) {
   const std::vector<Host*> hosts = zone_.list_hosts();
   Host* target = *std::ranges::find(hosts, host_name, &Host::get_name);
   context_.world.schedule(random_.draw_duration({}, 3ms), [this, target] {
-    if (is_active_) inject_fault(target);
+    if (is_active_) inject_fault(draw_kind(), target);
   });
 }
 
-void FaultInjector::inject_fault(Host* target) {
-  const FaultKind& kind = list_kinds()[random_.draw_weighted_index(weights_)];
+void FaultInjector::inject_named_fault(const std::string& kind_name) {
+  const std::vector<ServerHost*> members = context_.draw_members();
+  inject_fault(*std::ranges::find(list_kinds(), kind_name, &FaultKind::name),
+               members.empty() ? nullptr : members.front());
+}
+
+const FaultKind& FaultInjector::draw_kind() {
+  return list_kinds()[random_.draw_weighted_index(weights_)];
+}
+
+void FaultInjector::inject_fault(const FaultKind& kind, Host* target) {
   if (target == nullptr && random_.draw_chance(0.3)) {
     target = random_.draw_element(zone_.get_control_hosts()).get();
   }

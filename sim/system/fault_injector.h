@@ -16,7 +16,10 @@ class FaultInjector {
 
   static std::vector<std::string> list_kind_names();
 
+  // Begins the random faults.
   void start();
+  // The target is the primary of a random volume.
+  void inject_named_fault(const std::string& kind_name);
   // Undoes every fault, except that the victim may stay away for good.
   void stop();
 
@@ -27,7 +30,9 @@ class FaultInjector {
  private:
   void schedule_random_fault();
   void schedule_triggered_fault(const std::string& host_name);
-  void inject_fault(Host* target);
+  const FaultKind& draw_kind();
+  // Draws a target if `target` is null or does not suit `kind`.
+  void inject_fault(const FaultKind& kind, Host* target);
   void handle_frame(const SentFrame& frame);
 
   FaultContext context_;

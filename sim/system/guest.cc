@@ -24,9 +24,9 @@ void Guest::close() {
   volume_.reset();
 }
 
-void Guest::reopen(std::shared_ptr<Agent> agent, bool is_new_writer) {
+void Guest::reopen(std::shared_ptr<Agent> agent) {
   close();
-  if (is_new_writer) writer_number_ = ++context_.writer_count;
+  writer_number_ = ++context_.writer_count;
   agent_ = std::move(agent);
   timer_.emplace(agent_->process);
   volume_ = agent_->client.open_volume(

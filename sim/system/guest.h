@@ -55,7 +55,7 @@ class Guest {
   Guest(GuestContext& context, std::shared_ptr<Agent> agent, const pb::VolumeConfig& config);
 
   // Abandons the pending operations and opens the volume again, like a restarted agent.
-  void reopen(std::shared_ptr<Agent> agent, bool is_new_writer = true);
+  void reopen(std::shared_ptr<Agent> agent);
   // Abandons the pending operations for good.
   void close();
   void set_active(bool is_active);

@@ -46,15 +46,20 @@ int run_command(int argc, char** argv) {
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);
   app.add_option("--bugs", bugs, "Comma-separated bugs to inject");
-  app.add_option("--faults", options.simulation.fault_kinds, "Inject only these kinds of faults")
-      ->delimiter(',')
-      ->check(CLI::IsMember(FaultInjector::list_kind_names()));
+  auto* faults = app.add_option("--faults", options.simulation.fault_kinds,
+                                "Inject only these kinds of faults")
+                     ->delimiter(',')
+                     ->check(CLI::IsMember(FaultInjector::list_kind_names()));
+  app.add_flag("--in-order", options.simulation.is_scripted,
+               "Inject each of --faults once, in order")
+      ->needs(faults);
   app.add_option("--scale", options.simulation.scale_name,
                  "Use only these sizes of servers and volumes")
       ->check(CLI::IsMember(list_scale_names()));
   app.add_option("--enable", options.simulation.pending.enabled_names, "Pending features, or all")
       ->delimiter(',');
-  app.add_option("--only-check", options.only_check, "Ignore the failures of all other checks");
+  app.add_option("--only-check", options.simulation.only_check,
+                 "Ignore the failures of all other checks");
   auto* replay = app.add_option("--replay", replayed_seed, "Run one seed and print its trace");
   app.add_flag("--frames", has_frames, "Also trace every frame")->needs(replay);
   CLI11_PARSE(app, argc, argv);

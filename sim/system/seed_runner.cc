@@ -52,7 +52,7 @@ class SharedArray {
 
 void report_failure(const RunnerOptions& options, Progress& progress, std::uint64_t seed,
                     const Violation& violation) {
-  if (!options.only_check.empty() && violation.check != options.only_check) return;
+  if (!Verdict(options.simulation.only_check).is_checked(violation.check)) return;
   ++progress.failure_count;
   fmt::print("seed {}: {}: {}\n", seed, violation.check, violation.details);
   std::fflush(stdout);

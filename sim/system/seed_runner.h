@@ -12,8 +12,6 @@ struct RunnerOptions {
   std::uint64_t seed_count = 1000;
   unsigned job_count = 1;
   std::uint64_t max_failure_count = 10;
-  // If set, only violations of this check count as failures.
-  std::string only_check;
   // Every seed that is a multiple of this runs twice, and both runs must be identical.
   std::uint64_t determinism_interval = 50;
 };

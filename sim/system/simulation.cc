@@ -117,6 +117,7 @@ class Simulation {
       : world_(seed),
         random_(world_.get_random()),
         scale_(draw_scale(random_, options)),
+        verdict_(options.only_check),
         zone_(world_, verdict_, draw_zone_options(random_, scale_)),
         tracer_(world_, zone_, options.log_level),
         durability_(world_, verdict_, zone_),
@@ -131,7 +132,8 @@ class Simulation {
                   draw_io_profile(random_, scale_),
                   draw_tenant_profile(random_, scale_, options.pending),
                   options.pending},
-        faults_(workload_, options.fault_kinds) {}
+        faults_(workload_, options.fault_kinds),
+        script_(options.is_scripted ? options.fault_kinds : std::vector<std::string>()) {}
 
   SimulationResult run() {
     start();
@@ -150,6 +152,8 @@ class Simulation {
       server->get_medium().get_options().flush_latency.maximum = flush_time;
       server->get_medium().get_options().latency.maximum = flush_time / 2;
     }
+    if (!workload_.pending.is_enabled("departing_writers"))
+      verdict_.suspend_checks({"unstable_read"});
     zone_.start();
     for (const char* name : {"agent-0", "agent-1"}) {
       workload_.agents.push_back(std::make_shared<Agent>(world_, name));
@@ -161,7 +165,11 @@ class Simulation {
 
   void run_faults() {
     run_for(random_.draw_duration(1s, 6s));
-    faults_.start();
+    if (script_.empty()) faults_.start();
+    for (const std::string& kind_name : script_) {
+      faults_.inject_named_fault(kind_name);
+      run_for(random_.draw_duration(2s, 6s));
+    }
     for (int index = 0; index < 2; ++index) {
       run_for(random_.draw_duration(5s, 15s));
       ServerHost& server = *random_.draw_element(zone_.get_servers());
@@ -172,14 +180,16 @@ class Simulation {
 
   void check_recovery() {
     for (const auto& tenant : tenants_) tenant->begin_drain();
-    if (durability_.may_members_be_outdated()) {
+    // The audits of the members imply that of the last copies, unless they are off.
+    if (durability_.may_members_be_outdated() || verdict_.is_only_check("deleted_last_copy")) {
       // A volume may now wait for an operator who knows which copy to keep.
       run_for(kCleanupTime);
       return durability_.audit_last_copies();
     }
-    wait_until_clear([this] { return find_waiting_tenant(); });
-    wait_until_clear([this] { return find_unconverged_state(zone_); });
-    if (verdict_.get_violation()) return;
+    if (!wait_until_clear([this] { return find_waiting_tenant(); }) ||
+        !wait_until_clear([this] { return find_unconverged_state(zone_); })) {
+      return;
+    }
     for (const auto& tenant : tenants_) tenant->get_guest().read_whole_volume();
     wait_until_clear([this] { return find_waiting_tenant(); });
     wait_until_clear([this] { return find_health_mismatch(); });
@@ -208,23 +218,26 @@ class Simulation {
                                                      healthy_count_, tenants_.size())};
   }
 
+  [[nodiscard]] bool is_over() const {
+    return verdict_.get_violation() || world_.get_event_count() > kMaxEventCount;
+  }
+
   void run_for(Duration duration) {
-    const auto is_over = [this] {
-      if (world_.get_event_count() > kMaxEventCount) verdict_.report("livelock", "too many events");
-      return verdict_.get_violation().has_value();
-    };
-    std::ignore = world_.run_until(is_over, duration);
+    std::ignore = world_.run_until([this] { return is_over(); }, duration);
+    if (is_over()) verdict_.report("livelock", "too many events");
   }
 
   // Reports what `find_violation` still returns after kRecoveryTimeout.
-  void wait_until_clear(absl::FunctionRef<std::optional<Violation>()> find_violation) {
+  bool wait_until_clear(absl::FunctionRef<std::optional<Violation>()> find_violation) {
     const Duration deadline = world_.get_time() + kRecoveryTimeout;
-    while (!verdict_.get_violation()) {
+    for (; !is_over(); run_for(kPollInterval)) {
       const std::optional<Violation> violation = find_violation();
-      if (!violation) return;
-      if (world_.get_time() >= deadline) verdict_.report(*violation);
-      run_for(kPollInterval);
+      if (!violation) return true;
+      if (world_.get_time() < deadline) continue;
+      verdict_.report(*violation);
+      break;
     }
+    return false;
   }
 
   [[nodiscard]] Statistics collect_statistics() {
@@ -259,6 +272,7 @@ class Simulation {
   LeaseMonitor leases_;
   Workload workload_;
   FaultInjector faults_;
+  std::vector<std::string> script_;
   std::vector<std::unique_ptr<Tenant>> tenants_;
   std::uint64_t healthy_count_ = 0;
 };

@@ -33,8 +33,12 @@ struct SimulationResult {
 struct SimulationOptions {
   // The kinds of faults, by name. If empty, the seed chooses a subset.
   std::vector<std::string> fault_kinds;
+  // Injects each of `fault_kinds` once, in order, a few seconds apart.
+  bool is_scripted = false;
   // One of list_scale_names(). If empty, the seed chooses.
   std::string scale_name;
+  // If not empty, the failures of all other checks are ignored.
+  std::string only_check;
   PendingFeatures pending;
   spdlog::level::level_enum log_level = spdlog::level::off;
 };

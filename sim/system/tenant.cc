@@ -209,7 +209,7 @@ void Tenant::reopen_volume() {
   if (random_.draw_chance(0.5)) {
     agent = std::make_shared<Agent>(workload_.world, agent->process.get_identity().name);
   }
-  guest_->reopen(agent, workload_.pending.is_enabled("departing_writers"));
+  guest_->reopen(agent);
 }
 
 void Tenant::call_controller(pb::ControllerRequest request, const Continuation& continuation) {

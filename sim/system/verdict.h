@@ -18,6 +18,9 @@ struct Violation {
 // Keeps the first violation of a run. Later ones are usually its consequences.
 class Verdict {
  public:
+  // Unless `only_check` is empty, a run goes on through the violations of all other checks.
+  explicit Verdict(std::string only_check = "") : only_check_(std::move(only_check)) {}
+
   template <typename... Arguments>
   void report(const char* check, fmt::format_string<Arguments...> format,
               Arguments&&... arguments) {
@@ -25,7 +28,7 @@ class Verdict {
   }
 
   void report(const Violation& violation) {
-    if (violation_ || suspended_checks_.contains(violation.check)) return;
+    if (violation_ || !is_checked(violation.check)) return;
     violation_ = violation;
     spdlog::error("VIOLATION {}: {}", violation.check, violation.details);
   }
@@ -35,9 +38,14 @@ class Verdict {
     suspended_checks_.insert(checks);
   }
 
+  [[nodiscard]] bool is_checked(const std::string& check) const {
+    return (only_check_.empty() || check == only_check_) && !suspended_checks_.contains(check);
+  }
+  [[nodiscard]] bool is_only_check(const std::string& check) const { return check == only_check_; }
   [[nodiscard]] const std::optional<Violation>& get_violation() const { return violation_; }
 
  private:
+  std::string only_check_;
   std::optional<Violation> violation_;
   std::set<std::string> suspended_checks_;
 };

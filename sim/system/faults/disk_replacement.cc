@@ -18,8 +18,18 @@ void install_old_disk(FaultContext& context, Host& /*target*/) {
 // serve old data. It must not destroy the newer data, nor serve old data to the client that wrote
 // it.
 void install_unwitnessed_disk(FaultContext& context, Host& /*target*/) {
-  context.crash_servers_with_victim();
-  if (context.damager.install_recent_disk()) context.workload.durability.expect_outdated_members();
+  context.damager.take_image();
+  if (context.random.draw_chance(0.5)) {
+    for (const auto& host : context.zone.get_control_hosts()) {
+      host->kill();
+      context.start_later(*host);
+    }
+  }
+  context.undo_after(context.random.draw_duration({}, std::chrono::seconds(1)), [&context] {
+    if (context.damager.install_recent_disk())
+      context.workload.durability.expect_outdated_members();
+    context.crash_servers_with_victim();
+  });
 }
 
 }  // namespace
