@@ -2,11 +2,14 @@
 
 import contextlib
 import subprocess
+import time
 
 from harness import MIB, wait_until
 from harness.linux_guest import LinuxGuest
 
 # Each round writes a file and its checksum, and makes both durable.
+# Shortens the kernel's request timer from 30 s, so that it fires repeatedly in a short stall.
+KERNEL_TIMER_SECONDS = 1
 WRITE_ROUND = ("head -c 256k /dev/urandom > /mnt/$((++round)) && "
                "md5sum /mnt/$round >> /mnt/checksums && sync /mnt/$round /mnt/checksums")
 VERIFY_FILES = "echo 3 > /proc/sys/vm/drop_caches && md5sum -c /mnt/checksums"
@@ -68,10 +71,13 @@ def test_guest_keeps_its_files_through_a_failover_and_an_agent_restart(cluster, 
         guest.run_command("socat UNIX-LISTEN:/socket TCP:10.0.2.100:10809 &")
         # The flag 00010000 marks a listening socket.
         guest.run_command("until grep -q '00010000 .* /socket' /proc/net/unix; do sleep 0.1; done")
-        guest.run_command("/sbin/nbd-client -unix /socket /dev/nbd0 -block-size 4096 -timeout 0")
+        guest.run_command(
+            "/sbin/nbd-client -unix /socket /dev/nbd0 -block-size 4096 -connections 1 -timeout 0")
+        guest.run_command(f"echo {KERNEL_TIMER_SECONDS * 1000} > /sys/block/nbd0/queue/io_timeout")
         guest.run_command(f"mount /dev/nbd0 /mnt && {WRITE_ROUND}")
         with stall_write(cluster, guest, "kernel"):
-            pass
+            time.sleep(4 * KERNEL_TIMER_SECONDS)
+        assert "Possible stuck request" in guest.run_command("dmesg")
         assert guest.run_command(VERIFY_FILES).count("OK") == 2
         guest.run_command("umount /mnt && /sbin/nbd-client -d /dev/nbd0")
 
