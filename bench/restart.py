@@ -78,6 +78,7 @@ def main() -> None:
         cluster.stop_processes(second.name)
         shutil.rmtree(second.data_directory)
         second.data_directory.symlink_to(second_directory)
+        cluster.cli.run("disk", "format", "--config", second.config_path)
         cluster.start()
         attachments = attach_volumes(cluster, options.gib, GIB)
         for attachment in attachments:

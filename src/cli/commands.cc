@@ -8,7 +8,7 @@ CommandList list_all_commands() {
        {list_volume_commands(), list_kept_copy_commands(), list_status_commands(),
         list_recovery_commands(), list_server_commands(), list_token_commands()}},
       {"Set up a region",
-       {list_dev_commands(), list_region_commands(), list_etcd_commands(),
+       {list_dev_commands(), list_region_commands(), list_disk_commands(), list_etcd_commands(),
         list_completion_commands()}},
       {"Run a daemon", {list_daemon_commands()}}};
   CommandList commands;

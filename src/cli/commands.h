@@ -15,6 +15,7 @@ CommandList list_server_commands();
 CommandList list_etcd_commands();
 CommandList list_token_commands();
 CommandList list_region_commands();
+CommandList list_disk_commands();
 CommandList list_dev_commands();
 CommandList list_daemon_commands();
 CommandList list_completion_commands();

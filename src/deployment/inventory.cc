@@ -59,6 +59,7 @@ struct ServerHardware {
   std::optional<std::uint64_t> bandwidth;
   std::int64_t shard_count = 1;
   std::int64_t mtu = 1500;
+  bool allows_memory_disk = false;
 };
 
 ServerHardware read_hardware(ConfigReader& reader, const std::string& table,
@@ -68,7 +69,8 @@ ServerHardware read_hardware(ConfigReader& reader, const std::string& table,
       reader.get_size(table + ".capacity", defaults.capacity),
       reader.get_rate(table + ".bandwidth", defaults.bandwidth),
       reader.get_integer(table + ".shard_count", 1, kMaxShardCount, defaults.shard_count),
-      read_mtu(reader, table + ".mtu", defaults.mtu)};
+      read_mtu(reader, table + ".mtu", defaults.mtu),
+      reader.get_bool(table + ".allow_memory_disk", defaults.allows_memory_disk)};
   if (hardware.capacity < hardware.shard_count * kMiB) {
     reader.reject_value(table + ".capacity", "it is below 1MiB per shard; write the unit");
   }
@@ -177,6 +179,7 @@ class InventoryReader {
                        {"bandwidth", fmt::format("{}B/s", *hardware.bandwidth)},
                        {"shard_count", std::to_string(hardware.shard_count)},
                        {"mtu", std::to_string(hardware.mtu)}};
+    if (hardware.allows_memory_disk) server.settings["allow_memory_disk"] = "true";
   }
 
   std::vector<std::string> read_hosts(const std::string& key) {

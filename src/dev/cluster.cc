@@ -7,12 +7,14 @@
 #include <set>
 
 #include "common/files.h"
+#include "common/parallel.h"
 #include "common/units.h"
 #include "deployment/provisioner.h"
 #include "dev/etcd_members.h"
 #include "dev/namespaces.h"
 #include "dev/readiness.h"
 #include "dev/socket_probe.h"
+#include "server/server_config.h"
 
 namespace bulkhead {
 namespace {
@@ -23,6 +25,8 @@ constexpr const char* kLayoutFileName = "cluster.json";
 constexpr std::array kGeneratedNames{"client.toml", "config", "data", "logs",
                                      "monitoring",  "pki",    "run",  "token.key"};
 constexpr Duration kGracePeriod = std::chrono::seconds(10);
+// Formatting is mostly waiting for fsync, which concurrent calls share.
+constexpr std::size_t kFormatThreadCount = 16;
 
 // Waits for the lock. `operation` is LOCK_EX or LOCK_SH.
 Result<FileDescriptor> lock_path(const fs::path& path, int operation) {
@@ -166,7 +170,24 @@ Result<std::vector<FileDescriptor>> lock_processes(const Supervisor& supervisor,
   return locks;
 }
 
+// A server without a data directory gets a blank disk. An empty directory could be a mount point.
+Status provide_blank_disk(const Supervisor& supervisor, const ProcessSpec& server) {
+  const fs::path directory = supervisor.get_data_directory(server);
+  if (fs::exists(fs::symlink_status(directory))) return {};
+  BULKHEAD_ASSIGN_OR_RETURN(spec,
+                            load_disk_spec(get_config_path(supervisor.get_directory(), server)));
+  BULKHEAD_RETURN_IF_ERROR(create_private_directory(directory));
+  // A configuration that was edited to name another disk is not for `dev` to format.
+  if (fs::weakly_canonical(spec.path).parent_path() != fs::canonical(directory)) return {};
+  Status status = format_disk(spec).status();
+  if (!status.ok()) fs::remove_all(directory);
+  return status;
+}
+
 Status launch_processes(const Supervisor& supervisor, const ProcessList& processes) {
+  BULKHEAD_RETURN_IF_ERROR(visit_in_parallel(
+      select_roles(processes, {Role::kServer}), kFormatThreadCount,
+      [&](const ProcessSpec* server) { return provide_blank_disk(supervisor, *server); }));
   BULKHEAD_RETURN_IF_ERROR(launch_etcd_members(supervisor, select_roles(processes, {Role::kEtcd})));
   for (const ProcessSpec* process : processes) {
     if (process->role != Role::kEtcd) BULKHEAD_RETURN_IF_ERROR(supervisor.launch_process(*process));

@@ -138,7 +138,8 @@ class LayoutBuilder {
     process.settings = {{"capacity", fmt::format("{}B", options_.server_capacity)},
                         {"bandwidth", fmt::format("{}B/s", options_.server_bandwidth)},
                         {"shard_count", std::to_string(options_.shard_count)},
-                        {"preallocate", "false"}};
+                        {"preallocate", "false"},
+                        {"allow_memory_disk", "true"}};
     if (options_.has_namespaces) process.settings["mtu"] = std::to_string(kNamespaceMtu);
   }
 

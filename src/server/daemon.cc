@@ -2,55 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+#include <future>
 #include <limits>
 #include <thread>
 
+#include "common/units.h"
 #include "daemon/daemon.h"
 #include "io/address.h"
-#include "io/config_values.h"
-#include "server/disk_label.h"
 #include "server/metrics.h"
+#include "server/server_config.h"
 
 namespace bulkhead {
 namespace {
 
-struct ServerOptions {
-  NodeOptions node;  // With the whole server's bandwidth and the first shard's addresses.
-  std::filesystem::path data_path;
-  std::uint64_t capacity = 0;
-  std::uint32_t shard_count = 1;
-  bool preallocate = true;
-};
-
-ServerOptions read_server_options(ConfigReader& config) {
-  ServerOptions options;
-  options.data_path = config.get_path("data_path");
-  options.capacity = config.get_size("capacity");
-  options.shard_count = config.get_integer("shard_count", 1, kMaxShardCount, 1);
-  options.preallocate = config.get_bool("preallocate", true);
-  NodeOptions& node = options.node;
-  node.zone = config.get_string("zone");
-  node.rack = config.get_string("rack");
-  node.address = read_address(config, "address");
-  node.recovery_address = read_address(config, "recovery_address");
-  node.bandwidth_bytes_per_second = config.get_rate("bandwidth");
-  node.mtu = read_mtu(config, "mtu", static_cast<std::int64_t>(node.mtu));
-  node.log_size_limit = config.get_size("log_size_limit", node.log_size_limit);
-  node.prewrites_log = options.preallocate;
-  node.controllers = read_addresses(config, "controllers");
-  node.placements = read_addresses(config, "placements");
-  node.scrub.interval = config.get_duration("scrub_interval", node.scrub.interval);
-  node.scrub.bytes_per_second = config.get_rate("scrub_rate", node.scrub.bytes_per_second);
-
-  const auto require = [&config](bool condition, std::string_view key, std::string_view reason) {
-    if (!condition) config.reject_value(key, reason);
-  };
-  require(options.capacity >= options.shard_count * kMiB, "capacity", "is below 1MiB per shard");
-  require(node.bandwidth_bytes_per_second > 0, "bandwidth", "must be positive");
-  require(node.scrub.bytes_per_second > 0, "scrub_rate", "must be positive");
-  require(node.scrub.interval > Duration::zero(), "scrub_interval", "must be positive");
-  return options;
-}
+constexpr Duration kAcceptancePollInterval = std::chrono::milliseconds(100);
 
 Result<std::string> derive_shard_address(const std::string& address, std::uint32_t shard_index) {
   BULKHEAD_ASSIGN_OR_RETURN(endpoint, parse_host_port(address));
@@ -70,18 +36,38 @@ Result<NodeOptions> derive_node_options(const ServerOptions& server, std::uint32
   node.address = address;
   node.recovery_address = recovery_address;
   node.shard_index = shard_index;
-  node.bandwidth_bytes_per_second /= server.shard_count;
+  node.bandwidth_bytes_per_second /= server.disk.shard_count;
   return node;
+}
+
+void warn_of_ignored_capacity(const ServerDisk& disk, const DiskSpec& spec) {
+  if (disk.shard_capacity == spec.shard_capacity) return;
+  spdlog::warn(
+      "each shard was formatted with {}, and keeps that instead of the configured {}; changing "
+      "capacity takes a blank disk",
+      format_size(disk.shard_capacity), format_size(spec.shard_capacity));
+}
+
+// A failure leaves a label that the next start accepts, and that start tries again.
+void migrate_label(const ServerDisk& disk) {
+  const Status status = write_disk_label(*disk.file, disk.label);
+  if (!status.ok()) return spdlog::error("{}", get_message(status));
+  spdlog::info("the label of {} now names its zone", disk.file->path.string());
 }
 
 // Runs one shard on its own thread, which creates and destroys everything that uses the loop.
 class ShardThread {
  public:
+  // Both run on the shard's thread.
+  struct Handlers {
+    Callback on_accepted;  // The controller has granted a lease.
+    absl::AnyInvocable<void(Status)> on_exit;
+  };
+
   ShardThread(IoContext io, const std::shared_ptr<const DiskFile>& file, ByteRange region,
-              std::uint64_t capacity, const NodeOptions& options,
-              absl::AnyInvocable<void(Status)> on_exit)
-      : io_(std::move(io)), thread_([=, this, on_exit = std::move(on_exit)]() mutable {
-          on_exit(run_shard(create_file_disk(*io_.loop, file, region), capacity, options));
+              const NodeOptions& options, Handlers handlers)
+      : io_(std::move(io)), handlers_(std::move(handlers)), thread_([=, this] {
+          handlers_.on_exit(run_shard(create_file_disk(*io_.loop, file, region), options));
         }) {}
 
   void register_metrics(MetricsEndpoint& endpoint) {
@@ -95,19 +81,30 @@ class ShardThread {
   }
 
  private:
-  Status run_shard(std::unique_ptr<Disk> disk, std::uint64_t capacity, NodeOptions options) {
+  Status run_shard(std::unique_ptr<Disk> disk, NodeOptions options) {
     Status result;
-    shard_.emplace(*io_.loop, *io_.network, *disk, capacity, std::move(options),
+    shard_.emplace(*io_.loop, *io_.network, *disk, Shard::kNeverFormat, std::move(options),
                    [&](const Status& status) {
                      result = status;
                      io_.loop->stop();
                    });
+    Timer acceptance_timer(*io_.loop);
+    wait_for_acceptance(acceptance_timer);
     io_.loop->run();
     shard_.reset();
     return result;
   }
 
+  void wait_for_acceptance(Timer& timer) {
+    const Node* node = shard_->get_node();
+    if (node != nullptr && node->get_lease().is_valid(io_.loop->get_time())) {
+      return handlers_.on_accepted();
+    }
+    timer.start(kAcceptancePollInterval, [this, &timer] { wait_for_acceptance(timer); });
+  }
+
   IoContext io_;
+  Handlers handlers_;
   std::optional<Shard> shard_;
   std::jthread thread_;
 };
@@ -119,20 +116,25 @@ Status run_server(const std::filesystem::path& config_path) {
   ServerOptions options = read_server_options(config);
   BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kServer, options.node.zone));
   options.node.server_name = daemon->get_name();
+  options.disk.zone = daemon->get_zone_identity();
+  BULKHEAD_ASSIGN_OR_RETURN(disk, open_server_disk(options.disk));
+  warn_of_ignored_capacity(disk, options.disk);
+  const std::vector<ByteRange> regions = disk.label.list_regions();
 
   std::vector<std::pair<NodeOptions, IoContext>> shards;
-  for (std::uint32_t index = 0; index < options.shard_count; ++index) {
+  for (std::uint32_t index = 0; index < regions.size(); ++index) {
     BULKHEAD_ASSIGN_OR_RETURN(node, derive_node_options(options, index));
     BULKHEAD_ASSIGN_OR_RETURN(io, daemon->create_io_context());
     shards.emplace_back(std::move(node), std::move(io));
   }
-  const std::uint64_t shard_capacity = round_down(options.capacity / options.shard_count, kMiB);
-  const std::uint64_t disk_size =
-      kDiskLabelSize + options.shard_count * Store::compute_disk_size(shard_capacity);
-  BULKHEAD_ASSIGN_OR_RETURN(file, open_disk_file({.path = options.data_path,
-                                                  .creation_size = disk_size,
-                                                  .preallocate = options.preallocate}));
-  BULKHEAD_ASSIGN_OR_RETURN(regions, prepare_shard_regions(*file, options.shard_count));
+
+  std::future<void> label_migration;
+  std::atomic<bool> needs_new_label = disk.needs_new_label;
+  const auto handle_acceptance = [&] {
+    if (needs_new_label.exchange(false)) {
+      label_migration = std::async(std::launch::async, migrate_label, std::cref(disk));
+    }
+  };
 
   Status result;
   std::vector<std::unique_ptr<ShardThread>> threads;
@@ -149,9 +151,11 @@ Status run_server(const std::filesystem::path& config_path) {
   };
   for (auto& [node, io] : shards) {
     threads.push_back(std::make_unique<ShardThread>(
-        std::move(io), file, regions[node.shard_index], shard_capacity, node, [&](Status status) {
-          daemon->get_loop().post([&, status = std::move(status)] { handle_exit(status); });
-        }));
+        std::move(io), disk.file, regions[node.shard_index], node,
+        ShardThread::Handlers{.on_accepted = handle_acceptance, .on_exit = [&](Status status) {
+                                daemon->get_loop().post(
+                                    [&, status = std::move(status)] { handle_exit(status); });
+                              }}));
     threads.back()->register_metrics(daemon->get_metrics());
   }
   daemon->run(stop_shards);

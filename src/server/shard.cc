@@ -1,21 +1,6 @@
 #include "server/shard.h"
 
-#include <spdlog/spdlog.h>
-
-#include "common/units.h"
-
 namespace bulkhead {
-namespace {
-
-void warn_of_ignored_capacity(const Store& store, std::uint64_t capacity) {
-  if (store.get_capacity() == capacity) return;
-  spdlog::warn(
-      "this shard was formatted with {}, and keeps that instead of the configured {}; changing "
-      "capacity takes a blank disk",
-      format_size(store.get_capacity()), format_size(capacity));
-}
-
-}  // namespace
 
 Shard::Shard(Runtime& runtime, Network& network, Disk& disk, std::uint64_t capacity,
              NodeOptions options, absl::AnyInvocable<void(const Status&)> on_failure)
@@ -31,11 +16,10 @@ Shard::Shard(Runtime& runtime, Network& network, Disk& disk, std::uint64_t capac
                    },
                .log_size_limit = log_size_limit,
                .prewrites_log = prewrites_log},
-              [this, &runtime, &network, capacity,
+              [this, &runtime, &network,
                options = std::move(options)](Result<std::unique_ptr<Store>> store) mutable {
                 if (!store.ok()) return on_failure_(store.status());
                 store_ = *std::move(store);
-                warn_of_ignored_capacity(*store_, capacity);
                 node_ = std::make_unique<Node>(runtime, network, *store_, std::move(options),
                                                [this] { return disk_.check_slowness(); });
                 if (const Status status = node_->start(); !status.ok()) on_failure_(status);

@@ -11,8 +11,10 @@ namespace bulkhead {
 // shard is destroyed.
 class Shard {
  public:
-  // `capacity` is used only if the disk is blank. `on_failure` reports that the store could not be
-  // opened or has failed; the process should then exit.
+  static constexpr std::uint64_t kNeverFormat = 0;
+
+  // Formats a blank disk with `capacity`, unless that is kNeverFormat. `on_failure` reports that
+  // the store could not be opened or has failed; the process should then exit.
   Shard(Runtime& runtime, Network& network, Disk& disk, std::uint64_t capacity, NodeOptions options,
         absl::AnyInvocable<void(const Status&)> on_failure);
 

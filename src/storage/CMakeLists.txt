@@ -1,5 +1,5 @@
 bulkhead_add_component(storage
-  SUBDIRECTORIES engine
+  SUBDIRECTORIES device engine
   DEPENDS bulkhead_common bulkhead_io absl::btree absl::flat_hash_map absl::inlined_vector
           PkgConfig::isal
   TEST_DEPENDS bulkhead_sim)

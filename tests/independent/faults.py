@@ -100,7 +100,6 @@ def erase_directory(testbed: Testbed, name: str) -> None:
     log_event(f"erase {name}")
     directory = get_data_directory(testbed, name)
     shutil.rmtree(directory)
-    directory.mkdir(mode=0o700)
     testbed.disk_images.pop(name, None)
 
 
@@ -157,7 +156,7 @@ def corrupt_or_erase_disk(testbed: Testbed, name: str, generator: random.Random)
         corrupt_disk(testbed, name, generator)
         wait_until(has_opened_all_shards, RECOVERY_TIMEOUT_SECONDS, f"{name} to be up")
     except CommandError as error:
-        if "erase the disk" not in str(error):
+        if "may hold a last copy" not in str(error):
             raise
         log_event(f"{name} refuses its corrupt disk")
         erase_directory(testbed, name)

@@ -25,7 +25,11 @@ def write_inventory(path, network, zones="a"):
         agents = ["{network}.2"]
         state_directory = "state"
         socket_directory = "{path.parent}/run"
-        server = {{data_path = "disk", capacity = "128MiB", bandwidth = "1Gbit"}}
+        [server]
+        data_path = "disk"
+        capacity = "128MiB"
+        bandwidth = "1Gbit"
+        allow_memory_disk = true
     """ + "".join(f"""
         [zones.{zone}]
         control = ["{network}.{tens}1", "{network}.{tens}2", "{network}.{tens}3"]
@@ -40,6 +44,8 @@ def run_daemon(process):
     command = [Cli().executable, process["role"], "--config", config_path]
     if process["role"] == "etcd":
         command = ["etcd", "--config-file", config_path.name]
+    if process["role"] == "server":
+        Cli().run("disk", "format", "--config", config_path)
     with subprocess.Popen(command, cwd=config_path.parent) as daemon:
         try:
             yield daemon

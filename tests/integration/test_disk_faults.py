@@ -102,7 +102,7 @@ def test_server_with_a_corrupt_disk_stays_out_until_the_disk_is_replaced(cluster
         for index in range(6):
             cluster.wait_for_health(f"volume-{index}", excluded_server=server)
 
-        get_disk_path(cluster, server).unlink()
+        shutil.rmtree(cluster.get_process(server).data_directory)
         cluster.start_processes(server)
         wait_until(lambda: list_servers(cluster)[server]["is_up"], f"{server} is up")
         verify_load(load)
@@ -115,6 +115,7 @@ def test_server_with_a_full_file_system_stays_out_until_space_is_freed(start_clu
     directory = cluster.get_process(server).data_directory
     cluster.stop_processes(server)
     with mount_tmpfs(directory, "128m"):
+        cluster.cli.run("disk", "format", "--config", cluster.get_process(server).config_path)
         cluster.start()  # Also waits until placement, and not only the controller, knows the disk.
         volumes = attach_volumes(cluster, 6)
         assert list_servers(cluster)[server]["provisioned_bytes"] > 0

@@ -13,7 +13,7 @@
 
 #include "io/wait_for_value.h"
 #include "security/crypto.h"
-#include "server/disk_label.h"
+#include "storage/device/disk_label.h"
 #include "storage/engine/format.h"
 
 namespace bulkhead {

@@ -7,7 +7,7 @@
 #include <iterator>
 
 #include "protocol/node_state.pb.h"
-#include "server/disk_label.h"
+#include "storage/device/server_disk.h"
 #include "storage/store.h"
 
 namespace bulkhead {
@@ -29,12 +29,16 @@ class ReplicaExportTest : public testing::Test {
     std::string name = testing::TempDir() + "bulkhead-export-XXXXXX";
     ASSERT_NE(::mkdtemp(name.data()), nullptr);
     directory_ = name;
-    const std::uint64_t size = kDiskLabelSize + 2 * Store::compute_disk_size(16 * kMiB);
-    const auto file = open_disk_file({.path = directory_ / "disk", .creation_size = size}).value();
+    const DiskLabel label = format_disk({.path = directory_ / "disk",
+                                         .shard_count = 2,
+                                         .allows_memory = true,
+                                         .shard_capacity = 8 * kMiB})
+                                .value();
+    const auto file = open_disk_file({.path = directory_ / "disk"}).value();
     const auto loop = EventLoop::create().value();
-    const auto disk = create_file_disk(*loop, file, prepare_shard_regions(*file, 2).value().back());
+    const auto disk = create_file_disk(*loop, file, label.list_regions().back());
     std::unique_ptr<Store> store;
-    Store::open(*loop, *disk, {.capacity = 8 * kMiB}, [&](auto result) {
+    Store::open(*loop, *disk, {}, [&](auto result) {
       store = std::move(result).value();
       pb::ReplicaRecord candidate;
       candidate.set_is_candidate(true);

@@ -1,0 +1,26 @@
+#pragma once
+
+// Inspects and erases the disk of a stopped server. These functions block.
+
+#include <filesystem>
+#include <vector>
+
+#include "storage/device/disk_label.h"
+
+namespace bulkhead {
+
+struct DiskContent {
+  DiskLabel label;
+  std::vector<PairId> pair_ids;  // Of every replica that could be read, complete or not.
+  Status first_error;            // If a shard could not be read, and so may hold any replica.
+};
+
+// Does not change the disk.
+Result<DiskContent> inspect_disk(const std::filesystem::path& path);
+
+// Empties a file, or fills a device with zeros. Unless `is_forced`, refuses a disk that holds a
+// replica or that cannot be read completely: only its running server can prove that the zone has
+// other copies, and it then deletes its own. May be repeated after an interruption.
+Status erase_disk(const std::filesystem::path& path, bool is_forced);
+
+}  // namespace bulkhead
