@@ -624,7 +624,7 @@ components:
       type: object
       additionalProperties: false
       required: [server_count, up_server_count, capacity_bytes, provisioned_bytes, healthy_count,
-                 degraded_count, unavailable_count]
+                 degraded_count, unavailable_count, feature_level, notices]
       properties:
         server_count: *count
         up_server_count: *count
@@ -633,6 +633,8 @@ components:
         healthy_count: *count
         degraded_count: *count
         unavailable_count: *count
+        feature_level: *count
+        notices: {type: array, items: {type: string}, description: What waits for an operator}
     ServerList:
       type: object
       additionalProperties: false

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "controller/etcd_keys.h"
+#include "coordination/feature_level_monitor.h"
 
 namespace bulkhead::sim {
 
@@ -14,8 +15,9 @@ EtcdRestorer::EtcdRestorer(Workload& workload, const ServerHost& victim)
 void EtcdRestorer::take_backup() {
   EtcdCluster& etcd = zone_.get_etcd();
   if (zone_.is_rebuilding()) return;
-  Backup backup{.operations = {{kFormatKey, kFormatVersion}, {kRebuildKey, ""}},
-                .rollback_count = victim_.get_rollback_count()};
+  Backup backup{
+      .operations = {{kFormatKey, format_feature_level(kNewestFeatureLevel)}, {kRebuildKey, ""}},
+      .rollback_count = victim_.get_rollback_count()};
   std::set<std::string> server_names;
   for (const std::string prefix : {kNodePrefix, kVolumePrefix, kPlacementPrefix}) {
     const auto reply = etcd.read_range({prefix, prefix + '\xff'});

@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "common/volume_id.h"
+#include "protocol/feature_level.h"
 
 namespace bulkhead {
 namespace {
@@ -209,7 +210,9 @@ JsonView render_zone_summary(const pb::ZoneStatus& status) {
           {"provisioned_bytes", provisioned_bytes},
           {"healthy_count", status.healthy_count()},
           {"degraded_count", status.degraded_count()},
-          {"unavailable_count", status.unavailable_count()}};
+          {"unavailable_count", status.unavailable_count()},
+          {"feature_level", to_number(to_feature_level(status.feature_level()))},
+          {"notices", std::vector<std::string>(status.notices().begin(), status.notices().end())}};
 }
 
 JsonView render_server_list(const std::string& zone, const pb::ZoneStatus& status) {

@@ -32,6 +32,8 @@ Row format_zone(const json& zone) {
                            format_field(recovery, "queued_count"), format_budget(recovery)});
   }
   row.resize(10, "?");
+  const json::json_pointer level("/summary/feature_level");
+  row.push_back(zone.contains(level) ? zone.at(level).dump() : "?");
   return row;
 }
 
@@ -42,6 +44,9 @@ std::string format_next_steps(const json& zone) {
   const json& summary = zone.at("summary");
   if (summary.is_null()) return text;
   const std::string name = format_field(zone, "zone");
+  for (const json& notice : summary.value("notices", json::array())) {
+    text += fmt::format("Zone {}: {}\n", name, notice.get<std::string>());
+  }
   if (summary.at("up_server_count") != summary.at("server_count")) {
     text += fmt::format("Zone {0} has servers down:       bulkhead server list --zone {0}\n", name);
   }
@@ -54,7 +59,7 @@ std::string format_next_steps(const json& zone) {
 
 std::string format_region_status(const json& status) {
   std::vector<Row> rows{{"ZONE", "SERVERS UP", "HEALTHY", "DEGRADED", "UNAVAILABLE", "PROVISIONED",
-                         "STALLED", "COPYING", "QUEUED", "BUDGET"}};
+                         "STALLED", "COPYING", "QUEUED", "BUDGET", "FEATURE LEVEL"}};
   std::string notes;
   for (const json& zone : status.at("zones")) {
     rows.push_back(format_zone(zone));

@@ -23,6 +23,8 @@ Status Controller::start() {
       runtime_, etcd_, kControllerElectionPrefix, options_.name,
       LeaderElection::Handlers{.on_elected = [this] { start_term(); },
                                .on_deposed = [this] { end_term(); }});
+  feature_level_monitor_.emplace(runtime_, etcd_, kControllerSupportPrefix + options_.name,
+                                 std::bind_front(&LeaderElection::set_feature_level, &*election_));
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "controller/leader_term.h"
+#include "coordination/feature_level_monitor.h"
 
 namespace bulkhead {
 
@@ -48,6 +49,7 @@ class Controller {
   AdminServer admin_server_;
   NodeListener node_listener_;
   std::unique_ptr<LeaderElection> election_;
+  std::optional<FeatureLevelMonitor> feature_level_monitor_;
   // A standby has a follower, and a leader a term.
   std::unique_ptr<VolumeFollower> follower_;
   std::unique_ptr<LeaderTerm> term_;

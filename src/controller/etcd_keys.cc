@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "coordination/feature_level_monitor.h"
+
 namespace bulkhead {
 
 std::string get_node_key(NodeId id) { return fmt::format("{}{:016x}", kNodePrefix, id); }
@@ -26,15 +28,15 @@ std::vector<std::string> list_volume_partitions() {
   return prefixes;
 }
 
-Status check_format(const std::string& value) {
-  if (value == kFormatVersion) return {};
+Result<FeatureLevel> parse_format(const std::string& value) {
+  const std::optional<FeatureLevel> level = parse_feature_level(value);
+  if (level && *level <= kNewestFeatureLevel) return *level;
   if (value.starts_with(kRestoringFormat)) {
     return absl::FailedPreconditionError("'bulkhead etcd restore' has not finished");
   }
   return make_error(StatusCode::kFailedPrecondition,
-                    "etcd holds format version {} and this release reads version {}: run the "
-                    "release that wrote it",
-                    value, kFormatVersion);
+                    "the zone has feature level {} and this program supports level {}: upgrade it",
+                    value, to_number(kNewestFeatureLevel));
 }
 
 Result<std::vector<pb::VolumeRecord>> parse_deferred_batch(const std::string& key,

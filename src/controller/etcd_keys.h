@@ -8,13 +8,12 @@
 #include "common/types.h"
 #include "coordination/shared_keys.h"
 #include "protocol/controller_record.pb.h"
+#include "protocol/feature_level.h"
 
 namespace bulkhead {
 
 inline constexpr char kControllerElectionPrefix[] = "election/controller/";
 inline constexpr char kControllerPrefix[] = "controller/";
-inline constexpr char kFormatKey[] = "controller/format";
-inline constexpr char kFormatVersion[] = "1";
 // The format key starts with this while a backup is being restored.
 inline constexpr char kRestoringFormat[] = "restoring ";
 // While it exists, etcd may lack committed changes, and the leader collects them from the nodes.
@@ -36,8 +35,8 @@ std::string get_changes_key(const std::string& slot_key);
 // so a large zone is read as many small ranges; ids are random, which keeps them even.
 std::vector<std::string> list_volume_partitions();
 
-// Succeeds if this release can read an etcd whose kFormatKey has `value`.
-Status check_format(const std::string& value);
+// Fails unless this release can read an etcd whose kFormatKey has `value`.
+Result<FeatureLevel> parse_format(const std::string& value);
 Result<std::vector<pb::VolumeRecord>> parse_deferred_batch(const std::string& key,
                                                            const std::string& value);
 Status make_malformed_key_error(const std::string& key);

@@ -18,6 +18,7 @@ LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderEle
                        std::unique_ptr<VolumeFollower> follower, std::size_t storm_queue_size)
     : runtime_(runtime),
       network_(network),
+      etcd_(etcd),
       election_(election),
       placement_(std::move(placement)),
       started_at_(runtime.get_time()),
@@ -83,6 +84,8 @@ void LeaderTerm::start_services() {
                      .on_late_report = [this] { request_rebuild(kResumedRebuild); }});
   configs_.emplace(runtime_, zone_, *nodes_);
   admin_.emplace(runtime_, network_, placement_, election_, zone_, *nodes_, *configs_);
+  feature_level_raiser_.emplace(runtime_, etcd_, zone_, placement_.addresses.size(),
+                                [this] { nodes_->announce_feature_level(); });
   nodes_->start();
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "controller/admin_service.h"
+#include "controller/feature_level_raiser.h"
 #include "controller/zone_loader.h"
 #include "controller/zone_rebuilder.h"
 
@@ -38,6 +39,7 @@ class LeaderTerm {
 
   Runtime& runtime_;
   Network& network_;
+  Etcd& etcd_;
   LeaderElection& election_;
   const LeaderOptions placement_;
   const Time started_at_;
@@ -49,6 +51,7 @@ class LeaderTerm {
   std::optional<NodeService> nodes_;
   std::optional<ConfigManager> configs_;
   std::optional<AdminService> admin_;
+  std::optional<FeatureLevelRaiser> feature_level_raiser_;
   Timer timer_;
 };
 

@@ -28,6 +28,7 @@ void NodeChannel::open(Connection& connection, const pb::Register& registration,
       if (unconfirmed_ids.contains(id)) registered.add_unconfirmed_volume_ids(id);
     }
   }
+  registered.set_feature_level(to_number(zone_.feature_level));
   registered.mutable_down_node_ids()->Add(down_peer_ids_.begin(), down_peer_ids_.end());
   pb::ControllerToNode message;
   *message.mutable_registered() = std::move(registered);
@@ -97,15 +98,23 @@ void NodeChannel::push_liveness(const NodeState& peer) {
   schedule_flush();
 }
 
+void NodeChannel::push_feature_level() {
+  if (connection_ != nullptr) send_update();
+}
+
 void NodeChannel::schedule_flush() {
   if (!flush_timer_.is_pending()) flush_timer_.start(Duration::zero(), [this] { flush(); });
 }
 
 void NodeChannel::flush() {
-  if (unsent_volume_ids_.empty() && unsent_peer_ids_.empty()) return;
+  if (!unsent_volume_ids_.empty() || !unsent_peer_ids_.empty()) send_update();
+}
+
+void NodeChannel::send_update() {
   pb::ControllerToNode message;
   pb::ConfigUpdate& update = *message.mutable_update();
   update.set_number(++sent_update_number_);
+  update.set_feature_level(to_number(zone_.feature_level));
   for (const VolumeId id : std::exchange(unsent_volume_ids_, {})) {
     const pb::VolumeRecord* record = zone_.volumes.find_for_node(id, node_id_);
     if (record == nullptr) continue;

@@ -34,6 +34,7 @@ class NodeChannel {
   void push_discard(VolumeId id);
   // Tells the node that `peer` is presumed down or is up again, unless it has been told.
   void push_liveness(const NodeState& peer);
+  void push_feature_level();
 
   // The caller has confirmed its leadership since `received_at`. The stream must be open.
   void send_lease(std::uint64_t heartbeat_number, Time received_at);
@@ -57,6 +58,7 @@ class NodeChannel {
   void add_missing_configs(const pb::Register& registration, pb::Registered& registered);
   void schedule_flush();
   void flush();
+  void send_update();
   void complete_fences();
 
   Runtime& runtime_;

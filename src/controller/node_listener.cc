@@ -47,7 +47,9 @@ void NodeListener::start(Handlers handlers) {
     if (iterator == clients_.end()) continue;  // An earlier registration replaced the node.
     Client& client = iterator->second;
     client.timer.stop();
-    handlers_->on_register(*client.connection, *std::exchange(client.held_registration, {}));
+    // The session was provisional: no handler has seen it.
+    client_ids_.erase(std::exchange(client.node_id, NodeId()));
+    handle_register(client_id, *std::exchange(client.held_registration, {}));
   }
 }
 
@@ -78,6 +80,10 @@ void NodeListener::handle_register(std::uint64_t client_id, pb::Register registr
     return reject_client(client_id, "invalid node description");
   }
   if (is_refusing_) return refuse_client(client_id);
+  if (const Status status = handlers_ ? handlers_->admit_node(registration) : Status();
+      !status.ok()) {
+    return refuse_client(client_id, status);
+  }
   if (client.node_id == 0) {
     disconnect_node(node_id);
     client.node_id = node_id;
@@ -92,11 +98,11 @@ void NodeListener::handle_register(std::uint64_t client_id, pb::Register registr
   }
 }
 
-void NodeListener::refuse_client(std::uint64_t client_id) {
+void NodeListener::refuse_client(std::uint64_t client_id, const Status& refusal) {
   Client& client = clients_.at(client_id);
   end_session(client);
   pb::ControllerToNode message;
-  message.mutable_not_leader();
+  message.mutable_not_leader()->set_refusal(get_message(refusal));
   client.connection->send(message);
   start_idle_timer(client_id);
 }

@@ -17,6 +17,8 @@ namespace bulkhead {
 class NodeListener {
  public:
   struct Handlers {
+    // An error refuses the registration, and leaves any other session of the node alone.
+    absl::AnyInvocable<Status(const pb::Register&)> admit_node;
     // The connection is valid until on_closed for the node.
     absl::AnyInvocable<void(Connection&, pb::Register)> on_register;
     absl::AnyInvocable<void(NodeId, const pb::NodeToController&)> on_message;
@@ -51,7 +53,7 @@ class NodeListener {
 
   void handle_frame(std::uint64_t client_id, const Frame& frame);
   void handle_register(std::uint64_t client_id, pb::Register registration);
-  void refuse_client(std::uint64_t client_id);
+  void refuse_client(std::uint64_t client_id, const Status& refusal = {});
   void reject_client(std::uint64_t client_id, std::string_view reason);
   void close_client(std::uint64_t client_id);
   void start_idle_timer(std::uint64_t client_id);

@@ -5,6 +5,7 @@
 #include "common/injected_bug.h"
 #include "controller/completion_counter.h"
 #include "controller/kept_copies.h"
+#include "controller/node_admission.h"
 #include "controller/volume_policy.h"
 #include "protocol/timing.h"
 
@@ -50,7 +51,8 @@ void NodeService::start() {
   }
   tick_timer_.start(FailureDetector::kTickInterval, [this] { run_tick(); });
   store_some_marks();
-  listener_.start({.on_register = std::bind_front(&NodeService::handle_register, this),
+  listener_.start({.admit_node = std::bind_front(admit_node, std::ref(zone_)),
+                   .on_register = std::bind_front(&NodeService::handle_register, this),
                    .on_message = std::bind_front(&NodeService::handle_message, this),
                    .on_closed = std::bind_front(&NodeService::handle_closed, this)});
 }
@@ -72,6 +74,10 @@ void NodeService::retire_node(NodeId id, Callback on_stored) {
     if (session.node.record.is_unreported()) handlers_.on_late_report();
   });
   set_liveness(session, Liveness::kDown);
+}
+
+void NodeService::announce_feature_level() {
+  for (Session& session : sessions_) session.channel.push_feature_level();
 }
 
 Time NodeService::get_synchronized_at() const {
@@ -136,6 +142,7 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
 
 bool NodeService::is_ahead_of_etcd(const NodeState& node, const pb::Register& registration) const {
   if (registration.mark().incarnation() > node.record.issued_incarnation()) return true;
+  if (to_feature_level(registration.feature_level()) > zone_.feature_level) return true;
   if (zone_.volumes.has_current_versions(registration)) return false;
   const int count = std::min(registration.volume_ids_size(), registration.versions_size());
   for (int index = 0; index < count; ++index) {

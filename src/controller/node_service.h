@@ -36,6 +36,7 @@ class NodeService {
   NodeChannel& get_channel(NodeId id) { return get_session(id).channel; }
   // Takes the node out of service until it registers again.
   void retire_node(NodeId id, Callback on_stored = {});
+  void announce_feature_level();
   // The last time by which every node in service had stored all configs sent to it.
   [[nodiscard]] Time get_synchronized_at() const;
 

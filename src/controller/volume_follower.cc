@@ -51,7 +51,7 @@ void VolumeFollower::handle_slots(const Etcd::RangeReply& reply) {
   for (const Etcd::Entry& entry : reply.entries) {
     if (entry.key.starts_with(kWriteSlotPrefix)) next_slots_[entry.key] = entry;
     if (entry.key != kFormatKey) continue;
-    if (Status status = check_format(entry.value); !status.ok())
+    if (Status status = parse_format(entry.value).status(); !status.ok())
       return abandon_round(status, false);
     format_revision = entry.mod_revision;
   }

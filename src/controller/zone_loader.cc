@@ -2,6 +2,7 @@
 
 #include "controller/completion_counter.h"
 #include "controller/etcd_keys.h"
+#include "coordination/feature_level_monitor.h"
 
 namespace bulkhead {
 
@@ -32,7 +33,8 @@ void ZoneLoader::read_prefix(const std::string& prefix, EntryLoader load_entry, 
 
 void ZoneLoader::store_format() {
   if (zone_.format_revision != 0) return finish(Status());
-  zone_.writer.write(RecordWriter::Priority::kReconfiguration, {kFormatKey, kFormatVersion},
+  zone_.writer.write(RecordWriter::Priority::kReconfiguration,
+                     {kFormatKey, format_feature_level(zone_.feature_level)},
                      [this] { finish(Status()); });
 }
 
@@ -45,7 +47,8 @@ void ZoneLoader::finish(Status status) {
 Status ZoneLoader::load_controller_entry(const Etcd::Entry& entry) {
   if (entry.key == kFormatKey) {
     zone_.format_revision = entry.mod_revision;
-    return check_format(entry.value);
+    BULKHEAD_ASSIGN_OR_RETURN(level, parse_format(entry.value));
+    zone_.feature_level = zone_.required_feature_level = level;
   }
   if (entry.key == kRebuildKey) {
     zone_.needs_rebuild = true;

@@ -6,7 +6,9 @@
 #include "controller/completion_counter.h"
 #include "controller/etcd_keys.h"
 #include "controller/shared_fields.h"
+#include "controller/node_admission.h"
 #include "controller/volume_rules.h"
+#include "coordination/feature_level_monitor.h"
 
 namespace bulkhead {
 namespace {
@@ -48,7 +50,8 @@ ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& li
     zone_.nodes.get_node(id).record.set_is_unreported(true);
   }
   wait_for_reports();
-  listener.start({.on_register = std::bind_front(&ZoneRebuilder::handle_register, this),
+  listener.start({.admit_node = std::bind_front(admit_node, std::ref(zone_)),
+                  .on_register = std::bind_front(&ZoneRebuilder::handle_register, this),
                   .on_message = [](NodeId, const pb::NodeToController&) {},
                   .on_closed = [](NodeId, bool) {}});
 }
@@ -72,6 +75,8 @@ void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& 
     return connection.send(message);
   }
   reported_node_ids_.insert(id);
+  zone_.feature_level =
+      std::max(zone_.feature_level, to_feature_level(registration.feature_level()));
   listener_.refuse_node(id);
   const NodeState* node = zone_.nodes.find(id);
   const bool is_rolled_back =
@@ -239,6 +244,8 @@ void ZoneRebuilder::store_volumes() {
   rename_duplicates();
   std::size_t unconfirmed_count = 0;
   CompletionCounter counter([this] { finish_rebuild(); });
+  zone_.writer.write(kPriority, {kFormatKey, format_feature_level(zone_.feature_level)},
+                     counter.add_callback());
   for (auto& [id, volume] : volumes_) {
     Etcd::Operation operation{.key = get_volume_key(id), .is_delete = was_deleted(volume)};
     if (!operation.is_delete) {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include "controller/node_table.h"
+#include "controller/notice_list.h"
 #include "controller/record_writer.h"
 #include "controller/revocation_set.h"
 #include "controller/volume_table.h"
+#include "protocol/feature_level.h"
 
 namespace bulkhead {
 
@@ -12,7 +14,8 @@ struct ZoneState {
   ZoneState(Runtime& runtime, Etcd& etcd, Etcd::Condition fence, Callback on_fenced)
       : writer(runtime, etcd, std::move(fence), std::move(on_fenced)),
         nodes(writer),
-        revocations(writer) {}
+        revocations(writer),
+        notices(runtime) {}
 
   struct DeferredBatch {
     std::string key;
@@ -23,6 +26,10 @@ struct ZoneState {
   NodeTable nodes;
   VolumeTable volumes;
   RevocationSet revocations;
+  NoticeList notices;
+  FeatureLevel feature_level = kNewestFeatureLevel;  // The committed one.
+  // What a node must support. It is above `feature_level` while that is being raised.
+  FeatureLevel required_feature_level = kNewestFeatureLevel;
   std::deque<DeferredBatch> deferred_batches;
   std::size_t storm_queue_size = 0;  // See ControllerOptions.
   std::int64_t format_revision = 0;  // Of kFormatKey when it was loaded; 0 if it was absent.

@@ -170,6 +170,8 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
     entry.set_provisioned_bytes(usage.size_bytes);
     entry.set_retention_reason(explain_retention(zone, node, status.unavailable_count()));
   }
+  status.set_feature_level(to_number(zone.feature_level));
+  for (std::string& notice : zone.notices.list_notices()) status.add_notices(std::move(notice));
   return status;
 }
 

@@ -1,1 +1,1 @@
-bulkhead_add_component(coordination DEPENDS bulkhead_io TEST_DEPENDS bulkhead_sim)
+bulkhead_add_component(coordination DEPENDS bulkhead_protocol TEST_DEPENDS bulkhead_sim)

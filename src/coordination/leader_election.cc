@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "coordination/feature_level_monitor.h"
 
 namespace bulkhead {
 namespace {
@@ -16,7 +17,13 @@ constexpr Duration kLeaderRequestTimeout = std::chrono::seconds(3);
 constexpr Duration kActivityTimeout = std::chrono::seconds(2);
 
 std::string draw_term_id(Runtime& runtime, const std::string& name) {
-  return fmt::format("{}/{:016x}", name, runtime.get_random());
+  return fmt::format("{}/{:016x}@{}", name, runtime.get_random(), to_number(kNewestFeatureLevel));
+}
+
+FeatureLevel get_supported_level(std::string_view term_id) {
+  const std::size_t separator = term_id.rfind('@');
+  if (separator == std::string_view::npos) return FeatureLevel::kLevel1;
+  return parse_feature_level(term_id.substr(separator + 1)).value_or(FeatureLevel::kLevel1);
 }
 
 }  // namespace
@@ -81,10 +88,10 @@ void LeaderElection::handle_poll(const Etcd::RangeReply& reply) {
   if (std::exchange(observed_revision_, leader.mod_revision) != leader.mod_revision) {
     unchanged_duration_ = Duration::zero();
   }
-  if (leader.mod_revision == 0 || leader.value == ended_term_id_ ||
-      unchanged_duration_ >= kTakeoverDelay) {
-    return campaign(leader);
-  }
+  const bool is_vacant = leader.mod_revision == 0 || leader.value == ended_term_id_ ||
+                         unchanged_duration_ >= kTakeoverDelay ||
+                         get_supported_level(leader.value) < feature_level_;
+  if (is_vacant && feature_level_ <= kNewestFeatureLevel) return campaign(leader);
   schedule_poll();
 }
 

@@ -7,6 +7,7 @@
 #include "common/callback_scope.h"
 #include "io/etcd.h"
 #include "io/runtime.h"
+#include "protocol/feature_level.h"
 
 namespace bulkhead {
 
@@ -46,6 +47,10 @@ class LeaderElection {
   // callback is dropped if the term ends first. Leader only.
   void confirm_leadership(Confirmation callback);
 
+  // Only a program that supports the zone's level campaigns, and it replaces at once a leader that
+  // does not. Such a leader refuses to serve, and would otherwise keep its term.
+  void set_feature_level(FeatureLevel level) { feature_level_ = level; }
+
   // Ends the term, if there is one, and campaigns again.
   void step_down();
   // Ends the term and stops campaigning. `on_done` runs once the standby is free to take over, or
@@ -69,6 +74,7 @@ class LeaderElection {
   const std::string leader_key_;
   const std::string name_;
   Handlers handlers_;
+  FeatureLevel feature_level_ = FeatureLevel::kLevel1;
 
   // Names the current or next term of this process. Never reused, even after an etcd restore.
   std::string term_id_;

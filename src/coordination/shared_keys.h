@@ -1,9 +1,15 @@
 #pragma once
 
-// The etcd key prefixes that a component other than their writer reads.
+// The etcd keys and prefixes that a component other than their writer reads.
 namespace bulkhead {
 
 inline constexpr char kNodePrefix[] = "nodes/";           // Written by the controller.
 inline constexpr char kPlacementPrefix[] = "placement/";  // Written by placement.
+// The zone's feature level, in decimal. Written by the controller.
+inline constexpr char kFormatKey[] = "controller/format";
+// See FeatureLevelMonitor.
+inline constexpr char kSupportPrefix[] = "support/";
+inline constexpr char kControllerSupportPrefix[] = "support/controller/";
+inline constexpr char kPlacementSupportPrefix[] = "support/placement/";
 
 }  // namespace bulkhead

@@ -2,14 +2,15 @@
 
 #include "controller/etcd_keys.h"
 #include "controller/fingerprint.h"
+#include "coordination/feature_level_monitor.h"
 
 namespace bulkhead {
 namespace {
 
 constexpr std::string_view kMagic = "bulkhead-backup ";
 
-std::string make_header(std::string_view body) {
-  return fmt::format("{}{} {:016x}\n", kMagic, kFormatVersion, compute_fingerprint(body));
+std::string make_header(FeatureLevel level, std::string_view body) {
+  return fmt::format("{}{} {:016x}\n", kMagic, to_number(level), compute_fingerprint(body));
 }
 
 // Sets the format key to `marker`, which keeps controllers out. Returns the key's revision.
@@ -34,17 +35,19 @@ Result<std::int64_t> claim_etcd(BlockingEtcd& etcd, const std::string& marker) {
 Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd) {
   BULKHEAD_ASSIGN_OR_RETURN(state,
                             etcd.read_range({kFormatKey, kRebuildKey + std::string(1, '\0')}));
-  if (state.entries.size() != 1 || state.entries[0].value != kFormatVersion) {
+  if (state.entries.size() != 1 || state.entries[0].key != kFormatKey) {
     return make_error(StatusCode::kFailedPrecondition,
-                      "the etcd of zone {} holds no complete records of format version {}\nWait "
-                      "until the zone's controller serves, and use the release that it runs.",
-                      etcd.get_zone(), kFormatVersion);
+                      "the etcd of zone {} holds no complete records\nWait until the zone's "
+                      "controller serves.",
+                      etcd.get_zone());
   }
+  BULKHEAD_ASSIGN_OR_RETURN(level, parse_format(state.entries[0].value));
   // Nodes come after volumes, so that the backup has the members of all its volumes.
   std::vector<std::string> prefixes = list_volume_partitions();
   prefixes.insert(prefixes.end(), {kNodePrefix, kRevocationPrefix, kPlacementPrefix});
   pb::ZoneBackup backup;
   backup.set_zone(etcd.get_zone());
+  backup.set_feature_level(to_number(level));
   for (const std::string& prefix : prefixes) {
     BULKHEAD_RETURN_IF_ERROR(etcd.read_prefix(prefix, [&](const Etcd::Entry& entry) {
       pb::EtcdEntry& copy = *backup.add_entries();
@@ -73,12 +76,13 @@ Status restore_backup(BlockingEtcd& etcd, const pb::ZoneBackup& backup) {
     operations.push_back({entry.key(), entry.value()});
   }
   BULKHEAD_RETURN_IF_ERROR(etcd.commit_in_batches(conditions, std::move(operations)));
-  return etcd.commit({conditions, {{kFormatKey, kFormatVersion}, {kRebuildKey, ""}}}).status();
+  const std::string format = format_feature_level(to_feature_level(backup.feature_level()));
+  return etcd.commit({conditions, {{kFormatKey, format}, {kRebuildKey, ""}}}).status();
 }
 
 std::string encode_backup(const pb::ZoneBackup& backup) {
   const std::string body = backup.SerializeAsString();
-  return make_header(body) + body;
+  return make_header(to_feature_level(backup.feature_level()), body) + body;
 }
 
 Result<pb::ZoneBackup> decode_backup(std::string_view content) {
@@ -86,15 +90,20 @@ Result<pb::ZoneBackup> decode_backup(std::string_view content) {
     return absl::InvalidArgumentError(
         "the file is not a backup\nUse a file that 'bulkhead etcd backup' wrote.");
   }
-  if (!content.substr(kMagic.size()).starts_with(std::string(kFormatVersion) + " ")) {
+  const std::string_view fields = content.substr(kMagic.size());
+  const FeatureLevel level =
+      parse_feature_level(fields.substr(0, fields.find(' '))).value_or(FeatureLevel::kLevel1);
+  if (level > kNewestFeatureLevel) {
     return make_error(StatusCode::kFailedPrecondition,
-                      "the backup's format version is not {}\nUse the release that wrote it.",
-                      kFormatVersion);
+                      "the backup has feature level {} and this program supports level {}\nUse "
+                      "the release that wrote it.",
+                      to_number(level), to_number(kNewestFeatureLevel));
   }
   const std::string_view body = content.substr(content.find('\n') + 1);
   pb::ZoneBackup backup;
-  if (!content.starts_with(make_header(body)) ||
-      !backup.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+  if (!content.starts_with(make_header(level, body)) ||
+      !backup.ParseFromArray(body.data(), static_cast<int>(body.size())) ||
+      to_feature_level(backup.feature_level()) != level) {
     return absl::DataLossError("the backup is truncated or damaged\nUse another backup.");
   }
   return backup;

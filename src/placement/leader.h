@@ -23,6 +23,8 @@ class Leader {
   [[nodiscard]] bool is_ready() const { return has_settings_ && has_nodes_; }
   void add_node_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
   void add_caller_connection(std::unique_ptr<Connection> connection);
+  // Makes the record unreadable for programs that do not support `level`.
+  void store_feature_level(FeatureLevel level) { store_.raise_format_version(to_number(level)); }
 
   pb::RecoveryStatus get_status(const pb::GetRecoveryStatus& request);
 

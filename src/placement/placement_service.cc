@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordination/shared_keys.h"
 #include "placement/leader.h"
 
 namespace bulkhead {
@@ -27,6 +28,11 @@ Status PlacementService::start() {
   election_.emplace(runtime_, etcd_, "election/placement/", options_.name,
                     LeaderElection::Handlers{.on_elected = [this] { start_term(); },
                                              .on_deposed = [this] { end_term(); }});
+  feature_level_monitor_.emplace(runtime_, etcd_, kPlacementSupportPrefix + options_.name,
+                                 [this](FeatureLevel level) {
+                                   election_->set_feature_level(level);
+                                   if (is_leader()) leader_->store_feature_level(level);
+                                 });
   return {};
 }
 

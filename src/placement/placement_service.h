@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "coordination/feature_level_monitor.h"
 #include "coordination/leader_election.h"
 #include "io/etcd.h"
 #include "io/network.h"
@@ -53,6 +54,7 @@ class PlacementService {
   Etcd& etcd_;
   const PlacementOptions options_;
   std::optional<LeaderElection> election_;
+  std::optional<FeatureLevelMonitor> feature_level_monitor_;
   std::unique_ptr<placement::Leader> leader_;
   // The nodes' connections on which no session has begun.
   std::map<std::uint64_t, std::unique_ptr<Connection>> spare_connections_;

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "coordination/shared_keys.h"
-#include "placement/settings.h"
+#include "protocol/feature_level.h"
 
 namespace bulkhead::placement {
 namespace {
@@ -29,6 +29,16 @@ void RecordStore::update_record(Mutation mutation, Completion completion) {
   if (!is_busy_) write_record();
 }
 
+void RecordStore::raise_format_version(std::uint32_t version) {
+  if (is_busy_ || record_.format_version() >= version) return;
+  update_record(
+      [version](pb::PlacementRecord& record) {
+        record.set_format_version(version);
+        return Status();
+      },
+      [](const Status&) {});
+}
+
 void RecordStore::read_record(bool must_rewrite) {
   auto handle_reply = [this, must_rewrite](const Result<Etcd::RangeReply>& reply) {
     if (const Status status = reply.ok() ? load_record(*reply) : reply.status(); !status.ok()) {
@@ -47,7 +57,7 @@ Status RecordStore::load_record(const Etcd::RangeReply& reply) {
   record_.Clear();
   if (reply.entries.empty()) {
     revision_ = 0;
-    record_.set_format_version(kRecordFormatVersion);
+    record_.set_format_version(to_number(FeatureLevel::kLevel1));
   } else {
     revision_ = reply.entries[0].mod_revision;
     if (!record_.ParseFromString(reply.entries[0].value)) {

@@ -23,6 +23,8 @@ class RecordStore {
 
   // After an error from etcd the update may still take effect.
   void update_record(Mutation mutation, Completion completion);
+  // Does nothing while the store is busy, so repeat it.
+  void raise_format_version(std::uint32_t version);
   [[nodiscard]] bool is_busy() const { return is_busy_; }
 
  private:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/feature_level.h"
+
 namespace bulkhead::placement {
 namespace {
 
@@ -56,11 +58,11 @@ Status prioritize_volume(const pb::PrioritizeVolume& call, pb::PlacementRecord& 
 
 Result<Settings> decode_settings(const pb::PlacementRecord& record,
                                  const std::string& default_budget) {
-  if (record.format_version() != kRecordFormatVersion) {
+  if (record.format_version() == 0 || record.format_version() > to_number(kNewestFeatureLevel)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the placement record has format version {}, and this program reads version "
                       "{}; upgrade the program",
-                      record.format_version(), kRecordFormatVersion);
+                      record.format_version(), to_number(kNewestFeatureLevel));
   }
   BULKHEAD_ASSIGN_OR_RETURN(
       budget, parse_stored_budget(record.budget().empty() ? default_budget : record.budget()));

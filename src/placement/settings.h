@@ -7,8 +7,6 @@
 
 namespace bulkhead::placement {
 
-inline constexpr std::uint32_t kRecordFormatVersion = 1;
-
 // `default_budget` applies while the record has none.
 Result<Settings> decode_settings(const pb::PlacementRecord& record,
                                  const std::string& default_budget);

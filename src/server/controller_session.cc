@@ -9,6 +9,8 @@ namespace {
 
 // Every detach and role swap waits for a heartbeat.
 constexpr double kHeartbeatStormRate = 150;
+// A rebuild leaves a volume whose tombstone has been displaced to the operator.
+constexpr int kMaxRememberedTombstoneCount = 1024;
 
 }  // namespace
 
@@ -42,10 +44,17 @@ Status ControllerSession::start() {
                       "the disk belongs to zone {}, not {}; check data_path and zone",
                       durable_state_.zone(), zone_);
   }
+  if (get_feature_level() > kNewestFeatureLevel) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the disk has feature level {} and this program supports level {}: upgrade it",
+        durable_state_.feature_level(), to_number(kNewestFeatureLevel));
+  }
   if (!durable_state_.has_end_position()) {
     durable_state_.set_end_position(store_.get_durable_position());
     store_.set_node_metadata(durable_state_.SerializeAsString());
   }
+  state_ = durable_state_;
   if (durable_state_.has_unreplaced_losses()) replicas_.inherit_rollback();
   link_.start();
   wait_for_witness(kWitnessTimeout);
@@ -76,6 +85,13 @@ void ControllerSession::send_registration(bool includes_configs) {
   pb::Register& registration = *message.mutable_registration();
   *registration.mutable_description() = description_;
   *registration.mutable_mark() = get_mark();
+  registration.set_feature_level(state_.feature_level());
+  registration.set_counter_floor(durable_state_.counter_floor());
+  if (state_.has_zone_identity()) *registration.mutable_zone_identity() = state_.zone_identity();
+  // A node without replicas is not asked for its configs.
+  if (includes_configs || replicas_.get_replicas().empty()) {
+    *registration.mutable_deleted_volume_ids() = state_.deleted_volume_ids();
+  }
   registration.set_is_restart(!replicas_.is_disk_verified());
   for (const auto& [id, replica] : replicas_.get_replicas()) {
     registered_instance_ = std::max(registered_instance_, replica.get_instance());
@@ -97,6 +113,8 @@ void ControllerSession::send_registration(bool includes_configs) {
 void ControllerSession::handle_frame(const Frame& frame) {
   pb::ControllerToNode message;
   if (!frame.parse_into(message)) return link_.reconnect(absl::InternalError("malformed message"));
+  if (!message.not_leader().refusal().empty())
+    return handle_refusal(message.not_leader().refusal());
   if (message.has_not_leader()) return link_.redirect();
   if (message.has_registered()) handle_registered(message.registered());
   if (message.has_update()) handle_update(message.update());
@@ -105,6 +123,12 @@ void ControllerSession::handle_frame(const Frame& frame) {
 
 void ControllerSession::handle_registered(const pb::Registered& registered) {
   if (registered.needs_configs()) return send_registration(true);
+  if (registered.counter_floor() != 0) return store_counter_floor(registered.counter_floor());
+  if (to_feature_level(registered.feature_level()) < to_feature_level(state_.feature_level())) {
+    return handle_refusal(fmt::format(
+        "the controller lacks the zone's feature level {}: upgrade it", state_.feature_level()));
+  }
+  last_refusal_.clear();
   link_.reset_backoff();
   link_.keep_spare_connections();
   // A lease is valid only for the configs of its own connection.
@@ -121,12 +145,14 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
     peers_.suspect_peer(node_id);
 
   // The log orders this after the suspect marks, so a crash cannot keep one without the other.
-  pb::NodeState state;
-  state.set_incarnation(registered.incarnation());
-  state.set_zone(zone_);
-  state.set_has_unreplaced_losses(replicas_.settle_rollback());
-  store_.set_node_metadata(state.SerializeAsString());
-  store_.flush([this, state] { durable_state_ = state; });
+  state_.set_incarnation(registered.incarnation());
+  state_.clear_end_position();
+  state_.set_zone(zone_);
+  state_.set_has_unreplaced_losses(replicas_.settle_rollback());
+  state_.set_feature_level(registered.feature_level());
+  if (registered.has_zone_identity()) *state_.mutable_zone_identity() = registered.zone_identity();
+  remember_tombstones(registered.configs());
+  save_state();
   run_after_flush([this] {
     spdlog::info("registered with the controller as node {:016x}, incarnation {}",
                  store_.get_node_id(), durable_state_.incarnation());
@@ -141,6 +167,41 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
   });
 }
 
+// The disk may be a clone or another zone's, so it must not take its node's place with anyone else.
+void ControllerSession::handle_refusal(const std::string& refusal) {
+  if (std::exchange(last_refusal_, refusal) != refusal) {
+    spdlog::error("this server cannot join zone {}: {}", zone_, refusal);
+  }
+  if (witness_timer_.is_pending()) wait_for_witness(kWitnessTimeout);
+  handlers_.on_refused();
+  link_.redirect();
+}
+
+void ControllerSession::store_counter_floor(std::uint64_t counter_floor) {
+  state_.set_counter_floor(std::max(state_.counter_floor(), counter_floor));
+  save_state();
+  run_after_flush([this] { send_registration(false); });
+}
+
+// After a loss of etcd, they keep a node that missed a deletion from bringing the volume back.
+bool ControllerSession::remember_tombstones(
+    const google::protobuf::RepeatedPtrField<pb::VolumeConfig>& configs) {
+  auto& ids = *state_.mutable_deleted_volume_ids();
+  bool has_changed = false;
+  for (const pb::VolumeConfig& config : configs) {
+    if (!config.is_deleted() || std::ranges::count(ids, config.volume_id()) != 0) continue;
+    if (ids.size() >= kMaxRememberedTombstoneCount) ids.erase(ids.begin());
+    ids.Add(config.volume_id());
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+void ControllerSession::save_state() {
+  store_.set_node_metadata(state_.SerializeAsString());
+  store_.flush([this, state = state_] { durable_state_ = state; });
+}
+
 // A copy that began after Register was sent may have ended, and this node may have been replaced
 // again, while the controller could not tell it. The answer precedes the first lease.
 void ControllerSession::query_unlisted_replicas() {
@@ -152,6 +213,9 @@ void ControllerSession::query_unlisted_replicas() {
 }
 
 void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
+  const bool is_new_level = update.feature_level() > state_.feature_level();
+  if (is_new_level) state_.set_feature_level(update.feature_level());
+  if (remember_tombstones(update.configs()) || is_new_level) save_state();
   for (const pb::VolumeConfig& config : update.configs()) {
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kController);
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "protocol/feature_level.h"
 #include "protocol/leader_link.h"
 #include "protocol/membership.pb.h"
 #include "replication/lease.h"
@@ -17,6 +18,7 @@ class ControllerSession {
   struct Handlers {
     Callback on_lease_regained;
     Callback on_registered;
+    Callback on_refused;  // The controller does not admit the node. It keeps asking.
     absl::AnyInvocable<bool()> is_resigning;
   };
 
@@ -25,6 +27,10 @@ class ControllerSession {
                     pb::NodeDescription description, Handlers handlers);
 
   Status start();
+  // The zone's level, as far as this node has heard and stored it. Its peers may hear later.
+  [[nodiscard]] FeatureLevel get_feature_level() const {
+    return to_feature_level(durable_state_.feature_level());
+  }
   void update_replica(PairId id);
   void send_heartbeat_soon() { heartbeats_.send_soon(); }
   // Gives up the lease for good. The node has stopped serving, and its store is durable or
@@ -40,6 +46,11 @@ class ControllerSession {
   void send_registration(bool includes_configs);
   void handle_frame(const Frame& frame);
   void handle_registered(const pb::Registered& registered);
+  void handle_refusal(const std::string& refusal);
+  void store_counter_floor(std::uint64_t counter_floor);
+  // Returns whether `state_` has changed.
+  bool remember_tombstones(const google::protobuf::RepeatedPtrField<pb::VolumeConfig>& configs);
+  void save_state();
   void query_unlisted_replicas();
   void handle_update(const pb::ConfigUpdate& update);
   void handle_lease(const pb::Lease& lease);
@@ -59,8 +70,10 @@ class ControllerSession {
   pb::NodeDescription description_;
   Handlers handlers_;
 
+  pb::NodeState state_;
   pb::NodeState durable_state_;
   CallbackScope connection_scope_;
+  std::string last_refusal_;
   bool is_registered_ = false;
   bool is_stopped_ = false;
   std::uint64_t registered_instance_ = 0;  // Register listed the replicas up to this instance.

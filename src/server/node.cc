@@ -78,7 +78,12 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                  pairs_.refresh_unpaired_replicas();
                  clients_.advance_all_sessions();
                },
-           .on_registered = [this] { copies_.repeat_proposals(); },
+           .on_registered =
+               [this] {
+                 placement_.start();
+                 copies_.repeat_proposals();
+               },
+           .on_refused = [this] { placement_.stop(); },
            .is_resigning = [this] { return check_resigning(); }}),
       placement_(
           runtime, network,
@@ -118,6 +123,8 @@ pb::NodeDescription Node::describe_node() const {
   member.set_address(options_.address);
   member.set_recovery_address(options_.recovery_address);
   description.set_shard_index(options_.shard_index);
+  description.set_supported_feature_level(to_number(kNewestFeatureLevel));
+  description.set_controller_count(options_.controllers.size());
   description.set_rack(options_.rack);
   description.set_capacity_bytes(store_.get_capacity());
   description.set_bandwidth_bytes_per_second(options_.bandwidth_bytes_per_second);

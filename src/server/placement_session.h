@@ -26,6 +26,10 @@ class PlacementSession {
                    pb::NodeDescription description, Handlers handlers);
 
   void start() { link_.start(); }
+  void stop() {
+    link_.stop();
+    reports_.stop();
+  }
   void update_replica(PairId id);
   void send_report_soon() { reports_.send_soon(); }
 

@@ -1,6 +1,7 @@
 #include "tools/controller_scale/synthetic_server.h"
 
 #include "common/check.h"
+#include "protocol/feature_level.h"
 #include "protocol/timing.h"
 #include "tools/controller_scale/seeding.h"
 
@@ -39,6 +40,8 @@ SyntheticServer::SyntheticServer(EventLoop& loop, Network& network, const Leader
   member.set_address(member.server_name() + ".invalid:7000");
   member.set_recovery_address(member.server_name() + ".invalid:7100");
   description_.set_rack(fmt::format("rack-{}", index / kServersPerRack));
+  description_.set_supported_feature_level(to_number(kNewestFeatureLevel));
+  description_.set_controller_count(controller.addresses.size());
   description_.set_capacity_bytes(16 * kTiB);
   description_.set_bandwidth_bytes_per_second(1'250'000'000);
 }

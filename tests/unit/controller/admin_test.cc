@@ -262,7 +262,7 @@ TEST_F(AdminTest, RevocationsOutliveTheLeader) {
 }
 
 TEST_F(AdminTest, UnknownFormatVersionIsNotServed) {
-  ASSERT_TRUE(etcd_.commit({.operations = {{kFormatKey, "2"}}}).ok());
+  ASSERT_TRUE(etcd_.commit({.operations = {{kFormatKey, "999"}}}).ok());
   replace_leader();
   EXPECT_EQ(get_code(kCreate), StatusCode::kDeadlineExceeded);
 }

@@ -11,10 +11,6 @@ using namespace std::chrono_literals;
 
 class RebuildTest : public ZoneTest {
  protected:
-  std::vector<Etcd::Entry> read_all_keys() {
-    return etcd_.read_range({.start_key = "a", .end_key = "z"})->entries;
-  }
-
   void move_mirror(VolumeId id, NodeId source_id, NodeId candidate_id) {
     FakeNode& source = get_node(source_id);
     source.propose(pb::Proposal::CUTOVER, id, Epoch(source.configs.at(id).epoch()), candidate_id);
@@ -25,17 +21,6 @@ class RebuildTest : public ZoneTest {
   void replace_replica_with_candidate(VolumeId id, NodeId source_id) {
     get_node(NodeId(3)).configs.insert(get_node(NodeId(1)).configs.extract(id));
     get_node(NodeId(3)).source_node_ids[id] = source_id;
-  }
-
-  // Like a restore by hand, it leaves no kRebuildKey.
-  void roll_back_etcd(const std::vector<Etcd::Entry>& backup) {
-    for (const Etcd::Entry& entry : read_all_keys()) {
-      ASSERT_TRUE(etcd_.commit({.operations = {{.key = entry.key, .is_delete = true}}}).ok());
-    }
-    for (const Etcd::Entry& entry : backup) {
-      if (entry.key.starts_with(kControllerElectionPrefix)) continue;
-      ASSERT_TRUE(etcd_.commit({.operations = {{entry.key, entry.value}}}).ok());
-    }
   }
 };
 

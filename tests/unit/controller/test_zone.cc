@@ -3,6 +3,7 @@
 #include <google/protobuf/text_format.h>
 #include <spdlog/spdlog.h>
 
+#include "controller/etcd_keys.h"
 #include "protocol/timing.h"
 
 namespace bulkhead {
@@ -21,6 +22,8 @@ FakeNode::FakeNode(sim::World& world, NodeId id, const std::string& name)
              .on_disconnected = [this](const Status&) { heartbeat_timer_.stop(); }}),
       heartbeat_timer_(process) {
   description.set_capacity_bytes(kGiB);
+  description.set_supported_feature_level(to_number(kNewestFeatureLevel));
+  description.set_controller_count(get_controller_options().addresses.size());
   description.mutable_member()->set_node_id(id);
   description.mutable_member()->set_server_name(name);
   description.mutable_member()->set_address(name + ":1");
@@ -38,6 +41,11 @@ void FakeNode::send_registration(bool includes_configs) {
   *registration.mutable_description() = description;
   *registration.mutable_mark() = mark;
   registration.set_is_restart(is_restart);
+  registration.set_feature_level(feature_level);
+  registration.set_counter_floor(counter_floor);
+  if (zone_identity) *registration.mutable_zone_identity() = *zone_identity;
+  registration.mutable_deleted_volume_ids()->Add(deleted_volume_ids.begin(),
+                                                 deleted_volume_ids.end());
   for (const auto& [id, source_id] : source_node_ids) {
     pb::CompleteCandidate& candidate = *registration.add_complete_candidates();
     candidate.set_volume_id(id);
@@ -94,6 +102,7 @@ void FakeNode::set_condition(VolumeId id, pb::ReplicaCondition::State state) {
 void FakeNode::handle_frame(const Frame& frame) {
   pb::ControllerToNode message;
   ASSERT_TRUE(frame.parse_into(message));
+  if (!message.not_leader().refusal().empty()) refusal = message.not_leader().refusal();
   if (message.has_not_leader()) return link_.redirect();
   link_.reset_backoff();
   if (message.has_lease()) {
@@ -101,7 +110,13 @@ void FakeNode::handle_frame(const Frame& frame) {
     return;
   }
   if (message.registered().needs_configs()) return send_registration(true);
+  if (message.registered().counter_floor() != 0) {
+    counter_floor = message.registered().counter_floor();
+    return send_registration(false);
+  }
+  feature_level = std::max(message.registered().feature_level(), message.update().feature_level());
   if (message.has_registered()) {
+    zone_identity = message.registered().zone_identity();
     link_.keep_spare_connections();
     last_registered = message.registered();
     mark.set_incarnation(last_registered.incarnation());
@@ -132,7 +147,9 @@ void FakeNode::apply_configs(const google::protobuf::RepeatedPtrField<pb::Volume
       unkept_ids_.push_back(id);
       conditions_[id] = pb::ReplicaCondition::LONE;
     }
-    if (config.is_deleted()) configs.erase(VolumeId(config.volume_id()));
+    if (!config.is_deleted()) continue;
+    configs.erase(id);
+    deleted_volume_ids.push_back(id);
   }
 }
 
@@ -201,6 +218,24 @@ VolumeId ZoneTest::create_volume(const std::string& name) {
 
 pb::Volume ZoneTest::get_volume(const std::string& name) {
   return call_for_volume(fmt::format("volume {{name: '{}'}} get_volume {{}}", name));
+}
+
+std::vector<Etcd::Entry> ZoneTest::read_all_keys() {
+  return etcd_.read_range({.start_key = "a", .end_key = "z"})->entries;
+}
+
+void ZoneTest::roll_back_etcd(const std::vector<Etcd::Entry>& backup) {
+  for (const Etcd::Entry& entry : read_all_keys()) {
+    ASSERT_TRUE(etcd_.commit({.operations = {{.key = entry.key, .is_delete = true}}}).ok());
+  }
+  for (const Etcd::Entry& entry : backup) {
+    if (entry.key.starts_with(kControllerElectionPrefix)) continue;
+    ASSERT_TRUE(etcd_.commit({.operations = {{entry.key, entry.value}}}).ok());
+  }
+}
+
+pb::ZoneStatus ZoneTest::get_zone_status() {
+  return call("is_operator: true list_nodes {}").value_or(pb::ControllerReply()).zone_status();
 }
 
 ZoneTest::ControllerProcess& ZoneTest::get_leader() {

@@ -33,6 +33,11 @@ class FakeNode {
   std::map<VolumeId, pb::KeptCopy> kept_copies;
   std::set<VolumeId> undersized_ids;
   std::set<NodeId> down_node_ids;
+  std::vector<VolumeId> deleted_volume_ids;
+  std::uint32_t feature_level = 0;
+  std::uint64_t counter_floor = 0;
+  std::optional<pb::ZoneIdentity> zone_identity;
+  std::string refusal;  // The last one.
   pb::Registered last_registered;
   bool is_restart = false;
   bool is_resigning = false;
@@ -103,6 +108,11 @@ class ZoneTest : public testing::Test {
   pb::Volume call_for_volume(const std::string& text);
   VolumeId create_volume(const std::string& name);
   pb::Volume get_volume(const std::string& name);
+
+  std::vector<Etcd::Entry> read_all_keys();
+  // Like a restore by hand, it leaves no kRebuildKey.
+  void roll_back_etcd(const std::vector<Etcd::Entry>& backup);
+  pb::ZoneStatus get_zone_status();
 
   FakeNode& get_node(NodeId id) { return nodes_.at(id - 1); }
   ControllerProcess& get_leader();

@@ -66,6 +66,29 @@ TEST_F(LeaderElectionTest, RestartedLeaderDoesNotWaitForItsPreviousTerm) {
   EXPECT_TRUE(restarted.election.is_leader());
 }
 
+TEST_F(LeaderElectionTest, LeaderBelowTheFeatureLevelIsReplacedWhileItRenews) {
+  leader_.process.crash();
+  const auto renew_for = [this](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration && !standby_->election.is_leader();
+         elapsed += 500ms) {
+      ASSERT_TRUE(cluster_.commit({.operations = {{"election/leader", "old/1"}}}).ok());
+      world_.run_for(500ms);
+    }
+  };
+  renew_for(5s);
+  EXPECT_FALSE(standby_->election.is_leader());
+  standby_->election.set_feature_level(FeatureLevel::kLevel2);
+  renew_for(1s);
+  EXPECT_TRUE(standby_->election.is_leader());
+}
+
+TEST_F(LeaderElectionTest, ProgramBelowTheFeatureLevelDoesNotCampaign) {
+  standby_->election.set_feature_level(to_feature_level(to_number(kNewestFeatureLevel) + 1));
+  leader_.process.crash();
+  world_.run_for(10s);
+  EXPECT_EQ(standby_->term_count, 0);
+}
+
 TEST_F(LeaderElectionTest, DeposedLeaderGetsNoConfirmation) {
   leader_.process.pause();
   measure_takeover();

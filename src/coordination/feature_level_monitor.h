@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/callback_scope.h"
+#include "io/etcd.h"
+#include "io/runtime.h"
+#include "protocol/feature_level.h"
+
+namespace bulkhead {
+
+// The form of a level in etcd.
+std::string format_feature_level(FeatureLevel level);
+std::optional<FeatureLevel> parse_feature_level(std::string_view text);
+
+// Follows the zone's feature level in a controller or placement service, leader or standby. While
+// this program supports a higher one, it keeps rewriting `support_key` with that level. A key that
+// has stopped changing proves nothing, because its process may have been downgraded.
+class FeatureLevelMonitor {
+ public:
+  static constexpr Duration kPollInterval = std::chrono::milliseconds(500);
+
+  // `on_level` runs after every successful poll.
+  FeatureLevelMonitor(Runtime& runtime, Etcd& etcd, std::string support_key,
+                      absl::AnyInvocable<void(FeatureLevel)> on_level);
+
+ private:
+  void poll_level();
+  void handle_level(FeatureLevel level);
+
+  Etcd& etcd_;
+  const std::string support_key_;
+  absl::AnyInvocable<void(FeatureLevel)> on_level_;
+  FeatureLevel level_ = FeatureLevel::kLevel1;
+  Timer timer_;
+  CallbackScope scope_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,91 @@
+#include <gmock/gmock.h>
+
+#include "controller/etcd_keys.h"
+#include "tests/unit/controller/test_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class FeatureLevelTest : public ZoneTest {
+ protected:
+  // Leaves a zone of level 1, whose controllers and nodes support level 2.
+  std::vector<Etcd::Entry> start_at_level_1() {
+    std::vector<Etcd::Entry> entries = read_all_keys();
+    std::ranges::find(entries, kFormatKey, &Etcd::Entry::key)->value = "1";
+    for (FakeNode& node : nodes_) node.feature_level = 1;
+    roll_back_etcd(entries);
+    world_.run_for(10s);
+    return entries;
+  }
+
+  void start_placement() {
+    placement_monitor_.emplace(placement_, placement_etcd_,
+                               std::string(kPlacementSupportPrefix) + "p", [](FeatureLevel) {});
+  }
+
+  void set_supported_level(NodeId id, std::uint32_t level) {
+    get_node(id).description.set_supported_feature_level(level);
+    get_node(id).reconnect();
+  }
+
+  sim::Process placement_{world_, {Role::kPlacement, "a", "p"}};
+  sim::SimEtcd placement_etcd_{placement_, etcd_};
+  std::optional<FeatureLevelMonitor> placement_monitor_;
+};
+
+TEST_F(FeatureLevelTest, NewZoneStartsAtTheNewestLevelAndRefusesAnOlderServer) {
+  EXPECT_EQ(get_zone_status().feature_level(), to_number(kNewestFeatureLevel));
+  EXPECT_EQ(get_node(NodeId(1)).feature_level, to_number(kNewestFeatureLevel));
+  set_supported_level(NodeId(1), 0);
+  world_.run_for(3s);
+  EXPECT_FALSE(get_node(NodeId(1)).has_lease());
+  EXPECT_THAT(get_zone_status().notices(), ElementsAre(HasSubstr("server-1 is refused")));
+}
+
+TEST_F(FeatureLevelTest, RisesOnlyWhenEveryProgramSupportsIt) {
+  start_at_level_1();
+  const auto expect_obstacle = [this](const char* obstacle) {
+    world_.run_for(10s);
+    EXPECT_EQ(get_zone_status().feature_level(), 1);
+    EXPECT_THAT(get_zone_status().notices(), ElementsAre(HasSubstr(obstacle)));
+  };
+  expect_obstacle("a placement service");
+
+  set_supported_level(NodeId(3), 0);
+  world_.run_for(1s);
+  start_placement();
+  expect_obstacle("server-3");
+  EXPECT_TRUE(get_node(NodeId(3)).has_lease());
+
+  // Its key remains in etcd.
+  sim::Process& standby = controllers_[&get_leader() == &controllers_[0] ? 1 : 0].process;
+  standby.pause();
+  world_.run_for(5s);
+  set_supported_level(NodeId(3), 2);
+  expect_obstacle("a controller");
+
+  standby.resume();
+  const std::uint64_t incarnation = get_node(NodeId(1)).mark.incarnation();
+  world_.run_for(10s);
+  EXPECT_EQ(etcd_.read_range({kFormatKey})->entries.at(0).value, "2");
+  EXPECT_THAT(get_zone_status().notices(), testing::IsEmpty());
+  EXPECT_EQ(get_node(NodeId(1)).feature_level, 2);
+  EXPECT_EQ(get_node(NodeId(1)).mark.incarnation(), incarnation);
+}
+
+TEST_F(FeatureLevelTest, RestoreOfAnOlderBackupDoesNotLowerIt) {
+  const std::vector<Etcd::Entry> backup = start_at_level_1();
+  start_placement();
+  world_.run_for(10s);
+  placement_monitor_.reset();
+  roll_back_etcd(backup);
+  world_.run_for(20s);
+  EXPECT_EQ(get_zone_status().feature_level(), 2);
+}
+
+}  // namespace
+}  // namespace bulkhead
