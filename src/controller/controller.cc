@@ -9,9 +9,9 @@ Controller::Controller(Runtime& runtime, Network& network, Etcd& etcd, Controlle
       network_(network),
       etcd_(etcd),
       options_(std::move(options)),
-      admin_server_(
-          runtime, {.is_leader = [this] { return is_serving(); },
-                    .on_call = [this](const AdminCallPointer& call) { term_->handle_call(call); }}),
+      admin_server_(runtime,
+                    {.is_leader = [this] { return is_serving() || election_->is_etcd_full(); },
+                     .on_call = std::bind_front(&Controller::handle_call, this)}),
       node_listener_(runtime) {}
 
 Status Controller::start() {
@@ -46,8 +46,20 @@ void Controller::accept(std::unique_ptr<Connection> connection) {
   }
 }
 
+// While etcd is full there may be no leader, so a standby names the cause too.
+void Controller::handle_call(const AdminCallPointer& call) {
+  const bool is_locate = call->get_request().has_locate_volume();
+  if (is_serving() && (is_locate || !election_->is_etcd_full())) return term_->handle_call(call);
+  // An attached client must keep trying.
+  call->send_reply(
+      make_error(is_locate ? StatusCode::kUnavailable : StatusCode::kFailedPrecondition,
+                 "the etcd of zone {} is full: an operator must run `bulkhead etcd defragment`",
+                 options_.zone));
+}
+
 void Controller::start_term() {
   node_listener_.set_refusing(false);
+  etcd_.set_minimum_revision(election_->get_fence().mod_revision);
   term_ = std::make_unique<LeaderTerm>(runtime_, network_, etcd_, *election_, node_listener_,
                                        LeaderOptions{.addresses = options_.placement_addresses,
                                                      .role = Role::kPlacement,
@@ -58,6 +70,7 @@ void Controller::start_term() {
 void Controller::end_term() {
   admin_server_.disconnect_clients();
   node_listener_.stop();
+  etcd_.set_minimum_revision(0);
   follower_ = std::make_unique<VolumeFollower>(runtime_, etcd_);
   term_->pass_volumes_to(*follower_);
   term_.reset();

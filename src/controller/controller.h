@@ -6,6 +6,7 @@
 
 #include "controller/leader_term.h"
 #include "coordination/feature_level_monitor.h"
+#include "coordination/fresh_etcd.h"
 
 namespace bulkhead {
 
@@ -39,12 +40,13 @@ class Controller {
 
  private:
   void accept(std::unique_ptr<Connection> connection);
+  void handle_call(const AdminCallPointer& call);
   void start_term();
   void end_term();
 
   Runtime& runtime_;
   Network& network_;
-  Etcd& etcd_;
+  FreshEtcd etcd_;
   const ControllerOptions options_;
   AdminServer admin_server_;
   NodeListener node_listener_;

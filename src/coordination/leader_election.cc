@@ -1,10 +1,12 @@
 #include "coordination/leader_election.h"
 
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/injected_bug.h"
 #include "coordination/feature_level_monitor.h"
 
 namespace bulkhead {
@@ -15,6 +17,15 @@ constexpr Duration kRequestTimeout = std::chrono::seconds(1);
 // kRequestTimeout for the handshake of the next one. No renewal would then reach etcd.
 constexpr Duration kLeaderRequestTimeout = std::chrono::seconds(3);
 constexpr Duration kActivityTimeout = std::chrono::seconds(2);
+// etcd drops the proposals that it has forwarded to a failed Raft leader, without an answer.
+constexpr Duration kConfirmationResendDelay = std::chrono::milliseconds(250);
+constexpr Duration kConfirmationRetryDelay = std::chrono::milliseconds(50);
+
+// The same code also means that a member lags in applying its log.
+bool is_out_of_space(const Status& status) {
+  return absl::IsResourceExhausted(status) &&
+         absl::StrContains(status.message(), "database space exceeded");
+}
 
 std::string draw_term_id(Runtime& runtime, const std::string& name) {
   return fmt::format("{}/{:016x}@{}", name, runtime.get_random(), to_number(kNewestFeatureLevel));
@@ -37,6 +48,7 @@ LeaderElection::LeaderElection(Runtime& runtime, Etcd& etcd, std::string key_pre
       name_(std::move(name)),
       handlers_(std::move(handlers)),
       term_id_(draw_term_id(runtime, name_)),
+      confirmation_timer_(runtime),
       timer_(runtime) {
   timer_.start(Duration::zero(), [this] { poll_leader(); });
 }
@@ -87,6 +99,7 @@ void LeaderElection::handle_poll(const Etcd::RangeReply& reply) {
   unchanged_duration_ += std::min(now - std::exchange(polled_at_, now), 2 * kPollInterval);
   if (std::exchange(observed_revision_, leader.mod_revision) != leader.mod_revision) {
     unchanged_duration_ = Duration::zero();
+    is_etcd_full_ = false;
   }
   const bool is_vacant = leader.mod_revision == 0 || leader.value == ended_term_id_ ||
                          unchanged_duration_ >= kTakeoverDelay ||
@@ -104,6 +117,7 @@ void LeaderElection::campaign(const Etcd::Entry& leader) {
   }
   etcd_.commit(std::move(transaction), kRequestTimeout,
                scope_.wrap([this](const Result<Etcd::TransactionReply>& reply) {
+                 is_etcd_full_ = is_out_of_space(reply.status());
                  if (reply.ok() && reply->succeeded) return start_term(reply->revision);
                  schedule_poll();
                }));
@@ -124,6 +138,7 @@ void LeaderElection::renew_term() {
   etcd_.commit({.conditions = {*fence_}, .operations = {{leader_key_, term_id_}}},
                kLeaderRequestTimeout,
                scope_.wrap([this](const Result<Etcd::TransactionReply>& reply) {
+                 is_etcd_full_ = is_out_of_space(reply.status());
                  if (!reply.ok()) return;
                  if (!reply->succeeded) return step_down();
                  confirmed_at_ = runtime_.get_time();
@@ -139,24 +154,56 @@ void LeaderElection::confirm_leadership(Confirmation callback) {
 void LeaderElection::start_confirmation() {
   is_confirming_ = true;
   running_confirmations_ = std::exchange(waiting_confirmations_, {});
-  auto complete = [this](const Result<Etcd::RangeReply>& reply) {
-    if (reply.ok()) {
-      if (reply->entries.empty()) return step_down();
-      confirmed_at_ = runtime_.get_time();
-    }
-    for (Confirmation& callback : std::exchange(running_confirmations_, {})) {
-      callback(reply.ok());
-      if (!is_leader()) return;
-    }
-    is_confirming_ = false;
-    if (!waiting_confirmations_.empty()) start_confirmation();
-  };
-  etcd_.read_range({.start_key = fence_->key}, kLeaderRequestTimeout, scope_.wrap(complete));
+  confirmation_deadline_ = runtime_.get_time() + kLeaderRequestTimeout;
+  send_confirmation();
+}
+
+// A member that was paused can answer a read from its old state (etcd issue 20418), whereas a write
+// passes through the Raft log. Deleting an absent key is a write that adds no revision.
+void LeaderElection::send_confirmation() {
+  if (runtime_.get_time() >= confirmation_deadline_) return finish_confirmation(false);
+  confirmation_timer_.start(kConfirmationResendDelay, [this] { send_confirmation(); });
+  if (is_bug_injected("confirm_leadership_by_read")) {
+    return etcd_.read_range(
+        {.start_key = fence_->key}, kLeaderRequestTimeout,
+        confirmation_scope_.wrap([this](const Result<Etcd::RangeReply>& reply) {
+          if (reply.ok()) {
+            handle_confirmation(Etcd::TransactionReply{!reply->entries.empty()});
+          }
+        }));
+  }
+  etcd_.commit(
+      {.conditions = {*fence_}, .operations = {{.key = key_prefix_ + "absent", .is_delete = true}}},
+      kLeaderRequestTimeout,
+      confirmation_scope_.wrap(std::bind_front(&LeaderElection::handle_confirmation, this)));
+}
+
+void LeaderElection::handle_confirmation(const Result<Etcd::TransactionReply>& reply) {
+  if (is_out_of_space(reply.status())) return finish_confirmation(false);
+  if (!reply.ok()) {
+    return confirmation_timer_.start(kConfirmationRetryDelay, [this] { send_confirmation(); });
+  }
+  if (!reply->succeeded) return step_down();
+  confirmed_at_ = runtime_.get_time();
+  finish_confirmation(true);
+}
+
+void LeaderElection::finish_confirmation(bool is_confirmed) {
+  confirmation_timer_.stop();
+  confirmation_scope_.cancel();
+  for (Confirmation& callback : std::exchange(running_confirmations_, {})) {
+    callback(is_confirmed);
+    if (!is_leader()) return;
+  }
+  is_confirming_ = false;
+  if (!waiting_confirmations_.empty()) start_confirmation();
 }
 
 void LeaderElection::end_term() {
   scope_.cancel();
   timer_.stop();
+  confirmation_scope_.cancel();
+  confirmation_timer_.stop();
   ended_term_id_ = std::exchange(term_id_, draw_term_id(runtime_, name_));
   unchanged_duration_ = Duration::zero();
   waiting_confirmations_.clear();

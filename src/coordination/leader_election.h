@@ -39,12 +39,14 @@ class LeaderElection {
   [[nodiscard]] bool is_active_leader() const;
   // Whether etcd has answered recently, as leader or as standby.
   [[nodiscard]] bool has_etcd_contact() const;
+  // Whether etcd refused this process's last renewal or campaign for lack of space.
+  [[nodiscard]] bool is_etcd_full() const { return is_etcd_full_; }
   // Holds exactly as long as this term lasts. Add it to every transaction. Leader only.
   [[nodiscard]] const Etcd::Condition& get_fence() const;
 
-  // Reports true if a linearizable read that began after this call found the term still current,
-  // and false if etcd did not answer. Concurrent calls share reads and complete in order. The
-  // callback is dropped if the term ends first. Leader only.
+  // Reports true if a fenced transaction that began after this call has committed, and false if
+  // etcd did not answer. Concurrent calls share transactions and complete in order. The callback is
+  // dropped if the term ends first. Leader only.
   void confirm_leadership(Confirmation callback);
 
   // Only a program that supports the zone's level campaigns, and it replaces at once a leader that
@@ -65,6 +67,9 @@ class LeaderElection {
   void end_term();
   void renew_term();
   void start_confirmation();
+  void send_confirmation();
+  void handle_confirmation(const Result<Etcd::TransactionReply>& reply);
+  void finish_confirmation(bool is_confirmed);
   void schedule_poll();
   [[nodiscard]] std::string get_fence_key(const std::string& term_id) const;
 
@@ -90,6 +95,10 @@ class LeaderElection {
   std::vector<Confirmation> waiting_confirmations_;
   std::vector<Confirmation> running_confirmations_;
   bool is_confirming_ = false;
+  Time confirmation_deadline_;
+  Timer confirmation_timer_;
+  CallbackScope confirmation_scope_;
+  bool is_etcd_full_ = false;
 
   Timer timer_;
   CallbackScope scope_;

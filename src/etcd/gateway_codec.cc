@@ -108,7 +108,8 @@ Result<Etcd::TransactionReply> decode_transaction_reply(std::string_view body) {
 Status decode_gateway_error(const HttpResponse& response) {
   const Json json = parse_json(response.body);
   const auto code = json.find("code");
-  const std::string* message = find_string(json, "error");
+  // etcd 3.6 has only "message".
+  const std::string* message = find_string(json, json.contains("message") ? "message" : "error");
   if (code == json.end() || !code->is_number_integer() || *code <= 0 ||
       *code > static_cast<int>(StatusCode::kUnauthenticated) || message == nullptr) {
     return make_error(StatusCode::kUnavailable, "HTTP status {}: {}", response.status,

@@ -202,8 +202,9 @@ def test_full_etcd_is_reported_and_defragmented(start_cluster: Callable[..., Clu
 
     wait_until(fill_etcd, "etcd is full", 60)
     wait_until(lambda: read_metrics(cluster, "a-controller-1").get("etcd_full"), "it is reported")
-    cluster.cli.run_failing(
-        "volume", "create", "refused", "--zone", "a", "--size", "1M", "--timeout", "1s")
+    wait_until(lambda: "etcd defragment" in cluster.cli.try_run("status").stdout, "status shows it")
+    assert "is full" in cluster.cli.run_failing(
+        "volume", "create", "refused", "--zone", "a", "--size", "1M")
     write_range(handle, generate_data(DATA_SIZE, 1))
 
     status = cluster.cli.run("etcd", "defragment", *option)

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "coordination/fresh_etcd.h"
 #include "sim/sim_etcd.h"
 
 namespace bulkhead {
@@ -100,7 +101,51 @@ TEST_F(LeaderElectionTest, DeposedLeaderGetsNoConfirmation) {
   EXPECT_FALSE(leader_.election.is_leader());
 }
 
-TEST_F(LeaderElectionTest, ConfirmationsShareReadsThatBeginAfterThem) {
+TEST_F(LeaderElectionTest, StaleMemberConfirmsNoDeposedLeader) {
+  cluster_.get_options().stale_member = {.client = world_.get_fabric().get_host("first"),
+                                         .revision = cluster_.get_revision(),
+                                         .loses_transactions = true};
+  measure_takeover();
+  std::optional<bool> outcome;
+  leader_.election.confirm_leadership([&](bool is_confirmed) { outcome = is_confirmed; });
+  world_.run_for(5s);
+  EXPECT_EQ(outcome, false);
+}
+
+TEST_F(LeaderElectionTest, ConfirmationSurvivesALostProposalAndAddsNoRevision) {
+  standby_->process.crash();
+  const std::int64_t revision = cluster_.get_revision();
+  cluster_.get_options().lost_request_probability = 1;
+  int confirmed_count = 0;
+  const auto confirm = [&] {
+    leader_.election.confirm_leadership(
+        [&](bool is_confirmed) { confirmed_count += is_confirmed; });
+  };
+  confirm();
+  world_.run_for(100ms);
+  cluster_.get_options().lost_request_probability = 0;
+  world_.run_for(200ms);
+  EXPECT_EQ(confirmed_count, 1);
+  for (int count = 0; count < 20; ++count) {
+    confirm();
+    world_.run_for(10ms);
+  }
+  EXPECT_EQ(confirmed_count, 21);
+  EXPECT_LE(cluster_.get_revision() - revision, 1);  // A renewal.
+}
+
+TEST_F(LeaderElectionTest, FreshEtcdRefusesAStaleRead) {
+  cluster_.get_options().stale_member = {.client = world_.get_fabric().get_host("second"),
+                                         .revision = cluster_.get_revision() - 1};
+  FreshEtcd etcd(standby_->etcd);
+  etcd.set_minimum_revision(cluster_.get_revision());
+  Status status;
+  etcd.read_range({"key"}, 1s, [&](const auto& reply) { status = reply.status(); });
+  world_.run_for(100ms);
+  EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+}
+
+TEST_F(LeaderElectionTest, ConfirmationsShareTransactionsThatBeginAfterThem) {
   const std::uint64_t request_count = cluster_.get_request_count();
   int confirmed_count = 0;
   for (int index = 0; index < 1000; ++index) {

@@ -30,6 +30,8 @@ TEST(GatewayCodecTest, FieldOfTheWrongTypeIsAnError) {
 TEST(GatewayCodecTest, ErrorResponseIsNeverOk) {
   EXPECT_EQ(decode_gateway_error({400, {}, R"({"code":11,"error":"compacted"})"}),
             absl::OutOfRangeError("compacted"));
+  EXPECT_EQ(decode_gateway_error({400, {}, R"({"code":11,"message":"compacted"})"}),
+            absl::OutOfRangeError("compacted"));
   EXPECT_EQ(decode_gateway_error({500, {}, R"({"code":0})"}).code(), StatusCode::kUnavailable);
   EXPECT_EQ(decode_gateway_error({404, {}, "Not Found"}).code(), StatusCode::kUnavailable);
 }
