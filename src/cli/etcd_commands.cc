@@ -113,7 +113,7 @@ Status back_up_etcd(const Arguments& arguments) {
 }
 
 Status restore_etcd(const Arguments& arguments) {
-  BULKHEAD_ASSIGN_OR_RETURN(content, read_file(arguments.get_text("FILE")));
+  BULKHEAD_ASSIGN_OR_RETURN(content, read_file(arguments.get_text("FILE"), kMaxBackupSize));
   BULKHEAD_ASSIGN_OR_RETURN(backup, decode_backup(content));
   BULKHEAD_ASSIGN_OR_RETURN(etcd, open_etcd(arguments));
   BULKHEAD_RETURN_IF_ERROR(restore_backup(etcd, backup));
@@ -129,7 +129,7 @@ Status replace_member(const Arguments& arguments) {
       replacement, MemberReplacement::open(arguments.get_text("--member-config", kMemberConfigPath),
                                            {arguments.get_text("--endpoint")}));
   const std::string& name = replacement.get_name();
-  BULKHEAD_RETURN_IF_ERROR(replacement.add_learner());
+  BULKHEAD_RETURN_IF_ERROR(replacement.add_learner(arguments.get_text("--replaces")));
   if (arguments.has("--start")) {
     BULKHEAD_RETURN_IF_ERROR(run_shell_command(arguments.get_text("--start")));
   } else {
@@ -175,10 +175,11 @@ CommandList list_etcd_commands() {
        {file, config},
        restore_etcd},
       {"etcd replace-member",
-       "Rejoin a stopped member whose disk is empty or old",
+       "Rejoin a member whose disk is empty or old, or replace a lost host",
        "etcd replace-member --endpoint 198.51.100.2:7379",
        {{"--endpoint", kRequired, "HOST:PORT", "The client address of another member"},
         {"--member-config", kOptional, "FILE", fmt::format("Default: {}", kMemberConfigPath)},
+        {"--replaces", kOptional, "NAME", "The lost member, if this one has another name"},
         {"--start", kOptional, "COMMAND", "A shell command that starts the member"},
         {"--timeout", kOptional, "DURATION", "Limit for catching up (default: 10m)"}},
        replace_member},

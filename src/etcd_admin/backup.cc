@@ -56,6 +56,12 @@ Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd) {
       return Status();
     }));
   }
+  if (backup.ByteSizeLong() + make_header(level, "").size() > kMaxBackupSize) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "the records have {} bytes, and a backup holds at most {}\nUse etcd's own "
+                      "snapshots, and `bulkhead rebuild start` after restoring one.",
+                      backup.ByteSizeLong(), kMaxBackupSize);
+  }
   return backup;
 }
 

@@ -8,6 +8,9 @@
 
 namespace bulkhead {
 
+// The limit of a protobuf message: about six million volumes.
+inline constexpr std::size_t kMaxBackupSize = 2 * kGiB - 1;
+
 // Reads the zone's records and settings while the zone runs. They are not of one instant, and need
 // not be: after a restore, the controller brings them up to date from the servers.
 Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd);

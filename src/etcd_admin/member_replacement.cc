@@ -42,8 +42,7 @@ Result<MemberReplacement> MemberReplacement::open(const fs::path& config_path,
     replacement.tls_files_ = files;
     replacement.name_ = config.at("name").get<std::string>();
     replacement.peer_url_ = config.at("initial-advertise-peer-urls").get<std::string>();
-    replacement.client_address_ = std::string(
-        absl::StripPrefix(config.at("advertise-client-urls").get<std::string>(), "https://"));
+    replacement.client_url_ = config.at("advertise-client-urls").get<std::string>();
     replacement.data_directory_ = get_path(config, "data-dir");
     return replacement;
   } catch (const json::exception& error) {
@@ -53,7 +52,7 @@ Result<MemberReplacement> MemberReplacement::open(const fs::path& config_path,
   }
 }
 
-Status MemberReplacement::add_learner() {
+Status MemberReplacement::add_learner(const std::string& lost_name) {
   // A linearizable read shows that the cluster has a quorum.
   if (const auto reply = etcd_.read_range({.start_key = kFormatKey}); !reply.ok()) {
     return make_error(reply.status().code(),
@@ -64,14 +63,11 @@ Status MemberReplacement::add_learner() {
   }
   BULKHEAD_ASSIGN_OR_RETURN(members, list_members());
   const json* self = find_self(members);
-  if (is_member_running()) {
+  if (is_running(client_url_)) {
     if (self != nullptr && self->value("isLearner", false)) return {};
     return make_error(StatusCode::kFailedPrecondition, "{} is running\nStop it first.", name_);
   }
-  if (self != nullptr) {
-    BULKHEAD_RETURN_IF_ERROR(
-        change_membership("/v3/cluster/member/remove", {{"ID", self->value("ID", "")}}).status());
-  }
+  BULKHEAD_RETURN_IF_ERROR(remove_predecessors(members, lost_name));
   BULKHEAD_RETURN_IF_ERROR(set_data_aside());
   BULKHEAD_ASSIGN_OR_RETURN(
       reply, change_membership("/v3/cluster/member/add",
@@ -88,8 +84,39 @@ Status MemberReplacement::promote_learner() {
   return etcd_.call("/v3/cluster/member/promote", {{"ID", self->value("ID", "")}}).status();
 }
 
-bool MemberReplacement::is_member_running() const {
-  auto member = BlockingEtcd::open({client_address_}, tls_files_);
+// Checks every member before it removes any.
+Status MemberReplacement::remove_predecessors(const json& members, const std::string& lost_name) {
+  std::vector<std::string> ids;
+  for (const json& member : members) {
+    const std::string name = member.value("name", "");
+    const bool is_predecessor =
+        get_peer_url(member) == peer_url_ || name == name_ || (!name.empty() && name == lost_name);
+    const bool is_up = is_running(member.value(json::json_pointer("/clientURLs/0"), ""));
+    if (is_predecessor && is_up) {
+      return make_error(StatusCode::kFailedPrecondition, "{} is running at {}\nStop it first.",
+                        name, get_peer_url(member));
+    }
+    // A learner without a name has never started, and holds nothing.
+    if (is_predecessor || (name.empty() && member.value("isLearner", false))) {
+      ids.push_back(member.value("ID", ""));
+    } else if (!is_up) {
+      return make_error(
+          StatusCode::kFailedPrecondition,
+          "member {0} at {1} does not answer\nStart it, or pass --replaces {0} if {2} "
+          "takes its place.",
+          name, get_peer_url(member), name_);
+    }
+  }
+  for (const std::string& id : ids) {
+    BULKHEAD_RETURN_IF_ERROR(change_membership("/v3/cluster/member/remove", {{"ID", id}}).status());
+  }
+  return {};
+}
+
+bool MemberReplacement::is_running(std::string_view client_url) const {
+  if (client_url.empty()) return false;
+  auto member = BlockingEtcd::open(
+      {std::string(absl::StripPrefix(std::string(client_url), "https://"))}, tls_files_);
   return member.ok() && member->fetch_member_status().ok();
 }
 

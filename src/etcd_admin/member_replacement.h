@@ -18,7 +18,8 @@ class MemberReplacement {
 
   // Removes the stopped member, renames its data, adds the learner and updates the configuration
   // file. Repeating it continues an interrupted replacement. Start the member afterwards.
-  Status add_learner();
+  // The stopped member has this one's peer URL or name, or else is named `lost_name`.
+  Status add_learner(const std::string& lost_name = "");
   // Fails while the learner is not running or is behind.
   Status promote_learner();
 
@@ -28,7 +29,8 @@ class MemberReplacement {
   MemberReplacement(std::filesystem::path config_path, BlockingEtcd etcd)
       : config_path_(std::move(config_path)), etcd_(std::move(etcd)) {}
 
-  [[nodiscard]] bool is_member_running() const;
+  [[nodiscard]] bool is_running(std::string_view client_url) const;
+  Status remove_predecessors(const nlohmann::json& members, const std::string& lost_name);
   Result<nlohmann::json> list_members();
   // Returns null if no member has this one's peer URL.
   [[nodiscard]] const nlohmann::json* find_self(const nlohmann::json& members) const;
@@ -42,7 +44,7 @@ class MemberReplacement {
   TlsFiles tls_files_;
   std::string name_;
   std::string peer_url_;
-  std::string client_address_;
+  std::string client_url_;
   std::filesystem::path data_directory_;
 };
 

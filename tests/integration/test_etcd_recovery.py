@@ -1,8 +1,10 @@
 import contextlib
 import itertools
 import json
+import os
 import shlex
 import shutil
+import socket
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -147,6 +149,16 @@ def test_restore_refuses_a_live_etcd_and_a_damaged_backup(cluster: Cluster, tmp_
     cluster.create_volume("unharmed")
 
 
+def test_restore_reads_a_backup_of_the_documented_zone_size(
+        cluster: Cluster, tmp_path: Path) -> None:
+    backup_path = tmp_path / "zone.backup"
+    cluster.cli.run(*list_backup_arguments(cluster, "backup", backup_path))
+    # As large as that of 1.4 million volumes. Only a restore that reads it all finds the damage.
+    os.truncate(backup_path, 450 * DATA_SIZE)
+    restore = list_backup_arguments(cluster, "restore", backup_path)
+    assert "truncated or damaged" in cluster.cli.run_failing(*restore)
+
+
 @pytest.mark.parametrize("disk", ["empty", "old"])
 def test_replaced_member_votes_only_after_catching_up(
     cluster: Cluster, tmp_path: Path, disk: str
@@ -176,6 +188,39 @@ def test_replaced_member_votes_only_after_catching_up(
     cluster.kill_processes(third.name)
     cluster.create_volume("after")
     assert cluster.get_volume("before")["name"] == "before"
+
+
+def test_lost_member_is_replaced_under_another_name_and_address(
+        cluster: Cluster, tmp_path: Path) -> None:
+    lost, second, third = cluster.list_processes("etcd")
+    config = json.loads(lost.config_path.read_text())
+    with socket.create_server(("127.0.0.1", 0)) as client, \
+            socket.create_server(("127.0.0.1", 0)) as peer:
+        client_url, peer_url = (
+            f"https://127.0.0.1:{listener.getsockname()[1]}" for listener in (client, peer))
+    config_path = lost.config_path.with_name("successor.yaml")
+    config_path.write_text(json.dumps(config | {
+        "name": "successor", "data-dir": str(tmp_path / "successor"),
+        "listen-client-urls": client_url, "advertise-client-urls": client_url,
+        "listen-peer-urls": peer_url, "initial-advertise-peer-urls": peer_url}))
+    replace = ["etcd", "replace-member", "--member-config", config_path,
+               "--endpoint", second.address]
+    assert "is running" in cluster.cli.run_failing(*replace, "--replaces", lost.name)
+    cluster.kill_processes(lost.name)
+    assert f"--replaces {lost.name}" in cluster.cli.run_failing(*replace)
+
+    replace += ["--replaces", lost.name]
+    assert "has not caught up" in cluster.cli.run_failing(*replace, "--timeout", "1s")
+    with subprocess.Popen(["etcd", "--config-file", config_path], cwd=config_path.parent,
+                          stderr=subprocess.DEVNULL) as successor:
+        try:
+            wait_until(lambda: "successor" in list_members(second), "the learner has started", 60)
+            cluster.cli.run(*replace)
+            assert set(list_members(second)) == {"successor", second.name, third.name}
+            cluster.kill_processes(third.name)
+            cluster.create_volume("after")
+        finally:
+            successor.kill()
 
 
 def test_full_etcd_is_reported_and_defragmented(start_cluster: Callable[..., Cluster]) -> None:
