@@ -72,6 +72,8 @@ Status run_api(const std::filesystem::path& config_path) {
   const std::filesystem::path key_path = config.get_path("token_key");
   std::optional<std::filesystem::path> audit_path;
   if (config.has_key("audit_log")) audit_path = config.get_path("audit_log");
+  std::optional<std::filesystem::path> state_directory;
+  if (config.has_key("state_directory")) state_directory = config.get_path("state_directory");
   ApiOptions options{.zones = read_zones(config)};
   const std::size_t max_connection_count = config.get_integer(
       "max_connections", 16, 1'000'000, static_cast<std::int64_t>(options.max_connection_count));
@@ -85,6 +87,12 @@ Status run_api(const std::filesystem::path& config_path) {
   options.write_audit_record = [&](const std::string& record) { audit_log.write_record(record); };
 
   ApiService service(daemon->get_loop(), daemon->get_network(), keys, std::move(options));
+  if (state_directory) {
+    BULKHEAD_RETURN_IF_ERROR(service.get_revocations().attach_file(
+        std::make_unique<RevocationFile>(daemon->get_loop(), *state_directory)));
+  } else {
+    spdlog::warn("state_directory is not set, so a restore of etcd can revive revoked tokens");
+  }
   const KeyReloader key_reloader(daemon->get_loop(), key_path, service);
   RequestScheduler scheduler(daemon->get_loop(), service.get_zones(),
                              std::bind_front(&ApiService::handle_request, &service));

@@ -1,5 +1,7 @@
 #include "api/revocation_list.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace bulkhead {
@@ -14,6 +16,14 @@ RevocationList::RevocationList(Runtime& runtime, ZoneClients& zones) : runtime_(
   for (auto& [name, client] : zones) {
     sync_zone(zones_.try_emplace(name, runtime, client.get_unguarded_controller()).first->second);
   }
+}
+
+Status RevocationList::attach_file(std::unique_ptr<RevocationFile> file) {
+  BULKHEAD_ASSIGN_OR_RETURN(token_ids, file->load_token_ids());
+  for (const std::string& token_id : token_ids) add_token_id(token_id);
+  saved_count_ = token_ids.size();
+  file_ = std::move(file);
+  return {};
 }
 
 void RevocationList::revoke_token(const std::string& token_id, Completion completion) {
@@ -44,6 +54,7 @@ void RevocationList::add_token_id(const std::string& token_id) {
 
 void RevocationList::sync_zone(ZoneCopy& zone) {
   zone.timer.stop();
+  save_file();
   pb::ControllerRequest request;
   request.set_is_operator(true);
   pb::SyncRevocations& sync = *request.mutable_sync_revocations();
@@ -73,7 +84,29 @@ void RevocationList::merge_copy(ZoneCopy& zone, const pb::RevocationList& copy) 
     zone.missing_ids.erase(revocation.token_id());
   }
   zone.digest = copy.digest();
+  save_file();
+  complete_satisfied_waiters();
+}
 
+// After a failure, the next synchronization of a zone tries again.
+void RevocationList::save_file() {
+  if (file_ == nullptr || saved_count_ == token_ids_.size() || std::exchange(is_saving_, true)) {
+    return;
+  }
+  file_->save_token_ids(token_ids_, [this, count = token_ids_.size()](const Status& status) {
+    is_saving_ = false;
+    if (std::exchange(save_status_, status) != status && !status.ok()) {
+      spdlog::error("cannot save the revoked tokens: {}", get_message(status));
+    }
+    if (!status.ok()) return;
+    saved_count_ = count;
+    save_file();
+    complete_satisfied_waiters();
+  });
+}
+
+void RevocationList::complete_satisfied_waiters() {
+  if (file_ != nullptr && saved_count_ < token_ids_.size()) return;
   for (auto next = waiters_.begin(); next != waiters_.end();) {
     const auto waiter = next++;
     if (list_zones_missing(waiter->token_id).empty()) complete_waiter(waiter);

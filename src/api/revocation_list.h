@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "api/revocation_file.h"
 #include "api/zone_client.h"
 
 namespace bulkhead {
@@ -24,7 +25,10 @@ class RevocationList {
 
   RevocationList(Runtime& runtime, ZoneClients& zones);
 
-  // Takes effect here at once. Completes when all zones have stored it, or after kSyncTimeout.
+  // Adds the file's ids, and keeps it up to date from then on.
+  Status attach_file(std::unique_ptr<RevocationFile> file);
+
+  // Takes effect here at once. Completes when all copies have it, or after kSyncTimeout.
   void revoke_token(const std::string& token_id, Completion completion);
 
   [[nodiscard]] bool is_revoked(const std::string& token_id) const {
@@ -52,6 +56,8 @@ class RevocationList {
   void add_token_id(const std::string& token_id);
   void sync_zone(ZoneCopy& zone);
   void merge_copy(ZoneCopy& zone, const pb::RevocationList& copy);
+  void save_file();
+  void complete_satisfied_waiters();
   void complete_waiter(std::list<Waiter>::iterator waiter);
   [[nodiscard]] std::vector<std::string> list_zones_missing(const std::string& token_id) const;
 
@@ -59,6 +65,10 @@ class RevocationList {
   std::set<std::string> token_ids_;
   std::map<std::string, ZoneCopy> zones_;
   std::list<Waiter> waiters_;
+  std::unique_ptr<RevocationFile> file_;  // May be null.
+  std::size_t saved_count_ = 0;           // Of `token_ids_`, which only grows.
+  bool is_saving_ = false;
+  Status save_status_;
 };
 
 }  // namespace bulkhead

@@ -29,6 +29,7 @@ class ApiService {
 
   void handle_request(HttpRequest request, HttpResponder responder);
   void set_keys(TokenKeys keys) { context_.keys = std::move(keys); }
+  RevocationList& get_revocations() { return *context_.revocations; }
 
   [[nodiscard]] const TokenKeys& get_keys() const { return context_.keys; }
   [[nodiscard]] const ZoneClients& get_zones() const { return context_.zones; }

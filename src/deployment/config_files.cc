@@ -57,6 +57,7 @@ toml::table make_role_table(const RegionSpec& region, const ProcessSpec& process
     }
     table.insert("zones", std::move(zones));
     table.insert("token_key", kTokenKeyFileName);
+    table.insert("state_directory", process.data_path);
   } else if (process.role == Role::kAgent) {
     table.insert("socket_directory", process.socket_directory);
     table.insert("state_directory", process.data_path);

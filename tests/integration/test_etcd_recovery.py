@@ -2,6 +2,7 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import shlex
 import shutil
 import socket
@@ -128,6 +129,33 @@ def test_missing_server_blocks_only_its_own_volumes_after_a_rebuild(
     assert read_range(handle, DATA_SIZE) == generate_data(DATA_SIZE, 0)
     assert buffer.to_bytearray() == generate_data(DATA_SIZE, 0)[:4096]
     cluster.wait_for_health("data", excluded_server=lost_server if remedy == "remove" else "")
+
+
+def test_restore_revives_no_deleted_volume_and_no_revoked_token(
+        cluster: Cluster, tmp_path: Path) -> None:
+    backup_path = tmp_path / "zone.backup"
+    create_written_volume(cluster, "data", 0)
+    mirror = cluster.get_volume("data")["mirror"]
+    issued = cluster.cli.run("token", "issue", "acme")
+    token_config = cluster.directory / "acme.toml"
+    token_config.write_text(re.sub(r"(?m)^token = .*", f"token = '{issued['token']}'",
+                                   (cluster.directory / "client.toml").read_text()))
+    cluster.cli.run("volume", "list", "--config", token_config)
+    cluster.cli.run(*list_backup_arguments(cluster, "backup", backup_path))
+
+    cluster.cli.run("token", "revoke", issued["claims"]["id"])
+    cluster.kill_processes(mirror, *list_names(cluster, "agent"))
+    cluster.cli.run("volume", "detach", "a/data", "--force")
+    cluster.cli.run("volume", "delete", "a/data")
+    lose_etcd(cluster)
+    cluster.kill_processes(*list_names(cluster, "api"))
+    cluster.cli.run(*list_backup_arguments(cluster, "restore", backup_path))
+    cluster.start_processes(mirror, *list_names(cluster, "controller", "placement", "api"))
+    wait_until_serving(cluster)
+
+    assert "revoked" in cluster.cli.run_failing("volume", "list", "--config", token_config)
+    assert all(volume["health"] == "unavailable"
+               for volume in cluster.cli.run("volume", "list")["volumes"])
 
 
 def test_warning_about_a_stalled_member_stays_out_of_the_json_output(
