@@ -5,8 +5,8 @@
 #include "common/names.h"
 #include "controller/completion_counter.h"
 #include "controller/etcd_keys.h"
-#include "controller/shared_fields.h"
 #include "controller/node_admission.h"
+#include "controller/shared_fields.h"
 #include "controller/volume_rules.h"
 #include "coordination/feature_level_monitor.h"
 
