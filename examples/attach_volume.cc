@@ -8,8 +8,11 @@ namespace {
 bulkhead::Result<nlohmann::json> attach_volume(const char* config_path, const char* volume_id) {
   BULKHEAD_ASSIGN_OR_RETURN(config, bulkhead::load_client_config(config_path));
   BULKHEAD_ASSIGN_OR_RETURN(api, bulkhead::ApiClient::create(config, bulkhead::RetryLimits()));
-  const std::string target = "/v1/volumes/" + bulkhead::encode_url_component(volume_id) + "/attach";
-  return api->call({"POST", target, {{"host", "example"}}});
+  const std::string target = "/v1/volumes/" + bulkhead::encode_url_component(volume_id);
+  BULKHEAD_ASSIGN_OR_RETURN(volume, api->call({"GET", target}));
+  // With the revision, a request that is delayed cannot undo a later detach.
+  const std::string query = "?revision=" + volume.at("revision").get<std::string>();
+  return api->call({"POST", target + "/attach" + query, {{"host", "example"}}});
 }
 
 }  // namespace

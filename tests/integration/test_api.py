@@ -100,8 +100,9 @@ def test_server_refuses_another_tenants_attachment_secret(cluster: Cluster, tmp_
     handle = connect_nbd(cluster.attach_volume("private"))
     handle.pwrite(b"p" * MIB, 0)
     operator = Api.load(cluster.config_path)
-    host = cluster.get_volume("private")["attached_host"]
-    private = operator.call("POST", f"{VOLUMES}/private/attach", {"host": host})
+    volume = cluster.get_volume("private")
+    holder = {"host": volume["attached_host"], "agent_id": volume["attached_agent_id"]}
+    private = operator.call("POST", f"{VOLUMES}/private/attach", holder)
     other = operator.create_tenant("other")
     create_volume(other, "own")
     own = other.call("POST", f"{VOLUMES}/own/attach", {"host": "h"})

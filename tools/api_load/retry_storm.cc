@@ -32,7 +32,7 @@ class Caller {
     requests_ = {
         target.make_request("POST", collection, {{"name", name}, {"size_bytes", kBlockSize}}, name),
         target.make_request("POST", fmt::format("{}/{}/attach", collection, name),
-                            {{"host", run_id}})};
+                            {{"host", run_id}, {"agent_id", run_id}})};
     sent_count_ = index;
     send_call();
   }

@@ -25,9 +25,10 @@ std::unique_ptr<HttpClient> Target::create_client(EventLoop& loop, std::size_t i
                                                   std::size_t connection_count) const {
   return std::make_unique<HttpClient>(
       loop,
-      HttpClientOptions{
-          .connect = {.address = config_.api_addresses[index % get_instance_count()], .tls = tls_},
-          .max_connection_count = connection_count});
+      HttpClientOptions{.connect = {.address = config_.api_addresses[index % get_instance_count()],
+                                    .tls = tls_,
+                                    .role = Role::kApi},
+                        .max_connection_count = connection_count});
 }
 
 HttpRequest Target::make_request(std::string method, std::string path, const Json& body,
