@@ -56,7 +56,7 @@ std::string describe_frame(const SentFrame& frame) {
 
 Tracer::Tracer(World& world, Zone& zone, spdlog::level::level_enum level) {
   auto logger =
-      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stdout_sink_st>());
+      std::make_shared<spdlog::logger>("sim", std::make_shared<spdlog::sinks::stdout_sink_st>());
   logger->set_formatter(std::make_unique<SimulationFormatter>(world));
   logger->set_level(level);
   spdlog::set_default_logger(std::move(logger));

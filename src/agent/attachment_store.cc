@@ -72,7 +72,11 @@ Status AttachmentStore::remove(const std::string& id) const {
   std::error_code error;
   fs::remove(path, error);
   if (error) return make_system_error(error.value(), "cannot remove {}", path.string());
-  return sync_parent_directory(path);
+  // If a crash brings the file back, the agent serves the attachment again until it has ended.
+  if (const Status status = sync_parent_directory(path); !status.ok()) {
+    spdlog::warn("removed {}, but not durably: {}", path.string(), get_message(status));
+  }
+  return {};
 }
 
 fs::path AttachmentStore::get_path(const std::string& id) const {

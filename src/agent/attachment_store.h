@@ -18,6 +18,7 @@ class AttachmentStore {
   // Logs and skips a file that it cannot use, so that the other volumes are still served.
   [[nodiscard]] Result<std::vector<pb::AttachmentDocument>> load_all() const;
   [[nodiscard]] Status save(const pb::AttachmentDocument& attachment) const;
+  // A failure leaves the file in place.
   [[nodiscard]] Status remove(const std::string& id) const;
 
  private:

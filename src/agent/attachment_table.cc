@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <latch>
 
 #include "agent/socket_path.h"
 
@@ -11,6 +12,8 @@ namespace {
 
 // A degraded volume holds its writes indefinitely. They were never acknowledged, so may be dropped.
 constexpr Duration kDrainTimeout = std::chrono::seconds(5);
+// Every volume of the host pauses for a restart, so a stalled one must not prolong it.
+constexpr Duration kExitTimeout = std::chrono::milliseconds(500);
 // A stored config only saves a call to the controller after a restart, so it is not urgent.
 constexpr Duration kSaveInterval = std::chrono::milliseconds(5);
 
@@ -29,14 +32,12 @@ AttachmentTable::AttachmentTable(EventLoop& loop, AttachmentStore store,
   }
 }
 
-Status AttachmentTable::restore() {
-  BULKHEAD_ASSIGN_OR_RETURN(attachments, store_.load_all());
+void AttachmentTable::restore(const std::vector<pb::AttachmentDocument>& attachments) {
   for (const pb::AttachmentDocument& attachment : attachments) {
     if (const Status status = start_export(attachment); !status.ok()) {
       spdlog::error("cannot export volume {}: {}", attachment.id(), get_message(status));
     }
   }
-  return {};
 }
 
 void AttachmentTable::add(const pb::AttachmentDocument& attachment,
@@ -48,22 +49,32 @@ void AttachmentTable::add(const pb::AttachmentDocument& attachment,
   });
 }
 
-Result<ExportedVolume> AttachmentTable::save_and_export(const pb::AttachmentDocument& attachment) {
-  const std::string& id = attachment.id();
-  const std::uint64_t number = attachment.config().attachment_number();
+Result<ExportedVolume> AttachmentTable::save_and_export(pb::AttachmentDocument attachment) {
+  const std::string id = attachment.id();
+  const pb::VolumeConfig& config = attachment.config();
   const auto existing = entries_.find(id);
-  if (existing != entries_.end()) {
-    const std::uint64_t existing_number = existing->second.attachment.config().attachment_number();
-    if (number == existing_number) return describe(attachment);
-    if (number < existing_number) {
-      return make_error(StatusCode::kFailedPrecondition,
-                        "attachment {} of volume {} has ended; the current one is {}", number, id,
-                        existing_number);
-    }
+  const pb::VolumeConfig& existing_config = existing != entries_.end()
+                                                ? existing->second.attachment.config()
+                                                : pb::VolumeConfig::default_instance();
+  if (config.attachment_number() < existing_config.attachment_number()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "attachment {} of volume {} has ended; the current one is {}",
+                      config.attachment_number(), id, existing_config.attachment_number());
   }
-  BULKHEAD_RETURN_IF_ERROR(store_.save(attachment));
+  for (const auto& thread : threads_) {
+    thread->add_controllers(attachment.zone(),
+                            {attachment.controllers().begin(), attachment.controllers().end()});
+  }
+  if (config.attachment_number() == existing_config.attachment_number() &&
+      config.attachment_secret() == existing_config.attachment_secret()) {
+    return describe(existing->second.attachment);
+  }
+  // The earlier attachment has ended, whatever becomes of this one.
   if (existing != entries_.end()) stop_export(existing, Duration::zero(), [] {});
-  if (Status status = start_export(attachment); !status.ok()) {
+  attachment.set_socket_name(derive_socket_name(attachment));
+  Status status = store_.save(attachment);
+  if (status.ok()) status = start_export(attachment);
+  if (!status.ok()) {
     status.Update(store_.remove(id));
     return status;
   }
@@ -71,7 +82,24 @@ Result<ExportedVolume> AttachmentTable::save_and_export(const pb::AttachmentDocu
   return describe(attachment);
 }
 
+void AttachmentTable::settle(const std::string& volume_id,
+                             absl::AnyInvocable<void(Result<bool>)> on_done) {
+  const auto entry = entries_.find(volume_id);
+  if (entry == entries_.end()) return on_done(true);
+  const std::uint64_t call_id = ++last_settle_call_id_;
+  const auto finish_call = [this, call_id](bool is_settled) {
+    if (auto node = settle_calls_.extract(call_id)) node.mapped().on_done(is_settled);
+  };
+  SettleCall& call = settle_calls_.try_emplace(call_id, loop_).first->second;
+  call.on_done = std::move(on_done);
+  call.timer.start(kDrainTimeout, [finish_call] { finish_call(false); });
+  threads_[entry->second.thread_index]->settle_export(entry->second.export_id, [this, finish_call] {
+    loop_.post([finish_call] { finish_call(true); });
+  });
+}
+
 void AttachmentTable::remove(const std::string& volume_id,
+                             std::optional<std::uint64_t> attachment_number,
                              absl::AnyInvocable<void(Result<bool>)> on_done) {
   const auto entry = entries_.find(volume_id);
   if (entry == entries_.end()) {
@@ -79,6 +107,10 @@ void AttachmentTable::remove(const std::string& volume_id,
     if (draining == draining_.end()) return on_done(false);
     draining->second.emplace_back([on_done = std::move(on_done)]() mutable { on_done(true); });
     return;
+  }
+  if (attachment_number &&
+      *attachment_number != entry->second.attachment.config().attachment_number()) {
+    return on_done(false);
   }
   if (Status status = store_.remove(volume_id); !status.ok()) return on_done(std::move(status));
   spdlog::info("detaching volume {}", volume_id);
@@ -103,7 +135,7 @@ Status AttachmentTable::start_export(const pb::AttachmentDocument& attachment) {
       static_cast<std::size_t>(std::ranges::min_element(export_counts_) - export_counts_.begin());
   const ExportThread::ExportId export_id = ++last_export_id_;
   BULKHEAD_RETURN_IF_ERROR(threads_[thread_index]->add_export(
-      export_id, attachment, get_nbd_socket_path(socket_directory_, attachment.id()),
+      export_id, attachment, get_nbd_socket_path(socket_directory_, attachment),
       make_handlers(attachment.id(), export_id)));
   ++export_counts_[thread_index];
   entries_[attachment.id()] = {attachment, export_id, thread_index};
@@ -129,26 +161,41 @@ VolumeHandlers AttachmentTable::make_handlers(const std::string& volume_id,
       Entry* entry = find_entry(volume_id, export_id);
       if (entry == nullptr) return;
       *entry->attachment.mutable_config() = config;
-      unsaved_ids_.insert(volume_id);
-      if (!save_timer_.is_pending()) save_next_config();
+      save_later(volume_id);
+    });
+  };
+  const auto handle_controllers = [this, volume_id,
+                                   export_id](const std::vector<std::string>& addresses) {
+    loop_.post([this, volume_id, export_id, addresses] {
+      Entry* entry = find_entry(volume_id, export_id);
+      if (entry == nullptr) return;
+      entry->attachment.mutable_controllers()->Assign(addresses.begin(), addresses.end());
+      save_later(volume_id);
     });
   };
   const auto handle_end = [this, volume_id, export_id](const Status& reason) {
     loop_.post([this, volume_id, export_id, reason] {
       if (find_entry(volume_id, export_id) == nullptr) return;
       spdlog::warn("dropping volume {}: {}", volume_id, get_message(reason));
-      remove(volume_id, [](const Result<bool>& result) {
+      remove(volume_id, std::nullopt, [](const Result<bool>& result) {
         if (!result.ok()) spdlog::error("{}", get_message(result.status()));
       });
     });
   };
-  return {.on_config_changed = handle_config, .on_ended = handle_end};
+  return {.on_config_changed = handle_config,
+          .on_controllers_changed = handle_controllers,
+          .on_ended = handle_end};
 }
 
 AttachmentTable::Entry* AttachmentTable::find_entry(const std::string& volume_id,
                                                     ExportThread::ExportId export_id) {
   const auto found = entries_.find(volume_id);
   return found != entries_.end() && found->second.export_id == export_id ? &found->second : nullptr;
+}
+
+void AttachmentTable::save_later(const std::string& volume_id) {
+  unsaved_ids_.insert(volume_id);
+  if (!save_timer_.is_pending()) save_next_config();
 }
 
 // Saves one at a time, so that control calls are answered while many volumes fail over.
@@ -161,15 +208,21 @@ void AttachmentTable::save_next_config() {
   save_timer_.start(kSaveInterval, [this] { save_next_config(); });
 }
 
-void AttachmentTable::save_changed_configs() {
+void AttachmentTable::stop_exports() {
   while (!unsaved_ids_.empty()) save_next_config();
+  const auto latch = std::make_shared<std::latch>(std::ssize(entries_));
+  while (!entries_.empty()) {
+    stop_export(entries_.begin(), kExitTimeout, [latch] { latch->count_down(); });
+  }
+  latch->wait();
 }
 
 ExportedVolume AttachmentTable::describe(const pb::AttachmentDocument& attachment) const {
   return {.id = attachment.id(),
           .name = attachment.name(),
           .zone = attachment.zone(),
-          .nbd_uri = format_nbd_uri(get_nbd_socket_path(socket_directory_, attachment.id()))};
+          .nbd_uri = format_nbd_uri(get_nbd_socket_path(socket_directory_, attachment)),
+          .attachment_number = attachment.config().attachment_number()};
 }
 
 }  // namespace bulkhead

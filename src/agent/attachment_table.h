@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -22,16 +23,20 @@ class AttachmentTable {
   AttachmentTable& operator=(const AttachmentTable&) = delete;
 
   // Exports the attachments of the previous run.
-  Status restore();
+  void restore(const std::vector<pb::AttachmentDocument>& attachments);
   // Idempotent. A later attachment of a volume replaces the earlier one. If the volume is being
   // detached, it waits for the drain.
   void add(const pb::AttachmentDocument& attachment,
            absl::AnyInvocable<void(Result<ExportedVolume>)> on_done);
-  // `on_done` receives whether the volume was attached, after its requests have drained.
-  void remove(const std::string& volume_id, absl::AnyInvocable<void(Result<bool>)> on_done);
+  // `on_done` receives whether the writes in progress have completed within a few seconds.
+  void settle(const std::string& volume_id, absl::AnyInvocable<void(Result<bool>)> on_done);
+  // `on_done` receives whether the volume was attached, after its requests have drained. With an
+  // `attachment_number`, any other attachment of the volume stays.
+  void remove(const std::string& volume_id, std::optional<std::uint64_t> attachment_number,
+              absl::AnyInvocable<void(Result<bool>)> on_done);
   [[nodiscard]] std::vector<ExportedVolume> list() const;
-  // Stores the configs that changed recently, at once instead of in the background.
-  void save_changed_configs();
+  // Before the process exits: stores what has changed, and blocks briefly to settle the volumes.
+  void stop_exports();
   void register_metrics(MetricsEndpoint& endpoint) {
     for (const auto& thread : threads_) thread->register_metrics(endpoint);
   }
@@ -42,13 +47,19 @@ class AttachmentTable {
     ExportThread::ExportId export_id = 0;
     std::size_t thread_index = 0;
   };
+  struct SettleCall {
+    explicit SettleCall(Runtime& runtime) : timer(runtime) {}
+    absl::AnyInvocable<void(Result<bool>)> on_done;
+    Timer timer;
+  };
   using EntryMap = std::map<std::string, Entry>;
 
-  Result<ExportedVolume> save_and_export(const pb::AttachmentDocument& attachment);
+  Result<ExportedVolume> save_and_export(pb::AttachmentDocument attachment);
   Status start_export(const pb::AttachmentDocument& attachment);
   void stop_export(EntryMap::iterator entry, Duration drain_timeout, Callback on_stopped);
   VolumeHandlers make_handlers(const std::string& volume_id, ExportThread::ExportId export_id);
   Entry* find_entry(const std::string& volume_id, ExportThread::ExportId export_id);
+  void save_later(const std::string& volume_id);
   void save_next_config();
   [[nodiscard]] ExportedVolume describe(const pb::AttachmentDocument& attachment) const;
 
@@ -58,6 +69,8 @@ class AttachmentTable {
   EntryMap entries_;
   // Callbacks that wait for the drain of a volume, by volume id.
   std::map<std::string, std::vector<Callback>> draining_;
+  std::map<std::uint64_t, SettleCall> settle_calls_;
+  std::uint64_t last_settle_call_id_ = 0;
   std::set<std::string> unsaved_ids_;
   Timer save_timer_;
   ExportThread::ExportId last_export_id_ = 0;

@@ -7,6 +7,10 @@ namespace {
 
 constexpr Duration kCallTimeout = std::chrono::seconds(30);
 
+std::string get_target(const ExportedVolume& volume) {
+  return "/v1/attachments/" + encode_url_component(volume.id);
+}
+
 }  // namespace
 
 AgentClient::AgentClient(EventLoop& loop, std::filesystem::path control_socket)
@@ -15,7 +19,7 @@ AgentClient::AgentClient(EventLoop& loop, std::filesystem::path control_socket)
       client_(loop, {.connect = {.address = make_unix_address(control_socket_)}}) {}
 
 template <typename Value>
-Result<Value> AgentClient::call(HttpRequest request, const char* reply_key) {
+Result<Value> AgentClient::call(HttpRequest request, const char* reply_path) {
   const Result<HttpResponse> response =
       send_and_wait(loop_, client_, std::move(request), kCallTimeout);
   if (!response.ok()) {
@@ -26,7 +30,8 @@ Result<Value> AgentClient::call(HttpRequest request, const char* reply_key) {
   }
   try {
     const auto body = nlohmann::json::parse(response->body);
-    if (response->status == 200) return body.at(reply_key).get<Value>();
+    if (response->status == 200)
+      return body.at(nlohmann::json::json_pointer(reply_path)).get<Value>();
     return make_error(StatusCode::kFailedPrecondition, "the agent refused the request: {}",
                       body.at("error").get<std::string>());
   } catch (const nlohmann::json::exception& error) {
@@ -35,21 +40,31 @@ Result<Value> AgentClient::call(HttpRequest request, const char* reply_key) {
   }
 }
 
-Result<std::string> AgentClient::get_host_name() {
-  return call<std::string>({.target = "/v1/host"}, "host");
+Result<AgentIdentity> AgentClient::get_identity() {
+  return call<AgentIdentity>({.target = "/v1/host"}, "");
+}
+
+Result<std::vector<ExportedVolume>> AgentClient::list_attachments() {
+  return call<std::vector<ExportedVolume>>({.target = "/v1/attachments"}, "/attachments");
 }
 
 Result<ExportedVolume> AgentClient::add_attachment(std::string attachment_json) {
   return call<ExportedVolume>(
       {.method = "POST", .target = "/v1/attachments", .body = std::move(attachment_json)},
-      "attachment");
+      "/attachment");
 }
 
-Status AgentClient::remove_attachment(std::string_view volume_id) {
-  return call<bool>(
-             {.method = "DELETE", .target = "/v1/attachments/" + encode_url_component(volume_id)},
-             "was_attached")
+Status AgentClient::settle_attachment(const ExportedVolume& volume) {
+  return call<bool>({.method = "POST", .target = get_target(volume) + "/settle"}, "/is_settled")
       .status();
+}
+
+Status AgentClient::remove_attachment(const ExportedVolume& volume) {
+  std::string target = get_target(volume);
+  if (volume.attachment_number != 0) {
+    target += fmt::format("?attachment_number={}", volume.attachment_number);
+  }
+  return call<bool>({.method = "DELETE", .target = std::move(target)}, "/was_attached").status();
 }
 
 }  // namespace bulkhead

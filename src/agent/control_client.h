@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 #include <string>
-#include <string_view>
+#include <vector>
 
 #include "http/client.h"
 #include "io/event_loop.h"
@@ -15,6 +15,13 @@ struct ExportedVolume {
   std::string name;
   std::string zone;
   std::string nbd_uri;
+  std::uint64_t attachment_number = 0;
+};
+
+// What the API's attach and detach calls take.
+struct AgentIdentity {
+  std::string host;
+  std::string agent_id;
 };
 
 // Blocking calls to the agent's control socket (docs/attaching.md).
@@ -23,16 +30,19 @@ class AgentClient {
   // `loop` must not be running: each call runs it.
   AgentClient(EventLoop& loop, std::filesystem::path control_socket);
 
-  // The `host` to give the API's attach and detach calls.
-  Result<std::string> get_host_name();
+  Result<AgentIdentity> get_identity();
+  Result<std::vector<ExportedVolume>> list_attachments();
   // `attachment_json` is the API's attach reply. Idempotent.
   Result<ExportedVolume> add_attachment(std::string attachment_json);
-  // Waits a few seconds for requests in progress. Succeeds if the volume is not attached.
-  Status remove_attachment(std::string_view volume_id);
+  // Waits a few seconds for the writes in progress, and changes nothing.
+  Status settle_attachment(const ExportedVolume& volume);
+  // Succeeds, without effect, if the agent no longer has this attachment of the volume.
+  Status remove_attachment(const ExportedVolume& volume);
 
  private:
+  // `reply_path` is a JSON pointer.
   template <typename Value>
-  Result<Value> call(HttpRequest request, const char* reply_key);
+  Result<Value> call(HttpRequest request, const char* reply_path);
 
   EventLoop& loop_;
   std::filesystem::path control_socket_;

@@ -1,13 +1,14 @@
 #include "agent/control_service.h"
 
+#include <absl/strings/numbers.h>
+
 #include "agent/exported_volume_json.h"
 #include "client/attachment_document.h"
 
 namespace bulkhead {
 namespace {
 
-HttpResponse make_response(int status, const char* key, const nlohmann::json& value) {
-  const nlohmann::json body = {{key, value}};
+HttpResponse make_response(int status, const nlohmann::json& body) {
   return {.status = status,
           .headers = {{"Content-Type", "application/json"}},
           .body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
@@ -26,47 +27,82 @@ int to_http_status(StatusCode code) {
   }
 }
 
+// Returns a completion that replies with its result under `key`.
 template <typename Value>
-HttpResponse to_response(const char* key, const Result<Value>& result) {
-  if (result.ok()) return make_response(200, key, *result);
-  return make_control_error(to_http_status(result.status().code()), get_message(result.status()));
+absl::AnyInvocable<void(Result<Value>)> make_replier(const char* key, HttpResponder respond) {
+  return [key, respond = std::move(respond)](const Result<Value>& result) mutable {
+    if (result.ok()) return respond(make_response(200, {{key, *result}}));
+    respond(
+        make_control_error(to_http_status(result.status().code()), get_message(result.status())));
+  };
 }
 
-void add_attachment(AttachmentTable& table, const std::string& json, HttpResponder respond) {
-  auto on_done = [respond = std::move(respond)](const Result<ExportedVolume>& result) mutable {
-    respond(to_response("attachment", result));
+Result<pb::AttachmentDocument> parse_own_attachment(const std::string& json,
+                                                    const AgentIdentity& identity) {
+  BULKHEAD_ASSIGN_OR_RETURN(attachment, parse_attachment_document(json));
+  if (attachment.agent_id().empty() ? attachment.host() == identity.host
+                                    : attachment.agent_id() == identity.agent_id) {
+    return attachment;
+  }
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the attachment is for host {:?} with agent_id {:?}, but this agent is host "
+                    "{:?} with agent_id {:?}; attach with the values of GET /v1/host",
+                    attachment.host(), attachment.agent_id(), identity.host, identity.agent_id);
+}
+
+Result<std::optional<std::uint64_t>> parse_attachment_number(const HttpTarget& target) {
+  if (target.query.empty()) return std::nullopt;
+  const auto& [key, value] = *target.query.begin();
+  std::uint64_t number = 0;
+  if (target.query.size() == 1 && key == "attachment_number" && absl::SimpleAtoi(value, &number)) {
+    return number;
+  }
+  return absl::InvalidArgumentError("the only parameter is attachment_number, an integer");
+}
+
+void handle_request(AttachmentTable& table, const AgentIdentity& identity,
+                    const HttpRequest& request, HttpResponder respond) {
+  const Result<HttpTarget> target = parse_target(request.target);
+  if (!target.ok()) return respond(make_control_error(400, get_message(target.status())));
+  const auto is_call = [&](std::string_view method, std::initializer_list<std::string_view> path) {
+    return request.method == method &&
+           std::ranges::equal(target->segments, path, [](const std::string& segment, auto pattern) {
+             return pattern == "*" || segment == pattern;
+           });
   };
-  const auto attachment = parse_attachment_document(json);
-  if (!attachment.ok()) return on_done(attachment.status());
-  table.add(*attachment, std::move(on_done));
+  if (is_call("GET", {"v1", "host"})) return respond(make_response(200, identity));
+  if (is_call("GET", {"v1", "attachments"})) {
+    return respond(make_response(200, {{"attachments", table.list()}}));
+  }
+  if (is_call("POST", {"v1", "attachments"})) {
+    auto reply = make_replier<ExportedVolume>("attachment", std::move(respond));
+    const auto attachment = parse_own_attachment(request.body, identity);
+    return attachment.ok() ? table.add(*attachment, std::move(reply)) : reply(attachment.status());
+  }
+  if (is_call("POST", {"v1", "attachments", "*", "settle"})) {
+    return table.settle(target->segments[2], make_replier<bool>("is_settled", std::move(respond)));
+  }
+  if (is_call("DELETE", {"v1", "attachments", "*"})) {
+    auto reply = make_replier<bool>("was_attached", std::move(respond));
+    const auto number = parse_attachment_number(*target);
+    return number.ok() ? table.remove(target->segments[2], *number, std::move(reply))
+                       : reply(number.status());
+  }
+  respond(make_control_error(
+      404, fmt::format("there is no call {} {}", request.method, request.target)));
 }
 
 }  // namespace
 
 HttpResponse make_control_error(int status, const std::string& cause) {
-  return make_response(status, "error", cause);
+  return make_response(status, {{"error", cause}});
 }
 
-HttpHandler make_control_handler(AttachmentTable& table, std::string host_name) {
-  return [&table, host_name = std::move(host_name)](const HttpRequest& request,
-                                                    HttpResponder respond) {
-    constexpr std::string_view kAttachmentPrefix = "/v1/attachments/";
-    if (request.method == "GET" && request.target == "/v1/host") {
-      respond(make_response(200, "host", host_name));
-    } else if (request.method == "GET" && request.target == "/v1/attachments") {
-      respond(make_response(200, "attachments", table.list()));
-    } else if (request.method == "POST" && request.target == "/v1/attachments") {
-      add_attachment(table, request.body, std::move(respond));
-    } else if (request.method == "DELETE" && request.target.starts_with(kAttachmentPrefix)) {
-      table.remove(request.target.substr(kAttachmentPrefix.size()),
-                   [respond = std::move(respond)](const Result<bool>& result) mutable {
-                     respond(to_response("was_attached", result));
-                   });
-    } else {
-      respond(make_control_error(
-          404, fmt::format("there is no call {} {}", request.method, request.target)));
-    }
-  };
+HttpHandler make_control_handler(AttachmentTable& table, AgentIdentity identity) {
+  return
+      [&table, identity = std::move(identity)](const HttpRequest& request, HttpResponder respond) {
+        handle_request(table, identity, request, std::move(respond));
+      };
 }
 
 }  // namespace bulkhead

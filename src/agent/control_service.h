@@ -8,7 +8,7 @@
 namespace bulkhead {
 
 // Answers the calls of the control socket, which docs/attaching.md lists.
-HttpHandler make_control_handler(AttachmentTable& table, std::string host_name);
+HttpHandler make_control_handler(AttachmentTable& table, AgentIdentity identity);
 
 HttpResponse make_control_error(int status, const std::string& cause);
 

@@ -6,9 +6,11 @@
 #include <algorithm>
 #include <thread>
 
+#include "agent/agent_id.h"
 #include "agent/attachment_table.h"
 #include "agent/control_service.h"
 #include "agent/socket_path.h"
+#include "common/files.h"
 #include "daemon/daemon.h"
 
 namespace bulkhead {
@@ -48,6 +50,10 @@ Status run_agent(const std::filesystem::path& config_path) {
   BULKHEAD_ASSIGN_OR_RETURN(store, AttachmentStore::open(state_directory));
   const Result<FileDescriptor> socket_lock = lock_directory(socket_directory, "sockets.lock");
   BULKHEAD_RETURN_IF_ERROR(socket_lock.status());
+  BULKHEAD_ASSIGN_OR_RETURN(attachments, store.load_all());
+  BULKHEAD_ASSIGN_OR_RETURN(
+      agent_id, load_agent_id(state_directory, read_file("/etc/machine-id").value_or(""),
+                              !attachments.empty()));
 
   std::vector<IoContext> contexts;
   for (std::int64_t index = 0; index < thread_count; ++index) {
@@ -56,16 +62,16 @@ Status run_agent(const std::filesystem::path& config_path) {
   }
   AttachmentTable table(daemon->get_loop(), std::move(store), socket_directory,
                         std::move(contexts));
-  BULKHEAD_RETURN_IF_ERROR(table.restore());
+  table.restore(attachments);
   table.register_metrics(daemon->get_metrics());
   BULKHEAD_ASSIGN_OR_RETURN(
       server, HttpServer::listen(daemon->get_loop(),
                                  {.address = make_unix_address(socket_directory / "control.sock"),
                                   .make_error_response = make_control_error},
-                                 make_control_handler(table, daemon->get_name())));
+                                 make_control_handler(table, {daemon->get_name(), agent_id})));
   spdlog::info("listening on {} with {} attachments", server->get_address(), table.list().size());
   daemon->run();
-  table.save_changed_configs();
+  table.stop_exports();
   return {};
 }
 

@@ -5,7 +5,10 @@
 namespace bulkhead {
 
 ExportThread::ExportThread(IoContext context)
-    : context_(std::move(context)), client_(*context_.loop, *context_.network), thread_([this] {
+    : context_(std::move(context)),
+      client_(*context_.loop, *context_.network),
+      memory_pool_(*context_.loop),
+      thread_([this] {
         context_.loop->run();
         exports_.clear();
       }) {}
@@ -27,7 +30,9 @@ Status ExportThread::add_export(ExportId id, const pb::AttachmentDocument& attac
                                 const std::filesystem::path& socket_path, VolumeHandlers handlers) {
   return run_and_wait([&] {
     const auto entry =
-        exports_.try_emplace(id, *context_.loop, client_, attachment, std::move(handlers)).first;
+        exports_
+            .try_emplace(id, *context_.loop, client_, memory_pool_, attachment, std::move(handlers))
+            .first;
     Status status = entry->second.listen(socket_path);
     if (!status.ok()) exports_.erase(entry);
     return status;
@@ -40,6 +45,16 @@ void ExportThread::remove_export(ExportId id, Duration drain_timeout, Callback o
       exports_.erase(id);
       on_removed();
     });
+  });
+}
+
+void ExportThread::settle_export(ExportId id, Callback on_settled) {
+  run_and_wait([&] { exports_.at(id).settle_requests(std::move(on_settled)); });
+}
+
+void ExportThread::add_controllers(std::string zone, std::vector<std::string> addresses) {
+  context_.loop->post([this, zone = std::move(zone), addresses = std::move(addresses)] {
+    client_.add_controllers(zone, addresses);
   });
 }
 

@@ -25,6 +25,9 @@ class ExportThread {
                     const std::filesystem::path& socket_path, VolumeHandlers handlers);
   // Returns when the socket is gone. `on_removed` runs after the export has drained.
   void remove_export(ExportId id, Duration drain_timeout, Callback on_removed);
+  // `on_settled` never runs if the export is removed first.
+  void settle_export(ExportId id, Callback on_settled);
+  void add_controllers(std::string zone, std::vector<std::string> addresses);
   void register_metrics(MetricsEndpoint& endpoint);
 
  private:
@@ -33,6 +36,7 @@ class ExportThread {
 
   IoContext context_;
   BlockClient client_;
+  nbd::MemoryPool memory_pool_;
   std::map<ExportId, VolumeExport> exports_;
   std::thread thread_;
 };

@@ -6,6 +6,8 @@
 
 namespace bulkhead {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportedVolume, id, name, zone, nbd_uri)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ExportedVolume, id, name, zone, nbd_uri,
+                                                attachment_number)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AgentIdentity, host, agent_id)
 
 }  // namespace bulkhead

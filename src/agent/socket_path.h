@@ -4,15 +4,19 @@
 #include <string>
 
 #include "common/status.h"
+#include "protocol/attachment.pb.h"
 
 namespace bulkhead {
 
 // Fails if some socket in `directory` would exceed the kernel's limit on a socket path.
 Status check_socket_directory(const std::filesystem::path& directory);
 
-// "<volume_id>.sock" if that fits the limit, otherwise a short name derived from `volume_id`.
+// A value for the attachment's socket_name. It is as random as the attachment's secret, so a client
+// that reconnects after its attachment has ended cannot reach a later one.
+std::string derive_socket_name(const pb::AttachmentDocument& attachment);
+
 std::filesystem::path get_nbd_socket_path(const std::filesystem::path& directory,
-                                          const std::string& volume_id);
+                                          const pb::AttachmentDocument& attachment);
 
 // Opens the socket to the group of its directory if that has the set-group-ID bit, which is how an
 // operator admits a hypervisor that runs as another user.

@@ -1,5 +1,8 @@
 #include "cli/attachment.h"
 
+#include <algorithm>
+#include <optional>
+
 #include "agent/control_client.h"
 #include "cli/output.h"
 #include "cli/shell.h"
@@ -20,60 +23,101 @@ Result<std::unique_ptr<AgentClient>> connect_to_agent(const CliSession& session)
   return std::make_unique<AgentClient>(session.api.get_loop(), session.config.agent_socket);
 }
 
-// `action` is "attach" or "detach".
-Result<json> call_for_host(const CliSession& session, const std::string& target,
-                           std::string_view action, const std::string& host) {
+// `suffix` is "/attach" or "/detach".
+Result<json> call_for_agent(const CliSession& session, const json& volume, std::string_view suffix,
+                            const AgentIdentity& identity) {
+  json body{{"host", identity.host}};
+  if (!identity.agent_id.empty()) body["agent_id"] = identity.agent_id;
   return add_remedy(
-      session.api.call({"POST", fmt::format("{}/{}", target, action), {{"host", host}}}),
-      StatusCode::kFailedPrecondition,
+      change_volume(session, volume, "POST", suffix, body), StatusCode::kFailedPrecondition,
       fmt::format("Run `bulkhead volume detach {}` on that host. If the host is dead, run it here "
                   "with --force.",
                   quote_for_shell(session.arguments.get_text("NAME"))));
 }
 
-// The agent goes first, so that requests in progress complete before the attachment ends.
+Result<std::optional<ExportedVolume>> find_export(AgentClient& agent, const json& volume) {
+  BULKHEAD_ASSIGN_OR_RETURN(exports, agent.list_attachments());
+  const auto found = std::ranges::find(exports, format_field(volume, "id"), &ExportedVolume::id);
+  return found != exports.end() ? std::optional(*found) : std::nullopt;
+}
+
+Result<ExportedVolume> attach_to_agent(const CliSession& session, AgentClient& agent,
+                                       const AgentIdentity& identity, const json& volume) {
+  const Result<json> attachment = call_for_agent(session, volume, "/attach", identity);
+  // The API cannot recognize a holder that attached without an id or has been renamed.
+  const std::string holder_id = format_field(volume, "attached_agent_id");
+  if (absl::IsFailedPrecondition(attachment.status()) &&
+      (holder_id.empty() ? format_field(volume, "attached_host") == identity.host
+                         : holder_id == identity.agent_id)) {
+    BULKHEAD_ASSIGN_OR_RETURN(exported, find_export(agent, volume));
+    if (exported) return *exported;
+  }
+  BULKHEAD_RETURN_IF_ERROR(attachment.status());
+  // No rollback after a failure: the attachment may be an earlier one that a guest is using.
+  Result<ExportedVolume> exported = agent.add_attachment(attachment->dump());
+  if (exported.ok()) return exported;
+  return make_error(exported.status().code(),
+                    "{}\nThe volume is now reserved for host {}. Attach it again, or detach it.",
+                    get_message(exported.status()), identity.host);
+}
+
+// Only the API call ends the attachment, so a failure before its commit has no effect. After it,
+// the agent would also learn of the end from the servers.
 Result<json> detach_from_this_host(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kRefuse));
   BULKHEAD_ASSIGN_OR_RETURN(agent, connect_to_agent(session));
-  BULKHEAD_ASSIGN_OR_RETURN(host, agent->get_host_name());
-  BULKHEAD_RETURN_IF_ERROR(agent->remove_attachment(format_field(volume, "id")));
-  return call_for_host(session, get_volume_target(volume), "detach", host);
+  BULKHEAD_ASSIGN_OR_RETURN(identity, agent->get_identity());
+  BULKHEAD_ASSIGN_OR_RETURN(exported, find_export(*agent, volume));
+  // The servers settle any write that remains.
+  if (exported) agent->settle_attachment(*exported).IgnoreError();
+  BULKHEAD_ASSIGN_OR_RETURN(detached, call_for_agent(session, volume, "/detach", identity));
+  if (const Status status = exported ? agent->remove_attachment(*exported) : Status();
+      !status.ok()) {
+    print_note(fmt::format("The volume's socket remains, and fails all requests: {}",
+                           get_message(status)));
+  }
+  return detached;
 }
 
 // Involves no agent, since the attached one may be dead or hung. It learns of the end of its
 // attachment from the servers.
 Result<json> detach_by_force(const CliSession& session) {
-  BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kRefuse));
-  return session.api.call({"POST", target + "/detach", {{"force", true}}});
+  BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kRefuse));
+  json body{{"force", true}};
+  if (session.arguments.has("--host")) {
+    body["host"] = session.arguments.get_text("--host");
+  } else {
+    // A retry after another caller's change must not fence a later holder.
+    if (volume["attached_host"].is_string()) body["host"] = volume["attached_host"];
+    if (volume["attached_agent_id"].is_string()) body["agent_id"] = volume["attached_agent_id"];
+  }
+  return change_volume(session, volume, "POST", "/detach", body);
 }
 
 }  // namespace
 
 Status attach_volume(const CliSession& session) {
-  BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kAccept));
+  BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kAccept));
   BULKHEAD_ASSIGN_OR_RETURN(agent, connect_to_agent(session));
-  BULKHEAD_ASSIGN_OR_RETURN(host, agent->get_host_name());
-  BULKHEAD_ASSIGN_OR_RETURN(attachment, call_for_host(session, target, "attach", host));
-  // No rollback after a failure: the attachment may be an earlier one that a guest is using.
-  const auto exported = agent->add_attachment(attachment.dump());
-  if (!exported.ok()) {
-    return make_error(exported.status().code(),
-                      "{}\nThe volume is now reserved for host {}. Attach it again, or detach it.",
-                      get_message(exported.status()), host);
-  }
-  const json result{{"id", exported->id},
-                    {"name", exported->name},
-                    {"zone", exported->zone},
-                    {"host", host},
-                    {"size_bytes", attachment.at("size_bytes")},
-                    {"nbd_uri", exported->nbd_uri}};
-  return print_result(session.arguments, result, exported->nbd_uri);
+  BULKHEAD_ASSIGN_OR_RETURN(identity, agent->get_identity());
+  BULKHEAD_ASSIGN_OR_RETURN(exported, attach_to_agent(session, *agent, identity, volume));
+  const json result{{"id", exported.id},
+                    {"name", exported.name},
+                    {"zone", exported.zone},
+                    {"host", identity.host},
+                    {"size_bytes", volume.at("size_bytes")},
+                    {"nbd_uri", exported.nbd_uri}};
+  return print_result(session.arguments, result, exported.nbd_uri);
 }
 
 Status detach_volume(const CliSession& session) {
-  BULKHEAD_ASSIGN_OR_RETURN(volume, session.arguments.has("--force")
-                                        ? detach_by_force(session)
-                                        : detach_from_this_host(session));
+  const bool is_forced = session.arguments.has("--force");
+  if (session.arguments.has("--host") && !is_forced) {
+    return absl::InvalidArgumentError(
+        "--host needs --force\nWithout it, run the command on the host that has the volume.");
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(volume,
+                            is_forced ? detach_by_force(session) : detach_from_this_host(session));
   return print_result(session.arguments, volume,
                       fmt::format("Detached {}.", get_qualified_name(volume)));
 }

@@ -10,7 +10,7 @@
 namespace bulkhead {
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
 constexpr std::size_t kMaxIdLength = 128;
 
 // Returns the name of the first field that is missing or invalid, or an empty string.
@@ -22,6 +22,7 @@ std::string_view find_invalid_field(const pb::AttachmentDocument& document) {
   if (id.empty() || id.size() > kMaxIdLength || !std::ranges::all_of(id, is_id_character)) {
     return "id";
   }
+  if (!std::ranges::all_of(document.socket_name(), absl::ascii_isxdigit)) return "socket_name";
   if (document.zone().empty()) return "zone";
   const pb::VolumeConfig& config = document.config();
   if (config.volume_id() == 0) return "config.volume_id";

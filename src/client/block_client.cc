@@ -126,6 +126,18 @@ class SplittingVolume final : public AttachedVolume {
     session_.advance();
   }
 
+  void settle_requests(Callback on_settled) override {
+    Callback report = [this, on_settled = std::move(on_settled)]() mutable {
+      session_.report_settled(std::move(on_settled));
+    };
+    IoQueue& queue = session_.get_queue();
+    queue.has_write() ? queue.push_barrier(std::move(report)) : defer(std::move(report));
+  }
+
+  [[nodiscard]] bool overlaps_pending_write(ByteRange range) const override {
+    return check_range(range).ok() && session_.get_queue().overlaps_write(expand_to_blocks(range));
+  }
+
   [[nodiscard]] std::uint64_t get_size() const override { return session_.get_size(); }
 
  private:
@@ -184,11 +196,15 @@ class SplittingVolume final : public AttachedVolume {
   // Completes a request that needs no server, from the event loop.
   template <typename Value, typename Function>
   void defer(Value result, Function on_done) {
-    deferred_.emplace_back([result = std::move(result), on_done = std::move(on_done)]() mutable {
+    defer([result = std::move(result), on_done = std::move(on_done)]() mutable {
       on_done(std::move(result));
     });
+  }
+
+  void defer(Callback callback) {
+    deferred_.push_back(std::move(callback));
     deferral_timer_.start(Duration::zero(), [this] {
-      for (Callback& callback : std::exchange(deferred_, {})) callback();
+      for (Callback& deferred : std::exchange(deferred_, {})) deferred();
     });
   }
 
@@ -203,6 +219,13 @@ BlockClient::BlockClient(Runtime& runtime, Network& network)
     : context_(std::make_unique<ClientContext>(runtime, network)) {}
 
 BlockClient::~BlockClient() = default;
+
+void BlockClient::add_controllers(const std::string& zone,
+                                  const std::vector<std::string>& addresses) {
+  for (const auto& [key, session] : context_->sessions) {
+    if (key.first == zone) session->add_controllers(addresses);
+  }
+}
 
 StallSummary BlockClient::summarize_stalls() const {
   const Time now = context_->runtime.get_time();

@@ -40,7 +40,8 @@ struct BlockStatus {
 //   PERMISSION_DENIED  the attachment has ended or the volume was deleted; final
 //
 // Callbacks run from the event loop, never from inside a call. They may start requests, but must
-// not destroy the volume. Destroying it drops the pending callbacks; their writes may still apply.
+// not destroy the volume. Destroying it drops the pending callbacks. Each of their writes either
+// applies before the volume's next user reads or writes its blocks, or never does.
 class AttachedVolume {
  public:
   using ReadCallback = absl::AnyInvocable<void(Result<Buffer>)>;
@@ -56,14 +57,22 @@ class AttachedVolume {
   // `range` must not be empty.
   virtual void get_block_status(ByteRange range, BlockStatusCallback on_done) = 0;
 
+  // The barrier for a caller that stops waiting for its writes. A later read or write of their
+  // blocks completes only after them. `on_settled` runs once they have completed and the servers
+  // know it, which spares the volume's next user from waiting for a second replica.
+  virtual void settle_requests(Callback on_settled) = 0;
+
+  [[nodiscard]] virtual bool overlaps_pending_write(ByteRange range) const = 0;
   // The latest size seen. An idle volume learns of a resize with its next request.
   [[nodiscard]] virtual std::uint64_t get_size() const = 0;
 };
 
-// Both are optional.
+// Each is optional.
 struct VolumeHandlers {
   // A later config of this attachment. A caller that stores it restarts without the controller.
   absl::AnyInvocable<void(const pb::VolumeConfig&)> on_config_changed;
+  // The zone's controllers have new addresses. A caller should store these too.
+  absl::AnyInvocable<void(const std::vector<std::string>&)> on_controllers_changed;
   // The attachment has ended. Runs once, after the pending requests have failed.
   absl::AnyInvocable<void(const Status&)> on_ended;
 };
@@ -86,6 +95,9 @@ class BlockClient {
   // time, because a partial block is written by read-modify-write.
   std::unique_ptr<AttachedVolume> open_volume(VolumeAttachment attachment,
                                               VolumeHandlers handlers = {});
+
+  // Makes the open volumes of `zone` try `addresses` before the controller addresses they know.
+  void add_controllers(const std::string& zone, const std::vector<std::string>& addresses);
 
   // Visits each open volume.
   [[nodiscard]] StallSummary summarize_stalls() const;

@@ -7,6 +7,11 @@
 #include "io/wait_for_value.h"
 
 namespace bulkhead {
+namespace {
+
+constexpr Duration kSettleTimeout = std::chrono::seconds(1);
+
+}  // namespace
 
 Result<std::unique_ptr<BlockingVolume>> BlockingVolume::open(std::string_view attachment_json,
                                                              const TlsFiles& credentials) {
@@ -26,9 +31,21 @@ Result<std::unique_ptr<BlockingVolume>> BlockingVolume::open(std::string_view at
   return volume;
 }
 
-BlockingVolume::~BlockingVolume() = default;
+BlockingVolume::~BlockingVolume() {
+  Timer timer(*loop_);
+  timer.start(kSettleTimeout, [this] { loop_->stop(); });
+  volume_->settle_requests([this] { loop_->stop(); });
+  loop_->run();
+}
+
+// The loop runs only during a call, so it takes a request to learn of a resize.
+void BlockingVolume::refresh_size_for(ByteRange range) {
+  if (range.offset <= get_size() && range.length <= get_size() - range.offset) return;
+  get_block_status({0, kBlockSize}).IgnoreError();
+}
 
 Status BlockingVolume::read(std::uint64_t offset, std::span<std::uint8_t> data) {
+  refresh_size_for({offset, data.size()});
   BULKHEAD_ASSIGN_OR_RETURN(buffer, wait_for_value<Result<Buffer>>(*loop_, [&](auto on_done) {
                               volume_->read({offset, data.size()}, on_done);
                             }));
@@ -37,16 +54,19 @@ Status BlockingVolume::read(std::uint64_t offset, std::span<std::uint8_t> data) 
 }
 
 Status BlockingVolume::write(std::uint64_t offset, std::span<const std::uint8_t> data) {
+  refresh_size_for({offset, data.size()});
   return wait_for_value<Status>(
       *loop_, [&](auto on_done) { volume_->write(offset, Buffer::copy_from(data), on_done); });
 }
 
 Status BlockingVolume::write_zeros(ByteRange range) {
+  refresh_size_for(range);
   return wait_for_value<Status>(*loop_,
                                 [&](auto on_done) { volume_->write_zeros(range, on_done); });
 }
 
 Result<BlockStatus> BlockingVolume::get_block_status(ByteRange range) {
+  refresh_size_for(range);
   return wait_for_value<Result<BlockStatus>>(
       *loop_, [&](auto on_done) { volume_->get_block_status(range, on_done); });
 }

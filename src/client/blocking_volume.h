@@ -19,6 +19,7 @@ class BlockingVolume {
   // `attachment_json` is the API's attach reply, and `credentials` are those of an agent.
   static Result<std::unique_ptr<BlockingVolume>> open(std::string_view attachment_json,
                                                       const TlsFiles& credentials);
+  // Waits up to 1 s to settle the volume; see AttachedVolume::settle_requests.
   ~BlockingVolume();
 
   Status read(std::uint64_t offset, std::span<std::uint8_t> data);
@@ -29,6 +30,8 @@ class BlockingVolume {
   [[nodiscard]] std::uint64_t get_size() const { return volume_->get_size(); }
 
  private:
+  void refresh_size_for(ByteRange range);
+
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<BlockClient> client_;

@@ -74,15 +74,40 @@ IoQueue::Handle IoQueue::add_operation(pb::IoRequest::Kind kind, ByteRange range
 }
 
 void IoQueue::push_query(pb::IoRequest::Kind kind, ByteRange range, Completion completion) {
-  const auto interval = find_first_interval_after(range.offset);
-  const bool overlaps_write = interval != latest_writes_.end() && interval->first < range.get_end();
-  add_operation(kind, range, overlaps_write ? kOverlappingReads : kReads)
-      ->completions.push_back(std::move(completion));
+  const bool is_overlapping = overlaps_write(range);
+  const auto query = add_operation(kind, range, is_overlapping ? kOverlappingReads : kReads);
+  query->completions.push_back(std::move(completion));
+  if (is_overlapping && barriers_.size() > 1) {
+    OperationList& waiting = std::prev(barriers_.end(), 2)->reads;
+    waiting.splice(waiting.end(), windows_[kOverlappingReads].ready, query);
+  }
+}
+
+bool IoQueue::overlaps_write(ByteRange range) const {
+  const auto next = latest_writes_.lower_bound(range.get_end());
+  return next != latest_writes_.begin() && std::prev(next)->second.end > range.offset;
+}
+
+void IoQueue::push_barrier(Callback on_passed) {
+  barriers_.back().on_passed = std::move(on_passed);
+  barriers_.emplace_back();
+}
+
+void IoQueue::pass_barriers() {
+  while (barriers_.size() > 1 && barriers_.front().write_count == 0) {
+    OperationList& ready = windows_[kOverlappingReads].ready;
+    ready.splice(ready.end(), barriers_.front().reads);
+    Callback on_passed = std::move(barriers_.front().on_passed);
+    barriers_.pop_front();
+    on_passed();
+  }
 }
 
 // The new write waits for the latest writes of its blocks, and takes their place.
 IoQueue::Handle IoQueue::add_write(pb::IoRequest::Kind kind, ByteRange range) {
   const auto write = add_operation(kind, range, kWrites);
+  write->next_barrier = &barriers_.back();
+  ++write->next_barrier->write_count;
   if (allows_overlapping_writes_) return write;
   for (auto found = find_first_interval_after(range.offset);
        found != latest_writes_.end() && found->first < range.get_end();
@@ -131,6 +156,8 @@ void IoQueue::merge_dependents(Handle write, std::uint64_t max_length) {
     overlay_data(part);
     std::ranges::move(part.completions, std::back_inserter(write->completions));
     --operation_count_;
+    // Barriers pass in order, so this one still waits for `write`.
+    --part.next_barrier->write_count;
   }
   write->range = range;
   write->data = std::move(data);
@@ -178,7 +205,8 @@ std::optional<IoQueue::Request> IoQueue::start_next(std::uint64_t request_id) {
     if (operation->needs_base_read()) {
       return Request{.kind = pb::IoRequest::READ, .range = operation->range, .is_base_read = true};
     }
-    operation->is_content_sent = true;
+    const bool was_sent = std::exchange(operation->is_content_sent, true);
+    if (!was_sent && operation->window_index == kWrites) ++sent_write_count_;
     return Request{operation->kind, operation->range, operation->data};
   }
   return std::nullopt;
@@ -206,11 +234,16 @@ bool IoQueue::handle_reply(std::uint64_t request_id, const pb::IoReply& reply,
     ready.splice(ready.begin(), in_flight_, operation);
     return true;
   }
-  if (operation->window_index == kWrites) release_blocks(operation);
+  if (operation->window_index == kWrites) {
+    release_blocks(operation);
+    --operation->next_barrier->write_count;
+    if (operation->is_content_sent) --sent_write_count_;
+  }
   auto completions = std::move(operation->completions);
   in_flight_.erase(operation);
   --operation_count_;
   for (Completion& completion : completions) completion(status, reply, payload);
+  pass_barriers();
   return true;
 }
 
@@ -248,13 +281,17 @@ void IoQueue::fail_all(const Status& status) {
   OperationList failed;
   for (Window& window : windows_) failed.splice(failed.end(), window.ready);
   failed.splice(failed.end(), blocked_);
+  std::list<Barrier> barriers = std::exchange(barriers_, std::list<Barrier>(1));
+  barriers.pop_back();
+  for (Barrier& barrier : barriers) failed.splice(failed.end(), barrier.reads);
   latest_writes_.clear();
-  operation_count_ = 0;
+  operation_count_ = sent_write_count_ = 0;
   for (Operation& operation : failed) {
     for (Completion& completion : operation.completions) {
       completion(status, pb::IoReply::default_instance(), Buffer());
     }
   }
+  for (Barrier& barrier : barriers) barrier.on_passed();
 }
 
 }  // namespace bulkhead

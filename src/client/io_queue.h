@@ -39,6 +39,10 @@ class IoQueue {
   // `data` is either whole blocks or a part of one block.
   void push_write(std::uint64_t offset, Buffer data, Completion completion);
 
+  // `on_passed` runs once the writes pushed so far have completed. Until then, a later read that
+  // overlaps an unfinished write is not sent. Requires has_write().
+  void push_barrier(Callback on_passed);
+
   // Returns the next request that fits its window, which is then in flight as `request_id`.
   std::optional<Request> start_next(std::uint64_t request_id);
   // Ignores a `request_id` that is not in flight. Returns false, and leaves the request in flight,
@@ -52,6 +56,9 @@ class IoQueue {
   [[nodiscard]] bool is_empty() const { return operation_count_ == 0; }
   [[nodiscard]] std::ptrdiff_t get_in_flight_count() const { return std::ssize(in_flight_); }
   [[nodiscard]] bool has_write() const { return !latest_writes_.empty(); }
+  [[nodiscard]] bool overlaps_write(ByteRange range) const;
+  // Whether a server may hold a write that it has not acknowledged.
+  [[nodiscard]] bool has_sent_write() const { return sent_write_count_ > 0; }
   // 0 if no request is in flight.
   [[nodiscard]] std::uint64_t get_oldest_request_id() const {
     return in_flight_.empty() ? 0 : in_flight_.front().request_id;
@@ -62,6 +69,7 @@ class IoQueue {
   // reads that it can answer.
   enum WindowIndex { kWrites, kReads, kOverlappingReads, kWindowCount };
 
+  struct Barrier;
   struct Operation;
   using OperationList = std::list<Operation>;
   using Handle = OperationList::iterator;
@@ -82,6 +90,7 @@ class IoQueue {
     bool is_content_sent = false;
     std::uint64_t request_id = 0;  // 0 unless in flight.
     std::size_t blocker_count = 0;
+    Barrier* next_barrier = nullptr;  // Of a write.
     std::vector<Handle> dependents;
     absl::InlinedVector<Completion, 1> completions;
 
@@ -103,6 +112,13 @@ class IoQueue {
     OperationList ready;
   };
 
+  struct Barrier {
+    std::size_t write_count =
+        0;                // The unfinished writes between the previous barrier and this one.
+    OperationList reads;  // They wait for this barrier.
+    Callback on_passed;
+  };
+
   struct Interval {
     std::uint64_t end = 0;
     Handle write;
@@ -117,6 +133,7 @@ class IoQueue {
   IntervalMap::iterator find_first_interval_after(std::uint64_t offset);
   void release_window(const Operation& operation);
   void release_blocks(Handle write);
+  void pass_barriers();
 
   // The sums are the limits of a session in data.proto.
   std::array<Window, kWindowCount> windows_{{{512, 8 * kMiB}, {384, 16 * kMiB}, {128, 8 * kMiB}}};
@@ -126,6 +143,9 @@ class IoQueue {
   // For each block with unfinished writes, the last of them: disjoint intervals, keyed by offset.
   IntervalMap latest_writes_;
   std::size_t operation_count_ = 0;
+  std::size_t sent_write_count_ = 0;
+  // The last one has not been pushed yet. It counts the writes that follow the others.
+  std::list<Barrier> barriers_ = std::list<Barrier>(1);
   bool allows_overlapping_writes_ = is_bug_injected("overlapping_writes");
 };
 

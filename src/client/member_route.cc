@@ -7,6 +7,7 @@ MemberRoute::MemberRoute(ClientContext& context, const std::string& zone, const 
     : context_(context),
       link_(context.get_link(zone, member.address())),
       node_id_(NodeId(member.node_id())),
+      server_name_(member.server_name()),
       address_(member.address()),
       volume_id_(volume_id),
       backoff_(std::chrono::milliseconds(10), std::chrono::seconds(1)),
@@ -84,6 +85,16 @@ void MemberRoute::reset_backoff() {
   refusal_count_ = 0;
   backoff_.reset();
   retry_timer_.stop();
+}
+
+std::string MemberRoute::describe_state() const {
+  std::string state = "is reachable";
+  if (link_->is_suspect() || !link_->is_ready()) {
+    state = "is unreachable: " + link_->describe_failure();
+  } else if (!refusal_message_.empty()) {
+    state = fmt::format("refuses: {:?}", refusal_message_);
+  }
+  return fmt::format("{} at {} {}", server_name_, address_, state);
 }
 
 bool MemberRoute::is_about_exchange(const pb::ServerMessage& message) const {

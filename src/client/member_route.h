@@ -29,10 +29,14 @@ class MemberRoute {
   // Ends the session or the watch, and tells the node.
   void release();
 
-  void mark_open() { state_ = State::kOpen; }
+  void mark_open() {
+    state_ = State::kOpen;
+    refusal_message_.clear();
+  }
   void mark_idle() { state_ = State::kIdle; }
   // Ends the exchange. After repeated refusals can_send() is false until `on_retry` runs.
   void mark_refused(Callback on_retry);
+  void set_refusal_message(std::string message) { refusal_message_ = std::move(message); }
   void reset_backoff();
 
   [[nodiscard]] bool leads_to(const pb::Member& member) const {
@@ -49,6 +53,8 @@ class MemberRoute {
   [[nodiscard]] bool is_failing() const {
     return link_->is_suspect() || (refusal_count_ > 1 && state_ == State::kIdle);
   }
+  // For the log: the member, and why it may not be answering.
+  [[nodiscard]] std::string describe_state() const;
 
  private:
   pb::ClientMessage start_exchange(State state);
@@ -56,7 +62,9 @@ class MemberRoute {
   ClientContext& context_;
   std::shared_ptr<NodeLink> link_;
   NodeId node_id_;
+  std::string server_name_;
   std::string address_;
+  std::string refusal_message_;  // The last one since a session was open.
   VolumeId volume_id_;
   State state_ = State::kIdle;
   std::uint64_t exchange_id_ = 0;

@@ -1,9 +1,8 @@
 #include "client/node_link.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "client/client_log.h"
 #include "common/check.h"
 #include "common/volume_id.h"
 
@@ -38,7 +37,9 @@ NodeLink::NodeLink(Runtime& runtime, Network& network, std::string zone, std::st
       silence_timer_(runtime),
       silence_timeout_(kSilenceTimeout),
       backoff_(milliseconds(10), milliseconds(200)),
-      reconnect_timer_(runtime) {}
+      reconnect_timer_(runtime) {
+  network_.prefetch_address(address_);
+}
 
 void NodeLink::subscribe(VolumeId volume_id, Subscriber& subscriber) {
   const bool is_inserted = subscribers_.emplace(volume_id, &subscriber).second;
@@ -88,7 +89,7 @@ void NodeLink::handle_frame(const Frame& frame) {
   has_heard_ = true;
   silence_ = Silence::kNone;
   if (!is_ready_ || is_suspect_) {
-    if (failure_count_ > 0) spdlog::debug("reconnected to node {}", address_);
+    if (failure_count_ > 0) get_client_logger().debug("reconnected to node {}", address_);
     failure_count_ = 0;
     backoff_.reset();
     start_silence_timer(kSilenceInterval);
@@ -104,9 +105,8 @@ void NodeLink::handle_frame(const Frame& frame) {
 }
 
 void NodeLink::handle_failure(const Status& status) {
-  if (++failure_count_ == 1 && waiter_count_ > 0) {
-    spdlog::warn("cannot reach node {}: {}", address_, get_message(status));
-  }
+  ++failure_count_;
+  last_failure_ = status;
   connection_.reset();
   silence_timer_.stop();
   reconnect_timer_.start(backoff_.draw_delay(runtime_), [this] {

@@ -43,6 +43,10 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   // Whether the connection has failed, or a ping is overdue.
   [[nodiscard]] bool is_suspect() const { return is_suspect_; }
+  // Why the link is suspect or not ready.
+  [[nodiscard]] std::string describe_failure() const {
+    return failure_count_ > 0 ? get_message(last_failure_) : "no reply to a ping";
+  }
 
  private:
   enum class Silence { kNone, kPinged, kOverdue };
@@ -74,6 +78,7 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
 
   Backoff backoff_;
   std::uint64_t failure_count_ = 0;
+  Status last_failure_;
   Timer reconnect_timer_;
 };
 

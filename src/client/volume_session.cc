@@ -1,9 +1,9 @@
 #include "client/volume_session.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
+#include <bit>
 
+#include "client/client_log.h"
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
 
@@ -19,6 +19,9 @@ constexpr Duration kProgressInterval = std::chrono::milliseconds(200);
 constexpr std::uint64_t kUrgentLocateIntervals = 1;
 constexpr std::uint64_t kBackgroundLocateIntervals = 8;
 constexpr std::uint64_t kMaxLocateDoublings = 3;
+// A stall is logged after this many intervals, and again whenever its length has doubled.
+constexpr std::uint64_t kFirstLoggedInterval = 4;
+constexpr std::size_t kMaxControllerCount = 8;
 
 }  // namespace
 
@@ -27,6 +30,7 @@ VolumeSession::VolumeSession(ClientContext& context, VolumeAttachment attachment
     : context_(context),
       attachment_(std::move(attachment)),
       handlers_(std::move(handlers)),
+      writer_id_(context.runtime.get_random() | 1),
       progress_timer_(context.runtime),
       end_timer_(context.runtime) {
   const auto key = std::pair(attachment_.zone, VolumeId(attachment_.config.volume_id()));
@@ -56,6 +60,39 @@ void VolumeSession::advance() {
     progress_timer_.start(delay,
                           [this, id = queue_.get_oldest_request_id()] { check_progress(id); });
   }
+}
+
+// The report is a new Open. The reply to any request shows that the Open has arrived.
+void VolumeSession::report_settled(Callback on_done) {
+  if (!end_status_.ok() || queue_.has_write() || settled_sequence_ == acknowledged_sequence_) {
+    return on_done();
+  }
+  if (primary_ != nullptr) primary_->release();
+  queue_.requeue_in_flight();
+  queue_.push_block_status({0, kBlockSize},
+                           [this, sequence = acknowledged_sequence_, on_done = std::move(on_done)](
+                               const Status&, const pb::IoReply&, const Buffer&) mutable {
+                             settled_sequence_ = std::max(settled_sequence_, sequence);
+                             on_done();
+                           });
+  advance();
+}
+
+// The earlier addresses stay, because this host may not reach the ones that a server uses.
+void VolumeSession::add_controllers(std::vector<std::string> addresses) {
+  std::vector<std::string>& known = attachment_.controllers;
+  const auto is_known = [&](const std::string& address) {
+    return std::ranges::count(known, address) > 0;
+  };
+  if (std::ranges::all_of(addresses, is_known)) return;
+  for (const std::string& address : known) {
+    if (addresses.size() >= kMaxControllerCount) break;
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  }
+  known = std::move(addresses);
+  query_.reset();
+  locate_count_ = last_locate_interval_ = 0;
+  if (handlers_.on_controllers_changed) handlers_.on_controllers_changed(known);
 }
 
 void VolumeSession::report_request_count(std::ptrdiff_t count) {
@@ -106,6 +143,7 @@ void VolumeSession::send_watch(MemberRoute& route) {
 void VolumeSession::check_progress(std::uint64_t previous_oldest_request_id) {
   if (!queue_.is_empty() && queue_.get_oldest_request_id() == previous_oldest_request_id) {
     if (stalled_interval_count_++ == 0) stalled_at_ = context_.runtime.get_time();
+    log_stall();
     locate_if_due();
   } else {
     stalled_interval_count_ = locate_count_ = last_locate_interval_ = 0;
@@ -117,6 +155,16 @@ void VolumeSession::check_progress(std::uint64_t previous_oldest_request_id) {
     }
   }
   advance();
+}
+
+void VolumeSession::log_stall() const {
+  const std::uint64_t count = stalled_interval_count_;
+  if (count < kFirstLoggedInterval || !std::has_single_bit(count)) return;
+  get_client_logger().warn(
+      "volume {}: a request has waited {} ms; primary {}{}",
+      format_volume_id(attachment_.zone, VolumeId(attachment_.config.volume_id())),
+      to_milliseconds(context_.runtime.get_time() - stalled_at_), primary_->describe_state(),
+      mirror_ != nullptr ? "; mirror " + mirror_->describe_state() : "");
 }
 
 void VolumeSession::locate_if_due() {
@@ -181,9 +229,10 @@ void VolumeSession::handle_io_reply(const pb::ServerMessage& message, const Buff
   if (primary_->get_state() != State::kOpen) return;
   acknowledged_sequence_ = std::max(acknowledged_sequence_, Sequence(message.io().sequence()));
   if (!queue_.handle_reply(message.request_id(), message.io(), payload)) {
-    spdlog::error("volume {}: node {} sent a reply that does not match its request",
-                  format_volume_id(VolumeId(attachment_.config.volume_id())),
-                  attachment_.config.primary().address());
+    get_client_logger().error(
+        "volume {}: node {} sent a reply that does not match its request",
+        format_volume_id(attachment_.zone, VolumeId(attachment_.config.volume_id())),
+        attachment_.config.primary().address());
     primary_->release();
     handle_refusal(*primary_);
   } else if (primary_ != nullptr) {
@@ -196,6 +245,7 @@ void VolumeSession::handle_control_message(MemberRoute& route, const pb::ServerM
   const bool is_current = route.is_about_exchange(message);
   if (message.has_opened()) {
     if (is_current && route.get_state() == State::kOpening) route.mark_open();
+    add_controllers({message.opened().controllers().begin(), message.opened().controllers().end()});
     apply_config(message.opened().config());
   } else if (message.has_config_changed()) {
     const pb::VolumeConfig& config = message.config_changed().config();
@@ -215,10 +265,16 @@ void VolumeSession::handle_control_message(MemberRoute& route, const pb::ServerM
                                        "the attachment has ended: {}", closed.message()));
     }
     if (is_current && closed.reason() == pb::Closed::INVALID) {
-      spdlog::error("volume {}: a node refused a request as invalid: {}",
-                    format_volume_id(VolumeId(attachment_.config.volume_id())), closed.message());
+      get_client_logger().error(
+          "volume {}: a node refused a request as invalid: {}",
+          format_volume_id(attachment_.zone, VolumeId(attachment_.config.volume_id())),
+          closed.message());
     }
-    if (is_current) handle_refusal(route);
+    if (is_current) {
+      route.set_refusal_message(closed.message());
+      handle_refusal(route);
+    }
+    add_controllers({closed.controllers().begin(), closed.controllers().end()});
     apply_config(closed.config());
   }
 }
@@ -301,6 +357,8 @@ pb::Open VolumeSession::make_open() const {
   open.set_attachment_secret(attachment_.config.attachment_secret());
   open.set_epoch(attachment_.config.epoch());
   open.set_acknowledged_sequence(acknowledged_sequence_);
+  open.set_writer_id(writer_id_);
+  open.set_is_settled(!queue_.has_sent_write());
   return open;
 }
 

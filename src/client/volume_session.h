@@ -20,8 +20,12 @@ class VolumeSession final : private NodeLink::Subscriber {
   ~VolumeSession();
 
   IoQueue& get_queue() { return queue_; }
+  [[nodiscard]] const IoQueue& get_queue() const { return queue_; }
   // Sends whatever the current state calls for. Every event ends with it, as must a push.
   void advance();
+  // Tells the primary that no write is outstanding, unless one is or the primary knows.
+  void report_settled(Callback on_done);
+  void add_controllers(std::vector<std::string> addresses);
 
   [[nodiscard]] std::uint64_t get_size() const { return attachment_.config.size_bytes(); }
   [[nodiscard]] std::optional<Time> get_stall_start() const {
@@ -44,6 +48,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   void advance_mirror();
   void send_watch(MemberRoute& route);
   void check_progress(std::uint64_t previous_oldest_request_id);
+  void log_stall() const;
   void locate_if_due();
   void handle_located(const Result<pb::VolumeConfig>& config);
 
@@ -57,7 +62,9 @@ class VolumeSession final : private NodeLink::Subscriber {
   VolumeAttachment attachment_;
   VolumeHandlers handlers_;
   IoQueue queue_;
+  std::uint64_t writer_id_;
   Sequence acknowledged_sequence_;
+  Sequence settled_sequence_;  // The value of acknowledged_sequence_ at the last report_settled().
 
   // Created on first use.
   std::unique_ptr<MemberRoute> primary_;

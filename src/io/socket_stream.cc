@@ -1,5 +1,7 @@
 #include "io/socket_stream.h"
 
+#include <poll.h>
+
 #include <algorithm>
 
 #include "security/tls_session.h"
@@ -363,6 +365,12 @@ void SocketStream::close_after_flush() {
   // A peer that sends before it reads must not be blocked by unread input.
   is_paused_ = true;
   resume_reading();
+}
+
+bool SocketStream::has_peer_closed() const {
+  pollfd request{.fd = socket_.get()};
+  return state_ == State::kClosed ||
+         (TEMP_FAILURE_RETRY(::poll(&request, 1, 0)) > 0 && (request.revents & POLLHUP) != 0);
 }
 
 void SocketStream::start_lingering() {

@@ -41,6 +41,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
     return unencrypted_.size() + unsent_.size();
   }
   void close_after_flush();
+  [[nodiscard]] bool has_peer_closed() const;
   [[nodiscard]] const std::string& get_peer_address() const { return peer_address_; }
   [[nodiscard]] const std::optional<Identity>& get_peer_identity() const { return peer_identity_; }
 

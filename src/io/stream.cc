@@ -21,6 +21,7 @@ class OwnedStream final : public Stream {
     return stream_->get_unsent_bytes();
   }
   void close_after_flush() override { stream_->close_after_flush(); }
+  [[nodiscard]] bool has_peer_closed() const override { return stream_->has_peer_closed(); }
   [[nodiscard]] const std::string& get_peer_address() const override {
     return stream_->get_peer_address();
   }

@@ -58,6 +58,10 @@ class Stream {
   // the stream until then.
   virtual void close_after_flush() = 0;
 
+  // Whether the peer can neither send nor receive any more. It asks the kernel, so it knows before
+  // any callback does, also while reading is paused.
+  [[nodiscard]] virtual bool has_peer_closed() const = 0;
+
   // "host:port", or "unix". Valid once connected.
   [[nodiscard]] virtual const std::string& get_peer_address() const = 0;
   // What the peer's certificate proves, if it sent one with an identity. Valid once connected.

@@ -24,6 +24,11 @@ struct Request {
   std::uint64_t cookie = 0;
   ByteRange range;
   Buffer payload;  // Of a write. One that exceeds kMaxPayloadSize is discarded.
+
+  [[nodiscard]] bool is_write() const {
+    return command == Command::kWrite || command == Command::kTrim ||
+           command == Command::kWriteZeroes;
+  }
 };
 
 // The position of the next message is unknown, so the connection must close.
@@ -41,6 +46,10 @@ class Parser {
   // The number of bytes that consume() takes next: from 1 to kMaxPayloadSize.
   [[nodiscard]] std::size_t get_read_size() const;
   ClientMessage consume(Buffer bytes);
+  // The write whose whole payload consume() takes next, or null.
+  [[nodiscard]] const Request* find_incomplete_write() const {
+    return state_ == State::kPayload && !is_discarding_body_ ? &request_ : nullptr;
+  }
   // Requests follow instead of options. Call it only after a complete message.
   void start_transmission() { state_ = State::kRequestHeader; }
 

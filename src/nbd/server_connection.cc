@@ -2,10 +2,26 @@
 
 #include <spdlog/spdlog.h>
 
+#include "nbd/volume_server.h"
+
 namespace bulkhead::nbd {
 namespace {
 
 constexpr std::size_t kMaxErrorMessageSize = 256;
+// Covers the bookkeeping of a request, and a reply without data.
+constexpr std::uint64_t kRequestOverhead = kKiB;
+// The library describes at most 1 GiB at once, in at most 4,096 extents.
+constexpr std::uint64_t kMaxBlockStatusSize = 32 * kKiB;
+constexpr std::size_t kMaxUnsentHandshakeSize = 16 * kKiB;
+// A small payload may keep a whole receive buffer alive, so it is copied once writes pile up.
+constexpr std::uint64_t kMaxCopiedPayloadSize = 32 * kKiB;
+constexpr std::uint64_t kMaxUncopiedBacklog = kMiB;
+
+std::uint64_t get_buffered_size(const Request& request) {
+  if (request.command == Command::kBlockStatus) return kMaxBlockStatusSize;
+  const bool has_data = request.command == Command::kRead || request.command == Command::kWrite;
+  return has_data && request.range.length <= kMaxPayloadSize ? request.range.length : 0;
+}
 
 ErrorCode to_error_code(Command command, const Status& status) {
   switch (status.code()) {
@@ -25,18 +41,14 @@ ErrorCode to_error_code(Command command, const Status& status) {
 
 }  // namespace
 
-ServerConnection::ServerConnection(std::unique_ptr<Stream> stream, AttachedVolume& volume,
-                                   std::vector<std::string> export_names, Callback on_finished)
-    : stream_(std::move(stream)),
-      volume_(volume),
-      on_finished_(std::move(on_finished)),
-      negotiation_(std::move(export_names)) {
+ServerConnection::ServerConnection(VolumeServer& server, std::unique_ptr<Stream> stream)
+    : server_(server), stream_(std::move(stream)), negotiation_(server.export_names_) {
   stream_->set_handlers({.on_data = [this](Buffer bytes) { handle_data(std::move(bytes)); },
-                         .on_drained = [this] { resume_reading_if_able(); },
+                         .on_drained = [this] { advance(); },
                          .on_end_of_input = [this] { drain(); },
-                         .on_closed = [this](const Status&) { handle_closed(); }});
+                         .on_closed = [this](const Status&) { close(); }});
   stream_->set_read_size(parser_.get_read_size());
-  stream_->pause_reading();
+  set_paused(true);
 }
 
 void ServerConnection::start() {
@@ -44,38 +56,38 @@ void ServerConnection::start() {
   state_ = State::kServing;
   output_ = Negotiation::make_greeting();
   flush_output();
-  stream_->resume_reading();
+  advance();
 }
 
 void ServerConnection::drain() {
-  if (state_ >= State::kClosing) return;
+  if (state_ >= State::kDraining) return;
   state_ = State::kDraining;
-  stream_->pause_reading();
-  if (request_count_ > 0) return;
-  state_ = State::kClosing;
-  stream_->close_after_flush();
+  drop_next_request();
+  set_paused(true);
+  close_if_peer_closed();
+  advance();
 }
 
-void ServerConnection::handle_closed() {
-  state_ = State::kClosed;
-  if (request_count_ == 0) std::exchange(on_finished_, nullptr)();
+void ServerConnection::close_if_peer_closed() {
+  if (!is_closed() && stream_->has_peer_closed()) close();
 }
 
-bool ServerConnection::can_take_request() const {
-  return state_ == State::kServing && request_count_ < kMaxRequestCount &&
-         buffered_size_ + stream_->get_unsent_bytes() < kMaxBufferedSize;
-}
-
-// Call it only when a send has just shown that the client is still there. A client that died while
-// reading was paused leaves writes in the socket, which must not land on those of its successor.
-void ServerConnection::resume_reading_if_able() {
-  if (can_take_request()) stream_->resume_reading();
+void ServerConnection::close() {
+  if (std::exchange(state_, State::kClosed) == State::kClosed) return;
+  drop_next_request();
+  set_paused(true);
+  scope_.cancel();
+  if (std::exchange(pending_write_count_, 0) > 0) server_.volume_->settle_requests([] {});
+  server_.schedule_cleanup();
 }
 
 void ServerConnection::handle_data(Buffer bytes) {
   ClientMessage message = parser_.consume(std::move(bytes));
   if (auto* request = std::get_if<Request>(&message)) {
-    handle_request(*request);
+    if (request->command == Command::kDisconnect) return drain();
+    next_request_ = std::move(*request);
+  } else if (const Request* write = parser_.find_incomplete_write()) {
+    next_request_ = *write;
   } else if (const auto* option = std::get_if<Option>(&message)) {
     handle_option(*option);
   } else if (const auto* flags = std::get_if<ClientFlags>(&message)) {
@@ -85,26 +97,79 @@ void ServerConnection::handle_data(Buffer bytes) {
     drain();
   }
   stream_->set_read_size(parser_.get_read_size());
-  if (state_ == State::kServing && !can_take_request()) stream_->pause_reading();
+  advance();
 }
 
 void ServerConnection::handle_option(const Option& option) {
-  const auto outcome = negotiation_.handle_option(option, volume_.get_size(), output_);
+  const auto outcome = negotiation_.handle_option(option, server_.volume_->get_size(), output_);
   flush_output();
   if (outcome == Negotiation::Outcome::kTransmit) parser_.start_transmission();
   if (outcome == Negotiation::Outcome::kClose) drain();
 }
 
-void ServerConnection::handle_request(Request& request) {
-  if (request.command == Command::kDisconnect) return drain();
-  // Every answered write is already durable, so a flush has nothing to wait for.
-  if (const Status status = check_request(request);
-      !status.ok() || request.command == Command::kFlush) {
-    return send_status(request.command, request.cookie, status);
+void ServerConnection::handle_reservation(MemoryReservation reservation) {
+  awaited_account_ = nullptr;
+  next_memory_.emplace(std::move(reservation));
+  advance();
+}
+
+void ServerConnection::advance() {
+  release_sent_replies();
+  if (state_ == State::kDraining && pending_count_ == 0) {
+    state_ = State::kClosing;
+    stream_->close_after_flush();
   }
-  if (request.command == Command::kRead) return start_read(request);
-  if (request.command == Command::kBlockStatus) return start_block_status(request);
-  start_write(request);
+  if (state_ != State::kServing) return;
+  if (!next_request_) {
+    // Only the replies to options have no reservation.
+    return set_paused(unsent_replies_.empty() &&
+                      stream_->get_unsent_bytes() > kMaxUnsentHandshakeSize);
+  }
+  set_paused(!reserve_memory(*next_request_));
+  if (is_paused_ || parser_.find_incomplete_write() != nullptr) return;
+  Request request = *std::move(next_request_);
+  MemoryReservation memory = *std::move(next_memory_);
+  drop_next_request();
+  start_request(std::move(request), std::move(memory));
+}
+
+void ServerConnection::release_sent_replies() {
+  if (unsent_replies_.empty()) return;
+  const std::uint64_t sent_position = output_position_ - stream_->get_unsent_bytes();
+  while (!unsent_replies_.empty() && unsent_replies_.front().end_position <= sent_position) {
+    buffered_size_ -= unsent_replies_.front().buffered_size;
+    unsent_replies_.pop_front();
+  }
+}
+
+// Returns whether next_memory_ is set.
+bool ServerConnection::reserve_memory(const Request& request) {
+  if (next_memory_) return true;
+  const std::uint64_t size = get_buffered_size(request);
+  if (awaited_account_ != nullptr || pending_count_ + unsent_replies_.size() >= kMaxRequestCount ||
+      buffered_size_ + size > kMaxBufferedSize) {
+    return false;
+  }
+  MemoryAccount& account = request.is_write() ? server_.write_memory_ : server_.read_memory_;
+  if (auto reservation = account.reserve(size + kRequestOverhead, *this)) {
+    next_memory_.emplace(*std::move(reservation));
+    return true;
+  }
+  awaited_account_ = &account;
+  return false;
+}
+
+void ServerConnection::drop_next_request() {
+  if (awaited_account_ != nullptr) std::exchange(awaited_account_, nullptr)->cancel_wait(*this);
+  next_request_.reset();
+  next_memory_.reset();
+}
+
+void ServerConnection::set_paused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) == is_paused) return;
+  if (!is_paused) return stream_->resume_reading();
+  stream_->pause_reading();
+  server_.schedule_peer_check();
 }
 
 // The volume checks the range.
@@ -141,60 +206,65 @@ Status ServerConnection::check_request(const Request& request) const {
                     request.flags);
 }
 
-void ServerConnection::start_read(const Request& request) {
-  begin_request(request.range.length);
-  volume_.read(request.range,
-               [this, cookie = request.cookie, range = request.range](Result<Buffer> data) {
-                 if (data.ok()) {
-                   send_data(cookie, range.offset, *std::move(data));
-                 } else {
-                   send_status(Command::kRead, cookie, data.status());
-                 }
-                 end_request(range.length);
-               });
-}
-
-void ServerConnection::start_write(Request& request) {
-  const auto size = static_cast<std::uint32_t>(request.payload.size());
-  begin_request(size);
-  auto on_done = [this, cookie = request.cookie, size,
-                  command = request.command](const Status& status) {
-    send_status(command, cookie, status);
-    end_request(size);
-  };
-  if (request.command == Command::kWrite) {
-    volume_.write(request.range.offset, std::move(request.payload), on_done);
-  } else {
-    volume_.write_zeros(request.range, on_done);
-  }
-}
-
-void ServerConnection::start_block_status(const Request& request) {
-  begin_request(0);
-  volume_.get_block_status(request.range, [this, request](const Result<BlockStatus>& status) {
-    if (status.ok()) {
-      send_extents(request, *status);
+// The reservation lasts as long as the volume holds the request, even if the connection does not.
+template <typename Value>
+auto ServerConnection::make_completion(const Request& request, MemoryReservation memory) {
+  return scope_.wrap([this, request, memory = std::move(memory)](Value result) mutable {
+    --pending_count_;
+    if constexpr (std::is_same_v<Value, const Status&>) {
+      --pending_write_count_;
+      send_reply(request, result);
     } else {
-      send_status(request.command, request.cookie, status.status());
+      result.ok() ? send_reply(request, *std::move(result)) : send_reply(request, result.status());
     }
-    end_request(0);
+    finish_request(request, std::move(memory), !request.is_write());
+    advance();
   });
 }
 
-void ServerConnection::begin_request(std::uint64_t buffered_size) {
-  ++request_count_;
-  buffered_size_ += buffered_size;
+void ServerConnection::start_request(Request request, MemoryReservation memory) {
+  buffered_size_ += get_buffered_size(request);
+  // Every answered write is already durable, so a flush has nothing to wait for.
+  if (const Status status = check_request(request);
+      !status.ok() || request.command == Command::kFlush) {
+    send_reply(request, status);
+    return finish_request(request, std::move(memory), /*has_buffered_reply=*/false);
+  }
+  server_.order_request(*this, request);
+  if (is_closed()) return;
+  ++pending_count_;
+  AttachedVolume& volume = *server_.volume_;
+  if (request.command == Command::kRead) {
+    return volume.read(request.range, make_completion<Result<Buffer>>(request, std::move(memory)));
+  }
+  if (request.command == Command::kBlockStatus) {
+    return volume.get_block_status(
+        request.range, make_completion<Result<BlockStatus>>(request, std::move(memory)));
+  }
+  ++pending_write_count_;
+  Buffer payload = std::exchange(request.payload, {});
+  auto on_done = make_completion<const Status&>(request, std::move(memory));
+  if (request.command != Command::kWrite) {
+    return volume.write_zeros(request.range, std::move(on_done));
+  }
+  if (payload.size() < kMaxCopiedPayloadSize &&
+      server_.write_memory_.get_used_size() > kMaxUncopiedBacklog) {
+    payload = Buffer::copy_from(payload.as_span());
+  }
+  volume.write(request.range.offset, std::move(payload), std::move(on_done));
 }
 
-// May destroy the connection.
-void ServerConnection::end_request(std::uint64_t buffered_size) {
-  --request_count_;
-  buffered_size_ -= buffered_size;
-  if (state_ == State::kClosed) return handle_closed();
-  if (state_ == State::kDraining) drain();
+void ServerConnection::finish_request(const Request& request, MemoryReservation memory,
+                                      bool has_buffered_reply) {
+  const std::uint64_t reply_size = has_buffered_reply ? get_buffered_size(request) : 0;
+  buffered_size_ -= get_buffered_size(request) - reply_size;
+  memory.shrink_to(reply_size + kRequestOverhead);
+  unsent_replies_.push_back({output_position_, reply_size, std::move(memory)});
 }
 
-void ServerConnection::send_status(Command command, std::uint64_t cookie, const Status& status) {
+void ServerConnection::send_reply(const Request& request, const Status& status) {
+  const Command command = request.command;
+  const std::uint64_t cookie = request.cookie;
   const ErrorCode code = to_error_code(command, status);
   const bool needs_chunk = negotiation_.has_structured_replies() &&
                            (command == Command::kRead || command == Command::kBlockStatus);
@@ -213,18 +283,19 @@ void ServerConnection::send_status(Command command, std::uint64_t cookie, const 
   flush_output();
 }
 
-void ServerConnection::send_data(std::uint64_t cookie, std::uint64_t offset, Buffer data) {
-  if (data.empty()) return send_status(Command::kRead, cookie, {});
+void ServerConnection::send_reply(const Request& request, Buffer data) {
+  if (data.empty()) return send_reply(request, Status());
   if (negotiation_.has_structured_replies()) {
-    append_chunk_header(ChunkType::kData, cookie, sizeof(offset) + data.size());
-    append_integers(output_, offset);
+    append_chunk_header(ChunkType::kData, request.cookie,
+                        sizeof(request.range.offset) + data.size());
+    append_integers(output_, request.range.offset);
   } else {
-    append_integers(output_, kSimpleReplyMagic, ErrorCode::kNone, cookie);
+    append_integers(output_, kSimpleReplyMagic, ErrorCode::kNone, request.cookie);
   }
   flush_output(std::move(data));
 }
 
-void ServerConnection::send_extents(const Request& request, const BlockStatus& status) {
+void ServerConnection::send_reply(const Request& request, const BlockStatus& status) {
   struct Extent {
     std::uint32_t length;
     std::uint32_t flags;
@@ -258,10 +329,9 @@ void ServerConnection::append_chunk_header(ChunkType type, std::uint64_t cookie,
 }
 
 void ServerConnection::flush_output(Buffer payload) {
-  if (state_ != State::kClosed) {
-    if (!output_.empty()) stream_->write_copy(as_bytes(output_));
-    if (!payload.empty()) stream_->write(std::move(payload));
-  }
+  output_position_ += output_.size() + payload.size();
+  if (!output_.empty()) stream_->write_copy(as_bytes(output_));
+  if (!payload.empty()) stream_->write(std::move(payload));
   output_.clear();
 }
 

@@ -1,63 +1,95 @@
 #pragma once
 
+#include <deque>
 #include <memory>
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "client/block_client.h"
+#include "common/callback_scope.h"
 #include "io/stream.h"
 #include "nbd/negotiation.h"
 #include "nbd/parser.h"
+#include "nbd/request_memory.h"
 
 namespace bulkhead::nbd {
 
-// Serves a volume to one NBD client. Destroy it from `on_finished`, or after the volume.
-class ServerConnection {
+class VolumeServer;
+
+// One NBD client of a VolumeServer. A request reserves its memory before its payload is read, and
+// keeps it until its reply has been sent.
+class ServerConnection final : private MemoryAccount::Waiter {
  public:
   // Reading pauses at these limits, which count unanswered requests and unsent replies.
   static constexpr std::size_t kMaxRequestCount = 4096;
   static constexpr std::uint64_t kMaxBufferedSize = 64 * kMiB;
 
-  // `on_finished` runs once the stream has closed and the volume has completed every request.
-  ServerConnection(std::unique_ptr<Stream> stream, AttachedVolume& volume,
-                   std::vector<std::string> export_names, Callback on_finished);
+  ServerConnection(VolumeServer& server, std::unique_ptr<Stream> stream);
+  ServerConnection(const ServerConnection&) = delete;
+  ServerConnection& operator=(const ServerConnection&) = delete;
+  ~ServerConnection() { drop_next_request(); }
 
   // Begins the handshake, unless it has begun.
   void start();
   // Takes no more requests, and closes after answering those that it has.
   void drain();
+  void close_if_peer_closed();
+
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+  [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
+  [[nodiscard]] bool has_pending_write() const { return pending_write_count_ > 0; }
 
  private:
   enum class State { kNew, kServing, kDraining, kClosing, kClosed };
 
+  struct UnsentReply {
+    std::uint64_t end_position = 0;  // In the stream's output.
+    std::uint64_t buffered_size = 0;
+    MemoryReservation memory;
+  };
+
   void handle_data(Buffer bytes);
   void handle_option(const Option& option);
-  void handle_request(Request& request);
-  [[nodiscard]] Status check_request(const Request& request) const;
-  void start_read(const Request& request);
-  void start_write(Request& request);
-  void start_block_status(const Request& request);
-  void begin_request(std::uint64_t buffered_size);
-  void end_request(std::uint64_t buffered_size);
-  void handle_closed();
-  [[nodiscard]] bool can_take_request() const;
-  void resume_reading_if_able();
+  void handle_reservation(MemoryReservation reservation) override;
+  // Does all that the limits allow. Every event ends with it.
+  void advance();
+  void release_sent_replies();
+  [[nodiscard]] bool reserve_memory(const Request& request);
+  void drop_next_request();
+  void set_paused(bool is_paused);
+  void close();
 
-  void send_status(Command command, std::uint64_t cookie, const Status& status);
-  void send_data(std::uint64_t cookie, std::uint64_t offset, Buffer data);
-  void send_extents(const Request& request, const BlockStatus& status);
+  [[nodiscard]] Status check_request(const Request& request) const;
+  void start_request(Request request, MemoryReservation memory);
+  template <typename Value>
+  auto make_completion(const Request& request, MemoryReservation memory);
+  void finish_request(const Request& request, MemoryReservation memory, bool has_buffered_reply);
+
+  void send_reply(const Request& request, const Status& status);
+  void send_reply(const Request& request, Buffer data);
+  void send_reply(const Request& request, const BlockStatus& status);
   void append_chunk_header(ChunkType type, std::uint64_t cookie, std::size_t length);
   void flush_output(Buffer payload = {});
 
+  VolumeServer& server_;
   std::unique_ptr<Stream> stream_;
-  AttachedVolume& volume_;
-  Callback on_finished_;
   Parser parser_;
   Negotiation negotiation_;
   State state_ = State::kNew;
-  std::size_t request_count_ = 0;
-  std::uint64_t buffered_size_ = 0;
+  bool is_paused_ = false;
+
+  // The request that waits for its memory, or then for its payload.
+  std::optional<Request> next_request_;
+  std::optional<MemoryReservation> next_memory_;
+  MemoryAccount* awaited_account_ = nullptr;
+
+  std::size_t pending_count_ = 0;  // Requests that the volume holds.
+  std::size_t pending_write_count_ = 0;
+  std::deque<UnsentReply> unsent_replies_;
+  std::uint64_t buffered_size_ = 0;  // Of both.
+  std::uint64_t output_position_ = 0;
   std::string output_;  // The reply being built. A member, to keep its allocation.
+  CallbackScope scope_;
 };
 
 }  // namespace bulkhead::nbd

@@ -16,7 +16,7 @@ function(bulkhead_add_fuzzer name run_count)
 endfunction()
 
 bulkhead_add_fuzzer(disk_records 20000 bulkhead_storage)
-bulkhead_add_fuzzer(nbd_connection 20000 bulkhead_nbd)
+bulkhead_add_fuzzer(nbd_connection 20000 bulkhead_nbd bulkhead_sim)
 bulkhead_add_fuzzer(frames 20000 bulkhead_io)
 bulkhead_add_fuzzer(node_messages 5000 bulkhead_server bulkhead_client bulkhead_sim)
 target_sources(fuzz_node_messages PRIVATE ../unit/server/scripted_zone.cc)

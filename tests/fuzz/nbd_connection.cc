@@ -30,7 +30,7 @@ void play_step(FieldReader& script, FakeServer& server) {
   if (action < 8) return send_request(script, stream);
   if (action < 12) return server.volume.complete_requests();
   if (action == 12) return stream.deliver(script.read_bytes(script.read<std::uint8_t>()));
-  if (action == 13) return server.connection->drain();
+  if (action == 13) return server.server.drain([] {});
   if (action == 14) return stream.handlers.on_end_of_input();
   server.volume.failure = absl::PermissionDeniedError("detached");
 }
@@ -51,7 +51,9 @@ void play_script(FieldReader script) {
   const std::size_t size = server.volume.content.size();
   server.stream->handlers.on_closed({});
   server.volume.complete_requests();
-  BULKHEAD_CHECK(!server.connection.has_value(), "the connection outlived its requests");
+  server.run_timers();
+  BULKHEAD_CHECK(server.server.get_connection_count() == 0, "the connection outlived its stream");
+  BULKHEAD_CHECK(server.pool.get_used_size() == 0, "a reservation outlived its request");
   BULKHEAD_CHECK(server.volume.content.size() == size);
 }
 

@@ -116,9 +116,11 @@ def test_detach_answers_requests_in_progress_and_removes_the_socket(cluster):
     with subprocess.Popen(
         [cluster.cli.executable, "volume", "detach", "data"], env=cluster.cli.environment,
     ) as detach:
-        wait_until(lambda: not get_socket_path(uri).exists(), "the socket is removed")
+        with pytest.raises(subprocess.TimeoutExpired):
+            detach.wait(0.5)
         cluster.resume_processes(mirror)
         assert poll_command(handle, cookie, 30)
+    assert not get_socket_path(uri).exists()
     assert detach.returncode == 0
     assert list_state_files(cluster) == []
     assert read_range(connect_nbd(cluster.attach_volume("data")), 4096) == data

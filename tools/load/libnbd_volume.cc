@@ -48,6 +48,9 @@ class LibnbdVolume final : public AttachedVolume {
   void get_block_status(ByteRange, BlockStatusCallback on_done) override {
     refuse(std::move(on_done));
   }
+  // The load waits for all its requests.
+  void settle_requests(Callback on_settled) override { loop_.post(std::move(on_settled)); }
+  [[nodiscard]] bool overlaps_pending_write(ByteRange) const override { return true; }
   [[nodiscard]] std::uint64_t get_size() const override { return size_; }
 
  private:

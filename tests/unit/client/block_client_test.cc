@@ -1,6 +1,7 @@
 #include "client/block_client.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include <optional>
 #include <random>
@@ -230,6 +231,69 @@ TEST_F(BlockClientTest, HeldWritesDoNotBlockReads) {
   EXPECT_TRUE(wait_for_writes(1s));
 }
 
+TEST_F(BlockClientTest, ReadAfterTheBarrierWaitsOnlyForWritesToItsBlocks) {
+  first_.holds_writes = true;
+  start_write(0, kBlockSize, 1);
+  world_.run_for(10ms);
+  start_write(0, 2 * kBlockSize, 2);
+  EXPECT_EQ(read({0, 1})->data()[0], 0) << "the writes' caller is still waiting";
+  bool is_settled = false;
+  volume_->settle_requests([&] { is_settled = true; });
+  std::optional<Result<Buffer>> overlapping;
+  volume_->read({0, 1}, [&](Result<Buffer> data) { overlapping = std::move(data); });
+  EXPECT_TRUE(read({2 * kBlockSize, 1}).ok());
+  world_.run_for(10s);
+  EXPECT_FALSE(overlapping.has_value() || is_settled);
+  first_.release_writes();
+  ASSERT_TRUE(world_.run_until([&] { return overlapping.has_value() && is_settled; }, 1s));
+  EXPECT_EQ((*overlapping)->data()[0], 2);
+}
+
+TEST_F(BlockClientTest, OpenIsSettledOnlyWithoutAnUnansweredWrite) {
+  const auto get_last_open = [this] {
+    return std::find_if(first_.received.rbegin(), first_.received.rend(),
+                        std::mem_fn(&Body::has_open))
+        ->open();
+  };
+  first_.holds_writes = true;
+  start_write(0);
+  world_.run_for(10ms);
+  const pb::Open first_open = get_last_open();
+  EXPECT_TRUE(first_open.is_settled());
+  world_.get_fabric().reset_connections("first");
+  world_.run_for(1s);
+  EXPECT_FALSE(get_last_open().is_settled());
+  first_.release_writes();
+  bool is_settled = false;
+  volume_->settle_requests([&] { is_settled = true; });
+  ASSERT_TRUE(world_.run_until([&] { return is_settled; }, 1s));
+  EXPECT_TRUE(get_last_open().is_settled());
+  EXPECT_EQ(get_last_open().writer_id(), first_open.writer_id());
+}
+
+TEST_F(BlockClientTest, EndOfTheAttachmentPassesTheBarrier) {
+  first_.config.set_attachment_number(2);
+  start_write(0);
+  bool is_settled = false;
+  volume_->settle_requests([&] { is_settled = true; });
+  EXPECT_TRUE(absl::IsPermissionDenied(read({0, 1}).status()));
+  EXPECT_TRUE(is_settled);
+}
+
+TEST_F(BlockClientTest, LearnsTheControllersAddressesFromAFormerMember) {
+  VolumeAttachment attachment{"a", {"removed:1"}, make_config(Epoch(1), first_, second_)};
+  attachment.config.set_volume_id(1);
+  std::vector<std::string> stored;
+  volume_ = client_.open_volume(
+      attachment, {.on_controllers_changed = [&](const auto& addresses) { stored = addresses; }});
+  located_ = third_.config = make_config(Epoch(5), third_, second_);
+  first_.config.Clear();
+  first_.controllers = {"controller:1"};
+  second_.process.crash();
+  EXPECT_TRUE(read({0, 1}).ok());
+  EXPECT_EQ(stored, (std::vector<std::string>{"controller:1", "removed:1"}));
+}
+
 TEST_F(BlockClientTest, AsksTheControllerWhenBothMembersHaveMoved) {
   first_.process.crash();
   second_.config.Clear();
@@ -258,6 +322,7 @@ TEST_F(BlockClientTest, FindsThePrimaryAtANewAddressAsQuicklyAfterALongOutage) {
 }
 
 TEST_F(BlockClientTest, LoadOnTheZoneDoesNotGrowWithTheCountOfStalledVolumes) {
+  spdlog::set_level(spdlog::level::err);
   first_.process.crash();
   second_.process.crash();
   std::vector<std::unique_ptr<AttachedVolume>> volumes;

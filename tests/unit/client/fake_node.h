@@ -45,6 +45,7 @@ class FakeNode {
   sim::Process process;
   pb::Member member;
   pb::VolumeConfig config;  // Empty if the node does not know the volume.
+  std::vector<std::string> controllers;
   bool can_serve = true;
   bool holds_writes = false;
   std::vector<pb::ClientMessage> received;
@@ -93,6 +94,7 @@ class FakeNode {
       *reply.mutable_opened()->mutable_config() = get_config(message);
     } else {
       *reply.mutable_closed()->mutable_config() = get_config(message);
+      reply.mutable_closed()->mutable_controllers()->Add(controllers.begin(), controllers.end());
     }
     peer.send(reply);
   }

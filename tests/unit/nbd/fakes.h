@@ -5,13 +5,16 @@
 #include <optional>
 
 #include "common/check.h"
-#include "nbd/server_connection.h"
+#include "nbd/volume_server.h"
+#include "sim/process.h"
 
 namespace bulkhead::nbd {
 
 // A stream whose peer is the test.
 class FakeStream final : public Stream {
  public:
+  ~FakeStream() override { *is_destroyed = true; }
+
   void set_handlers(StreamHandlers next) override { handlers = std::move(next); }
   void set_read_size(std::size_t size) override { read_size = size; }
   void pause_reading() override { is_paused = true; }
@@ -23,6 +26,7 @@ class FakeStream final : public Stream {
   }
   [[nodiscard]] std::size_t get_unsent_bytes() const override { return output.size(); }
   void close_after_flush() override { is_closing = true; }
+  [[nodiscard]] bool has_peer_closed() const override { return is_peer_closed; }
   [[nodiscard]] const std::string& get_peer_address() const override { return address_; }
   [[nodiscard]] const std::optional<Identity>& get_peer_identity() const override {
     return identity_;
@@ -39,12 +43,21 @@ class FakeStream final : public Stream {
     input.erase(0, offset);
   }
 
+  // The peer receives all that is queued.
+  std::string take_output() {
+    std::string bytes = std::exchange(output, {});
+    handlers.on_drained();
+    return bytes;
+  }
+
   StreamHandlers handlers;
   std::string input;
   std::string output;
   std::size_t read_size = 0;
   bool is_paused = false;
   bool is_closing = false;
+  bool is_peer_closed = false;
+  std::shared_ptr<bool> is_destroyed = std::make_shared<bool>();
 
  private:
   std::string address_ = "unix";
@@ -86,6 +99,12 @@ class FakeVolume final : public AttachedVolume {
     });
   }
 
+  void settle_requests(Callback on_settled) override {
+    barrier_indexes.push_back(pending.size());
+    pending.push_back(std::move(on_settled));
+  }
+
+  [[nodiscard]] bool overlaps_pending_write(ByteRange) const override { return true; }
   [[nodiscard]] std::uint64_t get_size() const override { return content.size(); }
 
   void complete_requests() {
@@ -94,6 +113,7 @@ class FakeVolume final : public AttachedVolume {
 
   std::string content = std::string(2 * kBlockSize, '\0');
   std::deque<Callback> pending;
+  std::vector<std::size_t> barrier_indexes;  // In `pending`.
   Status failure;
 
  private:
@@ -109,19 +129,25 @@ class FakeVolume final : public AttachedVolume {
   }
 };
 
-// A started connection between the two fakes, for the export "data".
+// A server of a fake volume named "data", and its first connection.
 struct FakeServer {
-  FakeServer() {
+  // The server owns the stream.
+  FakeStream* connect() {
     auto owned_stream = std::make_unique<FakeStream>();
-    stream = owned_stream.get();
-    connection.emplace(std::move(owned_stream), volume, std::vector<std::string>{"data"},
-                       [this] { connection.reset(); });
-    connection->start();
+    FakeStream* new_stream = owned_stream.get();
+    server.add_connection(std::move(owned_stream));
+    server.start_connections();
+    return new_stream;
   }
 
-  std::optional<ServerConnection> connection;
-  FakeVolume volume;
-  FakeStream* stream = nullptr;
+  void run_timers() { world.run_for(std::chrono::milliseconds(200)); }
+
+  sim::World world;
+  sim::Process process{world, {Role::kAgent, "", "agent"}};
+  MemoryPool pool{process};
+  VolumeServer server{process, pool, std::make_unique<FakeVolume>(), {"data"}};
+  FakeVolume& volume = dynamic_cast<FakeVolume&>(server.get_volume());
+  FakeStream* stream = connect();
 };
 
 inline std::string encode_option(OptionCode code, std::string_view data = {}) {

@@ -25,7 +25,7 @@ std::string encode_chunk(ChunkType type, const std::string& data) {
 class ServerConnectionTest : public testing::Test, protected FakeServer {
  protected:
   std::string exchange(std::string_view input) {
-    stream->output.clear();
+    stream->take_output();
     stream->deliver(input);
     volume.complete_requests();
     return stream->output;
@@ -112,15 +112,6 @@ TEST_F(ServerConnectionTest, FramingErrorAnswersEarlierRequestsAndCloses) {
   EXPECT_TRUE(stream->is_closing);
 }
 
-TEST_F(ServerConnectionTest, OutlivesItsStreamUntilItsRequestsComplete) {
-  exchange(encode_handshake(false));
-  stream->deliver(encode_request(Command::kRead, 0, 1));
-  stream->handlers.on_closed(absl::UnavailableError("reset"));
-  EXPECT_TRUE(connection.has_value());
-  volume.complete_requests();
-  EXPECT_FALSE(connection.has_value());
-}
-
 TEST_F(ServerConnectionTest, PausesReadingAtTheRequestAndMemoryLimits) {
   exchange(encode_handshake(false));
   for (std::size_t index = 0; index <= ServerConnection::kMaxRequestCount; ++index) {
@@ -128,11 +119,9 @@ TEST_F(ServerConnectionTest, PausesReadingAtTheRequestAndMemoryLimits) {
   }
   EXPECT_EQ(volume.pending.size(), ServerConnection::kMaxRequestCount);
   volume.complete_requests();
-  EXPECT_TRUE(stream->is_paused) << "the client may have died";
-  stream->output.clear();
-  stream->handlers.on_drained();
-  exchange("");
-  EXPECT_TRUE(stream->input.empty());
+  EXPECT_TRUE(stream->is_paused) << "the replies are unsent";
+  EXPECT_EQ(exchange(""), encode_simple_reply(ErrorCode::kNone));
+  stream->take_output();
 
   volume.content.resize(kMaxPayloadSize);
   const std::string large_read = encode_request(Command::kRead, 0, kMaxPayloadSize);
@@ -140,8 +129,11 @@ TEST_F(ServerConnectionTest, PausesReadingAtTheRequestAndMemoryLimits) {
   EXPECT_EQ(volume.pending.size(), 1);
   volume.complete_requests();
   EXPECT_TRUE(stream->is_paused) << "the reply is unsent";
-  stream->output.clear();
+  stream->output.resize(1);
   stream->handlers.on_drained();
+  EXPECT_TRUE(volume.pending.empty()) << "its last byte keeps the whole buffer";
+  stream->take_output();
+  EXPECT_EQ(volume.pending.size(), 1);
   EXPECT_FALSE(stream->is_paused);
 }
 

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/block_client.h"
+#include "nbd/server_connection.h"
+
+namespace bulkhead::nbd {
+
+// Serves one volume to its NBD connections. It bounds their memory, and keeps the writes of a
+// client that has gone from applying after another client's later request.
+class VolumeServer {
+ public:
+  VolumeServer(Runtime& runtime, MemoryPool& pool, std::unique_ptr<AttachedVolume> volume,
+               std::vector<std::string> export_names);
+
+  // The handshake begins with the next start_connections().
+  void add_connection(std::unique_ptr<Stream> stream);
+  void start_connections();
+  // Takes no more requests. `on_drained` runs once the connections have closed and the volume is
+  // settled, and must not destroy the server.
+  void drain(Callback on_drained);
+
+  [[nodiscard]] AttachedVolume& get_volume() const { return *volume_; }
+  [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
+
+ private:
+  friend class ServerConnection;
+
+  // Called just before `sender` passes a request to the volume. It may close any connection.
+  void order_request(ServerConnection& sender, const Request& request);
+  // A connection that is not reading gets no event when its client goes.
+  void schedule_peer_check();
+  void schedule_cleanup();
+
+  // The requests that volume_ holds have reservations, also after their connection has closed.
+  // Writes have their own account, so that stalled ones leave room for reads.
+  MemoryAccount read_memory_;
+  MemoryAccount write_memory_;
+  std::unique_ptr<AttachedVolume> volume_;
+  std::vector<std::string> export_names_;
+  std::list<ServerConnection> connections_;
+  // The connection whose client is known to have outlived the others' latest request, or null.
+  const ServerConnection* verified_sender_ = nullptr;
+  Timer peer_check_timer_;
+  Timer cleanup_timer_;
+  Callback on_drained_;
+};
+
+}  // namespace bulkhead::nbd

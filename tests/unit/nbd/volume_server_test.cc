@@ -1,0 +1,124 @@
+#include "nbd/volume_server.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/unit/nbd/fakes.h"
+
+namespace bulkhead::nbd {
+namespace {
+
+std::string encode_write(const std::string& data) {
+  return encode_request(Command::kWrite, 0, data.size()) + data;
+}
+
+class VolumeServerTest : public testing::Test, protected FakeServer {
+ protected:
+  FakeStream* negotiate() {
+    FakeStream* client = connect();
+    client->deliver(encode_handshake(false));
+    client->take_output();
+    return client;
+  }
+};
+
+TEST_F(VolumeServerTest, UnreadWriteOfADeadClientDoesNotFollowALaterWrite) {
+  FakeStream* dead_client = negotiate();
+  FakeStream* successor = negotiate();
+  dead_client->deliver(encode_write("one"));
+  dead_client->is_peer_closed = true;
+  successor->deliver(encode_write("new"));
+  dead_client->deliver(encode_request(Command::kRead, 0, 1) + encode_write("old"));
+  volume.complete_requests();
+  EXPECT_EQ(volume.content.substr(0, 3), "new");
+}
+
+TEST_F(VolumeServerTest, UnreadWriteOfADeadClientDoesNotFollowALaterRead) {
+  FakeStream* dead_client = negotiate();
+  dead_client->deliver(encode_write("one"));
+  volume.complete_requests();
+  dead_client->is_peer_closed = true;
+  negotiate()->deliver(encode_request(Command::kRead, 0, 3));
+  dead_client->deliver(encode_write("two"));
+  volume.complete_requests();
+  EXPECT_EQ(volume.content.substr(0, 3), "one");
+}
+
+TEST_F(VolumeServerTest, BarrierPrecedesTheFirstReadAfterAWritersExit) {
+  FakeStream* writer = negotiate();
+  FakeStream* reader = negotiate();
+  writer->deliver(encode_write("new"));
+  reader->deliver(encode_request(Command::kRead, 0, 3));
+  EXPECT_TRUE(volume.barrier_indexes.empty());
+  writer->is_peer_closed = true;
+  reader->deliver(encode_request(Command::kRead, 0, 3));
+  EXPECT_EQ(volume.barrier_indexes, std::vector<std::size_t>{2});
+  EXPECT_EQ(volume.pending.size(), 4);
+}
+
+TEST_F(VolumeServerTest, ClosedConnectionFreesItsStreamWhileItsWriteWaits) {
+  for (const bool is_paused : {false, true}) {
+    FakeStream* client = negotiate();
+    const auto is_destroyed = client->is_destroyed;
+    client->deliver(encode_write("new"));
+    if (is_paused) client->deliver(encode_request(Command::kDisconnect, 0, 0));
+    run_timers();
+    ASSERT_FALSE(*is_destroyed);
+    client->is_peer_closed = true;
+    if (!is_paused) client->handlers.on_end_of_input();
+    run_timers();
+    EXPECT_TRUE(*is_destroyed);
+  }
+  volume.complete_requests();
+}
+
+TEST_F(VolumeServerTest, WritesOfClosedConnectionsStayBoundedAndLeaveRoomForReads) {
+  const std::string write = encode_write(std::string(8 * kMiB, 'x'));
+  for (int index = 0; index < 30; ++index) {
+    FakeStream* client = negotiate();
+    client->deliver(write);
+    client->handlers.on_closed(absl::UnavailableError("reset"));
+    run_timers();
+  }
+  const std::size_t write_count = volume.pending.size() - volume.barrier_indexes.size();
+  EXPECT_EQ(write_count, MemoryAccount::kMaxSize / (8 * kMiB) - 1);
+  FakeStream* client = negotiate();
+  const std::size_t pending_count = volume.pending.size();
+  client->deliver(encode_request(Command::kRead, 0, 32 * kMiB) + write);
+  EXPECT_EQ(volume.pending.size(), pending_count + 1);
+  volume.complete_requests();
+  run_timers();
+  client->deliver();
+  EXPECT_EQ(volume.pending.size(), 1);
+}
+
+TEST_F(VolumeServerTest, UnsentRepliesOfAllConnectionsShareOneBound) {
+  volume.content.resize(32 * kMiB);
+  std::vector<FakeStream*> clients;
+  for (int index = 0; index < 8; ++index) {
+    clients.push_back(negotiate());
+    clients.back()->deliver(encode_request(Command::kRead, 0, 32 * kMiB));
+    volume.complete_requests();
+  }
+  const auto has_reply = [](const FakeStream* client) { return !client->output.empty(); };
+  EXPECT_EQ(std::ranges::count_if(clients, has_reply), 4);
+  clients[0]->take_output();
+  run_timers();
+  volume.complete_requests();
+  EXPECT_TRUE(has_reply(clients[4]));
+  EXPECT_FALSE(has_reply(clients[5]));
+}
+
+TEST_F(VolumeServerTest, DrainSettlesTheVolumeAfterTheLastConnection) {
+  bool is_drained = false;
+  server.drain([&] { is_drained = true; });
+  run_timers();
+  EXPECT_TRUE(stream->is_closing && volume.pending.empty());
+  stream->handlers.on_closed({});
+  run_timers();
+  EXPECT_FALSE(is_drained);
+  volume.complete_requests();
+  EXPECT_TRUE(is_drained);
+}
+
+}  // namespace
+}  // namespace bulkhead::nbd
