@@ -50,6 +50,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Writers in zone {{ $labels.zone }} wait while copies use the whole budget.
+      - alert: BulkheadReplicasShareRack
+        expr: max by (zone) (bulkhead_zone_shared_rack_volumes) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Volumes in zone {{ $labels.zone }} have both replicas in one rack.
       - alert: BulkheadSpareSpaceLow
         expr: min by (zone) (bulkhead_zone_spare_bytes / bulkhead_zone_capacity_bytes) < 0.1
         for: 15m

@@ -44,12 +44,15 @@ tests:
       - {series: 'bulkhead_zone_spare_bytes{zone="a"}', values: 9x20}
       - {series: 'bulkhead_zone_capacity_bytes{zone="b"}', values: 100x20}
       - {series: 'bulkhead_zone_spare_bytes{zone="b"}', values: 9x5 11x15}
+      - {series: 'bulkhead_zone_shared_rack_volumes{zone="a"}', values: 2x20}
+      - {series: 'bulkhead_zone_shared_rack_volumes{zone="b"}', values: 2x5 0x15}
     promql_expr_test:
       - expr: group by (alertname, zone, reason) (ALERTS{alertstate="firing"})
         eval_time: 16m
         exp_samples:
           - {labels: '{alertname="BulkheadRecoveryBlocked",zone="a",reason="no_space"}', value: 1}
           - {labels: '{alertname="BulkheadRecoveryBudgetExhausted",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadReplicasShareRack",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadSpareSpaceLow",zone="a"}', value: 1}
 
   - name: processes

@@ -262,6 +262,9 @@ paths:
               required: [budget]
               properties:
                 budget: {type: string, examples: ["20%", 50MiB/s, "0"]}
+                copy_limit:
+                  description: A lower limit for copies alone. Omitting it removes the limit.
+                  type: string
       responses: {"200": *recovery_status, default: *error}
   /v1/zones/{zone}/servers:
     parameters: [*zone]
@@ -516,10 +519,12 @@ components:
       properties:
         zone: {type: string}
         budget: {type: string, description: As the operator set it}
-        budget_bytes_per_second:
-          description: The effective budget, never below rejoin_bytes_per_second
+        budget_bytes_per_second: *count
+        copy_limit_bytes_per_second: {type: [integer, "null"]}
+        rejoin_bytes_per_second:
+          description: What rejoin and repair may use without a grant. It is part of a budget above 0.
           type: integer
-        rejoin_bytes_per_second: *count
+        shared_rack_count: {type: integer, description: Volumes with both replicas in one rack}
         granted_bytes_per_second: *count
         queued_count: *count
         active_count: *count

@@ -33,6 +33,8 @@ class Parameters:
     writes_at_mark: bool = False
     # The budget of each zone, as a fraction of the sum of its servers' bandwidths.
     budget_fraction: float = 0.2
+    # If not None, a lower limit for copies alone, as a fraction of the same sum.
+    copy_fraction: float | None = None
     # Servers of zone a that are stopped while the volumes are created, for a scenario to add.
     added_server_count: int = 0
     # If not 0, replaces the fill size of the affected volumes that have a writer.
@@ -57,7 +59,9 @@ class Parameters:
 
     @property
     def copy_bytes_per_second(self) -> float:
-        """The part of the budget that is not set aside for rejoin."""
+        """The copy limit, or the part of the default budget that is not set aside for rejoin."""
+        if self.copy_fraction is not None:
+            return self.budget_bytes_per_second * self.copy_fraction / self.budget_fraction
         return self.budget_bytes_per_second * (1 - REJOIN_SHARE / self.budget_fraction)
 
 

@@ -66,6 +66,10 @@ class Testbed:
         servers = self.select_processes("server")
         self.firewall.install_rules(servers, self.select_processes("placement"))
         self.servers = servers[:parameters.server_counts[0]]
+        if parameters.copy_fraction is not None:
+            cluster.cli.run(
+                "recovery", "set-budget", "--zone", "a", f"{100 * parameters.budget_fraction:g}%",
+                "--copy-limit", f"{100 * parameters.copy_fraction:g}%")
         self.added_servers = servers[parameters.server_counts[0]:]
         if self.added_servers:
             cluster.stop_processes(*get_names(self.added_servers))

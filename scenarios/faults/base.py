@@ -60,8 +60,8 @@ def limit_copy_rate(parameters: Parameters, size: str) -> Parameters:
     if size == "small":
         # The spare space then takes twice the bytes of a second's budget, so P4 can be violated.
         parameters = replace(parameters, fill_sizes=(MIB, *parameters.fill_sizes[1:]))
-    return replace(
-        parameters, server_bandwidth=125 * MEGABYTE, budget_fraction=REJOIN_SHARE + copy_share)
+    return replace(parameters, server_bandwidth=125 * MEGABYTE,
+                   budget_fraction=REJOIN_SHARE + copy_share, copy_fraction=copy_share)
 
 
 def find_maximum(values: list[float]) -> float | None:

@@ -141,8 +141,9 @@ void FluidZone::send_grants(std::size_t server) {
   schedule_event(kMessageLatency,
                  [this, server, report_at,
                   grants = scheduler_->issue_grants(servers_[server].index, 0, *report_at)] {
-                   if (servers_[server].is_up)
-                     apply_grants(server, grants, *report_at + kGrantTerm);
+                   if (!servers_[server].is_up) return;
+                   servers_[server].report.set_standing_rejoin_rate(grants.standing_rejoin_rate());
+                   apply_grants(server, grants, *report_at + kGrantTerm);
                  });
 }
 

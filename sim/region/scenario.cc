@@ -394,7 +394,10 @@ class Scenario {
     return count;
   }
   [[nodiscard]] double get_budget() const {
-    return static_cast<double>(zone_->get_scheduler().get_budget());
+    const placement::Scheduler& scheduler = zone_->get_scheduler();
+    // A budget of 0 leaves rejoin its share.
+    return static_cast<double>(scheduler.get_budget() > 0 ? scheduler.get_budget()
+                                                          : scheduler.get_rejoin_share());
   }
   [[nodiscard]] pb::RecoveryStatus get_status() const {
     return placement::StatusReporter(zone_->get_scheduler()).get_status({}, zone_->get_time());

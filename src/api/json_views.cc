@@ -161,11 +161,15 @@ JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatu
   return {{"zone", zone},
           {"budget", status.budget()},
           {"budget_bytes_per_second", status.budget_bytes_per_second()},
+          {"copy_limit_bytes_per_second", status.has_copy_limit_bytes_per_second()
+                                              ? JsonView(status.copy_limit_bytes_per_second())
+                                              : JsonView()},
           {"rejoin_bytes_per_second", status.rejoin_bytes_per_second()},
           {"granted_bytes_per_second", status.granted_bytes_per_second()},
           {"queued_count", status.queued_count()},
           {"active_count", status.active_count()},
           {"degraded_count", status.degraded_count()},
+          {"shared_rack_count", status.shared_rack_count()},
           {"standby_count", status.standby_count()},
           {"waiting_writer_count", status.waiting_writer_count()},
           {"longest_writer_wait_seconds", status.longest_writer_wait_seconds()},

@@ -40,6 +40,10 @@ Status set_budget(const CallPointer& call) {
   pb::PlacementRequest request;
   request.mutable_set_budget()->set_budget(body.get_string("budget"));
   body.record_error(parse_budget(request.set_budget().budget()).status());
+  if (body.has_field("copy_limit")) {
+    request.mutable_set_budget()->set_copy_limit(body.get_string("copy_limit"));
+    body.record_error(parse_budget(request.set_budget().copy_limit()).status());
+  }
   BULKHEAD_RETURN_IF_ERROR(body.finish());
   send_recovery_request(call, *zone, std::move(request));
   return {};

@@ -26,16 +26,31 @@ Status show_recovery_status(const CliSession& session) {
 Status set_recovery_budget(const CliSession& session) {
   const std::string budget = session.arguments.get_text("BUDGET");
   BULKHEAD_RETURN_IF_ERROR(parse_budget(budget).status());
+  json body{{"budget", budget}};
+  if (session.arguments.has("--copy-limit")) {
+    Budget copy_limit;
+    BULKHEAD_RETURN_IF_ERROR(
+        session.arguments.parse_into("--copy-limit", parse_budget, copy_limit));
+    body["copy_limit"] = session.arguments.get_text("--copy-limit");
+  }
   BULKHEAD_ASSIGN_OR_RETURN(
-      status,
-      session.api.call({"PUT", session.get_zone_target("/recovery/budget"), {{"budget", budget}}}));
-  std::string text =
-      fmt::format("The effective recovery budget of zone {} is {}.", session.get_zone(),
-                  format_rate_field(status, "budget_bytes_per_second"));
+      status, session.api.call({"PUT", session.get_zone_target("/recovery/budget"), body}));
+  if (body.contains("copy_limit") && !has_copy_limit(status)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the budget is set, but zone {}'s placement service ignored --copy-limit\n"
+                      "Upgrade placement, and repeat the command.",
+                      session.get_zone());
+  }
+  std::string text = fmt::format("The recovery budget of zone {} is {}.", session.get_zone(),
+                                 format_rate_field(status, "budget_bytes_per_second"));
+  if (has_copy_limit(status)) {
+    text += fmt::format(" Copies are limited to {}.",
+                        format_rate_field(status, "copy_limit_bytes_per_second"));
+  }
   if (is_budget_at_minimum(status)) {
     const std::string note =
-        "The effective budget is never below the share that rejoin needs. Nothing is copied to new "
-        "replicas, so writes to a degraded volume wait until its other server returns.";
+        "Servers keep only the share that rejoin needs. Nothing is copied to new replicas, so "
+        "writes to a degraded volume wait until its other server returns.";
     if (session.arguments.has("--json")) print_note("note: " + note);
     text += "\n" + note;
   }
@@ -121,7 +136,9 @@ CommandList list_recovery_commands() {
           {"recovery set-budget",
            "Limit the zone's recovery traffic",
            "recovery set-budget --zone a 20%",
-           {zone, {"BUDGET", kRequired, "", "20% of the zone's bandwidth, 50MiB/s, or 0"}}},
+           {zone,
+            {"BUDGET", kRequired, "", "20% of the zone's bandwidth, 50MiB/s, or 0"},
+            {"--copy-limit", kOptional, "RATE", "A lower limit for copies alone (default: none)"}}},
           set_recovery_budget),
       make_api_command({"recovery pause",
                         "Stop all copying, and keep the budget",

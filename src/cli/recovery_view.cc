@@ -6,8 +6,13 @@ namespace bulkhead {
 
 using nlohmann::json;
 
+bool has_copy_limit(const json& status) {
+  return !status.value("copy_limit_bytes_per_second", json()).is_null();
+}
+
 bool is_budget_at_minimum(const json& status) {
-  return status.at("budget_bytes_per_second") <= status.at("rejoin_bytes_per_second");
+  return status.at("budget_bytes_per_second") == 0 ||
+         status.value("copy_limit_bytes_per_second", json()) == 0;
 }
 
 std::string format_recovery_entries(const json& entries) {
@@ -29,8 +34,10 @@ std::string format_recovery_status(const json& status) {
   std::vector<Row> rows{
       {"Zone", format_field(status, "zone")},
       {"Budget", format_field(status, "budget") + (is_paused ? " (recovery is paused)" : "")},
-      {"Effective budget", format_rate_field(status, "budget_bytes_per_second")},
-      {"  for rejoin", format_rate_field(status, "rejoin_bytes_per_second")},
+      {"  as a rate", format_rate_field(status, "budget_bytes_per_second")},
+      {"  copy limit",
+       has_copy_limit(status) ? format_rate_field(status, "copy_limit_bytes_per_second") : "none"},
+      {"  kept for rejoin", format_rate_field(status, "rejoin_bytes_per_second")},
       {"  granted", format_rate_field(status, "granted_bytes_per_second")},
       {"Copying", format_field(status, "active_count")},
       {"Queued", format_field(status, "queued_count")}};
@@ -38,6 +45,9 @@ std::string format_recovery_status(const json& status) {
     if (count != 0) rows.push_back({"  " + reason, count.dump()});
   }
   rows.push_back({"Waiting writers", format_field(status, "waiting_writer_count")});
+  if (status.value("shared_rack_count", 0) != 0) {
+    rows.push_back({"Both replicas in one rack", format_field(status, "shared_rack_count")});
+  }
   rows.push_back({"Time left", format_seconds_field(status, "estimated_seconds")});
   rows.push_back({"Copied so far", format_size_field(status, "copied_bytes_total")});
   const json& entries = status.at("entries");

@@ -5,7 +5,8 @@
 
 namespace bulkhead {
 
-// Whether the budget leaves only the share of rejoin, so that nothing is copied.
+bool has_copy_limit(const nlohmann::json& status);
+// Whether the budget or the copy limit is 0, so that nothing is copied.
 bool is_budget_at_minimum(const nlohmann::json& status);
 
 // The arguments are the API's RecoveryStatus, and an array of RecoveryEntry.

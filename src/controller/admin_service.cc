@@ -123,12 +123,14 @@ void AdminService::place_volume(const AdminCallPointer& call, pb::VolumeRecord r
         reply = absl::UnavailableError("placement chose a server that is out of service: retry");
       }
     }
-    if (!reply.ok()) {
-      call->send_reply(reply.status());
+    const auto space = reply.ok() ? space_.reserve(record, 0) : reply.status();
+    if (!space.ok()) {
+      call->send_reply(space.status());
       return finish_create(*call);
     }
     const VolumeId id(record.volume_id());
-    configs_.commit_record(std::move(record), Priority::kBulk, [this, call, id] {
+    configs_.commit_record(std::move(record), Priority::kBulk, [this, call, id, space] {
+      space_.release(*space);
       call->send_reply(make_volume_reply(call->get_request(), *zone_.volumes.find(id)));
       finish_create(*call);
     });
@@ -191,8 +193,11 @@ void AdminService::change_volume(const AdminCallPointer& call, const pb::VolumeR
       return reserve_growth(call, current, growth.size_bytes);
     }
   }
+  const auto space = space_.reserve(**planned, reserved_size);
+  if (!space.ok()) return reply_after_confirmation(call, space.status());
   add_reservation(current.tenant(), growth);
-  configs_.commit_record(**std::move(planned), Priority::kRequest, [this, call, id, growth] {
+  configs_.commit_record(**std::move(planned), Priority::kRequest, [this, call, id, growth, space] {
+    space_.release(*space);
     remove_reservation(zone_.volumes.find(id)->tenant(), growth);
     operations_.reconcile_volume(id);
     complete_change(call, id, true);
@@ -206,6 +211,7 @@ void AdminService::reserve_growth(const AdminCallPointer& call, const pb::Volume
   pb::ReserveGrowth& growth = *request.mutable_reserve_growth();
   growth.set_volume_id(current.volume_id());
   growth.set_added_bytes(added_bytes);
+  growth.set_size_bytes(get_reserved_size(current) + added_bytes);
   growth.set_primary_node_id(current.primary_node_id());
   growth.set_mirror_node_id(current.mirror_node_id());
   call_placement(*call, std::move(request),

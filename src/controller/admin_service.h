@@ -7,6 +7,7 @@
 #include "controller/admin_server.h"
 #include "controller/config_manager.h"
 #include "controller/operation_reconciler.h"
+#include "controller/space_ledger.h"
 #include "protocol/placement.pb.h"
 #include "protocol/rpc_client.h"
 
@@ -64,6 +65,7 @@ class AdminService {
   ZoneState& zone_;
   NodeService& nodes_;
   ConfigManager& configs_;
+  SpaceLedger space_{zone_};
   OperationReconciler operations_;
   RpcClient<pb::PlacementRequest, pb::PlacementReply> placement_;
   // For each create under way, the later changes that address its name.

@@ -147,6 +147,7 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
     node.version_digest += hash_version(id, record.version());
     node.primary_count += node_id == record.primary_node_id() ? 1 : 0;
     node.size_bytes += get_reserved_size(record);
+    node.allocated_bytes += get_allocated_size(get_reserved_size(record));
   }
   if (record.retained_node_id() != 0) {
     nodes_[NodeId(record.retained_node_id())].retained_ids.insert(id);
@@ -175,6 +176,7 @@ void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
     node.version_digest -= hash_version(VolumeId(record.volume_id()), record.version());
     node.primary_count -= node_id == record.primary_node_id() ? 1 : 0;
     node.size_bytes -= get_reserved_size(record);
+    node.allocated_bytes -= get_allocated_size(get_reserved_size(record));
   }
   if (record.retained_node_id() != 0) {
     nodes_[NodeId(record.retained_node_id())].retained_ids.erase(VolumeId(record.volume_id()));

@@ -15,6 +15,11 @@
 
 namespace bulkhead {
 
+// The part of a node's capacity that a replica takes: whole extents of its store.
+constexpr std::uint64_t get_allocated_size(std::uint64_t size_bytes) {
+  return round_up(size_bytes, 256 * kKiB);
+}
+
 inline bool is_member(const pb::VolumeRecord& record, NodeId node_id) {
   return !record.is_deleted() &&
          (node_id == record.primary_node_id() || node_id == record.mirror_node_id());
@@ -37,6 +42,7 @@ class VolumeTable {
     std::uint64_t version_digest = 0;  // A sum of hashes of the ids and versions.
     std::uint64_t primary_count = 0;
     std::uint64_t size_bytes = 0;
+    std::uint64_t allocated_bytes = 0;  // See get_allocated_size().
   };
   struct TenantUsage {
     // A name can occur twice while a follower or a rebuild is part of the way through.

@@ -220,7 +220,8 @@ bool CopyPlanner::is_assignment_valid(const Task& task, Time now) const {
   const Node& target = zone_.get_node(assignment.target);
   if (!zone_.get_node(assignment.source).is_reporting || !target.is_reporting) return false;
   if (assignment.is_cutting_over) return true;
-  if (!target.is_in_service()) return false;
+  if (!target.is_in_service() || target.shares_rack(zone_.get_node(assignment.source)))
+    return false;
   if (!task.is_degraded()) return true;
 
   const auto survivor = std::ranges::find(task.survivors, assignment.source, &Survivor::node);

@@ -42,6 +42,26 @@ void Evacuator::evacuate_nodes(Time now) {
   }
 }
 
+// A server that restarts in another rack can join its peer's.
+void Evacuator::separate_racks(Time now) {
+  for (const PairId pair_id : moves_.list_moves(Priority::kSharedRack)) {
+    const Move& move = moves_.get_moves().at(pair_id);
+    if (!zone_.get_node(move.source).shares_rack(zone_.get_node(move.replaced))) {
+      moves_.cancel_move(pair_id, now);
+    }
+  }
+  for (const Node& node : zone_.get_nodes()) {
+    for (const ReportedReplica* replica : zone_.list_replicas_in_shared_rack(node)) {
+      // The mirror moves, so that the client keeps its primary, unless the primary is leaving.
+      const Node& peer = zone_.get_node(replica->peer);
+      if (node.is_in_service() == peer.is_in_service() ? !replica->is_primary
+                                                       : peer.is_in_service()) {
+        moves_.move_replica(node, *replica, Priority::kSharedRack, now);
+      }
+    }
+  }
+}
+
 void Evacuator::make_room(Time now) {
   std::map<NodeIndex, std::uint64_t> leaving_bytes;
   for (const PairId pair_id : moves_.list_moves(Priority::kMakeRoom)) {
@@ -71,7 +91,8 @@ void Evacuator::make_room(Time now) {
 
   std::vector<Task*> tasks;
   for (const auto& [key, task] : queue_.get_blocked_tasks()) {
-    const bool needs_room = task->is_degraded() || task->priority == Priority::kDrain;
+    const bool needs_room = task->is_degraded() || task->priority == Priority::kSharedRack ||
+                            task->priority == Priority::kDrain;
     if (task->wait_reason == WaitReason::kNoSpace && needs_room && !task->cleared_target) {
       tasks.push_back(task);
     }

@@ -7,13 +7,15 @@
 namespace bulkhead::placement {
 
 // Takes work off nodes: primaries off servers in maintenance, everything off slow and draining
-// servers, and small volumes off a node that a large degraded volume needs.
+// servers, one replica of a pair that shares a rack, and small volumes off a node that a large
+// degraded volume needs.
 class Evacuator {
  public:
   Evacuator(ZoneMap& zone, RecoveryQueue& queue, MoveRegistry& moves, const Policy& policy)
       : zone_(zone), queue_(queue), moves_(moves), policy_(policy) {}
 
   void evacuate_nodes(Time now);
+  void separate_racks(Time now);
   void make_room(Time now);
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/check.h"
 #include "placement/saturating.h"
 
 namespace bulkhead::placement {
@@ -38,8 +39,10 @@ void GrantLedger::set_plan(std::vector<Grant> plan,
 
 void GrantLedger::lower_rate(Entry& entry, std::uint64_t rate) {
   Grant& grant = entry.grant;
+  BULKHEAD_CHECK(rate < grant.rate, "rate {} does not lower {}", rate, grant.rate);
   Account& account = accounts_[grant.source];
   account.releases.push_back({.target = grant.target,
+                              .is_for_rejoin = grant.is_for_rejoin,
                               .rate = grant.rate - rate,
                               .peak_rate = get_peak_rate(grant.rate) - get_peak_rate(rate),
                               .number = account.issued_number + 1,
@@ -67,21 +70,33 @@ bool GrantLedger::raise_rate(const Grant& planned, const BandwidthLimits& limits
   Entry* entry = find_entry(planned);
   const std::uint64_t old_rate = entry == nullptr ? 0 : entry->grant.rate;
   if (old_rate >= planned.rate) return true;
-  const std::uint64_t other_peak_rate = held_peak_rate_ - get_peak_rate(old_rate);
-  const std::uint64_t rate = std::min(
-      {planned.rate, get_rate_within(subtract_saturating(limits.zone_peak_rate, other_peak_rate)),
-       old_rate + subtract_saturating(limits.node_caps[planned.source], source.outbound_rate),
-       old_rate + subtract_saturating(limits.node_caps[planned.target], target.inbound_rate)});
+  const std::uint64_t old_peak_rate = get_peak_rate(old_rate);
+  const auto find_rate_within = [&](std::uint64_t limit, std::uint64_t held_peak_rate) {
+    return get_rate_within(subtract_saturating(limit, held_peak_rate - old_peak_rate));
+  };
+  std::uint64_t rate =
+      std::min(planned.rate, find_rate_within(limits.total_peak_rate, held_peak_rate_));
+  if (!planned.is_for_rejoin) {
+    rate = std::min(
+        {rate, find_rate_within(limits.zone_peak_rate, held_copy_peak_rate_),
+         old_rate + subtract_saturating(limits.node_caps[planned.source], source.outbound_rate),
+         old_rate + subtract_saturating(limits.node_caps[planned.target], target.inbound_rate)});
+  }
   if (rate < std::min(planned.rate, old_rate + kMinimumRate)) return false;
 
   if (entry == nullptr) {
     entry = &source.entries.emplace_back(Entry{planned, source.issued_number + 1, plan_number_});
   }
   entry->grant.rate = rate;
-  held_peak_rate_ = other_peak_rate + get_peak_rate(rate);
+  held_peak_rate_ += get_peak_rate(rate) - old_peak_rate;
   granted_rate_ += rate - old_rate;
-  source.outbound_rate += rate - old_rate;
-  target.inbound_rate += rate - old_rate;
+  BULKHEAD_CHECK(held_peak_rate_ <= limits.total_peak_rate, "grants of {} exceed the limit of {}",
+                 held_peak_rate_, limits.total_peak_rate);
+  if (!planned.is_for_rejoin) {
+    held_copy_peak_rate_ += get_peak_rate(rate) - old_peak_rate;
+    source.outbound_rate += rate - old_rate;
+    target.inbound_rate += rate - old_rate;
+  }
   mark_changed(planned.source);
   return rate == planned.rate;
 }
@@ -97,9 +112,14 @@ template <typename Predicate>
 void GrantLedger::free_releases(Account& account, Predicate is_over) {
   std::erase_if(account.releases, [&](const Release& release) {
     if (!is_over(release)) return false;
+    BULKHEAD_CHECK(release.peak_rate <= held_peak_rate_, "releasing {} of a held peak rate of {}",
+                   release.peak_rate, held_peak_rate_);
     held_peak_rate_ -= release.peak_rate;
-    account.outbound_rate -= release.rate;
-    accounts_[release.target].inbound_rate -= release.rate;
+    if (!release.is_for_rejoin) {
+      held_copy_peak_rate_ -= release.peak_rate;
+      account.outbound_rate -= release.rate;
+      accounts_[release.target].inbound_rate -= release.rate;
+    }
     --release_count_;
     can_raise_ = true;
     return true;
@@ -147,7 +167,8 @@ void GrantLedger::add_accounts(NodeIndex last_node) {
 GrantLedger::Entry* GrantLedger::find_entry(const Grant& grant) {
   for (Entry& entry : accounts_[grant.source].entries) {
     if (entry.grant.pair_id == grant.pair_id && entry.grant.target == grant.target &&
-        entry.grant.replaced == grant.replaced) {
+        entry.grant.replaced == grant.replaced &&
+        entry.grant.is_for_rejoin == grant.is_for_rejoin) {
       return &entry;
     }
   }

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <limits>
 #include <span>
 #include <vector>
 
@@ -13,8 +14,10 @@
 namespace bulkhead::placement {
 
 struct BandwidthLimits {
-  std::uint64_t zone_peak_rate = 0;      // For the sum of all peak rates.
-  std::vector<std::uint64_t> node_caps;  // By NodeIndex, for each direction.
+  std::uint64_t zone_peak_rate = 0;      // For the sum of the copies' peak rates.
+  std::vector<std::uint64_t> node_caps;  // By NodeIndex, for the copies in each direction.
+  // For the sum of the peak rates of copies and rejoins.
+  std::uint64_t total_peak_rate = std::numeric_limits<std::uint64_t>::max();
 };
 
 struct Grant {
@@ -26,6 +29,8 @@ struct Grant {
   std::uint64_t rate = 0;
   // In a plan: the part of `rate` that comes before any other grant's remainder.
   std::uint64_t base_rate = 0;
+  // For all rejoins and repairs of `source`, and not for a copy.
+  bool is_for_rejoin = false;
 };
 
 // Enforces the budget (P4), whatever the plan says. It accounts for every rate that a node may be
@@ -71,6 +76,7 @@ class GrantLedger {
   // A lowering that the source may not have applied.
   struct Release {
     NodeIndex target;
+    bool is_for_rejoin;
     std::uint64_t rate;
     std::uint64_t peak_rate;
     std::uint64_t number;  // Of the first message without the rate.
@@ -103,6 +109,7 @@ class GrantLedger {
   std::vector<NodeIndex> changed_sources_;
   std::uint64_t plan_number_ = 0;
   std::uint64_t held_peak_rate_ = 0;
+  std::uint64_t held_copy_peak_rate_ = 0;
   std::uint64_t granted_rate_ = 0;
   std::size_t release_count_ = 0;
   bool can_raise_ = false;

@@ -25,7 +25,7 @@ void collect_queue_metrics(const pb::RecoveryStatus& status, MetricSet& metrics)
 void collect_budget_metrics(const pb::RecoveryStatus& status, MetricSet& metrics) {
   metrics.add_gauge("recovery_paused", "Whether an operator has paused recovery.",
                     status.settings().is_paused());
-  metrics.add_gauge("recovery_budget_bytes_per_second", "The effective budget.",
+  metrics.add_gauge("recovery_budget_bytes_per_second", "The configured budget.",
                     status.budget_bytes_per_second());
   metrics.add_gauge("recovery_granted_bytes_per_second", "The sum of the grants in force.",
                     status.granted_bytes_per_second());
@@ -40,6 +40,8 @@ void collect_server_metrics(const pb::RecoveryStatus& status, MetricSet& metrics
   metrics.add_gauge(
       "zone_spare_bytes", "The part of that capacity that is not provisioned.",
       status.capacity_bytes() - std::min(status.capacity_bytes(), status.provisioned_bytes()));
+  metrics.add_gauge("zone_shared_rack_volumes", "Volumes with both replicas in one rack.",
+                    status.shared_rack_count());
   const auto count_servers = [&](const char* condition, auto has_condition) {
     metrics.add_gauge("zone_server_conditions", "Servers that are not plainly in service.",
                       std::ranges::count_if(status.servers(), has_condition),

@@ -116,6 +116,9 @@ struct Node {
   [[nodiscard]] bool has_peer(NodeIndex other) const {
     return std::ranges::binary_search(peers, other);
   }
+  [[nodiscard]] bool shares_rack(const Node& other) const {
+    return description.has_member() && other.description.has_member() && rack == other.rack;
+  }
   [[nodiscard]] bool can_reach(const Node& other) const {
     return !std::ranges::binary_search(unreachable_nodes, other.index) &&
            !std::ranges::binary_search(other.unreachable_nodes, index);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -18,6 +19,7 @@ using ServerMode = pb::SetServerMode::Mode;
 // What an operator changes at run time.
 struct Settings {
   Budget budget;
+  std::optional<Budget> copy_limit;
   bool is_paused = false;
   bool is_rebalancing_enabled = true;
   bool is_standby_enabled = true;

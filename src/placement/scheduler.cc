@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/injected_bug.h"
+#include "placement/saturating.h"
 #include "protocol/timing.h"
 
 namespace bulkhead::placement {
@@ -27,6 +28,9 @@ constexpr Duration kPlanIntervalPerCostUnit = nanoseconds(400);
 // A longer pass outgrows the processor's caches, and each unit then takes several times as long.
 constexpr std::size_t kCachedPassCost = 16384;
 constexpr std::size_t kMaxMissFactor = 6;
+
+// Rejoins come first, but one that cannot finish must not starve the copy that would replace it.
+constexpr double kMaxRejoinFraction = 0.75;
 
 constexpr std::uint64_t kNaiveBudget = std::uint64_t{1} << 56;
 
@@ -56,12 +60,19 @@ Scheduler::Scheduler(const Policy& policy, std::uint64_t seed, Time elected_at)
 }
 
 void Scheduler::set_settings(const Settings& settings, Time now) {
+  const std::pair previous_limits{get_budget(), get_copy_limit()};
   std::set<PairId> pair_ids = std::exchange(settings_, settings).prioritized_volume_ids;
   pair_ids.insert(settings.prioritized_volume_ids.begin(), settings.prioritized_volume_ids.end());
   for (const PairId pair_id : pair_ids) {
     if (Task* task = queue_.find_task(pair_id)) tracker_.update_task(*task, now);
   }
   zone_.set_server_modes(settings.server_modes);
+  if (previous_limits != std::pair{get_budget(), get_copy_limit()}) {
+    // Every node is told of its standing rejoin rate at once.
+    for (const Node& node : zone_.get_nodes()) {
+      if (node.is_reporting) outbox_.try_emplace(node.index);
+    }
+  }
   are_limits_outdated_ = true;
   next_moves_at_ = now;
 }
@@ -92,6 +103,7 @@ void Scheduler::handle_report(NodeIndex index, const pb::NodeReport& report, Tim
     }
   }
   ledger_.confirm_grants(index, report.applied_grants_number());
+  are_limits_outdated_ |= rejoins_.apply_report(node, report);
   tracker_.apply_report(node, report, now);
   if (node.space.get_standby_bytes() > 0) standbys_.evict_standbys(node, now);
   count_bytes(index, report);
@@ -119,6 +131,8 @@ void Scheduler::handle_disconnect(NodeIndex index, Time now) {
 void Scheduler::forget_reports(Node& node, Time now) {
   zone_.mark_silent(node, now);
   tracker_.remove_reports(node, now);
+  rejoins_.remove_reports(node);
+  are_limits_outdated_ = true;
 }
 
 Result<pb::Placed> Scheduler::place_volume(const pb::PlaceVolume& request, Time now) {
@@ -183,6 +197,7 @@ void Scheduler::plan_copies(Time now) {
     // Evictions would change tasks during the pass.
     if (target.space.get_standby_bytes() > 0) standbys_.evict_standbys(target, now);
   }
+  plan.insert(plan.begin(), rejoin_plan_.begin(), rejoin_plan_.end());
   // The candidate of a copy without a grant expires, and with it what has been copied.
   ledger_.set_plan(std::move(plan), [this](const Grant& grant) {
     const Task* task = queue_.find_task(grant.pair_id);
@@ -201,6 +216,7 @@ void Scheduler::plan_moves(Time now) {
   next_moves_at_ = now + kMoveInterval + microseconds(2) * queue_.get_size();
   moves_.refresh_moves(now);
   evacuator_.evacuate_nodes(now);
+  evacuator_.separate_racks(now);
   evacuator_.make_room(now);
   if (queue_.get_degraded_count() > 0) last_degraded_at_ = now;
   if (!settings_.is_rebalancing_enabled) rebalancer_.cancel_moves(now);
@@ -222,11 +238,19 @@ void Scheduler::plan_background_moves(Time now) {
 void Scheduler::update_limits() {
   are_limits_outdated_ = false;
   is_plan_outdated_ = true;
-  // A node that seems down keeps its rejoin share: it may yet be sending.
-  limits_.zone_peak_rate = get_budget() - get_rejoin_share();
-  if (settings_.is_paused) limits_.zone_peak_rate = 0;
-  if (is_naive_) limits_.zone_peak_rate = kNaiveBudget;
-  if (grants_start_at_) limits_.zone_peak_rate = 0;
+  const std::uint64_t budget = get_budget();
+  const std::uint64_t copy_limit = get_copy_limit().value_or(budget);
+  rejoins_.set_budget(budget, copy_limit);
+  rejoin_share_ = rejoins_.sum_standing_peak_rates();
+  limits_.total_peak_rate = is_naive_ ? kNaiveBudget : subtract_saturating(budget, rejoin_share_);
+  if (grants_start_at_) limits_.total_peak_rate = 0;
+
+  rejoin_plan_ = rejoins_.plan_grants(scale_rate(limits_.total_peak_rate, kMaxRejoinFraction));
+  limits_.zone_peak_rate = limits_.total_peak_rate;
+  for (const Grant& grant : rejoin_plan_) limits_.zone_peak_rate -= get_peak_rate(grant.rate);
+  if (!is_naive_) {
+    limits_.zone_peak_rate = settings_.is_paused ? 0 : std::min(limits_.zone_peak_rate, copy_limit);
+  }
 
   limits_.node_caps.clear();
   for (const Node& node : zone_.get_nodes()) {
@@ -235,11 +259,14 @@ void Scheduler::update_limits() {
   }
 }
 
-std::uint64_t Scheduler::get_budget() const {
-  const Budget& budget = settings_.budget;
-  return std::max(get_rejoin_share(), budget.is_fraction
-                                          ? scale_rate(zone_.get_bandwidth(), budget.value)
-                                          : static_cast<std::uint64_t>(budget.value));
+std::uint64_t Scheduler::resolve_rate(const Budget& rate) const {
+  return rate.is_fraction ? scale_rate(zone_.get_bandwidth(), rate.value)
+                          : static_cast<std::uint64_t>(rate.value);
+}
+
+std::optional<std::uint64_t> Scheduler::get_copy_limit() const {
+  if (!settings_.copy_limit) return std::nullopt;
+  return resolve_rate(*settings_.copy_limit);
 }
 
 std::vector<NodeIndex> Scheduler::take_changed_nodes() {
@@ -261,7 +288,12 @@ pb::Grants Scheduler::issue_grants(NodeIndex index, std::uint64_t report_number,
   pb::Grants grants;
   grants.set_number(ledger_.issue_grants(index, received_at + add_clock_drift(kGrantTerm)));
   grants.set_report_number(report_number);
+  grants.set_standing_rejoin_rate(rejoins_.get_standing_rate(zone_.get_node(index)));
   for (const GrantLedger::Entry& entry : ledger_.get_entries(index)) {
+    if (entry.grant.is_for_rejoin) {
+      grants.set_granted_rejoin_rate(entry.grant.rate);
+      continue;
+    }
     pb::CopyGrant& copy = *grants.add_copies();
     copy.set_volume_id(entry.grant.pair_id);
     copy.set_replaced_node_id(zone_.get_node(entry.grant.replaced).id);

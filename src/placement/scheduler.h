@@ -6,6 +6,7 @@
 #include "placement/copy_planner.h"
 #include "placement/evacuator.h"
 #include "placement/rebalancer.h"
+#include "placement/rejoin_planner.h"
 #include "placement/standby_planner.h"
 #include "placement/volume_placer.h"
 
@@ -51,12 +52,14 @@ class Scheduler {
   [[nodiscard]] const Settings& get_settings() const { return settings_; }
   [[nodiscard]] const Totals& get_totals() const { return totals_; }
   [[nodiscard]] const BandwidthLimits& get_limits() const { return limits_; }
-  // In bytes per second. The budget is never below the rejoin share, which it includes.
-  [[nodiscard]] std::uint64_t get_budget() const;
-  [[nodiscard]] std::uint64_t get_rejoin_share() const { return zone_.get_rejoin_peak_rate(); }
+  // These three are in bytes per second. Rejoins and repairs use their share without a grant.
+  [[nodiscard]] std::uint64_t get_budget() const { return resolve_rate(settings_.budget); }
+  [[nodiscard]] std::optional<std::uint64_t> get_copy_limit() const;
+  [[nodiscard]] std::uint64_t get_rejoin_share() const { return rejoin_share_; }
   [[nodiscard]] bool is_waiting_for_old_grants() const { return grants_start_at_.has_value(); }
 
  private:
+  [[nodiscard]] std::uint64_t resolve_rate(const Budget& rate) const;
   void update_limits();
   void count_bytes(NodeIndex index, const pb::NodeReport& report);
   void forget_reports(Node& node, Time now);
@@ -76,12 +79,15 @@ class Scheduler {
   VolumePlacer placer_{zone_, selector_, policy_};
   TaskTracker tracker_{zone_, queue_, ledger_, policy_, settings_};
   CopyPlanner planner_{zone_, queue_, tracker_, selector_, ledger_, policy_};
+  RejoinPlanner rejoins_{zone_};
   MoveRegistry moves_{zone_, queue_, tracker_, outbox_};
   Evacuator evacuator_{zone_, queue_, moves_, policy_};
   Rebalancer rebalancer_{zone_, moves_, policy_};
   StandbyPlanner standbys_{zone_, queue_, moves_, outbox_, policy_};
 
   BandwidthLimits limits_;
+  std::uint64_t rejoin_share_ = 0;
+  std::vector<Grant> rejoin_plan_;
   bool are_limits_outdated_ = true;
   bool is_plan_outdated_ = false;
   Totals totals_;

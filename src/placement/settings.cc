@@ -16,7 +16,10 @@ void erase_elements(Field& field, Predicate predicate) {
 
 Status set_budget(const pb::SetBudget& call, pb::PlacementRecord& record) {
   BULKHEAD_RETURN_IF_ERROR(parse_budget(call.budget()).status());
+  if (!call.copy_limit().empty())
+    BULKHEAD_RETURN_IF_ERROR(parse_budget(call.copy_limit()).status());
   record.set_budget(call.budget());
+  record.set_copy_limit(call.copy_limit());
   return {};
 }
 
@@ -68,6 +71,10 @@ Result<Settings> decode_settings(const pb::PlacementRecord& record,
       budget, parse_stored_budget(record.budget().empty() ? default_budget : record.budget()));
   const pb::UpdateRecoverySettings& stored = record.settings();
   Settings settings{.budget = budget, .is_paused = stored.is_paused()};
+  if (!record.copy_limit().empty()) {
+    BULKHEAD_ASSIGN_OR_RETURN(copy_limit, parse_budget(record.copy_limit()));
+    settings.copy_limit = copy_limit;
+  }
   if (stored.has_is_rebalancing_enabled()) {
     settings.is_rebalancing_enabled = stored.is_rebalancing_enabled();
   }

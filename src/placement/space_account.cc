@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "common/check.h"
+#include "placement/saturating.h"
+
 namespace bulkhead::placement {
 
 void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
@@ -30,14 +33,33 @@ void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
 
 void SpaceAccount::reserve(PairId pair_id, std::uint64_t size_bytes, Time now) {
   release(pair_id);
-  reservations_.push_back({pair_id, size_bytes, now + kReservationTimeout});
+  reservations_.push_back({pair_id, size_bytes, size_bytes, now + kReservationTimeout});
   reserved_bytes_ += size_bytes;
+}
+
+void SpaceAccount::reserve_growth(const Growth& growth, Time now) {
+  const std::uint64_t added_bytes = get_unreserved_bytes(growth);
+  auto found = std::ranges::find(reservations_, growth.pair_id, &Reservation::pair_id);
+  if (found == reservations_.end()) found = reservations_.insert(found, {growth.pair_id});
+  found->size_bytes += added_bytes;
+  found->final_size_bytes = std::max(found->final_size_bytes, growth.size_bytes);
+  found->expires_at = now + kReservationTimeout;
+  reserved_bytes_ += added_bytes;
+}
+
+std::uint64_t SpaceAccount::get_unreserved_bytes(const Growth& growth) const {
+  const auto found = std::ranges::find(reservations_, growth.pair_id, &Reservation::pair_id);
+  if (found == reservations_.end() || growth.size_bytes == 0) return growth.added_bytes;
+  return std::min(growth.added_bytes,
+                  subtract_saturating(growth.size_bytes, found->final_size_bytes));
 }
 
 std::uint64_t SpaceAccount::release(PairId pair_id) {
   const auto found = std::ranges::find(reservations_, pair_id, &Reservation::pair_id);
   if (found == reservations_.end()) return 0;
   const std::uint64_t size_bytes = found->size_bytes;
+  BULKHEAD_CHECK(size_bytes <= reserved_bytes_, "releasing {} of {} reserved bytes", size_bytes,
+                 reserved_bytes_);
   reserved_bytes_ -= size_bytes;
   reservations_.erase(found);
   return size_bytes;

@@ -9,16 +9,26 @@
 namespace bulkhead::placement {
 
 // One node's space: what it last reported, plus what was promised and is not yet in a report.
-// Reservations are soft. The node itself refuses a replica that does not fit.
+// Reservations are soft, and end with the leader's term. The controller refuses a create or a
+// resize that would overcommit a node, and the node itself refuses a candidate that does not fit.
 class SpaceAccount {
  public:
   static constexpr Duration kReservationTimeout = std::chrono::seconds(5);
+
+  struct Growth {
+    PairId pair_id;
+    std::uint64_t added_bytes = 0;
+    std::uint64_t size_bytes = 0;  // After the growth, or 0 if that is unknown.
+  };
 
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   void apply_report(const pb::NodeReport& report, Time now);
 
   // Replaces the volume's reservation, if it has one.
   void reserve(PairId pair_id, std::uint64_t size_bytes, Time now);
+  // Adds to the volume's reservation the part of `growth` that it does not cover yet.
+  void reserve_growth(const Growth& growth, Time now);
+  [[nodiscard]] std::uint64_t get_unreserved_bytes(const Growth& growth) const;
   // Returns the bytes released.
   std::uint64_t release(PairId pair_id);
 
@@ -39,7 +49,8 @@ class SpaceAccount {
  private:
   struct Reservation {
     PairId pair_id;
-    std::uint64_t size_bytes;
+    std::uint64_t size_bytes;        // The part that no report has included yet.
+    std::uint64_t final_size_bytes;  // Of the replica, or 0 if that is unknown.
     Time expires_at;
   };
 

@@ -22,7 +22,7 @@ Explanation explain_wait(const Scheduler& scheduler, const Task& task) {
     return {"leader_change", "The previous placement leader's grants expire within 2 seconds."};
   }
   if (get_rate_within(scheduler.get_limits().zone_peak_rate) < kMinimumRate) {
-    return {"zero_budget", "The recovery budget allows no copy. Raise the budget."};
+    return {"zero_budget", "The recovery budget or its copy limit allows no copy. Raise it."};
   }
   switch (reason) {
     case WaitReason::kBudget:
@@ -63,6 +63,8 @@ const char* get_purpose_name(const Task& task) {
       return "slow_server";
     case Priority::kMakeRoom:
       return "make_room";
+    case Priority::kSharedRack:
+      return "shared_rack";
     case Priority::kRebalance:
       return "rebalance";
     case Priority::kStandby:
@@ -163,6 +165,9 @@ void StatusReporter::summarize_servers() {
       summary_.set_reporting_node_count(summary_.reporting_node_count() + 1);
       summary_.set_capacity_bytes(summary_.capacity_bytes() + node.space.get_capacity());
       summary_.set_provisioned_bytes(summary_.provisioned_bytes() + node.space.get_used_bytes());
+      summary_.set_shared_rack_count(summary_.shared_rack_count() +
+                                     std::ranges::count(zone.list_replicas_in_shared_rack(node),
+                                                        true, &ReportedReplica::is_primary));
     }
     if (node.is_in_service() && node.is_healthy()) continue;
     const auto [entry, is_new] = servers.try_emplace(node.get_server_name());
@@ -190,6 +195,8 @@ void StatusReporter::summarize_servers() {
 void StatusReporter::summarize_settings() {
   summary_.set_budget_bytes_per_second(scheduler_.get_budget());
   summary_.set_rejoin_bytes_per_second(scheduler_.get_rejoin_share());
+  if (const auto limit = scheduler_.get_copy_limit())
+    summary_.set_copy_limit_bytes_per_second(*limit);
   const Settings& settings = scheduler_.get_settings();
   pb::UpdateRecoverySettings& message = *summary_.mutable_settings();
   message.set_is_paused(settings.is_paused);

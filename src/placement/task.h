@@ -18,6 +18,7 @@ enum class Priority : std::uint8_t {
   kSlowServer,
   kMakeRoom,
   kIdle,
+  kSharedRack,  // Both replicas are in one rack.
   kDrain,
   kRebalance,
   kStandby,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "placement/connectivity.h"
 #include "placement/saturating.h"
 #include "protocol/timing.h"
@@ -127,7 +128,10 @@ void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& re
 
 void TaskTracker::remove_survivor(Task& task, NodeIndex node, Time now) {
   Survivor* survivor = task.find_survivor(node);
-  --zone_.get_node(survivor->peer).missed_replica_count;
+  BULKHEAD_CHECK(survivor != nullptr, "node {} is no survivor of pair {}", node, task.pair_id);
+  Node& peer = zone_.get_node(survivor->peer);
+  BULKHEAD_CHECK(peer.missed_replica_count > 0, "node {:016x} misses no replica", peer.id);
+  --peer.missed_replica_count;
   task.survivors.erase(survivor);
   if (task.assignment && task.assignment->source == node) {
     if (task.is_cutting_over()) task.move.reset();
@@ -265,8 +269,13 @@ void TaskTracker::cancel_move(Task& task, Time now) {
 }
 
 void TaskTracker::assign_copy(Task& task, const Assignment& assignment, Time now) {
-  task.assignment = assignment;
   Node& target = zone_.get_node(assignment.target);
+  BULKHEAD_CHECK(!task.assignment, "pair {} already has a copy", task.pair_id);
+  BULKHEAD_CHECK(assignment.target != assignment.replaced &&
+                     target.rack != zone_.get_node(assignment.source).rack,
+                 "node {:016x} is a member of pair {}, or in its source's rack", target.id,
+                 task.pair_id);
+  task.assignment = assignment;
   if (target.find_candidate(task.pair_id) == nullptr) {
     zone_.reserve_space(target, task.pair_id, task.size_bytes, now);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "common/injected_bug.h"
 
 namespace bulkhead::placement {
@@ -36,6 +37,8 @@ Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& req
 
   Node* primary = &zone_.get_node(pair[0]);
   Node* mirror = &zone_.get_node(pair[1]);
+  BULKHEAD_CHECK(primary->rack != mirror->rack, "nodes {:016x} and {:016x} share a rack",
+                 primary->id, mirror->id);
   if (mirror->primary_excess < primary->primary_excess) std::swap(primary, mirror);
   ++primary->primary_excess;
   --mirror->primary_excess;
@@ -68,25 +71,26 @@ Result<VolumePlacer::Pair> VolumePlacer::reserve_growth(const pb::ReserveGrowth&
   BULKHEAD_RETURN_IF_ERROR(check_size(request.added_bytes()));
   const std::array nodes{zone_.find_node(NodeId(request.primary_node_id())),
                          zone_.find_node(NodeId(request.mirror_node_id()))};
-  for (Node* node : nodes) {
+  const SpaceAccount::Growth growth{PairId(request.volume_id()), request.added_bytes(),
+                                    request.size_bytes()};
+  std::uint64_t unreserved_bytes = 0;
+  for (const Node* node : nodes) {
     if (node == nullptr || !node->is_reporting) {
       return make_error(StatusCode::kUnavailable,
                         "a server of the volume is down; retry when the volume is healthy");
     }
-    zone_.release_space(*node, PairId(request.volume_id()));
+    unreserved_bytes = std::max(unreserved_bytes, node->space.get_unreserved_bytes(growth));
   }
-  BULKHEAD_RETURN_IF_ERROR(check_reserve(request.added_bytes(), needed_bytes));
+  if (unreserved_bytes > 0) BULKHEAD_RETURN_IF_ERROR(check_reserve(unreserved_bytes, needed_bytes));
   for (const Node* node : nodes) {
-    if (node->space.get_free_bytes() >= request.added_bytes()) continue;
+    if (node->space.get_free_bytes() >= node->space.get_unreserved_bytes(growth)) continue;
     return make_error(StatusCode::kResourceExhausted,
                       "a server of the volume has {} free, less than the {} to add; choose a "
                       "smaller size or delete volumes",
                       format_size(node->space.get_free_bytes()),
                       format_size(request.added_bytes()));
   }
-  for (Node* node : nodes) {
-    zone_.reserve_space(*node, PairId(request.volume_id()), request.added_bytes(), now);
-  }
+  for (Node* node : nodes) zone_.reserve_growth(*node, growth, now);
   return Pair{nodes[0]->index, nodes[1]->index};
 }
 

@@ -1,11 +1,11 @@
 #include "placement/zone_map.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <set>
 
 #include "placement/connectivity.h"
-#include "placement/rates.h"
-#include "protocol/timing.h"
 
 namespace bulkhead::placement {
 namespace {
@@ -37,7 +37,7 @@ Node* ZoneMap::find_node(NodeId id) {
 Node& ZoneMap::describe_node(const pb::NodeDescription& description) {
   Node& node = intern_node(NodeId(description.member().node_id()));
   node.description = description;
-  node.rack = racks_.intern_name(description.rack());
+  node.rack = racks_.intern_name(absl::AsciiStrToLower(description.rack()));
   node.server = servers_.intern_name(node.get_server_name());
   const auto mode = server_modes_.find(node.get_server_name());
   node.mode = mode == server_modes_.end() ? pb::SetServerMode::IN_SERVICE : mode->second;
@@ -48,14 +48,12 @@ Node& ZoneMap::describe_node(const pb::NodeDescription& description) {
 
 void ZoneMap::set_registered_nodes(std::span<const pb::NodeDescription> descriptions) {
   for (Node& node : nodes_) node.is_registered = false;
-  bandwidth_ = rejoin_peak_rate_ = 0;
+  bandwidth_ = 0;
   for (const pb::NodeDescription& description : descriptions) {
     Node& node = intern_node(NodeId(description.member().node_id()));
     if (!node.is_reporting) describe_node(description);
     node.is_registered = true;
     bandwidth_ += description.bandwidth_bytes_per_second();
-    rejoin_peak_rate_ +=
-        get_peak_rate(scale_rate(description.bandwidth_bytes_per_second(), kRejoinShare));
   }
   for (const Node& node : nodes_) index_space(node);
 }
@@ -180,6 +178,11 @@ void ZoneMap::reserve_space(Node& node, PairId pair_id, std::uint64_t size_bytes
   index_space(node);
 }
 
+void ZoneMap::reserve_growth(Node& node, const SpaceAccount::Growth& growth, Time now) {
+  node.space.reserve_growth(growth, now);
+  index_space(node);
+}
+
 void ZoneMap::release_space(Node& node, PairId pair_id) {
   node.space.release(pair_id);
   index_space(node);
@@ -225,6 +228,16 @@ bool ZoneMap::is_server_reporting(const Node& node) const {
 bool ZoneMap::are_all_nodes_reporting() const {
   return std::ranges::all_of(
       nodes_, [](const Node& node) { return node.is_reporting || !node.is_registered; });
+}
+
+std::vector<const ReportedReplica*> ZoneMap::list_replicas_in_shared_rack(const Node& node) const {
+  const auto shares_rack = [&](NodeIndex peer) { return node.shares_rack(nodes_[peer]); };
+  std::vector<const ReportedReplica*> replicas;
+  if (!node.is_reporting || std::ranges::none_of(node.peers, shares_rack)) return replicas;
+  for (const ReportedReplica& replica : node.replicas) {
+    if (shares_rack(replica.peer)) replicas.push_back(&replica);
+  }
+  return replicas;
 }
 
 std::vector<NodeIndex> ZoneMap::find_candidate_holders(PairId pair_id) const {

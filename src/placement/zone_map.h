@@ -49,6 +49,7 @@ class ZoneMap {
   void refresh_health(Time now);
 
   void reserve_space(Node& node, PairId pair_id, std::uint64_t size_bytes, Time now);
+  void reserve_growth(Node& node, const SpaceAccount::Growth& growth, Time now);
   void release_space(Node& node, PairId pair_id);
   void set_cleared_volume(Node& node, PairId pair_id);
   static void add_peer(Node& node, NodeIndex peer);
@@ -62,6 +63,9 @@ class ZoneMap {
   [[nodiscard]] bool has_server(const std::string& server_name) const;
   // Whether the node's server runs, perhaps with a new disk and so as another node.
   [[nodiscard]] bool is_server_reporting(const Node& node) const;
+  // The replicas of a reporting `node` whose peer is in the same rack.
+  [[nodiscard]] std::vector<const ReportedReplica*> list_replicas_in_shared_rack(
+      const Node& node) const;
   // The nodes that hold a candidate of the volume.
   [[nodiscard]] std::vector<NodeIndex> find_candidate_holders(PairId pair_id) const;
 
@@ -79,8 +83,6 @@ class ZoneMap {
 
   // Of all registered nodes, up or not.
   [[nodiscard]] std::uint64_t get_bandwidth() const { return bandwidth_; }
-  // The most that rejoins and repairs, which need no grant, send in any second.
-  [[nodiscard]] std::uint64_t get_rejoin_peak_rate() const { return rejoin_peak_rate_; }
   [[nodiscard]] bool are_all_nodes_reporting() const;
   // Whether volumes miss replicas on so many servers that the cause is probably shared.
   [[nodiscard]] bool is_failure_correlated() const { return is_failure_correlated_; }
@@ -117,7 +119,6 @@ class ZoneMap {
   std::uint64_t slow_free_bytes_ = 0;
   std::uint64_t capacity_bytes_ = 0;
   std::uint64_t bandwidth_ = 0;
-  std::uint64_t rejoin_peak_rate_ = 0;
   bool is_failure_correlated_ = false;
   std::optional<Time> correlated_at_;
 };

@@ -20,7 +20,7 @@ inline constexpr Duration kReportInterval = std::chrono::milliseconds(500);
 // A bandwidth grant lasts this long from the sending of the report that it names.
 inline constexpr Duration kGrantTerm = std::chrono::milliseconds(1500);
 
-// The fraction of its bandwidth that a server may use for rejoin and repair without a grant.
+// The fraction of its bandwidth that a server may use for rejoin and repair.
 inline constexpr double kRejoinShare = 0.005;
 
 // How long the issuer waits to be sure that a term has ended on the holder's clock.

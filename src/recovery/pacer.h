@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 
 #include "common/token_bucket.h"
 #include "common/types.h"
@@ -10,7 +11,9 @@ namespace bulkhead {
 // Paces recovery messages by what they cost on the wire, in both directions.
 class Pacer {
  public:
-  explicit Pacer(std::uint64_t mtu) : segment_size_(mtu - kIpAndTcpHeaderSize) {}
+  // `on_wait` is for a rate that rises on demand. It runs whenever a message has to wait.
+  explicit Pacer(std::uint64_t mtu, std::function<void()> on_wait = {})
+      : segment_size_(mtu - kIpAndTcpHeaderSize), on_wait_(std::move(on_wait)) {}
 
   void set_rate(std::uint64_t bytes_per_second, Time now) {
     const auto rate = static_cast<double>(bytes_per_second);
@@ -25,8 +28,14 @@ class Pacer {
     return std::clamp(round_down(get_bytes_per(kPieceDuration), kBlockSize), kBlockSize,
                       kMaxIoSize);
   }
-  // Zero if a message may be sent now; Duration::max() if the rate is zero.
-  [[nodiscard]] Duration get_delay(Time now) const { return bucket_.get_delay(now); }
+  // Zero if a message may be sent now, and otherwise the time until the caller should ask again:
+  // Duration::max() if the rate is zero and does not rise on demand.
+  [[nodiscard]] Duration get_delay(Time now) const {
+    const Duration delay = bucket_.get_delay(now);
+    if (!on_wait_ || delay == Duration::zero()) return delay;
+    on_wait_();
+    return std::min(delay, kPieceDuration);
+  }
 
   void charge_message(std::uint64_t size, Time now) {
     const std::uint64_t stream_bytes = size + kFramingSize + size / kTlsOverheadDivisor;
@@ -45,6 +54,7 @@ class Pacer {
   static constexpr std::uint64_t kTlsOverheadDivisor = 700;  // 22 bytes per 16 KiB record.
 
   std::uint64_t segment_size_;
+  std::function<void()> on_wait_;
   TokenBucket bucket_;
 };
 

@@ -1,7 +1,5 @@
 #include "server/node.h"
 
-#include "protocol/timing.h"
-
 namespace bulkhead {
 namespace {
 
@@ -25,7 +23,8 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       store_(store),
       options_(std::move(options)),
       is_disk_slow_(std::move(is_disk_slow)),
-      rejoin_pacer_(options_.mtu),
+      rejoin_allowance_(runtime, store, options_.bandwidth_bytes_per_second, options_.mtu,
+                        {.request_report = [this] { placement_.send_report_soon(); }}),
       write_gate_(runtime, store, options_.pending_write_limit),
       peer_links_(runtime, network, store.get_node_id(), options_.zone, PeerPort::kReplication,
                   {.on_message = [this](NodeId sender, const pb::PeerMessage& message,
@@ -48,10 +47,10 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
            .on_connected = [this](NodeId id) { recovery_links_.retry_peer(id); },
            .on_disconnected = [this](NodeId id) { copy_target_.handle_inbound_closed(id); }}),
       replicas_(runtime, store, [this](PairId id) { update_replica(id); }),
-      repairer_(runtime, store, replicas_, recovery_links_, rejoin_pacer_),
-      repair_source_(runtime, store, replicas_, inbound_recovery_, rejoin_pacer_),
+      repairer_(runtime, store, replicas_, recovery_links_, rejoin_allowance_.get_pacer()),
+      repair_source_(runtime, store, replicas_, inbound_recovery_, rejoin_allowance_.get_pacer()),
       catch_up_(
-          runtime, store, replicas_, recovery_links_, rejoin_pacer_,
+          runtime, store, replicas_, recovery_links_, rejoin_allowance_.get_pacer(),
           [this](PairId id) { return copies_.find_remirror_pacer(id); }, repairer_),
       pairs_(runtime, store, replicas_, peer_links_, inbound_peers_,
              std::bind_front(&CatchUp::start_sending, &catch_up_)),
@@ -94,9 +93,6 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       stop_timer_(runtime) {}
 
 Status Node::start() {
-  const double share = static_cast<double>(options_.bandwidth_bytes_per_second) * kRejoinShare;
-  rejoin_pacer_.set_rate(std::max<std::uint64_t>(1, static_cast<std::uint64_t>(share)),
-                         runtime_.get_time());
   BULKHEAD_ASSIGN_OR_RETURN(
       listener, network_.listen(options_.address, std::bind_front(&Node::accept_connection, this)));
   BULKHEAD_ASSIGN_OR_RETURN(
@@ -125,6 +121,8 @@ pb::NodeDescription Node::describe_node() const {
   description.set_shard_index(options_.shard_index);
   description.set_supported_feature_level(to_number(kNewestFeatureLevel));
   description.set_controller_count(options_.controllers.size());
+  description.mutable_server_node_ids()->Add(options_.server_node_ids.begin(),
+                                             options_.server_node_ids.end());
   description.set_rack(options_.rack);
   description.set_capacity_bytes(store_.get_capacity());
   description.set_bandwidth_bytes_per_second(options_.bandwidth_bytes_per_second);
@@ -196,6 +194,7 @@ void Node::handle_recovery_reply(NodeId sender, const pb::PeerMessage& message, 
 void Node::fill_report(pb::NodeReport& report) {
   copies_.fill_report(report);
   copy_target_.fill_report(report);
+  rejoin_allowance_.fill_report(report);
   absl::btree_set<NodeId> unreachable_ids;
   for (const PeerLinks* links : {&peer_links_, &recovery_links_}) {
     for (const NodeId id : links->list_failing_peers()) unreachable_ids.insert(id);
@@ -210,6 +209,7 @@ void Node::fill_report(pb::NodeReport& report) {
 
 void Node::apply_grants(const pb::Grants& grants, Time expires_at) {
   copies_.apply_grants(grants, expires_at);
+  rejoin_allowance_.apply_grants(grants, expires_at);
   for (const NodeId id : convert_integers<NodeId>(grants.suspected_node_ids()))
     peer_links_.suspect_peer(id);
   for (const PairId id : convert_integers<PairId>(grants.evicted_volume_ids()))

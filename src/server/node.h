@@ -16,6 +16,7 @@
 #include "server/client_service.h"
 #include "server/controller_session.h"
 #include "server/placement_session.h"
+#include "server/rejoin_allowance.h"
 #include "server/write_gate.h"
 
 namespace bulkhead {
@@ -24,6 +25,7 @@ struct NodeOptions {
   std::string zone;
   std::string server_name;
   std::uint32_t shard_index = 0;
+  std::vector<NodeId> server_node_ids;  // Of all shards that the server runs.
   std::string rack;
   std::string address;
   std::string recovery_address;
@@ -78,7 +80,7 @@ class Node {
   NodeOptions options_;
   absl::AnyInvocable<bool()> is_disk_slow_;
   Lease lease_;
-  Pacer rejoin_pacer_;
+  RejoinAllowance rejoin_allowance_;
   WriteGate write_gate_;
 
   PeerLinks peer_links_;

@@ -226,6 +226,7 @@ TEST_F(PlacementServiceTest, GrowthIsRefusedPastTheMembersFreeSpace) {
   growth.set_primary_node_id(1);
   growth.set_mirror_node_id(2);
   growth.set_added_bytes(3 * kGiB);
+  growth.set_size_bytes(4 * kGiB);
   EXPECT_TRUE(call(controller_, request).ok());
   EXPECT_TRUE(call(controller_, request).ok());
   growth.set_volume_id(2);

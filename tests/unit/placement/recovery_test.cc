@@ -96,7 +96,8 @@ TEST_F(RecoveryTest, ZeroBudgetAndPauseStopAllCopyingWithoutLosingProgress) {
   const double copied_bytes = get_copied_bytes();
   zone.run_for(seconds(30));
   EXPECT_EQ(get_wait_reason(id), "zero_budget");
-  EXPECT_EQ(get_status().budget_bytes_per_second(), get_status().rejoin_bytes_per_second());
+  EXPECT_EQ(get_status().budget_bytes_per_second(), 0);
+  EXPECT_GT(get_status().rejoin_bytes_per_second(), 0);
 
   options_.settings = {.is_paused = true};
   apply_settings();

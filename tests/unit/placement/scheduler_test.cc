@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "placement/status_reporter.h"
+
 namespace bulkhead::placement {
 namespace {
 
@@ -128,6 +130,161 @@ TEST_F(SchedulerTest, ProbingCopyGetsFullRateOnceItsTargetAnswers) {
   copy.set_is_listed(true);
   run_for(milliseconds(100));
   EXPECT_EQ(get_granted_rate(), kBandwidth / 2);
+}
+
+TEST_F(SchedulerTest, RefusesResizeThatFitsOnlyWithoutTheUnreportedOne) {
+  const auto grow_volume = [&](std::uint64_t size_bytes) {
+    pb::ReserveGrowth request;
+    request.set_volume_id(7);
+    request.set_primary_node_id(1);
+    request.set_mirror_node_id(2);
+    request.set_added_bytes(600 * kGiB);
+    request.set_size_bytes(size_bytes);
+    return scheduler_.reserve_growth(request, now_).code();
+  };
+  EXPECT_EQ(grow_volume(601 * kGiB), StatusCode::kOk);
+  EXPECT_EQ(grow_volume(601 * kGiB), StatusCode::kOk);
+  EXPECT_EQ(grow_volume(1201 * kGiB), StatusCode::kResourceExhausted);
+}
+
+// The nodes apply and confirm their grants.
+class BudgetTest : public SchedulerTest {
+ protected:
+  // Two thirds of what the three nodes' rejoin shares add up to.
+  static constexpr std::uint64_t kBudget = kMiB;
+  static constexpr std::uint64_t kWholeShare = kBandwidth / 200;
+
+  struct PeakRates {
+    std::uint64_t rejoin = 0;
+    std::uint64_t copy = 0;
+  };
+
+  void set_budget(double budget, std::optional<Budget> copy_limit = {}) {
+    scheduler_.set_settings({.budget = {false, budget}, .copy_limit = copy_limit}, now_);
+  }
+
+  PeakRates exchange_grants(std::uint64_t total_limit = kBudget) {
+    PeakRates rates;
+    for (int round = 0; round < 5; ++round) {
+      run_for(milliseconds(100));
+      rates = {};
+      for (auto& [index, report] : reports_) {
+        const pb::Grants grants = scheduler_.issue_grants(index, 1, now_);
+        report.set_applied_grants_number(grants.number());
+        report.set_standing_rejoin_rate(grants.standing_rejoin_rate());
+        rates.rejoin += get_peak_rate(grants.standing_rejoin_rate() + grants.granted_rejoin_rate());
+        report.clear_copies();
+        for (const pb::CopyGrant& grant : grants.copies()) {
+          rates.copy += get_peak_rate(grant.bytes_per_second());
+          pb::CopyReport& copy = *report.add_copies();
+          copy.set_volume_id(grant.volume_id());
+          copy.set_target_node_id(grant.target().node_id());
+          copy.set_remaining_bytes(kGiB);
+        }
+      }
+      EXPECT_LE(rates.rejoin + rates.copy, total_limit);
+    }
+    return rates;
+  }
+};
+
+TEST_F(BudgetTest, DefaultBudgetLeavesEveryNodeItsWholeShare) {
+  EXPECT_EQ(exchange_grants(60 * kMiB).rejoin, 3 * get_peak_rate(kWholeShare));
+}
+
+TEST_F(BudgetTest, CopiesGetNinetyPercentOfBudgetBelowTheRejoinShares) {
+  set_budget(kBudget);
+  degrade_volume(true);
+  exchange_grants();
+  EXPECT_EQ(scheduler_.get_budget(), kBudget);
+  EXPECT_GE(get_granted_rate(), 0.9 * kBudget);
+}
+
+TEST_F(BudgetTest, WaitingRejoinTakesBandwidthFromCopiesAndReturnsIt) {
+  set_budget(kBudget);
+  degrade_volume(true);
+  const PeakRates idle_rates = exchange_grants();
+  reports_[1].set_is_rejoin_waiting(true);
+  EXPECT_GE(exchange_grants().rejoin, kWholeShare);
+  for (auto& [index, report] : reports_) report.set_is_rejoin_waiting(true);
+  const PeakRates busy_rates = exchange_grants();
+  EXPECT_GE(busy_rates.rejoin, 0.7 * kBudget);
+  EXPECT_GE(busy_rates.copy, 0.2 * kBudget);
+  for (auto& [index, report] : reports_) report.set_is_rejoin_waiting(false);
+  EXPECT_EQ(exchange_grants().copy, idle_rates.copy);
+}
+
+TEST_F(BudgetTest, StandingRateCountsUntilTheNodeConfirmsTheLowerOne) {
+  set_budget(kBudget);
+  degrade_volume(true);
+  run_for(seconds(3));
+  EXPECT_EQ(get_granted_rate(), 0);
+}
+
+TEST_F(BudgetTest, CopyLimitBoundsCopiesAlone) {
+  set_budget(4 * kBudget, Budget{false, kBudget});
+  degrade_volume(true);
+  const PeakRates rates = exchange_grants(4 * kBudget);
+  EXPECT_LE(rates.copy, kBudget);
+  EXPECT_GE(rates.copy, 0.99 * kBudget);
+  EXPECT_EQ(rates.rejoin, 3 * get_peak_rate(kWholeShare));
+}
+
+TEST_F(BudgetTest, ZeroBudgetStopsCopiesAndLeavesRejoinItsWholeShare) {
+  set_budget(0);
+  degrade_volume(true);
+  const PeakRates rates = exchange_grants(2 * kBudget);
+  EXPECT_EQ(rates.copy, 0);
+  EXPECT_EQ(rates.rejoin, 3 * get_peak_rate(kWholeShare));
+}
+
+TEST_F(BudgetTest, BudgetTooSmallForStandingRatesIsStillABound) {
+  set_budget(16 * kKiB);
+  for (auto& [index, report] : reports_) report.set_is_rejoin_waiting(true);
+  EXPECT_GT(exchange_grants(16 * kKiB).rejoin, 0);
+}
+
+class SharedRackTest : public SchedulerTest {
+ protected:
+  void SetUp() override {
+    SchedulerTest::SetUp();
+    for (const NodeIndex index : {0, 1}) {
+      pb::ReplicaReport& replica = *reports_[index].mutable_inventory()->add_replicas();
+      replica.set_volume_id(7);
+      replica.set_size_bytes(kGiB);
+      replica.set_stored_bytes(kGiB);
+      replica.set_is_primary(index == 0);
+      replica.set_peer_node_id(2 - index);
+    }
+  }
+
+  pb::RecoveryStatus restart_mirror_in_rack(const std::string& rack) {
+    descriptions_[1].set_rack(rack);
+    scheduler_.add_node(descriptions_[1]);
+    run_for(seconds(1));
+    pb::GetRecoveryStatus request;
+    request.set_entry_limit(1);
+    return StatusReporter(scheduler_).get_status(request, now_);
+  }
+};
+
+TEST_F(SharedRackTest, ReportsPairAndMovesItsMirror) {
+  const pb::RecoveryStatus status = restart_mirror_in_rack("RACK-0");
+  EXPECT_EQ(status.shared_rack_count(), 1);
+  ASSERT_EQ(status.entries_size(), 1);
+  EXPECT_EQ(status.entries(0).purpose(), "shared_rack");
+  const pb::Grants grants = scheduler_.issue_grants(0, 1, now_);
+  ASSERT_EQ(grants.copies_size(), 1);
+  EXPECT_EQ(grants.copies(0).purpose(), pb::CopyGrant::MOVE);
+  EXPECT_EQ(grants.copies(0).replaced_node_id(), 2);
+  EXPECT_EQ(grants.copies(0).target().node_id(), 3);
+}
+
+TEST_F(SharedRackTest, CancelsMoveOnceTheRacksDifferAgain) {
+  restart_mirror_in_rack("rack-0");
+  const pb::RecoveryStatus status = restart_mirror_in_rack("rack-1");
+  EXPECT_EQ(status.shared_rack_count(), 0);
+  EXPECT_EQ(status.entries_size(), 0);
 }
 
 }  // namespace

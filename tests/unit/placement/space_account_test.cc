@@ -47,5 +47,23 @@ TEST(SpaceAccountTest, CountsStandbyAsFree) {
   EXPECT_EQ(account.get_standby_bytes(), 40);
 }
 
+TEST(SpaceAccountTest, GrowthAddsToEarlierReservationsOfTheVolume) {
+  SpaceAccount account;
+  account.reserve(PairId(1), 10, {});
+  account.reserve_growth({.pair_id = PairId(1), .added_bytes = 20, .size_bytes = 30}, {});
+  account.reserve_growth({.pair_id = PairId(1), .added_bytes = 40, .size_bytes = 70}, {});
+  EXPECT_EQ(account.get_used_bytes(), 70);
+  account.apply_report(make_report(30), {});
+  EXPECT_EQ(account.get_used_bytes(), 70);
+}
+
+TEST(SpaceAccountTest, RepeatedOrConcurrentGrowthCountsOnce) {
+  SpaceAccount account;
+  for (const std::uint64_t size_bytes : {30, 30, 50, 40}) {
+    account.reserve_growth({PairId(1), size_bytes - 10, size_bytes}, {});
+  }
+  EXPECT_EQ(account.get_used_bytes(), 40);
+}
+
 }  // namespace
 }  // namespace bulkhead::placement

@@ -45,6 +45,8 @@ class ScriptedZone {
 
   void start_server(std::size_t index);
   void kill_server(std::size_t index);
+  sim::Process& get_controller() { return controller_; }
+  sim::Process& get_placement() { return placement_; }
   static std::string get_host(std::size_t index) { return "server-" + std::to_string(index); }
   Replica* find_replica(std::size_t index);
 

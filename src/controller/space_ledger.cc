@@ -1,0 +1,43 @@
+#include "controller/space_ledger.h"
+
+#include "common/check.h"
+#include "common/units.h"
+#include "protocol/volume_operation.h"
+
+namespace bulkhead {
+
+Result<SpaceLedger::Reservation> SpaceLedger::reserve(const pb::VolumeRecord& record,
+                                                      std::uint64_t previous_size_bytes) {
+  const std::uint64_t growth =
+      get_allocated_size(std::max(get_reserved_size(record), previous_size_bytes)) -
+      get_allocated_size(previous_size_bytes);
+  const Reservation reservation{{NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())},
+                                growth};
+  for (const NodeId id : reservation.node_ids) {
+    const NodeState* node = zone_.nodes.find(id);
+    const std::uint64_t capacity =
+        node != nullptr ? node->record.description().capacity_bytes() : 0;
+    const std::uint64_t used_bytes =
+        zone_.volumes.get_node_usage(id).allocated_bytes + reserved_bytes_[id];
+    const std::uint64_t free_bytes = capacity - std::min(capacity, used_bytes);
+    if (growth <= free_bytes) continue;
+    return make_error(StatusCode::kResourceExhausted,
+                      "a server of the volume has {} free, less than the {} to add; choose a "
+                      "smaller size or delete volumes",
+                      format_size(free_bytes), format_size(growth));
+  }
+  for (const NodeId id : reservation.node_ids) reserved_bytes_[id] += growth;
+  return reservation;
+}
+
+void SpaceLedger::release(const Reservation& reservation) {
+  for (const NodeId id : reservation.node_ids) {
+    std::uint64_t& reserved_bytes = reserved_bytes_[id];
+    BULKHEAD_CHECK(reservation.size_bytes <= reserved_bytes,
+                   "releasing {} of {} bytes on node {:016x}", reservation.size_bytes,
+                   reserved_bytes, id);
+    reserved_bytes -= reservation.size_bytes;
+  }
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "controller/zone_state.h"
+
+namespace bulkhead {
+
+// Keeps the volumes of each node within its capacity. Placement's reservations end with its term,
+// and a node reports late; the records do neither, and only this leader changes them.
+class SpaceLedger {
+ public:
+  struct Reservation {
+    std::array<NodeId, 2> node_ids;
+    std::uint64_t size_bytes = 0;
+  };
+
+  explicit SpaceLedger(const ZoneState& zone) : zone_(zone) {}
+
+  // Reserves on both members what `record` needs beyond `previous_size_bytes`. Release it once the
+  // record is published, and so counts in the nodes' usage.
+  Result<Reservation> reserve(const pb::VolumeRecord& record, std::uint64_t previous_size_bytes);
+  void release(const Reservation& reservation);
+
+ private:
+  const ZoneState& zone_;
+  std::map<NodeId, std::uint64_t> reserved_bytes_;
+};
+
+}  // namespace bulkhead

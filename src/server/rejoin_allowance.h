@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "io/runtime.h"
+#include "protocol/recovery.pb.h"
+#include "recovery/pacer.h"
+#include "storage/store.h"
+
+namespace bulkhead {
+
+// The node's bandwidth for rejoins and repairs: a standing rate, which outlasts placement and this
+// process, plus what placement grants while they wait. See placement/rejoin_planner.h.
+class RejoinAllowance {
+ public:
+  struct Handlers {
+    Callback request_report;
+  };
+
+  RejoinAllowance(Runtime& runtime, const Store& store, std::uint64_t bandwidth_bytes_per_second,
+                  std::uint64_t mtu, Handlers handlers);
+
+  [[nodiscard]] Pacer& get_pacer() { return pacer_; }
+  void apply_grants(const pb::Grants& grants, Time expires_at);
+  void fill_report(pb::NodeReport& report) const;
+
+ private:
+  void set_granted_rate(std::uint64_t rate);
+  void record_wait();
+  [[nodiscard]] bool is_waiting() const;
+
+  Runtime& runtime_;
+  Handlers handlers_;
+  const std::uint64_t whole_share_;
+  std::uint64_t standing_rate_;
+  std::uint64_t granted_rate_ = 0;
+  std::optional<Time> waited_at_;
+  Pacer pacer_;
+  Timer expiry_timer_;
+};
+
+}  // namespace bulkhead
