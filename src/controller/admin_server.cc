@@ -1,6 +1,7 @@
 #include "controller/admin_server.h"
 
 #include "protocol/error.h"
+#include "protocol/request_deadline.h"
 
 namespace bulkhead {
 namespace {
@@ -101,16 +102,12 @@ void AdminServer::handle_frame(std::uint64_t client_id, const Frame& frame) {
     return send_reply(client, request, std::move(reply));
   }
   const Time now = runtime_.get_time();
-  std::uint64_t timeout_ms = std::min(request.timeout_ms(), kMaxTimeoutMs);
-  if (request.has_deadline_ms() && !is_order_independent(request)) {
-    const std::int64_t clock_ms = to_milliseconds(now.time_since_epoch());
-    if (request.deadline_ms() <= clock_ms) {
-      pb::ControllerReply reply;
-      reply.set_is_expired(true);
-      return send_reply(client, request, std::move(reply));
-    }
-    timeout_ms = std::min<std::uint64_t>(timeout_ms, request.deadline_ms() - clock_ms);
+  if (!is_order_independent(request) && !apply_deadline(request, now)) {
+    pb::ControllerReply reply;
+    reply.set_is_expired(true);
+    return send_reply(client, request, std::move(reply));
   }
+  const std::uint64_t timeout_ms = std::min(request.timeout_ms(), kMaxTimeoutMs);
 
   Status status = check_request(request, frame.message.size(), client.connection->get_peer().role);
   const std::size_t limit = request.has_create_volume() ? kMaxCreateCount : kMaxOtherCallCount;
@@ -130,7 +127,7 @@ void AdminServer::handle_frame(std::uint64_t client_id, const Frame& frame) {
 void AdminServer::send_reply(Client& client, const pb::ControllerRequest& request,
                              pb::ControllerReply reply) {
   reply.set_request_id(request.request_id());
-  reply.set_clock_ms(to_milliseconds(runtime_.get_time().time_since_epoch()));
+  reply.set_clock_ms(to_clock_ms(runtime_.get_time()));
   client.connection->send(reply);
 }
 

@@ -65,6 +65,11 @@ void add_kept_copies(const ZoneState& zone, VolumeId id, pb::Volume& volume) {
 
 Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
                        pb::VolumeRecord& record) {
+  if (zone.feature_level < FeatureLevel::kLevel2) {
+    return absl::FailedPreconditionError(
+        "a promotion needs feature level 2: upgrade the zone's programs, and force the removal of "
+        "lost servers that ran an earlier release");
+  }
   const VolumeId id(record.volume_id());
   for (const std::uint64_t member_id : {record.primary_node_id(), record.mirror_node_id()}) {
     const NodeState* member = zone.nodes.find(NodeId(member_id));

@@ -4,6 +4,7 @@
 
 #include "placement/settings.h"
 #include "protocol/error.h"
+#include "protocol/request_deadline.h"
 #include "protocol/timing.h"
 
 namespace bulkhead::placement {
@@ -106,9 +107,14 @@ void Leader::handle_request(CallerId caller_id, const Frame& frame) {
                       absl::PermissionDeniedError("the caller's role does not allow this call"));
   }
   if (request.has_get_recovery_status()) return serve_status_request(caller_id, request);
-  if (!is_space_request) return serve_operator_call(caller_id, request);
-
   const Time now = runtime_.get_time();
+  if (!is_space_request) {
+    if (apply_deadline(request, now)) return serve_operator_call(caller_id, request);
+    pb::PlacementReply reply;
+    reply.set_is_expired(true);
+    return send_reply(caller_id, request_id, {}, std::move(reply));
+  }
+
   const Duration timeout = to_duration(request.timeout_ms());
   const bool can_park = parked_requests_.size() < kMaxParkedRequestCount;
   const Time parked_until = std::max(now + kParkingTime, elected_at_ + kWarmUpTime);
@@ -201,6 +207,7 @@ void Leader::send_reply(CallerId caller_id, std::uint64_t request_id, const Stat
   const auto caller = callers_.find(caller_id);
   if (caller == callers_.end()) return;
   reply.set_request_id(request_id);
+  reply.set_clock_ms(to_clock_ms(runtime_.get_time()));
   if (!status.ok()) *reply.mutable_error() = to_wire_error(status);
   caller->second->send(reply);
 }

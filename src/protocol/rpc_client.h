@@ -6,11 +6,12 @@
 
 #include "protocol/error.h"
 #include "protocol/leader_link.h"
+#include "protocol/request_deadline.h"
 
 namespace bulkhead {
 
 // Calls the leader of a zone's service, over one connection that it opens on the first call.
-// Request has request_id and timeout_ms; Reply has request_id, error and is_not_leader. A call is
+// Request and Reply have the header fields of ControllerRequest and ControllerReply. A call is
 // resent after a reconnection, so requests must be idempotent. The caller bounds the call count.
 template <typename Request, typename Reply>
 class RpcClient {
@@ -43,9 +44,6 @@ class RpcClient {
   [[nodiscard]] std::size_t get_pending_count() const { return calls_.size(); }
 
  private:
-  // See ControllerRequest.deadline_ms.
-  static constexpr bool kHasDeadlines = requires(Request request) { request.deadline_ms(); };
-
   struct Call {
     explicit Call(Runtime& runtime) : timer(runtime) {}
     Request request;
@@ -58,10 +56,7 @@ class RpcClient {
     const std::int64_t timeout_ms = to_milliseconds(call.deadline - runtime_.get_time());
     if (timeout_ms <= 0) return;
     call.request.set_timeout_ms(timeout_ms);
-    if constexpr (kHasDeadlines) {
-      call.request.set_deadline_ms(
-          clock_offset_ ? to_milliseconds((call.deadline + *clock_offset_).time_since_epoch()) : 0);
-    }
+    call.request.set_deadline_ms(clock_offset_ ? to_clock_ms(call.deadline + *clock_offset_) : 0);
     link_.send(call.request);
     link_.expect_frame();
   }
@@ -78,15 +73,10 @@ class RpcClient {
     link_.reset_backoff();
     last_failure_.clear();
     const std::uint64_t id = reply.request_id();
-    if constexpr (kHasDeadlines) {
-      clock_offset_ = Time(std::chrono::milliseconds(reply.clock_ms())) - runtime_.get_time();
-      if (reply.is_expired()) {
-        if (const auto call = calls_.find(id); call != calls_.end()) send_request(call->second);
-        if (!calls_.empty()) link_.expect_frame();
-        return;
-      }
-    }
-    if (reply.error().code() != 0) {
+    clock_offset_ = Time(std::chrono::milliseconds(reply.clock_ms())) - runtime_.get_time();
+    if (reply.is_expired()) {
+      if (const auto call = calls_.find(id); call != calls_.end()) send_request(call->second);
+    } else if (reply.error().code() != 0) {
       complete_call(id, to_status(reply.error()));
     } else {
       complete_call(id, std::move(reply));

@@ -216,6 +216,19 @@ TEST_F(PlacementServiceTest, NodeKeepsItsConnectionToTheStandbyThroughATakeover)
   EXPECT_THAT(nodes_[0].disconnect_reasons, testing::Contains("placement-1:1: not the leader"));
 }
 
+TEST_F(PlacementServiceTest, OperatorCallThatExpiresDuringAPauseIsDropped) {
+  start_zone();
+  ASSERT_TRUE(set_budget(api_, "40MiB/s").ok());
+  pb::PlacementRequest request;
+  request.mutable_set_budget()->set_budget("0");
+  instances_[0]->process.pause();
+  api_.client.call(request, milliseconds(200), [](const auto& reply) { EXPECT_FALSE(reply.ok()); });
+  world_.run_for(milliseconds(400));
+  instances_[0]->process.resume();
+  world_.run_for(seconds(1));
+  EXPECT_EQ(get_status().budget(), "40MiB/s");
+}
+
 TEST_F(PlacementServiceTest, GrowthIsRefusedPastTheMembersFreeSpace) {
   start_zone();
   nodes_[0].get_report().set_provisioned_bytes(12 * kGiB);
