@@ -1,12 +1,12 @@
 #!/bin/bash
-# Usage: check.sh holds|fails [NAME=VALUE ...]
-# Searches replication.pml exhaustively with the given macros. "holds" expects a complete search
+# Usage: check.sh MODEL holds|fails [NAME=VALUE ...]
+# Searches MODEL.pml exhaustively with the given macros. "holds" expects a complete search
 # without a violation, and "fails" expects an assertion to be violated.
 set -euo pipefail
 
-expected_result=$1
-shift
-model_path=$(realpath "$(dirname "$0")/replication.pml")
+model_path=$(realpath "$(dirname "$0")/$1.pml")
+expected_result=$2
+shift 2
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"

@@ -36,6 +36,7 @@
 #define NO_WRITE_PROOF 7
 #define NO_SETTLED_ATTACHMENT 8
 #define VOLATILE_SEAL 9
+#define FENCE_BY_LEASE_EXPIRY 10
 #ifndef BUG
 #define BUG 0
 #endif
@@ -53,7 +54,6 @@ Config configs[MAX_EPOCH + CLIENT_COUNT - 1];
 byte latest_version;
 /* Later versions are withheld from all but this version's primary. */
 byte published_version;
-bool is_detach_complete;
 
 #define ABSENT 0
 #define COMPLETE_CANDIDATE 1
@@ -121,7 +121,7 @@ Client clients[CLIENT_COUNT];
 /* For the properties only. Writes carry the values 1, 2, ... in the order of their start. */
 byte write_count;
 byte visible_value; /* The newest value that was acknowledged or read. */
-bool is_fenced;     /* The first attachment must have no further effect. */
+bool is_fenced;     /* The detach was reported, so the first attachment must have no further effect. */
 
 #define latest configs[latest_version]
 #define view(n) configs[replicas[n].version]
@@ -282,8 +282,7 @@ proctype Frontend(byte n) {
       request.state = (requester.operation == READING -> READ_SENT : WRITE_SENT);
       request.value = (requester.operation == READING -> 0 : requester.value);
       request.is_awaited = true;
-      request.is_forbidden = requester.is_forbidden;
-      is_fenced = is_fenced || view(n).attachment == 1
+      request.is_forbidden = requester.is_forbidden
     }
   :: d_step {
       request.state == READ_SENT &&
@@ -472,20 +471,18 @@ proctype Controller() {
   :: d_step {
       !is_withheld && (has_stored_detach(latest.primary) ||
                        (has_stored_detach(latest.mirror) && !replicas[latest.primary].has_lease)) ->
-      is_detach_complete = true;
       is_fenced = true
     }
-  /* A pair that is cut off from the controller learns of the detach with the next attachment. */
   :: d_step {
-      !is_withheld && latest.attachment == 1 && !replicas[latest.primary].has_lease &&
-      !replicas[latest.mirror].has_lease ->
-      is_detach_complete = true
+      BUG == FENCE_BY_LEASE_EXPIRY && !is_withheld && latest.attachment == 1 &&
+      !replicas[latest.primary].has_lease && !replicas[latest.mirror].has_lease ->
+      is_fenced = true
     }
   od
 }
 
 #define can_start(client) \
-  (clients[client].operation == IDLE && (client == 0 || is_detach_complete))
+  (clients[client].operation == IDLE && (client == 0 || is_fenced))
 
 proctype Guest(byte client) {
   do
@@ -505,9 +502,8 @@ proctype Guest(byte client) {
       clients[client].value = 0;
       clients[client].is_forbidden = false
     }
-  /* The second client writes after its first session, which orders the two clients' values. */
   :: d_step {
-      can_start(client) && write_count < MAX_WRITE_COUNT && (client == 0 || is_fenced) ->
+      can_start(client) && write_count < MAX_WRITE_COUNT ->
       write_count++;
       clients[client].operation = WRITING;
       clients[client].value = write_count;

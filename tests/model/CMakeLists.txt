@@ -1,21 +1,46 @@
-# See spec/README.md.
-function(add_model_test name expected_result)
-  add_test(NAME model_${name} COMMAND ${PROJECT_SOURCE_DIR}/spec/check.sh ${expected_result} ${ARGN})
-  set_tests_properties(model_${name} PROPERTIES LABELS model)
+# See spec/README.md. Further arguments are the model's macros.
+function(add_model_test model name expected_result)
+  add_test(NAME model_${model}_${name}
+           COMMAND ${PROJECT_SOURCE_DIR}/spec/check.sh ${model} ${expected_result} ${ARGN})
+  set_tests_properties(model_${model}_${name} PROPERTIES LABELS model)
 endfunction()
 
-add_model_test(reads_one_recovery holds NODE_COUNT=3 MAX_EPOCH=2 MAX_WRITE_COUNT=2)
-add_model_test(reads_two_recoveries holds NODE_COUNT=3 MAX_EPOCH=3 MAX_WRITE_COUNT=1)
-add_model_test(writes_two_recoveries holds NODE_COUNT=3 MAX_EPOCH=3 HAS_READS=0)
-add_model_test(racing_cutovers holds NODE_COUNT=4 MAX_EPOCH=3 MAX_WRITE_COUNT=1 HAS_READS=0)
-add_model_test(fencing_failover holds NODE_COUNT=2 MAX_EPOCH=3 MAX_SEQUENCE=3 CLIENT_COUNT=2)
-add_model_test(fencing_cutover holds NODE_COUNT=3 MAX_EPOCH=2 MAX_WRITE_COUNT=1 CLIENT_COUNT=2)
+# Each of the BUGS must violate a property of the model with the MACROS.
+function(add_model_controls model)
+  cmake_parse_arguments(PARSE_ARGV 1 control "" "" "BUGS;MACROS")
+  foreach(bug IN LISTS control_BUGS)
+    add_model_test(${model} ${bug} fails BUG=${bug} ${control_MACROS})
+  endforeach()
+endfunction()
 
-add_model_test(witness fails HAS_READS=0 WITNESS=1)
-foreach(bug NO_SEAL VOLATILE_SEAL NO_LEASE_WAIT NO_MIRROR_WAIT NO_PRIMARY_FLUSH NO_IN_DOUBT_WAIT)
-  add_model_test(${bug} fails MAX_EPOCH=2 BUG=${bug})
-endforeach()
-add_model_test(NO_COMPARE_AND_SWAP fails HAS_READS=0 BUG=NO_COMPARE_AND_SWAP)
-foreach(bug NO_WRITE_PROOF NO_SETTLED_ATTACHMENT)
-  add_model_test(${bug} fails NODE_COUNT=2 CLIENT_COUNT=2 BUG=${bug})
-endforeach()
+add_model_test(replication reads_one_recovery holds NODE_COUNT=3 MAX_EPOCH=2 MAX_WRITE_COUNT=2)
+add_model_test(replication reads_two_recoveries holds NODE_COUNT=3 MAX_EPOCH=3 MAX_WRITE_COUNT=1)
+add_model_test(replication writes_two_recoveries holds NODE_COUNT=3 MAX_EPOCH=3 HAS_READS=0)
+add_model_test(replication racing_cutovers holds
+               NODE_COUNT=4 MAX_EPOCH=3 MAX_WRITE_COUNT=1 HAS_READS=0)
+add_model_test(replication fencing_failover holds
+               NODE_COUNT=2 MAX_EPOCH=3 MAX_SEQUENCE=3 CLIENT_COUNT=2)
+add_model_test(replication fencing_cutover holds
+               NODE_COUNT=3 MAX_EPOCH=2 MAX_WRITE_COUNT=1 CLIENT_COUNT=2)
+add_model_test(replication witness fails HAS_READS=0 WITNESS=1)
+add_model_controls(replication MACROS MAX_EPOCH=2 BUGS
+                   NO_SEAL VOLATILE_SEAL NO_LEASE_WAIT NO_MIRROR_WAIT NO_PRIMARY_FLUSH NO_IN_DOUBT_WAIT)
+add_model_controls(replication MACROS HAS_READS=0 BUGS NO_COMPARE_AND_SWAP)
+add_model_controls(replication MACROS NODE_COUNT=2 CLIENT_COUNT=2 BUGS
+                   NO_WRITE_PROOF NO_SETTLED_ATTACHMENT FENCE_BY_LEASE_EXPIRY)
+
+add_model_test(history damaged_log holds)
+add_model_test(history old_disk holds HAS_OLD_DISK=1)
+add_model_controls(history BUGS TRUST_DAMAGED_LOG)
+add_model_controls(history MACROS HAS_OLD_DISK=1 BUGS
+                   IGNORE_CLIENT_EVIDENCE DELETE_ON_REMOVAL ASSUME_PROOF)
+
+add_model_test(rebuild late_servers holds HAS_EARLY_ACCEPT=1)
+add_model_controls(rebuild BUGS TRUST_ABSENCE IGNORE_SEALS)
+add_model_controls(rebuild MACROS HAS_EARLY_ACCEPT=1 BUGS DELETE_ON_REMOVAL)
+
+add_model_test(attachment late_requests holds)
+add_model_controls(attachment BUGS ATTACH_BY_HOST_NAME NO_REVISION DETACH_ANY_HOLDER)
+
+add_model_test(resize full_servers holds)
+add_model_controls(resize BUGS UNCONFIRMED_RESIZE ONE_CONFIRMATION)
