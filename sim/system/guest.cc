@@ -35,6 +35,12 @@ void Guest::reopen(std::shared_ptr<Agent> agent) {
   schedule_operation();
 }
 
+void Guest::replace_client() {
+  spdlog::debug("CLIENT EXIT volume {}", config_.volume_id());
+  volume_->settle_requests([] {});
+  writer_number_ = ++context_.writer_count;
+}
+
 void Guest::set_active(bool is_active) {
   is_active_ = is_active;
   if (!timer_) return;
@@ -100,7 +106,7 @@ void Guest::start_read(ByteRange range) {
   volume_->read(range, [this, read = context_.model.begin_read(range, writer_number_),
                         writer_number = writer_number_,
                         was_fenced = is_fenced()](const Result<Buffer>& data) {
-    if (!complete_operation(data.status(), was_fenced)) return;
+    if (!complete_operation(data.status(), was_fenced) || writer_number != writer_number_) return;
     ++context_.counters.read_count;
     if (const auto violation = context_.model.complete_read(read, writer_number, data->as_span())) {
       context_.verdict.report(*violation);
@@ -116,7 +122,8 @@ void Guest::start_write(ByteRange range, bool is_zeros) {
                 config_.volume_id(), writer_number_, range.offset, range.length,
                 is_zeros ? " zeros" : "");
   auto on_done = [this, &write](const Status& status) {
-    if (!complete_operation(status, write.is_fenced)) return;
+    if (!complete_operation(status, write.is_fenced) || write.order.writer_number != writer_number_)
+      return;
     spdlog::debug("ACKNOWLEDGED #{} volume {}", write.order.write_number, config_.volume_id());
     ++context_.counters.write_count;
     context_.model.complete_write(write);

@@ -58,6 +58,8 @@ class Guest {
   void reopen(std::shared_ptr<Agent> agent);
   // Abandons the pending operations for good.
   void close();
+  // The NBD client exits with its operations pending, and another connects to the same agent.
+  void replace_client();
   void set_active(bool is_active);
   void fill_volume();
   void read_whole_volume();

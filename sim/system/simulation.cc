@@ -97,8 +97,7 @@ IoProfile draw_io_profile(Random& random, const Scale& scale) {
           .initial_write_count = scale.initial_write_count};
 }
 
-TenantProfile draw_tenant_profile(Random& random, const Scale& scale,
-                                  const PendingFeatures& pending) {
+TenantProfile draw_tenant_profile(Random& random, const Scale& scale) {
   const auto draw_weight = [&] { return draw_choice<std::uint64_t>(random, {0, 0, 1, 4}); };
   return {.max_created_size = scale.max_created_size,
           .max_size = scale.max_volume_size,
@@ -108,7 +107,9 @@ TenantProfile draw_tenant_profile(Random& random, const Scale& scale,
           .reopen_weight = draw_weight(),
           .resize_weight = draw_weight(),
           .delete_weight = draw_weight() / 2,
-          .second_attach_weight = pending.is_enabled("duplicate_names") ? draw_weight() / 2 : 0};
+          .second_attach_weight = draw_weight() / 2,
+          .late_evacuation_weight = draw_weight() / 2,
+          .client_exit_weight = draw_weight()};
 }
 
 class Simulation {
@@ -123,14 +124,12 @@ class Simulation {
         durability_(world_, verdict_, zone_),
         budget_(world_, verdict_, zone_),
         primaries_(verdict_, zone_),
-        leases_(world_, zone_),
         workload_{world_,
                   verdict_,
                   zone_,
                   durability_,
-                  leases_,
                   draw_io_profile(random_, scale_),
-                  draw_tenant_profile(random_, scale_, options.pending),
+                  draw_tenant_profile(random_, scale_),
                   options.pending},
         faults_(workload_, options.fault_kinds),
         script_(options.is_scripted ? options.fault_kinds : std::vector<std::string>()) {}
@@ -269,7 +268,6 @@ class Simulation {
   DurabilityChecker durability_;
   BudgetChecker budget_;
   PrimaryChecker primaries_;
-  LeaseMonitor leases_;
   Workload workload_;
   FaultInjector faults_;
   std::vector<std::string> script_;

@@ -59,7 +59,7 @@ void Tenant::create_volume() {
 }
 
 void Tenant::attach_volume() {
-  attached_host_ = fmt::format("host-{}", request_count_);
+  previous_host_ = std::exchange(attached_host_, fmt::format("host-{}", request_count_));
   pb::ControllerRequest request;
   request.mutable_attach_volume()->set_host(attached_host_);
   request.mutable_attach_volume()->set_agent_id("agent-of-" + attached_host_);
@@ -72,18 +72,32 @@ void Tenant::attach_volume() {
   });
 }
 
-// Another agent has the same host name, as on a cloned machine.
+// Another agent has the same host name, as on a cloned machine. The revision keeps a late duplicate
+// of its call from attaching the volume after the next detach.
 void Tenant::attach_on_second_agent() {
   pb::ControllerRequest request;
-  request.mutable_attach_volume()->set_host(attached_host_);
-  request.mutable_attach_volume()->set_agent_id("second-agent");
-  call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
-    if (reply.ok()) {
-      workload_.verdict.report("two_writers", "volume {}: a second agent has attachment {}",
-                               volume_id_, reply->volume().config().attachment_number());
-    }
-    schedule_action();
+  request.mutable_get_volume();
+  call_controller(request, [this, request](const Result<pb::ControllerReply>& current) mutable {
+    request.set_revision(current->volume().revision());
+    request.mutable_attach_volume()->set_host(attached_host_);
+    request.mutable_attach_volume()->set_agent_id("second-agent");
+    call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
+      if (reply.ok()) {
+        workload_.verdict.report("two_writers", "volume {}: a second agent has attachment {}",
+                                 volume_id_, reply->volume().config().attachment_number());
+      }
+      schedule_action();
+    });
   });
+}
+
+// An orchestrator fences the volume's previous host again. The present guest must not notice.
+void Tenant::repeat_evacuation() {
+  if (previous_host_.empty()) return schedule_action();
+  pb::ControllerRequest request;
+  request.mutable_detach_volume()->set_host(previous_host_);
+  request.mutable_detach_volume()->set_is_forced(true);
+  call_controller(request, [this](const auto&) { schedule_action(); });
 }
 
 void Tenant::schedule_action() {
@@ -97,15 +111,17 @@ void Tenant::schedule_action() {
 void Tenant::run_action() {
   if (is_draining_) return;
   const TenantProfile& profile = workload_.tenant_profile;
-  const std::size_t action = random_.draw_weighted_index(
-      std::array{profile.detach_weight, profile.delete_weight, profile.force_detach_weight,
-                 profile.resize_weight, profile.second_attach_weight, profile.reopen_weight,
-                 profile.idle_weight});
+  const std::size_t action = random_.draw_weighted_index(std::array{
+      profile.detach_weight, profile.delete_weight, profile.force_detach_weight,
+      profile.resize_weight, profile.second_attach_weight, profile.late_evacuation_weight,
+      profile.reopen_weight, profile.client_exit_weight, profile.idle_weight});
   if (action <= 1) return begin_detach(/*is_deleting=*/action == 1);
   if (action == 2) return detach_volume(/*is_forced=*/true, /*is_deleting=*/false);
   if (action == 3) return resize_volume();
   if (action == 4) return attach_on_second_agent();
-  if (action == 5) reopen_volume();
+  if (action == 5) return repeat_evacuation();
+  if (action == 6) reopen_volume();
+  if (action == 7) guest_->replace_client();
   schedule_action();
 }
 
@@ -135,9 +151,9 @@ void Tenant::detach_volume(bool is_forced, bool is_deleting) {
   pb::ControllerRequest request;
   request.mutable_detach_volume()->set_host(attached_host_);
   request.mutable_detach_volume()->set_is_forced(is_forced);
-  call_controller(request, [this, is_forced, is_deleting, start_time = workload_.world.get_time(),
-                            index = get_history().size() - 1](const auto&) {
-    handle_detached(start_time, index);
+  call_controller(request, [this, is_forced, is_deleting](const auto&) {
+    spdlog::debug("FENCED volume {} attachment {}", volume_id_, guest_->get_attachment_number());
+    contexts_.back().min_attachment_number = guest_->get_attachment_number() + 1;
     if (is_forced) {
       guest_->set_active(!is_draining_);
       former_guests_.push_back(std::move(guest_));
@@ -149,22 +165,6 @@ void Tenant::detach_volume(bool is_forced, bool is_deleting) {
     workload_.world.schedule(
         delay, [this, is_deleting] { is_deleting ? delete_volume() : attach_volume(); });
   });
-}
-
-// A pair of which neither member is in contact with the controller learns of the detach only with
-// the next attachment. Guest notices that moment.
-void Tenant::handle_detached(Duration start_time, std::size_t first_record_index) {
-  const auto has_member_in_contact = [&](const pb::VolumeRecord& record) {
-    return std::ranges::any_of(workload_.zone.get_members(record), [&](const ServerHost* server) {
-      return workload_.leases.has_held_lease_since(*server, start_time);
-    });
-  };
-  if (workload_.pending.is_enabled("strict_fence") ||
-      std::ranges::all_of(std::span(get_history()).subspan(first_record_index),
-                          has_member_in_contact)) {
-    spdlog::debug("FENCED volume {} attachment {}", volume_id_, guest_->get_attachment_number());
-    contexts_.back().min_attachment_number = guest_->get_attachment_number() + 1;
-  }
 }
 
 void Tenant::resize_volume() {
@@ -223,7 +223,10 @@ void Tenant::call_controller(pb::ControllerRequest request, const Continuation& 
 }
 
 bool Tenant::is_refusal_allowed(const pb::ControllerRequest& request, const Status& status) const {
-  if (request.has_attach_volume()) return guest_ != nullptr && absl::IsFailedPrecondition(status);
+  if (request.revision() != 0 ||
+      (request.has_detach_volume() && request.detach_volume().host() != attached_host_)) {
+    return absl::IsFailedPrecondition(status) || absl::IsAborted(status);
+  }
   if (!request.has_update_volume()) return false;
   // A resize needs room on both members, which may be gone for good. An earlier one that timed out
   // may have overtaken or replaced it.

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "sim/system/guest.h"
-#include "sim/system/lease_monitor.h"
 #include "sim/system/pending_features.h"
 
 namespace bulkhead::sim {
@@ -22,6 +21,8 @@ struct TenantProfile {
   std::uint64_t resize_weight = 1;
   std::uint64_t delete_weight = 1;
   std::uint64_t second_attach_weight = 1;
+  std::uint64_t late_evacuation_weight = 1;
+  std::uint64_t client_exit_weight = 1;
   std::uint64_t idle_weight = 1;
 };
 
@@ -31,7 +32,6 @@ struct Workload {
   Verdict& verdict;
   Zone& zone;
   DurabilityChecker& durability;
-  const LeaseMonitor& leases;
   IoProfile io_profile;
   TenantProfile tenant_profile;
   PendingFeatures pending;
@@ -60,12 +60,12 @@ class Tenant {
   void create_volume();
   void attach_volume();
   void attach_on_second_agent();
+  void repeat_evacuation();
   void schedule_action();
   void run_action();
   void begin_detach(bool is_deleting);
   void drain_and_detach(bool is_deleting);
   void detach_volume(bool is_forced, bool is_deleting);
-  void handle_detached(Duration start_time, std::size_t first_record_index);
   void resize_volume();
   void check_member_sizes(std::uint64_t size);
   void delete_volume();
@@ -84,6 +84,7 @@ class Tenant {
   std::string name_;
   VolumeId volume_id_;
   std::string attached_host_;
+  std::string previous_host_;
   std::uint64_t request_count_ = 0;
   std::deque<GuestContext> contexts_;  // The last is the current volume's.
   std::unique_ptr<Guest> guest_;
