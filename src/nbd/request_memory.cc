@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/check.h"
+
 namespace bulkhead::nbd {
 namespace {
 
@@ -14,6 +16,12 @@ std::uint64_t get_borrowed_size(std::uint64_t used_size) {
 void MemoryReservation::shrink_to(std::uint64_t size) {
   if (size >= size_) return;
   account_->release(std::exchange(size_, size) - size);
+}
+
+MemoryReservation MemoryReservation::split_off(std::uint64_t size) {
+  BULKHEAD_CHECK(size <= size_, "size={} reserved={}", size, size_);
+  size_ -= size;
+  return {*account_, size};
 }
 
 void MemoryPool::schedule_grants() {

@@ -19,6 +19,10 @@ class MemoryReservation {
   ~MemoryReservation() { shrink_to(0); }
 
   void shrink_to(std::uint64_t size);
+  // Moves `size` of the bytes into a new reservation.
+  MemoryReservation split_off(std::uint64_t size);
+  // `other` must be of the same account.
+  void merge(MemoryReservation other) { size_ += std::exchange(other.size_, 0); }
 
  private:
   friend class MemoryAccount;

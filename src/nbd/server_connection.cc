@@ -23,6 +23,17 @@ std::uint64_t get_buffered_size(const Request& request) {
   return has_data && request.range.length <= kMaxPayloadSize ? request.range.length : 0;
 }
 
+// The longest prefix of `range` that the volume reads with one request.
+ByteRange get_first_piece(ByteRange range) {
+  return {range.offset, std::min(range.length, kMaxIoSize - range.offset % kBlockSize)};
+}
+
+std::size_t count_pieces(const Request& request) {
+  if (request.command != Command::kRead) return 1;
+  const std::uint64_t length = request.range.offset % kBlockSize + get_buffered_size(request);
+  return std::max<std::uint64_t>(1, round_up(length, kMaxIoSize) / kMaxIoSize);
+}
+
 ErrorCode to_error_code(Command command, const Status& status) {
   switch (status.code()) {
     case StatusCode::kOk:
@@ -151,7 +162,7 @@ bool ServerConnection::reserve_memory(const Request& request) {
     return false;
   }
   MemoryAccount& account = request.is_write() ? server_.write_memory_ : server_.read_memory_;
-  if (auto reservation = account.reserve(size + kRequestOverhead, *this)) {
+  if (auto reservation = account.reserve(size + count_pieces(request) * kRequestOverhead, *this)) {
     next_memory_.emplace(*std::move(reservation));
     return true;
   }
@@ -206,52 +217,81 @@ Status ServerConnection::check_request(const Request& request) const {
                     request.flags);
 }
 
-// The reservation lasts as long as the volume holds the request, even if the connection does not.
-template <typename Value>
-auto ServerConnection::make_completion(const Request& request, MemoryReservation memory) {
-  return scope_.wrap([this, request, memory = std::move(memory)](Value result) mutable {
-    --pending_count_;
-    if constexpr (std::is_same_v<Value, const Status&>) {
-      --pending_write_count_;
-      send_reply(request, result);
-    } else {
-      result.ok() ? send_reply(request, *std::move(result)) : send_reply(request, result.status());
-    }
-    finish_request(request, std::move(memory), !request.is_write());
-    advance();
-  });
-}
-
 void ServerConnection::start_request(Request request, MemoryReservation memory) {
   buffered_size_ += get_buffered_size(request);
   // Every answered write is already durable, so a flush has nothing to wait for.
   if (const Status status = check_request(request);
       !status.ok() || request.command == Command::kFlush) {
-    send_reply(request, status);
+    send_status(request, status);
     return finish_request(request, std::move(memory), /*has_buffered_reply=*/false);
   }
   server_.order_request(*this, request);
   if (is_closed()) return;
   ++pending_count_;
-  AttachedVolume& volume = *server_.volume_;
-  if (request.command == Command::kRead) {
-    return volume.read(request.range, make_completion<Result<Buffer>>(request, std::move(memory)));
+  if (request.command == Command::kRead) return start_read(request, std::move(memory));
+  if (request.is_write()) return start_write(std::move(request), std::move(memory));
+  start_block_status(request, std::move(memory));
+}
+
+// A reservation in a callback lasts as long as the volume holds the request, even if the connection
+// does not.
+void ServerConnection::start_read(const Request& request, MemoryReservation memory) {
+  const std::size_t piece_count = count_pieces(request);
+  const auto read = pending_reads_.insert(
+      pending_reads_.end(),
+      {.request = request, .memory = std::move(memory), .missing_count = piece_count});
+  read->pieces.resize(piece_count);
+  ByteRange rest = request.range;
+  for (Buffer& data : read->pieces) {
+    const ByteRange piece = get_first_piece(rest);
+    rest = {piece.get_end(), rest.length - piece.length};
+    server_.volume_->read(
+        piece, scope_.wrap([this, read, &data, overhead = read->memory.split_off(kRequestOverhead)](
+                               Result<Buffer> result) mutable {
+          read->status.Update(result.status());
+          if (result.ok()) data = *std::move(result);
+          if (--read->missing_count > 0) return;
+          --pending_count_;
+          read->status.ok() ? send_data(read->request, {read->pieces.data(), read->pieces.size()})
+                            : send_status(read->request, read->status);
+          read->memory.merge(std::move(overhead));
+          finish_request(read->request, std::move(read->memory), /*has_buffered_reply=*/true);
+          pending_reads_.erase(read);
+          advance();
+        }));
   }
-  if (request.command == Command::kBlockStatus) {
-    return volume.get_block_status(
-        request.range, make_completion<Result<BlockStatus>>(request, std::move(memory)));
-  }
+}
+
+void ServerConnection::start_write(Request request, MemoryReservation memory) {
   ++pending_write_count_;
   Buffer payload = std::exchange(request.payload, {});
-  auto on_done = make_completion<const Status&>(request, std::move(memory));
+  auto on_done =
+      scope_.wrap([this, request, memory = std::move(memory)](const Status& status) mutable {
+        --pending_count_;
+        --pending_write_count_;
+        send_status(request, status);
+        finish_request(request, std::move(memory), /*has_buffered_reply=*/false);
+        advance();
+      });
   if (request.command != Command::kWrite) {
-    return volume.write_zeros(request.range, std::move(on_done));
+    return server_.volume_->write_zeros(request.range, std::move(on_done));
   }
   if (payload.size() < kMaxCopiedPayloadSize &&
       server_.write_memory_.get_used_size() > kMaxUncopiedBacklog) {
     payload = Buffer::copy_from(payload.as_span());
   }
-  volume.write(request.range.offset, std::move(payload), std::move(on_done));
+  server_.volume_->write(request.range.offset, std::move(payload), std::move(on_done));
+}
+
+void ServerConnection::start_block_status(const Request& request, MemoryReservation memory) {
+  server_.volume_->get_block_status(
+      request.range, scope_.wrap([this, request, memory = std::move(memory)](
+                                     const Result<BlockStatus>& status) mutable {
+        --pending_count_;
+        status.ok() ? send_extents(request, *status) : send_status(request, status.status());
+        finish_request(request, std::move(memory), /*has_buffered_reply=*/true);
+        advance();
+      }));
 }
 
 void ServerConnection::finish_request(const Request& request, MemoryReservation memory,
@@ -262,7 +302,7 @@ void ServerConnection::finish_request(const Request& request, MemoryReservation 
   unsent_replies_.push_back({output_position_, reply_size, std::move(memory)});
 }
 
-void ServerConnection::send_reply(const Request& request, const Status& status) {
+void ServerConnection::send_status(const Request& request, const Status& status) {
   const Command command = request.command;
   const std::uint64_t cookie = request.cookie;
   const ErrorCode code = to_error_code(command, status);
@@ -283,19 +323,19 @@ void ServerConnection::send_reply(const Request& request, const Status& status) 
   flush_output();
 }
 
-void ServerConnection::send_reply(const Request& request, Buffer data) {
-  if (data.empty()) return send_reply(request, Status());
+void ServerConnection::send_data(const Request& request, std::span<Buffer> pieces) {
+  if (request.range.length == 0) return send_status(request, {});
   if (negotiation_.has_structured_replies()) {
     append_chunk_header(ChunkType::kData, request.cookie,
-                        sizeof(request.range.offset) + data.size());
+                        sizeof(request.range.offset) + request.range.length);
     append_integers(output_, request.range.offset);
   } else {
     append_integers(output_, kSimpleReplyMagic, ErrorCode::kNone, request.cookie);
   }
-  flush_output(std::move(data));
+  for (Buffer& piece : pieces) flush_output(std::move(piece));
 }
 
-void ServerConnection::send_reply(const Request& request, const BlockStatus& status) {
+void ServerConnection::send_extents(const Request& request, const BlockStatus& status) {
   struct Extent {
     std::uint32_t length;
     std::uint32_t flags;

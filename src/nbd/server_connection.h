@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <deque>
+#include <list>
 #include <memory>
 #include <optional>
 #include <string>
@@ -42,6 +45,15 @@ class ServerConnection final : private MemoryAccount::Waiter {
  private:
   enum class State { kNew, kServing, kDraining, kClosing, kClosed };
 
+  // The connection, not the volume, collects a read's data, so that closing it frees the data even
+  // while a piece waits.
+  struct PendingRead {
+    Request request;
+    MemoryReservation memory;
+    absl::InlinedVector<Buffer, 1> pieces;
+    std::size_t missing_count = 0;
+    Status status;
+  };
   struct UnsentReply {
     std::uint64_t end_position = 0;  // In the stream's output.
     std::uint64_t buffered_size = 0;
@@ -61,13 +73,14 @@ class ServerConnection final : private MemoryAccount::Waiter {
 
   [[nodiscard]] Status check_request(const Request& request) const;
   void start_request(Request request, MemoryReservation memory);
-  template <typename Value>
-  auto make_completion(const Request& request, MemoryReservation memory);
+  void start_read(const Request& request, MemoryReservation memory);
+  void start_write(Request request, MemoryReservation memory);
+  void start_block_status(const Request& request, MemoryReservation memory);
   void finish_request(const Request& request, MemoryReservation memory, bool has_buffered_reply);
 
-  void send_reply(const Request& request, const Status& status);
-  void send_reply(const Request& request, Buffer data);
-  void send_reply(const Request& request, const BlockStatus& status);
+  void send_status(const Request& request, const Status& status);
+  void send_data(const Request& request, std::span<Buffer> pieces);
+  void send_extents(const Request& request, const BlockStatus& status);
   void append_chunk_header(ChunkType type, std::uint64_t cookie, std::size_t length);
   void flush_output(Buffer payload = {});
 
@@ -85,6 +98,7 @@ class ServerConnection final : private MemoryAccount::Waiter {
 
   std::size_t pending_count_ = 0;  // Requests that the volume holds.
   std::size_t pending_write_count_ = 0;
+  std::list<PendingRead> pending_reads_;
   std::deque<UnsentReply> unsent_replies_;
   std::uint64_t buffered_size_ = 0;  // Of both.
   std::uint64_t output_position_ = 0;

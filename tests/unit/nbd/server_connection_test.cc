@@ -105,6 +105,20 @@ TEST_F(ServerConnectionTest, StructuredRepliesCarryDataExtentsAndErrors) {
       encode_chunk(ChunkType::kError, encode_integers(ErrorCode::kIo, std::uint16_t{3}) + "bad"));
 }
 
+TEST_F(ServerConnectionTest, LargeReadHasOneReplyWithAllItsPiecesOrAnError) {
+  exchange(encode_handshake(false));
+  volume.content.resize(3 * kMiB);
+  for (std::size_t index = 0; index < volume.content.size(); ++index) {
+    volume.content[index] = static_cast<char>(index % 251);
+  }
+  EXPECT_EQ(exchange(encode_request(Command::kRead, 5, 2 * kMiB)),
+            encode_simple_reply(ErrorCode::kNone) + volume.content.substr(5, 2 * kMiB));
+  for (const std::uint64_t offset : {2 * kMiB, std::uint64_t{0} - kMiB}) {
+    EXPECT_EQ(exchange(encode_request(Command::kRead, offset, 2 * kMiB)),
+              encode_simple_reply(ErrorCode::kInvalid));
+  }
+}
+
 TEST_F(ServerConnectionTest, FramingErrorAnswersEarlierRequestsAndCloses) {
   exchange(encode_handshake(false));
   EXPECT_EQ(exchange(encode_request(Command::kTrim, 0, 1) + std::string(28, 'x')),
@@ -126,14 +140,14 @@ TEST_F(ServerConnectionTest, PausesReadingAtTheRequestAndMemoryLimits) {
   volume.content.resize(kMaxPayloadSize);
   const std::string large_read = encode_request(Command::kRead, 0, kMaxPayloadSize);
   stream->deliver(large_read + large_read);
-  EXPECT_EQ(volume.pending.size(), 1);
+  EXPECT_EQ(volume.pending.size(), kMaxPayloadSize / kMaxIoSize);
   volume.complete_requests();
   EXPECT_TRUE(stream->is_paused) << "the reply is unsent";
   stream->output.resize(1);
   stream->handlers.on_drained();
   EXPECT_TRUE(volume.pending.empty()) << "its last byte keeps the whole buffer";
   stream->take_output();
-  EXPECT_EQ(volume.pending.size(), 1);
+  EXPECT_EQ(volume.pending.size(), kMaxPayloadSize / kMaxIoSize);
   EXPECT_FALSE(stream->is_paused);
 }
 

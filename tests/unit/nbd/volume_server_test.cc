@@ -84,11 +84,21 @@ TEST_F(VolumeServerTest, WritesOfClosedConnectionsStayBoundedAndLeaveRoomForRead
   FakeStream* client = negotiate();
   const std::size_t pending_count = volume.pending.size();
   client->deliver(encode_request(Command::kRead, 0, 32 * kMiB) + write);
-  EXPECT_EQ(volume.pending.size(), pending_count + 1);
+  EXPECT_EQ(volume.pending.size(), pending_count + 32);
   volume.complete_requests();
   run_timers();
   client->deliver();
   EXPECT_EQ(volume.pending.size(), 1);
+}
+
+TEST_F(VolumeServerTest, WaitingReadsOfClosedConnectionsLeaveRoomForOthers) {
+  for (std::size_t count = 1; count <= 10; ++count) {
+    FakeStream* client = negotiate();
+    client->deliver(encode_request(Command::kRead, 0, 64 * kMiB));
+    ASSERT_EQ(volume.pending.size(), 64 * count);
+    client->handlers.on_closed(absl::UnavailableError("reset"));
+    run_timers();
+  }
 }
 
 TEST_F(VolumeServerTest, UnsentRepliesOfAllConnectionsShareOneBound) {
