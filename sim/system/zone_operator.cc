@@ -1,5 +1,7 @@
 #include "sim/system/zone_operator.h"
 
+#include <spdlog/spdlog.h>
+
 namespace bulkhead::sim {
 
 using namespace std::chrono_literals;
@@ -58,7 +60,33 @@ void ZoneOperator::begin_cleanup() {
       set_server_mode(*server, pb::SetServerMode::IN_SERVICE, [] {});
     }
     if (zone_.get_options().is_nearly_full) add_capacity();
+    discard_kept_copies();
   });
+}
+
+// Only copies that must wait for an operator, so any other one still counts as leaked space.
+void ZoneOperator::discard_kept_copies() {
+  // Histories fork only if a disk or etcd has forgotten a cutover.
+  const bool may_have_forked =
+      zone_.get_etcd().get_erase_count() > 0 || damager_.get_victim().get_rollback_count() > 0;
+  for (const auto& server : zone_.get_servers()) {
+    if (server->get_node() == nullptr || workload_.durability.may_members_be_outdated()) continue;
+    for (const auto& [id, replica] : server->get_node()->get_replicas().get_replicas()) {
+      const Disposal disposal = replica.decide_release();
+      if (disposal != Disposal::kKeepLaterWrites &&
+          !(disposal == Disposal::kKeepOtherHistory && may_have_forked)) {
+        continue;
+      }
+      spdlog::debug("DISCARD volume {} on {}", id, server->get_name());
+      pb::ControllerRequest request;
+      request.set_is_operator(true);
+      request.mutable_volume()->set_volume_id(id);
+      request.mutable_discard_copy()->set_server_name(server->get_name());
+      request.mutable_discard_copy()->set_last_sequence(replica.get_stored().last_sequence);
+      zone_.get_controller_client().call(request, 5s, [](const auto&) {});
+    }
+  }
+  world_.schedule(10s, [this] { discard_kept_copies(); });
 }
 
 // A rebuild waits for every node, and a late report may name a further one of the lost server.

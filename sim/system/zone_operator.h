@@ -32,6 +32,7 @@ class ZoneOperator {
                        std::function<void()> on_done);
   void remove_lost_victim();
   void add_capacity();
+  void discard_kept_copies();
 
   Workload& workload_;
   World& world_;

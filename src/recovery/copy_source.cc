@@ -170,6 +170,7 @@ void CopySource::run_step() {
     pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
     *message.mutable_finish_copy()->mutable_config() = replica.get_config();
     message.mutable_finish_copy()->set_last_sequence(replica.get_stored().last_sequence);
+    *message.mutable_finish_copy()->mutable_cutover() = replica.get_record().pending_cutover();
     if (replica.get_record().has_markers()) {
       *message.mutable_finish_copy()->mutable_markers() = replica.get_record().markers();
     }
@@ -190,6 +191,7 @@ void CopySource::begin_copy(Replica& replica) {
   pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
   *message.mutable_begin_copy()->mutable_config() = replica.get_config();
   message.mutable_begin_copy()->set_is_standby(is_begun_as_standby_);
+  *message.mutable_begin_copy()->mutable_history() = replica.get_history().get_list();
   send_message(message);
   state_ = State::kListing;
 }

@@ -63,8 +63,7 @@ void CopyTarget::begin_copy(NodeId sender, const pb::PeerMessage& message) {
       config.size_bytes() % kBlockSize != 0) {
     return send_failure(sender, message, pb::COPY_REFUSED);
   }
-  const Result<Replica*> replica =
-      replicas_.prepare_candidate(config, message.begin_copy().is_standby());
+  const Result<Replica*> replica = replicas_.prepare_candidate(sender, message.begin_copy());
   if (!replica.ok()) {
     const bool is_full = absl::IsResourceExhausted(replica.status());
     return send_failure(sender, message, is_full ? pb::COPY_NO_SPACE : pb::COPY_REFUSED);

@@ -25,8 +25,7 @@ bool can_serve_block(ReplicaTable& replicas, NodeId sender, const pb::PeerMessag
   // A retained replica never changes. It must have been in the pair that the cutover ended,
   // though it may have missed the commit of the cutover that formed that pair.
   const pb::ReplicaRecord& record = replica->get_record();
-  return replica->get_role() == ReplicaRole::kRetained && !record.is_stale() &&
-         !record.is_suspect() &&
+  return replica->is_former_member() && !record.is_stale() && !record.is_suspect() &&
          (record.cutover_epoch() == request.epoch() || record.sealed_epoch() == request.epoch());
 }
 

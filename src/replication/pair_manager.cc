@@ -1,41 +1,25 @@
 #include "replication/pair_manager.h"
 
 #include "common/injected_bug.h"
+#include "replication/sync_state.h"
 
 namespace bulkhead {
 namespace {
 
 constexpr Duration kRefreshInterval = std::chrono::milliseconds(250);
 
-pb::SyncState describe_replica(const Replica& replica) {
-  pb::SyncState state;
-  *state.mutable_config() = replica.get_config();
-  state.set_last_sequence(replica.get_stored().last_sequence);
-  state.set_committed_sequence(replica.get_stored().committed_sequence);
-  state.set_cutover_epoch(replica.get_record().cutover_epoch());
-  state.set_can_pair(replica.can_pair());
-  state.set_is_suspect(replica.get_record().is_suspect());
-  state.set_is_unusable(!replica.is_intact());
-  state.set_is_paired(replica.is_paired());
-  state.set_has_markers(replica.needs_retained_replica());
-  return state;
-}
-
 const pb::SyncState& get_sync_state(const pb::PeerMessage& message) {
   if (message.has_sync_request()) return message.sync_request();
   return message.has_sync_reply() ? message.sync_reply() : message.unpaired();
 }
 
-bool has_lost_writes(const pb::SyncState& member, const pb::SyncState& witness) {
+// Whether no rejoin with `witness` can give `member` every acknowledged write.
+bool is_stale(const pb::SyncState& member, const pb::SyncState& witness) {
   // The sequence numbers of an old disk's uncommitted writes may have been reused since.
   const bool may_have_diverged = member.is_suspect() && !witness.is_suspect() &&
                                  !witness.is_unusable() &&
                                  member.last_sequence() > member.committed_sequence();
-  if (may_have_diverged || member.cutover_epoch() < witness.cutover_epoch()) return true;
-  // A witness that lacks the cutover may be an old image of a candidate that lost its race. Its
-  // sequence numbers then count writes that the pair never had.
-  return member.cutover_epoch() == witness.cutover_epoch() &&
-         member.last_sequence() < witness.committed_sequence();
+  return may_have_diverged || read_position(member).lacks_writes_of(read_position(witness));
 }
 
 }  // namespace
@@ -100,19 +84,54 @@ void PairManager::handle_message(NodeId sender, const pb::PeerMessage& message) 
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kPeer);
   }
   Replica* replica = replicas_.find_replica(PairId(message.volume_id()));
+  if (replica != nullptr && replica->is_former_member() && message.has_sync_reply()) {
+    return handle_member_report(*replica, sender, peer);
+  }
+  if (replica != nullptr && replica->is_member() && peer.has_former_member()) {
+    handle_former_member(*replica, peer);
+  }
   if (replica == nullptr || !replica->has_peer(sender) ||
       (message.has_sync_request() && config.epoch() != replica->get_epoch())) {
-    if (!message.has_sync_request()) return;
-    // A refusal still tells the sender of a later config.
-    pb::PeerMessage reply = make_peer_message(PairId(message.volume_id()), message.exchange_id());
-    *reply.mutable_sync_reply() = replica ? describe_replica(*replica) : pb::SyncState();
-    reply.mutable_sync_reply()->set_can_pair(false);
-    reply.mutable_sync_reply()->set_is_paired(false);
-    return inbound_.send(sender, reply);
+    if (message.has_sync_request()) refuse_sync(sender, message, replica);
+    return;
   }
   if (message.has_sync_request()) handle_sync_request(*replica, message);
   if (message.has_sync_reply()) handle_sync_reply(*replica, message);
   if (message.has_unpaired()) handle_unpaired(*replica, peer);
+}
+
+// A refusal still tells the sender of a later config, and a former member what this one holds.
+void PairManager::refuse_sync(NodeId sender, const pb::PeerMessage& request,
+                              const Replica* replica) {
+  pb::PeerMessage reply = make_peer_message(PairId(request.volume_id()), request.exchange_id());
+  pb::SyncState& state = *reply.mutable_sync_reply();
+  if (replica != nullptr) state = describe_replica_with_history(*replica);
+  state.set_can_pair(false);
+  state.set_is_paired(false);
+  inbound_.send(sender, reply);
+}
+
+void PairManager::handle_former_member(Replica& replica, const pb::SyncState& former) {
+  if (former.config().epoch() != replica.get_epoch()) return;
+  replicas_.add_former_member(replica, former.former_member());
+  const ReplicaPosition position = read_position(former);
+  if (replica.get_position().lacks_writes_of_ancestor(position)) replicas_.mark_stale(replica);
+}
+
+void PairManager::handle_member_report(Replica& replica, NodeId sender,
+                                       const pb::SyncState& member) {
+  if (!names_member(replica.get_config(), sender)) return;
+  if (member.config().epoch() != replica.get_epoch()) {
+    return replicas_.forget_member_report(replica.get_id(), sender);
+  }
+  replicas_.record_member_report(replica, sender, read_member_report(member));
+}
+
+// The peer's state may be old, so it can prove only that this replica has lost writes, not itself.
+// It is no older than this process, and no write has been acknowledged since without this replica.
+void PairManager::weigh_evidence(Replica& replica, const pb::SyncState& peer) {
+  replicas_.require_sequence(replica, Sequence(peer.required_sequence()));
+  if (replica.get_position().covers_peer(read_position(peer))) replicas_.verify_replica(replica);
 }
 
 void PairManager::handle_sync_request(Replica& replica, const pb::PeerMessage& message) {
@@ -147,7 +166,10 @@ void PairManager::handle_sync_reply(Replica& replica, const pb::PeerMessage& mes
 }
 
 void PairManager::handle_unpaired(Replica& replica, const pb::SyncState& peer) {
-  if (peer.config().epoch() == replica.get_epoch()) replica.set_peer_unusable(peer.is_unusable());
+  if (peer.config().epoch() == replica.get_epoch()) {
+    replica.set_peer_unusable(peer.is_unusable());
+    weigh_evidence(replica, peer);
+  }
   // A primary starts over even while it is syncing: the mirror may have dropped that request.
   replicas_.unpair_replica(replica);
   if (!replica.is_primary()) replica.cancel_prompt_sync();
@@ -156,19 +178,22 @@ void PairManager::handle_unpaired(Replica& replica, const pb::SyncState& peer) {
 bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& peer) {
   if (peer.config().epoch() != replica.get_epoch()) return false;
   const pb::SyncState local = describe_replica(replica);
-  // The peer's state may be old, so it can prove only that this replica is stale, not itself.
-  if (has_lost_writes(local, peer)) replicas_.mark_stale(replica);
+  if (is_stale(local, peer)) replicas_.mark_stale(replica);
+  weigh_evidence(replica, peer);
+  replica.set_peer_size_limit(peer.has_size_limit() ? std::optional(peer.size_limit())
+                                                    : std::nullopt);
   replica.set_peer_markers(peer.has_markers());
-  replica.set_peer_unusable(peer.is_unusable() || has_lost_writes(peer, local) ||
+  replica.set_peer_unusable(peer.is_unusable() || is_stale(peer, local) ||
                             (is_bug_injected("naive_recovery") && replica.is_degraded()));
   if (!replica.can_pair() || !peer.can_pair() || replica.is_peer_unusable() ||
-      (local.is_suspect() && peer.is_suspect())) {
+      (replica.get_record().is_suspect() && peer.is_suspect())) {
     return false;
   }
   if (local.last_sequence() > peer.last_sequence()) {
     request_catch_up_(replica, Sequence(peer.last_sequence()));
   }
-  return local.last_sequence() == peer.last_sequence();
+  return local.last_sequence() == peer.last_sequence() && !replica.lacks_required_writes() &&
+         replica.get_pair_state() == PairState::kSyncing;
 }
 
 // The next attempt waits for news or for the retry interval.

@@ -28,6 +28,10 @@ class PairManager {
 
  private:
   void start_sync(Replica& replica);
+  void refuse_sync(NodeId sender, const pb::PeerMessage& request, const Replica* replica);
+  void handle_former_member(Replica& replica, const pb::SyncState& former);
+  void handle_member_report(Replica& replica, NodeId sender, const pb::SyncState& member);
+  void weigh_evidence(Replica& replica, const pb::SyncState& peer);
   void handle_sync_request(Replica& replica, const pb::PeerMessage& message);
   void handle_sync_reply(Replica& replica, const pb::PeerMessage& message);
   void handle_unpaired(Replica& replica, const pb::SyncState& peer);

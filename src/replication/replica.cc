@@ -24,6 +24,11 @@ bool names_member(const pb::VolumeConfig& config, NodeId node_id) {
          (config.primary().node_id() == node_id || config.mirror().node_id() == node_id);
 }
 
+Epoch get_member_epoch(const pb::ReplicaRecord& record, bool is_member) {
+  if (is_member && !record.is_stale()) return Epoch(record.config().epoch());
+  return Epoch(std::max(record.member_epoch(), record.cutover_epoch() + 1));
+}
+
 Replica::Replica(NodeId node_id, std::uint64_t instance, pb::ReplicaRecord record,
                  const StoredReplica& stored, Time now)
     : node_id_(node_id),
@@ -38,7 +43,44 @@ ReplicaRole Replica::derive_role() const {
   if (record_.is_candidate()) return ReplicaRole::kCandidate;
   if (get_config().primary().node_id() == node_id_) return ReplicaRole::kPrimary;
   if (get_config().mirror().node_id() == node_id_) return ReplicaRole::kMirror;
-  return ReplicaRole::kRetained;
+  return ReplicaRole::kFormerMember;
+}
+
+PairHistory Replica::get_history() const {
+  return {record_.history(), Epoch(record_.cutover_epoch())};
+}
+
+ReplicaPosition Replica::get_position() const {
+  return {get_history(), stored_.last_sequence, stored_.committed_sequence};
+}
+
+void Replica::set_history(const PairHistory& history) {
+  *record_.mutable_history() = history.get_list();
+  record_.set_cutover_epoch(history.get_cutover_epoch());
+}
+
+DisposalFacts Replica::collect_disposal_facts(DisposalFacts::Cause cause) const {
+  using Kind = DisposalFacts::Kind;
+  const auto find_report = [this](const pb::Member& member) {
+    const auto found = member_reports_.find(NodeId(member.node_id()));
+    return found != member_reports_.end() ? std::optional(found->second) : std::nullopt;
+  };
+  Kind kind = is_member() ? Kind::kMember : Kind::kFormerMember;
+  if (role_ == ReplicaRole::kCandidate) {
+    kind = record_.completed_epoch() != 0 ? Kind::kCompleteCandidate : Kind::kIncompleteCandidate;
+  }
+  return {.kind = kind,
+          .cause = cause,
+          .position = get_position(),
+          .is_partial = record_.is_partial(),
+          .is_commit_exact = has_last_paired_as_primary_,
+          .is_retained = get_config().retained_node_id() == node_id_,
+          .primary = find_report(get_config().primary()),
+          .mirror = find_report(get_config().mirror())};
+}
+
+Disposal Replica::decide_release() const {
+  return decide_disposal(collect_disposal_facts(DisposalFacts::Cause::kRelease));
 }
 
 void Replica::adopt_config(const pb::VolumeConfig& config) {
@@ -47,34 +89,97 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
                  "pair {:016x}: epoch={} version={} cannot follow epoch={} version={}", id_,
                  config.epoch(), config.version(), get_epoch(), get_config().version());
   const bool is_named = names_member(config, node_id_);
-  // Both members of a new pair took part in its cutover. One that has no record of that has lost
-  // it.
-  if ((is_named || config.retained_node_id() == node_id_) && record_.is_candidate()) {
-    // An old disk may hold a copy from the member that lost the race in the same epoch. It counts
-    // that member's uncommitted writes, whose sequence numbers the new pair reuses.
-    if (is_named && !names_member(config, NodeId(record_.source_node_id()))) {
-      record_.clear_completed_epoch();
-    }
-    record_.set_is_stale(record_.completed_epoch() == 0 &&
-                         !is_bug_injected("promote_incomplete_copy"));
-    record_.set_cutover_epoch(record_.completed_epoch());
-    record_.set_is_candidate(false);
-    record_.set_is_standby(false);
+  if (is_intact()) record_.set_member_epoch(get_epoch());
+  if (record_.is_candidate()) {
+    if (is_named || config.retained_node_id() == node_id_) promote_candidate(config);
+  } else if (config.primary().node_id() == node_id_ && config.epoch() == config.history_id() &&
+             config.epoch() > get_epoch() && !record_.is_partial()) {
+    promote_kept_copy(config);
   } else if (is_named && !have_same_members(config, get_config())) {
-    if (!is_sealed() && !is_bug_injected("skip_seal")) record_.set_is_stale(true);
-    record_.set_cutover_epoch(get_epoch());
+    // Both members of a new pair took part in its cutover. One that has no record of that has lost
+    // it, or the config does not descend from its history.
+    if ((is_sealed() && config.history_id() == get_config().history_id()) ||
+        is_bug_injected("skip_seal")) {
+      adopt_cutover(get_epoch());
+    } else {
+      record_.set_is_stale(true);
+    }
   }
+  if (is_named && config.history_id() != get_history().get_id()) record_.set_is_stale(true);
+
   // A candidate that lost its race keeps its chunks for the next attempt.
   if (config.epoch() > get_epoch()) {
     record_.clear_completed_epoch();
     record_.clear_source_node_id();
     if (config.retained_node_id() == 0) record_.clear_markers();
+    record_.clear_pending_cutover();
     is_peer_unusable_ = false;
+    peer_size_limit_.reset();
+    former_members_.clear();
+    member_reports_.clear();
   }
   has_every_write_ &= config.primary().node_id() == node_id_ && config.epoch() <= get_epoch() + 1;
   if (has_every_write_) record_.set_settled_attachment_number(config.attachment_number());
   *record_.mutable_config() = config;
   role_ = derive_role();
+  if (is_member() && get_integrity() == Integrity::kProven) verify();
+}
+
+void Replica::adopt_cutover(Epoch sealed_epoch) {
+  PairHistory history = get_history();
+  const pb::Cutover& cutover = record_.pending_cutover();
+  if (cutover.epoch() == sealed_epoch && sealed_epoch > history.get_cutover_epoch() &&
+      cutover.source_node_id() != 0) {
+    history.append_cutover(cutover);
+  }
+  set_history({history.get_list(), sealed_epoch});
+}
+
+void Replica::promote_candidate(const pb::VolumeConfig& config) {
+  // An old disk may hold a copy from the member that lost the race in the same epoch. It counts
+  // that member's uncommitted writes, whose sequence numbers the new pair reuses.
+  const bool is_from_loser =
+      names_member(config, node_id_) && !names_member(config, NodeId(record_.source_node_id()));
+  if (record_.completed_epoch() != 0 && !is_from_loser) {
+    adopt_cutover(Epoch(record_.completed_epoch()));
+  } else {
+    set_history({});
+    record_.set_is_partial(true);
+    record_.set_is_stale(!is_bug_injected("promote_incomplete_copy"));
+  }
+  record_.set_is_candidate(false);
+  record_.set_is_standby(false);
+}
+
+// An operator has declared that this replica's data is the volume's.
+void Replica::promote_kept_copy(const pb::VolumeConfig& config) {
+  set_history(PairHistory::create_promoted(config.history_id(), node_id_, stored_.last_sequence));
+  record_.clear_is_stale();
+  record_.clear_is_suspect();
+  record_.clear_is_unverified();
+  record_.clear_required_sequence();
+  record_.set_settled_attachment_number(config.attachment_number());
+  has_proof_ = true;
+}
+
+bool Replica::verify() {
+  BULKHEAD_CHECK(is_intact() && !lacks_required_writes(), "pair {:016x}", id_);
+  has_proof_ = true;
+  const std::uint64_t number = get_config().attachment_number();
+  const bool is_newly_detached =
+      get_config().attachment_secret().empty() &&
+      (!record_.has_detached_attachment_number() || record_.detached_attachment_number() != number);
+  if (!is_newly_detached && get_integrity() == Integrity::kProven) return false;
+  if (is_newly_detached) record_.set_detached_attachment_number(number);
+  record_.clear_is_suspect();
+  record_.clear_is_unverified();
+  record_.clear_required_sequence();
+  return true;
+}
+
+void Replica::mark_suspect() {
+  record_.set_is_suspect(true);
+  has_proof_ = false;
 }
 
 void Replica::set_link(std::shared_ptr<PeerLink> link, Time now) {
@@ -86,7 +191,8 @@ void Replica::set_link(std::shared_ptr<PeerLink> link, Time now) {
 void Replica::update_degradation(Time now) {
   const bool is_rejoin_failing =
       !is_paired() && (is_peer_unusable_ || now - unpaired_at_ >= kRejoinGracePeriod);
-  if (!link_->is_failing() && !is_rejoin_failing) {
+  // A peer without space for the volume is replaced like a lost one, while the pair serves.
+  if (!link_->is_failing() && !is_rejoin_failing && !peer_size_limit_) {
     degraded_at_.reset();
   } else if (!degraded_at_) {
     degraded_at_ = now;
@@ -125,8 +231,9 @@ bool Replica::pair(std::uint64_t peer_attachment_number) {
   needs_sync_ = false;
   has_paired_ = true;
   has_every_write_ = is_primary();
-  if (!record_.is_suspect() && !may_lack_fenced_writes()) return false;
-  record_.set_is_suspect(false);
+  has_last_paired_as_primary_ = is_primary();
+  const bool is_newly_verified = verify();
+  if (!is_newly_verified && !may_lack_fenced_writes()) return false;
   record_.set_settled_attachment_number(is_primary() ? get_config().attachment_number()
                                                      : peer_attachment_number);
   return true;
@@ -141,6 +248,11 @@ void Replica::unpair(Time now) {
 void Replica::seal() {
   BULKHEAD_CHECK(is_intact() && !is_sealed(), "pair {:016x}", id_);
   record_.set_sealed_epoch(get_epoch());
+  pb::Cutover& cutover = *record_.mutable_pending_cutover();
+  cutover.set_epoch(get_epoch());
+  cutover.set_source_node_id(node_id_);
+  cutover.set_last_sequence(stored_.last_sequence);
+  cutover.set_has_proof(get_integrity() == Integrity::kProven);
 }
 
 void Replica::complete_copy(NodeId source_id, const pb::FinishCopy& finish) {
@@ -150,7 +262,10 @@ void Replica::complete_copy(NodeId source_id, const pb::FinishCopy& finish) {
   if (finish.has_markers()) *record_.mutable_markers() = finish.markers();
   record_.set_completed_epoch(get_epoch());
   record_.set_source_node_id(source_id);
-  record_.set_is_suspect(false);
+  *record_.mutable_pending_cutover() = finish.cutover();
+  record_.clear_is_suspect();
+  record_.clear_is_unverified();
+  has_proof_ = finish.cutover().has_proof();
 }
 
 std::uint64_t Replica::begin_confirmation() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -7,17 +8,34 @@
 #include "common/callback_scope.h"
 #include "common/token_bucket.h"
 #include "protocol/node_state.pb.h"
+#include "replication/disposal.h"
 #include "replication/error_markers.h"
 #include "replication/peer_link.h"
 #include "storage/store.h"
 
 namespace bulkhead {
 
-// kCandidate -> kPrimary <-> kMirror -> kRetained
-enum class ReplicaRole { kPrimary, kMirror, kCandidate, kRetained };
+// kCandidate -> kPrimary <-> kMirror -> kFormerMember. Only a promotion leads back to a usable
+// member.
+enum class ReplicaRole { kPrimary, kMirror, kCandidate, kFormerMember };
+// What is known of a replica's acknowledged writes ("Restarts and old disks" in
+// docs/replication.md). Only kProven and kPresumed may serve or be copied alone.
+enum class Integrity {
+  kProven,      // It has all of them.
+  kPresumed,    // It has restarted, and nothing says that its disk has lost any.
+  kUnverified,  // Its store has dropped a damaged log batch, which may have held some.
+  kSuspect,     // Its disk is known to have gone back in time.
+  kStale,       // It lacks some that no rejoin can bring back.
+};
 // kUnpaired -> kSyncing -> kPaired, and from each back to kUnpaired. Only a member leaves the
 // first.
 enum class PairState { kUnpaired, kSyncing, kPaired };
+
+// Whether `range` is one or more whole blocks below `size`.
+inline bool is_block_range(ByteRange range, std::uint64_t size) {
+  return range.offset % kBlockSize == 0 && range.length % kBlockSize == 0 && range.length > 0 &&
+         range.offset <= size && range.length <= size - range.offset;
+}
 
 // Told of each write to a replica, just before the store applies it.
 class WriteObserver {
@@ -80,10 +98,43 @@ class Replica {
   [[nodiscard]] ReplicaRole get_role() const { return role_; }
   [[nodiscard]] bool is_primary() const { return role_ == ReplicaRole::kPrimary; }
   [[nodiscard]] bool is_member() const { return is_primary() || role_ == ReplicaRole::kMirror; }
+  [[nodiscard]] bool is_former_member() const { return role_ == ReplicaRole::kFormerMember; }
   [[nodiscard]] bool is_sealed() const { return record_.sealed_epoch() == get_epoch(); }
-  // Whether it is a member that has room for the volume and is not known to have lost writes.
-  [[nodiscard]] bool is_intact() const {
-    return is_member() && !record_.is_stale() && stored_.size >= get_config().size_bytes();
+  [[nodiscard]] bool is_intact() const { return is_member() && !record_.is_stale(); }
+
+  // History and integrity.
+  [[nodiscard]] PairHistory get_history() const;
+  [[nodiscard]] ReplicaPosition get_position() const;
+  [[nodiscard]] Integrity get_integrity() const {
+    if (record_.is_stale()) return Integrity::kStale;
+    if (record_.is_suspect()) return Integrity::kSuspect;
+    if (record_.is_unverified()) return Integrity::kUnverified;
+    return has_proof_ ? Integrity::kProven : Integrity::kPresumed;
+  }
+  // Whether a client or a peer knows of an acknowledged write that has not arrived yet.
+  [[nodiscard]] bool lacks_required_writes() const {
+    return stored_.last_sequence < record_.required_sequence();
+  }
+  // Whether it is an unverified mirror whose client would verify it after a failover.
+  [[nodiscard]] bool awaits_verifying_client() const {
+    return role_ == ReplicaRole::kMirror && get_integrity() == Integrity::kUnverified &&
+           verifying_attachment_number_ == get_config().attachment_number();
+  }
+
+  // Former members.
+  // On a member: those that have asked in this epoch what it holds.
+  [[nodiscard]] const std::vector<pb::Member>& get_former_members() const {
+    return former_members_;
+  }
+  // On a former member: why it is kept.
+  [[nodiscard]] Disposal decide_release() const;
+  [[nodiscard]] DisposalFacts collect_disposal_facts(DisposalFacts::Cause cause) const;
+
+  // A member without space for the config's size serves the range that it has.
+  [[nodiscard]] bool is_undersized() const { return stored_.size < get_config().size_bytes(); }
+  // The end of the range that both members can store.
+  [[nodiscard]] std::uint64_t get_writable_size() const {
+    return std::min(stored_.size, peer_size_limit_.value_or(stored_.size));
   }
 
   // The peer.
@@ -103,6 +154,7 @@ class Replica {
   void set_link(std::shared_ptr<PeerLink> link, Time now);
   void set_peer_unusable(bool is_unusable) { is_peer_unusable_ = is_unusable; }
   void set_peer_markers(bool has_markers) { has_peer_markers_ = has_markers; }
+  void set_peer_size_limit(std::optional<std::uint64_t> size) { peer_size_limit_ = size; }
   void restart_grace_period(Time now) { unpaired_at_ = now; }
   void update_degradation(Time now);
 
@@ -141,10 +193,7 @@ class Replica {
   }
 
   // Data.
-  [[nodiscard]] bool contains(ByteRange range) const {
-    return range.offset % kBlockSize == 0 && range.length % kBlockSize == 0 && range.length > 0 &&
-           range.offset <= stored_.size && range.length <= stored_.size - range.offset;
-  }
+  [[nodiscard]] bool contains(ByteRange range) const { return is_block_range(range, stored_.size); }
   // The last write to `range` that may be on this replica only, or 0.
   [[nodiscard]] Sequence find_uncommitted_write(ByteRange range) const;
   void add_write_observer(WriteObserver* observer) { write_observers_.push_back(observer); }
@@ -176,7 +225,14 @@ class Replica {
   };
 
   [[nodiscard]] ReplicaRole derive_role() const;
+  void set_history(const PairHistory& history);
   void adopt_config(const pb::VolumeConfig& config);
+  void adopt_cutover(Epoch sealed_epoch);
+  void promote_candidate(const pb::VolumeConfig& config);
+  void promote_kept_copy(const pb::VolumeConfig& config);
+  // Records that the replica has every acknowledged write. Returns whether the record has changed.
+  bool verify();
+  void mark_suspect();
   // Returns whether the record has changed.
   bool pair(std::uint64_t peer_attachment_number);
   void unpair(Time now);
@@ -194,6 +250,10 @@ class Replica {
   Epoch durable_epoch_;
   std::uint64_t durable_version_ = 0;
   bool has_controller_config_ = false;
+  bool has_proof_ = true;
+  std::optional<std::uint64_t> verifying_attachment_number_;
+  std::vector<pb::Member> former_members_;
+  std::map<NodeId, MemberReport> member_reports_;
 
   std::shared_ptr<PeerLink> link_;
   Pairing pairing_;
@@ -202,8 +262,10 @@ class Replica {
   bool awaits_witness_ = false;
   bool has_paired_ = false;
   bool has_every_write_ = false;
+  bool has_last_paired_as_primary_ = false;
   bool is_peer_unusable_ = false;
   bool has_peer_markers_ = false;
+  std::optional<std::uint64_t> peer_size_limit_;
   Time unpaired_at_;
   Time sync_attempted_at_;
   std::optional<Time> degraded_at_;
@@ -218,5 +280,9 @@ class Replica {
 
 // Whether `config` is no tombstone and has the node as its primary or mirror.
 bool names_member(const pb::VolumeConfig& config, NodeId node_id);
+
+// The last epoch in which the replica knows that it was a member with every write. Its config may
+// be a later one.
+Epoch get_member_epoch(const pb::ReplicaRecord& record, bool is_member);
 
 }  // namespace bulkhead

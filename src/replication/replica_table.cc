@@ -5,9 +5,12 @@
 #include "common/check.h"
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
+#include "protocol/volume_operation.h"
 
 namespace bulkhead {
 namespace {
+
+using Cause = DisposalFacts::Cause;
 
 bool is_incomplete_candidate(const Replica& replica) {
   return replica.get_record().is_candidate() && replica.get_record().completed_epoch() == 0;
@@ -25,6 +28,7 @@ ReplicaTable::ReplicaTable(Runtime& runtime, Store& store,
       allocation_timer_(runtime) {}
 
 Status ReplicaTable::load_replicas() {
+  const std::optional<LogDamage> damage = store_.get_log_damage();
   for (const PairId id : store_.list_replicas()) {
     pb::ReplicaRecord record;
     if (!record.ParseFromString(store_.find_replica(id)->metadata) ||
@@ -35,10 +39,18 @@ Status ReplicaTable::load_replicas() {
     Replica& replica = index_replica(std::move(record));
     replica.durable_epoch_ = replica.get_epoch();
     replica.durable_version_ = replica.get_config().version();
+    replica.has_proof_ = false;
     replica.awaits_witness_ = !is_bug_injected("skip_witness_wait");
     grow_replica(replica, Eviction::kNone);
     if (replica.get_record().has_markers()) load_markers(replica);
+    if (damage && damage->affects(id) && !is_bug_injected("trust_damaged_log")) {
+      spdlog::warn("volume {}: a damaged log batch was dropped; this replica is unverified",
+                   format_volume_id(id));
+      replica.record_.set_is_unverified(true);
+      save_record(replica);
+    }
   }
+  if (damage) store_.clear_log_damage();
   return {};
 }
 
@@ -68,8 +80,15 @@ const pb::VolumeConfig* ReplicaTable::find_missing_replica(PairId id) const {
   return found == missing_replicas_.end() ? nullptr : &found->second;
 }
 
+std::vector<PairId> ReplicaTable::list_undersized_ids() const {
+  std::vector<PairId> ids(undersized_ids_.begin(), undersized_ids_.end());
+  for (const auto& [id, config] : missing_replicas_) ids.push_back(id);
+  return ids;
+}
+
 bool ReplicaTable::is_trusted(const Replica& replica) const {
-  return replica.is_intact() && !replica.get_record().is_suspect() &&
+  if (replica.is_undersized() && is_bug_injected("require_full_size")) return false;
+  return replica.is_member() && replica.get_integrity() <= Integrity::kPresumed &&
          (is_disk_verified_ || replica.has_paired_since_start());
 }
 
@@ -81,7 +100,7 @@ void ReplicaTable::set_disk_verified(bool is_rolled_back) {
   for (auto& [id, replica] : replicas_) {
     notify_change(id);
     if (!is_rolled_back) continue;
-    replica.record_.set_is_suspect(true);
+    replica.mark_suspect();
     save_record(replica);
     unpair_replica(replica);
   }
@@ -111,15 +130,18 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
        config.SerializeAsString() == current.SerializeAsString())) {
     return;
   }
-  const bool is_removed = !is_named_by(config) && !replica->get_record().is_candidate() &&
-                          config.retained_node_id() != node_id_;
-  if (config.is_deleted() || is_removed) return delete_replica(id);
+  if (config.is_deleted()) {
+    try_delete_replica(*replica, Cause::kTombstone);
+    return;
+  }
   update_config(*replica, config);
+  if (replica->is_former_member()) try_delete_replica(*replica, Cause::kRelease);
 }
 
 void ReplicaTable::create_member(const pb::VolumeConfig& config) {
   pb::ReplicaRecord record;
   *record.mutable_config() = config;
+  record.mutable_history()->set_history_id(config.history_id());
   // A first member without a replica has acknowledged no write, unless its disk was rolled back.
   record.set_is_suspect(was_rolled_back_ || config.were_replicas_created());
   if (const auto replica = create_replica(std::move(record), Eviction::kAllCandidates);
@@ -133,11 +155,20 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
   const bool is_new_epoch = config.epoch() > replica.get_epoch();
   const bool is_forced_detach =
       config.forced_detach_number() > replica.get_config().forced_detach_number();
+  const bool was_undersized = replica.is_undersized();
+  const std::uint64_t history_id = replica.get_record().history().history_id();
   replica.adopt_config(config);
+  // A promoted copy has no peer that could commit its last writes.
+  if (replica.get_record().history().history_id() > history_id) {
+    commit_writes(replica, replica.get_stored().last_sequence);
+  }
   save_record(replica);
   grow_replica(replica, replica.is_member() ? Eviction::kAllCandidates : Eviction::kNone);
 
-  if (is_new_epoch || is_forced_detach || !replica.is_intact()) unpair_replica(replica);
+  if (is_new_epoch || is_forced_detach || !replica.is_intact() || was_undersized ||
+      replica.is_undersized()) {
+    unpair_replica(replica);
+  }
 }
 
 void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
@@ -224,11 +255,114 @@ void ReplicaTable::mark_stale(Replica& replica) {
   unpair_replica(replica);
 }
 
-Result<Replica*> ReplicaTable::prepare_candidate(const pb::VolumeConfig& config, bool is_standby) {
+void ReplicaTable::require_sequence(Replica& replica, Sequence sequence) {
+  BULKHEAD_CHECK(replica.is_member(), "pair {:016x}", replica.get_id());
+  if (sequence <= replica.get_stored().last_sequence ||
+      sequence <= replica.get_record().required_sequence() ||
+      is_bug_injected("ignore_client_evidence")) {
+    return;
+  }
+  spdlog::error(
+      "volume {}: write {} was acknowledged, but this replica ends at write {}; it is suspect",
+      format_volume_id(replica.get_id()), sequence, replica.get_stored().last_sequence);
+  replica.mark_suspect();
+  replica.record_.set_required_sequence(sequence);
+  save_record(replica);
+  unpair_replica(replica);
+}
+
+// Until the controller has answered, the witness and this replica may both have missed a cutover.
+void ReplicaTable::verify_replica(Replica& replica) {
+  const Integrity integrity = replica.get_integrity();
+  if (!is_disk_verified_ || !replica.is_member() ||
+      (integrity != Integrity::kPresumed && integrity != Integrity::kUnverified)) {
+    return;
+  }
+  if (replica.verify()) save_record(replica);
+}
+
+// No write has been acknowledged since the replica stored a detach with all earlier writes.
+void ReplicaTable::verify_if_detached(PairId id) {
+  Replica* replica = find_replica(id);
+  if (replica != nullptr && replica->get_record().has_detached_attachment_number() &&
+      replica->get_record().detached_attachment_number() ==
+          replica->get_config().attachment_number()) {
+    verify_replica(*replica);
+  }
+}
+
+void ReplicaTable::note_verifying_client(Replica& replica) {
+  const std::uint64_t number = replica.get_config().attachment_number();
+  if (std::exchange(replica.verifying_attachment_number_, number) != number)
+    notify_change(replica.get_id());
+}
+
+void ReplicaTable::add_former_member(Replica& replica, const pb::Member& former_member) {
+  BULKHEAD_CHECK(replica.is_member(), "pair {:016x}", replica.get_id());
+  auto& members = replica.former_members_;
+  const auto found = std::ranges::find(members, former_member.node_id(), &pb::Member::node_id);
+  if (found != members.end()) {
+    *found = former_member;
+    return;
+  }
+  members.push_back(former_member);
+  notify_change(replica.get_id());
+}
+
+void ReplicaTable::record_member_report(Replica& replica, NodeId member_id, MemberReport report) {
+  BULKHEAD_CHECK(replica.is_former_member(), "pair {:016x}", replica.get_id());
+  const Disposal previous = replica.decide_release();
+  replica.member_reports_.insert_or_assign(member_id, std::move(report));
+  if (try_delete_replica(replica, Cause::kRelease)) return;
+  const Disposal disposal = replica.decide_release();
+  if (disposal == previous) return;
+  if (disposal >= Disposal::kKeepLaterWrites) {
+    spdlog::error(
+        "volume {}: keeping this former member, which may hold writes that the members lack",
+        format_volume_id(replica.get_id()));
+  }
+  notify_change(replica.get_id());
+}
+
+void ReplicaTable::forget_member_report(PairId id, NodeId member_id) {
+  Replica* replica = find_replica(id);
+  if (replica != nullptr && replica->member_reports_.erase(member_id) != 0) notify_change(id);
+}
+
+void ReplicaTable::discard_former_member(PairId id) {
+  Replica* replica = find_replica(id);
+  if (replica != nullptr && try_delete_replica(*replica, Cause::kOperatorDiscard)) {
+    spdlog::warn("volume {}: an operator has discarded this former member", format_volume_id(id));
+  }
+}
+
+// A copy skips the chunks whose versions are equal, so they must name the same writes on both.
+void ReplicaTable::delete_outdated_copy(Replica& replica, NodeId source_id,
+                                        const pb::BeginCopy& begin) {
+  const pb::VolumeConfig& config = replica.get_config();
+  if (replica.is_former_member()) {
+    if (!names_member(config, source_id)) return;
+    try_delete_replica(replica, config.primary().node_id() == source_id ? Cause::kCopyFromPrimary
+                                                                        : Cause::kCopyFromMirror);
+  } else if (begin.has_history()) {
+    const auto descent = PairHistory(begin.history()).find_descent(replica.get_history());
+    if (!descent || !descent->has_proof_throughout) try_delete_replica(replica, Cause::kEviction);
+  }
+}
+
+Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::BeginCopy& begin) {
+  const pb::VolumeConfig& config = begin.config();
+  const PairId id(config.volume_id());
+  const bool is_standby = begin.is_standby();
   apply_config(config, ConfigSource::kPeer);
   const Eviction eviction = is_standby ? Eviction::kNone : Eviction::kStandbys;
-  Replica* replica = find_replica(PairId(config.volume_id()));
-  if (is_named_by(config) || missing_replicas_.contains(PairId(config.volume_id())) ||
+  if (Replica* held = find_replica(id); held != nullptr && !is_named_by(config) &&
+                                        // A standby is not worth the last copy but one.
+                                        !(is_standby && held->is_former_member())) {
+    delete_outdated_copy(*held, source_id, begin);
+  }
+  Replica* replica = find_replica(id);
+  if (is_named_by(config) || missing_replicas_.contains(id) ||
       (replica != nullptr && !is_incomplete_candidate(*replica))) {
     return make_error(StatusCode::kFailedPrecondition, "this node holds volume {}",
                       format_volume_id(PairId(config.volume_id())));
@@ -237,15 +371,14 @@ Result<Replica*> ReplicaTable::prepare_candidate(const pb::VolumeConfig& config,
     pb::ReplicaRecord record;
     *record.mutable_config() = config;
     record.set_is_candidate(true);
-    record.set_is_standby(is_standby);
-    return create_replica(std::move(record), eviction);
+    BULKHEAD_ASSIGN_OR_RETURN(created, create_replica(std::move(record), eviction));
+    replica = created;
   }
-  if (replica->get_record().is_standby() != is_standby) {
-    replica->record_.set_is_standby(is_standby);
-    save_record(*replica);
-  }
+  replica->record_.set_is_standby(is_standby);
+  if (begin.has_history()) replica->set_history(PairHistory(begin.history()));
+  save_record(*replica);
   grow_replica(*replica, eviction);
-  if (replica->get_stored().size < config.size_bytes()) {
+  if (replica->get_stored().size < get_reserved_size(config)) {
     return make_error(StatusCode::kResourceExhausted, "no space to grow volume {}",
                       format_volume_id(replica->get_id()));
   }
@@ -260,15 +393,17 @@ void ReplicaTable::complete_candidate(Replica& replica, NodeId source_id,
 }
 
 void ReplicaTable::evict_candidate(PairId id) {
-  const Replica* replica = find_replica(id);
-  if (replica != nullptr && is_incomplete_candidate(*replica)) delete_replica(id);
+  if (Replica* replica = find_replica(id)) try_delete_replica(*replica, Cause::kEviction);
 }
 
 void ReplicaTable::notify_change(PairId id) {
   changed_ids_.insert(id);
   if (change_timer_.is_pending()) return;
   change_timer_.start(Duration::zero(), [this] {
-    for (const PairId changed_id : std::exchange(changed_ids_, {})) on_change_(changed_id);
+    for (const PairId changed_id : std::exchange(changed_ids_, {})) {
+      verify_if_detached(changed_id);
+      on_change_(changed_id);
+    }
   });
 }
 
@@ -293,12 +428,15 @@ Result<Replica*> ReplicaTable::create_replica(pb::ReplicaRecord record, Eviction
   BULKHEAD_RETURN_IF_ERROR(status);
   Replica& replica = index_replica(std::move(record));
   save_record(replica);
+  grow_replica(replica, eviction);
   return &replica;
 }
 
 void ReplicaTable::grow_replica(Replica& replica, Eviction eviction) {
-  const std::uint64_t size = replica.get_config().size_bytes();
-  if (replica.get_role() == ReplicaRole::kRetained || replica.get_stored().size >= size) return;
+  undersized_ids_.erase(replica.get_id());
+  const std::uint64_t size = get_reserved_size(replica.get_config());
+  if (replica.is_former_member() || replica.get_stored().size >= size) return;
+
   while (!store_.grow_replica(replica.get_id(), size).ok()) {
     if (evict_one_candidate(eviction)) continue;
     if (replica.is_member()) undersized_ids_.insert(replica.get_id());
@@ -309,19 +447,21 @@ void ReplicaTable::grow_replica(Replica& replica, Eviction eviction) {
 
 bool ReplicaTable::evict_one_candidate(Eviction eviction) {
   if (eviction == Eviction::kNone) return false;
-  const Replica* victim = nullptr;
-  for (const auto& [id, replica] : replicas_) {
+  Replica* victim = nullptr;
+  for (auto& [id, replica] : replicas_) {
     if (!is_incomplete_candidate(replica)) continue;
     if (replica.get_record().is_standby() ||
         (victim == nullptr && eviction == Eviction::kAllCandidates)) {
       victim = &replica;
     }
   }
-  if (victim != nullptr) delete_replica(victim->get_id());
-  return victim != nullptr;
+  return victim != nullptr && try_delete_replica(*victim, Cause::kEviction);
 }
 
-void ReplicaTable::delete_replica(PairId id) {
+bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
+  if (decide_disposal(replica.collect_disposal_facts(cause)) != Disposal::kDelete) return false;
+  const PairId id = replica.get_id();
+  undersized_ids_.erase(id);
   replica_index_.erase(id);
   replicas_.erase(id);
   store_.delete_replica(id);
@@ -329,14 +469,17 @@ void ReplicaTable::delete_replica(PairId id) {
   if (!missing_replicas_.empty() || !undersized_ids_.empty()) {
     allocation_timer_.start(Duration::zero(), [this] { retry_allocations(); });
   }
+  return true;
 }
 
 void ReplicaTable::retry_allocations() {
   for (const PairId id : std::exchange(undersized_ids_, {})) {
     Replica* replica = find_replica(id);
-    if (replica != nullptr && replica->is_member()) {
-      grow_replica(*replica, Eviction::kAllCandidates);
-    }
+    if (replica == nullptr || !replica->is_member()) continue;
+    const bool was_undersized = replica->is_undersized();
+    grow_replica(*replica, Eviction::kAllCandidates);
+    // The next sync tells the peer.
+    if (was_undersized && !replica->is_undersized()) unpair_replica(*replica);
   }
   for (const auto& [id, config] : std::exchange(missing_replicas_, {})) create_member(config);
 }

@@ -34,6 +34,9 @@ class ReplicaTable {
   // The config of a volume that names this node, but for which there was no space; or null.
   [[nodiscard]] const pb::VolumeConfig* find_missing_replica(PairId id) const;
 
+  // The members that lack space for get_reserved_size(), or for any replica.
+  [[nodiscard]] std::vector<PairId> list_undersized_ids() const;
+
   // Whether the replica holds every acknowledged write, so that it may serve or be copied alone.
   [[nodiscard]] bool is_trusted(const Replica& replica) const;
   // Records the controller's check of this disk.
@@ -44,6 +47,7 @@ class ReplicaTable {
   // Call if settle_rollback() returned true in an earlier process.
   void inherit_rollback() { was_rolled_back_ = true; }
   [[nodiscard]] bool is_disk_verified() const { return is_disk_verified_; }
+
   // Lets the replicas that load_replicas() found rejoin their peers.
   void end_witness_wait();
 
@@ -64,9 +68,23 @@ class ReplicaTable {
   void disown_uncommitted_writes(Replica& replica, ByteRange block);
   void mark_stale(Replica& replica);
 
+  // Evidence about a member, from its client or its peer.
+  // The write `sequence` has been acknowledged. A member that lacks it becomes suspect.
+  void require_sequence(Replica& replica, Sequence sequence);
+  // No acknowledged write follows its last one. Does not clear a suspicion.
+  void verify_replica(Replica& replica);
+  void note_verifying_client(Replica& replica);
+
+  void add_former_member(Replica& replica, const pb::Member& former_member);
+  // Deletes the former member `replica` if both members have now shown that they hold its data.
+  void record_member_report(Replica& replica, NodeId member_id, MemberReport report);
+  void forget_member_report(PairId id, NodeId member_id);
+  // On an operator's order. Does nothing unless the replica is a former member.
+  void discard_former_member(PairId id);
+
   // Returns the existing candidate or a new one. Fails with kResourceExhausted, or with
-  // kFailedPrecondition if the node holds any other replica of the volume.
-  Result<Replica*> prepare_candidate(const pb::VolumeConfig& config, bool is_standby);
+  // kFailedPrecondition if the node holds another replica of the volume that it must keep.
+  Result<Replica*> prepare_candidate(NodeId source_id, const pb::BeginCopy& begin);
   void complete_candidate(Replica& replica, NodeId source_id, const pb::FinishCopy& finish);
   // Does nothing unless the volume's replica is an incomplete candidate.
   void evict_candidate(PairId id);
@@ -83,7 +101,10 @@ class ReplicaTable {
   void update_config(Replica& replica, const pb::VolumeConfig& config);
   void grow_replica(Replica& replica, Eviction eviction);
   bool evict_one_candidate(Eviction eviction);
-  void delete_replica(PairId id);
+  // Returns whether decide_disposal() has permitted the deletion, which invalidates `replica`.
+  bool try_delete_replica(Replica& replica, DisposalFacts::Cause cause);
+  void delete_outdated_copy(Replica& replica, NodeId source_id, const pb::BeginCopy& begin);
+  void verify_if_detached(PairId id);
 
   void retry_allocations();
   void save_record(Replica& replica);

@@ -84,11 +84,25 @@ bool ClientService::can_open(const Replica& replica, const pb::Open& open) const
          replica.get_stored().last_sequence >= open.acknowledged_sequence();
 }
 
+void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
+  // The client of a later epoch may count the writes of a pair that this node has left.
+  if (open.epoch() > replica.get_epoch() || open.acknowledged_sequence() == 0) return;
+  context_.replicas.require_sequence(replica, Sequence(open.acknowledged_sequence()));
+  // The client is the only writer. While it takes another node for the primary, it may yet receive
+  // an acknowledgement from that node.
+  if (!replica.is_primary()) {
+    context_.replicas.note_verifying_client(replica);
+  } else if (open.epoch() == replica.get_epoch()) {
+    context_.replicas.verify_replica(replica);
+  }
+}
+
 void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& request) {
   const PairId id(request.volume_id());
   remove_watch(client_id, id);
   Replica* replica = find_member(id);
   const Access access = replica ? check_access(*replica, request.open()) : Access::kNotYetKnown;
+  if (access == Access::kGranted) weigh_evidence(*replica, request.open());
   if (access != Access::kGranted || !can_open(*replica, request.open())) {
     return refuse_request(client_id, request, replica, access);
   }
@@ -140,13 +154,14 @@ void ClientService::handle_watch(ClientId client_id, const pb::ClientMessage& re
 
 bool ClientService::try_answer_watch(const Watch& watch) {
   const pb::Open& open = watch.request.watch().open();
-  const Replica* replica = find_member(PairId(watch.request.volume_id()));
+  Replica* replica = find_member(PairId(watch.request.volume_id()));
   const Access access = replica ? check_access(*replica, open) : Access::kNotYetKnown;
   if (replica == nullptr || access == Access::kFenced) {
     refuse_request(watch.client_id, watch.request, replica, access);
     return true;
   }
   if (access != Access::kGranted) return false;
+  weigh_evidence(*replica, open);
   // A new primary answers once it can serve, which spares the client a refused Open.
   const bool is_becoming_ready = can_serve(*replica) && !replica->is_epoch_durable();
   if (!can_open(*replica, open) && (replica->get_epoch() <= open.epoch() || is_becoming_ready)) {

@@ -45,6 +45,8 @@ class ClientService {
   [[nodiscard]] bool can_serve(const Replica& replica) const;
   [[nodiscard]] bool can_open(const Replica& replica, const pb::Open& open) const;
   Replica* find_member(PairId id);
+  // Uses what a client with access knows of the acknowledged writes.
+  void weigh_evidence(Replica& replica, const pb::Open& open);
 
   void handle_frame(ClientId client_id, Frame frame);
   void handle_open(ClientId client_id, const pb::ClientMessage& request);

@@ -158,6 +158,7 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
                  store_.get_node_id(), durable_state_.incarnation());
     is_registered_ = true;
     for (const auto& [id, replica] : replicas_.get_replicas()) update_replica(id);
+    kept_copies_.restart_session();
     unreported_ids_.clear();
     for (const auto& [id, condition] : conditions_) unreported_ids_.insert(id);
     unreported_address_ = link_.get_client_address();
@@ -223,8 +224,11 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
     peers_.suspect_peer(node_id);
   for (const NodeId node_id : convert_integers<NodeId>(update.up_node_ids()))
     peers_.retry_peer(node_id);
-  const bool is_awaited =
-      !update.configs().empty() || (update.down_node_ids().empty() && update.up_node_ids().empty());
+  for (const std::uint64_t id : update.discarded_volume_ids()) {
+    replicas_.discard_former_member(PairId(id));
+  }
+  const bool is_awaited = !update.configs().empty() || !update.discarded_volume_ids().empty() ||
+                          (update.down_node_ids().empty() && update.up_node_ids().empty());
   run_after_flush([this, number = update.number(), is_awaited] {
     applied_update_number_ = number;
     if (is_awaited) heartbeats_.send_soon();
@@ -260,7 +264,9 @@ pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
     condition.set_state(pb::ReplicaCondition::UNUSABLE);
   } else if (replica != nullptr) {
     condition.set_epoch(replica->get_epoch());
-    if (replica->is_member() && !replicas_.is_trusted(*replica)) {
+    if (replica->awaits_verifying_client()) {
+      condition.set_state(pb::ReplicaCondition::LONE);
+    } else if (replica->is_member() && !replicas_.is_trusted(*replica)) {
       condition.set_state(pb::ReplicaCondition::UNUSABLE);
     } else if (replica->is_member() && replica->is_degraded()) {
       condition.set_state(pb::ReplicaCondition::LONE);
@@ -270,6 +276,7 @@ pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
 }
 
 void ControllerSession::update_replica(PairId id) {
+  if (kept_copies_.update_replica(id)) heartbeats_.send_soon();
   const pb::ReplicaCondition condition = derive_condition(id);
   if (condition.state() == pb::ReplicaCondition::PAIRED) {
     if (conditions_.erase(id) == 0) return;
@@ -291,6 +298,8 @@ void ControllerSession::send_heartbeat(std::uint64_t number) {
     const auto found = conditions_.find(id);
     *heartbeat.add_conditions() = found != conditions_.end() ? found->second : derive_condition(id);
   }
+  kept_copies_.fill_heartbeat(heartbeat);
+  for (const PairId id : replicas_.list_undersized_ids()) heartbeat.add_undersized_volume_ids(id);
   heartbeat.set_is_resigning(handlers_.is_resigning());
   heartbeat.set_is_stopped(is_stopped_);
   heartbeat.set_client_address(std::exchange(unreported_address_, {}));

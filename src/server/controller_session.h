@@ -8,6 +8,7 @@
 #include "protocol/membership.pb.h"
 #include "replication/lease.h"
 #include "replication/replica_table.h"
+#include "server/kept_copy_reporter.h"
 #include "server/periodic_sender.h"
 
 namespace bulkhead {
@@ -80,6 +81,7 @@ class ControllerSession {
   std::uint64_t applied_update_number_ = 0;
   std::map<PairId, pb::ReplicaCondition> conditions_;  // All that are not PAIRED.
   absl::btree_set<PairId> unreported_ids_;
+  KeptCopyReporter kept_copies_{replicas_};
   Timer witness_timer_;
   std::string unreported_address_;
   PeriodicSender heartbeats_;

@@ -5,11 +5,13 @@ namespace {
 
 void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
   std::array<std::size_t, 4> counts_by_role{};
+  std::map<Disposal, std::size_t> kept_counts;
   std::size_t degraded_count = 0;
   Time first_degraded_at = now;
   Time first_writer_arrival = now;
   for (const auto& [id, replica] : node.get_replicas().get_replicas()) {
     ++counts_by_role.at(static_cast<std::size_t>(replica.get_role()));
+    if (replica.is_former_member()) ++kept_counts[replica.decide_release()];
     if (!replica.is_degraded()) continue;
     ++degraded_count;
     first_degraded_at = std::min(first_degraded_at, *replica.get_degraded_at());
@@ -19,9 +21,17 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
   for (const auto& [role, name] : {std::pair{ReplicaRole::kPrimary, "primary"},
                                    {ReplicaRole::kMirror, "mirror"},
                                    {ReplicaRole::kCandidate, "candidate"},
-                                   {ReplicaRole::kRetained, "retained"}}) {
+                                   {ReplicaRole::kFormerMember, "retained"}}) {
     metrics.add_gauge("server_replicas", "Replicas on this server.",
                       counts_by_role.at(static_cast<std::size_t>(role)), {{"role", name}});
+  }
+  for (const auto& [disposal, name] : {std::pair{Disposal::kKeepUnconfirmed, "unconfirmed"},
+                                       {Disposal::kKeepMissingBlocks, "missing_blocks"},
+                                       {Disposal::kKeepLaterWrites, "later_writes"},
+                                       {Disposal::kKeepOtherHistory, "other_history"}}) {
+    metrics.add_gauge("server_kept_copies",
+                      "Former members that may hold data that the members lack.",
+                      kept_counts[disposal], {{"reason", name}});
   }
   metrics.add_gauge("server_degraded_replicas", "Replicas that are out of sync with their peer.",
                     degraded_count);

@@ -29,7 +29,11 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       peer_links_(runtime, network, store.get_node_id(), options_.zone, PeerPort::kReplication,
                   {.on_message = [this](NodeId sender, const pb::PeerMessage& message,
                                         const Buffer&) { handle_mirror_message(sender, message); },
-                   .on_state_change = [this](PeerLink& link) { pairs_.handle_link_change(link); }}),
+                   .on_state_change =
+                       [this](PeerLink& link) {
+                         pairs_.handle_link_change(link);
+                         former_members_.handle_link_change(link);
+                       }}),
       recovery_links_(runtime, network, store.get_node_id(), options_.zone, PeerPort::kRecovery,
                       {.on_message = std::bind_front(&Node::handle_recovery_reply, this),
                        .on_state_change =
@@ -56,6 +60,8 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
              std::bind_front(&CatchUp::start_sending, &catch_up_)),
       replicator_(runtime, store, replicas_, inbound_peers_,
                   [this](Replica& replica) { clients_.advance_session(replica); }),
+      former_members_(runtime, replicas_, peer_links_, describe_node().member(),
+                      [this](PairId id) { controller_.query_configs({id}); }),
       marker_healer_(runtime, store, replicas_, repairer_,
                      [this](const auto& proposal) { controller_.send_proposal(proposal); }),
       scrubber_(runtime, store, replicas_, repairer_, options_.scrub),
@@ -134,6 +140,7 @@ bool Node::check_resigning() { return is_disk_slow_() || is_stopping_; }
 // The pair manager goes first: it sets the link and the degradation that the others read.
 void Node::update_replica(PairId id) {
   pairs_.update_replica(id);
+  former_members_.update_replica(id);
   catch_up_.update_replica(id);
   marker_healer_.update_replica(id);
   copies_.update_replica(id);

@@ -11,6 +11,7 @@
 #include "recovery/repair_source.h"
 #include "recovery/repairer.h"
 #include "recovery/scrubber.h"
+#include "replication/former_member_poller.h"
 #include "replication/pair_manager.h"
 #include "replication/replicator.h"
 #include "server/client_service.h"
@@ -94,6 +95,7 @@ class Node {
   CatchUp catch_up_;
   PairManager pairs_;
   Replicator replicator_;
+  FormerMemberPoller former_members_;
 
   MarkerHealer marker_healer_;
   Scrubber scrubber_;

@@ -11,8 +11,8 @@
 #include "io/event_loop.h"
 #include "io/file_disk.h"
 #include "io/wait_for_value.h"
-#include "protocol/node_state.pb.h"
-#include "server/disk_label.h"
+#include "replication/replica.h"
+#include "storage/device/disk_label.h"
 #include "storage/store.h"
 
 namespace bulkhead {
@@ -59,6 +59,20 @@ Status copy_data(EventLoop& loop, Store& store, PairId pair_id, const FileDescri
   return {};
 }
 
+std::string find_outdated_reason(const Store& store, const pb::ReplicaRecord& record,
+                                 PairId pair_id) {
+  if (record.is_candidate()) return "it is a copy that is not known to have become a member";
+  if (!names_member(record.config(), store.get_node_id())) {
+    return "it is a former member, and the volume has moved on";
+  }
+  if (record.is_stale() || record.is_suspect()) return "its disk has lost writes";
+  if (record.is_unverified() ||
+      (store.get_log_damage() && store.get_log_damage()->affects(pair_id))) {
+    return "the end of its log is damaged";
+  }
+  return {};
+}
+
 Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
                                   const std::filesystem::path& output_path) {
   const StoredReplica& replica = *store.find_replica(pair_id);
@@ -67,17 +81,21 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
     return make_error(StatusCode::kDataLoss, "the replica of volume {} has invalid metadata",
                       format_volume_id(pair_id));
   }
-  if (record.is_candidate() && record.completed_epoch() == 0) {
+  if (record.is_partial() || (record.is_candidate() && record.completed_epoch() == 0)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "this disk has only an incomplete copy of volume {}; export it from the "
                       "disk of its primary or its mirror",
                       format_volume_id(pair_id));
   }
-  ExportSummary summary{.size = replica.size,
-                        .stored_bytes = store.get_stored_bytes(pair_id),
-                        .epoch = Epoch(record.config().epoch()),
-                        .last_sequence = replica.last_sequence,
-                        .may_be_outdated = record.is_stale() || record.is_suspect()};
+  // A replica may have reserved space for a resize that did not take effect.
+  ExportSummary summary{
+      .size = std::min(replica.size, record.config().size_bytes()),
+      .stored_bytes = store.get_stored_bytes(pair_id),
+      .epoch = get_member_epoch(
+          record, record.is_candidate() || names_member(record.config(), store.get_node_id())),
+      .last_sequence = replica.last_sequence,
+      .outdated_reason = find_outdated_reason(store, record, pair_id)};
+  summary.may_be_outdated = !summary.outdated_reason.empty();
   const FileDescriptor output(
       ::open(output_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!output.is_open()) return make_system_error(errno, "cannot create {}", output_path.string());

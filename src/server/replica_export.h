@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
 #include <vector>
 
 #include "common/status.h"
@@ -13,9 +14,11 @@ struct ExportSummary {
   std::uint64_t size = 0;
   std::uint64_t stored_bytes = 0;
   // Of two exports of one volume, the one with the higher epoch, then sequence, is newer.
-  Epoch epoch;
+  Epoch epoch;  // The last in which the replica knows that it was a member.
   Sequence last_sequence;
-  // The replica is stale or suspect, so it may lack acknowledged writes.
+  // Why it may lack acknowledged writes, or empty if the disk knows of no reason. A member that was
+  // replaced while its server was down knows of none.
+  std::string outdated_reason;
   bool may_be_outdated = false;
   // The offsets of the blocks that could not be read. They are zeros in the image.
   std::vector<std::uint64_t> bad_blocks;

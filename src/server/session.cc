@@ -71,13 +71,14 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
                   .data = std::move(payload),
                   .arrived_at = context_.runtime.get_time(),
                   .is_base_read = io.is_base_read()};
-  if (!pb::IoRequest::Kind_IsValid(io.kind()) || !replica.contains(request.range) ||
+  if (!pb::IoRequest::Kind_IsValid(io.kind()) ||
+      !is_block_range(request.range, replica.get_config().size_bytes()) ||
       request.get_transfer_size() > kMaxIoSize ||
       request.data.size() != (io.kind() == pb::IoRequest::WRITE ? io.length() : 0)) {
     return make_error(StatusCode::kInvalidArgument,
                       "invalid request: kind={} offset={} length={} payload={} volume size={}",
                       static_cast<int>(io.kind()), io.offset(), io.length(), request.data.size(),
-                      replica.get_stored().size);
+                      replica.get_config().size_bytes());
   }
   outstanding_bytes_ += request.get_transfer_size();
   if (++outstanding_count_ > kMaxOutstandingCount || outstanding_bytes_ > kMaxOutstandingBytes) {
@@ -180,6 +181,8 @@ void Session::advance(Replica& replica) {
     if (!write.is_piece) send_reply(write);
     sequenced_writes_.pop_front();
   }
+  if (replica.get_writable_size() < replica.get_config().size_bytes() || !oversized_writes_.empty())
+    sort_oversized_writes(replica);
   if (unsequenced_writes_.empty() && unproven_reads_.empty()) return;
   const Time now = context_.runtime.get_time();
   // A write needs proof too: once it is logged, a rejoin applies it even if its client is fenced.
@@ -198,8 +201,19 @@ void Session::advance(Replica& replica) {
   unproven_reads_.remove_if([&](Request& read) { return try_reply_to_read(replica, read, now); });
 }
 
+// A write that a member has no space for waits until it has, and lets the others pass.
+void Session::sort_oversized_writes(const Replica& replica) {
+  std::ranges::move(unsequenced_writes_, std::back_inserter(oversized_writes_));
+  unsequenced_writes_.clear();
+  for (Request& write : std::exchange(oversized_writes_, {})) {
+    const bool fits = write.range.get_end() <= replica.get_writable_size();
+    (fits ? unsequenced_writes_ : oversized_writes_).push_back(std::move(write));
+  }
+}
+
 bool Session::can_start_read(const Replica& replica, const Request& request) {
-  return !replica.may_lack_fenced_writes() && (!request.is_base_read || replica.has_every_write());
+  return replica.contains(request.range) && !replica.may_lack_fenced_writes() &&
+         (!request.is_base_read || replica.has_every_write());
 }
 
 void Session::start_read(Replica& replica, Request request) {
@@ -329,6 +343,7 @@ pb::ServerMessage Session::make_message(std::uint64_t request_id) const {
 std::optional<Time> Session::get_writer_arrival(const Replica& replica) const {
   if (!sequenced_writes_.empty()) return sequenced_writes_.front().arrived_at;
   if (!unsequenced_writes_.empty()) return unsequenced_writes_.front().arrived_at;
+  if (!oversized_writes_.empty()) return oversized_writes_.front().arrived_at;
   if (!deferred_reads_.empty()) return deferred_reads_.front().arrived_at;
   for (const Request& read : unproven_reads_) {
     if (read.sequence > replica.get_stored().committed_sequence) return read.arrived_at;

@@ -79,6 +79,7 @@ class Session {
                                         Time now) const;
   [[nodiscard]] bool fits_window(const Replica& replica, const Request& request, Time now) const;
   Request take_next_write(const Replica& replica, Time now);
+  void sort_oversized_writes(const Replica& replica);
   static bool can_start_read(const Replica& replica, const Request& request);
   void start_read(Replica& replica, Request request);
   void handle_content(Request request, ReadResult content);
@@ -103,6 +104,7 @@ class Session {
 
   std::deque<Request> throttled_requests_;
   std::deque<Request> unsequenced_writes_;
+  std::deque<Request> oversized_writes_;
   std::deque<Request> sequenced_writes_;
   std::list<Request> unproven_reads_;
   std::list<Request> deferred_reads_;

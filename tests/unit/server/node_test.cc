@@ -54,6 +54,12 @@ class NodeTest : public testing::Test, public ScriptedZone {
     EXPECT_TRUE(find_replica(1)->is_paired());
     return first_copy;
   }
+  void remove_and_discard_mirror() {
+    commit_epoch(0, 2, {1});
+    world.run_for(1s);
+    servers[1].shard->get_node()->get_replicas().discard_former_member(find_replica(1)->get_id());
+    world.run_for(1s);
+  }
   void roll_back_server(std::size_t index, const sim::Medium::Image& old_disk) {
     kill_server(index);
     servers.at(index).medium->restore(old_disk);
@@ -391,8 +397,7 @@ TEST_F(NodeTest, OldDiskWithAnUncommittedWriteIsStale) {
 }
 
 TEST_F(NodeTest, MemberThatHasDeletedItsReplicaServesNoEmptyOne) {
-  commit_epoch(0, 2, {1});
-  world.run_for(1s);
+  remove_and_discard_mirror();
   ASSERT_EQ(find_replica(1), nullptr);
   kill_server(0);
   config.set_were_replicas_created(true);
@@ -401,8 +406,7 @@ TEST_F(NodeTest, MemberThatHasDeletedItsReplicaServesNoEmptyOne) {
 }
 
 TEST_F(NodeTest, ReplicaLostInARollbackIsSuspectIfOnlyALaterProcessHasSpaceForIt) {
-  commit_epoch(0, 2, {1});
-  world.run_for(1s);
+  remove_and_discard_mirror();
   kill_server(0);
   kill_server(1);
   config.set_size_bytes(kGiB);

@@ -15,6 +15,7 @@ namespace {
 
 constexpr PairId kMember(1);
 constexpr PairId kIncompleteCopy(2);
+constexpr PairId kFormerMember(3);
 constexpr std::uint64_t kReplicaSize = kMiB + kBlockSize;
 
 std::string read_content(const std::filesystem::path& path) {
@@ -43,7 +44,13 @@ class ReplicaExportTest : public testing::Test {
       pb::ReplicaRecord candidate;
       candidate.set_is_candidate(true);
       EXPECT_TRUE(store->create_replica(kIncompleteCopy, kMiB, candidate.SerializeAsString()).ok());
-      EXPECT_TRUE(store->create_replica(kMember, kReplicaSize, "").ok());
+      pb::ReplicaRecord record;
+      record.set_member_epoch(4);
+      record.mutable_config()->set_epoch(9);
+      record.mutable_config()->set_size_bytes(kReplicaSize);
+      EXPECT_TRUE(store->create_replica(kFormerMember, kMiB, record.SerializeAsString()).ok());
+      record.mutable_config()->mutable_mirror()->set_node_id(store->get_node_id());
+      EXPECT_TRUE(store->create_replica(kMember, 2 * kMiB, record.SerializeAsString()).ok());
       store->write(kMember, kMiB, Buffer::copy_from(std::string(kBlockSize, 'x')), {});
       store->write(kMember, kBlockSize, Buffer::allocate_zeroed(kBlockSize), {kBlockSize});
       store->flush([&] { loop->stop(); });
@@ -64,11 +71,20 @@ TEST_F(ReplicaExportTest, WritesTheImageAndLeavesTheDiskUnchanged) {
   const std::string disk_content = read_content(directory_ / "disk");
   const auto summary = export_volume(kMember);
   ASSERT_TRUE(summary.ok()) << summary.status();
+  EXPECT_EQ(summary->epoch, 9);
   EXPECT_EQ(summary->last_sequence, 2);
+  EXPECT_EQ(summary->outdated_reason, "");
   EXPECT_EQ(summary->bad_blocks, std::vector{kBlockSize});
   EXPECT_TRUE(read_content(directory_ / "image") ==
               std::string(kMiB, '\0') + std::string(kBlockSize, 'x'));
   EXPECT_TRUE(read_content(directory_ / "disk") == disk_content);
+}
+
+TEST_F(ReplicaExportTest, FormerMemberIsOutdatedAndHasTheEpochOfItsData) {
+  const auto summary = export_volume(kFormerMember);
+  ASSERT_TRUE(summary.ok()) << summary.status();
+  EXPECT_EQ(summary->epoch, 4);
+  EXPECT_NE(summary->outdated_reason, "");
 }
 
 TEST_F(ReplicaExportTest, RefusesAnIncompleteCopyAndAnExistingOutput) {

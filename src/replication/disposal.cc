@@ -1,0 +1,69 @@
+#include "replication/disposal.h"
+
+#include <algorithm>
+
+#include "common/injected_bug.h"
+
+namespace bulkhead {
+namespace {
+
+using Cause = DisposalFacts::Cause;
+using Kind = DisposalFacts::Kind;
+
+// Returns kDelete if the member holds every acknowledged write of the former member.
+Disposal compare_writes(const DisposalFacts& facts, const ReplicaPosition& member) {
+  const ReplicaPosition& former = facts.position;
+  const auto descent = member.history.find_descent(former.history);
+  if (!descent) return Disposal::kKeepOtherHistory;
+  // The member has no record of a cutover that removed the former member.
+  if (descent->cutover_count == 0) return Disposal::kKeepUnconfirmed;
+  const Sequence shared_sequence =
+      std::min(member.last_sequence, descent->shared_sequence.value_or(member.last_sequence));
+  // A mirror's committed sequence trails the acknowledgements, and so does any after a crash.
+  const Sequence needed_sequence = descent->has_proof || facts.is_commit_exact
+                                       ? former.committed_sequence
+                                       : former.last_sequence;
+  return needed_sequence <= shared_sequence ? Disposal::kDelete : Disposal::kKeepLaterWrites;
+}
+
+Disposal check_member(const DisposalFacts& facts, const std::optional<MemberReport>& member) {
+  if (!member) return Disposal::kKeepUnconfirmed;
+  if (!facts.is_partial && facts.position.last_sequence > 0) {
+    const Disposal disposal = compare_writes(facts, member->position);
+    // An unusable member is about to be replaced, so its history is not the pair's.
+    if (disposal != Disposal::kDelete && member->is_usable) return disposal;
+    if (member->has_missing_blocks || facts.is_retained) return Disposal::kKeepMissingBlocks;
+  }
+  return member->is_usable ? Disposal::kDelete : Disposal::kKeepUnconfirmed;
+}
+
+Disposal decide_former_member(const DisposalFacts& facts) {
+  if (is_bug_injected("delete_on_removal") && !facts.is_retained) return Disposal::kDelete;
+  switch (facts.cause) {
+    case Cause::kTombstone:
+    case Cause::kOperatorDiscard:
+      return Disposal::kDelete;
+    case Cause::kEviction:
+    case Cause::kRelease:
+      return std::max(check_member(facts, facts.primary), check_member(facts, facts.mirror));
+    // The source's peer may be gone, and this node the only one that can take its place.
+    case Cause::kCopyFromPrimary:
+      return check_member(facts, facts.primary);
+    case Cause::kCopyFromMirror:
+      return check_member(facts, facts.mirror);
+  }
+  return Disposal::kKeepUnconfirmed;
+}
+
+}  // namespace
+
+Disposal decide_disposal(const DisposalFacts& facts) {
+  if (facts.kind == Kind::kFormerMember) return decide_former_member(facts);
+  // A complete candidate may be a member already, without having heard of it.
+  const bool is_evictable =
+      facts.kind == Kind::kIncompleteCandidate && facts.cause == Cause::kEviction;
+  return is_evictable || facts.cause == Cause::kTombstone ? Disposal::kDelete
+                                                          : Disposal::kKeepInUse;
+}
+
+}  // namespace bulkhead

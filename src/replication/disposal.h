@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/pair_history.h"
+
+namespace bulkhead {
+
+// What a member has told a former member in the present epoch.
+struct MemberReport {
+  ReplicaPosition position;
+  bool is_usable = false;
+  bool has_missing_blocks = false;
+};
+
+// All that decides whether one replica may be deleted.
+struct DisposalFacts {
+  enum class Kind { kMember, kFormerMember, kCompleteCandidate, kIncompleteCandidate };
+  enum class Cause {
+    kTombstone,
+    kEviction,         // Its space is needed, or its copy has ended or must start over.
+    kRelease,          // It is a former member, and the members may have its data.
+    kCopyFromPrimary,  // That member asks to overwrite it with a new copy.
+    kCopyFromMirror,
+    kOperatorDiscard,
+  };
+
+  Kind kind = Kind::kMember;
+  Cause cause = Cause::kRelease;
+  ReplicaPosition position;
+  // It never held a whole copy, so none of its data can be served.
+  bool is_partial = false;
+  // It knows that no write after its committed sequence was acknowledged.
+  bool is_commit_exact = false;
+  // The config names it as the retained node.
+  bool is_retained = false;
+  std::optional<MemberReport> primary;
+  std::optional<MemberReport> mirror;
+};
+
+// Of two reasons to keep a former member, the later one in this list is reported.
+enum class Disposal {
+  kDelete,
+  kKeepInUse,
+  kKeepUnconfirmed,
+  kKeepMissingBlocks,
+  kKeepLaterWrites,
+  kKeepOtherHistory,
+};
+
+// The only code that permits deleting a replica ("Former members" in docs/replication.md).
+Disposal decide_disposal(const DisposalFacts& facts);
+
+}  // namespace bulkhead

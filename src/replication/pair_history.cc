@@ -1,0 +1,103 @@
+#include "replication/pair_history.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace bulkhead {
+namespace {
+
+bool is_recorded(const pb::Cutover& cutover) { return cutover.source_node_id() != 0; }
+
+bool is_same_cutover(const pb::Cutover& left, const pb::Cutover& right) {
+  return left.epoch() == right.epoch() && (left.source_node_id() == right.source_node_id() ||
+                                           !is_recorded(left) || !is_recorded(right));
+}
+
+}  // namespace
+
+PairHistory::PairHistory(pb::CutoverList list, Epoch cutover_epoch) : list_(std::move(list)) {
+  if (get_cutover_epoch() == cutover_epoch) return;
+  // One entry stands for all cutovers so far.
+  list_.clear_cutovers();
+  list_.clear_is_truncated();
+  if (cutover_epoch != 0) list_.add_cutovers()->set_epoch(cutover_epoch);
+}
+
+PairHistory PairHistory::create_promoted(std::uint64_t history_id, NodeId node_id,
+                                         Sequence sequence) {
+  PairHistory history;
+  history.list_.set_history_id(history_id);
+  pb::Cutover& cutover = *history.list_.add_cutovers();
+  cutover.set_epoch(history_id);
+  cutover.set_source_node_id(node_id);
+  cutover.set_last_sequence(sequence);
+  return history;
+}
+
+void PairHistory::append_cutover(const pb::Cutover& cutover) {
+  BULKHEAD_CHECK(cutover.epoch() >= get_cutover_epoch() && is_recorded(cutover),
+                 "a cutover of epoch={} cannot follow one of epoch={}", cutover.epoch(),
+                 get_cutover_epoch());
+  auto& cutovers = *list_.mutable_cutovers();
+  *cutovers.Add() = cutover;
+  if (cutovers.size() <= kMaxCutoverCount) return;
+  cutovers.DeleteSubrange(0, cutovers.size() - kMaxCutoverCount);
+  list_.set_is_truncated(true);
+}
+
+Epoch PairHistory::get_cutover_epoch() const {
+  return list_.cutovers().empty() ? Epoch() : Epoch(list_.cutovers().rbegin()->epoch());
+}
+
+std::optional<int> PairHistory::find_first_later_index(const PairHistory& earlier) const {
+  if (earlier.get_id() != get_id()) return std::nullopt;
+  const auto& cutovers = list_.cutovers();
+  if (earlier.list_.cutovers().empty()) {
+    return list_.is_truncated() ? std::nullopt : std::optional(0);
+  }
+  const pb::Cutover& last = *earlier.list_.cutovers().rbegin();
+  for (int index = cutovers.size(); index > 0; --index) {
+    if (is_same_cutover(cutovers[index - 1], last)) return index;
+  }
+  if (!cutovers.empty() && !is_recorded(cutovers[0]) && last.epoch() < cutovers[0].epoch())
+    return 0;
+  return std::nullopt;
+}
+
+std::optional<PairHistory::Descent> PairHistory::find_descent(const PairHistory& earlier) const {
+  const std::optional<int> first_index = find_first_later_index(earlier);
+  if (!first_index) return std::nullopt;
+  Descent descent{.cutover_count = list_.cutovers_size() - *first_index};
+  for (int index = *first_index; index < list_.cutovers_size(); ++index) {
+    const pb::Cutover& cutover = list_.cutovers(index);
+    if (!is_recorded(cutover)) {
+      descent.is_recorded = false;
+      continue;
+    }
+    const Sequence sequence(cutover.last_sequence());
+    descent.shared_sequence = std::min(sequence, descent.shared_sequence.value_or(sequence));
+    if (index == *first_index) descent.has_proof = cutover.has_proof();
+    descent.has_proof_throughout &= cutover.has_proof();
+  }
+  return descent;
+}
+
+bool ReplicaPosition::lacks_writes_of(const ReplicaPosition& peer) const {
+  // A peer that lacks the last cutover may count writes that this pair never had.
+  return std::pair(history.get_cutover_epoch(), last_sequence) <
+         std::pair(peer.history.get_cutover_epoch(), peer.committed_sequence);
+}
+
+bool ReplicaPosition::lacks_writes_of_ancestor(const ReplicaPosition& former) const {
+  const auto descent = history.find_descent(former.history);
+  return descent && descent->is_recorded && descent->shared_sequence &&
+         *descent->shared_sequence < former.committed_sequence;
+}
+
+bool ReplicaPosition::covers_peer(const ReplicaPosition& peer) const {
+  return std::pair(history.get_cutover_epoch(), last_sequence) >=
+         std::pair(peer.history.get_cutover_epoch(), peer.last_sequence);
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+
+#include "common/types.h"
+#include "protocol/pair_history.pb.h"
+
+namespace bulkhead {
+
+// The recent cutovers of one replica's data. Between two cutovers, the members hold prefixes of one
+// sequence of writes. A cutover continues its source's prefix and reuses every later number.
+class PairHistory {
+ public:
+  // Keeps a replica's record within the store's limit on metadata.
+  static constexpr int kMaxCutoverCount = 24;
+
+  // How a history continues an earlier one.
+  struct Descent {
+    // Up to here, a sequence number names the same write in both. Empty if no recorded cutover
+    // separates them.
+    std::optional<Sequence> shared_sequence;
+    int cutover_count = 0;
+    // Whether the first of these cutovers, which ended the earlier history's pair, has proof.
+    bool has_proof = true;
+    bool has_proof_throughout = true;
+    // False if the descent is only presumed, because a program without histories made a cutover.
+    bool is_recorded = true;
+  };
+
+  // The history of a new volume.
+  PairHistory() = default;
+  explicit PairHistory(pb::CutoverList list) : list_(std::move(list)) {}
+  // Every program records `cutover_epoch`, the epoch of the last cutover, but not all keep `list`.
+  PairHistory(pb::CutoverList list, Epoch cutover_epoch);
+  // Descends from no other history.
+  static PairHistory create_promoted(std::uint64_t history_id, NodeId node_id, Sequence sequence);
+
+  void append_cutover(const pb::Cutover& cutover);
+
+  [[nodiscard]] const pb::CutoverList& get_list() const { return list_; }
+  [[nodiscard]] std::uint64_t get_id() const { return list_.history_id(); }
+  // 0 for the first pair.
+  [[nodiscard]] Epoch get_cutover_epoch() const;
+  // Empty unless this history is known to equal or continue `earlier`.
+  [[nodiscard]] std::optional<Descent> find_descent(const PairHistory& earlier) const;
+
+ private:
+  // The index of the first cutover that `earlier` lacks.
+  [[nodiscard]] std::optional<int> find_first_later_index(const PairHistory& earlier) const;
+
+  pb::CutoverList list_;
+};
+
+// Where a replica's data stands.
+struct ReplicaPosition {
+  PairHistory history;
+  Sequence last_sequence;
+  Sequence committed_sequence;
+
+  // Whether `peer`, a member of the same config, proves that this lacks a write that both stored.
+  [[nodiscard]] bool lacks_writes_of(const ReplicaPosition& peer) const;
+  // The same for a former member: a cutover since its removal has dropped such a write.
+  [[nodiscard]] bool lacks_writes_of_ancestor(const ReplicaPosition& former) const;
+  // Whether `peer`, a member of the same config, has nothing that this lacks.
+  [[nodiscard]] bool covers_peer(const ReplicaPosition& peer) const;
+};
+
+}  // namespace bulkhead

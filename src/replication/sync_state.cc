@@ -1,0 +1,41 @@
+#include "replication/sync_state.h"
+
+namespace bulkhead {
+
+pb::SyncState describe_replica(const Replica& replica) {
+  const pb::ReplicaRecord& record = replica.get_record();
+  pb::SyncState state;
+  *state.mutable_config() = replica.get_config();
+  state.set_last_sequence(replica.get_stored().last_sequence);
+  state.set_committed_sequence(replica.get_stored().committed_sequence);
+  state.set_cutover_epoch(record.cutover_epoch());
+  state.set_can_pair(replica.can_pair());
+  state.set_is_suspect(record.is_suspect());
+  state.set_is_unverified(record.is_unverified());
+  state.set_required_sequence(record.required_sequence());
+  state.set_is_unusable(!replica.is_intact());
+  state.set_is_paired(replica.is_paired());
+  state.set_has_markers(replica.needs_retained_replica());
+  if (replica.is_undersized()) state.set_size_limit(replica.get_stored().size);
+  return state;
+}
+
+pb::SyncState describe_replica_with_history(const Replica& replica) {
+  pb::SyncState state = describe_replica(replica);
+  *state.mutable_history() = replica.get_history().get_list();
+  return state;
+}
+
+ReplicaPosition read_position(const pb::SyncState& state) {
+  return {.history = PairHistory(state.history(), Epoch(state.cutover_epoch())),
+          .last_sequence = Sequence(state.last_sequence()),
+          .committed_sequence = Sequence(state.committed_sequence())};
+}
+
+MemberReport read_member_report(const pb::SyncState& state) {
+  return {.position = read_position(state),
+          .is_usable = !state.is_unusable() && !state.is_suspect() && !state.is_unverified(),
+          .has_missing_blocks = state.has_markers()};
+}
+
+}  // namespace bulkhead

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "storage/device/disk_label.h"

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/membership.pb.h"
+#include "replication/replica_table.h"
+
+namespace bulkhead {
+
+// Tells the controller of the whole copies on this node that serve nobody, so that an operator can
+// promote one, and cannot remove the node by mistake.
+class KeptCopyReporter {
+ public:
+  explicit KeptCopyReporter(ReplicaTable& replicas) : replicas_(replicas) {}
+
+  // Returns whether the controller has not heard of the replica's present state.
+  bool update_replica(PairId id);
+  // The first heartbeat of a session lists every copy.
+  void restart_session();
+  void fill_heartbeat(pb::Heartbeat& heartbeat);
+
+ private:
+  ReplicaTable& replicas_;
+  std::map<PairId, pb::KeptCopy> copies_;
+  absl::btree_set<PairId> unreported_ids_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,167 @@
+#include "replication/disposal.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <vector>
+
+namespace bulkhead {
+namespace {
+
+using Cause = DisposalFacts::Cause;
+using Kind = DisposalFacts::Kind;
+
+PairHistory add_cutover(PairHistory history, std::uint64_t epoch, std::uint64_t last_sequence,
+                        bool has_proof, std::uint64_t source_node_id = 1) {
+  pb::Cutover cutover;
+  cutover.set_epoch(epoch);
+  cutover.set_source_node_id(source_node_id);
+  cutover.set_last_sequence(last_sequence);
+  cutover.set_has_proof(has_proof);
+  history.append_cutover(cutover);
+  return history;
+}
+
+// A former member of the first pair with writes 1 to 12, of which 10 are committed.
+DisposalFacts make_facts(const PairHistory& members_history) {
+  const MemberReport report{.position = {members_history, Sequence(100), Sequence(100)},
+                            .is_usable = true};
+  return {.kind = Kind::kFormerMember,
+          .position = {PairHistory(), Sequence(12), Sequence(10)},
+          .primary = report,
+          .mirror = report};
+}
+
+TEST(DisposalTest, UncommittedWritesNeedProof) {
+  EXPECT_EQ(decide_disposal(make_facts(add_cutover({}, 2, 10, true))), Disposal::kDelete);
+  EXPECT_EQ(decide_disposal(make_facts(add_cutover({}, 2, 12, false))), Disposal::kDelete);
+  DisposalFacts facts = make_facts(add_cutover({}, 2, 11, false));
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepLaterWrites);
+  facts.is_commit_exact = true;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kDelete);
+}
+
+TEST(DisposalTest, NoProofOutweighsACommittedWrite) {
+  EXPECT_EQ(decide_disposal(make_facts(add_cutover({}, 2, 9, true))), Disposal::kKeepLaterWrites);
+}
+
+TEST(DisposalTest, OnlyTheProofOfTheRemovingCutoverCounts) {
+  EXPECT_EQ(decide_disposal(make_facts(add_cutover(add_cutover({}, 2, 10, false), 3, 50, true))),
+            Disposal::kKeepLaterWrites);
+  EXPECT_EQ(decide_disposal(make_facts(add_cutover(add_cutover({}, 2, 10, true), 3, 50, false))),
+            Disposal::kDelete);
+}
+
+TEST(DisposalTest, BothMembersMustAnswerUnlessOneNeedsTheNodeAsItsTarget) {
+  DisposalFacts facts = make_facts(add_cutover({}, 2, 12, true));
+  facts.mirror->is_usable = false;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepUnconfirmed);
+  facts.mirror.reset();
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepUnconfirmed);
+  facts.cause = Cause::kEviction;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepUnconfirmed);
+  facts.cause = Cause::kCopyFromMirror;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepUnconfirmed);
+  facts.cause = Cause::kCopyFromPrimary;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kDelete);
+  facts.primary->has_missing_blocks = true;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepMissingBlocks);
+}
+
+TEST(DisposalTest, KeepsACopyThatTheMembersDoNotDescendFrom) {
+  DisposalFacts facts = make_facts(add_cutover({}, 5000, 100, true));
+  facts.position.history = add_cutover({}, 2, 5, true);
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepOtherHistory);
+  // The other member's cutover of the same epoch.
+  facts = make_facts(add_cutover(add_cutover({}, 2, 5, true, 2), 3, 100, true));
+  facts.position.history = add_cutover({}, 2, 5, true, 1);
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepOtherHistory);
+  facts = make_facts(PairHistory::create_promoted(7, NodeId(1), Sequence(100)));
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepOtherHistory);
+}
+
+TEST(DisposalTest, KeepsACopyThatIsOlderThanTheRecordedCutovers) {
+  PairHistory history;
+  for (int epoch = 1; epoch <= PairHistory::kMaxCutoverCount; ++epoch) {
+    history = add_cutover(history, epoch, 12, true);
+  }
+  EXPECT_EQ(decide_disposal(make_facts(history)), Disposal::kDelete);
+  history = add_cutover(history, 100, 12, true);
+  EXPECT_EQ(history.get_list().cutovers_size(), PairHistory::kMaxCutoverCount);
+  EXPECT_EQ(decide_disposal(make_facts(history)), Disposal::kKeepOtherHistory);
+}
+
+TEST(DisposalTest, CutoverOfAProgramWithoutHistoriesReleasesOnlyEarlierCopies) {
+  DisposalFacts facts = make_facts(PairHistory({}, Epoch(5)));
+  EXPECT_EQ(decide_disposal(facts), Disposal::kDelete);
+  facts.position.history = PairHistory({}, Epoch(4));
+  EXPECT_EQ(decide_disposal(facts), Disposal::kDelete);
+  facts.position.history = PairHistory({}, Epoch(6));
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepOtherHistory);
+}
+
+TEST(DisposalTest, OnlyATombstoneDeletesAMemberOrACompleteCandidate) {
+  for (const Kind kind : {Kind::kMember, Kind::kCompleteCandidate}) {
+    DisposalFacts facts = make_facts(add_cutover({}, 2, 12, true));
+    facts.kind = kind;
+    for (const Cause cause : {Cause::kEviction, Cause::kRelease, Cause::kCopyFromPrimary,
+                              Cause::kCopyFromMirror, Cause::kOperatorDiscard}) {
+      facts.cause = cause;
+      EXPECT_EQ(decide_disposal(facts), Disposal::kKeepInUse);
+    }
+    facts.cause = Cause::kTombstone;
+    EXPECT_EQ(decide_disposal(facts), Disposal::kDelete);
+  }
+}
+
+// Grows random trees of pairs. A source may lack writes of its peer, and a pair may be continued
+// twice, as after a loss of etcd. Each write has a unique name.
+TEST(DisposalTest, NeverDeletesAnAcknowledgedWriteThatTheMembersLack) {
+  struct Pair {
+    PairHistory history;
+    std::vector<int> writes;
+    std::size_t inherited_count = 0;
+    std::size_t acknowledged_count = 0;
+  };
+  std::mt19937 random(1);  // NOLINT(cert-msc51-cpp,cert-msc32-c)
+  const auto draw = [&](std::size_t low, std::size_t high) {
+    return std::uniform_int_distribution(low, high)(random);
+  };
+  int write_name = 0;
+  int deletion_count = 0;
+  for (int round = 0; round < 100; ++round) {
+    std::vector<Pair> pairs;
+    for (std::uint64_t epoch = 0; epoch < 40; ++epoch) {
+      Pair pair;
+      if (!pairs.empty()) {
+        const Pair& parent = draw(0, 9) == 0 ? pairs[draw(0, pairs.size() - 1)] : pairs.back();
+        pair.inherited_count = draw(parent.inherited_count, parent.writes.size());
+        pair.writes = parent.writes;
+        pair.writes.resize(pair.inherited_count);
+        const bool has_proof = pair.inherited_count >= parent.acknowledged_count && draw(0, 1) == 0;
+        pair.history = add_cutover(parent.history, epoch, pair.inherited_count, has_proof);
+      }
+      for (std::size_t count = draw(0, 3); count > 0; --count) pair.writes.push_back(++write_name);
+      pair.acknowledged_count = draw(pair.inherited_count, pair.writes.size());
+      pairs.push_back(pair);
+    }
+    for (const Pair& former : pairs) {
+      const Pair& members = pairs[draw(0, pairs.size() - 1)];
+      DisposalFacts facts = make_facts(members.history);
+      facts.primary->position.last_sequence = Sequence(members.writes.size());
+      facts.mirror = facts.primary;
+      facts.position = {former.history, Sequence(former.writes.size()),
+                        Sequence(draw(former.inherited_count, former.acknowledged_count))};
+      if (decide_disposal(facts) != Disposal::kDelete) continue;
+      ++deletion_count;
+      ASSERT_GE(members.writes.size(), former.acknowledged_count);
+      for (std::size_t index = 0; index < former.acknowledged_count; ++index) {
+        ASSERT_EQ(members.writes[index], former.writes[index]);
+      }
+    }
+  }
+  EXPECT_GT(deletion_count, 100);
+}
+
+}  // namespace
+}  // namespace bulkhead

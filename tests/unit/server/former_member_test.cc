@@ -1,0 +1,216 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ByteRange kWrittenBlock{0, kBlockSize};
+
+class FormerMemberTest : public testing::Test, public ScriptedZone {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(write_value(volume_, kWrittenBlock, 'a'));
+    world.run_for(1s);
+  }
+
+  void replace_peer(std::size_t source, std::size_t target) {
+    world.run_for(2s);
+    grant_copy(source, target, pb::CopyGrant::REMIRROR, kGiB);
+    ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+    servers.at(source).grants.clear_copies();
+    config.set_were_replicas_created(true);
+    commit_epoch(source, target, {source, target});
+    world.run_for(1s);
+    ASSERT_TRUE(find_replica(source)->is_paired());
+  }
+  void promote_copy(std::size_t index, std::size_t old_member) {
+    config.set_history_id(config.epoch() + 1);
+    config.set_forced_detach_number(config.attachment_number() + 1);
+    config.set_attachment_number(config.attachment_number() + 2);
+    commit_epoch(index, old_member, {index});
+    world.run_for(1s);
+  }
+  // Both members die with the acknowledged write 'b', and node 0 returns without it. Node 1 has
+  // stored that it is committed only if `delay` is long enough.
+  void lose_write_on_primary(Duration delay) {
+    const auto old_disk = servers[0].medium->get_image();
+    ASSERT_TRUE(write_value(volume_, kWrittenBlock, 'b'));
+    world.run_for(delay);
+    kill_server(0);
+    kill_server(1);
+    servers[0].medium->restore(old_disk);
+    start_server(0);
+    world.run_for(1s);
+  }
+  void expect_kept(std::size_t index, Disposal reason) {
+    world.run_for(60s);
+    ASSERT_NE(find_replica(index), nullptr);
+    ASSERT_TRUE(find_replica(index)->is_former_member());
+    EXPECT_EQ(find_replica(index)->decide_release(), reason);
+  }
+
+  AttachedVolume& volume_ = open_client();
+};
+
+TEST_F(FormerMemberTest, IsKeptUntilBothMembersHaveAnswered) {
+  kill_server(1);
+  replace_peer(0, 2);
+  kill_server(2);
+  start_server(1);
+  expect_kept(1, Disposal::kKeepUnconfirmed);
+  start_server(2);
+  EXPECT_TRUE(world.run_until([&] { return find_replica(1) == nullptr; }, 15s));
+}
+
+TEST_F(FormerMemberTest, TakesTheCopyOfALoneMemberThatHasItsWrites) {
+  kill_server(1);
+  replace_peer(0, 2);
+  ASSERT_TRUE(write_value(volume_, kWrittenBlock, 'b'));
+  kill_server(2);
+  start_server(1);
+  replace_peer(0, 1);
+  commit_epoch(1, 0, {0, 1});
+  EXPECT_EQ(read_value(volume_, kWrittenBlock), 'b');
+}
+
+TEST_F(FormerMemberTest, LearnsOfATombstoneWithoutTheMembers) {
+  kill_server(1);
+  replace_peer(0, 2);
+  kill_server(0);
+  kill_server(2);
+  start_server(1);
+  expect_kept(1, Disposal::kKeepUnconfirmed);
+  config.set_is_deleted(true);
+  commit_epoch(0, 2, {});
+  EXPECT_TRUE(world.run_until([&] { return find_replica(1) == nullptr; }, 15s));
+}
+
+TEST_F(FormerMemberTest, LastCopyIsPromotedAndTheOldMembersDataIsKept) {
+  kill_server(1);
+  replace_peer(0, 2);
+  ASSERT_TRUE(write_value(volume_, kWrittenBlock, 'b'));
+  kill_server(0);
+  kill_server(2);
+  start_server(1);
+  expect_kept(1, Disposal::kKeepUnconfirmed);
+  promote_copy(1, 0);
+  AttachedVolume& successor = open_client();
+  EXPECT_EQ(read_value(successor, kWrittenBlock), 'a');
+
+  start_server(0);
+  start_server(2);
+  expect_kept(2, Disposal::kKeepOtherHistory);
+  EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kStale);
+  EXPECT_EQ(read_value(successor, kWrittenBlock), 'a');
+  grant_copy(1, 2, pb::CopyGrant::REMIRROR, kGiB);
+  EXPECT_FALSE(wait_for_proposal(pb::Proposal::CUTOVER));
+
+  servers[2].shard->get_node()->get_replicas().discard_former_member(find_replica(2)->get_id());
+  replace_peer(1, 2);
+  EXPECT_TRUE(write_value(successor, kWrittenBlock, 'c'));
+}
+
+// As after a rebuild of etcd from the report of node 1 alone.
+TEST_F(FormerMemberTest, IsKeptIfTheConfigDescendsFromAnOutdatedReplica) {
+  kill_server(1);
+  replace_peer(0, 2);
+  ASSERT_TRUE(write_value(volume_, kWrittenBlock, 'b'));
+  kill_server(0);
+  kill_server(2);
+  servers[0].medium->restore({});
+  const pb::Member lost_member = servers[0].member;
+  const pb::VolumeConfig current = std::exchange(config, {});
+  start_server(0);
+  world.run_for(1s);
+  config = current;
+  config.set_epoch(5000);
+  *config.mutable_primary() = servers[1].member;
+  *config.mutable_mirror() = lost_member;
+  force_new_attachment({});
+  start_server(1);
+  replace_peer(1, 0);
+  start_server(2);
+  expect_kept(2, Disposal::kKeepOtherHistory);
+}
+
+TEST_F(FormerMemberTest, IsKeptIfItsUncommittedWriteMayHaveBeenAcknowledged) {
+  lose_write_on_primary(Duration::zero());
+  replace_peer(0, 2);
+  start_server(1);
+  expect_kept(1, Disposal::kKeepLaterWrites);
+  EXPECT_TRUE(find_replica(0)->is_paired());
+}
+
+TEST_F(FormerMemberTest, ItsCommittedWriteStopsTheMembersThatLackIt) {
+  lose_write_on_primary(1s);
+  replace_peer(0, 2);
+  start_server(1);
+  world.run_for(1s);
+  EXPECT_EQ(read_value(open_client(), kWrittenBlock), std::nullopt);
+  ASSERT_NE(find_replica(1), nullptr);
+  promote_copy(1, 0);
+  EXPECT_EQ(read_value(open_client(), kWrittenBlock), 'b');
+}
+
+TEST_F(FormerMemberTest, UnacknowledgedWriteIsDroppedIfTheSourceHasNotRestarted) {
+  world.get_fabric().block_link(get_host(0), get_host(1));
+  start_write(volume_, kWrittenBlock, 'b');
+  world.run_for(1s);
+  kill_server(0);
+  world.get_fabric().reset_connections(get_host(1));
+  world.get_fabric().heal();
+  commit_epoch(1, 0, {1});
+  replace_peer(1, 2);
+  start_server(0);
+  world.run_for(1s);
+  EXPECT_EQ(find_replica(0), nullptr);
+}
+
+TEST_F(FormerMemberTest, ClientsLaterWriteMakesAnOldDiskSuspectForGood) {
+  lose_write_on_primary(1s);
+  EXPECT_EQ(read_value(volume_, kWrittenBlock), std::nullopt);
+  EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kSuspect);
+  kill_server(0);
+  force_new_attachment({});
+  start_server(0);
+  world.run_for(1s);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  AttachedVolume& successor = open_client();
+  EXPECT_EQ(read_value(successor, kWrittenBlock), std::nullopt);
+  EXPECT_FALSE(has_proposal(pb::Proposal::CUTOVER));
+  start_server(1);
+  world.run_for(1s);
+  commit_epoch(1, 0, {0, 1});
+  replace_peer(1, 2);
+  EXPECT_EQ(read_value(successor, kWrittenBlock), 'b');
+}
+
+// The standby has write 2 in the version of a chunk, and the new pair reuses that number.
+TEST_F(FormerMemberTest, CutoverWithoutProofEmptiesAStandby) {
+  const auto old_disk = servers[0].medium->get_image();
+  ASSERT_TRUE(write_value(volume_, kWrittenBlock, 'b'));
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(2s);
+  servers[0].grants.clear_copies();
+  for (const std::size_t index : {0, 1, 2}) kill_server(index);
+  servers[0].medium->restore(old_disk);
+  servers[1].medium->restore({});
+  force_new_attachment({});
+  start_server(0);
+  start_server(1);
+  replace_peer(0, 1);
+  AttachedVolume& successor = open_client();
+  ASSERT_TRUE(write_value(successor, kWrittenBlock, 'c'));
+  world.run_for(1s);
+  kill_server(1);
+  start_server(2);
+  replace_peer(0, 2);
+  commit_epoch(2, 0, {0, 2});
+  EXPECT_EQ(read_value(successor, kWrittenBlock), 'c');
+}
+
+}  // namespace
+}  // namespace bulkhead

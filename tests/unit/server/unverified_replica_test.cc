@@ -1,0 +1,123 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ByteRange kDamagedBlock{0, kBlockSize};
+
+class UnverifiedReplicaTest : public testing::Test, public ScriptedZone {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(write_value(volume_, kDamagedBlock, 'a'));
+    world.run_for(1s);
+  }
+
+  void crash_members(std::initializer_list<std::size_t> damaged_indexes) {
+    kill_server(0);
+    kill_server(1);
+    for (const std::size_t index : damaged_indexes) corrupt_blocks(index, 'b');
+  }
+  // The last batch of node `index` holds a write that its peer never got.
+  void damage_unacknowledged_write(std::size_t index) {
+    world.get_fabric().block_link(get_host(0), get_host(1));
+    start_write(volume_, kDamagedBlock, 'b');
+    world.run_for(20ms);
+    crash_members({index});
+    world.get_fabric().reset_connections(get_host(1));
+    world.get_fabric().heal();
+  }
+  Integrity start_alone(std::size_t index) {
+    start_server(index);
+    world.run_for(2s);
+    return find_replica(index)->get_integrity();
+  }
+
+  AttachedVolume& volume_ = open_client();
+};
+
+TEST_F(UnverifiedReplicaTest, NeitherServesNorIsCopiedUntilItsPeerReturns) {
+  ASSERT_TRUE(write_value(volume_, kDamagedBlock, 'b'));
+  crash_members({0});
+  force_new_attachment({});
+  EXPECT_EQ(start_alone(0), Integrity::kUnverified);
+  kill_server(0);
+  EXPECT_EQ(start_alone(0), Integrity::kUnverified);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  AttachedVolume& successor = open_client();
+  EXPECT_EQ(read_value(successor, kDamagedBlock), std::nullopt);
+  EXPECT_EQ(find_replica(2), nullptr);
+  start_server(1);
+  EXPECT_EQ(read_value(successor, kDamagedBlock), 'b');
+}
+
+TEST_F(UnverifiedReplicaTest, TwoOfThemPair) {
+  const PendingWrite write = start_write(volume_, kDamagedBlock, 'b');
+  world.get_fabric().block_link(get_host(1), get_host(0));
+  world.run_for(10ms);
+  ASSERT_FALSE(write->has_value());
+  crash_members({0, 1});
+  world.get_fabric().reset_connections(get_host(1));
+  world.get_fabric().heal();
+  force_new_attachment({});
+  EXPECT_EQ(start_alone(1), Integrity::kUnverified);
+  kill_server(1);
+  EXPECT_EQ(start_alone(0), Integrity::kUnverified);
+  start_server(1);
+  EXPECT_TRUE(write_value(open_client(), kDamagedBlock, 'c'));
+}
+
+TEST_F(UnverifiedReplicaTest, TwoOfThemDoNotPairWithoutAWriteThatTheClientKnows) {
+  ASSERT_TRUE(write_value(volume_, kDamagedBlock, 'b'));
+  crash_members({0, 1});
+  start_server(0);
+  EXPECT_EQ(read_value(volume_, kDamagedBlock), std::nullopt);
+  force_new_attachment({0});
+  EXPECT_EQ(start_alone(1), Integrity::kSuspect);
+  EXPECT_EQ(read_value(open_client(), kDamagedBlock), std::nullopt);
+}
+
+TEST_F(UnverifiedReplicaTest, UninterruptedClientVerifiesIt) {
+  damage_unacknowledged_write(0);
+  EXPECT_EQ(start_alone(0), Integrity::kProven);
+  EXPECT_EQ(read_value(volume_, {kBlockSize, kBlockSize}), 0);
+}
+
+TEST_F(UnverifiedReplicaTest, RestartedClientDoesNotVerifyIt) {
+  damage_unacknowledged_write(0);
+  force_new_attachment({});
+  start_read(open_client(), kDamagedBlock);
+  EXPECT_EQ(start_alone(0), Integrity::kUnverified);
+}
+
+TEST_F(UnverifiedReplicaTest, StalePeerVerifiesIt) {
+  const auto old_disk = servers[1].medium->get_image();
+  ASSERT_TRUE(write_value(volume_, kDamagedBlock, 'c'));
+  world.run_for(1s);
+  damage_unacknowledged_write(0);
+  servers[1].medium->restore(old_disk);
+  force_new_attachment({});
+  EXPECT_EQ(start_alone(0), Integrity::kUnverified);
+  EXPECT_EQ(start_alone(1), Integrity::kStale);
+  EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kProven);
+}
+
+TEST_F(UnverifiedReplicaTest, StoredDetachProvesARestartedReplicaUntilTheNextAttach) {
+  config.set_attachment_number(config.attachment_number() + 1);
+  config.clear_attachment_secret();
+  commit_epoch(0, 1, {0, 1});
+  world.run_for(1s);
+  crash_members({});
+  EXPECT_EQ(start_alone(0), Integrity::kProven);
+  kill_server(0);
+  force_new_attachment({});
+  EXPECT_EQ(start_alone(0), Integrity::kPresumed);
+  kill_server(0);
+  EXPECT_EQ(start_alone(0), Integrity::kPresumed);
+}
+
+}  // namespace
+}  // namespace bulkhead
