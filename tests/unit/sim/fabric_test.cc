@@ -64,6 +64,19 @@ TEST_F(FabricTest, BlockedLinkStallsFramesThenDeliversThemInOrder) {
   EXPECT_EQ(accepted_->get_peer().name, "client");
 }
 
+TEST_F(FabricTest, SizeLimitedLinkStallsAtTheFirstLargeFrame) {
+  fabric_.block_link("client", "server", /*max_frame_size=*/1400);
+  connect();
+  send(1);
+  send(2, kBlockSize);
+  send(3);
+  world_.run_for(1s);
+  EXPECT_THAT(received_codes_, ElementsAre(1));
+  fabric_.unblock_link("client", "server");
+  world_.run_for(1s);
+  EXPECT_THAT(received_codes_, ElementsAre(1, 2, 3));
+}
+
 TEST_F(FabricTest, PausedProcessReceivesAfterResuming) {
   connect();
   server_.pause();

@@ -28,6 +28,19 @@ TEST_F(ProcessTest, PauseDefersTimersWhileTheClockRuns) {
   EXPECT_EQ(process_.get_time() - start_time, 5s);
 }
 
+TEST_F(ProcessTest, FreezeStopsTheClockAndMovesTimers) {
+  const Time start_time = process_.get_time();
+  timer_.start(1s, [&] { has_fired_ = true; });
+  world_.run_for(400ms);
+  process_.freeze();
+  world_.run_for(5s);
+  process_.resume();
+  EXPECT_EQ(process_.get_time() - start_time, 400ms);
+  ASSERT_TRUE(world_.run_until([&] { return has_fired_; }));
+  EXPECT_EQ(process_.get_time() - start_time, 1s);
+  EXPECT_EQ(world_.get_time(), 6s);
+}
+
 TEST_F(ProcessTest, CrashCancelsTimers) {
   timer_.start(1s, [&] { has_fired_ = true; });
   process_.crash();
