@@ -104,7 +104,7 @@ Result<Pki> Pki::open(const std::filesystem::path& directory,
   std::uint64_t region_id = get_authority_id(Role::kApi, "");
   // The existing zones go first, so that a new one shares their region id after a change of CA.
   std::vector<std::string> ordered_zones = zones;
-  std::ranges::stable_partition(ordered_zones, [&](const std::string& zone) {
+  std::stable_partition(ordered_zones.begin(), ordered_zones.end(), [&](const std::string& zone) {
     return ::access((directory / (zone + ".id")).c_str(), F_OK) == 0;
   });
   for (const std::string& zone : ordered_zones) {

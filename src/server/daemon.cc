@@ -119,6 +119,7 @@ Status run_server(const std::filesystem::path& config_path) {
   options.disk.zone = daemon->get_zone_identity();
   BULKHEAD_ASSIGN_OR_RETURN(disk, open_server_disk(options.disk));
   warn_of_ignored_capacity(disk, options.disk);
+  options.node.server_node_ids = disk.label.node_ids;
   const std::vector<ByteRange> regions = disk.label.list_regions();
 
   std::vector<std::pair<NodeOptions, IoContext>> shards;
