@@ -33,7 +33,6 @@ struct NodeOptions {
   std::uint64_t bandwidth_bytes_per_second = 0;
   std::uint64_t mtu = 1500;
   std::uint64_t log_size_limit = kMaxLogSize;     // Used only if the disk is blank.
-  bool prewrites_log = false;                     // Likewise.
   std::uint64_t pending_write_limit = 64 * kMiB;  // See WriteGate.
   std::vector<std::string> controllers;
   std::vector<std::string> placements;
