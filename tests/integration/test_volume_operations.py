@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import nbd
 import pytest
@@ -49,6 +50,19 @@ def test_forced_detach_succeeds_only_once_it_survives_any_restart(
     cluster.start_processes(*control_names)
     cluster.wait_for_health("a/db")
     assert read_range(connect_nbd(cluster.attach_volume("a/db")), 4096) == b"o" * 4096
+
+
+def test_resize_beyond_the_servers_space_leaves_the_volume_usable(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(server_capacity="1GiB")
+    cluster.create_volume("db", "128MiB")
+    handle = connect_nbd(cluster.attach_volume("a/db"))
+    cluster.cli.run("volume", "resize", "a/db", "--size", "640MiB")
+    cluster.cli.run_failing("volume", "resize", "a/db", "--size", "1152MiB")
+    volume = cluster.wait_for_health("a/db")
+    assert (volume["size_bytes"], volume["pending_operations"]) == (640 * MIB, [])
+    write_range(handle, b"w" * 4096)
 
 
 def test_change_with_an_outdated_revision_is_refused(
@@ -113,3 +127,51 @@ def test_cli_sends_no_token_to_a_servers_certificate(
         listener.shutdown()
     assert "proved server a-server-1" in error
     assert not requested_paths
+
+
+def explain_volume(cluster: Cluster, name: str) -> Any:
+    return cluster.cli.run("volume", "explain", name)
+
+
+def test_operator_promotes_the_last_surviving_copy(start_cluster: Callable[..., Cluster]) -> None:
+    """Follows "Both replicas are lost" of docs/runbooks.md."""
+    cluster = start_cluster(servers_per_zone=4)
+    cluster.create_volume("db", MIB)
+    old_handle = connect_nbd(cluster.attach_volume("a/db"))
+    write_range(old_handle, b"k" * 4096)
+    former_member = get_members(cluster, "a/db")[1]
+    cluster.kill_processes(former_member)
+    write_range(old_handle, b"l" * 4096, 4096)
+    cluster.wait_for_health("a/db", excluded_server=former_member)
+    lost_members = get_members(cluster, "a/db")
+    cluster.kill_processes(*lost_members)
+    cluster.wait_for_health("a/db", "unavailable")
+    assert "last copy" in cluster.cli.run_failing("server", "remove", former_member, "--zone", "a")
+
+    cluster.start_processes(former_member)
+    copies = wait_until(lambda: explain_volume(cluster, "a/db")["kept_copies"], "a copy is listed")
+    assert [copy["server"] for copy in copies] == [former_member]
+    assert f"--from {former_member}" in cluster.cli.run_text("volume", "explain", "a/db")
+    selection = ("a/db", "--from", former_member)
+    assert "may be its last copy" in cluster.cli.run_failing(
+        "volume", "discard-copy", *selection, "--accept-data-loss")
+    assert f"every write after sequence number {copies[0]['last_sequence']}" in (
+        cluster.cli.run_failing("volume", "promote", *selection))
+    assert cluster.get_volume("a/db")["health"] == "unavailable"
+
+    volume = cluster.cli.run("volume", "promote", *selection, "--accept-data-loss")
+    assert (volume["primary"], volume["attached_host"]) == (former_member, None)
+    handle = connect_nbd(cluster.attach_volume("a/db"))
+    assert read_range(handle, 8192) == b"k" * 4096 + bytes(4096)
+    write_range(handle, b"n" * 4096, 8192)
+    cluster.wait_for_health("a/db")
+
+    # A member that was given up returns with the lost write, which only an operator may delete.
+    cluster.start_processes(lost_members[0])
+    wait_until(lambda: any(copy["reason"] == "other_history"
+                           for copy in explain_volume(cluster, "a/db")["kept_copies"]),
+               "the former history's copy is listed")
+    cluster.cli.run(
+        "volume", "discard-copy", "a/db", "--from", lost_members[0], "--accept-data-loss")
+    assert explain_volume(cluster, "a/db")["kept_copies"] == []
+    assert read_range(handle, 12288) == b"k" * 4096 + bytes(4096) + b"n" * 4096
