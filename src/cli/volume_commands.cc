@@ -100,8 +100,10 @@ Status export_volume(const Arguments& arguments) {
   const std::string image = arguments.get_text("--output");
   BULKHEAD_ASSIGN_OR_RETURN(
       summary, export_replica(arguments.get_text("--disk"), get_pair_id(id.number), image));
-  if (summary.may_be_outdated) {
-    print_note("warning: the replica is stale or suspect, so it may lack acknowledged writes");
+  if (summary.outdated_reason.empty()) {
+    print_note("note: the image is outdated if `bulkhead volume show` no longer names this server");
+  } else {
+    print_note("warning: the replica may lack acknowledged writes: " + summary.outdated_reason);
   }
   BULKHEAD_RETURN_IF_ERROR(print_result(
       arguments,
@@ -109,7 +111,7 @@ Status export_volume(const Arguments& arguments) {
        {"stored_bytes", summary.stored_bytes},
        {"epoch", std::uint64_t{summary.epoch}},
        {"last_sequence", std::uint64_t{summary.last_sequence}},
-       {"may_be_outdated", summary.may_be_outdated},
+       {"may_be_outdated", !summary.outdated_reason.empty()},
        {"bad_block_offsets", summary.bad_blocks}},
       fmt::format("Wrote {} ({}, of which {} is data), as of epoch {} and sequence {}.", image,
                   format_size(summary.size), format_size(summary.stored_bytes), summary.epoch,

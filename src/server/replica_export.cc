@@ -95,7 +95,7 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
           record, record.is_candidate() || names_member(record.config(), store.get_node_id())),
       .last_sequence = replica.last_sequence,
       .outdated_reason = find_outdated_reason(store, record, pair_id)};
-  summary.may_be_outdated = !summary.outdated_reason.empty();
+
   const FileDescriptor output(
       ::open(output_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!output.is_open()) return make_system_error(errno, "cannot create {}", output_path.string());

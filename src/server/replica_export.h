@@ -19,7 +19,6 @@ struct ExportSummary {
   // Why it may lack acknowledged writes, or empty if the disk knows of no reason. A member that was
   // replaced while its server was down knows of none.
   std::string outdated_reason;
-  bool may_be_outdated = false;
   // The offsets of the blocks that could not be read. They are zeros in the image.
   std::vector<std::uint64_t> bad_blocks;
 };
