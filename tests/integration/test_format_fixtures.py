@@ -4,7 +4,7 @@ import hashlib
 
 import pytest
 
-from harness import REPOSITORY_ROOT, connect_nbd, generate_data, read_range, write_range
+from harness import REPOSITORY_ROOT, connect_nbd, generate_data, read_range, wait_until, write_range
 from harness.format_fixture import CLUSTER_OPTIONS, install_fixture
 
 
@@ -46,3 +46,13 @@ def test_both_replicas_of_every_volume_have_their_data(start_cluster, tmp_path, 
     for uri in uris.values():
         write_range(connect_nbd(uri), data)
         assert read_range(connect_nbd(uri), len(data)) == data
+
+    def have_zone_labels():
+        cluster.stop()
+        identities = {
+            cluster.cli.run("disk", "show", server.data_directory / "disk")["zone_identity"]
+            for server in cluster.list_processes("server")}
+        cluster.start()
+        return identities == {(cluster.directory / "pki/a.id").read_text().strip()}
+
+    wait_until(have_zone_labels, "every disk's label names the zone", 60)

@@ -8,7 +8,8 @@ import time
 
 import pytest
 
-from harness import KIB, MIB, connect_nbd, generate_data, poll_command, wait_until, write_range
+from harness import (KIB, MIB, REPOSITORY_ROOT, connect_nbd, generate_data, poll_command,
+                     wait_until, write_range)
 from harness.metrics import read_metrics
 from harness.zone_load import (attach_volumes, list_servers, start_load, verify_load,
                                wait_until_healthy)
@@ -173,7 +174,7 @@ def test_prioritized_volume_recovers_first_after_a_pause(start_cluster):
         verify_load(load)
 
 
-def test_server_certificates_and_their_authority_are_replaced(start_cluster):
+def test_server_certificates_and_their_authority_are_replaced(start_cluster, tmp_path):
     cluster = start_cluster(metrics=True, servers_per_zone=2)
     daemons = [process for process in cluster.list_processes() if process.role != "etcd"]
     servers = cluster.list_processes("server")
@@ -194,11 +195,13 @@ def test_server_certificates_and_their_authority_are_replaced(start_cluster):
 
     monitor_directory = cluster.directory / "monitoring"
     with start_load(cluster, attach_volumes(cluster, 4)) as load:
-        # `dev up` creates a missing CA, and issues a certificate where config.toml is missing.
-        authority_path.unlink()
-        cluster.start()
+        cluster.cli.run("region", "generate", "--dir", tmp_path / "scratch",
+                        "--inventory", REPOSITORY_ROOT / "deploy/inventory.toml")
+        for path in tmp_path.glob("scratch/pki/a.servers.*"):
+            path.replace(cluster.directory / "pki" / path.name)
         new_authority = authority_path.read_text()
         reload_daemons(old_authority, new_authority)
+        # `dev up` issues a certificate where config.toml is missing.
         for server in servers:
             server.config_path.unlink()
         cluster.start()

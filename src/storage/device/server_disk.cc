@@ -22,6 +22,8 @@ using LabelState = DiskLabel::State;
 // A store formats its region only if this much of it is zero.
 constexpr std::uint64_t kBlankPrefixSize = 256 * kKiB;
 
+constexpr const char* kKeepDiskAdvice = "; keep the disk, because it may hold a last copy";
+
 // For a missing file, whether it would be. /dev itself is in memory.
 bool is_in_memory(const fs::path& path) {
   struct stat attributes {};
@@ -77,8 +79,10 @@ Result<std::vector<NodeId>> read_node_ids(const DiskFile& file, const DiskLabel&
   for (const ByteRange& region : label.list_regions()) {
     const Result<storage::Superblock> superblock = read_superblock(file, region.offset);
     if (!superblock.ok()) {
-      return make_error(superblock.status().code(), "shard {} of {}: {}", ids.size(),
-                        file.path.string(), get_message(superblock.status()));
+      const StatusCode code = superblock.status().code();
+      return make_error(code, "shard {} of {}: {}{}", ids.size(), file.path.string(),
+                        get_message(superblock.status()),
+                        code == StatusCode::kDataLoss ? kKeepDiskAdvice : "");
     }
     ids.push_back(superblock->node_id);
   }
@@ -132,9 +136,8 @@ Result<DiskLabel> read_intact_label(const DiskFile& file, std::uint32_t shard_co
   }
   if (label.status().code() != StatusCode::kDataLoss) return label;
   return make_error(StatusCode::kDataLoss,
-                    "{}\nKeep the disk, because it may hold a last copy. If it is this server's, "
-                    "`bulkhead disk relabel` restores its label.",
-                    get_message(label.status()));
+                    "{}{}. If it is this server's, `bulkhead disk relabel` restores its label.",
+                    get_message(label.status()), kKeepDiskAdvice);
 }
 
 // With a divisor of the true shard count, every region would still start with a superblock.
@@ -181,10 +184,9 @@ Result<ServerDisk> open_server_disk(const DiskSpec& spec) {
   }
   if (node_ids != label.node_ids) {
     return make_error(StatusCode::kDataLoss,
-                      "{} holds the nodes {:016x}, but its label names {:016x}\nKeep the disk, "
-                      "because it may hold a last copy.",
+                      "{} holds the nodes {:016x}, but its label names {:016x}{}",
                       spec.path.string(), fmt::join(node_ids, ", "),
-                      fmt::join(label.node_ids, ", "));
+                      fmt::join(label.node_ids, ", "), kKeepDiskAdvice);
   }
   BULKHEAD_RETURN_IF_ERROR(write_disk_label(*file, label));
   return ServerDisk{file, label, superblock.geometry.capacity};

@@ -161,6 +161,9 @@ TEST_F(ServerDiskTest, RefusesAZeroedOrSubstitutedShard) {
   const std::vector<ByteRange> regions = label_.list_regions();
   write_bytes(regions[0].offset, read_bytes(regions[1].offset, regions[1].length));
   expect_refusal("its label names");
+  for (const std::uint64_t offset : {std::uint64_t{0}, kBlockSize})
+    flip_bit(regions[0].offset + offset + 16);
+  expect_refusal("may hold a last copy");
   zero_bytes(regions[0].offset, regions[0].length);
   expect_refusal("shard 0");
 }
