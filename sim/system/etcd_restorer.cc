@@ -4,6 +4,7 @@
 
 #include "controller/etcd_keys.h"
 #include "coordination/feature_level_monitor.h"
+#include "coordination/prefix_reader.h"
 
 namespace bulkhead::sim {
 
@@ -45,6 +46,7 @@ bool EtcdRestorer::replace_etcd(const Backup& backup) {
   spdlog::debug("RESTORE etcd with {} keys", backup.operations.size());
   for (const auto& host : zone_.get_control_hosts()) host->kill();
   zone_.restore_etcd(backup.operations);
+  if (zone_.get_etcd().get_erase_count() == 1) decide_rebuild();
   return true;
 }
 
@@ -70,6 +72,50 @@ bool EtcdRestorer::is_last_call_stored(const Zone::RecordHistory& history) const
         node != nullptr ? node->get_replicas().find_replica(PairId(latest.volume_id())) : nullptr;
     return replica != nullptr && replica->get_durable_version() >= first->version();
   });
+}
+
+void EtcdRestorer::decide_rebuild() {
+  workload_.world.schedule(std::chrono::seconds(2), [this] { decide_rebuild(); });
+  EtcdCluster& etcd = zone_.get_etcd();
+  if (!etcd.read_range({kRebuildKey})->entries.empty() || !have_all_servers_reported()) return;
+  if (!etcd.read_range({kUnacceptedKey})->entries.empty()) {
+    return send_decision(pb::ControlRebuild::ACCEPT, VolumeId());
+  }
+  const auto reply = etcd.read_range({kVolumePrefix, get_prefix_end(kVolumePrefix)});
+  for (const Etcd::Entry& entry : reply->entries) {
+    pb::VolumeRecord record;
+    if (!record.ParseFromString(entry.value) || !record.is_unconfirmed()) continue;
+    const VolumeId id(record.volume_id());
+    return send_decision(zone_.was_deleted_before_restore(id) ? pb::ControlRebuild::DISCARD
+                                                              : pb::ControlRebuild::ACCEPT,
+                         id);
+  }
+}
+
+// The operator knows the zone's servers, and which of them are lost for good.
+bool EtcdRestorer::have_all_servers_reported() const {
+  std::set<NodeId> reported_ids;
+  const auto reply = zone_.get_etcd().read_range({kNodePrefix, get_prefix_end(kNodePrefix)});
+  for (const Etcd::Entry& entry : reply->entries) {
+    pb::NodeRecord record;
+    if (!record.ParseFromString(entry.value) || record.is_unreported()) return false;
+    reported_ids.emplace(record.description().member().node_id());
+  }
+  return std::ranges::all_of(zone_.get_servers(), [&](const auto& server) {
+    return server->is_disabled() ||
+           (server->get_node() != nullptr && reported_ids.contains(server->get_store()->get_node_id()));
+  });
+}
+
+// Once only: after another loss of etcd, the decision would be wrong.
+void EtcdRestorer::send_decision(pb::ControlRebuild::Action action, VolumeId id) {
+  pb::ControllerRequest request;
+  request.set_is_operator(true);
+  request.mutable_control_rebuild()->set_action(action);
+  request.mutable_control_rebuild()->set_volume_id(id);
+  ++workload_.pending_call_count;
+  zone_.get_controller_client().call(std::move(request), std::chrono::seconds(1),
+                                     [this](const auto&) { --workload_.pending_call_count; });
 }
 
 // Each call commits a record, which leads to the next call.

@@ -36,6 +36,7 @@ class Host {
   [[nodiscard]] Duration get_start_time() const { return started_at_; }
   // A disabled host ignores start().
   void set_disabled(bool is_disabled) { is_disabled_ = is_disabled; }
+  [[nodiscard]] bool is_disabled() const { return is_disabled_; }
   // From the next start on; see Process::set_clock_drift.
   void set_clock_drift(double drift) { clock_drift_ = drift; }
 

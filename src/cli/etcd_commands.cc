@@ -115,11 +115,13 @@ Status back_up_etcd(const Arguments& arguments) {
 Status restore_etcd(const Arguments& arguments) {
   BULKHEAD_ASSIGN_OR_RETURN(content, read_file(arguments.get_text("FILE"), kMaxBackupSize));
   BULKHEAD_ASSIGN_OR_RETURN(backup, decode_backup(content));
-  BULKHEAD_ASSIGN_OR_RETURN(etcd, open_etcd(arguments));
-  BULKHEAD_RETURN_IF_ERROR(restore_backup(etcd, backup));
+  BULKHEAD_ASSIGN_OR_RETURN(access, read_etcd_access(arguments));
+  BULKHEAD_ASSIGN_OR_RETURN(identity, load_zone_identity(access.files));
+  BULKHEAD_ASSIGN_OR_RETURN(etcd, BlockingEtcd::open(access.endpoints, access.files));
+  BULKHEAD_RETURN_IF_ERROR(restore_backup(etcd, identity, backup));
   return print_backup(arguments, backup, "Restored",
                       " Start its controllers and placement services: they collect the later "
-                      "changes from the servers.");
+                      "changes from the servers. Once all servers are up, run `bulkhead rebuild accept`.");
 }
 
 Status replace_member(const Arguments& arguments) {

@@ -18,6 +18,7 @@ struct ControllerOptions {
   // Reconfigurations are committed as deferred batches while this many wait for etcd. It is more
   // than the primaries of one server; the simulator's zones need less.
   std::size_t storm_queue_size = 2 * RecordWriter::kBatchSize;
+  pb::ZoneIdentity zone_identity;
 };
 
 // A zone's controller, leader or standby. It owns membership, volume configs, attachments and read

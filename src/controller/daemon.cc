@@ -1,5 +1,6 @@
 #include "controller/daemon.h"
 
+#include "controller/etcd_keys.h"
 #include "controller/metrics.h"
 #include "daemon/daemon.h"
 #include "etcd/etcd_client.h"
@@ -16,6 +17,7 @@ Status run_controller(const std::filesystem::path& config_path) {
   EtcdClientOptions etcd_options{.endpoints = read_addresses(config, "etcd"), .zone = options.zone};
   BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kController, options.zone));
   options.name = daemon->get_name();
+  options.zone_identity = to_wire_identity(daemon->get_zone_identity());
   etcd_options.tls = daemon->get_tls();
 
   EventLoop& loop = daemon->get_loop();

@@ -39,6 +39,24 @@ Result<FeatureLevel> parse_format(const std::string& value) {
                     value, to_number(kNewestFeatureLevel));
 }
 
+pb::ZoneIdentity to_wire_identity(const ZoneIdentity& identity) {
+  pb::ZoneIdentity message;
+  message.set_region_id(identity.region_id);
+  message.set_zone_id(identity.zone_id);
+  return message;
+}
+
+Status check_zone_identity(std::string_view subject, const pb::ZoneIdentity& actual,
+                           const pb::ZoneIdentity& expected) {
+  const ZoneIdentity actual_ids{actual.region_id(), actual.zone_id()};
+  const ZoneIdentity expected_ids{expected.region_id(), expected.zone_id()};
+  if (actual_ids == expected_ids) return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "{} belongs to zone {}, and the controller's certificate to zone {}: use it "
+                    "only in the region and zone that it belongs to",
+                    subject, format_zone_identity(actual_ids), format_zone_identity(expected_ids));
+}
+
 Result<std::vector<pb::VolumeRecord>> parse_deferred_batch(const std::string& key,
                                                            const std::string& value) {
   pb::DeferredBatch batch;

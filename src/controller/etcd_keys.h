@@ -9,6 +9,8 @@
 #include "coordination/shared_keys.h"
 #include "protocol/controller_record.pb.h"
 #include "protocol/feature_level.h"
+#include "protocol/volume.pb.h"
+#include "security/zone_identity.h"
 
 namespace bulkhead {
 
@@ -18,8 +20,13 @@ inline constexpr char kControllerPrefix[] = "controller/";
 inline constexpr char kRestoringFormat[] = "restoring ";
 // While it exists, etcd may lack committed changes, and the leader collects them from the nodes.
 inline constexpr char kRebuildKey[] = "controller/rebuild";
-// Its value if only the unconfirmed volumes are in doubt. Any other value puts all in doubt.
+// Its value if only the unconfirmed volumes are in doubt. An unknown value puts all in doubt.
 inline constexpr char kResumedRebuild[] = "resumed";
+// Its value starts with this if an operator asked for the rebuild. A ControlRebuild follows.
+inline constexpr char kRequestedRebuild[] = "requested ";
+// Exists from a rebuild until an operator declares that all servers have reported.
+inline constexpr char kUnacceptedKey[] = "controller/unaccepted";
+inline constexpr char kZoneIdentityKey[] = "controller/zone";
 inline constexpr char kWriteSlotPrefix[] = "controller/slots/";
 inline constexpr char kRevocationPrefix[] = "revocations/";
 inline constexpr char kVolumePrefix[] = "volumes/";
@@ -37,6 +44,10 @@ std::vector<std::string> list_volume_partitions();
 
 // Fails unless this release can read an etcd whose kFormatKey has `value`.
 Result<FeatureLevel> parse_format(const std::string& value);
+pb::ZoneIdentity to_wire_identity(const ZoneIdentity& identity);
+// `subject` names the disk, backup or etcd that has the identity `actual`.
+Status check_zone_identity(std::string_view subject, const pb::ZoneIdentity& actual,
+                           const pb::ZoneIdentity& expected);
 Result<std::vector<pb::VolumeRecord>> parse_deferred_batch(const std::string& key,
                                                            const std::string& value);
 Status make_malformed_key_error(const std::string& key);

@@ -4,18 +4,25 @@
 
 #include "common/injected_bug.h"
 #include "controller/etcd_keys.h"
+#include "controller/rebuild_rules.h"
 #include "protocol/timing.h"
 
 namespace bulkhead {
 namespace {
 
 constexpr Duration kLoadRetryDelay = std::chrono::milliseconds(500);
+// Lets a reply leave before the term's connections are closed.
+constexpr Duration kReplyDelay = std::chrono::milliseconds(50);
+
+Status make_rebuilding_error() {
+  return absl::UnavailableError("the zone's records are being rebuilt: retry");
+}
 
 }  // namespace
 
 LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
                        NodeListener& listener, LeaderOptions placement,
-                       std::unique_ptr<VolumeFollower> follower, std::size_t storm_queue_size)
+                       std::unique_ptr<VolumeFollower> follower, std::size_t storm_queue_size, const pb::ZoneIdentity& identity)
     : runtime_(runtime),
       network_(network),
       etcd_(etcd),
@@ -28,11 +35,32 @@ LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderEle
               [this](const Status& status) { handle_loaded(status); }),
       timer_(runtime) {
   zone_.storm_queue_size = storm_queue_size;
+  zone_.identity = identity;
 }
 
 void LeaderTerm::handle_call(const AdminCallPointer& call) {
-  if (admin_) return admin_->handle_call(call);
-  call->send_reply(absl::UnavailableError("the zone's records are being rebuilt: retry"));
+  if (zone_.needs_rebuild) return call->send_reply(make_rebuilding_error());
+  call->get_request().has_control_rebuild() ? control_rebuild(call) : admin_->handle_call(call);
+}
+
+void LeaderTerm::control_rebuild(const AdminCallPointer& call) {
+  if (!call->get_request().is_operator()) {
+    return call->send_reply(absl::PermissionDeniedError("this request needs the operator role"));
+  }
+  const pb::ControlRebuild& request = call->get_request().control_rebuild();
+  const Result<bool> needs_rebuild = plan_rebuild(zone_, request);
+  if (!needs_rebuild.ok()) return call->send_reply(needs_rebuild.status());
+  if (!*needs_rebuild) {
+    return election_.confirm_leadership([call](bool is_confirmed) {
+      if (is_confirmed) call->send_reply(pb::ControllerReply());
+    });
+  }
+  request_rebuild(kRequestedRebuild + request.SerializeAsString(), [call, &request] {
+    if (request.action() != pb::ControlRebuild::START) {
+      return call->send_reply(make_rebuilding_error());
+    }
+    call->send_reply(pb::ControllerReply());
+  });
 }
 
 void LeaderTerm::pass_volumes_to(VolumeFollower& follower) {
@@ -89,10 +117,13 @@ void LeaderTerm::start_services() {
   nodes_->start();
 }
 
-void LeaderTerm::request_rebuild(const char* scope) {
+void LeaderTerm::request_rebuild(std::string scope, Callback on_stored) {
   if (std::exchange(zone_.needs_rebuild, true)) return;
-  zone_.writer.write(RecordWriter::Priority::kReconfiguration, {kRebuildKey, scope},
-                     [this] { end_term(); });
+  zone_.writer.write(RecordWriter::Priority::kReconfiguration, {kRebuildKey, std::move(scope)},
+                     [this, on_stored = std::move(on_stored)]() mutable {
+                       if (on_stored) on_stored();
+                       end_term(kReplyDelay);
+                     });
 }
 
 void LeaderTerm::end_term(Duration delay) {

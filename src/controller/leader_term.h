@@ -15,7 +15,8 @@ class LeaderTerm {
  public:
   LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
              NodeListener& listener, LeaderOptions placement,
-             std::unique_ptr<VolumeFollower> follower, std::size_t storm_queue_size);
+             std::unique_ptr<VolumeFollower> follower, std::size_t storm_queue_size,
+             const pb::ZoneIdentity& identity);
 
   [[nodiscard]] bool is_ready() const { return admin_ || rebuilder_; }
   // Only when it is ready.
@@ -32,8 +33,9 @@ class LeaderTerm {
   void handle_loaded(const Status& status);
   void confirm_load();
   void start_services();
+  void control_rebuild(const AdminCallPointer& call);
   // `scope` is the value of kRebuildKey.
-  void request_rebuild(const char* scope);
+  void request_rebuild(std::string scope, Callback on_stored = {});
   // The next term, here or on the standby, starts from what etcd holds.
   void end_term(Duration delay = Duration::zero());
 

@@ -28,6 +28,7 @@ void NodeChannel::open(Connection& connection, const pb::Register& registration,
       if (unconfirmed_ids.contains(id)) registered.add_unconfirmed_volume_ids(id);
     }
   }
+  *registered.mutable_zone_identity() = zone_.identity;
   registered.set_feature_level(to_number(zone_.feature_level));
   registered.mutable_down_node_ids()->Add(down_peer_ids_.begin(), down_peer_ids_.end());
   pb::ControllerToNode message;

@@ -51,7 +51,7 @@ void NodeService::start() {
   }
   tick_timer_.start(FailureDetector::kTickInterval, [this] { run_tick(); });
   store_some_marks();
-  listener_.start({.admit_node = std::bind_front(admit_node, std::ref(zone_)),
+  listener_.start({.admit_node = std::bind_front(&NodeService::check_registration, this),
                    .on_register = std::bind_front(&NodeService::handle_register, this),
                    .on_message = std::bind_front(&NodeService::handle_message, this),
                    .on_closed = std::bind_front(&NodeService::handle_closed, this)});
@@ -66,6 +66,11 @@ NodeService::Session& NodeService::get_session(NodeId id) {
 bool NodeService::is_large_zone() const { return sessions_.size() >= kLargeZoneNodeCount; }
 
 void NodeService::retire_node(NodeId id, Callback on_stored) {
+  zone_.nodes.get_node(id).record.set_is_removed(true);
+  take_out_of_service(id, std::move(on_stored));
+}
+
+void NodeService::take_out_of_service(NodeId id, Callback on_stored) {
   listener_.disconnect_node(id);
   Session& session = get_session(id);
   session.node.record.set_is_replaced(true);
@@ -90,6 +95,18 @@ Time NodeService::get_synchronized_at() const {
   return earliest;
 }
 
+Status NodeService::check_registration(const pb::Register& registration) {
+  Status status = admit_node(zone_, choose_stranger_policy(zone_), registration);
+  if (status.ok() || !is_registered_elsewhere(zone_, registration)) return status;
+  // The original registers again. Its new incarnation exposes the clone even while it is down.
+  const NodeId id(registration.description().member().node_id());
+  if (const Session& session = get_session(id);
+      session.phase == Phase::kActive && registration.mark().incarnation() >= session.incarnation) {
+    listener_.disconnect_node(id);
+  }
+  return status;
+}
+
 void NodeService::handle_register(Connection& connection, pb::Register registration) {
   const pb::Member& member = registration.description().member();
   const NodeId id(member.node_id());
@@ -97,7 +114,11 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
   NodeState& node = session.node;
   session.channel.close();
   session.phase = Phase::kDisconnected;
-  if (node.record.is_unreported()) return handlers_.on_late_report();
+  const bool is_unknown =
+      node.record.issued_incarnation() == 0 && registration.mark().incarnation() != 0;
+  if (node.record.is_unreported() || (is_unknown && zone_.is_rebuild_unaccepted)) {
+    return handlers_.on_late_report();
+  }
   if (is_ahead_of_etcd(node, registration)) {
     spdlog::error("server {} has seen changes that etcd lacks", member.server_name());
     return handlers_.on_lost_records();
@@ -114,7 +135,7 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
   for (const NodeId replaced_id : zone_.nodes.update_description(registration.description())) {
     spdlog::warn("server {} has a new disk; node {:016x} is replaced", member.server_name(),
                  replaced_id);
-    retire_node(replaced_id);
+    take_out_of_service(replaced_id);
   }
   if (has_moved) push_to_peers(id);
 

@@ -34,8 +34,8 @@ class NodeService {
   void start();
 
   NodeChannel& get_channel(NodeId id) { return get_session(id).channel; }
-  // Takes the node out of service until it registers again.
-  void retire_node(NodeId id, Callback on_stored = {});
+  // For an operator: takes the node out of service until it registers again.
+  void retire_node(NodeId id, Callback on_stored);
   void announce_feature_level();
   // The last time by which every node in service had stored all configs sent to it.
   [[nodiscard]] Time get_synchronized_at() const;
@@ -74,6 +74,8 @@ class NodeService {
 
   Session& get_session(NodeId id);
   [[nodiscard]] bool is_large_zone() const;
+  void take_out_of_service(NodeId id, Callback on_stored = {});
+  Status check_registration(const pb::Register& registration);
   void handle_register(Connection& connection, pb::Register registration);
   [[nodiscard]] bool is_ahead_of_etcd(const NodeState& node,
                                       const pb::Register& registration) const;

@@ -67,15 +67,20 @@ std::vector<NodeId> NodeTable::update_description(const pb::NodeDescription& des
   const pb::Member& member = description.member();
   NodeState& node = get_node(NodeId(member.node_id()));
   const bool is_known = is_in_service(NodeId(member.node_id())) &&
-                        node.get_member().server_name() == member.server_name();
+                        node.get_member().server_name() == member.server_name() &&
+      std::ranges::equal(node.record.description().server_node_ids(), description.server_node_ids());
   if (!node.get_member().address().empty() && !has_same_addresses(node.get_member(), member)) {
     node.record.set_has_moved(true);
   }
   *node.record.mutable_description() = description;
   node.record.set_is_replaced(false);
+  node.record.set_is_removed(false);
   if (is_known) return {};
   std::vector<NodeId> replaced_ids = list_server_nodes(member.server_name());
   std::erase_if(replaced_ids, [&](NodeId id) {
+    if (const auto& ids = description.server_node_ids(); !ids.empty()) {
+      return id == member.node_id() || std::ranges::count(ids, std::uint64_t{id}) != 0;
+    }
     // A node that is known only from a rebuilt config has no shard index or capacity.
     const pb::NodeDescription& other = find(id)->record.description();
     const bool is_same_shard = other.capacity_bytes() == 0

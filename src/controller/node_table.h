@@ -59,7 +59,7 @@ class NodeTable {
   [[nodiscard]] const NodeState* find_unreported_node() const { return unreported_node_; }
   [[nodiscard]] std::vector<NodeId> list_server_nodes(const std::string& server_name) const;
 
-  // Puts the node in service. Returns the nodes that it replaces: earlier disks of its shard.
+  // Puts the node in service. Returns the nodes that it replaces: its server's earlier disks.
   std::vector<NodeId> update_description(const pb::NodeDescription& description);
   // Writes the node's record as it is now or later. Concurrent calls share writes.
   void store_record(NodeId id, Callback on_stored = {});

@@ -11,7 +11,7 @@ ZoneLoader::ZoneLoader(Etcd& etcd, std::unique_ptr<VolumeFollower> follower, Zon
     : etcd_(etcd), follower_(std::move(follower)), zone_(zone), on_done_(std::move(on_done)) {
   // The format comes first.
   read_prefix(kControllerPrefix, &ZoneLoader::load_controller_entry, [this] {
-    CompletionCounter counter([this] { store_format(); });
+    CompletionCounter counter([this] { store_missing_keys(); });
     read_prefix(kRevocationPrefix, &ZoneLoader::load_revocation, counter.add_callback());
     read_prefix(kNodePrefix, &ZoneLoader::load_node, counter.add_callback());
     follower_->take_table([this, on_read = counter.add_callback()](VolumeTable table) mutable {
@@ -31,11 +31,15 @@ void ZoneLoader::read_prefix(const std::string& prefix, EntryLoader load_entry, 
       }));
 }
 
-void ZoneLoader::store_format() {
-  if (zone_.format_revision != 0) return finish(Status());
-  zone_.writer.write(RecordWriter::Priority::kReconfiguration,
-                     {kFormatKey, format_feature_level(zone_.feature_level)},
-                     [this] { finish(Status()); });
+void ZoneLoader::store_missing_keys() {
+  CompletionCounter counter([this] { finish(Status()); });
+  const auto store_key = [&](const char* key, std::string value) {
+    zone_.writer.write(RecordWriter::Priority::kReconfiguration, {key, std::move(value)},
+                       counter.add_callback());
+  };
+  if (zone_.format_revision == 0) store_key(kFormatKey, format_feature_level(zone_.feature_level));
+  if (!has_identity_) store_key(kZoneIdentityKey, zone_.identity.SerializeAsString());
+  counter.finish();
 }
 
 void ZoneLoader::finish(Status status) {
@@ -50,12 +54,29 @@ Status ZoneLoader::load_controller_entry(const Etcd::Entry& entry) {
     BULKHEAD_ASSIGN_OR_RETURN(level, parse_format(entry.value));
     zone_.feature_level = zone_.required_feature_level = level;
   }
-  if (entry.key == kRebuildKey) {
-    zone_.needs_rebuild = true;
-    zone_.is_rebuild_resumed = entry.value == kResumedRebuild;
-  }
+  if (entry.key == kRebuildKey) load_rebuild_scope(entry.value);
+  if (entry.key == kUnacceptedKey) zone_.is_rebuild_unaccepted = true;
+  if (entry.key == kZoneIdentityKey) return check_identity(entry);
   if (entry.key.starts_with(kWriteSlotPrefix)) zone_.writer.load_slot(entry);
   return {};
+}
+
+void ZoneLoader::load_rebuild_scope(const std::string& value) {
+  zone_.needs_rebuild = true;
+  zone_.is_rebuild_resumed = value == kResumedRebuild;
+  if (pb::ControlRebuild request;
+      value.starts_with(kRequestedRebuild) &&
+      request.ParseFromString(value.substr(std::string_view(kRequestedRebuild).size()))) {
+    zone_.is_rebuild_resumed = request.action() != pb::ControlRebuild::START;
+    zone_.rebuild_request = std::move(request);
+  }
+}
+
+Status ZoneLoader::check_identity(const Etcd::Entry& entry) {
+  pb::ZoneIdentity identity;
+  if (!identity.ParseFromString(entry.value)) return make_malformed_key_error(entry.key);
+  has_identity_ = true;
+  return check_zone_identity("etcd's content", identity, zone_.identity);
 }
 
 Status ZoneLoader::load_revocation(const Etcd::Entry& entry) {

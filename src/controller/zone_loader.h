@@ -20,9 +20,11 @@ class ZoneLoader {
   using EntryLoader = Status (ZoneLoader::*)(const Etcd::Entry&);
 
   void read_prefix(const std::string& prefix, EntryLoader load_entry, Callback on_read);
-  void store_format();
+  void store_missing_keys();
   void finish(Status status);
   Status load_controller_entry(const Etcd::Entry& entry);
+  void load_rebuild_scope(const std::string& value);
+  Status check_identity(const Etcd::Entry& entry);
   Status load_revocation(const Etcd::Entry& entry);
   Status load_deferred_batch(const Etcd::Entry& entry);
   Status load_node(const Etcd::Entry& entry);
@@ -32,6 +34,7 @@ class ZoneLoader {
   ZoneState& zone_;
   absl::AnyInvocable<void(Status)> on_done_;
   std::vector<std::unique_ptr<PrefixReader>> readers_;
+  bool has_identity_ = false;
 };
 
 }  // namespace bulkhead

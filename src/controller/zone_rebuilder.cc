@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/injected_bug.h"
 #include "common/names.h"
 #include "controller/completion_counter.h"
 #include "controller/etcd_keys.h"
@@ -24,12 +25,19 @@ void copy_config(const pb::VolumeConfig& config, pb::VolumeRecord& record) {
   record.set_bytes_per_second_limit(config.limits().bytes_per_second());
 }
 
+void make_tombstone(pb::VolumeRecord& record) {
+  record.set_is_deleted(true);
+  record.clear_attachment_secret();
+  record.clear_attached_host();
+  record.clear_attachment();
+  record.clear_operations();
+}
+
 }  // namespace
 
 ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& listener,
                              Callback on_done)
-    : runtime_(runtime),
-      zone_(zone),
+    : zone_(zone),
       listener_(listener),
       on_done_(std::move(on_done)),
       timer_(runtime) {
@@ -50,38 +58,54 @@ ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& li
     zone_.nodes.get_node(id).record.set_is_unreported(true);
   }
   wait_for_reports();
-  listener.start({.admit_node = std::bind_front(admit_node, std::ref(zone_)),
+  listener.start({.admit_node = std::bind_front(admit_node, std::ref(zone_), choose_stranger_policy(zone_)),
                   .on_register = std::bind_front(&ZoneRebuilder::handle_register, this),
                   .on_message = [](NodeId, const pb::NodeToController&) {},
                   .on_closed = [](NodeId, bool) {}});
 }
 
-// Nodes come first, so that an interrupted rebuild knows the members of every stored volume.
 void ZoneRebuilder::wait_for_reports() {
-  timer_.start(kQuietPeriod, [this] {
-    is_storing_ = true;
-    retire_replaced_disks();
-    set_counter_floor();
-    store_nodes([this] { store_volumes(); });
-  });
+  timer_.start(kQuietPeriod, [this] { reserve_counters(); });
 }
 
 void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& registration) {
   const NodeId id(registration.description().member().node_id());
-  if (is_storing_ || reported_node_ids_.contains(id)) return listener_.refuse_node(id);
+  if (phase_ == Phase::kReservingCounters && unreserved_node_ids_.contains(id)) {
+    return handle_reservation(connection, id, registration.counter_floor());
+  }
+  // A clone may have reported before its original, which has the higher mark.
+  const bool is_original = is_registered_elsewhere(zone_, registration) &&
+                           is_lower_mark(zone_.nodes.find(id)->record.mark(), registration.mark());
+  if (phase_ != Phase::kCollecting || (reported_node_ids_.contains(id) && !is_original)) {
+    return listener_.refuse_node(id);
+  }
   if (registration.configs_size() < registration.volume_ids_size()) {
     pb::ControllerToNode message;
     message.mutable_registered()->set_needs_configs(true);
     return connection.send(message);
   }
+  listener_.refuse_node(id);
+  merge_report(registration);
+  wait_for_reports();
+}
+
+void ZoneRebuilder::merge_report(const pb::Register& registration) {
+  const NodeId id(registration.description().member().node_id());
   reported_node_ids_.insert(id);
+  if (to_feature_level(registration.description().supported_feature_level()) >=
+      FeatureLevel::kLevel2) {
+    unreserved_node_ids_.insert(id);
+  }
   zone_.feature_level =
       std::max(zone_.feature_level, to_feature_level(registration.feature_level()));
-  listener_.refuse_node(id);
+  counter_floor_ = std::max(counter_floor_, registration.counter_floor());
+  for (const std::uint64_t volume_id : registration.deleted_volume_ids()) {
+    deleted_ids_.emplace(volume_id);
+  }
   const NodeState* node = zone_.nodes.find(id);
   const bool is_rolled_back =
       node != nullptr && is_lower_mark(registration.mark(), node->record.mark());
-  if (node == nullptr || node->record.is_unreported()) merge_node(registration);
+  merge_node(registration);
   std::map<VolumeId, NodeId> source_ids;
   for (const pb::CompleteCandidate& candidate : registration.complete_candidates()) {
     source_ids[VolumeId(candidate.volume_id())] = NodeId(candidate.source_node_id());
@@ -94,7 +118,6 @@ void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& 
     const auto found = volumes_.find(volume_id);
     if (found != volumes_.end()) found->second.sealed_holder_ids.insert(id);
   }
-  wait_for_reports();
 }
 
 void ZoneRebuilder::merge_node(const pb::Register& registration) {
@@ -104,7 +127,7 @@ void ZoneRebuilder::merge_node(const pb::Register& registration) {
   NodeState& node = zone_.nodes.get_node(NodeId(registration.description().member().node_id()));
   node.raise_mark(registration.mark());
   node.record.set_issued_incarnation(
-      std::max(node.record.issued_incarnation(), registration.mark().incarnation()) + kCounterGap);
+      std::max(node.record.issued_incarnation(), registration.mark().incarnation()));
 }
 
 void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config, NodeId source_id) {
@@ -147,30 +170,86 @@ void ZoneRebuilder::retire_replaced_disks() {
   }
 }
 
-// An earlier rebuild from the same records may be known only to a missing node or a client. The
-// wall clock passes its counters, and so does the incarnation of any node that has registered
-// since.
-void ZoneRebuilder::set_counter_floor() {
-  const auto unix_seconds = runtime_.get_wall_time().time_since_epoch() / std::chrono::seconds(1);
-  counter_floor_ = kCounterGap * std::max<std::int64_t>(unix_seconds, 0);
+// A client or a missing node may be the only one to hear of what this rebuild commits. The nodes
+// therefore store its counters first, so that a later rebuild passes them.
+void ZoneRebuilder::reserve_counters() {
+  phase_ = Phase::kReservingCounters;
   for (const auto& [id, node] : zone_.nodes.get_nodes()) {
     counter_floor_ = std::max(counter_floor_, node.record.issued_incarnation());
   }
+  for (const auto& [id, volume] : volumes_) {
+    counter_floor_ = std::max({counter_floor_, volume.record.version(), volume.record.epoch()});
+  }
+  counter_floor_ += kCounterGap;
+  timer_.start(unreserved_node_ids_.empty() ? Duration::zero() : kQuietPeriod,
+               [this] { store_records(); });
+}
+
+void ZoneRebuilder::handle_reservation(Connection& connection, NodeId id,
+                                       std::uint64_t stored_floor) {
+  if (stored_floor < counter_floor_) {
+    pb::ControllerToNode message;
+    message.mutable_registered()->set_counter_floor(counter_floor_);
+    return connection.send(message);
+  }
+  listener_.refuse_node(id);
+  unreserved_node_ids_.erase(id);
+  if (unreserved_node_ids_.empty()) timer_.start(Duration::zero(), [this] { store_records(); });
+}
+
+// Nodes come first, so that an interrupted rebuild knows the members of every stored volume.
+void ZoneRebuilder::store_records() {
+  phase_ = Phase::kStoring;
+  retire_replaced_disks();
   for (const NodeId id : reported_node_ids_) {
     zone_.nodes.get_node(id).record.set_issued_incarnation(counter_floor_);
   }
+  missing_count_ = std::ranges::count_if(
+      zone_.nodes.get_nodes(), [this](const auto& entry) { return is_missing(entry.second); });
+  store_nodes([this] { store_volumes(); });
 }
 
 bool ZoneRebuilder::is_missing(const NodeState& node) const {
-  return node.record.is_unreported() && !node.record.is_replaced() &&
-         !reported_node_ids_.contains(node.get_id());
+  if (node.record.is_replaced()) return false;
+  return unreserved_node_ids_.contains(node.get_id()) ||
+         (node.record.is_unreported() && !reported_node_ids_.contains(node.get_id()));
 }
 
 // Any later members took over from one of these two, which sealed its epoch first. It then is still
 // sealed, or has heard of a later config and reported that or deleted its replica.
-bool ZoneRebuilder::has_current_members(const Volume& volume) {
-  return volume.is_unsealed_holder(NodeId(volume.record.primary_node_id())) &&
-         volume.is_unsealed_holder(NodeId(volume.record.mirror_node_id()));
+bool ZoneRebuilder::has_current_members(const Volume& volume) const {
+  const NodeId primary_id(volume.record.primary_node_id());
+  const NodeId mirror_id(volume.record.mirror_node_id());
+  return volume.is_unsealed_holder(primary_id) && volume.is_unsealed_holder(mirror_id) &&
+         !(unreserved_node_ids_.contains(primary_id) && unreserved_node_ids_.contains(mirror_id));
+}
+
+bool ZoneRebuilder::is_requested(pb::ControlRebuild::Action action, VolumeId id) const {
+  return zone_.rebuild_request && zone_.rebuild_request->action() == action &&
+         zone_.rebuild_request->volume_id() == id;
+}
+
+// Whether an operator has declared that no server is late, and none is.
+bool ZoneRebuilder::is_zone_accepted() const {
+  return missing_count_ == 0 && zone_.is_rebuild_resumed &&
+         (!zone_.is_rebuild_unaccepted || is_requested(pb::ControlRebuild::ACCEPT, VolumeId()));
+}
+
+bool ZoneRebuilder::is_accepted(const Volume& volume) const {
+  if (is_requested(pb::ControlRebuild::ACCEPT, VolumeId(volume.record.volume_id()))) return true;
+  if (missing_count_ > 0) return false;
+  if (is_bug_injected("accept_unconfirmed_config")) return true;
+  const NodeId primary_id(volume.record.primary_node_id());
+  const NodeId mirror_id(volume.record.mirror_node_id());
+  // A member that has no replica is evidence that the volume was deleted or has moved.
+  if (lacks_replica(volume, primary_id) || lacks_replica(volume, mirror_id)) return false;
+  // By removing a member, the operator has chosen its peer's replica.
+  const auto is_survivor = [&](NodeId id, NodeId peer_id) {
+    const NodeState* peer = zone_.nodes.find(peer_id);
+    return volume.is_unsealed_holder(id) && peer != nullptr && peer->record.is_removed();
+  };
+  return is_zone_accepted() || is_survivor(primary_id, mirror_id) ||
+         is_survivor(mirror_id, primary_id);
 }
 
 bool ZoneRebuilder::lacks_replica(const Volume& volume, NodeId id) const {
@@ -236,10 +315,12 @@ void ZoneRebuilder::store_nodes(Callback on_stored) {
 }
 
 void ZoneRebuilder::store_volumes() {
-  const auto missing_count = std::ranges::count_if(
-      zone_.nodes.get_nodes(), [this](const auto& entry) { return is_missing(entry.second); });
-  if (missing_count == 0) {
-    for (auto& [id, volume] : volumes_) redo_lost_cutover(volume);
+  for (auto& [id, volume] : volumes_) {
+    if (deleted_ids_.contains(id) || is_requested(pb::ControlRebuild::DISCARD, id)) {
+      make_tombstone(volume.record);
+    } else if (is_zone_accepted() || is_bug_injected("accept_unconfirmed_config")) {
+      redo_lost_cutover(volume);
+    }
   }
   rename_duplicates();
   std::size_t unconfirmed_count = 0;
@@ -250,21 +331,26 @@ void ZoneRebuilder::store_volumes() {
     Etcd::Operation operation{.key = get_volume_key(id), .is_delete = was_deleted(volume)};
     if (!operation.is_delete) {
       pb::VolumeRecord& record = volume.record;
-      record.set_is_unconfirmed(missing_count > 0 && !record.is_deleted() &&
-                                !has_current_members(volume));
+      record.set_is_unconfirmed(!record.is_deleted() && !has_current_members(volume) &&
+                                !is_accepted(volume));
       if (record.is_unconfirmed()) {
         ++unconfirmed_count;
       } else {
         record.set_were_replicas_created(true);
-        record.set_version(std::max(record.version() + kCounterGap, counter_floor_));
-        record.set_epoch(std::max(record.epoch() + kCounterGap, counter_floor_));
+        record.set_version(counter_floor_);
+        record.set_epoch(counter_floor_);
       }
       operation.value = record.SerializeAsString();
     }
     zone_.writer.write(kPriority, std::move(operation), counter.add_callback());
   }
-  spdlog::warn("{} nodes have reported; {} volumes wait for {} that have not",
-               reported_node_ids_.size(), unconfirmed_count, missing_count);
+  zone_.writer.write(kPriority,
+                     {.key = kUnacceptedKey,
+                      .is_delete = zone_.is_rebuild_resumed &&
+                                   (!zone_.is_rebuild_unaccepted || is_zone_accepted())},
+                     counter.add_callback());
+  spdlog::warn("{} nodes have reported and {} are missing; {} volumes are unconfirmed",
+               reported_node_ids_.size(), missing_count_, unconfirmed_count);
   counter.finish();
 }
 

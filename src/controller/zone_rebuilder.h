@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 #include <set>
 
@@ -9,20 +11,22 @@
 namespace bulkhead {
 
 // Brings etcd up to date from the nodes' stored configs, after etcd was restored or lost. It grants
-// nothing meanwhile, and ends when the reports cease. Nodes that have not reported by then are
-// marked as unreported, and the volumes of which they may hold a later config as unconfirmed. The
-// rebuild is resumed for those volumes when such a node returns or is removed.
+// nothing meanwhile, and ends when the reports cease. A server that no record names may still be
+// late, so a config stays unconfirmed unless its own two members vouch for it or an operator
+// accepts it. The rebuild is resumed for those volumes when a node reports late or is removed, and
+// when the operator decides.
 class ZoneRebuilder {
  public:
   // The reports have ceased when no further node has reported for this long.
   static constexpr Duration kQuietPeriod = std::chrono::seconds(3);
-  // Added to versions, epochs and incarnations, to pass any that no report showed.
-  static constexpr std::uint64_t kCounterGap = 1024;
+  // Added to the highest version, epoch or incarnation, to pass any that no report showed.
+  static constexpr std::uint64_t kCounterGap = 1 << 20;
 
   // After `on_done`, which must not destroy the rebuilder, `zone` has to be loaded again.
   ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& listener, Callback on_done);
 
  private:
+  enum class Phase { kCollecting, kReservingCounters, kStoring };
   struct Volume {
     pb::VolumeRecord record;
     std::set<NodeId> holder_ids;
@@ -37,29 +41,37 @@ class ZoneRebuilder {
 
   void wait_for_reports();
   void handle_register(Connection& connection, const pb::Register& registration);
+  void merge_report(const pb::Register& registration);
   void merge_node(const pb::Register& registration);
   // `source_id` is 0 unless the node is a complete candidate.
   void merge_config(NodeId node_id, const pb::VolumeConfig& config, NodeId source_id);
   void retire_replaced_disks();
-  void set_counter_floor();
+  void reserve_counters();
+  void handle_reservation(Connection& connection, NodeId id, std::uint64_t stored_floor);
+  void store_records();
   [[nodiscard]] bool lacks_replica(const Volume& volume, NodeId id) const;
   void redo_lost_cutover(Volume& volume);
   [[nodiscard]] bool is_missing(const NodeState& node) const;
-  [[nodiscard]] static bool has_current_members(const Volume& volume);
+  [[nodiscard]] bool has_current_members(const Volume& volume) const;
+  [[nodiscard]] bool is_requested(pb::ControlRebuild::Action action, VolumeId id) const;
+  [[nodiscard]] bool is_zone_accepted() const;
+  [[nodiscard]] bool is_accepted(const Volume& volume) const;
   [[nodiscard]] bool was_deleted(const Volume& volume) const;
   void rename_duplicates();
   void store_nodes(Callback on_stored);
   void store_volumes();
   void finish_rebuild();
 
-  Runtime& runtime_;
   ZoneState& zone_;
   NodeListener& listener_;
   Callback on_done_;
   std::map<VolumeId, Volume> volumes_;  // Those in doubt.
   std::set<NodeId> reported_node_ids_;
-  bool is_storing_ = false;
-  std::uint64_t counter_floor_ = 0;  // The lowest version and epoch of a rebuilt record.
+  std::set<NodeId> unreserved_node_ids_;  // They have reported, and not stored `counter_floor_`.
+  absl::flat_hash_set<VolumeId> deleted_ids_;
+  Phase phase_ = Phase::kCollecting;
+  std::size_t missing_count_ = 0;    // Known in Phase::kStoring.
+  std::uint64_t counter_floor_ = 0;  // The version and epoch of every rebuilt record.
   Timer timer_;
 };
 

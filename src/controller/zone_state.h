@@ -17,6 +17,12 @@ struct ZoneState {
         revocations(writer),
         notices(runtime) {}
 
+  // Whether a volume without a record may be on a server that has not reported.
+  [[nodiscard]] bool may_lack_volumes() const {
+    return is_rebuild_unaccepted || nodes.find_unreported_node() != nullptr ||
+           nodes.get_nodes().empty();
+  }
+
   struct DeferredBatch {
     std::string key;
     std::vector<VolumeId> volume_ids;  // Those whose own keys may be outdated.
@@ -27,6 +33,7 @@ struct ZoneState {
   VolumeTable volumes;
   RevocationSet revocations;
   NoticeList notices;
+  pb::ZoneIdentity identity;
   FeatureLevel feature_level = kNewestFeatureLevel;  // The committed one.
   // What a node must support. It is above `feature_level` while that is being raised.
   FeatureLevel required_feature_level = kNewestFeatureLevel;
@@ -35,6 +42,8 @@ struct ZoneState {
   std::int64_t format_revision = 0;  // Of kFormatKey when it was loaded; 0 if it was absent.
   bool needs_rebuild = false;
   bool is_rebuild_resumed = false;  // See kResumedRebuild.
+  std::optional<pb::ControlRebuild> rebuild_request;
+  bool is_rebuild_unaccepted = false;  // See kUnacceptedKey.
 };
 
 }  // namespace bulkhead

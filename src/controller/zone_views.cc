@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "common/volume_id.h"
+#include "controller/rebuild_rules.h"
 #include "controller/volume_policy.h"
 #include "controller/volume_rules.h"
 #include "protocol/volume_operation.h"
@@ -54,19 +55,6 @@ void count_volumes_by_health(const ZoneState& zone, pb::ZoneStatus& status) {
 }
 
 }  // namespace
-
-Status make_unconfirmed_error(const ZoneState& zone, const pb::VolumeRecord& record) {
-  const auto [primary, mirror] = get_members(zone, record);
-  const NodeState* missing = zone.nodes.find_unreported_node();
-  for (const NodeState* member : {&primary, &mirror}) {
-    if (member->record.is_unreported()) missing = member;
-  }
-  return make_error(StatusCode::kUnavailable,
-                    "server {} has not reported since the zone's records were rebuilt, and may "
-                    "hold the volume's latest config: start it, or force its removal if it is "
-                    "lost",
-                    missing != nullptr ? missing->get_member().server_name() : "(unknown)");
-}
 
 pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record,
                            bool includes_secret) {
@@ -171,6 +159,7 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
     entry.set_retention_reason(explain_retention(zone, node, status.unavailable_count()));
   }
   status.set_feature_level(to_number(zone.feature_level));
+  if (std::string text = describe_rebuild(zone); !text.empty()) status.add_notices(std::move(text));
   for (std::string& notice : zone.notices.list_notices()) status.add_notices(std::move(notice));
   return status;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/rebuild_rules.h"
 #include "controller/zone_state.h"
 #include "protocol/admin.pb.h"
 
@@ -17,7 +18,5 @@ pb::ZoneStatus describe_zone(const ZoneState& zone);
 // phrase that follows the server's name. Empty if it holds none.
 std::string explain_retention(const ZoneState& zone, const NodeState& node,
                               std::uint64_t unavailable_count);
-// Names a server that the unconfirmed `record` waits for, or that may hold a volume without one.
-Status make_unconfirmed_error(const ZoneState& zone, const pb::VolumeRecord& record = {});
 
 }  // namespace bulkhead

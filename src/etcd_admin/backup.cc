@@ -30,6 +30,15 @@ Result<std::int64_t> claim_etcd(BlockingEtcd& etcd, const std::string& marker) {
   return etcd.commit({.conditions = {{kFormatKey, 0}}, .operations = {{kFormatKey, marker}}});
 }
 
+// A backup by a program of feature level 1 has no identity.
+Status check_backup_identity(const pb::ZoneBackup& backup, const ZoneIdentity& expected) {
+  const auto entry = std::ranges::find(backup.entries(), kZoneIdentityKey, &pb::EtcdEntry::key);
+  if (entry == backup.entries().end()) return {};
+  pb::ZoneIdentity identity;
+  if (!identity.ParseFromString(entry->value())) return make_malformed_key_error(entry->key());
+  return check_zone_identity("the backup", identity, to_wire_identity(expected));
+}
+
 }  // namespace
 
 Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd) {
@@ -44,7 +53,7 @@ Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd) {
   BULKHEAD_ASSIGN_OR_RETURN(level, parse_format(state.entries[0].value));
   // Nodes come after volumes, so that the backup has the members of all its volumes.
   std::vector<std::string> prefixes = list_volume_partitions();
-  prefixes.insert(prefixes.end(), {kNodePrefix, kRevocationPrefix, kPlacementPrefix});
+  prefixes.insert(prefixes.end(), {kNodePrefix, kRevocationPrefix, kPlacementPrefix, kZoneIdentityKey});
   pb::ZoneBackup backup;
   backup.set_zone(etcd.get_zone());
   backup.set_feature_level(to_number(level));
@@ -65,13 +74,14 @@ Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd) {
   return backup;
 }
 
-Status restore_backup(BlockingEtcd& etcd, const pb::ZoneBackup& backup) {
+Status restore_backup(BlockingEtcd& etcd, const ZoneIdentity& identity, const pb::ZoneBackup& backup) {
   if (backup.zone() != etcd.get_zone()) {
     return make_error(StatusCode::kInvalidArgument,
                       "the backup is of zone {} and the configuration of zone {}\nUse a backup of "
                       "the same zone.",
                       backup.zone(), etcd.get_zone());
   }
+  BULKHEAD_RETURN_IF_ERROR(check_backup_identity(backup, identity));
   const std::string marker =
       fmt::format("{}{:016x}", kRestoringFormat, compute_fingerprint(backup.SerializeAsString()));
   BULKHEAD_ASSIGN_OR_RETURN(revision, claim_etcd(etcd, marker));

@@ -22,7 +22,116 @@ class RebuildTest : public ZoneTest {
     get_node(NodeId(3)).configs.insert(get_node(NodeId(1)).configs.extract(id));
     get_node(NodeId(3)).source_node_ids[id] = source_id;
   }
+
+  // Repeats the call while the rebuild runs.
+  StatusCode control_rebuild(const char* action, VolumeId id = VolumeId()) {
+    const std::string text =
+        fmt::format("is_operator: true control_rebuild {{action: {} volume_id: {}}}", action, id);
+    StatusCode code = StatusCode::kUnavailable;
+    for (int attempt = 0; attempt < 30 && code == StatusCode::kUnavailable; ++attempt) {
+      code = get_code(text);
+      world_.run_for(1s);
+    }
+    return code;
+  }
+
+  // Moves the volume from nodes 1 and 2 to 3 and 4 without node 2's knowledge, and loses etcd while
+  // nodes 3 and 4 are away.
+  void lose_etcd_with_an_outdated_replica(VolumeId id) {
+    const pb::VolumeConfig old_config = get_node(NodeId(2)).configs.at(id);
+    move_mirror(id, NodeId(1), NodeId(3));
+    move_mirror(id, NodeId(3), NodeId(4));
+    get_node(NodeId(1)).configs.clear();
+    get_node(NodeId(2)).configs[id] = old_config;
+    for (const NodeId node_id : {NodeId(3), NodeId(4)}) get_node(node_id).process.pause();
+    roll_back_etcd({});
+    world_.run_for(15s);
+  }
+
+  // Node 2 misses the forced detach and the deletion.
+  VolumeId delete_attached_volume_behind_the_mirror(std::vector<Etcd::Entry>& backup) {
+    const VolumeId id = create_volume("v");
+    call_for_volume("volume {name: 'v'} attach_volume {host: 'h'}");
+    world_.run_for(1s);
+    backup = read_all_keys();
+    backup.push_back({kRebuildKey, ""});
+    FakeNode& mirror = get_node(NodeId(2));
+    const pb::VolumeConfig old_config = mirror.configs.at(id);
+    call_for_volume("volume {name: 'v'} detach_volume {is_forced: true}");
+    call_for_volume("volume {name: 'v'} delete_volume {}");
+    world_.run_for(1s);
+    mirror.configs[id] = old_config;
+    mirror.deleted_volume_ids.clear();
+    return id;
+  }
 };
+
+TEST_F(RebuildTest, OutdatedConfigServesNobodyWhileUnknownServersAreLate) {
+  const VolumeId id = create_volume("v");
+  lose_etcd_with_an_outdated_replica(id);
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::UNAVAILABLE);
+  EXPECT_THAT(get_node(NodeId(2)).last_registered.unconfirmed_volume_ids(),
+              testing::ElementsAre(id));
+  EXPECT_TRUE(get_node(NodeId(1)).configs.empty());
+
+  for (const NodeId node_id : {NodeId(3), NodeId(4)}) get_node(node_id).process.resume();
+  world_.run_for(15s);
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::HEALTHY);
+  EXPECT_EQ(get_volume("v").config().primary().node_id(), 3);
+  EXPECT_EQ(get_volume("v").config().mirror().node_id(), 4);
+}
+
+TEST_F(RebuildTest, ConfigThatAMemberContradictsNeedsItsOwnAcceptance) {
+  const VolumeId id = create_volume("v");
+  lose_etcd_with_an_outdated_replica(id);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_THAT(get_volume("v").health_reason(), testing::HasSubstr("accept-volume"));
+  EXPECT_THAT(get_zone_status().notices(), testing::SizeIs(1));
+  EXPECT_EQ(control_rebuild("ACCEPT", id), StatusCode::kOk);
+  EXPECT_EQ(get_code("volume {name: 'v'} attach_volume {host: 'h'}"), StatusCode::kOk);
+  EXPECT_THAT(get_zone_status().notices(), testing::IsEmpty());
+  EXPECT_EQ(control_rebuild("DISCARD", id), StatusCode::kFailedPrecondition);
+}
+
+TEST_F(RebuildTest, VolumeOfUnknownLateServersIsUnavailableUntilTheOperatorAccepts) {
+  const VolumeId id = create_volume("v");
+  for (const NodeId node_id : {NodeId(1), NodeId(2)}) get_node(node_id).process.pause();
+  roll_back_etcd({});
+  world_.run_for(15s);
+  const std::string locate = fmt::format("volume {{volume_id: {}}} locate_volume {{}}", id);
+  EXPECT_EQ(get_code(locate), StatusCode::kUnavailable);
+  EXPECT_EQ(get_code("volume {name: 'v'} get_volume {}"), StatusCode::kUnavailable);
+  EXPECT_THAT(get_zone_status().notices(),
+              testing::ElementsAre(testing::HasSubstr("rebuild accept")));
+
+  EXPECT_EQ(get_code("control_rebuild {action: ACCEPT}"), StatusCode::kPermissionDenied);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_EQ(get_code("volume {name: 'v'} get_volume {}"), StatusCode::kNotFound);
+}
+
+TEST_F(RebuildTest, TombstoneOfAServerKeepsAVolumeDeleted) {
+  std::vector<Etcd::Entry> backup;
+  delete_attached_volume_behind_the_mirror(backup);
+  roll_back_etcd(backup);
+  world_.run_for(15s);
+  EXPECT_THAT(get_node(NodeId(2)).configs, testing::IsEmpty());
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_EQ(get_code("volume {name: 'v'} get_volume {}"), StatusCode::kNotFound);
+}
+
+TEST_F(RebuildTest, DeletedVolumeWithoutATombstoneServesNobodyAndCanBeDiscarded) {
+  std::vector<Etcd::Entry> backup;
+  const VolumeId id = delete_attached_volume_behind_the_mirror(backup);
+  get_node(NodeId(1)).deleted_volume_ids.clear();
+  roll_back_etcd(backup);
+  world_.run_for(15s);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_THAT(get_node(NodeId(2)).last_registered.unconfirmed_volume_ids(),
+              testing::ElementsAre(id));
+  EXPECT_EQ(control_rebuild("DISCARD", id), StatusCode::kOk);
+  world_.run_for(3s);
+  EXPECT_THAT(get_node(NodeId(2)).configs, testing::IsEmpty());
+}
 
 TEST_F(RebuildTest, RecoversEveryChangeSinceTheBackup) {
   const VolumeId moved_id = create_volume("moved");
@@ -43,6 +152,7 @@ TEST_F(RebuildTest, RecoversEveryChangeSinceTheBackup) {
   EXPECT_EQ(get_volume("new").agent_id(), "i");
   EXPECT_EQ(get_volume("new").revision(), revision);
   EXPECT_EQ(get_volume("new").health(), pb::Volume::HEALTHY);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
   EXPECT_EQ(get_code("volume {name: 'deleted'} get_volume {}"), StatusCode::kNotFound);
   EXPECT_FALSE(get_node(NodeId(1)).last_registered.is_rolled_back());
 }
@@ -51,23 +161,26 @@ TEST_F(RebuildTest, PassesTheCountersOfAnEarlierRebuildThatNoReportShows) {
   const VolumeId id = create_volume("v");
   world_.run_for(1s);
   const pb::VolumeConfig original = get_node(NodeId(1)).configs.at(id);
+  std::map<NodeId, pb::DiskMark> marks;
+  for (const NodeId node_id : {NodeId(1), NodeId(2), NodeId(3), NodeId(4)}) {
+    marks[node_id] = get_node(node_id).mark;
+  }
+  // As if no node had registered since the previous rebuild.
   const auto rebuild_from_original = [&] {
-    for (const NodeId member_id : {NodeId(1), NodeId(2)})
+    for (const auto& [node_id, mark] : marks) get_node(node_id).mark = mark;
+    for (const NodeId member_id : {NodeId(1), NodeId(2)}) {
       get_node(member_id).configs[id] = original;
+    }
     roll_back_etcd({{kRebuildKey, ""}});
     world_.run_for(15s);
     return get_volume("v").config();
   };
   const pb::VolumeConfig first = rebuild_from_original();
-  const pb::VolumeConfig second = rebuild_from_original();
   EXPECT_GT(first.version(), original.version());
+  for (ControllerProcess& controller : controllers_) controller.process.step_wall_clock(-24h);
+  const pb::VolumeConfig second = rebuild_from_original();
   EXPECT_GT(second.version(), first.version());
   EXPECT_GT(second.epoch(), first.epoch());
-
-  // As if that rebuild had run with a clock that was a day ahead.
-  const std::uint64_t future_counter = second.version() + 86'400 * ZoneRebuilder::kCounterGap;
-  get_node(NodeId(3)).mark.set_incarnation(future_counter);
-  EXPECT_GT(rebuild_from_original().epoch(), future_counter);
 }
 
 TEST_F(RebuildTest, RedoesACutoverOfASealedSourceOfWhichOnlyTheRemovedMemberHeard) {
@@ -80,6 +193,8 @@ TEST_F(RebuildTest, RedoesACutoverOfASealedSourceOfWhichOnlyTheRemovedMemberHear
   get_node(NodeId(2)).sealed_volume_ids = {id};
   roll_back_etcd({{kRebuildKey, ""}});
   world_.run_for(15s);
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::UNAVAILABLE);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
   EXPECT_EQ(get_volume("unsealed").config().mirror().node_id(), 2);
   const pb::VolumeConfig config = get_volume("v").config();
   EXPECT_EQ(config.primary().node_id(), 2);
@@ -94,6 +209,7 @@ TEST_F(RebuildTest, RedoesNoCutoverWithACandidateOfTheRemovedMember) {
   get_node(NodeId(2)).sealed_volume_ids = {id};
   roll_back_etcd({{kRebuildKey, ""}});
   world_.run_for(15s);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
   EXPECT_EQ(get_volume("v").config().mirror().node_id(), 2);
 }
 
@@ -137,6 +253,7 @@ TEST_F(RebuildTest, ResumedRebuildWaitsForACandidateThatReportedOnlyEarlier) {
   world_.run_for(15s);
   get_node(NodeId(3)).process.resume();
   world_.run_for(15s);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
   EXPECT_EQ(get_volume("v").config().mirror().node_id(), 3);
 }
 
@@ -173,8 +290,10 @@ TEST_F(RebuildTest, VolumeStaysDeletedIfAMemberInTheBackupHasLostItsDisk) {
   backup.push_back({kRebuildKey, ""});
   call_for_volume("volume {name: 'deleted'} delete_volume {}");
   world_.run_for(1s);
+  for (FakeNode& node : nodes_) node.deleted_volume_ids.clear();
   roll_back_etcd(backup);
   world_.run_for(15s);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
   EXPECT_EQ(get_code("volume {name: 'deleted'} get_volume {}"), StatusCode::kNotFound);
   EXPECT_EQ(get_code("volume {name: 'kept'} get_volume {}"), StatusCode::kOk);
 }
@@ -243,6 +362,7 @@ TEST_F(RebuildTest, VolumeThatAServerBringsBackYieldsItsReusedName) {
   world_.run_for(2s);
   const VolumeId new_id = create_volume("v");
   get_node(NodeId(2)).configs[old_id] = old_config;
+  for (FakeNode& node : nodes_) node.deleted_volume_ids.clear();
   roll_back_etcd({});
   world_.run_for(15s);
   EXPECT_EQ(get_volume("v").config().volume_id(), new_id);

@@ -1,0 +1,85 @@
+#include "controller/rebuild_rules.h"
+
+namespace bulkhead {
+namespace {
+
+std::string describe_missing_node(const NodeState& node) {
+  return fmt::format(
+      "server {} has not reported since the zone's records were rebuilt, and may hold later ones: "
+      "start it, or force its removal if it is lost",
+      node.get_member().server_name());
+}
+
+// Empty if the operator has declared that all servers have reported.
+std::string describe_late_servers(const ZoneState& zone) {
+  if (const NodeState* node = zone.nodes.find_unreported_node()) {
+    return describe_missing_node(*node);
+  }
+  if (zone.nodes.get_nodes().empty()) return "no server has registered yet: start the servers";
+  if (!zone.is_rebuild_unaccepted) return "";
+  return "the zone's records were rebuilt, and a server that they do not name may hold later ones: "
+         "start all servers, then run `bulkhead rebuild accept`";
+}
+
+Status check_all_nodes_can_report(const ZoneState& zone) {
+  if (zone.nodes.find_unreported_node() != nullptr || zone.nodes.get_nodes().empty()) {
+    return absl::FailedPreconditionError(describe_late_servers(zone));
+  }
+  for (const auto& [id, node] : zone.nodes.get_nodes()) {
+    if (!zone.nodes.is_in_service(id) || node.is_up()) continue;
+    return make_error(
+        node.liveness == Liveness::kDown ? StatusCode::kFailedPrecondition
+                                         : StatusCode::kUnavailable,
+        "server {} must report again and is not up: start it, or force its removal if it is lost",
+        node.get_member().server_name());
+  }
+  return {};
+}
+
+}  // namespace
+
+Status make_unconfirmed_error(const ZoneState& zone, const pb::VolumeRecord& record) {
+  for (const std::uint64_t id : {record.primary_node_id(), record.mirror_node_id()}) {
+    const NodeState* member = zone.nodes.find(NodeId(id));
+    if (member != nullptr && member->record.is_unreported()) {
+      return absl::UnavailableError(describe_missing_node(*member));
+    }
+  }
+  if (zone.may_lack_volumes()) return absl::UnavailableError(describe_late_servers(zone));
+  return absl::UnavailableError(
+      "a member had no replica when the zone's records were rebuilt, so the volume may have been "
+      "deleted, or moved to lost servers: run `bulkhead rebuild accept-volume` or `discard-volume`");
+}
+
+std::string describe_rebuild(const ZoneState& zone) {
+  const std::size_t count = zone.volumes.get_unconfirmed_ids().size();
+  if (zone.may_lack_volumes() || count == 0) return describe_late_servers(zone);
+  return fmt::format(
+      "the rebuild has left {} unavailable volumes that may have been deleted or moved: run "
+      "`bulkhead rebuild accept-volume` or `discard-volume` for each",
+      count);
+}
+
+Result<bool> plan_rebuild(const ZoneState& zone, const pb::ControlRebuild& request) {
+  using Request = pb::ControlRebuild;
+  if (request.action() == Request::START) return true;
+  if (request.action() != Request::ACCEPT && request.action() != Request::DISCARD) {
+    return absl::UnimplementedError("the controller does not know the action");
+  }
+  const bool is_accept = request.action() == Request::ACCEPT;
+  if (is_accept && request.volume_id() == 0) {
+    if (!zone.may_lack_volumes()) return false;
+    BULKHEAD_RETURN_IF_ERROR(check_all_nodes_can_report(zone));
+    return true;
+  }
+  const pb::VolumeRecord* record = zone.volumes.find(VolumeId(request.volume_id()));
+  if (record == nullptr || (is_accept && record->is_deleted())) {
+    return absl::NotFoundError("there is no volume with this id in this zone");
+  }
+  if (record->is_unconfirmed()) return true;
+  if (is_accept || record->is_deleted()) return false;
+  return make_error(StatusCode::kFailedPrecondition,
+                    "volume {} is not in doubt: use `bulkhead volume delete`", record->name());
+}
+
+}  // namespace bulkhead
