@@ -3,6 +3,7 @@
 #include "common/units.h"
 #include "controller/completion_counter.h"
 #include "controller/kept_copies.h"
+#include "controller/rebuild_rules.h"
 #include "controller/volume_rules.h"
 #include "controller/zone_views.h"
 #include "protocol/volume_operation.h"
@@ -95,9 +96,9 @@ void AdminService::create_volume(const AdminCallPointer& call) {
     return reply_after_confirmation(call, make_volume_reply(request, *existing));
   }
   const Reservation reservation{1, record->size_bytes()};
-  if (Status status = check_quota(request.quota(), request.tenant(), reservation); !status.ok()) {
-    return reply_after_confirmation(call, status);
-  }
+  Status quota_status = check_quota(request.quota(), request.tenant(), reservation);
+  quota_status.Update(configs_.get_tombstones().check_quota(request.quota(), request.tenant()));
+  if (!quota_status.ok()) return reply_after_confirmation(call, quota_status);
   add_reservation(request.tenant(), reservation);
   creates_.try_emplace(name);
   record->set_volume_id(draw_volume_id());
@@ -262,7 +263,7 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
   if (record != nullptr && record->is_unconfirmed()) {
     return call->send_reply(make_unconfirmed_error(zone_, *record));
   }
-  if (record == nullptr && zone_.nodes.find_unreported_node() != nullptr) {
+  if (record == nullptr && zone_.may_lack_volumes()) {
     return call->send_reply(make_unconfirmed_error(zone_));
   }
   if (record != nullptr && is_current_attachment(*record, request.locate_volume())) {
@@ -270,8 +271,10 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
   }
   // A refusal ends the attachment for good, and only a node's registration reveals a loss of etcd.
   const auto is_up = [](const auto& entry) { return entry.second.is_up(); };
+  const bool has_no_records =
+      zone_.volumes.get_volume_count() == 0 && zone_.volumes.get_tombstone_ids().empty();
   if (record != nullptr ? record->attachment_number() < request.locate_volume().attachment_number()
-                        : std::ranges::none_of(zone_.nodes.get_nodes(), is_up)) {
+                        : has_no_records || std::ranges::none_of(zone_.nodes.get_nodes(), is_up)) {
     return call->send_reply(absl::UnavailableError("etcd has no record of this attachment"));
   }
   reply_after_confirmation(call, absl::PermissionDeniedError("the attachment has ended"));
@@ -369,7 +372,7 @@ Result<const pb::VolumeRecord*> AdminService::find_volume(const Request& request
     if (!record->is_deleted() || request.has_delete_volume() || is_repeated_detach) return record;
   }
   // Another tenant's volume gets the same answer as one without a record.
-  if (zone_.nodes.find_unreported_node() != nullptr) return make_unconfirmed_error(zone_);
+  if (zone_.may_lack_volumes()) return make_unconfirmed_error(zone_);
   return make_error(StatusCode::kNotFound, "there is no volume {} in this zone",
                     reference.volume_id() != 0 ? "with this id" : reference.name());
 }

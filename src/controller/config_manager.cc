@@ -13,23 +13,16 @@ namespace {
 
 using Priority = RecordWriter::Priority;
 
-constexpr Duration kTombstoneScanInterval = std::chrono::seconds(10);
-constexpr std::size_t kMaxDroppedTombstonesPerScan = 20'000;
 // Senders repeat their proposals, so the rest can be dropped.
 constexpr std::size_t kMaxWaitingProposalCount = 4;
 
 }  // namespace
 
 ConfigManager::ConfigManager(Runtime& runtime, ZoneState& zone, NodeService& nodes)
-    : runtime_(runtime),
-      zone_(zone),
+    : zone_(zone),
       nodes_(nodes),
       deferred_writer_(runtime, zone, std::bind_front(&ConfigManager::rewrite_record, this)),
-      tombstone_timer_(runtime) {
-  const Time now = runtime_.get_time();
-  for (const VolumeId id : zone_.volumes.get_tombstone_ids()) tombstones_.emplace_back(now, id);
-  tombstone_timer_.start(kTombstoneScanInterval, [this] { drop_tombstones(); });
-}
+      tombstones_(runtime, zone, nodes) {}
 
 void ConfigManager::run_when_idle(VolumeId id, Callback callback) {
   const auto iterator = changes_.find(id);
@@ -93,7 +86,7 @@ void ConfigManager::publish_record(pb::VolumeRecord record, Callback on_publishe
   }
   push_config(NodeId(record.primary_node_id()), id);
   push_config(NodeId(record.mirror_node_id()), id);
-  if (record.is_deleted()) tombstones_.emplace_back(runtime_.get_time(), id);
+  if (record.is_deleted()) tombstones_.add_tombstone(record);
   zone_.volumes.publish(std::move(record));
   if (on_published) on_published();
   finish_change(id);
@@ -208,21 +201,6 @@ void ConfigManager::commit_cutover(const pb::VolumeRecord& current, NodeId sourc
   }
   commit_next_epoch(std::move(record), [this] { ++counters_.cutover_count; });
   changes_.at(VolumeId(current.volume_id())).cutover_source_id = source_id;
-}
-
-// A node that is away may hold a replica, even as a former member, and only the tombstone would
-// make it free the space. So a tombstone stays until every node has caught up long after it.
-void ConfigManager::drop_tombstones() {
-  tombstone_timer_.start(kTombstoneScanInterval, [this] { drop_tombstones(); });
-  if (tombstones_.empty()) return;
-  const Time synchronized_at = nodes_.get_synchronized_at();
-  for (std::size_t count = 0; count < kMaxDroppedTombstonesPerScan && !tombstones_.empty() &&
-                              tombstones_.front().first + kTombstoneRetention < synchronized_at;
-       ++count, tombstones_.pop_front()) {
-    const VolumeId id = tombstones_.front().second;
-    zone_.writer.write(Priority::kBulk, {.key = get_volume_key(id), .is_delete = true},
-                       [this, id] { zone_.volumes.erase(id); });
-  }
 }
 
 }  // namespace bulkhead

@@ -2,11 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <vector>
 
 #include "controller/deferred_writer.h"
 #include "controller/node_service.h"
+#include "controller/tombstone_collector.h"
 
 namespace bulkhead {
 
@@ -14,9 +14,6 @@ namespace bulkhead {
 // way at a time, so a check of its published record and the commit are one compare-and-swap.
 class ConfigManager {
  public:
-  // The least time for which a retried delete is recognized.
-  static constexpr Duration kTombstoneRetention = std::chrono::hours(1);
-
   struct Counters {
     std::uint64_t failover_count = 0;
     std::uint64_t cutover_count = 0;
@@ -37,6 +34,7 @@ class ConfigManager {
   // Drops the node's waiting proposals, and calls back once its accepted cutovers are published.
   void settle_proposals(NodeId sender_id, Callback on_settled);
 
+  [[nodiscard]] const TombstoneCollector& get_tombstones() const { return tombstones_; }
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
 
  private:
@@ -55,17 +53,13 @@ class ConfigManager {
   void commit_cutover(const pb::VolumeRecord& current, NodeId source_id,
                       const pb::Proposal& proposal);
   void push_config(NodeId node_id, VolumeId id);
-  void drop_tombstones();
 
-  Runtime& runtime_;
   ZoneState& zone_;
   NodeService& nodes_;
   DeferredWriter deferred_writer_;
   absl::flat_hash_map<VolumeId, Change> changes_;
-  // Tombstones, with the time of their deletion or of the start of this term.
-  std::deque<std::pair<Time, VolumeId>> tombstones_;
+  TombstoneCollector tombstones_;
   Counters counters_;
-  Timer tombstone_timer_;
 };
 
 }  // namespace bulkhead

@@ -217,14 +217,14 @@ TEST_F(AdminTest, FloodOfCreatesIsShedAndDelaysNothingElse) {
   EXPECT_LT(wait_until([&] { return get_node(NodeId(2)).is_primary(id); }), 1100ms);
 }
 
-TEST_F(AdminTest, TombstoneStaysWhileAnyNodeIsAway) {
+TEST_F(AdminTest, TombstoneStaysWhileAMemberIsAway) {
   const VolumeId id = create_volume("v");
   const auto has_record = [&] {
     return !etcd_.read_range({.start_key = get_volume_key(id)})->entries.empty();
   };
   get_node(NodeId(2)).process.pause();
   call_for_volume(kDelete);
-  world_.run_for(ConfigManager::kTombstoneRetention + 1min);
+  world_.run_for(TombstoneCollector::kRetention + 1min);
   EXPECT_TRUE(has_record());
   get_node(NodeId(2)).process.resume();
   world_.run_for(1min);
