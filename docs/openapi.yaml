@@ -299,6 +299,25 @@ paths:
               properties:
                 mode: {$ref: "#/components/schemas/ServerMode"}
       responses: {"200": *recovery_status, default: *error}
+  /v1/zones/{zone}/rebuild:
+    parameters: [*zone]
+    post:
+      summary: Start a rebuild of the zone's records, or decide what it left in doubt (operators)
+      description: >
+        `accept` without `volume_id` declares that all of the zone's servers have reported. `accept`
+        and `discard` fail with 503 until they have taken effect, so repeat them.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [action]
+              properties:
+                action: {enum: [start, accept, discard]}
+                volume_id: {type: string}
+      responses: {"200": *empty, default: *error}
   /v1/status:
     get:
       summary: Summarize every zone (operators)

@@ -39,3 +39,16 @@ cost is that one dead server holds up the control plane until an operator remove
 serve meanwhile. Because the servers correct the records, a backup need not be of one revision.
 
 Volume ids are random because any counter would go back with the restore.
+
+## Confirming by a write
+
+etcd 3.4.23 can answer a linearizable read from a paused member's old state (etcd issue 20418; simulated
+here, not reproduced on etcd). Rewriting the leader key would fix that, but would add a revision for every
+batch of leases and of API reads, which etcd keeps for five minutes. A fenced deletion of an absent key is
+applied through the Raft log and adds none.
+
+The client repeats reads but never transactions, and etcd silently drops a proposal that it forwarded to a
+failed Raft leader. Leases last one second, so a confirmation is sent again after 250 ms.
+
+The same stale member could give a new leader old records. Its reads must now come from at least the
+revision of its election.

@@ -21,3 +21,39 @@ has no record of it, and answered that the attachment had ended, which is an I/O
 of 4,000 seeds with etcd and server losses). While a node is missing, an unknown volume is now
 unavailable, not absent. Afterwards 24,000 seeds with 71,000 restores gave one failure: with three
 servers, one lost, a rebuilt member is empty and has no server to be replaced by.
+
+## No server is known to be the last
+
+The rule above trusted "no node is missing". Without a backup, or with one from before two servers were
+added, the current members are not missing but unknown, and an outdated replica was served. So only the two
+members or an operator can now settle a config, and an unknown volume stays unavailable until the operator
+declares that all servers have reported. A timeout in place of that declaration would only have moved the fault.
+
+A member that reports no replica is treated separately from a silent one. It is evidence of a deletion or a
+move, so the declaration for the whole zone does not cover such a volume.
+
+| Keeping a deleted volume deleted | Outcome |
+|---|---|
+| Drop the volume if one member lacks it | Rejected: the same report follows a move, and a create that a member missed |
+| Servers keep every tombstone | Rejected: unbounded under a loop of creates and deletes |
+| Servers keep their latest 1,024, and the operator decides the rest | Chosen. Displacing one costs a decision, never a wrong answer |
+
+| Passing the counters of an earlier rebuild | Outcome |
+|---|---|
+| The wall clock | Removed: it can step back |
+| Add a fixed gap to the reported counters | Rejected: two rebuilds from the same reports give the same epoch, and an interrupted one adds the gap twice, which a client may have seen |
+| The servers' incarnations | Not enough alone: a client can learn a rebuilt config before any server has registered |
+| The servers store the new counter before the rebuild commits it | Chosen. It costs one more round of registrations |
+
+## Clones
+
+Refusing a clone while its original is up was not enough. The clone of an idle disk has the original's
+mark, so it would take over at the original's next restart. The controller therefore makes the original
+register again, which leaves the clone's incarnation behind for good.
+
+## An empty etcd looks like a new zone
+
+With late servers and no backup, 6 of 3,000 seeds failed a call with "not found": a server with a blank disk
+had registered first, and nothing showed a loss yet. Only the operator knows, so the procedure now has `etcd
+restore --without-backup`. If that step is skipped, the first used disk still starts the rebuild, and a zone
+without any volume record ends no attachment.

@@ -27,3 +27,10 @@ credentials wait for a majority. `docs/security.md` states the remaining case.
 
 A revocation names only an id, which does not reveal the token's expiry. A retention period shorter
 than the longest token would bring a token back, so revocations are kept for good.
+
+## A restore of etcd
+
+With one zone, a restore and a restart of the API revived the tokens that were revoked after the backup.
+Storing the set on the servers would have meant up to 50,000 ids in each node's metadata. Each API instance
+already holds the union, so it now also keeps it in a file. The objection above does not apply, since the
+file is a further copy that nobody distributes.

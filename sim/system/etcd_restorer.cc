@@ -39,7 +39,10 @@ bool EtcdRestorer::restore_backup() {
          replace_etcd(*backup_);
 }
 
-bool EtcdRestorer::erase_etcd() { return replace_etcd({}); }
+bool EtcdRestorer::erase_etcd() {
+  return replace_etcd({.operations = {{kFormatKey, format_feature_level(FeatureLevel::kLevel1)},
+                                      {kRebuildKey, ""}}});
+}
 
 bool EtcdRestorer::replace_etcd(const Backup& backup) {
   if (!can_rebuild(backup)) return false;
@@ -102,8 +105,8 @@ bool EtcdRestorer::have_all_servers_reported() const {
     reported_ids.emplace(record.description().member().node_id());
   }
   return std::ranges::all_of(zone_.get_servers(), [&](const auto& server) {
-    return server->is_disabled() ||
-           (server->get_node() != nullptr && reported_ids.contains(server->get_store()->get_node_id()));
+    return server->is_disabled() || (server->get_node() != nullptr &&
+                                     reported_ids.contains(server->get_store()->get_node_id()));
   });
 }
 

@@ -18,7 +18,7 @@ class EtcdRestorer {
   // Kills the control plane and replaces etcd's content by the backup. Does nothing and returns
   // false without a backup, or if that would lose what only etcd knows: see can_rebuild().
   bool restore_backup();
-  // Likewise, but etcd stays empty.
+  // Likewise, but as `etcd restore --without-backup`.
   bool erase_etcd();
 
  private:

@@ -149,6 +149,7 @@ void Zone::restore_etcd(const std::vector<Etcd::Operation>& operations) {
 
 bool Zone::is_rebuilding() {
   return !etcd_.read_range({kRebuildKey})->entries.empty() ||
+         !etcd_.read_range({kUnacceptedKey})->entries.empty() ||
          std::ranges::any_of(nodes_, [](const auto& node) { return node.second.is_unreported(); });
 }
 

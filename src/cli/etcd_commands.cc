@@ -112,16 +112,30 @@ Status back_up_etcd(const Arguments& arguments) {
   return print_backup(arguments, backup, "Saved");
 }
 
+// An empty backup tells the controller that the zone is not new, before any server can.
+Result<pb::ZoneBackup> load_backup(const Arguments& arguments, const std::string& zone) {
+  if (arguments.has("FILE") == arguments.has("--without-backup")) {
+    return absl::InvalidArgumentError("pass either FILE or --without-backup");
+  }
+  if (arguments.has("FILE")) {
+    BULKHEAD_ASSIGN_OR_RETURN(content, read_file(arguments.get_text("FILE"), kMaxBackupSize));
+    return decode_backup(content);
+  }
+  pb::ZoneBackup backup;
+  backup.set_zone(zone);
+  return backup;
+}
+
 Status restore_etcd(const Arguments& arguments) {
-  BULKHEAD_ASSIGN_OR_RETURN(content, read_file(arguments.get_text("FILE"), kMaxBackupSize));
-  BULKHEAD_ASSIGN_OR_RETURN(backup, decode_backup(content));
   BULKHEAD_ASSIGN_OR_RETURN(access, read_etcd_access(arguments));
   BULKHEAD_ASSIGN_OR_RETURN(identity, load_zone_identity(access.files));
   BULKHEAD_ASSIGN_OR_RETURN(etcd, BlockingEtcd::open(access.endpoints, access.files));
+  BULKHEAD_ASSIGN_OR_RETURN(backup, load_backup(arguments, etcd.get_zone()));
   BULKHEAD_RETURN_IF_ERROR(restore_backup(etcd, identity, backup));
-  return print_backup(arguments, backup, "Restored",
-                      " Start its controllers and placement services: they collect the later "
-                      "changes from the servers. Once all servers are up, run `bulkhead rebuild accept`.");
+  return print_backup(
+      arguments, backup, "Restored",
+      " Start its controllers and placement services: they collect the later "
+      "changes from the servers. Once all servers are up, run `bulkhead rebuild accept`.");
 }
 
 Status replace_member(const Arguments& arguments) {
@@ -174,7 +188,9 @@ CommandList list_etcd_commands() {
       {"etcd restore",
        "Load a backup into an empty etcd",
        "etcd restore zone-a.backup",
-       {file, config},
+       {{"FILE", kOptional, "", "The backup"},
+        {"--without-backup", kFlag, "", "Rebuild all records from the servers"},
+        config},
        restore_etcd},
       {"etcd replace-member",
        "Rejoin a member whose disk is empty or old, or replace a lost host",

@@ -12,20 +12,19 @@ Status send_zone_action(const CliSession& session, const char* action, std::stri
   BULKHEAD_RETURN_IF_ERROR(
       session.api.call({"POST", session.get_zone_target("/rebuild"), {{"action", action}}})
           .status());
-  return print_result(session.arguments, {{"zone", session.get_zone()}},
-                      fmt::format("Zone {} {}. Check `bulkhead status`.\n", session.get_zone(),
-                                  outcome));
+  return print_result(
+      session.arguments, {{"zone", session.get_zone()}},
+      fmt::format("Zone {} {}. Check `bulkhead status`.\n", session.get_zone(), outcome));
 }
 
 Status send_volume_action(const CliSession& session, const char* action, std::string_view verb) {
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kRefuse));
   const std::string id = format_field(volume, "id");
-  BULKHEAD_RETURN_IF_ERROR(
-      session.api
-          .call({"POST",
-                 make_zone_target(format_field(volume, "zone"), "/rebuild"),
-                 {{"action", action}, {"volume_id", id}}})
-          .status());
+  BULKHEAD_RETURN_IF_ERROR(session.api
+                               .call({"POST",
+                                      make_zone_target(format_field(volume, "zone"), "/rebuild"),
+                                      {{"action", action}, {"volume_id", id}}})
+                               .status());
   return print_result(session.arguments, {{"id", id}}, fmt::format("{} {}.\n", verb, id));
 }
 
@@ -57,10 +56,10 @@ CommandList list_rebuild_commands() {
                         "rebuild accept --zone a",
                         {zone}},
                        accept_zone),
-      make_api_command({"rebuild accept-volume",
-                        "Serve a volume that may have been deleted, or be outdated",
-                        "rebuild accept-volume a/db", volume},
-                       accept_volume),
+      make_api_command(
+          {"rebuild accept-volume", "Serve a volume that may have been deleted, or be outdated",
+           "rebuild accept-volume a/db", volume},
+          accept_volume),
       make_api_command({"rebuild discard-volume", "Delete a volume that is in doubt",
                         "rebuild discard-volume a/db", volume},
                        discard_volume),

@@ -64,7 +64,8 @@ void Controller::start_term() {
                                        LeaderOptions{.addresses = options_.placement_addresses,
                                                      .role = Role::kPlacement,
                                                      .zone = options_.zone},
-                                       std::move(follower_), options_.storm_queue_size, options_.zone_identity);
+                                       std::move(follower_), options_.storm_queue_size,
+                                       options_.zone_identity);
 }
 
 void Controller::end_term() {

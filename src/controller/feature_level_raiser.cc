@@ -69,6 +69,7 @@ std::string FeatureLevelRaiser::describe_obstacle(const Etcd::RangeReply& reply)
     controller_count = std::max<std::size_t>(controller_count, description.controller_count());
   }
   if (controller_count == 0) return "the first server: start one";
+  if (zone_.may_lack_volumes()) return "the servers that the rebuild may lack";
   if (count_supporters(reply, kControllerSupportPrefix) < controller_count) {
     return fmt::format("a controller: upgrade and start all {}", controller_count);
   }

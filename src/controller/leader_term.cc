@@ -22,7 +22,8 @@ Status make_rebuilding_error() {
 
 LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
                        NodeListener& listener, LeaderOptions placement,
-                       std::unique_ptr<VolumeFollower> follower, std::size_t storm_queue_size, const pb::ZoneIdentity& identity)
+                       std::unique_ptr<VolumeFollower> follower, std::size_t storm_queue_size,
+                       const pb::ZoneIdentity& identity)
     : runtime_(runtime),
       network_(network),
       etcd_(etcd),

@@ -68,7 +68,8 @@ std::vector<NodeId> NodeTable::update_description(const pb::NodeDescription& des
   NodeState& node = get_node(NodeId(member.node_id()));
   const bool is_known = is_in_service(NodeId(member.node_id())) &&
                         node.get_member().server_name() == member.server_name() &&
-      std::ranges::equal(node.record.description().server_node_ids(), description.server_node_ids());
+                        std::ranges::equal(node.record.description().server_node_ids(),
+                                           description.server_node_ids());
   if (!node.get_member().address().empty() && !has_same_addresses(node.get_member(), member)) {
     node.record.set_has_moved(true);
   }

@@ -48,7 +48,8 @@ Status make_unconfirmed_error(const ZoneState& zone, const pb::VolumeRecord& rec
   if (zone.may_lack_volumes()) return absl::UnavailableError(describe_late_servers(zone));
   return absl::UnavailableError(
       "a member had no replica when the zone's records were rebuilt, so the volume may have been "
-      "deleted, or moved to lost servers: run `bulkhead rebuild accept-volume` or `discard-volume`");
+      "deleted, or moved to lost servers: run `bulkhead rebuild accept-volume` or "
+      "`discard-volume`");
 }
 
 std::string describe_rebuild(const ZoneState& zone) {

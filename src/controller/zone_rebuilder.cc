@@ -37,10 +37,7 @@ void make_tombstone(pb::VolumeRecord& record) {
 
 ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& listener,
                              Callback on_done)
-    : zone_(zone),
-      listener_(listener),
-      on_done_(std::move(on_done)),
-      timer_(runtime) {
+    : zone_(zone), listener_(listener), on_done_(std::move(on_done)), timer_(runtime) {
   spdlog::warn("rebuilding the zone's records from the servers' reports");
   const auto add_volumes = [this](const absl::btree_set<VolumeId>& ids) {
     for (const VolumeId id : ids) volumes_[id].record = *zone_.volumes.find(id);
@@ -58,10 +55,11 @@ ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& li
     zone_.nodes.get_node(id).record.set_is_unreported(true);
   }
   wait_for_reports();
-  listener.start({.admit_node = std::bind_front(admit_node, std::ref(zone_), choose_stranger_policy(zone_)),
-                  .on_register = std::bind_front(&ZoneRebuilder::handle_register, this),
-                  .on_message = [](NodeId, const pb::NodeToController&) {},
-                  .on_closed = [](NodeId, bool) {}});
+  listener.start(
+      {.admit_node = std::bind_front(admit_node, std::ref(zone_), choose_stranger_policy(zone_)),
+       .on_register = std::bind_front(&ZoneRebuilder::handle_register, this),
+       .on_message = [](NodeId, const pb::NodeToController&) {},
+       .on_closed = [](NodeId, bool) {}});
 }
 
 void ZoneRebuilder::wait_for_reports() {

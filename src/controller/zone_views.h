@@ -1,6 +1,5 @@
 #pragma once
 
-#include "controller/rebuild_rules.h"
 #include "controller/zone_state.h"
 #include "protocol/admin.pb.h"
 

@@ -53,7 +53,8 @@ Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd) {
   BULKHEAD_ASSIGN_OR_RETURN(level, parse_format(state.entries[0].value));
   // Nodes come after volumes, so that the backup has the members of all its volumes.
   std::vector<std::string> prefixes = list_volume_partitions();
-  prefixes.insert(prefixes.end(), {kNodePrefix, kRevocationPrefix, kPlacementPrefix, kZoneIdentityKey});
+  prefixes.insert(prefixes.end(),
+                  {kNodePrefix, kRevocationPrefix, kPlacementPrefix, kZoneIdentityKey});
   pb::ZoneBackup backup;
   backup.set_zone(etcd.get_zone());
   backup.set_feature_level(to_number(level));
@@ -74,7 +75,8 @@ Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd) {
   return backup;
 }
 
-Status restore_backup(BlockingEtcd& etcd, const ZoneIdentity& identity, const pb::ZoneBackup& backup) {
+Status restore_backup(BlockingEtcd& etcd, const ZoneIdentity& identity,
+                      const pb::ZoneBackup& backup) {
   if (backup.zone() != etcd.get_zone()) {
     return make_error(StatusCode::kInvalidArgument,
                       "the backup is of zone {} and the configuration of zone {}\nUse a backup of "

@@ -16,7 +16,8 @@ inline constexpr std::size_t kMaxBackupSize = 2 * kGiB - 1;
 // not be: after a restore, the controller brings them up to date from the servers.
 Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd);
 // Fills an empty etcd, or finishes an interrupted restore of the same backup.
-Status restore_backup(BlockingEtcd& etcd, const ZoneIdentity& identity, const pb::ZoneBackup& backup);
+Status restore_backup(BlockingEtcd& etcd, const ZoneIdentity& identity,
+                      const pb::ZoneBackup& backup);
 
 std::string encode_backup(const pb::ZoneBackup& backup);
 Result<pb::ZoneBackup> decode_backup(std::string_view content);

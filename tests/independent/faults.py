@@ -496,6 +496,17 @@ def run_etcd_loss_episode(testbed: Testbed, generator: random.Random) -> None:
 
     run_concurrently([partial(lose_etcd, testbed, backup_path), keep_server_away,
                       *choose_flaps(testbed, generator, ["server", "agent"], name)], generator)
+    accept_rebuild(testbed)
+
+
+def accept_rebuild(testbed: Testbed) -> None:
+    """The operator's last steps. Every server is back, and none holds a deleted volume."""
+    api = ApiConnection(testbed.cluster)
+    path = f"/v1/zones/{ZONE}/rebuild"
+    wait_until(lambda: api.call("POST", path, {"action": "accept"}) is not None, 120,
+               "the acceptance of the rebuild")
+    for volume in testbed.cluster.run_client("volume", "list", "--zone", ZONE)["volumes"]:
+        testbed.cluster.run_client("rebuild", "accept-volume", volume["id"])
 
 
 def run_budget_episode(testbed: Testbed, generator: random.Random) -> None:

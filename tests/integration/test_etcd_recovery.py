@@ -25,7 +25,7 @@ def list_names(cluster: Cluster, *roles: str) -> list[str]:
     return [process.name for process in cluster.list_processes() if process.role in roles]
 
 
-def list_backup_arguments(cluster: Cluster, verb: str, path: Path) -> list[object]:
+def list_backup_arguments(cluster: Cluster, verb: str, path: Path | str) -> list[object]:
     config_path = cluster.list_processes("controller")[0].config_path
     return ["etcd", verb, path, "--controller-config", config_path]
 
@@ -131,6 +131,35 @@ def test_missing_server_blocks_only_its_own_volumes_after_a_rebuild(
     cluster.wait_for_health("data", excluded_server=lost_server if remedy == "remove" else "")
 
 
+def test_volume_on_unknown_late_servers_waits_and_keeps_its_data(cluster: Cluster) -> None:
+    handle = connect_nbd(create_written_volume(cluster, "data", 0))
+    first, second = (cluster.get_volume("data")[role] for role in ("primary", "mirror"))
+    cluster.kill_processes(first)
+    write_range(handle, generate_data(DATA_SIZE, 1))
+    cluster.wait_for_health("data", excluded_server=first)
+    cluster.cli.run("server", "drain", second, "--zone", "a")
+    cluster.wait_for_health("data", excluded_server=second)
+    members = [cluster.get_volume("data")[role] for role in ("primary", "mirror")]
+
+    lose_etcd(cluster)
+    cluster.kill_processes(*members)
+    cluster.cli.run(*list_backup_arguments(cluster, "restore", "--without-backup"))
+    cluster.start_processes(first, *list_names(cluster, "controller", "placement"))
+    read_cookie = handle.aio_pread(buffer := nbd.Buffer(DATA_SIZE), 0)
+    wait_until(lambda: "unavailable" in cluster.cli.try_run("volume", "show", "a/data").stdout,
+               "the controller has rebuilt the records", 60)
+    handle.poll(1000)
+    assert not handle.aio_command_completed(read_cookie)
+
+    cluster.start_processes(*members)
+    write_range(handle, generate_data(4096), DATA_SIZE)
+    assert read_range(handle, DATA_SIZE) == generate_data(DATA_SIZE, 1)
+    assert buffer.to_bytearray() == generate_data(DATA_SIZE, 1)
+    wait_until(lambda: "rebuild accept" in cluster.cli.try_run("status").stdout, "status asks")
+    cluster.cli.run("rebuild", "accept", "--zone", "a", "--timeout", "60s")
+    assert "there is no volume" in cluster.cli.run_failing("volume", "show", "a/unknown")
+
+
 def test_restore_revives_no_deleted_volume_and_no_revoked_token(
         cluster: Cluster, tmp_path: Path) -> None:
     backup_path = tmp_path / "zone.backup"
@@ -154,8 +183,9 @@ def test_restore_revives_no_deleted_volume_and_no_revoked_token(
     wait_until_serving(cluster)
 
     assert "revoked" in cluster.cli.run_failing("volume", "list", "--config", token_config)
-    assert all(volume["health"] == "unavailable"
-               for volume in cluster.cli.run("volume", "list")["volumes"])
+    wait_until(lambda: cluster.cli.try_run("rebuild", "accept", "--zone", "a").returncode == 0,
+               "all servers have reported", 60)
+    assert cluster.cli.run("volume", "list")["volumes"] == []
 
 
 def test_warning_about_a_stalled_member_stays_out_of_the_json_output(
