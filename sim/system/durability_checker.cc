@@ -42,7 +42,7 @@ void DurabilityChecker::expect_outdated_members() {
   // The disk may also have forgotten a seal or a fence.
   verdict_.suspend_checks({"lost_write", "unstable_read", "torn_block", "two_primaries",
                            "superseded_read", "fenced_io", "fenced_write", "io_error",
-                           "call_failed", "record_regressed"});
+                           "call_failed", "record_regressed", "shared_rack"});
 }
 
 void DurabilityChecker::audit_last_copies() {
@@ -68,7 +68,9 @@ void DurabilityChecker::audit_last_copies() {
   }
 }
 
-void DurabilityChecker::check_acknowledgement(VolumeId id, const VolumeModel::Write& write) {
+void DurabilityChecker::check_acknowledgement(VolumeId id, const VolumeModel::Write& write,
+                                              Duration start_time) {
+  paired_times_[id] = std::max(paired_times_[id], start_time);
   const Zone::RecordHistory& history = zone_.get_volumes().at(id);
   const auto is_on_two_members = [&](std::uint64_t word) {
     return std::any_of(history.rbegin(), history.rend(), [&](const pb::VolumeRecord& record) {
@@ -123,8 +125,26 @@ void DurabilityChecker::handle_record(const Zone::RecordHistory& history) {
   }
   const auto previous_members = zone_.get_members(previous);
   if (std::ranges::is_permutation(members, previous_members)) return;
+  record_removal(history);
   for (ServerHost* server : members) {
     if (!server->is_damaged()) audit_server(*server);
+  }
+}
+
+// A copy inherits its source's lack of proof, so a restart of any earlier member counts.
+void DurabilityChecker::record_removal(const Zone::RecordHistory& history) {
+  const VolumeId id(history.back().volume_id());
+  const auto members = zone_.get_members(history.back());
+  for (const ServerHost* removed : zone_.get_members(history[history.size() - 2])) {
+    const auto has_restarted = [&](const ServerHost* server) {
+      return server != removed && server->get_start_time() > paired_times_[id];
+    };
+    if (std::ranges::count(members, removed) == 0 &&
+        std::ranges::any_of(history, [&](const pb::VolumeRecord& record) {
+          return std::ranges::any_of(zone_.get_members(record), has_restarted);
+        })) {
+      unproven_removals_.emplace(id, removed->get_name());
+    }
   }
 }
 

@@ -18,7 +18,7 @@ class DurabilityChecker {
   VolumeModel& add_volume(VolumeId id);
 
   // The write's data must have reached the durable media of both members of a committed config.
-  void check_acknowledgement(VolumeId id, const VolumeModel::Write& write);
+  void check_acknowledgement(VolumeId id, const VolumeModel::Write& write, Duration start_time);
 
   // Recovers a copy of the server's disk after a simulated power loss. Each volume that names the
   // server must have everything that its clients have had acknowledged or have read.
@@ -31,12 +31,18 @@ class DurabilityChecker {
   // Every acknowledged write of a live volume must be on some disk, whether or not of a member.
   void audit_last_copies();
 
+  // Whether a cutover that may have lacked proof removed `server` from the volume. Only then may it
+  // have to keep its copy until an operator discards it.
+  [[nodiscard]] bool was_removed_without_proof(VolumeId id, const ServerHost& server) const {
+    return unproven_removals_.contains({id, server.get_name()});
+  }
   [[nodiscard]] bool has_reinstated_members() const { return !reinstated_members_.empty(); }
   [[nodiscard]] std::uint64_t get_audit_count() const { return audit_count_; }
 
  private:
   void handle_frame(const SentFrame& frame);
   void check_rebuilt_record(const pb::VolumeRecord& record, const pb::VolumeRecord& previous);
+  void record_removal(const Zone::RecordHistory& history);
   void handle_record(const Zone::RecordHistory& history);
   void audit_replica(RecoveredDisk& disk, const ServerHost& server, const pb::VolumeRecord& record);
 
@@ -48,6 +54,9 @@ class DurabilityChecker {
   std::map<VolumeId, std::uint64_t> restore_counts_;
   // Removed members that a rebuild has named again, because the victim had lost their replacement.
   std::set<std::pair<VolumeId, std::string>> reinstated_members_;
+  std::set<std::pair<VolumeId, std::string>> unproven_removals_;
+  // The start of each volume's latest acknowledged write. Its members were paired after that.
+  std::map<VolumeId, Duration> paired_times_;
   std::uint64_t audit_count_ = 0;
   bool may_members_be_outdated_ = false;
 };

@@ -121,13 +121,13 @@ void Guest::start_write(ByteRange range, bool is_zeros) {
   spdlog::debug("WRITE #{} volume {} writer {} offset {} length {}{}", write.order.write_number,
                 config_.volume_id(), writer_number_, range.offset, range.length,
                 is_zeros ? " zeros" : "");
-  auto on_done = [this, &write](const Status& status) {
+  auto on_done = [this, &write, start_time = context_.world.get_time()](const Status& status) {
     if (!complete_operation(status, write.is_fenced) || write.order.writer_number != writer_number_)
       return;
     spdlog::debug("ACKNOWLEDGED #{} volume {}", write.order.write_number, config_.volume_id());
     ++context_.counters.write_count;
     context_.model.complete_write(write);
-    context_.durability.check_acknowledgement(VolumeId(config_.volume_id()), write);
+    context_.durability.check_acknowledgement(VolumeId(config_.volume_id()), write, start_time);
   };
   if (is_zeros) return volume_->write_zeros(range, on_done);
   volume_->write(range.offset, context_.model.make_data(write), on_done);

@@ -48,8 +48,7 @@ constexpr std::array kScales{
 const Scale& draw_scale(Random& random, const SimulationOptions& options) {
   std::vector<std::uint64_t> weights;
   for (const Scale& scale : kScales) {
-    const bool is_enabled = options.scale_name.empty() ? options.pending.is_enabled(scale.name)
-                                                       : options.scale_name == scale.name;
+    const bool is_enabled = options.scale_name.empty() || options.scale_name == scale.name;
     weights.push_back(is_enabled ? scale.weight : 0);
   }
   return kScales[random.draw_weighted_index(weights)];
@@ -181,9 +180,7 @@ class Simulation {
     for (const auto& tenant : tenants_) tenant->begin_drain();
     // The audits of the members imply that of the last copies, unless they are off.
     if (durability_.may_members_be_outdated() || verdict_.is_only_check("deleted_last_copy")) {
-      // A volume may now wait for an operator who knows which copy to keep.
-      run_for(kCleanupTime);
-      return durability_.audit_last_copies();
+      return check_recovery_with_data_loss();
     }
     if (!wait_until_clear([this] { return find_waiting_tenant(); }) ||
         !wait_until_clear([this] { return find_unconverged_state(zone_); })) {
@@ -195,6 +192,16 @@ class Simulation {
     for (const auto& server : zone_.get_servers()) {
       if (!server->is_damaged()) durability_.audit_server(*server);
     }
+  }
+
+  // No write is gone unless the operator gives it up, and the operator can then restore every pair.
+  void check_recovery_with_data_loss() {
+    run_for(kCleanupTime);
+    durability_.audit_last_copies();
+    if (!verdict_.is_checked("unhealthy_volume")) return;
+    verdict_.suspend_checks({"stale_read"});
+    faults_.get_operator().accept_data_loss();
+    wait_until_clear([this] { return find_unconverged_state(zone_); });
   }
 
   [[nodiscard]] std::optional<Violation> find_waiting_tenant() const {

@@ -174,7 +174,7 @@ void Tenant::resize_volume() {
   pb::ControllerRequest request;
   request.mutable_update_volume()->set_size_bytes(size);
   call_controller(request, [this, size](const Result<pb::ControllerReply>& reply) {
-    if (reply.ok() && workload_.pending.is_enabled("confirmed_resize")) check_member_sizes(size);
+    if (reply.ok()) check_member_sizes(size);
     schedule_action();
   });
 }

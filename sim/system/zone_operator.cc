@@ -70,10 +70,14 @@ void ZoneOperator::discard_kept_copies() {
   const bool may_have_forked =
       zone_.get_etcd().get_erase_count() > 0 || damager_.get_victim().get_rollback_count() > 0;
   for (const auto& server : zone_.get_servers()) {
-    if (server->get_node() == nullptr || workload_.durability.may_members_be_outdated()) continue;
+    if (server->get_node() == nullptr ||
+        (workload_.durability.may_members_be_outdated() && !accepts_data_loss_))
+      continue;
     for (const auto& [id, replica] : server->get_node()->get_replicas().get_replicas()) {
       const Disposal disposal = replica.decide_release();
-      if (disposal != Disposal::kKeepLaterWrites &&
+      const bool may_lack_proof = may_have_forked || workload_.durability.was_removed_without_proof(
+                                                         get_volume_id(id), *server);
+      if (!(disposal == Disposal::kKeepLaterWrites && may_lack_proof) &&
           !(disposal == Disposal::kKeepOtherHistory && may_have_forked)) {
         continue;
       }
@@ -87,6 +91,35 @@ void ZoneOperator::discard_kept_copies() {
     }
   }
   world_.schedule(10s, [this] { discard_kept_copies(); });
+}
+
+void ZoneOperator::accept_data_loss() {
+  accepts_data_loss_ = true;
+  // Stale members and kept copies occupy the other targets.
+  add_capacity();
+  promote_newest_copies();
+}
+
+// The controller refuses a promotion while a member is usable.
+void ZoneOperator::promote_newest_copies() {
+  for (const auto& [id, history] : zone_.get_volumes()) {
+    if (history.back().is_deleted()) continue;
+    pb::ControllerRequest request;
+    request.set_is_operator(true);
+    request.mutable_volume()->set_volume_id(id);
+    request.mutable_list_kept_copies();
+    zone_.get_controller_client().call(request, 5s, [this, request](const auto& reply) mutable {
+      if (!reply.ok()) return;
+      const auto& copies = reply->volume().kept_copies();
+      const auto newest = std::ranges::find_if(copies, &pb::KeptCopyStatus::is_up);
+      if (newest == copies.end()) return;
+      spdlog::debug("PROMOTE volume {} on {}", request.volume().volume_id(), newest->server_name());
+      request.mutable_promote_copy()->set_server_name(newest->server_name());
+      request.mutable_promote_copy()->set_last_sequence(newest->copy().last_sequence());
+      zone_.get_controller_client().call(request, 5s, [](const auto&) {});
+    });
+  }
+  world_.schedule(10s, [this] { promote_newest_copies(); });
 }
 
 // A rebuild waits for every node, and a late report may name a further one of the lost server.
@@ -105,7 +138,7 @@ void ZoneOperator::remove_lost_victim() {
 // Enough for both replicas of every volume.
 void ZoneOperator::add_capacity() {
   for (int count = 0; count < 2; ++count)
-    zone_.add_server(16 * zone_.get_options().server_capacity);
+    zone_.add_server(std::max(32 * kMiB, zone_.get_options().server_capacity));
 }
 
 }  // namespace bulkhead::sim
