@@ -6,7 +6,8 @@ import subprocess
 
 import pytest
 
-from harness import MIB, REPOSITORY_ROOT, Cli, connect_nbd, generate_data, read_range, write_range
+from harness import (MIB, REPOSITORY_ROOT, Cli, connect_nbd, generate_data, read_range, wait_until,
+                     write_range)
 
 OPTIONS = {"servers_per_zone": 2, "server_capacity": "64MiB"}
 DATA = generate_data(MIB)
@@ -65,6 +66,36 @@ def test_last_copy_survives_a_zeroed_label_and_an_erase_command(start_cluster):
         assert "has no label" in Cli().run_failing("disk", "erase", path)
         Cli().run("disk", "relabel", "--config", server.config_path)
         cluster.start_processes(server.name)
+    assert read_range(connect_nbd(uri), MIB) == DATA
+
+
+def test_drained_disk_is_erased_and_formatted_with_fewer_shards(start_cluster):
+    cluster = start_cluster(shards=2, **OPTIONS | {"servers_per_zone": 3})
+    _, uri = write_volume(cluster)
+    server = cluster.get_process(cluster.get_volume("db")["primary"])
+    cluster.cli.run("server", "drain", server.name, "--zone", "a")
+
+    def try_erase():
+        """The server deletes its replica shortly after the drain has returned."""
+        cluster.stop_processes(server.name)
+        if Cli().try_run("disk", "erase", get_disk_path(server)).returncode == 0:
+            return True
+        cluster.start()
+        return False
+
+    wait_until(try_erase, "the drained disk is erased", 60)
+    assert "is not formatted" in get_start_error(cluster, server)
+    server.config_path.write_text(
+        server.config_path.read_text().replace("shard_count = 2", "shard_count = 1"))
+    Cli().run("disk", "format", "--config", server.config_path)
+    cluster.start_processes(server.name)
+
+    def is_up_with_one_shard():
+        entry, = (entry for entry in cluster.cli.run("server", "list", "--zone", "a")["servers"]
+                  if entry["name"] == server.name)
+        return entry["is_up"] and (entry["shard_count"], entry["capacity_bytes"]) == (1, 64 * MIB)
+
+    wait_until(is_up_with_one_shard, f"{server.name} is up with one shard", 60)
     assert read_range(connect_nbd(uri), MIB) == DATA
 
 
