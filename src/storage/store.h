@@ -81,12 +81,11 @@ struct ChangePage {
 };
 
 // Tells which former members hold the content of a bad block. The store only keeps it; the rule is
-// in replication/bad_blocks.h.
+// in recovery/bad_blocks.h.
 struct BlockOrigin {
   Epoch cutover_epoch;  // Of the pair in which the block was found bad.
   Sequence sequence;    // No later write to the block had been committed.
   bool has_uncommitted_write = false;
-  bool precedes_cutover = false;  // `sequence` was assigned before that pair was formed.
 
   bool operator==(const BlockOrigin&) const = default;
 };

@@ -9,11 +9,7 @@ namespace bulkhead::storage {
 
 MarkGroup MarkGroup::create(std::uint64_t chunk_index, std::uint64_t block_mask,
                             const BlockOrigin& origin) {
-  return {block_mask,
-          origin.cutover_epoch,
-          origin.sequence,
-          static_cast<std::uint16_t>(origin.has_uncommitted_write),
-          static_cast<std::uint16_t>(origin.precedes_cutover),
+  return {block_mask, origin.cutover_epoch, origin.sequence, origin.has_uncommitted_write ? 1U : 0U,
           static_cast<std::uint32_t>(chunk_index)};
 }
 

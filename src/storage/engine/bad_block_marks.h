@@ -18,15 +18,13 @@ struct MarkGroup {
   std::uint64_t block_mask = 0;
   std::uint64_t cutover_epoch = 0;
   std::uint64_t sequence = 0;
-  std::uint16_t has_uncommitted_write = 0;
-  std::uint16_t precedes_cutover = 0;
+  std::uint32_t has_uncommitted_write = 0;
   std::uint32_t chunk_index = 0;
 
   static MarkGroup create(std::uint64_t chunk_index, std::uint64_t block_mask,
                           const BlockOrigin& origin);
   [[nodiscard]] BlockOrigin get_origin() const {
-    return {Epoch(cutover_epoch), Sequence(sequence), has_uncommitted_write != 0,
-            precedes_cutover != 0};
+    return {Epoch(cutover_epoch), Sequence(sequence), has_uncommitted_write != 0};
   }
 };
 

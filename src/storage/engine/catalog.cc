@@ -246,10 +246,11 @@ void Catalog::store_zeros(CatalogEntry& replica, ByteRange range, Sequence versi
     const std::uint64_t chunk_end = std::min(chunk_start + kChunkSize, replica.stored.size);
     const std::uint64_t start = std::max(chunk_start, range.offset);
     const std::uint64_t end = std::min(chunk_end, range.get_end());
+    // A restart loads an empty row as trimmed, so it keeps its version as a trimmed one does.
+    if (table_.get_row(entry->second).written_mask != 0) table_.set_version(entry->second, version);
     table_.clear_blocks(entry->second,
                         static_cast<std::uint32_t>((start - chunk_start) / kBlockSize),
                         static_cast<std::uint32_t>((end - start) / kBlockSize));
-    table_.set_version(entry->second, version);
     if (start == chunk_start && end == chunk_end) {
       replica.trimmed_rows.insert(*entry);
       entry = replica.rows.erase(entry);

@@ -5,7 +5,6 @@
 
 #include <cstdlib>
 #include <map>
-#include <set>
 #include <string>
 
 #include "common/injected_bug.h"
@@ -25,7 +24,6 @@ struct ModelReplica {
   Tags blocks;
   // Of the chunks that were ever written, and not freed by a copy since.
   std::map<std::uint64_t, Sequence> chunk_versions;
-  std::set<std::uint64_t> rezeroed_chunks;
   Sequence oldest_listable_sequence;
   std::map<std::uint64_t, BlockOrigin> marks;
 
@@ -38,20 +36,7 @@ struct ModelReplica {
     return std::ranges::any_of(chunk.first(std::min(chunk.size(), kBlocksPerChunk)),
                                std::identity());
   }
-  // The store may or may not raise the version of a chunk of zeros that is zeroed again.
-  bool operator==(const ModelReplica& other) const {
-    const auto get_fields = [](const ModelReplica& replica) {
-      return std::tie(replica.metadata, replica.committed_sequence, replica.uncommitted_ranges,
-                      replica.blocks, replica.oldest_listable_sequence, replica.marks);
-    };
-    return get_fields(*this) == get_fields(other) &&
-           std::ranges::equal(
-               chunk_versions, other.chunk_versions, [&](const auto& left, const auto& right) {
-                 return left == right ||
-                        (left.first == right.first && (rezeroed_chunks.contains(left.first) ||
-                                                       other.rezeroed_chunks.contains(left.first)));
-               });
-  }
+  bool operator==(const ModelReplica&) const = default;
 
   void set_blocks(std::uint64_t offset, const Tags& tags, Sequence version) {
     for (std::size_t i = 0; i < tags.size(); ++i) {
@@ -59,15 +44,13 @@ struct ModelReplica {
       blocks[offset / kBlockSize + i] = tags[i];
       marks.erase(offset + i * kBlockSize);
       chunk_versions[index] = version;
-      rezeroed_chunks.erase(index);
     }
   }
 
   void set_zeros(ByteRange range, Sequence version) {
     for (auto& [index, chunk_version] : chunk_versions) {
-      if (!range.overlaps({index * kChunkSize, kChunkSize})) continue;
-      chunk_version = version;
-      if (!has_data(index)) rezeroed_chunks.insert(index);
+      if (range.overlaps({index * kChunkSize, kChunkSize}) && has_data(index))
+        chunk_version = version;
     }
     std::fill_n(&blocks[range.offset / kBlockSize], range.length / kBlockSize, 0);
     marks.erase(marks.lower_bound(range.offset), marks.lower_bound(range.get_end()));
@@ -404,7 +387,7 @@ class Workload {
 
   void mark_bad_blocks(PairId id, ModelReplica& replica) {
     const BlockOrigin origin{Epoch(random_.draw_below(3)), Sequence(random_.draw_below(2)),
-                             random_.draw_chance(0.5), random_.draw_chance(0.5)};
+                             random_.draw_chance(0.5)};
     const std::uint64_t start = round_down(random_.draw_below(replica.get_size()), kChunkSize);
     std::vector<std::uint64_t> offsets;
     for (auto offset = start; offset < std::min(start + kChunkSize, replica.get_size());

@@ -1,0 +1,51 @@
+# Telling a damaged log batch from a torn one
+
+## Problem
+
+Recovery dropped any invalid last batch as a torn write. One flipped bit in an acknowledged batch,
+after both members had crashed, therefore rolled the primary back silently, and it then replaced the
+mirror that had the write. The opposite rule, that every invalid batch is damage, is safe, but after
+a power loss it would keep a server from serving alone although it has lost nothing.
+
+## What is provable
+
+A checksum says only that a sector is not the new content. The disk's contract is that a power loss
+leaves each sector old or new, so a tear is proved by one sector that is still *old*, and by nothing
+else. The batch was then never complete, whatever else is wrong with it.
+
+## Options
+
+These were compared by reasoning. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| A commit marker after each batch | It doubles the latency, or it follows the acknowledgement and leaves the same window |
+| Zeroing the log ahead of the writer | It doubles the log's writes, and tenant data has sectors of zeros too |
+| A stamp and checksum in every sector | It copies all logged data, and a 1 MiB write no longer fits the smallest log area of a released disk |
+| Recognizing a single flipped bit by its CRC syndrome | Two flipped bits, or a sector of garbage, would pass for a tear |
+| The old checksum of each 4 KiB block | It costs no CRC, but a tear within a block would pass for damage |
+| **The old checksum of each sector** | 32 bytes and one more CRC pass for each logged block |
+
+## Details that the first design got wrong
+
+- A sector whose new content differs from the old in one bit, such as a counter in a block of zeros,
+  becomes the old sector by one flip. The writer leaves out such sectors. CRCs are linear, so it finds
+  them with a set of 4,096 differences.
+- A damaged header looks like the end of the log. Each batch therefore also records the sector in
+  which the next one will begin. The price is that rot in that one stale sector counts as damage.
+- Erasing a torn header with a block of zeros could itself tear and destroy the proof. Both the
+  erasure and the record of damage now change exactly one sector.
+- A batch whose only unwritten sector is padding is valid, and may be acknowledged after recovery. A
+  later flip would then have been taken for a tear. Padding has no entries, and the table is sized so
+  that the records end with a sector.
+- The table could have been hidden from the released program in a record that it ignores, but the
+  records of damage and of bad blocks could not. That program would take them for a torn batch, so the
+  format's version rose and it refuses the disk instead.
+
+A write that the disk acknowledges and drops, and a sector of zeros where the log was never written,
+are identical to a tear. The controller's disk marks and the peers' checks cover those.
+
+## Checks
+
+`crash_test.cc` fails if any crash is reported as damage, or if a flipped log bit loses a flushed
+mutation silently. `log_damage_test.cc` goes through the bytes and sectors of one batch.
