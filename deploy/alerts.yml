@@ -31,6 +31,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A block in zone {{ $labels.zone }} is bad on both replicas.
+      - alert: BulkheadCopyKept
+        # The other reasons end when the members recover, unless one has been away for long.
+        expr: >-
+          sum by (zone) (bulkhead_server_kept_copies{reason=~"later_writes|other_history"}) > 0
+          or sum by (zone) (min_over_time(bulkhead_server_kept_copies[1h])
+            and bulkhead_server_kept_copies offset 1h) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: A former member in zone {{ $labels.zone }} may hold data that its volume lacks.
 
   - name: bulkhead-recovery
     rules:

@@ -31,6 +31,23 @@ tests:
           - {labels: '{alertname="BulkheadVolumesExposed",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadBlocksLost",zone="a"}', value: 1}
 
+  - name: kept copies
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_server_kept_copies{zone="a",reason="later_writes"}', values: 0 1x4 0x70}
+      - {series: 'bulkhead_server_kept_copies{zone="a",reason="unconfirmed"}', values: 1x75}
+      - {series: 'bulkhead_server_kept_copies{zone="b",reason="unconfirmed"}', values: 9x40 0 9x33}
+    promql_expr_test:
+      - expr: group by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="BulkheadCopyKept",zone="a"}', value: 1}]
+      - expr: group by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: []
+      - expr: group by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="BulkheadCopyKept",zone="a"}', value: 1}]
+
   - name: recovery
     interval: 1m
     input_series:

@@ -11,8 +11,8 @@ namespace bulkhead::sim {
 // Fault kinds, workloads and checks that the product does not pass yet. They are off unless
 // --enable names them. The change that fixes the product removes the name from this list.
 inline constexpr std::string_view kPendingFeatures[]{
-    "confirmed_resize", "departing_writers", "duplicate_names", "frozen_clock",
-    "full_servers",     "last_batch_rot",    "strict_fence",    "unwitnessed_old_disk",
+    "confirmed_resize", "departing_writers", "duplicate_names",
+    "frozen_clock",     "full_servers",      "strict_fence",
 };
 
 struct PendingFeatures {

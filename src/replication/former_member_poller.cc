@@ -1,7 +1,10 @@
 #include "replication/former_member_poller.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "common/volume_id.h"
 #include "replication/sync_state.h"
 
 namespace bulkhead {
@@ -67,7 +70,13 @@ void FormerMemberPoller::send_requests(PairId id, Poll& poll) {
     link->expect_reply();
   }
   // The controller tells only members of a tombstone, or of the successors of lost members.
-  if (poll.interval >= kRepairPollInterval) query_config_(id);
+  if (poll.interval >= kRepairPollInterval) {
+    query_config_(id);
+    if (!std::exchange(poll.is_logged, true)) {
+      spdlog::warn("volume {}: keeping this former member until both members have all of its data",
+                   format_volume_id(id));
+    }
+  }
   const bool has_missing_blocks = replica->decide_release() == Disposal::kKeepMissingBlocks;
   poll.timer.start(poll.interval, [this, id, &poll] { send_requests(id, poll); });
   poll.interval =

@@ -25,6 +25,7 @@ class FormerMemberPoller {
     Epoch epoch;
     std::array<std::shared_ptr<PeerLink>, 2> links;
     Duration interval{};
+    bool is_logged = false;
     Timer timer;
   };
 
