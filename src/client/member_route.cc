@@ -1,6 +1,11 @@
 #include "client/member_route.h"
 
 namespace bulkhead {
+namespace {
+
+constexpr std::size_t kTakeoverPaddingSize = 10 * kKiB;  // More than a jumbo frame.
+
+}  // namespace
 
 MemberRoute::MemberRoute(ClientContext& context, const std::string& zone, const pb::Member& member,
                          VolumeId volume_id, NodeLink::Subscriber& subscriber)
@@ -45,12 +50,14 @@ void MemberRoute::send_open(pb::Open open) {
   link_->send(message);
 }
 
-void MemberRoute::send_watch(pb::Open open, bool has_waiting_writer) {
+void MemberRoute::send_watch(pb::Watch watch) {
   pb::ClientMessage message = start_exchange(State::kWatching);
-  *message.mutable_watch()->mutable_open() = std::move(open);
-  message.mutable_watch()->set_has_waiting_writer(has_waiting_writer);
-  has_reported_writer_ = has_waiting_writer;
-  link_->send(message);
+  has_reported_writer_ = watch.has_waiting_writer();
+  has_requested_takeover_ = watch.requests_takeover();
+  Buffer padding =
+      watch.requests_takeover() ? Buffer::allocate_zeroed(kTakeoverPaddingSize) : Buffer();
+  *message.mutable_watch() = std::move(watch);
+  link_->send(message, std::move(padding));
 }
 
 void MemberRoute::send_io(std::uint64_t request_id, IoQueue::Request io) {

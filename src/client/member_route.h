@@ -24,7 +24,7 @@ class MemberRoute {
 
   [[nodiscard]] bool can_send() const { return link_->is_ready() && !retry_timer_.is_pending(); }
   void send_open(pb::Open open);
-  void send_watch(pb::Open open, bool has_waiting_writer);
+  void send_watch(pb::Watch watch);
   void send_io(std::uint64_t request_id, IoQueue::Request io);
   // Ends the session or the watch, and tells the node.
   void release();
@@ -45,9 +45,10 @@ class MemberRoute {
   [[nodiscard]] const NodeLink& get_link() const { return *link_; }
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] bool is_about_exchange(const pb::ServerMessage& message) const;
-  // Whether a watch is in place that already reports `has_waiting_writer`.
-  [[nodiscard]] bool has_watch(bool has_waiting_writer) const {
-    return state_ == State::kWatching && (has_reported_writer_ || !has_waiting_writer);
+  // Whether a watch is in place that already reports both.
+  [[nodiscard]] bool has_watch(bool has_waiting_writer, bool requests_takeover) const {
+    return state_ == State::kWatching && (has_reported_writer_ || !has_waiting_writer) &&
+           has_requested_takeover_ == requests_takeover;
   }
   // Whether the member is unreachable or keeps refusing, so that no news will come from it.
   [[nodiscard]] bool is_failing() const {
@@ -70,6 +71,7 @@ class MemberRoute {
   std::uint64_t exchange_id_ = 0;
   bool is_waiting_ = false;
   bool has_reported_writer_ = false;
+  bool has_requested_takeover_ = false;
   std::uint64_t refusal_count_ = 0;
   Backoff backoff_;
   Timer retry_timer_;

@@ -37,9 +37,7 @@ NodeLink::NodeLink(Runtime& runtime, Network& network, std::string zone, std::st
       silence_timer_(runtime),
       silence_timeout_(kSilenceTimeout),
       backoff_(milliseconds(10), milliseconds(200)),
-      reconnect_timer_(runtime) {
-  network_.prefetch_address(address_);
-}
+      reconnect_timer_(runtime) {}
 
 void NodeLink::subscribe(VolumeId volume_id, Subscriber& subscriber) {
   const bool is_inserted = subscribers_.emplace(volume_id, &subscriber).second;

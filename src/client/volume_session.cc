@@ -32,6 +32,7 @@ VolumeSession::VolumeSession(ClientContext& context, VolumeAttachment attachment
       handlers_(std::move(handlers)),
       writer_id_(context.runtime.get_random() | 1),
       progress_timer_(context.runtime),
+      takeover_timer_(context.runtime),
       end_timer_(context.runtime) {
   const auto key = std::pair(attachment_.zone, VolumeId(attachment_.config.volume_id()));
   if (const auto found = context_.sessions.find(key); found != context_.sessions.end()) {
@@ -39,6 +40,7 @@ VolumeSession::VolumeSession(ClientContext& context, VolumeAttachment attachment
         absl::PermissionDeniedError("the volume was opened again in the same client"));
   }
   context_.sessions.emplace(key, this);
+  prefetch_mirror_address();
 }
 
 VolumeSession::~VolumeSession() {
@@ -57,8 +59,8 @@ void VolumeSession::advance() {
   advance_mirror();
   if (!queue_.is_empty() && !progress_timer_.is_pending()) {
     const Duration delay = kProgressInterval + draw_jitter(context_.runtime, kProgressInterval);
-    progress_timer_.start(delay,
-                          [this, id = queue_.get_oldest_request_id()] { check_progress(id); });
+    progress_.start_interval(sample_queue(), context_.runtime.get_time());
+    progress_timer_.start(delay, [this] { check_progress(); });
   }
 }
 
@@ -95,6 +97,11 @@ void VolumeSession::add_controllers(std::vector<std::string> addresses) {
   if (handlers_.on_controllers_changed) handlers_.on_controllers_changed(known);
 }
 
+// A failover must not wait for DNS.
+void VolumeSession::prefetch_mirror_address() {
+  context_.network.prefetch_address(attachment_.config.mirror().address());
+}
+
 void VolumeSession::report_request_count(std::ptrdiff_t count) {
   context_.runtime.add_remote_requests(count - std::exchange(reported_request_count_, count));
 }
@@ -111,7 +118,7 @@ void VolumeSession::advance_primary() {
       primary_->send_io(++context_.last_request_id, *std::move(request));
     }
   } else if (is_primary_refusing_) {
-    send_watch(*primary_);
+    send_watch(*primary_, /*requests_takeover=*/false);
   } else if (primary_->get_state() != State::kOpening && primary_->can_send()) {
     primary_->send_open(make_open());
   }
@@ -131,23 +138,40 @@ void VolumeSession::advance_mirror() {
   if (!needs_mirror_watch() || !is_mirror_routable()) return;
   if (mirror_ == nullptr) mirror_ = create_route(attachment_.config.mirror());
   mirror_->set_waiting(true);
-  send_watch(*mirror_);
+  send_watch(*mirror_, should_request_takeover());
 }
 
-void VolumeSession::send_watch(MemberRoute& route) {
-  if (route.can_send() && !route.has_watch(queue_.has_write())) {
-    route.send_watch(make_open(), queue_.has_write());
+void VolumeSession::send_watch(MemberRoute& route, bool requests_takeover) {
+  if (!route.can_send() || route.has_watch(queue_.has_write(), requests_takeover)) return;
+  pb::Watch watch;
+  *watch.mutable_open() = make_open();
+  watch.set_has_waiting_writer(queue_.has_write());
+  watch.set_requests_takeover(requests_takeover);
+  route.send_watch(std::move(watch));
+}
+
+// A primary that answers pings has the requests, and a takeover would not end their wait.
+bool VolumeSession::should_request_takeover() {
+  const std::optional<Time> silent_since = progress_.get_silent_since();
+  if (!silent_since || !primary_->get_link().is_suspect()) return false;
+  const Duration delay = takeovers_.get_due_time(*silent_since) - context_.runtime.get_time();
+  if (delay > Duration::zero()) {
+    takeover_timer_.start(delay, [this] { advance(); });
+    return false;
   }
+  takeovers_.record_request(*silent_since);
+  return true;
 }
 
-void VolumeSession::check_progress(std::uint64_t previous_oldest_request_id) {
-  if (!queue_.is_empty() && queue_.get_oldest_request_id() == previous_oldest_request_id) {
-    if (stalled_interval_count_++ == 0) stalled_at_ = context_.runtime.get_time();
+void VolumeSession::check_progress() {
+  if (progress_.finish_interval(sample_queue())) {
+    ++stalled_interval_count_;
     log_stall();
     locate_if_due();
   } else {
     stalled_interval_count_ = locate_count_ = last_locate_interval_ = 0;
     query_.reset();
+    if (std::exchange(has_reported_stall_, false)) report_end_of_stall();
     // Releasing here, not as soon as the primary answers, limits the messages on a flapping link.
     if (mirror_ != nullptr && !needs_mirror_watch()) {
       mirror_->release();
@@ -163,7 +187,8 @@ void VolumeSession::log_stall() const {
   get_client_logger().warn(
       "volume {}: a request has waited {} ms; primary {}{}",
       format_volume_id(attachment_.zone, VolumeId(attachment_.config.volume_id())),
-      to_milliseconds(context_.runtime.get_time() - stalled_at_), primary_->describe_state(),
+      to_milliseconds(context_.runtime.get_time() - *progress_.get_stalled_since()),
+      primary_->describe_state(),
       mirror_ != nullptr ? "; mirror " + mirror_->describe_state() : "");
 }
 
@@ -181,14 +206,33 @@ void VolumeSession::locate_if_due() {
   const bool is_due = stalled_interval_count_ >= last_locate_interval_ + interval_count;
   if (!is_due && !is_bug_injected("naive_recovery")) return;
 
-  query_ = std::make_shared<VolumeLocator::Query>();
-  query_->volume_id = VolumeId(attachment_.config.volume_id());
-  query_->credentials.set_attachment_number(attachment_.config.attachment_number());
-  query_->credentials.set_attachment_secret(attachment_.config.attachment_secret());
-  query_->known_version = attachment_.config.version();
+  query_ = make_query();
+  query_->credentials.set_wait_ms(
+      to_milliseconds(context_.runtime.get_time() - *progress_.get_stalled_since()));
+  query_->credentials.set_has_waiting_writer(queue_.has_write());
+  query_->credentials.set_is_primary_unreachable(primary_->get_link().is_suspect());
+  has_reported_stall_ = true;
+  end_of_stall_report_.reset();
   query_->on_done = [this](const Result<pb::VolumeConfig>& config) { handle_located(config); };
   is_query_urgent_ = is_urgent;
   context_.get_locator(attachment_.zone, attachment_.controllers).locate(query_, is_urgent);
+}
+
+std::shared_ptr<VolumeLocator::Query> VolumeSession::make_query() const {
+  auto query = std::make_shared<VolumeLocator::Query>();
+  query->volume_id = VolumeId(attachment_.config.volume_id());
+  query->credentials.set_attachment_number(attachment_.config.attachment_number());
+  query->credentials.set_attachment_secret(attachment_.config.attachment_secret());
+  query->known_version = attachment_.config.version();
+  return query;
+}
+
+// If this is lost, the controller's record of the stall expires.
+void VolumeSession::report_end_of_stall() {
+  end_of_stall_report_ = make_query();
+  end_of_stall_report_->on_done = [](const Result<pb::VolumeConfig>&) {};
+  context_.get_locator(attachment_.zone, attachment_.controllers)
+      .locate(end_of_stall_report_, /*is_urgent=*/false);
 }
 
 void VolumeSession::handle_located(const Result<pb::VolumeConfig>& config) {
@@ -227,6 +271,7 @@ void VolumeSession::handle_message(NodeLink& link, const pb::ServerMessage& mess
 
 void VolumeSession::handle_io_reply(const pb::ServerMessage& message, const Buffer& payload) {
   if (primary_->get_state() != State::kOpen) return;
+  progress_.record_reply(message.io().sequence() != 0);
   acknowledged_sequence_ = std::max(acknowledged_sequence_, Sequence(message.io().sequence()));
   if (!queue_.handle_reply(message.request_id(), message.io(), payload)) {
     get_client_logger().error(
@@ -304,10 +349,12 @@ void VolumeSession::apply_config(const pb::VolumeConfig& config, bool is_from_co
   std::string secret = std::move(*current.mutable_attachment_secret());
   current = config;
   current.set_attachment_secret(std::move(secret));
+  prefetch_mirror_address();
 
   if (primary_ != nullptr && !primary_->leads_to(current.primary())) {
     queue_.requeue_in_flight();
     is_primary_refusing_ = false;
+    takeovers_.record_new_primary(context_.runtime.get_time());
     std::swap(primary_, mirror_);
     if (primary_ != nullptr && !primary_->leads_to(current.primary())) primary_.reset();
     mirror_->release();
@@ -359,7 +406,14 @@ pb::Open VolumeSession::make_open() const {
   open.set_acknowledged_sequence(acknowledged_sequence_);
   open.set_writer_id(writer_id_);
   open.set_is_settled(!queue_.has_sent_write());
+  if (const std::optional<Time> since = progress_.get_write_waiting_since()) {
+    open.set_writer_wait_ms(to_milliseconds(context_.runtime.get_time() - *since));
+  }
   return open;
+}
+
+ProgressTracker::Sample VolumeSession::sample_queue() const {
+  return {!queue_.is_empty(), queue_.has_write(), queue_.get_oldest_request_id()};
 }
 
 }  // namespace bulkhead

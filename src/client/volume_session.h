@@ -6,6 +6,8 @@
 #include "client/client_context.h"
 #include "client/io_queue.h"
 #include "client/member_route.h"
+#include "client/progress_tracker.h"
+#include "client/takeover_schedule.h"
 
 namespace bulkhead {
 
@@ -29,7 +31,7 @@ class VolumeSession final : private NodeLink::Subscriber {
 
   [[nodiscard]] std::uint64_t get_size() const { return attachment_.config.size_bytes(); }
   [[nodiscard]] std::optional<Time> get_stall_start() const {
-    return stalled_interval_count_ > 0 ? std::optional(stalled_at_) : std::nullopt;
+    return progress_.get_stalled_since();
   }
 
  private:
@@ -43,13 +45,17 @@ class VolumeSession final : private NodeLink::Subscriber {
   void end_attachment(Status status);
   void report_end();
 
+  void prefetch_mirror_address();
   void report_request_count(std::ptrdiff_t count);
   void advance_primary();
   void advance_mirror();
-  void send_watch(MemberRoute& route);
-  void check_progress(std::uint64_t previous_oldest_request_id);
+  void send_watch(MemberRoute& route, bool requests_takeover);
+  bool should_request_takeover();
+  void check_progress();
   void log_stall() const;
   void locate_if_due();
+  [[nodiscard]] std::shared_ptr<VolumeLocator::Query> make_query() const;
+  void report_end_of_stall();
   void handle_located(const Result<pb::VolumeConfig>& config);
 
   std::unique_ptr<MemberRoute> create_route(const pb::Member& member);
@@ -57,6 +63,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   [[nodiscard]] bool needs_mirror_watch() const;
   [[nodiscard]] bool is_mirror_routable() const;
   [[nodiscard]] pb::Open make_open() const;
+  [[nodiscard]] ProgressTracker::Sample sample_queue() const;
 
   ClientContext& context_;
   VolumeAttachment attachment_;
@@ -77,12 +84,16 @@ class VolumeSession final : private NodeLink::Subscriber {
   // A deposed primary that is cut off from the zone still answers pings, so a request that stays
   // unanswered is also a reason to look for a later config.
   Timer progress_timer_;
-  std::uint64_t stalled_interval_count_ = 0;
-  Time stalled_at_;
-  std::uint64_t locate_count_ = 0;  // During this stall.
+  ProgressTracker progress_;
+  std::uint64_t stalled_interval_count_ = 0;  // In this epoch.
+  std::uint64_t locate_count_ = 0;            // During this stall.
   std::uint64_t last_locate_interval_ = 0;
   std::shared_ptr<VolumeLocator::Query> query_;
   bool is_query_urgent_ = false;
+  bool has_reported_stall_ = false;
+  std::shared_ptr<VolumeLocator::Query> end_of_stall_report_;
+  TakeoverSchedule takeovers_;
+  Timer takeover_timer_;
 
   Status end_status_;
   Timer end_timer_;

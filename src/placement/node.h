@@ -8,14 +8,9 @@
 
 #include "placement/policy.h"
 #include "placement/space_account.h"
+#include "protocol/timing.h"
 
 namespace bulkhead::placement {
-
-// Converts a reported age or timeout, capped so that arithmetic on it cannot overflow.
-inline Duration to_duration(std::uint64_t milliseconds) {
-  constexpr std::uint64_t kMaxMilliseconds = 365ULL * 24 * 3600 * 1000;
-  return std::chrono::milliseconds(std::min(milliseconds, kMaxMilliseconds));
-}
 
 inline bool is_recent(const std::optional<Time>& time, Duration limit, Time now) {
   return time && now - *time < limit;

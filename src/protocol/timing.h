@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "common/types.h"
 
 namespace bulkhead {
@@ -22,6 +24,12 @@ inline constexpr Duration kGrantTerm = std::chrono::milliseconds(1500);
 
 // The fraction of its bandwidth that a server may use for rejoin and repair.
 inline constexpr double kRejoinShare = 0.005;
+
+// Converts a reported age or timeout, capped so that arithmetic on it cannot overflow.
+constexpr Duration to_duration(std::uint64_t milliseconds) {
+  constexpr std::uint64_t kMaxMilliseconds = 365ULL * 24 * 3600 * 1000;
+  return std::chrono::milliseconds(std::min(milliseconds, kMaxMilliseconds));
+}
 
 // How long the issuer waits to be sure that a term has ended on the holder's clock.
 constexpr Duration add_clock_drift(Duration term) {

@@ -162,14 +162,22 @@ TEST_F(BlockClientTest, ClipsBlockStatusToTheRequestedBytes) {
             (std::vector<ByteRange>{{100, kBlockSize - 100}, {2 * kBlockSize, 100}}));
 }
 
-TEST_F(BlockClientTest, WatchesTheMirrorOnceWhileThePrimaryIsSilentAndFollowsTheFailover) {
+TEST_F(BlockClientTest, WatchesTheMirrorAndAsksItOnceToTakeOverFromSilentPrimary) {
   open_session();
   first_.process.pause();
   start_write(0);
   world_.run_for(250ms);
   ASSERT_EQ(second_.get_watch_count(), 1);
-  world_.run_for(10s);
+  world_.run_for(400ms);
   ASSERT_EQ(second_.get_count(Body::kWatch), 1);
+  world_.run_for(500ms);
+  ASSERT_EQ(second_.get_count(Body::kWatch), 2);
+  EXPECT_EQ(
+      std::ranges::count_if(second_.received,
+                            [](const Body& body) { return body.watch().requests_takeover(); }),
+      1);
+  world_.run_for(10s);
+  ASSERT_EQ(second_.get_count(Body::kWatch), 2);
   const pb::Watch& watch = std::ranges::find_if(second_.received, &Body::has_watch)->watch();
   EXPECT_TRUE(watch.has_waiting_writer());
   EXPECT_EQ(watch.open().acknowledged_sequence(), 1);
