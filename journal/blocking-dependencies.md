@@ -9,8 +9,9 @@ that SIGKILL can lose the last lines.
 
 **DNS.** Every connection attempt resolved its host again, so a failover waited for the resolver's
 timeouts. Addresses are now cached by host, not by port, so the recovery port shares the entry. A cache
-alone does not help an agent that has never needed the mirror, so links announce their address when they
-are created. Advertising numeric addresses would also cover the first copy to an unknown server, but
+alone does not help an agent that has never needed the mirror, so a volume's session announces the
+mirror's address with each configuration. Announcing it from the link failed the process test: that link
+is created only at the failover. Advertising numeric addresses would also cover the first copy to an unknown server, but
 would break hosts whose name resolves differently for their peers.
 
 **The kernel's NBD client.** `nbd_xmit_timeout` in `drivers/block/nbd.c` tests `num_connections > 1`
