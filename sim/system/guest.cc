@@ -19,7 +19,7 @@ Guest::Guest(GuestContext& context, std::shared_ptr<Agent> agent, const pb::Volu
 }
 
 void Guest::close() {
-  has_abandoned_operations_ |= std::exchange(pending_count_, 0) > 0;
+  pending_count_ = 0;
   timer_.reset();
   volume_.reset();
 }

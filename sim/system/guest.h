@@ -69,7 +69,6 @@ class Guest {
   [[nodiscard]] VolumeId get_volume_id() const { return VolumeId(config_.volume_id()); }
   [[nodiscard]] std::uint64_t get_attachment_number() const { return config_.attachment_number(); }
   [[nodiscard]] std::size_t get_pending_count() const { return pending_count_; }
-  [[nodiscard]] bool has_abandoned_operations() const { return has_abandoned_operations_; }
 
  private:
   void schedule_operation();
@@ -90,7 +89,6 @@ class Guest {
   std::size_t pending_count_ = 0;
   bool is_active_ = true;
   bool is_end_expected_ = false;
-  bool has_abandoned_operations_ = false;
 };
 
 }  // namespace bulkhead::sim

@@ -150,8 +150,6 @@ class Simulation {
       server->get_medium().get_options().flush_latency.maximum = flush_time;
       server->get_medium().get_options().latency.maximum = flush_time / 2;
     }
-    if (!workload_.pending.is_enabled("departing_writers"))
-      verdict_.suspend_checks({"unstable_read"});
     zone_.start();
     for (const char* name : {"agent-0", "agent-1"}) {
       workload_.agents.push_back(std::make_shared<Agent>(world_, name));

@@ -126,7 +126,7 @@ void Tenant::run_action() {
 }
 
 void Tenant::begin_detach(bool is_deleting) {
-  if (!workload_.pending.is_enabled("departing_writers") || random_.draw_chance(0.5)) {
+  if (random_.draw_chance(0.5)) {
     return drain_and_detach(is_deleting);
   }
   guest_->close();
@@ -136,12 +136,7 @@ void Tenant::begin_detach(bool is_deleting) {
 void Tenant::drain_and_detach(bool is_deleting) {
   pending_action_ = "drain before detach";
   guest_->set_active(false);
-  // A detach that is not forced asserts that no write is outstanding.
-  if (guest_->get_pending_count() == 0) {
-    return detach_volume(
-        guest_->has_abandoned_operations() && !workload_.pending.is_enabled("departing_writers"),
-        is_deleting);
-  }
+  if (guest_->get_pending_count() == 0) return detach_volume(/*is_forced=*/false, is_deleting);
   workload_.world.schedule(kTenantPollInterval,
                            [this, is_deleting] { drain_and_detach(is_deleting); });
 }

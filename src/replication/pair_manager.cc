@@ -143,7 +143,7 @@ void PairManager::handle_sync_request(Replica& replica, const pb::PeerMessage& m
     Replica* flushed = replicas_.find_pairing(PairId(message.volume_id()), message.exchange_id());
     if (flushed == nullptr) return;
     if (reconcile_with_peer(*flushed, message.sync_request())) {
-      replicas_.pair_replica(*flushed, message.sync_request().config().attachment_number());
+      replicas_.pair_replica(*flushed, message.sync_request().announces_writers());
     } else {
       abandon_sync(*flushed);
     }
@@ -159,7 +159,7 @@ void PairManager::handle_sync_reply(Replica& replica, const pb::PeerMessage& mes
     return;
   }
   if (reconcile_with_peer(replica, message.sync_reply()) && message.sync_reply().is_paired()) {
-    replicas_.pair_replica(replica, message.sync_reply().config().attachment_number());
+    replicas_.pair_replica(replica, /*are_writers_announced=*/true);
   } else {
     abandon_sync(replica);
   }

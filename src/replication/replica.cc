@@ -118,8 +118,11 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
     former_members_.clear();
     member_reports_.clear();
   }
-  has_every_write_ &= config.primary().node_id() == node_id_ && config.epoch() <= get_epoch() + 1;
-  if (has_every_write_) record_.set_settled_attachment_number(config.attachment_number());
+  // Another primary may have served reads meanwhile, which the session's held writes would change.
+  if (config.primary().node_id() != node_id_ || config.epoch() > get_epoch() + 1) {
+    has_every_write_ = false;
+    ++session_generation_;
+  }
   *record_.mutable_config() = config;
   role_ = derive_role();
   if (is_member() && get_integrity() == Integrity::kProven) verify();
@@ -133,6 +136,7 @@ void Replica::adopt_cutover(Epoch sealed_epoch) {
     history.append_cutover(cutover);
   }
   set_history({history.get_list(), sealed_epoch});
+  record_.set_writer_id(0);
 }
 
 void Replica::promote_candidate(const pb::VolumeConfig& config) {
@@ -158,7 +162,7 @@ void Replica::promote_kept_copy(const pb::VolumeConfig& config) {
   record_.clear_is_suspect();
   record_.clear_is_unverified();
   record_.clear_required_sequence();
-  record_.set_settled_attachment_number(config.attachment_number());
+  record_.set_writer_id(0);
   has_proof_ = true;
 }
 
@@ -219,7 +223,7 @@ void Replica::abandon_sync() {
   pairing_ = {};
 }
 
-bool Replica::pair(std::uint64_t peer_attachment_number) {
+bool Replica::pair(bool are_writers_announced) {
   const Sequence sequence = stored_.last_sequence;
   BULKHEAD_CHECK(
       pairing_.state == PairState::kSyncing && can_pair() && stored_.committed_sequence == sequence,
@@ -232,11 +236,10 @@ bool Replica::pair(std::uint64_t peer_attachment_number) {
   has_paired_ = true;
   has_every_write_ = is_primary();
   has_last_paired_as_primary_ = is_primary();
-  const bool is_newly_verified = verify();
-  if (!is_newly_verified && !may_lack_fenced_writes()) return false;
-  record_.set_settled_attachment_number(is_primary() ? get_config().attachment_number()
-                                                     : peer_attachment_number);
-  return true;
+  const bool is_changed =
+      record_.writer_id() != 0 || record_.has_writer_id() != are_writers_announced;
+  are_writers_announced ? record_.set_writer_id(0) : record_.clear_writer_id();
+  return verify() || is_changed;
 }
 
 void Replica::unpair(Time now) {

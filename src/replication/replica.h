@@ -52,6 +52,9 @@ struct StreamProgress {
   Sequence mirror_durable_sequence;
   Sequence announced_sequence;  // The committed sequence that the mirror has been sent.
   std::uint64_t announced_version = 0;
+  // The record's writer_id is on the mirror's disk with this confirmation, and on the primary's.
+  std::uint64_t writer_confirmation = 0;
+  bool is_writer_durable = false;
   bool has_mirror_light_neighbor = false;
   // One write that the mirror has not acknowledged, sampled to measure its speed.
   Sequence sampled_sequence;
@@ -186,10 +189,10 @@ class Replica {
 
   // A session ends when this grows, so that the client sends its unacknowledged writes again.
   [[nodiscard]] std::uint64_t get_session_generation() const { return session_generation_; }
-  // Whether a write of a force-detached client may yet arrive with a rejoin and change what the
-  // present client has read.
-  [[nodiscard]] bool may_lack_fenced_writes() const {
-    return record_.settled_attachment_number() < get_config().forced_detach_number();
+  // Whether a rejoin may yet bring a write of any other writer, and change what this one has read.
+  [[nodiscard]] bool may_lack_writes_of_others(std::uint64_t writer_id) const {
+    return !has_every_write_ && !(record_.has_writer_id() &&
+                                  (record_.writer_id() == 0 || record_.writer_id() == writer_id));
   }
 
   // Data.
@@ -234,7 +237,7 @@ class Replica {
   bool verify();
   void mark_suspect();
   // Returns whether the record has changed.
-  bool pair(std::uint64_t peer_attachment_number);
+  bool pair(bool are_writers_announced);
   void unpair(Time now);
   void seal();
   void complete_copy(NodeId source_id, const pb::FinishCopy& finish);

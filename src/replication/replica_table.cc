@@ -142,6 +142,7 @@ void ReplicaTable::create_member(const pb::VolumeConfig& config) {
   pb::ReplicaRecord record;
   *record.mutable_config() = config;
   record.mutable_history()->set_history_id(config.history_id());
+  record.set_writer_id(0);
   // A first member without a replica has acknowledged no write, unless its disk was rolled back.
   record.set_is_suspect(was_rolled_back_ || config.were_replicas_created());
   if (const auto replica = create_replica(std::move(record), Eviction::kAllCandidates);
@@ -153,8 +154,6 @@ void ReplicaTable::create_member(const pb::VolumeConfig& config) {
 
 void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& config) {
   const bool is_new_epoch = config.epoch() > replica.get_epoch();
-  const bool is_forced_detach =
-      config.forced_detach_number() > replica.get_config().forced_detach_number();
   const bool was_undersized = replica.is_undersized();
   const std::uint64_t history_id = replica.get_record().history().history_id();
   replica.adopt_config(config);
@@ -165,8 +164,7 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
   save_record(replica);
   grow_replica(replica, replica.is_member() ? Eviction::kAllCandidates : Eviction::kNone);
 
-  if (is_new_epoch || is_forced_detach || !replica.is_intact() || was_undersized ||
-      replica.is_undersized()) {
+  if (is_new_epoch || !replica.is_intact() || was_undersized || replica.is_undersized()) {
     unpair_replica(replica);
   }
 }
@@ -228,15 +226,22 @@ void ReplicaTable::commit_writes(Replica& replica, Sequence sequence) {
   if (sequence > replica.get_stored().committed_sequence) store_.commit(replica.get_id(), sequence);
 }
 
-void ReplicaTable::pair_replica(Replica& replica, std::uint64_t peer_attachment_number) {
+void ReplicaTable::pair_replica(Replica& replica, bool are_writers_announced) {
   commit_writes(replica, replica.get_stored().last_sequence);
-  if (replica.pair(peer_attachment_number)) save_record(replica);
+  if (replica.pair(are_writers_announced)) save_record(replica);
   notify_change(replica.get_id());
 }
 
 void ReplicaTable::unpair_replica(Replica& replica) {
   replica.unpair(runtime_.get_time());
   notify_change(replica.get_id());
+}
+
+void ReplicaTable::set_writer(Replica& replica, std::uint64_t writer_id) {
+  BULKHEAD_CHECK(replica.is_member(), "pair {:016x}", replica.get_id());
+  if (replica.record_.has_writer_id() && replica.record_.writer_id() == writer_id) return;
+  replica.record_.set_writer_id(writer_id);
+  save_record(replica);
 }
 
 void ReplicaTable::seal_replica(Replica& replica) {

@@ -57,8 +57,9 @@ class ReplicaTable {
                     std::vector<std::uint64_t> bad_blocks = {});
   void replace_bad_block(Replica& replica, std::uint64_t offset, Buffer data);
   void commit_writes(Replica& replica, Sequence sequence);
-  void pair_replica(Replica& replica, std::uint64_t peer_attachment_number);
+  void pair_replica(Replica& replica, bool are_writers_announced);
   void unpair_replica(Replica& replica);
+  void set_writer(Replica& replica, std::uint64_t writer_id);
   void seal_replica(Replica& replica);
   // Call on a sealed source whose copy holds error markers at `offsets`.
   void record_markers(Replica& replica, const absl::btree_set<std::uint64_t>& offsets);

@@ -49,12 +49,60 @@ Sequence Replicator::submit_write(Replica& replica, ByteRange range, Buffer data
 }
 
 void Replicator::request_confirmation(Replica& replica) {
-  if (!replica.is_paired() || replica.is_confirmation_pending()) return;
+  if (replica.is_paired() && !replica.is_confirmation_pending()) {
+    send_confirmation(replica, std::nullopt);
+  }
+}
 
+// Earlier writes precede the change in each member's log, so neither waits for them.
+bool Replicator::record_writer(Replica& replica, std::uint64_t writer_id) {
+  if (!replica.is_paired()) {
+    if (writer_id == 0 && replica.has_every_write()) replicas_.set_writer(replica, 0);
+    return false;
+  }
+  StreamProgress& progress = replica.get_progress();
+  if (replica.get_record().writer_id() == writer_id) {
+    return progress.is_writer_durable &&
+           replica.get_received_confirmation() >= progress.writer_confirmation;
+  }
+  if (replica.is_confirmation_pending()) return false;
+  progress.writer_confirmation = replica.get_next_confirmation();
+  progress.is_writer_durable = false;
+  replicas_.set_writer(replica, writer_id);
+  send_confirmation(replica, writer_id);
+  store_.flush([this, id = replica.get_id(), pairing_id = replica.get_pairing_id(),
+                number = progress.writer_confirmation] {
+    Replica* flushed = replicas_.find_pairing(id, pairing_id);
+    if (flushed == nullptr || flushed->get_progress().writer_confirmation != number) return;
+    flushed->get_progress().is_writer_durable = true;
+    on_progress_(*flushed);
+  });
+  return false;
+}
+
+void Replicator::send_confirmation(Replica& replica, std::optional<std::uint64_t> writer_id) {
   pb::PeerMessage message = make_peer_message(replica.get_id(), replica.get_pairing_id());
-  message.mutable_confirm()->set_number(replica.begin_confirmation());
-  message.mutable_confirm()->set_attachment_number(replica.get_config().attachment_number());
+  pb::Confirmation& confirmation = *message.mutable_confirm();
+  confirmation.set_number(replica.begin_confirmation());
+  confirmation.set_attachment_number(replica.get_config().attachment_number());
+  if (writer_id) confirmation.set_writer_id(*writer_id);
   send_to_mirror(replica, message, {});
+}
+
+void Replicator::handle_confirmation(NodeId sender, Replica& replica,
+                                     const pb::Confirmation& confirmation) {
+  if (!is_attachment_current(replica, confirmation.attachment_number())) {
+    return replicas_.unpair_replica(replica);
+  }
+  auto send_reply = [this, sender, id = replica.get_id(), pairing_id = replica.get_pairing_id(),
+                     number = confirmation.number()] {
+    if (replicas_.find_pairing(id, pairing_id) == nullptr) return;
+    pb::PeerMessage reply = make_peer_message(id, pairing_id);
+    reply.set_confirmed_number(number);
+    inbound_.send(sender, reply);
+  };
+  if (confirmation.has_writer_id()) replicas_.set_writer(replica, confirmation.writer_id());
+  confirmation.writer_id() != 0 ? store_.flush(send_reply) : send_reply();
 }
 
 void Replicator::send_to_mirror(Replica& replica, const pb::PeerMessage& message, Buffer payload) {
@@ -92,12 +140,7 @@ void Replicator::handle_primary_message(NodeId sender, const pb::PeerMessage& me
     }
     add_to_flush_batch(*replica);
   } else if (message.has_confirm()) {
-    if (!is_attachment_current(*replica, message.confirm().attachment_number())) {
-      return replicas_.unpair_replica(*replica);
-    }
-    pb::PeerMessage reply = make_peer_message(replica->get_id(), replica->get_pairing_id());
-    reply.set_confirmed_number(message.confirm().number());
-    inbound_.send(sender, reply);
+    handle_confirmation(sender, *replica, message.confirm());
   } else {
     replicas_.commit_writes(*replica, Sequence(message.committed_sequence()));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "replication/inbound_peers.h"
@@ -12,7 +13,8 @@ namespace bulkhead {
 // confirmations of the primary's role.
 class Replicator {
  public:
-  // `on_progress` runs when a primary's committed sequence or received confirmation has advanced.
+  // `on_progress` runs when a primary's committed sequence or received confirmation has advanced,
+  // or its writer has been recorded.
   Replicator(Runtime& runtime, Store& store, ReplicaTable& replicas, InboundPeers& inbound,
              absl::AnyInvocable<void(Replica&)> on_progress);
 
@@ -23,6 +25,9 @@ class Replicator {
   Sequence submit_write(Replica& replica, ByteRange range, Buffer data);
   // Does nothing if a confirmation is pending or the replica is not paired.
   void request_confirmation(Replica& replica);
+  // Moves a primary toward `writer_id`, or 0 for no writer. Returns whether both members have it on
+  // disk, which must precede that writer's writes. Call it again after `on_progress`.
+  bool record_writer(Replica& replica, std::uint64_t writer_id);
 
   [[nodiscard]] NeighborGuard& get_neighbor_guard() { return neighbor_guard_; }
 
@@ -30,6 +35,8 @@ class Replicator {
   void handle_mirror_message(const pb::PeerMessage& message);
 
  private:
+  void send_confirmation(Replica& replica, std::optional<std::uint64_t> writer_id);
+  void handle_confirmation(NodeId sender, Replica& replica, const pb::Confirmation& confirmation);
   void send_to_mirror(Replica& replica, const pb::PeerMessage& message, Buffer payload);
   static bool is_next_write(const Replica& replica, const pb::ReplicatedWrite& write,
                             const Buffer& payload);

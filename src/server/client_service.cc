@@ -18,6 +18,10 @@ pb::ServerMessage make_reply(const pb::ClientMessage& request) {
   return reply;
 }
 
+std::uint64_t get_writer_id(const pb::Open& open) {
+  return open.writer_id() != 0 ? open.writer_id() : open.attachment_number();
+}
+
 }  // namespace
 
 void ClientService::add_connection(std::unique_ptr<Connection> connection) {
@@ -93,7 +97,18 @@ void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
   if (!replica.is_primary()) {
     context_.replicas.note_verifying_client(replica);
   } else if (open.epoch() == replica.get_epoch()) {
+    record_last_writer(replica, open);
     context_.replicas.verify_replica(replica);
+  }
+}
+
+// The client has had a write acknowledged, so any later write is its own. No write can follow
+// `open` before this primary has paired.
+void ClientService::record_last_writer(Replica& replica, const pb::Open& open) {
+  const pb::ReplicaRecord& record = replica.get_record();
+  const bool is_unknown = !record.has_writer_id() || record.is_unverified();
+  if (!replica.has_every_write() && (is_unknown || record.writer_id() == get_writer_id(open))) {
+    context_.replicas.set_writer(replica, open.is_settled() ? 0 : get_writer_id(open));
   }
 }
 
@@ -113,10 +128,13 @@ void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& req
   }
   Connection& connection = *connections_.at(client_id);
   sessions_[id] = {client_id,
-                   std::make_unique<Session>(context_, *replica, connection, request.request_id())};
+                   std::make_unique<Session>(context_, *replica, connection, request.request_id(),
+                                             get_writer_id(request.open()))};
   pb::ServerMessage reply = make_reply(request);
   reply.set_session_id(request.request_id());
   *reply.mutable_opened()->mutable_config() = replica->get_config();
+  reply.mutable_opened()->mutable_controllers()->Add(context_.controllers.begin(),
+                                                     context_.controllers.end());
   connection.send(reply);
 }
 
@@ -130,6 +148,7 @@ void ClientService::refuse_request(ClientId client_id, const pb::ClientMessage& 
   } else {
     closed.set_message("this node does not serve the volume now");
   }
+  closed.mutable_controllers()->Add(context_.controllers.begin(), context_.controllers.end());
   if (access == Access::kGranted) *closed.mutable_config() = replica->get_config();
   connections_.at(client_id)->send(reply);
 }
@@ -211,6 +230,8 @@ void ClientService::update_replica(PairId id) {
     } else {
       end_session(id, pb::Closed::NOT_SERVING, "this node no longer serves the volume");
     }
+  } else if (Replica* replica = find_member(id); replica != nullptr && replica->is_primary()) {
+    context_.replicator.record_writer(*replica, 0);
   }
   for (auto [watch, end] = watches_.equal_range(id); watch != end;) {
     watch = try_answer_watch(watch->second) ? watches_.erase(watch) : std::next(watch);
@@ -219,7 +240,9 @@ void ClientService::update_replica(PairId id) {
 
 void ClientService::advance_session(Replica& replica) {
   const auto found = sessions_.find(replica.get_id());
-  if (found != sessions_.end() && found->second.session->find_replica() != nullptr) {
+  if (found == sessions_.end()) {
+    context_.replicator.record_writer(replica, 0);
+  } else if (found->second.session->find_replica() != nullptr) {
     found->second.session->advance(replica);
   }
 }

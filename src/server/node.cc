@@ -73,7 +73,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
           runtime, store, replicas_, inbound_recovery_,
           [this](const std::vector<PairId>& ids) { controller_.query_configs(ids); },
           [this](const auto& proposal) { controller_.send_proposal(proposal); }),
-      clients_({runtime, store, replicas_, replicator_, repairer_, lease_}),
+      clients_({runtime, store, replicas_, replicator_, repairer_, lease_, options_.controllers}),
       controller_(
           runtime, network,
           {.addresses = options_.controllers, .role = Role::kController, .zone = options_.zone},

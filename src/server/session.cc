@@ -27,10 +27,11 @@ void charge_limit(TokenBucket& bucket, std::uint64_t amount, Time now) {
 }  // namespace
 
 Session::Session(SessionContext& context, Replica& replica, Connection& connection,
-                 std::uint64_t session_id)
+                 std::uint64_t session_id, std::uint64_t writer_id)
     : context_(context),
       connection_(connection),
       id_(session_id),
+      writer_id_(writer_id),
       pair_id_(replica.get_id()),
       instance_(replica.get_instance()),
       generation_(replica.get_session_generation()),
@@ -158,6 +159,7 @@ void Session::admit_requests(Replica& replica) {
     }
     if (next.is_write()) {
       next.confirmation_number = replica.get_next_confirmation();
+      has_submitted_write_ = true;
       unsequenced_writes_.push_back(std::move(next));
     } else {
       start_read(replica, std::move(next));
@@ -183,11 +185,14 @@ void Session::advance(Replica& replica) {
   }
   if (replica.get_writable_size() < replica.get_config().size_bytes() || !oversized_writes_.empty())
     sort_oversized_writes(replica);
+  const bool is_writer_recorded =
+      context_.replicator.record_writer(replica, has_submitted_write_ ? writer_id_ : 0);
   if (unsequenced_writes_.empty() && unproven_reads_.empty()) return;
   const Time now = context_.runtime.get_time();
   // A write needs proof too: once it is logged, a rejoin applies it even if its client is fenced.
   // It follows the commit of earlier sessions' writes, so that those cannot pile up in memory.
-  while (!unsequenced_writes_.empty() && Replicator::can_submit_write(replica) &&
+  while (!unsequenced_writes_.empty() && is_writer_recorded &&
+         Replicator::can_submit_write(replica) &&
          replica.get_stored().committed_sequence >= inherited_sequence_ &&
          fits_window(replica, unsequenced_writes_.front(), now) &&
          check_proof(replica, unsequenced_writes_.front(), now)) {
@@ -211,8 +216,10 @@ void Session::sort_oversized_writes(const Replica& replica) {
   }
 }
 
-bool Session::can_start_read(const Replica& replica, const Request& request) {
-  return replica.contains(request.range) && !replica.may_lack_fenced_writes() &&
+// A client without a writer_id shares its predecessor's, so a base read needs its own rule.
+bool Session::can_start_read(const Replica& replica, const Request& request) const {
+  return replica.contains(request.range) &&
+         (!replica.may_lack_writes_of_others(writer_id_) || is_bug_injected("read_unsettled")) &&
          (!request.is_base_read || replica.has_every_write());
 }
 

@@ -21,6 +21,7 @@ struct SessionContext {
   Replicator& replicator;
   Repairer& repairer;
   const Lease& lease;
+  const std::vector<std::string>& controllers;
   RequestStatistics reads;
   RequestStatistics writes;
 };
@@ -30,7 +31,11 @@ struct SessionContext {
 class Session {
  public:
   Session(SessionContext& context, Replica& replica, Connection& connection,
-          std::uint64_t session_id);
+          std::uint64_t session_id, std::uint64_t writer_id);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  // The change lets ClientService clear the replica's writer.
+  ~Session() { context_.replicas.notify_change(pair_id_); }
 
   // The replica, if it is still the primary and the attachment that opened the session is current.
   [[nodiscard]] Replica* find_replica() const;
@@ -80,7 +85,7 @@ class Session {
   [[nodiscard]] bool fits_window(const Replica& replica, const Request& request, Time now) const;
   Request take_next_write(const Replica& replica, Time now);
   void sort_oversized_writes(const Replica& replica);
-  static bool can_start_read(const Replica& replica, const Request& request);
+  [[nodiscard]] bool can_start_read(const Replica& replica, const Request& request) const;
   void start_read(Replica& replica, Request request);
   void handle_content(Request request, ReadResult content);
   void repair_and_reread(Replica& replica, Request request,
@@ -95,6 +100,8 @@ class Session {
   SessionContext& context_;
   Connection& connection_;
   std::uint64_t id_;
+  std::uint64_t writer_id_;
+  bool has_submitted_write_ = false;
   PairId pair_id_;
   std::uint64_t instance_;
   std::uint64_t generation_;

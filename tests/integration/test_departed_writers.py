@@ -66,6 +66,50 @@ def test_read_waits_for_the_write_of_a_client_that_has_exited(pair_cluster):
     check_read_waits_and_stays(pair_cluster, uri, mirror)
 
 
+def fail_over(cluster):
+    """Returns the killed primary, once the other member has taken over."""
+    volume = cluster.get_volume("data")
+    cluster.kill_processes(volume["primary"])
+    wait_until(lambda: cluster.get_volume("data")["primary"] == volume["mirror"], "the failover")
+    return volume["primary"]
+
+
+@pytest.mark.parametrize("is_detached", [False, True])
+def test_read_waits_for_a_write_that_only_the_absent_member_may_hold(pair_cluster, is_detached):
+    uri = pair_cluster.attach_volume("data")
+    write_range(connect_nbd(uri), OLD_BLOCK)
+    mirror = pair_cluster.get_volume("data")["mirror"]
+    pair_cluster.pause_processes(mirror)
+    with submit_write(uri):
+        (primary,) = {server.name for server in pair_cluster.list_processes("server")} - {mirror}
+        pair_cluster.kill_processes(primary, mirror)
+        pair_cluster.start_processes(mirror)
+        wait_until(lambda: pair_cluster.get_volume("data")["primary"] == mirror, "the failover")
+        if is_detached:
+            pair_cluster.cli.run("volume", "detach", "data")
+            uri = pair_cluster.create_cli_for_agent("agent-2").run(
+                "volume", "attach", "data")["nbd_uri"]
+        else:
+            pair_cluster.kill_processes("agent-1")
+            pair_cluster.start_processes("agent-1")
+    check_read_waits_and_stays(pair_cluster, uri, primary)
+
+
+@pytest.mark.parametrize("is_detached", [False, True])
+def test_lone_member_serves_the_successor_of_a_settled_writer(pair_cluster, is_detached):
+    uri = pair_cluster.attach_volume("data")
+    write_range(connect_nbd(uri), OLD_BLOCK)
+    fail_over(pair_cluster)
+    if is_detached:
+        pair_cluster.cli.run("volume", "detach", "data")
+        uri = pair_cluster.attach_volume("data")
+    else:
+        assert read_range(connect_nbd(uri), 4096) == OLD_BLOCK
+        pair_cluster.kill_processes("agent-1")
+        pair_cluster.start_processes("agent-1")
+    assert read_range(connect_nbd(uri), 4096) == OLD_BLOCK
+
+
 def test_closed_connections_with_waiting_writes_keep_nobody_out(pair_cluster):
     uri = pair_cluster.attach_volume("data")
     write_range(connect_nbd(uri), OLD_BLOCK)

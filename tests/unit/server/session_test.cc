@@ -34,6 +34,13 @@ class ReopenedSessionTest : public testing::Test, public ScriptedZone {
     message.mutable_open()->set_attachment_secret(config.attachment_secret());
     message.mutable_open()->set_acknowledged_sequence(find_replica(0)->get_stored().last_sequence);
     connection_->send(message);
+    send_requests(kind, count);
+  }
+
+  void send_requests(pb::IoRequest::Kind kind, int count) {
+    pb::ClientMessage message;
+    message.set_volume_id(kVolumeId);
+    message.set_session_id(last_session_id_);
     message.mutable_io()->set_kind(kind);
     message.mutable_io()->set_length(kMiB);
     for (int index = 0; index < count; ++index) {
@@ -62,8 +69,12 @@ TEST_F(ReopenedSessionTest, ReadsOfEndedSessionsCountAgainstTheLimit) {
 }
 
 TEST_F(ReopenedSessionTest, WritesWaitForThoseOfEndedSessions) {
+  // A session's first write needs the disk before it is sequenced.
+  run_session(pb::IoRequest::WRITE, 1);
+  ASSERT_TRUE(world.run_until([&] { return std::exchange(reply_count_, 0) == 1; }, 5s));
   const Sequence sequence = find_replica(0)->get_stored().last_sequence;
   set_disk_hung(true);
+  send_requests(pb::IoRequest::WRITE, 2);
   for (int index = 0; index < 8; ++index) run_session(pb::IoRequest::WRITE, 2);
   EXPECT_EQ(find_replica(0)->get_stored().committed_sequence, sequence);
   EXPECT_EQ(find_replica(0)->get_stored().last_sequence, sequence + 2);

@@ -1,0 +1,60 @@
+# Writes that nobody waits for
+
+## Problem
+
+Two reads of a block returned old and then new data with no write between them. The write came from a
+writer that had gone: an NBD client that exited, an agent that restarted, or an attachment that was
+detached. Only a forced detach had a rule. Separately, a dead NBD client's unread write landed on its
+successor's in about 2% of tries.
+
+## In the agent
+
+The first defence was a timing argument: reading resumed only after a send had succeeded, "which shows
+that the client is still there". It shows that the client was there at the send. It also did nothing
+for a connection that was not paused, whose bytes the event loop may deliver after a later client's.
+
+| Option | Result |
+|---|---|
+| Make a new connection's handshake wait for the closed ones | A successor may have been connected all along, and a stalled write would keep every new client out |
+| Order every read after the earlier overlapping writes | Simple, but on a lone primary it holds reads of blocks whose writer is alive and waiting |
+| Poll all connections before every request | Correct, and one system call for each request and connection |
+| Ask the kernel only where order can be observed (chosen) | Before a write, if another connection has sent a request since this one was last checked. Before a read, if it overlaps a pending write. A single connection pays for one check |
+
+The unread writes of a dead client are dropped. Those that the library holds go behind a barrier.
+Marking each pending write would make a crowd of exiting clients quadratic, so a barrier only counts its
+writes. While one is pending, every read that overlaps any unfinished write waits for it.
+
+## On the servers
+
+A lone member cannot know what its absent peer has logged. It can know whose writes those may be.
+
+| Option | Result |
+|---|---|
+| Treat every detach as forced | Misses an agent's restart, and holds reads after a clean detach |
+| The client says whether its predecessor settled, from its own state and a flag of the detach call | A program that uses the library has no such state, so its first read of a degraded volume would always wait |
+| Both members record the writer before its first write (chosen) | Needs nothing from the controller, the API or the agent's disk. It costs one round trip and flush for each session that writes |
+
+The primary clears the record by itself when the writer's session ends, because the stream delivers the
+earlier writes first. So even a killed agent delays nobody if the pair was healthy. Only a writer that
+left while the primary that it last wrote to was away does.
+
+A first draft recorded the writer only on the mirror. That is wrong: the primary sends a write while
+logging it, so after a power loss the mirror may be ahead. The draft also kept a session across an epoch
+that its primary had not seen. The session's held writes could then be logged after another client had
+read the blocks on the other member.
+
+The announcement rides on the mirror's confirmation of the primary's role. A released mirror answers it
+without storing anything, so a mixed pair keeps writing. A record without the field, from a released
+disk or a released primary, means "unknown", and reads on that member alone wait for the next pairing.
+
+## Memory
+
+Each connection could hold 127 MiB: the limit was checked before a request, not with it, and a partly
+sent reply keeps its whole buffer. Writes of reset connections counted against nothing. Now a request
+reserves its size before its payload is read, and the reservation travels with the library's callback.
+
+One limit for the whole agent would let stalled volumes stop healthy ones. Allowing every volume one
+request of any size is no bound at 64 MiB times a thousand volumes. So each volume has 4 MiB of its
+own, and half of the pool is kept for first requests. A request above 4 MiB on a healthy volume still
+waits if stalled volumes fill the pool with single large requests, which takes at least four of 64 MiB.
+Streaming large requests in pieces would remove that, but a simple reply cannot report an error midway.
