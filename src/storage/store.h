@@ -178,6 +178,8 @@ class Store {
   // Both fail with kResourceExhausted if the provisioned bytes would exceed the capacity.
   virtual Status create_replica(PairId id, std::uint64_t size, std::string metadata) = 0;
   virtual Status grow_replica(PairId id, std::uint64_t size) = 0;
+  // Gives up the whole chunks beyond `size` that follow the last one written or trimmed.
+  virtual void shrink_replica(PairId id, std::uint64_t size) = 0;
   // The id may be created again at once. Reads and listings in flight complete with unspecified
   // content.
   virtual void delete_replica(PairId id) = 0;

@@ -59,6 +59,18 @@ const CatalogEntry& Catalog::get_replica(PairId id) const {
   return *replica;
 }
 
+std::uint64_t CatalogEntry::get_used_size() const {
+  std::uint64_t size = 0;
+  for (const Rows* map : {&rows, &trimmed_rows}) {
+    if (!map->empty())
+      size = std::max(size, (map->rbegin()->first + std::uint64_t{1}) * kChunkSize);
+  }
+  for (const UncommittedWrite& write : stored.uncommitted_writes) {
+    size = std::max(size, round_up(write.range.get_end(), kChunkSize));
+  }
+  return size;
+}
+
 Status Catalog::validate_record(const Record& record) const {
   const std::size_t size_limit =
       record.type == RecordType::kSetScrubState ? kMaxScrubStateSize : kMaxMetadataSize;
@@ -81,6 +93,13 @@ Status Catalog::validate_record(const Record& record) const {
   switch (record.type) {
     case RecordType::kGrowReplica:
       return validate_size(stored.size, record.range.length);
+    case RecordType::kShrinkReplica:
+      if (record.range.length % kChunkSize == 0 && record.range.length < stored.size &&
+          record.range.length >= replica->get_used_size()) {
+        return {};
+      }
+      return make_error(StatusCode::kInvalidArgument, "a replica of {} bytes cannot shrink to {}",
+                        stored.size, record.range.length);
     case RecordType::kCommit:
       return validate_sequence(stored, record.sequence, record.sequence <= stored.last_sequence);
     case RecordType::kWrite:
@@ -141,6 +160,7 @@ void Catalog::apply_record(Record record) {
       stored.metadata = std::move(record.metadata);
       break;
     case RecordType::kGrowReplica:
+    case RecordType::kShrinkReplica:
       resize_replica(stored, record.range.length);
       break;
     case RecordType::kDeleteReplica:

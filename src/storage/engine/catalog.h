@@ -25,6 +25,9 @@ struct CatalogEntry {
   // These have no extent and no written block, and keep the version of the trim.
   Rows trimmed_rows;
   BadBlockMarks bad_blocks{stored.bad_block_counts};
+
+  // The end of the last chunk that has been written or trimmed.
+  [[nodiscard]] std::uint64_t get_used_size() const;
 };
 
 // The replicas and the node's metadata. Live mutations and log replay both go through

@@ -31,7 +31,8 @@ enum class RecordType : std::uint8_t {
   kClearLogDamage = 15,
   kSetScrubState = 16,
   kMarkBadBlocks = 17,  // The metadata is a MarkGroup.
-  kLast = kMarkBadBlocks,
+  kShrinkReplica = 18,
+  kLast = kShrinkReplica,
 };
 
 // The encoded size of a record without blocks, besides its metadata.
@@ -43,7 +44,7 @@ inline constexpr std::uint64_t kMetadataRecordOverhead = sizeof(RecordType) + si
 struct Record {
   RecordType type = RecordType::kEndGeneration;
   PairId pair_id;
-  ByteRange range;    // For kCreateReplica and kGrowReplica, the length is the new size.
+  ByteRange range;    // For a record that sets a replica's size, the length is that size.
   Sequence sequence;  // For kInstallBlocks, the chunk's version.
   std::string metadata;
 
@@ -56,7 +57,8 @@ struct Record {
   std::uint64_t batch_number = 0;  // Not encoded. Set once the record is in a batch.
 
   [[nodiscard]] bool is_for_replica() const {
-    return type < RecordType::kSetNodeMetadata || type == RecordType::kMarkBadBlocks;
+    return type < RecordType::kSetNodeMetadata || type == RecordType::kMarkBadBlocks ||
+           type == RecordType::kShrinkReplica;
   }
   [[nodiscard]] bool has_blocks() const {
     return type == RecordType::kWrite || type == RecordType::kInstallBlocks;

@@ -122,6 +122,13 @@ class DiskStore final : public Store {
     return try_submit_record({.type = RecordType::kGrowReplica, .pair_id = id, .range = {0, size}});
   }
 
+  void shrink_replica(PairId id, std::uint64_t size) override {
+    const CatalogEntry& replica = *catalog_.find_replica(id);
+    const std::uint64_t new_size = std::max(round_up(size, kChunkSize), replica.get_used_size());
+    if (new_size >= replica.stored.size) return;
+    submit_record({.type = RecordType::kShrinkReplica, .pair_id = id, .range = {0, new_size}});
+  }
+
   void delete_replica(PairId id) override {
     submit_record({.type = RecordType::kDeleteReplica, .pair_id = id});
   }

@@ -410,10 +410,22 @@ class Workload {
     store_->install_chunk(id, range.offset / kChunkSize, chunk, version);
   }
 
-  // Creates or grows a replica, often to exactly the capacity.
+  void shrink_replica(PairId id, ModelReplica& replica) {
+    const std::uint64_t size = random_.draw_between(1, replica.get_size());
+    store_->shrink_replica(id, size);
+    const std::uint64_t new_size = store_->find_replica(id)->size;
+    require(new_size >= size && new_size <= replica.get_size(), "wrong size after shrinking");
+    require(replica.chunk_versions.empty() ||
+                replica.chunk_versions.rbegin()->first * kChunkSize < new_size,
+            "shrinking dropped a written chunk");
+    replica.blocks.resize(new_size / kBlockSize);
+  }
+
+  // Creates or grows a replica, often to exactly the capacity, or shrinks one.
   void provision(Model& model) {
     const PairId id(random_.draw_between(1, 4));
     const bool exists = model.replicas.contains(id);
+    if (exists && random_.draw_chance(0.3)) return shrink_replica(id, model.replicas.at(id));
     const std::uint64_t growth =
         random_.draw_chance(0.3) ? std::max(capacity_ - model.get_provisioned_bytes(), kBlockSize)
                                  : round_up(random_.draw_between(1, capacity_ / 2), kBlockSize);

@@ -222,6 +222,16 @@ TEST_F(StoreTest, RefusesInvalidReplicas) {
   EXPECT_EQ(store_->grow_replica(kVolume, kMiB).code(), StatusCode::kInvalidArgument);
 }
 
+TEST_F(StoreTest, ShrinkingReturnsOnlyTheChunksAfterTheLastWrite) {
+  store_.write(kVolume, 3 * kChunkSize, {1});
+  store_->shrink_replica(kVolume, kBlockSize);
+  ASSERT_TRUE(store_.flush());
+  ASSERT_TRUE(store_.restart().ok());
+  EXPECT_EQ(store_->get_provisioned_bytes(), 4 * kChunkSize);
+  EXPECT_EQ(store_.read(kVolume, 3 * kChunkSize, 1), Tags{1});
+  EXPECT_TRUE(store_->grow_replica(kVolume, kCapacity).ok());
+}
+
 TEST_F(StoreTest, ReadOnlyStoreReplaysTheLogAndWritesNothing) {
   store_.write(kVolume, 0, {1});
   ASSERT_TRUE(store_.flush());
