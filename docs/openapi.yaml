@@ -445,6 +445,9 @@ components:
         primary: {type: string, description: The server's name}
         mirror: {type: string}
         health: {enum: [healthy, degraded, unavailable]}
+        client_wait_seconds:
+          description: How long a request has waited, as the client reports it. 0 unless it is stalled.
+          type: number
         health_reason: {type: string, description: Why the volume is not writable; empty if it is}
         attached_host: {type: [string, "null"], description: Null once the last attachment is fenced}
         attached_agent_id: {type: [string, "null"]}
@@ -657,6 +660,7 @@ components:
         healthy_count: *count
         degraded_count: *count
         unavailable_count: *count
+        stalled_count: *count
         feature_level: *count
         notices: {type: array, items: {type: string}, description: What waits for an operator}
     ServerList:

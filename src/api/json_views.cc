@@ -99,6 +99,7 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
           {"mirror", config.mirror().server_name()},
           {"health", absl::AsciiStrToLower(pb::Volume::Health_Name(volume.health()))},
           {"health_reason", volume.health_reason()},
+          {"client_wait_seconds", volume.client_wait_seconds()},
           {"attached_host", volume.is_attached() ? JsonView(volume.attached_host()) : JsonView()},
           {"attached_agent_id", render_optional_text(volume.agent_id())},
           {"pending_operations", render_array(config.operations(), render_operation)},
@@ -214,6 +215,7 @@ JsonView render_zone_summary(const pb::ZoneStatus& status) {
           {"provisioned_bytes", provisioned_bytes},
           {"healthy_count", status.healthy_count()},
           {"degraded_count", status.degraded_count()},
+          {"stalled_count", status.stalled_count()},
           {"unavailable_count", status.unavailable_count()},
           {"feature_level", to_number(to_feature_level(status.feature_level()))},
           {"notices", std::vector<std::string>(status.notices().begin(), status.notices().end())}};

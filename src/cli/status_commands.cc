@@ -14,6 +14,17 @@ std::string format_budget(const json& recovery) {
   return format_rate_field(recovery, "budget_bytes_per_second");
 }
 
+// Placement hears of a waiting writer from a live member within a second. The controller hears of
+// every stall from the client, but seconds later.
+std::string format_stalled_count(const json& zone) {
+  const json& summary = zone.at("summary");
+  const json& recovery = zone.at("recovery");
+  if (summary.is_null() && recovery.is_null()) return "?";
+  return std::to_string(
+      std::max(summary.is_null() ? 0 : summary.value("stalled_count", 0),
+               recovery.is_null() ? 0 : recovery.value("waiting_writer_count", 0)));
+}
+
 Row format_zone(const json& zone) {
   Row row{format_field(zone, "zone")};
   if (const json& summary = zone.at("summary"); !summary.is_null()) {
@@ -26,9 +37,9 @@ Row format_zone(const json& zone) {
              format_size_field(summary, "capacity_bytes")});
   }
   row.resize(6, "?");
+  row.push_back(format_stalled_count(zone));
   if (const json& recovery = zone.at("recovery"); !recovery.is_null()) {
-    row.insert(row.end(), {format_field(recovery, "waiting_writer_count"),
-                           format_field(recovery, "active_count"),
+    row.insert(row.end(), {format_field(recovery, "active_count"),
                            format_field(recovery, "queued_count"), format_budget(recovery)});
   }
   row.resize(10, "?");

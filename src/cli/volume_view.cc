@@ -125,6 +125,10 @@ std::string format_volume_list(const json& list) {
 std::string format_explanation(const json& explanation) {
   const json& volume = explanation.at("volume");
   std::string text = format_health(volume);
+  if (volume.value("client_wait_seconds", 0.0) > 0) {
+    text += fmt::format("Its client has waited {}.\n",
+                        format_seconds_field(volume, "client_wait_seconds"));
+  }
   if (volume.at("health") == "unavailable") {
     text += fmt::format("Reads wait too. There is no live copy to recover from. Start {} or {}.\n",
                         format_field(volume, "primary"), format_field(volume, "mirror"));

@@ -267,6 +267,8 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
     return call->send_reply(make_unconfirmed_error(zone_));
   }
   if (record != nullptr && is_current_attachment(*record, request.locate_volume())) {
+    zone_.stalls.apply_report(*record, request.locate_volume(),
+                              are_members_healthy(zone_, *record));
     return call->send_reply(make_volume_reply(request, *record));
   }
   // A refusal ends the attachment for good, and only a node's registration reveals a loss of etcd.

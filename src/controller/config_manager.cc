@@ -1,9 +1,12 @@
 #include "controller/config_manager.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "common/check.h"
 #include "common/injected_bug.h"
+#include "common/volume_id.h"
 #include "controller/completion_counter.h"
 #include "controller/etcd_keys.h"
 #include "controller/volume_policy.h"
@@ -19,7 +22,8 @@ constexpr std::size_t kMaxWaitingProposalCount = 4;
 }  // namespace
 
 ConfigManager::ConfigManager(Runtime& runtime, ZoneState& zone, NodeService& nodes)
-    : zone_(zone),
+    : runtime_(runtime),
+      zone_(zone),
       nodes_(nodes),
       deferred_writer_(runtime, zone, std::bind_front(&ConfigManager::rewrite_record, this)),
       tombstones_(runtime, zone, nodes) {}
@@ -142,8 +146,11 @@ void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& propos
       released.clear_retained_node_id();
       return commit_next_epoch(std::move(released));
     }
+    case pb::Proposal::TAKE_OVER:
+      return handle_takeover(*record, sender_id);
     case pb::Proposal::SWAP_ROLES:
       if (sender_id == record->primary_node_id() &&
+          !takeovers_.is_held_down(id, runtime_.get_time()) &&
           can_become_primary(id, zone_.nodes.get_node(NodeId(record->mirror_node_id())))) {
         commit_swap(*record);
       }
@@ -175,6 +182,20 @@ void ConfigManager::commit_swap(const pb::VolumeRecord& current) {
   record.set_primary_node_id(current.mirror_node_id());
   record.set_mirror_node_id(current.primary_node_id());
   commit_next_epoch(std::move(record), [this] { ++counters_.failover_count; });
+}
+
+// A primary that is silent here too is left to the failure detector, which paces a mass failover.
+void ConfigManager::handle_takeover(const pb::VolumeRecord& current, NodeId sender_id) {
+  const VolumeId id(current.volume_id());
+  if (sender_id != current.mirror_node_id() ||
+      zone_.nodes.get_node(NodeId(current.primary_node_id())).liveness != Liveness::kUp ||
+      !can_become_primary(id, zone_.nodes.get_node(sender_id))) {
+    return;
+  }
+  spdlog::info("volume {}: its client cannot reach the primary, so the mirror takes over",
+               format_volume_id(id));
+  takeovers_.record_takeover(id, runtime_.get_time());
+  commit_swap(current);
 }
 
 void ConfigManager::commit_cutover(const pb::VolumeRecord& current, NodeId source_id,

@@ -6,6 +6,7 @@
 
 #include "controller/deferred_writer.h"
 #include "controller/node_service.h"
+#include "controller/takeover_history.h"
 #include "controller/tombstone_collector.h"
 
 namespace bulkhead {
@@ -50,15 +51,18 @@ class ConfigManager {
   void finish_change(VolumeId id);
   void commit_next_epoch(pb::VolumeRecord record, Callback on_published = {});
   void commit_swap(const pb::VolumeRecord& current);
+  void handle_takeover(const pb::VolumeRecord& current, NodeId sender_id);
   void commit_cutover(const pb::VolumeRecord& current, NodeId source_id,
                       const pb::Proposal& proposal);
   void push_config(NodeId node_id, VolumeId id);
 
+  Runtime& runtime_;
   ZoneState& zone_;
   NodeService& nodes_;
   DeferredWriter deferred_writer_;
   absl::flat_hash_map<VolumeId, Change> changes_;
   TombstoneCollector tombstones_;
+  TakeoverHistory takeovers_;
   Counters counters_;
 };
 

@@ -13,6 +13,8 @@ void collect_zone_metrics(const pb::ZoneStatus& zone, MetricSet& metrics) {
                                       {"unavailable", zone.unavailable_count()}}) {
     metrics.add_gauge("zone_volumes", "The zone's volumes.", count, {{"health", health}});
   }
+  metrics.add_gauge("zone_stalled_volumes", "Volumes whose client reports a waiting request.",
+                    zone.stalled_count());
   std::map<std::string_view, bool> is_up_by_server;
   for (const pb::NodeStatus& node : zone.nodes()) {
     is_up_by_server.try_emplace(node.description().member().server_name(), true).first->second &=

@@ -24,6 +24,10 @@ constexpr Duration kUrgentLeaseRemainder = 450ms;
 constexpr std::size_t kLargeZoneNodeCount = 2000;
 constexpr Duration kLargeZoneLeaseRemainder = 625ms;
 constexpr Duration kLargeZoneBatchInterval = 50ms;
+// The reads of a lone primary wait for a lease each. These bound what they cost etcd and the
+// leader.
+constexpr Duration kPromptLeaseInterval = 4ms;
+constexpr Duration kPromptLeaseIntervalPerNode = 20us;
 constexpr Duration kRefusalThreshold = 1250ms;
 constexpr Duration kEtcdStallThreshold = 750ms;
 
@@ -207,7 +211,9 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   }
 
   const Time lease_expiry = is_first ? now : session.channel.get_lease_expiry();
-  if (!is_large_zone() || lease_expiry < now + kLargeZoneLeaseRemainder) {
+  if (heartbeat.needs_prompt_lease()) schedule_prompt_leases(now);
+  if (!is_large_zone() || heartbeat.needs_prompt_lease() ||
+      lease_expiry < now + kLargeZoneLeaseRemainder) {
     session.lease_request = {node.get_id(), session.incarnation, heartbeat.number(), now};
   }
   session.needs_lease_soon = lease_expiry < now + kUrgentLeaseRemainder;
@@ -351,6 +357,15 @@ void NodeService::run_tick() {
   if (zone_.needs_rebuild) return;
   const Duration interval = is_large_zone() ? kLargeZoneBatchInterval : kRenewalBatchInterval;
   if (is_lease_urgent || now - leases_requested_at_ >= interval) request_leases(now);
+}
+
+void NodeService::schedule_prompt_leases(Time now) {
+  if (prompt_lease_timer_.is_pending()) return;
+  const Time due_at = leases_requested_at_ + kPromptLeaseInterval +
+                      kPromptLeaseIntervalPerNode * std::ssize(sessions_);
+  prompt_lease_timer_.start(std::max(due_at, now) - now, [this] {
+    if (!zone_.needs_rebuild) request_leases(runtime_.get_time());
+  });
 }
 
 void NodeService::request_leases(Time now) {

@@ -90,6 +90,7 @@ class NodeService {
   void report_node_changed(NodeId id);
   void push_to_peers(NodeId id);
   void run_tick();
+  void schedule_prompt_leases(Time now);
   void request_leases(Time now);
   void grant_leases(const std::vector<LeaseRequest>& requests);
 
@@ -108,6 +109,7 @@ class NodeService {
   std::uint32_t mark_group_ = 0;
   std::int64_t resigning_node_count_ = 0;
   Timer tick_timer_;
+  Timer prompt_lease_timer_{runtime_};
   Timer mark_timer_;
 };
 

@@ -4,6 +4,7 @@
 #include "controller/notice_list.h"
 #include "controller/record_writer.h"
 #include "controller/revocation_set.h"
+#include "controller/stall_table.h"
 #include "controller/volume_table.h"
 #include "protocol/feature_level.h"
 
@@ -15,7 +16,8 @@ struct ZoneState {
       : writer(runtime, etcd, std::move(fence), std::move(on_fenced)),
         nodes(writer),
         revocations(writer),
-        notices(runtime) {}
+        notices(runtime),
+        stalls(runtime) {}
 
   // Whether a volume without a record may be on a server that has not reported.
   [[nodiscard]] bool may_lack_volumes() const {
@@ -33,6 +35,7 @@ struct ZoneState {
   VolumeTable volumes;
   RevocationSet revocations;
   NoticeList notices;
+  StallTable stalls;
   pb::ZoneIdentity identity;
   FeatureLevel feature_level = kNewestFeatureLevel;  // The committed one.
   // What a node must support. It is above `feature_level` while that is being raised.

@@ -52,9 +52,40 @@ void count_volumes_by_health(const ZoneState& zone, pb::ZoneStatus& status) {
       unusable_member_counts, [](const auto& entry) { return entry.second >= kMemberCount; }));
   status.set_degraded_count(unusable_member_counts.size() - status.unavailable_count());
   status.set_healthy_count(zone.volumes.get_volume_count() - unusable_member_counts.size());
+
+  for (const VolumeId id : zone.stalls.list_reported_volumes()) {
+    const pb::VolumeRecord* record = zone.volumes.find(id);
+    const bool is_healthy = !unusable_member_counts.contains(id);
+    if (record == nullptr || zone.stalls.find_stall(*record, is_healthy) == nullptr) continue;
+    status.set_stalled_count(status.stalled_count() + 1);
+    if (!is_healthy) continue;
+    status.set_healthy_count(status.healthy_count() - 1);
+    status.set_degraded_count(status.degraded_count() + 1);
+  }
+}
+
+// A volume is healthy only if its client makes progress.
+void describe_stall(const ZoneState& zone, const pb::VolumeRecord& record, pb::Volume& volume) {
+  const bool is_healthy = volume.health() == pb::Volume::HEALTHY;
+  const StallTable::Stall* stall = zone.stalls.find_stall(record, is_healthy);
+  if (stall == nullptr) return;
+  volume.set_client_wait_seconds(to_seconds(zone.stalls.get_wait(*stall)));
+  if (!is_healthy) return;
+  volume.set_health(pb::Volume::DEGRADED);
+  volume.set_health_reason(fmt::format("both servers are up and in sync, but host {} {} primary {}",
+                                       record.attached_host(),
+                                       stall->is_primary_unreachable ? "cannot reach"
+                                       : stall->has_waiting_writer   ? "waits for a write on"
+                                                                     : "waits for a read on",
+                                       volume.config().primary().server_name()));
 }
 
 }  // namespace
+
+bool are_members_healthy(const ZoneState& zone, const pb::VolumeRecord& record) {
+  const auto [primary, mirror] = get_members(zone, record);
+  return get_health(VolumeId(record.volume_id()), primary, mirror) == pb::Volume::HEALTHY;
+}
 
 pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record,
                            bool includes_secret) {
@@ -69,6 +100,7 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
     volume.set_health(pb::Volume::UNAVAILABLE);
     volume.set_health_reason(get_message(make_unconfirmed_error(zone, record)));
   }
+  describe_stall(zone, record, volume);
   volume.set_is_attached(!record.attachment_secret().empty());
   volume.set_attached_host(record.attached_host());
   volume.set_agent_id(get_agent_id(record));

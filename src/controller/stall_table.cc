@@ -1,0 +1,60 @@
+#include "controller/stall_table.h"
+
+#include "protocol/timing.h"
+
+namespace bulkhead {
+namespace {
+
+// A stalled client repeats its report within 26 s.
+constexpr Duration kReportLifetime = std::chrono::seconds(30);
+
+}  // namespace
+
+void StallTable::apply_report(const pb::VolumeRecord& record, const pb::LocateVolume& report,
+                              bool are_members_healthy) {
+  const VolumeId id(record.volume_id());
+  const bool has_limits = record.iops_limit() != 0 || record.bytes_per_second_limit() != 0;
+  const bool may_be_throttled =
+      has_limits && are_members_healthy && !report.is_primary_unreachable();
+  if (report.wait_ms() == 0 || may_be_throttled) {
+    stalls_.erase(id);
+    return;
+  }
+  const Time now = runtime_.get_time();
+  stalls_[id] = {.attachment_number = report.attachment_number(),
+                 .started_at = now - to_duration(report.wait_ms()),
+                 .reported_at = now,
+                 .has_waiting_writer = report.has_waiting_writer(),
+                 .is_primary_unreachable = report.is_primary_unreachable(),
+                 .were_members_healthy = are_members_healthy};
+  if (!expiry_timer_.is_pending()) remove_expired_stalls();
+}
+
+const StallTable::Stall* StallTable::find_stall(const pb::VolumeRecord& record,
+                                                bool are_members_healthy) const {
+  const auto found = stalls_.find(VolumeId(record.volume_id()));
+  if (found == stalls_.end()) return nullptr;
+  const Stall& stall = found->second;
+  // Once the members have recovered, a stall counts only if the client reports it again.
+  const bool is_current = stall.attachment_number == record.attachment_number() &&
+                          runtime_.get_time() - stall.reported_at < kReportLifetime &&
+                          (stall.were_members_healthy || !are_members_healthy);
+  return is_current ? &stall : nullptr;
+}
+
+std::vector<VolumeId> StallTable::list_reported_volumes() const {
+  std::vector<VolumeId> ids;
+  ids.reserve(stalls_.size());
+  for (const auto& [id, stall] : stalls_) ids.push_back(id);
+  return ids;
+}
+
+void StallTable::remove_expired_stalls() {
+  const Time now = runtime_.get_time();
+  absl::erase_if(stalls_, [&](const auto& entry) {
+    return now - entry.second.reported_at >= kReportLifetime;
+  });
+  if (!stalls_.empty()) expiry_timer_.start(kReportLifetime, [this] { remove_expired_stalls(); });
+}
+
+}  // namespace bulkhead
