@@ -36,13 +36,19 @@ bool update_kept_copies(NodeState& node, const pb::Heartbeat& heartbeat, bool is
     return false;
   }
   if (is_first) node.kept_copies.clear();
-  for (const std::uint64_t id : heartbeat.unkept_volume_ids()) node.kept_copies.erase(VolumeId(id));
+  for (const VolumeId id : convert_integers<VolumeId>(heartbeat.unkept_volume_ids())) {
+    const auto copy = node.kept_copies.extract(id);
+    // A former member has been deleted. A member has only become trusted.
+    if (copy && copy.mapped().reason() != pb::KeptCopy::UNTRUSTED_MEMBER)
+      node.unknown_ids.erase(id);
+  }
   for (const pb::KeptCopy& copy : heartbeat.kept_copies()) {
     node.kept_copies[VolumeId(copy.volume_id())] = copy;
   }
-  const bool had_former_replicas = node.record.has_former_replicas();
-  node.record.set_has_former_replicas(node.find_former_replica() != nullptr);
-  return had_former_replicas != node.record.has_former_replicas();
+  const bool has_replicas = node.find_former_replica() != nullptr || !node.unknown_ids.empty();
+  if (has_replicas == node.record.has_nonmember_replicas()) return false;
+  node.record.set_has_nonmember_replicas(has_replicas);
+  return true;
 }
 
 void add_kept_copies(const ZoneState& zone, VolumeId id, pb::Volume& volume) {

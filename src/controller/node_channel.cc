@@ -39,7 +39,9 @@ void NodeChannel::open(Connection& connection, const pb::Register& registration,
 void NodeChannel::add_missing_configs(const pb::Register& registration,
                                       pb::Registered& registered) {
   const VolumeTable::NodeUsage& usage = zone_.volumes.get_node_usage(node_id_);
-  const bool has_moved = zone_.nodes.get_node(node_id_).record.has_moved();
+  NodeState& node = zone_.nodes.get_node(node_id_);
+  node.unknown_ids.clear();
+  const bool has_moved = node.record.has_moved();
   bool has_any_peer_moved = false;
   for (const auto& [peer_id, count] : usage.volume_counts_by_peer) {
     const NodeState& peer = zone_.nodes.get_node(peer_id);
@@ -57,6 +59,7 @@ void NodeChannel::add_missing_configs(const pb::Register& registration,
   }
   for (const auto& [id, known_version] : known_versions) {
     const pb::VolumeRecord* record = zone_.volumes.find_for_node(id, node_id_);
+    if (record == nullptr && zone_.volumes.find(id) == nullptr) node.unknown_ids.insert(id);
     if (record == nullptr) continue;
     if (is_member(*record, node_id_) && known_version == record->version() && !has_moved &&
         !zone_.nodes.get_node(get_peer_id(*record, node_id_)).record.has_moved()) {

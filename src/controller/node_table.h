@@ -27,6 +27,8 @@ struct NodeState {
   absl::btree_map<VolumeId, pb::ReplicaCondition::State> conditions;
   absl::btree_set<VolumeId> undersized_ids;  // See Heartbeat.undersized_volume_ids.
   absl::btree_map<VolumeId, pb::KeptCopy> kept_copies;
+  // The replicas of its last registration whose volumes had no record.
+  absl::btree_set<VolumeId> unknown_ids;
 
   [[nodiscard]] const pb::Member& get_member() const { return record.description().member(); }
   [[nodiscard]] NodeId get_id() const { return NodeId(get_member().node_id()); }

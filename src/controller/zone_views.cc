@@ -157,13 +157,18 @@ std::string explain_retention(const ZoneState& zone, const NodeState& node,
   }
   if (const pb::KeptCopy* copy = node.find_former_replica()) {
     return fmt::format(
-        "keeps a copy of volume {} that may have data that no member has: if that lasts, promote "
-        "or "
-        "discard the copy",
+        "keeps a copy of volume {} that may have data that no member has: if that lasts, "
+        "promote or discard the copy",
         format_volume_id(VolumeId(copy->volume_id())));
   }
-  if (node.record.has_former_replicas()) {
-    return "kept copies that may have data that no member has: start it";
+  if (!node.unknown_ids.empty()) {
+    return fmt::format(
+        "holds volume {}, of which the zone has no record: stop the server, export the volume if "
+        "it is needed, and force the removal",
+        format_volume_id(*node.unknown_ids.begin()));
+  }
+  if (node.record.has_nonmember_replicas()) {
+    return "last reported copies that may have data that no member has: start it";
   }
   // It may be a former member, and only a running node can tell which copies it still has.
   if (!node.is_up() && unavailable_count > 0) {

@@ -83,8 +83,22 @@ TEST_F(KeptCopiesTest, ServerThatKeptACopyOfAnUnknownVolumeIsNotRemoved) {
   crash_nodes({3, 4});
   replace_leader();
   world_.run_for(5s);
-  EXPECT_THAT(try_remove_server("server-3"), HasSubstr("kept copies"));
+  EXPECT_THAT(try_remove_server("server-3"), HasSubstr("last reported copies"));
   EXPECT_EQ(try_remove_server("server-4"), "");
+}
+
+TEST_F(KeptCopiesTest, ServerWithAReplicaThatHasNoRecordIsNotEmpty) {
+  const VolumeId unknown_id(id_ + 1);
+  get_node(NodeId(3)).configs[unknown_id].set_volume_id(unknown_id);
+  get_node(NodeId(3)).reconnect();
+  world_.run_for(2s);
+  const pb::ZoneStatus status = call("is_operator: true list_nodes {}")->zone_status();
+  EXPECT_THAT(status.nodes(2).retention_reason(), HasSubstr("no record"));
+  EXPECT_EQ(status.nodes(3).retention_reason(), "");
+  crash_nodes({3});
+  replace_leader();
+  world_.run_for(5s);
+  EXPECT_THAT(try_remove_server("server-3"), HasSubstr("last reported copies"));
 }
 
 TEST_F(KeptCopiesTest, ServerWithARetainedReplicaIsNotRemoved) {
