@@ -67,6 +67,7 @@ struct Node {
   ServerMode mode = pb::SetServerMode::IN_SERVICE;
   bool is_registered = false;  // It has a current record in etcd.
 
+  bool has_session = false;  // `description` is then the node's own, and its record may be older.
   bool is_reporting = false;
   bool has_exited = false;  // It closed its connection, which a link failure does not do.
   std::optional<Time> reported_at;

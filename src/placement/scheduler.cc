@@ -89,7 +89,9 @@ void Scheduler::add_totals(const Totals& totals) {
 
 NodeIndex Scheduler::add_node(const pb::NodeDescription& description) {
   are_limits_outdated_ = true;
-  return zone_.describe_node(description).index;
+  Node& node = zone_.describe_node(description);
+  node.has_session = true;
+  return node.index;
 }
 
 void Scheduler::handle_report(NodeIndex index, const pb::NodeReport& report, Time now) {
@@ -123,6 +125,7 @@ void Scheduler::count_bytes(NodeIndex index, const pb::NodeReport& report) {
 
 void Scheduler::handle_disconnect(NodeIndex index, Time now) {
   Node& node = zone_.get_node(index);
+  node.has_session = false;
   if (!node.is_reporting) return;
   node.has_exited = true;
   forget_reports(node, now);

@@ -51,7 +51,7 @@ void ZoneMap::set_registered_nodes(std::span<const pb::NodeDescription> descript
   bandwidth_ = 0;
   for (const pb::NodeDescription& description : descriptions) {
     Node& node = intern_node(NodeId(description.member().node_id()));
-    if (!node.is_reporting) describe_node(description);
+    if (!node.has_session) describe_node(description);
     node.is_registered = true;
     bandwidth_ += description.bandwidth_bytes_per_second();
   }

@@ -147,6 +147,16 @@ TEST_F(SchedulerTest, RefusesResizeThatFitsOnlyWithoutTheUnreportedOne) {
   EXPECT_EQ(grow_volume(1201 * kGiB), StatusCode::kResourceExhausted);
 }
 
+TEST_F(SchedulerTest, OldRecordDoesNotReplaceDescriptionOfNodeThatHasJustConnected) {
+  stop_node(0);
+  scheduler_.add_node(descriptions_[0]);
+  descriptions_[0].clear_bandwidth_bytes_per_second();
+  scheduler_.set_registered_nodes(descriptions_);
+  degrade_volume(true);
+  run_for(seconds(1));
+  EXPECT_GT(get_granted_rate(), 0);
+}
+
 // The nodes apply and confirm their grants.
 class BudgetTest : public SchedulerTest {
  protected:
