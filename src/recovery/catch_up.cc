@@ -1,6 +1,8 @@
 #include "recovery/catch_up.h"
 
+#include "common/check.h"
 #include "common/injected_bug.h"
+#include "recovery/bad_blocks.h"
 #include "recovery/blocks.h"
 #include "storage/engine/format.h"
 
@@ -25,6 +27,10 @@ CatchUp::CatchUp(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLin
       send_timer_(runtime) {}
 
 void CatchUp::start_sending(Replica& replica, Sequence peer_sequence) {
+  const StoredReplica& stored = replica.get_stored();
+  BULKHEAD_CHECK(replica.can_pair() && !replica.is_paired() && peer_sequence < stored.last_sequence,
+                 "pair {:016x}: peer_sequence={} last_sequence={}", replica.get_id(), peer_sequence,
+                 stored.last_sequence);
   const auto running = jobs_.find(replica.get_id());
   if (running != jobs_.end() && find_next_write(replica.get_id(), running->second) != nullptr)
     return;
@@ -137,6 +143,8 @@ void CatchUp::handle_content(PairId id, ReadResult content) {
 }
 
 void CatchUp::send_piece(PairId id, Job& job, const UncommittedWrite& write, Pacer& pacer) {
+  BULKHEAD_CHECK(job.content && write.sequence == job.next_sequence, "pair {:016x}: sequence={}",
+                 id, write.sequence);
   const ReadResult& content = *job.content;
   const std::uint64_t size =
       std::min(pacer.get_piece_size(), content.data.size() - job.piece_offset);
@@ -175,6 +183,8 @@ void CatchUp::handle_write(NodeId sender, const pb::PeerMessage& message, const 
   if (is_bug_injected("catch_up_without_data")) data = Buffer();
   replicas_.append_write(*replica, range, *data,
                          {write.bad_blocks().begin(), write.bad_blocks().end()});
+  for (const std::uint64_t offset : write.bad_blocks())
+    mark_bad_block(store_, replicas_, *replica, offset);
   // A sync that is under way has stated an older last sequence.
   const bool was_syncing = replica->get_pair_state() == PairState::kSyncing;
   if (was_syncing || write.is_last_write()) replicas_.unpair_replica(*replica);

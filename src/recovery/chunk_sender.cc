@@ -152,8 +152,9 @@ std::optional<ChunkSender::Piece> ChunkSender::take_piece(std::uint64_t size_lim
   return piece;
 }
 
+// An unknown version does not become known by waiting.
 bool ChunkSender::is_next_piece_uncommitted() const {
-  return !reads_.empty() &&
+  return !reads_.empty() && reads_.front()->version != kUnknownVersion &&
          reads_.front()->version > store_.find_replica(pair_id_)->committed_sequence;
 }
 

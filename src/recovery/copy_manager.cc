@@ -12,13 +12,11 @@ constexpr Duration kCutoverTimeout = std::chrono::seconds(10);
 }  // namespace
 
 CopyManager::CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-                         Repairer& repairer, const Lease& lease, std::uint64_t mtu,
-                         Handlers handlers)
+                         const Lease& lease, std::uint64_t mtu, Handlers handlers)
     : context_{.runtime = runtime,
                .store = store,
                .replicas = replicas,
                .links = links,
-               .repairer = repairer,
                .lease = lease,
                .mtu = mtu,
                .on_state_change =
@@ -69,6 +67,30 @@ void CopyManager::update_replica(PairId id) {
     }
   }
   update_seal(id);
+  update_retained_node(id);
+}
+
+// A config retains a former member only because a server of format 2 would delete it. One that asks
+// the members what they hold decides that by itself.
+void CopyManager::update_retained_node(PairId id) {
+  const Replica* replica = context_.replicas.find_replica(id);
+  if (replica == nullptr || !replica->is_primary() ||
+      std::ranges::count(replica->get_former_members(), replica->get_config().retained_node_id(),
+                         &pb::Member::node_id) == 0 ||
+      !releasing_ids_.insert(id).second) {
+    return;
+  }
+  pb::Proposal proposal;
+  proposal.set_kind(pb::Proposal::RELEASE_RETAINED);
+  proposal.set_volume_id(id);
+  proposal.set_epoch(replica->get_epoch());
+  handlers_.send_proposal(proposal);
+  schedule_repetition();
+}
+
+void CopyManager::schedule_repetition() {
+  if (proposal_timer_.is_pending()) return;
+  proposal_timer_.start(kProposalInterval, [this] { repeat_proposals(); });
 }
 
 void CopyManager::update_seal(PairId id) {
@@ -80,9 +102,7 @@ void CopyManager::update_seal(PairId id) {
   const Time now = context_.runtime.get_time();
   Seal& seal = seals_[id];
   if (seal.epoch != replica->get_epoch()) seal = {.epoch = replica->get_epoch(), .sealed_at = now};
-  if (!proposal_timer_.is_pending()) {
-    proposal_timer_.start(kProposalInterval, [this] { repeat_proposals(); });
-  }
+  schedule_repetition();
 
   std::optional<pb::Proposal> proposal;
   const auto copy = copies_.find(id);
@@ -102,6 +122,7 @@ void CopyManager::update_seal(PairId id) {
 }
 
 void CopyManager::repeat_proposals() {
+  for (const PairId id : std::exchange(releasing_ids_, {})) context_.replicas.notify_change(id);
   for (auto& [id, seal] : seals_) {
     seal.proposed_kind.reset();
     context_.replicas.notify_change(id);

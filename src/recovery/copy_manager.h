@@ -16,7 +16,7 @@ class CopyManager {
   };
 
   CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-              Repairer& repairer, const Lease& lease, std::uint64_t mtu, Handlers handlers);
+              const Lease& lease, std::uint64_t mtu, Handlers handlers);
 
   void apply_grants(const pb::Grants& grants, Time expires_at);
   void update_replica(PairId id);
@@ -36,11 +36,14 @@ class CopyManager {
   };
 
   void update_seal(PairId id);
+  void update_retained_node(PairId id);
+  void schedule_repetition();
 
   CopyContext context_;
   Handlers handlers_;
   std::map<PairId, CopySource> copies_;
   std::map<PairId, Seal> seals_;
+  absl::btree_set<PairId> releasing_ids_;
   Timer proposal_timer_;
 };
 

@@ -1,6 +1,8 @@
 #include "recovery/copy_source.h"
 
+#include "common/check.h"
 #include "common/injected_bug.h"
+#include "recovery/bad_blocks.h"
 
 namespace bulkhead {
 namespace {
@@ -20,7 +22,6 @@ constexpr Duration kFinalPassDuration = milliseconds(10);
 // A writer that outruns the grant is sealed anyway, after this many times the stored bytes.
 constexpr std::uint64_t kMaxPassCount = 4;
 constexpr Duration kRepairTimeout = std::chrono::seconds(3);
-constexpr std::size_t kMaxRepairCount = 1024;
 constexpr Duration kRetryDelay = milliseconds(200);
 constexpr Duration kPollInterval = milliseconds(100);
 constexpr Duration kCommitPollInterval = milliseconds(2);
@@ -105,6 +106,7 @@ std::optional<pb::Proposal> CopySource::get_proposal() const {
   proposal.set_volume_id(pair_id_);
   proposal.set_epoch(sealed_epoch_);
   proposal.set_candidate_node_id(get_target_node_id());
+  // Only a server of format 2 needs this to keep its replica.
   proposal.set_retains_removed_member(!sender_->get_bad_blocks().empty());
   return proposal;
 }
@@ -162,30 +164,40 @@ void CopySource::run_step() {
   }
   if (state_ == State::kSealed &&
       (has_sent_everything() || is_bug_injected("promote_incomplete_copy"))) {
-    // The final pass may find further bad blocks, and a sealed replica repairs none.
-    if (is_peer_last_copy(replica) && wait_for_repairs(replica)) return restart_copy(kRetryDelay);
-    if (!sender_->get_bad_blocks().empty()) {
-      context_.replicas.record_markers(replica, sender_->get_bad_blocks());
-    }
-    pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
-    *message.mutable_finish_copy()->mutable_config() = replica.get_config();
-    message.mutable_finish_copy()->set_last_sequence(replica.get_stored().last_sequence);
-    *message.mutable_finish_copy()->mutable_cutover() = replica.get_record().pending_cutover();
-    if (replica.get_record().has_markers()) {
-      *message.mutable_finish_copy()->mutable_markers() = replica.get_record().markers();
-    }
-    send_message(message);
-    set_state(State::kFinishing);
+    finish_copy(replica);
   }
 }
 
+void CopySource::finish_copy(Replica& replica) {
+  BULKHEAD_CHECK(state_ == State::kSealed && replica.get_epoch() == sealed_epoch_ &&
+                     (replica.is_sealed() || is_bug_injected("skip_seal")),
+                 "pair {:016x}: epoch={} sealed_epoch={}", pair_id_, replica.get_epoch(),
+                 sealed_epoch_);
+  // A former member, which may lack these writes, is to supply their bad blocks.
+  for (const UncommittedWrite& write : replica.get_stored().uncommitted_writes) {
+    if (!context_.store.list_bad_blocks(pair_id_, write.range, 1).empty()) {
+      context_.replicas.disown_uncommitted_writes(replica, write.range);
+    }
+  }
+  pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
+  pb::FinishCopy& finish = *message.mutable_finish_copy();
+  *finish.mutable_config() = replica.get_config();
+  finish.set_last_sequence(replica.get_stored().last_sequence);
+  *finish.mutable_cutover() = replica.get_record().pending_cutover();
+  finish.set_is_freshly_read(!is_reusing_data_);
+  send_message(message);
+  set_state(State::kFinishing);
+}
+
 void CopySource::begin_copy(Replica& replica) {
+  BULKHEAD_CHECK(!sender_ && context_.replicas.is_trusted(replica), "pair {:016x}", pair_id_);
   if (!has_grant() || !link_->is_connected()) return;
   const Time now = context_.runtime.get_time();
   if (now < retry_at_) return schedule_step(retry_at_ - now);
   copy_id_ = context_.runtime.get_random();
   begun_size_ = replica.get_stored().size;
   is_begun_as_standby_ = grant_.purpose() == pb::CopyGrant::STANDBY;
+  is_reusing_data_ = is_begun_as_standby_;
   sender_ = std::make_unique<ChunkSender>(context_.store, pair_id_, [this] { schedule_step(); });
   replica.add_write_observer(sender_.get());
   pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
@@ -219,7 +231,10 @@ void CopySource::send_data() {
     if (!next_piece_) {
       if (should_wait_for_commit()) return schedule_step(kCommitPollInterval);
       next_piece_ = sender_->take_piece(pacer_.get_piece_size());
-      if (next_piece_) pacer_.charge_message(next_piece_->get_size(), now);
+      if (next_piece_) {
+        add_origins(next_piece_->header);
+        pacer_.charge_message(next_piece_->get_size(), now);
+      }
     }
     if (!next_piece_ && !needs_chunk_list_) return;
     if (const Duration delay = pacer_.get_delay(now);
@@ -238,6 +253,13 @@ void CopySource::send_data() {
     *message.mutable_copy_data() = std::move(piece.header);
     message.mutable_copy_data()->set_is_background(is_background);
     send_message(message, std::move(piece.payload));
+  }
+}
+
+void CopySource::add_origins(pb::CopyData& data) {
+  for (const std::uint64_t offset : data.bad_blocks()) {
+    *data.add_origins() =
+        encode_origin(mark_bad_block(context_.store, context_.replicas, *find_replica(), offset));
   }
 }
 
@@ -265,37 +287,24 @@ bool CopySource::should_seal(const Replica& replica) {
   return acknowledged_count_ >= *first_pass_count_;
 }
 
-// Whether the cutover would make a block unreadable that the peer may have. The controller retains
-// only one replica, and only the listed blocks are fetched from it.
-bool CopySource::is_peer_last_copy(const Replica& replica) const {
-  const auto& bad_blocks = sender_->get_bad_blocks();
-  if (replica.get_config().retained_node_id() == 0) return !can_list_markers(bad_blocks);
-  return !replica.get_record().markers().is_incomplete() &&
-         !std::ranges::all_of(bad_blocks, std::bind_front(&Replica::is_block_retained, &replica));
-}
-
-// A repaired block is sent again, which is better than an error marker.
-bool CopySource::wait_for_repairs(Replica& replica) {
-  const auto& bad_blocks = sender_->get_bad_blocks();
-  if (bad_blocks.empty()) return false;
-  const Time now = context_.runtime.get_time();
-  if (requested_repairs_ != bad_blocks) {
-    requested_repairs_ = bad_blocks;
-    repairs_requested_at_ = now;
-    const auto count = static_cast<std::ptrdiff_t>(std::min(bad_blocks.size(), kMaxRepairCount));
-    context_.repairer.repair_blocks(
-        replica, {bad_blocks.begin(), std::next(bad_blocks.begin(), count)}, nullptr);
+// A repaired block is sent again, and so is readable right after the cutover.
+bool CopySource::wait_for_repairs(const Replica& replica) {
+  if (sender_->get_bad_blocks().empty() || replica.is_peer_unusable() ||
+      replica.get_link()->is_failing()) {
+    return false;
   }
-  const Duration waited = now - repairs_requested_at_;
-  const bool is_waiting =
-      !replica.is_peer_unusable() &&
-      (is_peer_last_copy(replica) ? waited < kLastCopyTimeout
-                                  : waited < kRepairTimeout && !replica.get_link()->is_failing());
-  if (is_waiting) schedule_step(kPollInterval);
-  return is_waiting;
+  const Time now = context_.runtime.get_time();
+  if (!repair_deadline_) repair_deadline_ = now + kRepairTimeout;
+  if (now >= *repair_deadline_) return false;
+  schedule_step(kPollInterval);
+  return true;
 }
 
 void CopySource::seal_epoch(Replica& replica) {
+  BULKHEAD_CHECK(state_ == State::kCopying && context_.replicas.is_trusted(replica), "pair {:016x}",
+                 pair_id_);
+  if (is_reusing_data_ && !is_bug_injected("skip_audit"))
+    context_.replicas.set_audit(replica, pb::AUDIT_READING);
   sealed_epoch_ = replica.get_epoch();
   context_.replicas.seal_replica(replica);
   set_state(State::kSealing);
@@ -307,9 +316,10 @@ void CopySource::seal_epoch(Replica& replica) {
 }
 
 void CopySource::complete_copy() {
+  BULKHEAD_CHECK(state_ == State::kFinishing, "pair {:016x}", pair_id_);
   if (sender_->get_bad_blocks().empty()) return set_state(State::kComplete);
-  // The list of error markers must be durable before the cutover is proposed. A member that lost it
-  // would neither fetch its blocks from the retained replica nor release that replica.
+  // The marks must be durable before the cutover is proposed, or a restart would let the removed
+  // member be released.
   context_.store.flush(attempt_scope_.wrap([this] {
     set_state(State::kComplete);
     schedule_step();
@@ -337,6 +347,7 @@ void CopySource::handle_message(const pb::PeerMessage& message) {
 
 void CopySource::handle_chunk_list(const pb::ChunkList& list) {
   failure_.reset();
+  is_reusing_data_ |= list.indexes_size() > 0;
   pacer_.charge_message(list.ByteSizeLong(), context_.runtime.get_time());
   sender_->compare_chunks(std::exchange(listed_end_index_, list.end_index()), list);
   needs_chunk_list_ = listed_end_index_ < round_up(begun_size_, kChunkSize) / kChunkSize;
@@ -363,6 +374,7 @@ void CopySource::restart_copy(Duration delay) {
   unacknowledged_bytes_ = 0;
   acknowledged_count_ = 0;
   first_pass_count_.reset();
+  repair_deadline_.reset();
   retry_at_ = context_.runtime.get_time() + delay;
   set_state(State::kIdle);
   schedule_step(delay);

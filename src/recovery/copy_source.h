@@ -7,7 +7,6 @@
 #include "protocol/recovery.pb.h"
 #include "recovery/chunk_sender.h"
 #include "recovery/pacer.h"
-#include "recovery/repairer.h"
 #include "replication/lease.h"
 #include "replication/replica_table.h"
 
@@ -19,7 +18,6 @@ struct CopyContext {
   Store& store;
   ReplicaTable& replicas;
   PeerLinks& links;
-  Repairer& repairer;
   const Lease& lease;
   std::uint64_t mtu = 0;
   // A copy has reached a state that placement or the controller should hear of.
@@ -67,11 +65,12 @@ class CopySource {
   void begin_copy(Replica& replica);
   [[nodiscard]] std::uint64_t compute_window_size() const;
   void send_data();
+  void add_origins(pb::CopyData& data);
   [[nodiscard]] bool should_wait_for_commit() const;
   [[nodiscard]] bool should_seal(const Replica& replica);
-  [[nodiscard]] bool is_peer_last_copy(const Replica& replica) const;
-  bool wait_for_repairs(Replica& replica);
+  bool wait_for_repairs(const Replica& replica);
   void seal_epoch(Replica& replica);
+  void finish_copy(Replica& replica);
   void complete_copy();
   void handle_chunk_list(const pb::ChunkList& list);
   // Forgets the progress, which the next attempt recovers from the candidate's chunk versions.
@@ -106,8 +105,9 @@ class CopySource {
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t written_bytes_per_second_ = 0;
   Time write_rate_sampled_at_;
-  absl::btree_set<std::uint64_t> requested_repairs_;
-  Time repairs_requested_at_;
+  // Whether the candidate keeps data that this attempt does not read and send shortly before.
+  bool is_reusing_data_ = false;
+  std::optional<Time> repair_deadline_;
   Timer step_timer_;
 };
 

@@ -1,6 +1,13 @@
 #include "recovery/copy_target.h"
 
+#include <spdlog/spdlog.h>
+
+#include "common/check.h"
+#include "common/injected_bug.h"
+#include "common/volume_id.h"
+#include "recovery/bad_blocks.h"
 #include "recovery/blocks.h"
+#include "replication/error_markers.h"
 
 namespace bulkhead {
 namespace {
@@ -92,7 +99,10 @@ void CopyTarget::send_chunk_list(const Replica& replica, std::uint64_t first_ind
   const auto chunks = store_.list_chunks(replica.get_id(), first_index, kChunkListSize);
   for (const ChunkVersion& chunk : chunks) {
     list.add_indexes(chunk.index);
-    list.add_versions(chunk.version);
+    const bool has_bad_block =
+        !store_.list_bad_blocks(replica.get_id(), {chunk.index * kChunkSize, kChunkSize}, 1)
+             .empty();
+    list.add_versions(has_bad_block ? kUnknownVersion : chunk.version);
   }
   list.set_end_index(chunks.size() == kChunkListSize ? chunks.back().index + 1
                                                      : kMaxVolumeSize / kChunkSize);
@@ -100,12 +110,15 @@ void CopyTarget::send_chunk_list(const Replica& replica, std::uint64_t first_ind
 }
 
 bool CopyTarget::install_data(const Replica& replica, CopyInbox::Entry& entry) {
+  BULKHEAD_CHECK(replica.get_record().is_candidate() && replica.get_record().completed_epoch() == 0,
+                 "pair {:016x}", replica.get_id());
   const pb::CopyData& data = entry.message.copy_data();
   Buffer payload = std::move(entry.payload);
   const ByteRange range{data.offset(), std::max<std::uint64_t>(payload.size(), kBlockSize)};
   if (!replica.contains(range) || payload.size() % kBlockSize != 0 ||
       range.offset / kChunkSize != (range.get_end() - 1) / kChunkSize ||
-      !are_blocks_in_range(data.bad_blocks(), range)) {
+      !are_blocks_in_range(data.bad_blocks(), range) ||
+      data.origins_size() > data.bad_blocks_size()) {
     return false;
   }
   const std::uint64_t index = range.offset / kChunkSize;
@@ -119,6 +132,10 @@ bool CopyTarget::install_data(const Replica& replica, CopyInbox::Entry& entry) {
     store_.install_blocks(
         replica.get_id(), range.offset,
         {std::move(payload), {data.bad_blocks().begin(), data.bad_blocks().end()}}, version);
+  }
+  for (int i = 0; i < data.origins_size(); ++i) {
+    const std::uint64_t offset = data.bad_blocks(i);
+    store_.mark_bad_blocks(replica.get_id(), {&offset, 1}, decode_origin(data.origins(i)));
   }
   ++candidates_.at(replica.get_id()).received_count;
   acknowledge_data(replica.get_id());
@@ -149,6 +166,9 @@ bool CopyTarget::finish_copy(Replica& replica, const pb::FinishCopy& finish) {
       replica.get_epoch() != finish.config().epoch()) {
     return false;
   }
+  import_marker_list(store_, id, finish.markers());
+  const bool needs_audit = !finish.is_freshly_read() && !is_bug_injected("skip_audit");
+  replicas_.set_audit(replica, needs_audit ? pb::AUDIT_READING : pb::AUDIT_DONE);
   replicas_.complete_candidate(replica, owner.source, finish);
   abandon_candidate(candidates_.at(id));
   store_.flush([this, id, owner] {
@@ -157,6 +177,28 @@ bool CopyTarget::finish_copy(Replica& replica, const pb::FinishCopy& finish) {
     inbound_.send(owner.source, message);
   });
   return true;
+}
+
+// A chunk with a mark is listed without a version, and no copy completes without a new listing.
+void CopyTarget::invalidate_blocks(const Replica& replica,
+                                   const std::vector<std::uint64_t>& offsets) {
+  const PairId id = replica.get_id();
+  BULKHEAD_CHECK(replica.get_record().is_candidate() && replica.get_record().completed_epoch() == 0,
+                 "pair {:016x}", id);
+  std::vector<std::uint64_t> new_offsets;
+  std::ranges::copy_if(offsets, std::back_inserter(new_offsets), [&](std::uint64_t offset) {
+    return !find_block_origin(store_, id, offset);
+  });
+  if (new_offsets.empty()) return;
+  spdlog::warn("volume {}: this copy has a bad block at offset {}, which will be copied again",
+               format_volume_id(id), new_offsets.front());
+  // No former member satisfies this origin.
+  store_.mark_bad_blocks(id, new_offsets, {.sequence = kUnknownVersion});
+  const auto candidate = candidates_.find(id);
+  if (candidate == candidates_.end() || candidate->second.source == 0) return;
+  send_failure(candidate->second.source, make_peer_message(id, candidate->second.copy_id),
+               pb::COPY_INTERRUPTED);
+  abandon_candidate(candidate->second);
 }
 
 void CopyTarget::send_failure(NodeId source, const pb::PeerMessage& request,

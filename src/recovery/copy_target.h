@@ -23,6 +23,9 @@ class CopyTarget {
   void handle_inbound_closed(NodeId node_id);
   void update_replica(PairId id);
 
+  // Has the chunks of these bad blocks copied again. `replica` is an incomplete candidate.
+  void invalidate_blocks(const Replica& replica, const std::vector<std::uint64_t>& offsets);
+
   void fill_report(pb::NodeReport& report) const;
 
  private:

@@ -1,5 +1,7 @@
 #include "recovery/repair_source.h"
 
+#include "recovery/bad_blocks.h"
+
 namespace bulkhead {
 namespace {
 
@@ -7,32 +9,43 @@ namespace {
 constexpr Duration kReplyLifetime = std::chrono::seconds(2);
 
 const pb::FetchBlock& get_block_request(const pb::PeerMessage& message) {
-  return message.has_fetch_block() ? message.fetch_block() : message.fetch_retained_block();
+  return message.has_fetch_block() ? message.fetch_block() : message.fetch_former_block();
 }
 
-// Whether the replica holds every acknowledged write to the block that `message` asks for.
-bool can_serve_block(ReplicaTable& replicas, NodeId sender, const pb::PeerMessage& message) {
+// How the replica's block relates to the one that `message` asks for.
+BlockMatch match_request(ReplicaTable& replicas, NodeId sender, const pb::PeerMessage& message) {
   const Replica* replica = replicas.find_replica(PairId(message.volume_id()));
   const pb::FetchBlock& request = get_block_request(message);
-  if (replica == nullptr || !replica->contains({request.offset(), kBlockSize}) ||
-      replica->get_stored().last_sequence < request.committed_sequence()) {
-    return false;
-  }
+  const ByteRange range{request.offset(), kBlockSize};
+  if (replica == nullptr || !replica->contains(range)) return BlockMatch::kNone;
   if (message.has_fetch_block()) {
-    return replica->has_peer(sender) && replicas.is_trusted(*replica) &&
-           replica->get_epoch() == request.epoch();
+    // A later write reaches the requester by itself, with its sequence number.
+    const bool is_current = replica->has_peer(sender) && replicas.is_trusted(*replica) &&
+                            replica->get_epoch() == request.epoch() &&
+                            replica->get_stored().last_sequence >= request.committed_sequence();
+    const bool has_later_write = request.has_last_sequence() &&
+                                 replica->find_uncommitted_write(range) > request.last_sequence();
+    return is_current && !has_later_write ? BlockMatch::kExact : BlockMatch::kNone;
   }
-  // A retained replica never changes. It must have been in the pair that the cutover ended,
-  // though it may have missed the commit of the cutover that formed that pair.
-  const pb::ReplicaRecord& record = replica->get_record();
-  return replica->is_former_member() && !record.is_stale() && !record.is_suspect() &&
-         (record.cutover_epoch() == request.epoch() || record.sealed_epoch() == request.epoch());
+  // A program of format 2 sends no history, and asks only the member that its cutover removed.
+  const PairHistory history = request.has_history()
+                                  ? PairHistory(request.history(), Epoch(request.cutover_epoch()))
+                                  : replica->get_history();
+  return match_block(*replica, history, request.offset(),
+                     {Epoch(request.epoch()), Sequence(request.committed_sequence()),
+                      request.has_uncommitted_write()});
 }
 
-pb::FetchedBlock::Outcome derive_outcome(const Replica& replica, const ReadResult& content,
-                                         std::uint64_t offset) {
+pb::FetchedBlock::Outcome derive_outcome(const Store& store, const Replica& replica,
+                                         const pb::FetchBlock& request, const ReadResult& content) {
   if (content.bad_blocks.empty()) return pb::FetchedBlock::FOUND;
-  return replica.is_block_retained(offset) ? pb::FetchedBlock::RETAINED : pb::FetchedBlock::BAD;
+  const auto origin = find_block_origin(store, replica.get_id(), request.offset());
+  // The former member that the requester's mark names is still to answer.
+  const bool is_later_member =
+      replica.is_former_member() && replica.get_record().cutover_epoch() > request.epoch();
+  return is_later_member || (origin && is_from_earlier_pair(replica, *origin))
+             ? pb::FetchedBlock::INHERITED
+             : pb::FetchedBlock::BAD;
 }
 
 }  // namespace
@@ -43,12 +56,16 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message)
               .requested_at = runtime_.get_time(),
               .message = make_peer_message(PairId(message.volume_id()), message.exchange_id())};
   reply.message.mutable_fetched_block()->set_offset(offset);
-  if (!can_serve_block(replicas_, sender, message)) return inbound_.send(sender, reply.message);
+  if (match_request(replicas_, sender, message) == BlockMatch::kNone) {
+    return inbound_.send(sender, reply.message);
+  }
   auto queue_block = [this, message, reply = std::move(reply)](ReadResult content) mutable {
     pb::FetchedBlock& block = *reply.message.mutable_fetched_block();
-    if (can_serve_block(replicas_, reply.receiver, message)) {
-      block.set_outcome(derive_outcome(*replicas_.find_replica(PairId(message.volume_id())),
-                                       content, block.offset()));
+    if (const BlockMatch match = match_request(replicas_, reply.receiver, message);
+        match != BlockMatch::kNone) {
+      const Replica& replica = *replicas_.find_replica(PairId(message.volume_id()));
+      block.set_outcome(derive_outcome(store_, replica, get_block_request(message), content));
+      block.set_is_exact(match == BlockMatch::kExact);
     }
     if (block.outcome() == pb::FetchedBlock::FOUND) reply.payload = std::move(content.data);
     store_.flush([this, reply = std::move(reply)]() mutable {

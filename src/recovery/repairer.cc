@@ -2,13 +2,20 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/check.h"
 #include "common/volume_id.h"
+#include "recovery/bad_blocks.h"
 
 namespace bulkhead {
 namespace {
 
 constexpr Duration kRepairPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
+constexpr Duration kAttemptTimeout = std::chrono::seconds(2);
+// How long a read waits for a former member that may have the block's last copy.
+constexpr Duration kLastCopyTimeout = std::chrono::minutes(10);
+// Awaited repairs take turns with the others, so there must be few of those.
+constexpr std::size_t kMaxAttemptCount = 64;
 
 }  // namespace
 
@@ -23,7 +30,7 @@ Repairer::Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerL
 
 Repairer::~Repairer() {
   for (auto& [address, repair] : repairs_) {
-    if (Replica* replica = find_replica(address, repair)) {
+    if (Replica* replica = replicas_.find_replica(address.first)) {
       replica->remove_write_observer(&repair);
     }
   }
@@ -31,149 +38,223 @@ Repairer::~Repairer() {
 
 void Repairer::repair_blocks(Replica& replica, const std::vector<std::uint64_t>& offsets,
                              Completion completion) {
+  BULKHEAD_CHECK(!offsets.empty() && completion, "pair {:016x}", replica.get_id());
   for (const std::uint64_t offset : offsets) {
-    const auto [entry, is_new] = repairs_.try_emplace({replica.get_id(), offset});
-    if (!is_new) continue;
-    Repair& repair = entry->second;
-    repair.range = {offset, kBlockSize};
-    repair.instance = replica.get_instance();
-    repair.started_at = runtime_.get_time();
-    replica.add_write_observer(&repair);
-    confirm_bad_block(entry->first, repair);
+    Repair& repair = start_repair(replica, offset);
+    repair.is_awaited = repair.reports_loss = true;
+    if (offset == offsets.back()) repair.completions.push_back(std::exchange(completion, nullptr));
   }
-  if (completion) {
-    repairs_.at({replica.get_id(), offsets.back()}).completions.push_back(std::move(completion));
+}
+
+bool Repairer::try_repair(Replica& replica, std::uint64_t offset, bool is_first_attempt) {
+  if (attempt_count_ >= kMaxAttemptCount) return false;
+  const bool is_new = !repairs_.contains({replica.get_id(), offset});
+  Repair& repair = start_repair(replica, offset);
+  repair.reports_loss |= is_first_attempt;
+  if (is_new) {
+    repair.is_counted = true;
+    ++attempt_count_;
   }
+  return true;
+}
+
+Repairer::Repair& Repairer::start_repair(Replica& replica, std::uint64_t offset) {
+  BULKHEAD_CHECK(replica.is_member() && replica.contains({offset, kBlockSize}),
+                 "pair {:016x}: offset={}", replica.get_id(), offset);
+  const BlockAddress address{replica.get_id(), offset};
+  const auto [entry, is_new] = repairs_.try_emplace(address);
+  Repair& repair = entry->second;
+  if (!is_new) return repair;
+  repair.range = {offset, kBlockSize};
+  repair.instance = replica.get_instance();
+  repair.started_at = runtime_.get_time();
+  replica.add_write_observer(&repair);
+  store_.read(replica.get_id(), repair.range,
+              repair.scope.wrap(std::bind_front(&Repairer::confirm_bad_block, this, address)));
+  return repair;
 }
 
 // The read that found the block bad may be older than a write or a repair of it. The peer's content
 // could then undo that write, or the peer's bad block pass for a loss.
-void Repairer::confirm_bad_block(const BlockAddress& address, Repair& repair) {
-  repair.confirmation_id = runtime_.get_random();
-  store_.read(address.first, repair.range,
-              [this, address, id = repair.confirmation_id](ReadResult content) {
-                const auto found = repairs_.find(address);
-                if (found == repairs_.end() || found->second.confirmation_id != id) return;
-                Repair& current = found->second;
-                Replica* replica = find_replica(address, current);
-                if (replica == nullptr || current.is_overwritten)
-                  return finish_repair(address, true);
-                if (content.bad_blocks.empty()) {
-                  // Whoever has noted the block as bad forgets that only when it is written.
-                  if (!replica->is_sealed())
-                    replicas_.replace_bad_block(*replica, address.second, std::move(content.data));
-                  return finish_repair(address, true);
-                }
-                current.confirmation_id = 0;
-                request_timer_.start(Duration::zero(), [this] { send_requests(); });
-              });
+void Repairer::confirm_bad_block(const BlockAddress& address, ReadResult content) {
+  const auto [id, offset] = address;
+  Repair& repair = repairs_.at(address);
+  Replica* replica = find_replica(address, repair);
+  if (replica == nullptr) return finish_repair(address, true);
+  if (content.bad_blocks.empty()) {
+    // The error was transient. Writing the block removes its mark, and has a copy send it again.
+    if (!replica->is_sealed() && find_block_origin(store_, id, offset)) {
+      replicas_.replace_bad_block(*replica, offset, std::move(content.data),
+                                  store_.get_chunk_version(id, offset / kChunkSize));
+    }
+    return finish_repair(address, true);
+  }
+  mark_bad_block(store_, replicas_, *replica, offset);
+  repair.is_confirmed = true;
+  request_timer_.start(Duration::zero(), [this] { send_requests(); });
 }
 
 Replica* Repairer::find_replica(const BlockAddress& address, const Repair& repair) {
   Replica* replica = replicas_.find_replica(address.first);
-  return replica != nullptr && replica->get_instance() == repair.instance ? replica : nullptr;
+  const bool is_current = replica != nullptr && replica->get_instance() == repair.instance &&
+                          replica->is_intact() && !repair.is_overwritten;
+  return is_current ? replica : nullptr;
 }
 
 void Repairer::send_requests() {
-  std::vector<BlockAddress> obsolete_addresses;
+  std::vector<BlockAddress> finished_addresses;
   bool is_blocked = false;
   auto entry = repairs_.upper_bound(last_requested_address_);
   for (std::size_t count = repairs_.size(); count > 0; --count, ++entry) {
     if (entry == repairs_.end()) entry = repairs_.begin();
     auto& [address, repair] = *entry;
     Replica* replica = find_replica(address, repair);
-    if (replica == nullptr || !replica->is_intact() || repair.is_overwritten) {
-      obsolete_addresses.push_back(address);
-      continue;
-    }
-    if (!repair.is_confirmed()) continue;
-    const bool is_retained = replica->is_block_retained(repair.range.offset);
-    if (is_retained) is_blocked |= !request_block(*replica, repair, true);
-    // The peer has the same markers unless it has healed them, so it is asked only for a caller.
-    if (!is_retained || !repair.completions.empty()) {
-      is_blocked |= !request_block(*replica, repair, false);
-    }
+    if (replica != nullptr && !repair.is_confirmed) continue;
+    const Progress progress =
+        replica != nullptr ? request_from_holders(*replica, repair) : Progress::kFinished;
+    if (progress == Progress::kFinished) finished_addresses.push_back(address);
+    is_blocked |= progress == Progress::kBlocked;
   }
   if (!repairs_.empty()) {
     request_timer_.start(is_blocked ? kRepairPollInterval : kRetryInterval,
                          [this] { send_requests(); });
   }
-  for (const BlockAddress& address : obsolete_addresses) finish_repair(address, true);
+  for (const BlockAddress& address : finished_addresses) finish_repair(address, true);
 }
 
-bool Repairer::request_block(Replica& replica, Repair& repair, bool is_from_retained) {
+Repairer::Progress Repairer::request_from_holders(Replica& replica, Repair& repair) {
+  Progress progress = Progress::kFinished;
+  if (replica.needs_former_members()) {
+    for (const pb::Member& member : replica.get_former_members()) {
+      progress = std::max(progress, request_block(replica, repair, member));
+    }
+  }
+  progress = std::max(progress, request_block(replica, repair, replica.get_peer()));
+  return repair.is_awaited ? std::max(progress, Progress::kWaiting) : progress;
+}
+
+Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
+                                           const pb::Member& holder) {
   const Time now = runtime_.get_time();
-  Request& request = is_from_retained ? repair.retained_request : repair.peer_request;
-  if (now < request.sent_at + kRetryInterval) return true;
-  const pb::ErrorMarkers& markers = replica.get_record().markers();
-  const pb::Member& member = is_from_retained ? markers.removed_member() : replica.get_peer();
-  request.link = links_.acquire_link(member);
-  if (request.link->is_failing()) return true;
+  Request& request = repair.requests[NodeId(holder.node_id())];
+  if (!repair.is_awaited && request.id != 0) {
+    return request.is_answered || now >= request.sent_at + kAttemptTimeout ? Progress::kFinished
+                                                                           : Progress::kWaiting;
+  }
+  if (now < request.sent_at + kRetryInterval) return Progress::kWaiting;
+  request.link = links_.acquire_link(holder);
+  if (request.link->is_failing()) return Progress::kFinished;
   // In a pair, an uncommitted write is about to reach both members.
   if (!request.link->is_connected() || pacer_.get_delay(now) > Duration::zero() ||
       (replica.is_paired() && replica.find_uncommitted_write(repair.range) != 0)) {
-    return false;
+    return Progress::kBlocked;
   }
   replicas_.disown_uncommitted_writes(replica, repair.range);
-  request.id = runtime_.get_random();
-  request.sent_at = now;
+  request = {.link = request.link,
+             .id = runtime_.get_random(),
+             .sent_at = now,
+             .is_for_peer = replica.has_peer(NodeId(holder.node_id()))};
   pb::PeerMessage message = make_peer_message(replica.get_id(), request.id);
-  pb::FetchBlock& fetch =
-      is_from_retained ? *message.mutable_fetch_retained_block() : *message.mutable_fetch_block();
-  fetch.set_offset(repair.range.offset);
-  fetch.set_epoch(is_from_retained ? Epoch(markers.cutover_epoch()) : replica.get_epoch());
-  fetch.set_committed_sequence(is_from_retained ? Sequence(markers.committed_sequence())
-                                                : replica.get_stored().committed_sequence);
+  if (request.is_for_peer) {
+    pb::FetchBlock& fetch = *message.mutable_fetch_block();
+    fetch.set_offset(repair.range.offset);
+    fetch.set_epoch(replica.get_epoch());
+    fetch.set_committed_sequence(replica.get_stored().committed_sequence);
+    fetch.set_last_sequence(replica.get_stored().last_sequence);
+  } else {
+    const BlockOrigin origin = mark_bad_block(store_, replicas_, replica, repair.range.offset);
+    pb::FetchBlock& fetch = *message.mutable_fetch_former_block();
+    fetch.set_offset(repair.range.offset);
+    fetch.set_epoch(origin.cutover_epoch);
+    fetch.set_committed_sequence(origin.sequence);
+    fetch.set_has_uncommitted_write(origin.has_uncommitted_write);
+    *fetch.mutable_history() = replica.get_history().get_list();
+    fetch.set_cutover_epoch(replica.get_record().cutover_epoch());
+  }
   request.link->send(message);
   request.link->expect_reply();
   pacer_.charge_message(kBlockSize, now);
   last_requested_address_ = {replica.get_id(), repair.range.offset};
-  return true;
+  return Progress::kWaiting;
 }
 
 void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
-  const BlockAddress address{message.volume_id(), message.fetched_block().offset()};
+  const pb::FetchedBlock& block = message.fetched_block();
+  const BlockAddress address{message.volume_id(), block.offset()};
   const auto found = repairs_.find(address);
   if (found == repairs_.end()) return;
-  const Repair& repair = found->second;
-  const bool is_from_retained = message.exchange_id() == repair.retained_request.id;
-  if (!is_from_retained && message.exchange_id() != repair.peer_request.id) return;
+  Repair& repair = found->second;
+  const auto entry = repair.requests.find(sender);
+  if (entry == repair.requests.end() || entry->second.id != message.exchange_id()) return;
+  Request& request = entry->second;
+  request.is_answered = true;
   Replica* replica = find_replica(address, repair);
-  if (replica == nullptr || repair.is_overwritten) return finish_repair(address, true);
-  const auto [id, offset] = address;
-  const bool is_retained = replica->is_block_retained(offset);
-  if (is_from_retained ? !is_retained || sender != replica->get_config().retained_node_id()
-                       : !replica->has_peer(sender)) {
-    return;
+  if (replica == nullptr) return finish_repair(address, true);
+  if (request.is_for_peer != replica->has_peer(sender)) return;
+  const bool is_found = block.outcome() == pb::FetchedBlock::FOUND && payload.size() == kBlockSize;
+  // A complete candidate would never receive the block. A sealed replica asks again in the next
+  // epoch.
+  if (is_found && (request.is_for_peer || block.is_exact()) && !replica->is_sealed()) {
+    return store_block(*replica, block.offset(), std::move(payload), block.is_exact());
   }
-  const pb::FetchedBlock::Outcome outcome = message.fetched_block().outcome();
-  if (outcome == pb::FetchedBlock::RETRY) return;
-  if (outcome == pb::FetchedBlock::FOUND) {
-    // The peer's block may hold a later write, which a complete candidate would never receive. A
-    // sealed replica therefore asks again in the next epoch.
-    if (payload.size() != kBlockSize || replica->is_sealed()) return;
-    ++repaired_count_;
-    spdlog::warn("volume {}: repaired the block at offset {} from the {}", format_volume_id(id),
-                 offset, is_from_retained ? "retained replica" : "peer");
-    replicas_.replace_bad_block(*replica, offset, std::move(payload));
-    finish_repair(address, true);
-  } else if (is_from_retained) {
-    replicas_.remove_markers(*replica, repair.range);
-  } else if ((!is_retained && outcome == pb::FetchedBlock::BAD) ||
-             runtime_.get_time() - repair.started_at >= kLastCopyTimeout) {
-    ++lost_count_;
-    spdlog::error("volume {}: the block at offset {} is bad on both replicas", format_volume_id(id),
-                  offset);
-    finish_repair(address, false);
+  if (is_found && !request.is_for_peer) repair.inexact_block = std::move(payload);
+  if (request.is_for_peer)
+    repair.is_inherited_by_peer = block.outcome() == pb::FetchedBlock::INHERITED;
+  // Neither member has been able to read the block since the cutover, so either content is valid.
+  if (!repair.inexact_block.empty() && repair.is_inherited_by_peer && !replica->is_sealed() &&
+      is_from_earlier_pair(*replica, mark_bad_block(store_, replicas_, *replica, block.offset()))) {
+    return store_block(*replica, block.offset(), std::move(repair.inexact_block), false);
   }
+  handle_missing_block(*replica, repair, request, block.outcome());
+}
+
+void Repairer::store_block(Replica& replica, std::uint64_t offset, Buffer data, bool is_exact) {
+  const PairId id = replica.get_id();
+  ++repaired_count_;
+  spdlog::warn("volume {}: repaired the block at offset {}", format_volume_id(id), offset);
+  replicas_.replace_bad_block(
+      replica, offset, std::move(data),
+      is_exact ? store_.get_chunk_version(id, offset / kChunkSize) : kUnknownVersion);
+  finish_repair({id, offset}, true);
+}
+
+void Repairer::handle_missing_block(Replica& replica, Repair& repair, const Request& request,
+                                    pb::FetchedBlock::Outcome outcome) {
+  const PairId id = replica.get_id();
+  const std::uint64_t offset = repair.range.offset;
+  const bool is_inherited =
+      is_from_earlier_pair(replica, mark_bad_block(store_, replicas_, replica, offset));
+  if (!request.is_for_peer && outcome == pb::FetchedBlock::BAD) {
+    repair.is_bad_on_former_member = true;
+    if (is_inherited) {
+      // No earlier pair can help any more, so the block stops holding back their release.
+      store_.mark_bad_blocks(id, {&offset, 1}, derive_block_origin(store_, replica, offset));
+      replicas_.notify_change(id);
+    }
+  } else if (request.is_for_peer &&
+             (outcome == pb::FetchedBlock::BAD || outcome == pb::FetchedBlock::INHERITED)) {
+    const bool is_auditing = replica.get_record().audit() != pb::AUDIT_DONE;
+    const bool may_survive = is_inherited || outcome == pb::FetchedBlock::INHERITED ||
+                             (is_auditing && !repair.is_bad_on_former_member);
+    if (!may_survive || runtime_.get_time() - repair.started_at >= kLastCopyTimeout) {
+      if (repair.reports_loss) {
+        ++lost_count_;
+        spdlog::error("volume {}: the block at offset {} is bad on both replicas",
+                      format_volume_id(id), offset);
+      }
+      return finish_repair({id, offset}, false);
+    }
+  }
+  if (!repair.is_awaited) request_timer_.start(Duration::zero(), [this] { send_requests(); });
 }
 
 void Repairer::finish_repair(const BlockAddress& address, bool is_readable) {
   auto node = repairs_.extract(address);
   Repair& repair = node.mapped();
-  if (Replica* replica = find_replica(address, repair)) {
+  if (Replica* replica = replicas_.find_replica(address.first)) {
     replica->remove_write_observer(&repair);
   }
+  if (repair.is_counted) --attempt_count_;
   for (Completion& completion : repair.completions) completion(is_readable);
 }
 

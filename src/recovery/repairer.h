@@ -9,15 +9,11 @@
 
 namespace bulkhead {
 
-// How long a read or a cutover waits for the one replica that may still have a block's data.
-inline constexpr Duration kLastCopyTimeout = std::chrono::minutes(10);
-
-// Replaces bad blocks with the peer's or the retained replica's, within the node's rejoin share,
-// and serves such requests. The peer's durable content holds every acknowledged write, and is taken
-// unless this replica has had a write to the block since it asked.
+// Marks a member's bad blocks and replaces them with its peer's or a former member's, within the
+// node's rejoin share. A block is taken unless this replica has had a write to it since it asked.
 class Repairer {
  public:
-  // Receives false if the block is bad on both members, otherwise true: read it again.
+  // Receives false if no replica has the block, otherwise true: read it again.
   using Completion = absl::AnyInvocable<void(bool)>;
 
   Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer);
@@ -25,9 +21,12 @@ class Repairer {
   Repairer& operator=(const Repairer&) = delete;
   ~Repairer();
 
-  // Waits for as long as the peer is away. `completion`, which may be null, is for the last block.
+  // Waits for as long as the peer is away. `completion` is for the last block.
   void repair_blocks(Replica& replica, const std::vector<std::uint64_t>& offsets,
                      Completion completion);
+  // Asks each replica once for a marked block. Does nothing and returns false if too many repairs
+  // are under way. A failure counts as a loss only if `is_first_attempt`.
+  bool try_repair(Replica& replica, std::uint64_t offset, bool is_first_attempt);
   void handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload);
 
   [[nodiscard]] std::size_t get_pending_count() const { return repairs_.size(); }
@@ -42,28 +41,42 @@ class Repairer {
     std::shared_ptr<PeerLink> link;
     std::uint64_t id = 0;
     Time sent_at = Time::min();
+    bool is_for_peer = false;
+    bool is_answered = false;
   };
+  // In the order of increasing urgency.
+  enum class Progress { kFinished, kWaiting, kBlocked };
 
   struct Repair final : WriteObserver {
     virtual ~Repair() = default;
     void observe_write(ByteRange written) override { is_overwritten |= written.overlaps(range); }
-    [[nodiscard]] bool is_confirmed() const { return confirmation_id == 0; }
 
     ByteRange range;
     std::uint64_t instance = 0;
     bool is_overwritten = false;
+    bool is_confirmed = false;
+    bool is_awaited = false;  // Otherwise it is a single attempt.
+    bool is_counted = false;  // In attempt_count_.
+    bool reports_loss = false;
+    bool is_bad_on_former_member = false;
+    bool is_inherited_by_peer = false;
+    Buffer inexact_block;  // A former member's, which may differ by an unacknowledged write.
     Time started_at;
-    Request peer_request;
-    Request retained_request;
-    std::uint64_t confirmation_id = 0;  // Of the read in confirm_bad_block(), until it completes.
+    std::map<NodeId, Request> requests;
     std::vector<Completion> completions;
+    CallbackScope scope;
   };
 
-  void confirm_bad_block(const BlockAddress& address, Repair& repair);
+  Repair& start_repair(Replica& replica, std::uint64_t offset);
+  void confirm_bad_block(const BlockAddress& address, ReadResult content);
+  // Null if the repair is obsolete.
   Replica* find_replica(const BlockAddress& address, const Repair& repair);
   void send_requests();
-  // Returns false if the request is due and must be tried again soon.
-  bool request_block(Replica& replica, Repair& repair, bool is_from_retained);
+  Progress request_from_holders(Replica& replica, Repair& repair);
+  Progress request_block(Replica& replica, Repair& repair, const pb::Member& holder);
+  void store_block(Replica& replica, std::uint64_t offset, Buffer data, bool is_exact);
+  void handle_missing_block(Replica& replica, Repair& repair, const Request& request,
+                            pb::FetchedBlock::Outcome outcome);
   void finish_repair(const BlockAddress& address, bool is_readable);
 
   Runtime& runtime_;
@@ -74,6 +87,7 @@ class Repairer {
   std::map<BlockAddress, Repair> repairs_;
   // The repairs take turns, because some wait for others, also for those of the peer.
   BlockAddress last_requested_address_;
+  std::size_t attempt_count_ = 0;
   std::uint64_t repaired_count_ = 0;
   std::uint64_t lost_count_ = 0;
   Timer request_timer_;

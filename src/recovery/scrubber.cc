@@ -1,50 +1,187 @@
 #include "recovery/scrubber.h"
 
+#include <algorithm>
+
+#include "recovery/bad_blocks.h"
+
 namespace bulkhead {
 namespace {
 
-// Bounds memory when a disk is badly damaged and its peers are away. The next pass finds the rest.
-constexpr std::size_t kMaxPendingRepairCount = 4096;
+// Former members hold their space until an audit ends.
+constexpr std::uint64_t kMinAuditBytesPerSecond = 64 * kMiB;
+constexpr Duration kSaveInterval = std::chrono::seconds(10);
+// Servers that start together must not scrub together, but a restart must not cost a whole pause.
+constexpr Duration kMaxResumeDelay = std::chrono::seconds(30);
+
+std::int64_t to_unix_ms(WallTime time) { return to_milliseconds(time.time_since_epoch()); }
+
+// A former member cannot be repaired, and a complete candidate is about to be audited as a member.
+bool is_scrubbed(const Replica& replica) {
+  return replica.is_intact() || (replica.get_role() == ReplicaRole::kCandidate &&
+                                 replica.get_record().completed_epoch() == 0);
+}
+
+bool needs_audit(const Replica* replica) {
+  return replica != nullptr && replica->is_intact() &&
+         replica->get_record().audit() == pb::AUDIT_READING;
+}
 
 }  // namespace
 
 Scrubber::Scrubber(Runtime& runtime, Store& store, ReplicaTable& replicas, Repairer& repairer,
-                   Options options)
-    : store_(store), replicas_(replicas), repairer_(repairer), options_(options), timer_(runtime) {
-  // Servers that start together must not scrub together.
-  schedule_read(draw_jitter(runtime, options_.interval));
+                   Options options, CandidateHandler on_bad_candidate)
+    : runtime_(runtime),
+      store_(store),
+      replicas_(replicas),
+      repairer_(repairer),
+      options_(options),
+      on_bad_candidate_(std::move(on_bad_candidate)),
+      timer_(runtime) {
+  // By then the node has loaded its replicas.
+  timer_.start(Duration::zero(), [this] {
+    load_state();
+    run_step();
+  });
 }
 
-void Scrubber::schedule_read(Duration delay) {
-  timer_.start(delay, [this] { read_next_chunk(); });
-}
-
-void Scrubber::read_next_chunk() {
-  auto& replicas = replicas_.get_replicas();
-  for (auto entry = replicas.lower_bound(next_volume_id_); entry != replicas.end(); ++entry) {
-    const Replica& replica = entry->second;
-    if (std::exchange(next_volume_id_, replica.get_id()) != replica.get_id()) next_index_ = 0;
-    const auto chunks = store_.list_chunks(replica.get_id(), next_index_, 1);
-    if (chunks.empty() || !replica.is_intact()) continue;
-    next_index_ = chunks.front().index + 1;
-    const std::uint64_t offset = chunks.front().index * kChunkSize;
-    store_.read(replica.get_id(),
-                {offset, std::min(kChunkSize, replica.get_stored().size - offset)},
-                [this, id = replica.get_id(),
-                 instance = replica.get_instance()](const ReadResult& content) {
-                  Replica* scrubbed = replicas_.find_replica(id);
-                  if (scrubbed != nullptr && scrubbed->get_instance() == instance &&
-                      repairer_.get_pending_count() < kMaxPendingRepairCount) {
-                    repairer_.repair_blocks(*scrubbed, content.bad_blocks, nullptr);
-                  }
-                  schedule_read(from_seconds(static_cast<double>(kChunkSize) /
-                                             static_cast<double>(options_.bytes_per_second)));
-                });
-    return;
+void Scrubber::load_state() {
+  const Time now = saved_at_ = runtime_.get_time();
+  pb::ScrubState state;
+  if (!state.ParseFromString(store_.get_scrub_state()) || state.ByteSizeLong() == 0) {
+    next_pass_at_ = now + draw_jitter(runtime_, options_.interval);
+    return save_state();
   }
-  next_volume_id_ = PairId();
-  next_index_ = 0;
-  schedule_read(options_.interval);
+  const auto decode_walk = [](const pb::ScrubCursor& cursor) {
+    return Walk{.id = PairId(cursor.volume_id()), .offset = cursor.offset()};
+  };
+  if (state.has_pass_cursor()) pass_ = decode_walk(state.pass_cursor());
+  if (state.has_audit_cursor()) audit_ = decode_walk(state.audit_cursor());
+  audit_cutover_epoch_ = Epoch(state.audit_cutover_epoch());
+  // The wall clock may have stepped, so it can only shorten the pause.
+  const Duration pause = std::chrono::milliseconds(
+      std::clamp<std::int64_t>(state.next_pass_unix_ms() - to_unix_ms(runtime_.get_wall_time()), 0,
+                               pass_ ? 0 : to_milliseconds(options_.interval)));
+  next_pass_at_ =
+      now + std::max(pause, draw_jitter(runtime_, std::min(options_.interval, kMaxResumeDelay)));
+}
+
+void Scrubber::save_state() {
+  saved_at_ = runtime_.get_time();
+  pb::ScrubState state;
+  const auto encode_walk = [](const Walk& walk, pb::ScrubCursor& cursor) {
+    cursor.set_volume_id(walk.id);
+    cursor.set_offset(walk.offset);
+  };
+  if (pass_) encode_walk(*pass_, *state.mutable_pass_cursor());
+  if (audit_) encode_walk(*audit_, *state.mutable_audit_cursor());
+  state.set_audit_cutover_epoch(audit_cutover_epoch_);
+  state.set_next_pass_unix_ms(to_unix_ms(runtime_.get_wall_time()) +
+                              to_milliseconds(next_pass_at_ - saved_at_));
+  store_.set_scrub_state(state.SerializeAsString());
+}
+
+void Scrubber::update_replica(PairId id) {
+  if (!needs_audit(replicas_.find_replica(id))) return;
+  audit_ids_.insert(id);
+  if (is_idle_) schedule_step(Duration::zero());
+}
+
+void Scrubber::schedule_step(Duration delay) {
+  is_idle_ = false;
+  timer_.start(delay, [this] { run_step(); });
+}
+
+void Scrubber::run_step() {
+  const Time now = runtime_.get_time();
+  if ((pass_ || audit_) && now - saved_at_ >= kSaveInterval) save_state();
+  if (advance_audit()) return;
+  if (now >= next_pass_at_) return advance_pass();
+  schedule_step(next_pass_at_ - now);
+  is_idle_ = true;
+}
+
+bool Scrubber::advance_audit() {
+  while (audit_ || !audit_ids_.empty()) {
+    const PairId id = audit_ ? audit_->id : *audit_ids_.begin();
+    if (Replica* replica = replicas_.find_replica(id); needs_audit(replica)) {
+      const Epoch cutover_epoch(replica->get_record().cutover_epoch());
+      if (std::exchange(audit_cutover_epoch_, cutover_epoch) != cutover_epoch || !audit_) {
+        audit_ = Walk{.id = id};
+      }
+      if (advance_walk(*audit_, *replica,
+                       std::max(options_.bytes_per_second, kMinAuditBytesPerSecond))) {
+        return true;
+      }
+      // A later audit of this replica must not resume from the saved cursor.
+      audit_.reset();
+      save_state();
+      replicas_.set_audit(*replica, pb::AUDIT_REPAIRING);
+    }
+    audit_.reset();
+    audit_ids_.erase(id);
+  }
+  return false;
+}
+
+void Scrubber::advance_pass() {
+  if (!pass_) pass_.emplace();
+  const auto& replicas = replicas_.get_replicas();
+  for (auto entry = replicas.lower_bound(pass_->id); entry != replicas.end(); ++entry) {
+    const auto& [id, replica] = *entry;
+    if (id != pass_->id) pass_ = Walk{.id = id};
+    if (is_scrubbed(replica) && advance_walk(*pass_, replica, options_.bytes_per_second)) return;
+  }
+  pass_.reset();
+  next_pass_at_ = runtime_.get_time() + options_.interval;
+  // With a short pause, a restart loses little, and saving each pass would keep the disk busy.
+  if (options_.interval >= kSaveInterval) save_state();
+  schedule_step(Duration::zero());
+}
+
+bool Scrubber::advance_walk(Walk& walk, const Replica& replica, std::uint64_t bytes_per_second) {
+  const PairId id = replica.get_id();
+  const std::uint64_t size = replica.get_stored().size;
+  // A replica that was deleted and created again may be smaller.
+  if (!walk.ranges.empty() && walk.ranges.back().get_end() > size) walk.ranges.clear();
+  if (walk.ranges.empty()) {
+    walk.offset = std::max(walk.offset, walk.listed_end);
+    if (walk.offset >= size) return false;
+    store_.list_changes(id, Sequence(), {walk.offset, size - walk.offset},
+                        scope_.wrap([this, &walk](const ChangePage& page) {
+                          for (const Change& change : page.changes) {
+                            if (!change.is_zero) walk.ranges.push_back(change.range);
+                          }
+                          walk.listed_end = page.end_offset;
+                          schedule_step(Duration::zero());
+                        }));
+    return true;
+  }
+  ByteRange& next = walk.ranges.front();
+  const ByteRange range{next.offset, std::min(next.length, kChunkSize)};
+  next = {range.get_end(), next.length - range.length};
+  if (next.length == 0) walk.ranges.pop_front();
+  walk.offset = range.get_end();
+  const Duration delay =
+      from_seconds(static_cast<double>(range.length) / static_cast<double>(bytes_per_second));
+  store_.read(
+      id, range,
+      scope_.wrap([this, id, delay, instance = replica.get_instance()](const ReadResult& content) {
+        Replica* scrubbed = replicas_.find_replica(id);
+        if (scrubbed != nullptr && scrubbed->get_instance() == instance && is_scrubbed(*scrubbed) &&
+            !content.bad_blocks.empty()) {
+          handle_bad_blocks(*scrubbed, content.bad_blocks);
+        }
+        schedule_step(delay);
+      }));
+  return true;
+}
+
+void Scrubber::handle_bad_blocks(Replica& replica, const std::vector<std::uint64_t>& offsets) {
+  if (!replica.is_member()) return on_bad_candidate_(replica, offsets);
+  for (const std::uint64_t offset : offsets) {
+    mark_bad_block(store_, replicas_, replica, offset);
+    repairer_.try_repair(replica, offset, /*is_first_attempt=*/true);
+  }
 }
 
 }  // namespace bulkhead

@@ -1,32 +1,67 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
+#include <deque>
+
+#include "protocol/repair.pb.h"
 #include "recovery/repairer.h"
 
 namespace bulkhead {
 
-// Reads every stored chunk of the node's members once in a while, and has bad blocks repaired.
-// The reads are local; only repairs use the network.
+// Reads every stored block of the node's members and incomplete candidates once in a while, and
+// those of a member at once when it needs an audit. Its progress survives a restart. The reads are
+// local; only repairs use the network.
 class Scrubber {
  public:
   struct Options {
     Duration interval = std::chrono::hours(24);  // The pause between two passes.
     std::uint64_t bytes_per_second = 10 * kMiB;
   };
+  using CandidateHandler = absl::AnyInvocable<void(Replica&, const std::vector<std::uint64_t>&)>;
 
+  // `on_bad_candidate` receives the offsets of an incomplete candidate's bad blocks.
   Scrubber(Runtime& runtime, Store& store, ReplicaTable& replicas, Repairer& repairer,
-           Options options);
+           Options options, CandidateHandler on_bad_candidate);
+
+  void update_replica(PairId id);
 
  private:
-  void schedule_read(Duration delay);
-  void read_next_chunk();
+  // A walk through the data of one replica after another.
+  struct Walk {
+    PairId id;
+    std::uint64_t offset = 0;  // Everything before it has been read.
+    // Data that has been listed and not read. It ends at or before `listed_end`.
+    std::deque<ByteRange> ranges;
+    std::uint64_t listed_end = 0;
+  };
 
+  void load_state();
+  void save_state();
+  void schedule_step(Duration delay);
+  void run_step();
+  bool advance_audit();
+  void advance_pass();
+  // Starts one listing or read, which schedules the next step. Returns false at the replica's end.
+  bool advance_walk(Walk& walk, const Replica& replica, std::uint64_t bytes_per_second);
+  void handle_bad_blocks(Replica& replica, const std::vector<std::uint64_t>& offsets);
+
+  Runtime& runtime_;
   Store& store_;
   ReplicaTable& replicas_;
   Repairer& repairer_;
   Options options_;
-  PairId next_volume_id_;
-  std::uint64_t next_index_ = 0;
+  CandidateHandler on_bad_candidate_;
+
+  std::optional<Walk> pass_;
+  Time next_pass_at_;
+  absl::btree_set<PairId> audit_ids_;
+  std::optional<Walk> audit_;
+  Epoch audit_cutover_epoch_;
+  bool is_idle_ = false;
+  Time saved_at_;
   Timer timer_;
+  CallbackScope scope_;
 };
 
 }  // namespace bulkhead

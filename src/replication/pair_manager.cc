@@ -182,7 +182,7 @@ bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& pee
   weigh_evidence(replica, peer);
   replica.set_peer_size_limit(peer.has_size_limit() ? std::optional(peer.size_limit())
                                                     : std::nullopt);
-  replica.set_peer_markers(peer.has_markers());
+
   replica.set_peer_unusable(peer.is_unusable() || is_stale(peer, local) ||
                             (is_bug_injected("naive_recovery") && replica.is_degraded()));
   if (!replica.can_pair() || !peer.can_pair() || replica.is_peer_unusable() ||

@@ -111,7 +111,6 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
   if (config.epoch() > get_epoch()) {
     record_.clear_completed_epoch();
     record_.clear_source_node_id();
-    if (config.retained_node_id() == 0) record_.clear_markers();
     record_.clear_pending_cutover();
     is_peer_unusable_ = false;
     peer_size_limit_.reset();
@@ -261,8 +260,6 @@ void Replica::seal() {
 void Replica::complete_copy(NodeId source_id, const pb::FinishCopy& finish) {
   BULKHEAD_CHECK(role_ == ReplicaRole::kCandidate && finish.config().epoch() == get_epoch(),
                  "pair {:016x}", id_);
-  record_.clear_markers();
-  if (finish.has_markers()) *record_.mutable_markers() = finish.markers();
   record_.set_completed_epoch(get_epoch());
   record_.set_source_node_id(source_id);
   *record_.mutable_pending_cutover() = finish.cutover();
@@ -289,6 +286,18 @@ Sequence Replica::find_uncommitted_write(ByteRange range) const {
     if (write->range.overlaps(range)) return write->sequence;
   }
   return {};
+}
+
+std::uint64_t Replica::get_bad_block_count() const {
+  std::uint64_t sum = 0;
+  for (const auto& [cutover_epoch, count] : stored_.bad_block_counts) sum += count;
+  return sum;
+}
+
+bool Replica::needs_former_members() const {
+  const auto& counts = stored_.bad_block_counts;
+  return record_.audit() != pb::AUDIT_DONE ||
+         (!counts.empty() && counts.begin()->first < record_.cutover_epoch());
 }
 
 void Replica::announce_write(ByteRange range) const {

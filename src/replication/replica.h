@@ -9,7 +9,6 @@
 #include "common/token_bucket.h"
 #include "protocol/node_state.pb.h"
 #include "replication/disposal.h"
-#include "replication/error_markers.h"
 #include "replication/peer_link.h"
 #include "storage/store.h"
 
@@ -150,13 +149,11 @@ class Replica {
   // Null unless this is a member.
   [[nodiscard]] PeerLink* get_link() const { return link_.get(); }
   [[nodiscard]] bool is_peer_unusable() const { return is_peer_unusable_; }
-  [[nodiscard]] bool has_peer_markers() const { return has_peer_markers_; }
   // Since when recovery should treat the pair as broken.
   [[nodiscard]] std::optional<Time> get_degraded_at() const { return degraded_at_; }
   [[nodiscard]] bool is_degraded() const { return degraded_at_.has_value(); }
   void set_link(std::shared_ptr<PeerLink> link, Time now);
   void set_peer_unusable(bool is_unusable) { is_peer_unusable_ = is_unusable; }
-  void set_peer_markers(bool has_markers) { has_peer_markers_ = has_markers; }
   void set_peer_size_limit(std::optional<std::uint64_t> size) { peer_size_limit_ = size; }
   void restart_grace_period(Time now) { unpaired_at_ = now; }
   void update_degradation(Time now);
@@ -202,19 +199,10 @@ class Replica {
   void add_write_observer(WriteObserver* observer) { write_observers_.push_back(observer); }
   void remove_write_observer(WriteObserver* observer) { std::erase(write_observers_, observer); }
 
-  // Whether `record.markers` describes the config's retained replica.
-  [[nodiscard]] bool has_marker_list() const {
-    return get_config().retained_node_id() != 0 &&
-           get_config().retained_node_id() == record_.markers().removed_member().node_id();
-  }
-  [[nodiscard]] bool needs_retained_replica() const {
-    return has_marker_list() &&
-           (!record_.markers().chunks().empty() || record_.markers().is_incomplete());
-  }
-  // Whether the retained replica may hold the data of the block at `offset`.
-  [[nodiscard]] bool is_block_retained(std::uint64_t offset) const {
-    return has_marker_list() && has_marker(record_.markers(), offset);
-  }
+  // The blocks that are known to be bad.
+  [[nodiscard]] std::uint64_t get_bad_block_count() const;
+  // Whether it may lack a block that only a former member holds.
+  [[nodiscard]] bool needs_former_members() const;
 
  private:
   friend class ReplicaTable;
@@ -267,7 +255,6 @@ class Replica {
   bool has_every_write_ = false;
   bool has_last_paired_as_primary_ = false;
   bool is_peer_unusable_ = false;
-  bool has_peer_markers_ = false;
   std::optional<std::uint64_t> peer_size_limit_;
   Time unpaired_at_;
   Time sync_attempted_at_;

@@ -6,6 +6,7 @@
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
 #include "protocol/volume_operation.h"
+#include "replication/error_markers.h"
 
 namespace bulkhead {
 namespace {
@@ -42,7 +43,7 @@ Status ReplicaTable::load_replicas() {
     replica.has_proof_ = false;
     replica.awaits_witness_ = !is_bug_injected("skip_witness_wait");
     grow_replica(replica, Eviction::kNone);
-    if (replica.get_record().has_markers()) load_markers(replica);
+    if (replica.get_record().has_markers()) import_markers(replica);
     if (damage && damage->affects(id) && !is_bug_injected("trust_damaged_log")) {
       spdlog::warn("volume {}: a damaged log batch was dropped; this replica is unverified",
                    format_volume_id(id));
@@ -54,13 +55,11 @@ Status ReplicaTable::load_replicas() {
   return {};
 }
 
-// A crash may keep a write and lose the removal of its markers, which was logged after it. The
-// write's commit was logged later still, so the write is then uncommitted.
-void ReplicaTable::load_markers(Replica& replica) {
-  const pb::ErrorMarkers& markers = replica.get_record().markers();
-  for (const UncommittedWrite& write : replica.get_stored().uncommitted_writes) {
-    if (write.sequence > markers.last_sequence()) remove_markers(replica, write.range);
-  }
+void ReplicaTable::import_markers(Replica& replica) {
+  import_marker_list(store_, replica.get_id(), replica.get_record().markers());
+  if (replica.get_record().markers().is_incomplete()) replica.record_.set_audit(pb::AUDIT_READING);
+  replica.record_.clear_markers();
+  save_record(replica);
 }
 
 Replica* ReplicaTable::find_replica(PairId id) {
@@ -180,32 +179,20 @@ void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
   if (replica.get_stored().uncommitted_writes.size() >= kMaxUncommittedWriteCount) {
     commit_writes(replica, replica.get_stored().last_sequence + 1 - kMaxUncommittedWriteCount);
   }
+  const bool had_bad_blocks = !replica.get_stored().bad_block_counts.empty();
   if (data.empty()) {
     store_.write_zeros(replica.get_id(), range);
   } else {
     store_.write(replica.get_id(), range.offset, std::move(data), std::move(bad_blocks));
   }
-  // The write is logged first: a crash that loses it must leave its blocks in the list.
-  if (replica.get_record().has_markers()) remove_markers(replica, range);
+  // The write may have removed marks.
+  if (had_bad_blocks) notify_change(replica.get_id());
 }
 
-void ReplicaTable::record_markers(Replica& replica, const absl::btree_set<std::uint64_t>& offsets) {
-  for (const std::uint64_t offset : offsets)
-    disown_uncommitted_writes(replica, {offset, kBlockSize});
-  // The controller keeps the replica that it has retained first.
-  if (replica.get_config().retained_node_id() != 0) return;
-  pb::ErrorMarkers& markers = *replica.record_.mutable_markers();
-  markers.Clear();
-  *markers.mutable_removed_member() = replica.get_peer();
-  markers.set_cutover_epoch(replica.get_record().cutover_epoch());
-  markers.set_committed_sequence(replica.get_stored().committed_sequence);
-  markers.set_last_sequence(replica.get_stored().last_sequence);
-  for (const std::uint64_t offset : offsets) add_marker(markers, offset);
+void ReplicaTable::set_audit(Replica& replica, pb::BlockAudit audit) {
+  if (replica.get_record().audit() == audit) return;
+  replica.record_.set_audit(audit);
   save_record(replica);
-}
-
-void ReplicaTable::remove_markers(Replica& replica, ByteRange range) {
-  if (erase_markers(*replica.record_.mutable_markers(), range)) save_record(replica);
 }
 
 void ReplicaTable::disown_uncommitted_writes(Replica& replica, ByteRange block) {
@@ -214,11 +201,12 @@ void ReplicaTable::disown_uncommitted_writes(Replica& replica, ByteRange block) 
   notify_change(replica.get_id());
 }
 
-// The data may include a later write than this replica has, so the chunk loses its version.
-void ReplicaTable::replace_bad_block(Replica& replica, std::uint64_t offset, Buffer data) {
+void ReplicaTable::replace_bad_block(Replica& replica, std::uint64_t offset, Buffer data,
+                                     Sequence version) {
+  BULKHEAD_CHECK(replica.is_intact() && !replica.is_sealed(), "pair {:016x}", replica.get_id());
   replica.announce_write({offset, kBlockSize});
-  store_.install_blocks(replica.get_id(), offset, {.data = std::move(data)}, kUnknownVersion);
-  if (replica.get_record().has_markers()) remove_markers(replica, {offset, kBlockSize});
+  store_.install_blocks(replica.get_id(), offset, {.data = std::move(data)}, version);
+  notify_change(replica.get_id());
 }
 
 void ReplicaTable::commit_writes(Replica& replica, Sequence sequence) {

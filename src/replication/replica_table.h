@@ -55,15 +55,14 @@ class ReplicaTable {
   // Appends the next write. Empty `data` zeroes the range.
   void append_write(Replica& replica, ByteRange range, Buffer data,
                     std::vector<std::uint64_t> bad_blocks = {});
-  void replace_bad_block(Replica& replica, std::uint64_t offset, Buffer data);
+  // `version` is that of the block's chunk afterwards.
+  void replace_bad_block(Replica& replica, std::uint64_t offset, Buffer data, Sequence version);
   void commit_writes(Replica& replica, Sequence sequence);
   void pair_replica(Replica& replica, bool are_writers_announced);
   void unpair_replica(Replica& replica);
   void set_writer(Replica& replica, std::uint64_t writer_id);
   void seal_replica(Replica& replica);
-  // Call on a sealed source whose copy holds error markers at `offsets`.
-  void record_markers(Replica& replica, const absl::btree_set<std::uint64_t>& offsets);
-  void remove_markers(Replica& replica, ByteRange range);
+  void set_audit(Replica& replica, pb::BlockAudit audit);
   // Call before a bad block gets content that may lack an uncommitted write to it. That write must
   // then not be acknowledged; the replica is unpaired.
   void disown_uncommitted_writes(Replica& replica, ByteRange block);
@@ -97,7 +96,7 @@ class ReplicaTable {
 
   Replica& index_replica(pb::ReplicaRecord record);
   Result<Replica*> create_replica(pb::ReplicaRecord record, Eviction eviction);
-  void load_markers(Replica& replica);
+  void import_markers(Replica& replica);
   void create_member(const pb::VolumeConfig& config);
   void update_config(Replica& replica, const pb::VolumeConfig& config);
   void grow_replica(Replica& replica, Eviction eviction);

@@ -16,7 +16,7 @@ pb::SyncState describe_replica(const Replica& replica) {
   state.set_required_sequence(record.required_sequence());
   state.set_is_unusable(!replica.is_intact());
   state.set_is_paired(replica.is_paired());
-  state.set_has_markers(replica.needs_retained_replica());
+  state.set_has_markers(replica.needs_former_members());
   if (replica.is_undersized()) state.set_size_limit(replica.get_stored().size);
   return state;
 }

@@ -7,11 +7,13 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
   std::array<std::size_t, 4> counts_by_role{};
   std::map<Disposal, std::size_t> kept_counts;
   std::size_t degraded_count = 0;
+  std::uint64_t bad_block_count = 0;
   Time first_degraded_at = now;
   Time first_writer_arrival = now;
   for (const auto& [id, replica] : node.get_replicas().get_replicas()) {
     ++counts_by_role.at(static_cast<std::size_t>(replica.get_role()));
     if (replica.is_former_member()) ++kept_counts[replica.decide_release()];
+    if (replica.is_member()) bad_block_count += replica.get_bad_block_count();
     if (!replica.is_degraded()) continue;
     ++degraded_count;
     first_degraded_at = std::min(first_degraded_at, *replica.get_degraded_at());
@@ -33,6 +35,8 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
                       "Former members that may hold data that the members lack.",
                       kept_counts[disposal], {{"reason", name}});
   }
+  metrics.add_gauge("server_bad_blocks", "Blocks of members that are known to be bad.",
+                    bad_block_count);
   metrics.add_gauge("server_degraded_replicas", "Replicas that are out of sync with their peer.",
                     degraded_count);
   metrics.raise_gauge("server_longest_exposure_seconds",
@@ -56,7 +60,7 @@ void collect_request_metrics(const RequestStatistics& statistics, const char* op
 }
 
 void collect_repair_metrics(const Repairer& repairer, MetricSet& metrics) {
-  metrics.add_counter("server_repaired_blocks_total", "Bad blocks replaced with the peer's.",
+  metrics.add_counter("server_repaired_blocks_total", "Bad blocks replaced with another replica's.",
                       repairer.get_repaired_count());
   metrics.add_counter("server_lost_blocks_total", "Repairs that found both replicas' blocks bad.",
                       repairer.get_lost_count());

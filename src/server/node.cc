@@ -62,11 +62,11 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                   [this](Replica& replica) { clients_.advance_session(replica); }),
       former_members_(runtime, replicas_, peer_links_, describe_node().member(),
                       [this](PairId id) { controller_.query_configs({id}); }),
-      marker_healer_(runtime, store, replicas_, repairer_,
-                     [this](const auto& proposal) { controller_.send_proposal(proposal); }),
-      scrubber_(runtime, store, replicas_, repairer_, options_.scrub),
+      repair_scheduler_(runtime, store, replicas_, repairer_),
+      scrubber_(runtime, store, replicas_, repairer_, options_.scrub,
+                std::bind_front(&CopyTarget::invalidate_blocks, &copy_target_)),
       copies_(
-          runtime, store, replicas_, recovery_links_, repairer_, lease_, options_.mtu,
+          runtime, store, replicas_, recovery_links_, lease_, options_.mtu,
           {.send_proposal = [this](const auto& proposal) { controller_.send_proposal(proposal); },
            .on_report_change = [this] { placement_.send_report_soon(); }}),
       copy_target_(
@@ -142,7 +142,8 @@ void Node::update_replica(PairId id) {
   pairs_.update_replica(id);
   former_members_.update_replica(id);
   catch_up_.update_replica(id);
-  marker_healer_.update_replica(id);
+  repair_scheduler_.update_replica(id);
+  scrubber_.update_replica(id);
   copies_.update_replica(id);
   copy_target_.update_replica(id);
   clients_.update_replica(id);
@@ -185,7 +186,7 @@ void Node::handle_mirror_message(NodeId sender, const pb::PeerMessage& message) 
 
 void Node::handle_recovery_request(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   if (message.has_catch_up()) return catch_up_.handle_write(sender, message, payload);
-  if (message.has_fetch_block() || message.has_fetch_retained_block()) {
+  if (message.has_fetch_block() || message.has_fetch_former_block()) {
     return repair_source_.handle_request(sender, message);
   }
   copy_target_.handle_message(sender, message, std::move(payload));

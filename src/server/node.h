@@ -7,7 +7,7 @@
 #include "recovery/catch_up.h"
 #include "recovery/copy_manager.h"
 #include "recovery/copy_target.h"
-#include "recovery/marker_healer.h"
+#include "recovery/repair_scheduler.h"
 #include "recovery/repair_source.h"
 #include "recovery/repairer.h"
 #include "recovery/scrubber.h"
@@ -96,7 +96,7 @@ class Node {
   Replicator replicator_;
   FormerMemberPoller former_members_;
 
-  MarkerHealer marker_healer_;
+  RepairScheduler repair_scheduler_;
   Scrubber scrubber_;
   CopyManager copies_;
   CopyTarget copy_target_;

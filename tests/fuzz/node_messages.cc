@@ -22,9 +22,9 @@ const BodyNames kClientRequests = {"open", "io", "watch", "release"};
 const BodyNames kPairRequests = {"write", "confirm", "committed_sequence", "config",
                                  "sync_request"};
 const BodyNames kPairReplies = {"sync_reply", "durable_sequence", "confirmed_number", "unpaired"};
-const BodyNames kRecoveryRequests = {"copy_data",           "catch_up",    "fetch_block",
-                                     "list_chunks_from",    "finish_copy", "begin_copy",
-                                     "fetch_retained_block"};
+const BodyNames kRecoveryRequests = {"copy_data",         "catch_up",    "fetch_block",
+                                     "list_chunks_from",  "finish_copy", "begin_copy",
+                                     "fetch_former_block"};
 const BodyNames kRecoveryReplies = {"chunk_list", "copied_count", "copy_completed", "fetched_block",
                                     "probe_copy"};
 

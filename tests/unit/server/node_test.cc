@@ -598,7 +598,9 @@ TEST_F(NodeTest, RetainedReplicaRepairsAnErrorMarker) {
   ASSERT_TRUE(write_value(volume_, kSecondBlock, 'c'));
   start_server(1);
   ASSERT_TRUE(wait_for_proposal(pb::Proposal::RELEASE_RETAINED));
-  commit_epoch(2, 0, {0, 2});
+  config.clear_retained_node_id();
+  commit_epoch(2, 0, {0, 1, 2});
+  ASSERT_TRUE(world.run_until([&] { return find_replica(1) == nullptr; }, 30s));
   kill_server(0);
   EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
 }

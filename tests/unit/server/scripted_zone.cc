@@ -92,7 +92,7 @@ void ScriptedZone::start_server(std::size_t index) {
                                           .bandwidth_bytes_per_second = kGiB,
                                           .controllers = {"controller:1"},
                                           .placements = {"placement:1"},
-                                          .scrub = {.interval = std::chrono::seconds(60)}},
+                                          .scrub = scrub_options},
                               [&server](const Status& status) { server.on_failure(status); });
 }
 

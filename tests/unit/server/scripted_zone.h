@@ -71,6 +71,7 @@ class ScriptedZone {
 
   sim::World world;
   std::array<Server, 3> servers;
+  Scrubber::Options scrub_options{.interval = std::chrono::seconds(60)};  // For later starts.
   pb::VolumeConfig config;
   std::vector<pb::Proposal> proposals;
 

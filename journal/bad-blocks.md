@@ -1,0 +1,45 @@
+# Any number of bad blocks
+
+## Problem
+
+A cutover listed its error markers in the replica's record, which holds 256 chunks, and the controller
+retained one former member. With 300 damaged chunks, 44 blocks read as errors although a running
+server held them, and the volume was `healthy`. Standbys were never scrubbed, a cutover accepted them
+by their versions, and the scrubber began again with each process. A repair also erased its chunk's
+version, and a standby then waited forever for that version to be committed.
+
+## Design
+
+The question that a repair must answer is whether another replica's block is the *current* content. The
+store now keeps a mark on each bad block with its origin: the pair in which it was found, and a
+sequence number after which it had no committed write. The mutation that changes the block removes the
+mark in the same log record, so a mark is a proof that needs no bookkeeping. Marks are also the queue of
+repairs. Every former member is kept until neither member has a mark from an earlier pair.
+
+| Option | Why not |
+|---|---|
+| A larger list | It moves the limit, and its update is a second record that a crash can lose |
+| The error markers alone | A marker has no room for an origin. After a second cutover, the first former member would supply a block that was written in between |
+| The chunk's version alone | One write to another block of the chunk would make the bad one unrecoverable |
+| Reading a standby before its cutover | Writers would wait for a read of the whole volume, which is what a standby is there to avoid |
+
+So the read follows the cutover. Both members audit their blocks if the copy reused any data, and former
+members are kept until then. A fresh copy has just read every block, and needs no audit.
+
+## Wrong guesses
+
+- The old rule let a former member answer if it had sealed the epoch that formed the pair. That was safe
+  only because the config named it. The loser of a race has sealed the same epoch, and its uncommitted
+  writes reuse the pair's sequence numbers. The rule now uses the histories' shared sequence.
+- Removing the mark when a former member also has the block bad would let a later cutover release a
+  peer that has it. The block is marked again, as of the present pair.
+- A former member of the mark's own pair has every acknowledged write, so its block seemed always
+  acceptable. An existing test showed otherwise: the source's block went bad after the copy, and the source
+  took an unacknowledged write from the former member while the new member kept the older content. Such a
+  block is now taken only if both members have had it marked since the cutover.
+
+## Limit
+
+Versions are kept for chunks. If an audit finds the same block bad on both members, and another block
+of its chunk has been written since the cutover, nothing proves that the former member's block is
+current. It is not used, and the former member is kept. A version for each block would close this.

@@ -1,0 +1,74 @@
+#include "recovery/bad_blocks.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace bulkhead {
+
+std::optional<BlockOrigin> find_block_origin(const Store& store, PairId id, std::uint64_t offset) {
+  const std::vector<BadBlock> blocks = store.list_bad_blocks(id, {offset, kBlockSize}, 1);
+  if (blocks.empty()) return std::nullopt;
+  return blocks.front().origin;
+}
+
+BlockOrigin derive_block_origin(const Store& store, const Replica& member, std::uint64_t offset) {
+  BULKHEAD_CHECK(member.is_member() && member.contains({offset, kBlockSize}),
+                 "pair {:016x}: offset={}", member.get_id(), offset);
+  const Sequence committed_sequence = member.get_stored().committed_sequence;
+  // A chunk without data has no version, although it may have been trimmed.
+  const Sequence version = store.get_chunk_version(member.get_id(), offset / kChunkSize);
+  return {.cutover_epoch = Epoch(member.get_record().cutover_epoch()),
+          .sequence = version == 0 ? committed_sequence : std::min(version, committed_sequence),
+          .has_uncommitted_write = member.find_uncommitted_write({offset, kBlockSize}) != 0};
+}
+
+BlockOrigin mark_bad_block(Store& store, ReplicaTable& replicas, const Replica& member,
+                           std::uint64_t offset) {
+  if (const auto origin = find_block_origin(store, member.get_id(), offset)) return *origin;
+  const BlockOrigin origin = derive_block_origin(store, member, offset);
+  store.mark_bad_blocks(member.get_id(), {&offset, 1}, origin);
+  replicas.notify_change(member.get_id());
+  return origin;
+}
+
+bool is_from_earlier_pair(const Replica& replica, const BlockOrigin& origin) {
+  return origin.cutover_epoch < replica.get_record().cutover_epoch();
+}
+
+BlockMatch match_block(const Replica& former, const PairHistory& history, std::uint64_t offset,
+                       const BlockOrigin& origin) {
+  const pb::ReplicaRecord& record = former.get_record();
+  const StoredReplica& stored = former.get_stored();
+  const auto descent = history.find_descent(former.get_history());
+  if (!former.is_former_member() || record.is_stale() || record.is_suspect() || !descent ||
+      stored.last_sequence < origin.sequence) {
+    return BlockMatch::kNone;
+  }
+  // It was a member when the block was found bad, or later.
+  const bool has_acknowledged_writes = record.cutover_epoch() >= origin.cutover_epoch;
+  const Sequence shared_sequence = descent->shared_sequence.value_or(stored.committed_sequence);
+  const bool has_members_writes = origin.has_uncommitted_write
+                                      ? has_acknowledged_writes && descent->shared_sequence &&
+                                            stored.last_sequence >= shared_sequence
+                                      : origin.sequence <= shared_sequence;
+  const bool has_own_write = stored.committed_sequence > shared_sequence ||
+                             former.find_uncommitted_write({offset, kBlockSize}) > shared_sequence;
+  if (has_members_writes && !has_own_write) return BlockMatch::kExact;
+  return has_acknowledged_writes ? BlockMatch::kAcknowledged : BlockMatch::kNone;
+}
+
+pb::BlockOrigin encode_origin(const BlockOrigin& origin) {
+  pb::BlockOrigin message;
+  message.set_cutover_epoch(origin.cutover_epoch);
+  message.set_sequence(origin.sequence);
+  message.set_has_uncommitted_write(origin.has_uncommitted_write);
+  return message;
+}
+
+BlockOrigin decode_origin(const pb::BlockOrigin& origin) {
+  return {Epoch(origin.cutover_epoch()), Sequence(origin.sequence()),
+          origin.has_uncommitted_write()};
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/repair.pb.h"
+#include "replication/replica_table.h"
+
+namespace bulkhead {
+
+// A member marks each block that it finds bad with its origin, and a copy passes the marks on. A
+// write removes a mark, so a mark proves that the block has not changed since its origin
+// ("Bad blocks" in docs/replication.md).
+
+std::optional<BlockOrigin> find_block_origin(const Store& store, PairId id, std::uint64_t offset);
+// What is known now of the last write to the block.
+BlockOrigin derive_block_origin(const Store& store, const Replica& member, std::uint64_t offset);
+// Keeps an existing mark, whose origin more former members satisfy. Returns the block's origin.
+BlockOrigin mark_bad_block(Store& store, ReplicaTable& replicas, const Replica& member,
+                           std::uint64_t offset);
+// Whether a cutover has carried the bad block into the replica's pair.
+bool is_from_earlier_pair(const Replica& replica, const BlockOrigin& origin);
+
+enum class BlockMatch {
+  kNone,
+  kAcknowledged,  // It has every acknowledged write, and may differ by one that was not.
+  kExact,
+};
+// How the block of `former` at `offset` relates to the one that a member with `history` has lost.
+BlockMatch match_block(const Replica& former, const PairHistory& history, std::uint64_t offset,
+                       const BlockOrigin& origin);
+
+pb::BlockOrigin encode_origin(const BlockOrigin& origin);
+BlockOrigin decode_origin(const pb::BlockOrigin& origin);
+
+}  // namespace bulkhead

@@ -1,0 +1,299 @@
+#include <gtest/gtest.h>
+
+#include "common/injected_bug.h"
+#include "recovery/bad_blocks.h"
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+class BadBlockTest : public testing::Test, public ScriptedZone {
+ protected:
+  static constexpr ByteRange kAllBlocks{0, kVolumeSize};
+  static constexpr ByteRange kFirstBlock{0, kBlockSize};
+  static constexpr ByteRange kSecondBlock{kBlockSize, kBlockSize};
+  static constexpr std::uint64_t kBlockCount = kVolumeSize / kBlockSize;
+
+  void TearDown() override { set_injected_bugs(""); }
+
+  // The blocks then leave the log.
+  void write_cold_blocks(ByteRange range, char value) {
+    ASSERT_TRUE(write_value(volume_, range, value));
+    world.run_for(10s);
+  }
+
+  // Node 0 replaces its peer, which is away, with `target`.
+  void remirror_to(std::size_t target) {
+    world.run_for(100ms);
+    grant_copy(0, target, pb::CopyGrant::REMIRROR, kGiB);
+    ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+    commit_epoch(0, target, {0, target});
+    servers[0].grants.clear_copies();
+    world.run_for(1s);
+  }
+
+  // Waits until node 2 is a standby of node 0 with nothing left to receive.
+  bool wait_for_standby() {
+    grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+    world.run_for(5s);
+    const auto& copies = servers[0].report.copies();
+    return copies.size() == 1 && copies[0].state() == pb::CopyReport::CAUGHT_UP;
+  }
+
+  bool wait_for_release(std::size_t index) {
+    return world.run_until(
+        [&] {
+          return servers.at(index).shard->get_node() != nullptr && find_replica(index) == nullptr;
+        },
+        30s);
+  }
+
+  Store& get_store(std::size_t index) { return *servers.at(index).shard->get_store(); }
+
+  bool is_readable_locally(std::size_t index, ByteRange range) {
+    std::optional<bool> is_readable;
+    get_store(index).read(kVolumeId, range, [&](const ReadResult& content) {
+      is_readable = content.bad_blocks.empty();
+    });
+    return world.run_until([&] { return is_readable.has_value(); }) && *is_readable;
+  }
+
+  AttachedVolume& volume_ = open_client();
+};
+
+// Every block is bad on node 0, which has been copied to node 2 while node 1 was away.
+class InheritedBadBlockTest : public BadBlockTest {
+ protected:
+  void SetUp() override {
+    write_cold_blocks(kAllBlocks, 'a');
+    kill_server(1);
+    corrupt_blocks(0, 'a');
+    remirror_to(2);
+    ASSERT_EQ(find_replica(0)->get_bad_block_count(), kBlockCount);
+    ASSERT_EQ(find_replica(2)->get_bad_block_count(), kBlockCount);
+  }
+};
+
+TEST_F(InheritedBadBlockTest, BothMembersAreRepairedBeforeTheRelease) {
+  start_server(1);
+  ASSERT_TRUE(wait_for_release(1));
+  kill_server(0);
+  commit_epoch(2, 0, {2});
+  EXPECT_EQ(read_value(volume_, kAllBlocks), 'a');
+}
+
+TEST_F(InheritedBadBlockTest, FormerMemberIsKeptWhileAMemberWithMarksIsAway) {
+  kill_server(2);
+  start_server(1);
+  world.run_for(100s);
+  EXPECT_EQ(find_replica(0)->get_bad_block_count(), 0);
+  EXPECT_NE(find_replica(1), nullptr);
+  start_server(2);
+  ASSERT_TRUE(wait_for_release(1));
+  EXPECT_EQ(find_replica(2)->get_bad_block_count(), 0);
+}
+
+TEST_F(InheritedBadBlockTest, ReadWaitsForTheFormerMemberAndKeepsALaterWrite) {
+  ASSERT_TRUE(write_value(volume_, kSecondBlock, 'b'));
+  const PendingRead read = start_read(volume_, kFirstBlock);
+  world.run_for(30s);
+  EXPECT_FALSE(read->has_value());
+  start_server(1);
+  ASSERT_TRUE(wait_for_release(1));
+  ASSERT_TRUE(read->has_value() && (*read)->ok());
+  EXPECT_EQ((**read)->as_string_view(), std::string(kBlockSize, 'a'));
+  EXPECT_EQ(read_value(volume_, kSecondBlock), 'b');
+}
+
+TEST_F(InheritedBadBlockTest, BlockThatIsBadEverywhereFailsAndKeepsNoFormerMember) {
+  corrupt_blocks(1, 'a');
+  start_server(1);
+  ASSERT_TRUE(wait_for_release(1));
+  const PendingRead read = start_read(volume_, kFirstBlock);
+  ASSERT_TRUE(world.run_until([&] { return read->has_value(); }, 5s));
+  EXPECT_TRUE(absl::IsDataLoss((*read)->status()));
+}
+
+TEST_F(InheritedBadBlockTest, MarksSurviveASecondCutover) {
+  // Node 2 with a blank disk stands in for a fourth server.
+  kill_server(2);
+  servers[2].medium->restore({});
+  start_server(2);
+  world.run_for(2s);
+  remirror_to(2);
+  start_server(1);
+  ASSERT_TRUE(wait_for_release(1));
+  kill_server(0);
+  commit_epoch(2, 0, {2});
+  EXPECT_EQ(read_value(volume_, kAllBlocks), 'a');
+}
+
+// Some of these writes begin or end a log batch.
+TEST_F(InheritedBadBlockTest, PowerLossKeepsAMarkExactlyIfItLosesTheWrite) {
+  for (std::uint64_t offset = 0; offset < kVolumeSize; offset += kMiB) {
+    const Sequence sequence = find_replica(2)->get_stored().last_sequence + 1;
+    const PendingWrite write = start_write(volume_, {offset, kMiB}, 'b');
+    ASSERT_TRUE(
+        world.run_until([&] { return find_replica(2)->get_stored().last_sequence == sequence; }));
+    const std::uint64_t position = get_store(2).get_durable_position();
+    ASSERT_TRUE(world.run_until([&] { return get_store(2).get_durable_position() > position; }));
+    kill_server(2);
+    start_server(2);
+    ASSERT_TRUE(world.run_until([&] { return find_replica(2) != nullptr; }));
+    EXPECT_EQ(find_block_origin(get_store(2), kVolumeId, offset).has_value(),
+              find_replica(2)->get_stored().last_sequence < sequence);
+    ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 10s));
+    world.run_for(1s);
+  }
+}
+
+TEST_F(BadBlockTest, MoveThatFindsABadBlockAfterItsSealKeepsThePeersCopy) {
+  write_cold_blocks(kFirstBlock, 'b');
+  corrupt_blocks(0, 'b');
+  // The whole volume fits into the final pass.
+  grant_copy(0, 2, pb::CopyGrant::MOVE, 100 * kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  ASSERT_EQ(find_replica(2)->get_bad_block_count(), 1);
+  commit_epoch(0, 2, {0, 1, 2});
+  EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
+}
+
+TEST_F(BadBlockTest, FormerMemberSuppliesNoBlockThatWasWrittenAfterItLeft) {
+  write_cold_blocks(kFirstBlock, 'a');
+  write_cold_blocks({kChunkSize, kBlockSize}, 'c');
+  kill_server(1);
+  corrupt_blocks(0, 'c');
+  remirror_to(2);
+  write_cold_blocks(kFirstBlock, 'b');
+  corrupt_blocks(0, 'b');
+  corrupt_blocks(2, 'b');
+  world.run_for(70s);  // The scrubbers mark the block.
+  start_server(1);
+  ASSERT_TRUE(wait_for_release(1));
+  EXPECT_EQ(read_value(volume_, {kChunkSize, kBlockSize}), 'c');
+  EXPECT_EQ(read_value(volume_, kFirstBlock), std::nullopt);
+}
+
+TEST_F(BadBlockTest, BothMembersTakeAnUnacknowledgedWriteIfItIsTheOnlyContentLeft) {
+  write_cold_blocks(kFirstBlock, 'a');
+  servers[0].medium->get_options().is_hung = true;
+  start_write(volume_, kFirstBlock, 'b');
+  world.run_for(50ms);
+  kill_server(1);
+  kill_server(0);
+  servers[0].medium->get_options().is_hung = false;
+  corrupt_blocks(0, 'a');
+  start_server(0);
+  force_new_attachment({0});
+  world.run_for(2s);
+  ASSERT_EQ(find_replica(0)->get_stored().last_sequence, 1);
+  remirror_to(2);
+  start_server(1);
+  ASSERT_TRUE(world.run_until(
+      [&] {
+        return find_replica(0)->get_bad_block_count() + find_replica(2)->get_bad_block_count() == 0;
+      },
+      10s));
+  AttachedVolume& volume = open_client();
+  EXPECT_EQ(read_value(volume, kFirstBlock), 'b');
+  kill_server(0);
+  commit_epoch(2, 0, {2});
+  EXPECT_EQ(read_value(volume, kFirstBlock), 'b');
+}
+
+TEST_F(BadBlockTest, MarkerListOfFormat2IsRepairedFromTheFormerMember) {
+  write_cold_blocks(kFirstBlock, 'a');
+  kill_server(1);
+  remirror_to(2);
+  pb::ErrorMarkers markers;
+  markers.set_committed_sequence(1);
+  markers.set_last_sequence(1);
+  markers.add_chunks()->set_block_mask(1);
+  for (const std::size_t index : {0, 2}) {
+    pb::ReplicaRecord record = find_replica(index)->get_record();
+    *record.mutable_markers() = markers;
+    get_store(index).install_blocks(kVolumeId, 0, {Buffer::allocate_zeroed(kBlockSize), {0}},
+                                    kUnknownVersion);
+    get_store(index).set_replica_metadata(kVolumeId, record.SerializeAsString());
+    world.run_for(100ms);
+    kill_server(index);
+    start_server(index);
+  }
+  start_server(1);
+  ASSERT_TRUE(wait_for_release(1));
+  EXPECT_EQ(read_value(volume_, kFirstBlock), 'a');
+}
+
+TEST_F(BadBlockTest, ScrubHasAStandbysBadBlockCopiedAgain) {
+  write_cold_blocks(kFirstBlock, 'b');
+  ASSERT_TRUE(wait_for_standby());
+  corrupt_blocks(2, 'b');
+  ASSERT_FALSE(is_readable_locally(2, kFirstBlock));
+  world.run_for(70s);
+  EXPECT_TRUE(is_readable_locally(2, kFirstBlock));
+  EXPECT_TRUE(wait_for_standby());
+}
+
+TEST_F(BadBlockTest, RepairKeepsTheVersionAndTheStandbyGoing) {
+  write_cold_blocks(kFirstBlock, 'b');
+  ASSERT_TRUE(wait_for_standby());
+  corrupt_blocks(0, 'b');
+  ASSERT_EQ(read_value(volume_, kFirstBlock), 'b');
+  EXPECT_EQ(get_store(0).get_chunk_version(kVolumeId, 0), 1);
+  EXPECT_TRUE(wait_for_standby());
+}
+
+TEST_F(BadBlockTest, ChunkWithoutAVersionDoesNotStopAStandby) {
+  write_cold_blocks(kFirstBlock, 'b');
+  get_store(0).install_blocks(
+      kVolumeId, 0, {.data = Buffer::copy_from(std::string(kBlockSize, 'b'))}, kUnknownVersion);
+  EXPECT_TRUE(wait_for_standby());
+}
+
+TEST_F(BadBlockTest, PromotedStandbyIsAuditedBeforeTheLastGoodCopyIsReleased) {
+  write_cold_blocks(kFirstBlock, 'b');
+  ASSERT_TRUE(wait_for_standby());
+  kill_server(1);
+  corrupt_blocks(0, 'b');
+  corrupt_blocks(2, 'b');
+  remirror_to(2);
+  start_server(1);
+  ASSERT_TRUE(wait_for_release(1));
+  EXPECT_TRUE(is_readable_locally(0, kFirstBlock));
+  EXPECT_TRUE(is_readable_locally(2, kFirstBlock));
+}
+
+TEST_F(BadBlockTest, WithoutTheAuditAPromotedStandbyLosesTheBlock) {
+  set_injected_bugs("skip_audit");
+  write_cold_blocks(kFirstBlock, 'b');
+  ASSERT_TRUE(wait_for_standby());
+  kill_server(1);
+  corrupt_blocks(0, 'b');
+  corrupt_blocks(2, 'b');
+  remirror_to(2);
+  start_server(1);
+  ASSERT_TRUE(wait_for_release(1));
+  EXPECT_EQ(read_value(volume_, kFirstBlock), std::nullopt);
+}
+
+TEST_F(BadBlockTest, ScrubReachesTheEndAlthoughTheServerKeepsRestarting) {
+  write_cold_blocks(kAllBlocks, 'a');
+  write_cold_blocks({kVolumeSize - kBlockSize, kBlockSize}, 'b');
+  // A pass takes 256 s, and no process lives for more than 60.
+  scrub_options = {.interval = 10min, .bytes_per_second = 16 * kKiB};
+  kill_server(1);
+  corrupt_blocks(1, 'b');
+  for (int restart_count = 0; restart_count < 25; ++restart_count) {
+    start_server(1);
+    world.run_for(60s);
+    kill_server(1);
+  }
+  start_server(1);
+  world.run_for(100ms);
+  EXPECT_TRUE(is_readable_locally(1, {kVolumeSize - kBlockSize, kBlockSize}));
+}
+
+}  // namespace
+}  // namespace bulkhead
