@@ -45,7 +45,8 @@ Result<ExportedVolume> attach_to_agent(const CliSession& session, AgentClient& a
                                        const AgentIdentity& identity, const json& volume) {
   const Result<json> attachment = call_for_agent(session, volume, "/attach", identity);
   // The API cannot recognize a holder that attached without an id or has been renamed.
-  const std::string holder_id = format_field(volume, "attached_agent_id");
+  const std::string holder_id =
+      volume.contains("attached_agent_id") ? format_field(volume, "attached_agent_id") : "";
   if (absl::IsFailedPrecondition(attachment.status()) &&
       (holder_id.empty() ? format_field(volume, "attached_host") == identity.host
                          : holder_id == identity.agent_id)) {
