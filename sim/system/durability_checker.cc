@@ -70,6 +70,7 @@ void DurabilityChecker::audit_last_copies() {
 
 void DurabilityChecker::check_acknowledgement(VolumeId id, const VolumeModel::Write& write,
                                               Duration start_time) {
+  acknowledgement_observer_(id);
   paired_times_[id] = std::max(paired_times_[id], start_time);
   const Zone::RecordHistory& history = zone_.get_volumes().at(id);
   const auto is_on_two_members = [&](std::uint64_t word) {

@@ -19,6 +19,9 @@ class DurabilityChecker {
 
   // The write's data must have reached the durable media of both members of a committed config.
   void check_acknowledgement(VolumeId id, const VolumeModel::Write& write, Duration start_time);
+  void set_acknowledgement_observer(std::function<void(VolumeId)> observer) {
+    acknowledgement_observer_ = std::move(observer);
+  }
 
   // Recovers a copy of the server's disk after a simulated power loss. Each volume that names the
   // server must have everything that its clients have had acknowledged or have read.
@@ -49,6 +52,7 @@ class DurabilityChecker {
   World& world_;
   Verdict& verdict_;
   Zone& zone_;
+  std::function<void(VolumeId)> acknowledgement_observer_;
   std::map<VolumeId, VolumeModel> models_;
   // The number of restores of etcd before each volume's latest record.
   std::map<VolumeId, std::uint64_t> restore_counts_;

@@ -20,6 +20,9 @@ Tenant::Tenant(Workload& workload, std::string name)
       return workload_.zone.was_deleted_before_restore(guest->get_volume_id());
     });
   });
+  workload.agent_restarters.emplace_back([this] {
+    if (pending_action_.empty()) reopen_volume();
+  });
   create_volume();
 }
 

@@ -37,6 +37,8 @@ struct Workload {
   PendingFeatures pending;
   // The current process of each compute host.
   std::vector<std::shared_ptr<Agent>> agents;
+  // Each restarts the agent of one tenant's guest.
+  std::vector<std::function<void()>> agent_restarters;
   IoCounters counters;
   double duplicate_call_probability = 0;
   std::size_t pending_call_count = 0;  // To the controller.

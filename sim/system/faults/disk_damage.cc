@@ -11,8 +11,11 @@ void damage_many_blocks(FaultContext& context, Host& /*target*/) {
 
 // The batch may have been acknowledged. Other servers, which may hold it, crash at the same time.
 void damage_last_batch(FaultContext& context, Host& /*target*/) {
-  context.crash_servers_with_victim();
-  context.damager.damage_last_batch();
+  const auto inject = [&context] {
+    context.crash_hosts_with_victim();
+    context.damager.damage_last_batch();
+  };
+  context.random.draw_chance(0.3) ? inject() : context.inject_after_write(inject);
 }
 
 void misdirect_writes(FaultContext& context, Host& /*target*/) {

@@ -9,7 +9,7 @@ void install_empty_disk(FaultContext& context, Host& /*target*/) {
 }
 
 void install_old_disk(FaultContext& context, Host& /*target*/) {
-  if (context.random.draw_chance(0.3)) context.crash_servers_with_victim();
+  if (context.random.draw_chance(0.3)) context.crash_hosts_with_victim();
   context.damager.install_old_disk();
   context.start_later(context.damager.get_victim());
 }
@@ -25,11 +25,13 @@ void install_unwitnessed_disk(FaultContext& context, Host& /*target*/) {
       context.start_later(*host);
     }
   }
-  context.undo_after(context.random.draw_duration({}, std::chrono::seconds(1)), [&context] {
+  const auto inject = [&context] {
     if (context.damager.install_recent_disk())
       context.workload.durability.expect_outdated_members();
-    context.crash_servers_with_victim();
-  });
+    context.crash_hosts_with_victim();
+  };
+  if (context.random.draw_chance(0.5)) return context.inject_after_write(inject);
+  context.undo_after(context.random.draw_duration({}, std::chrono::seconds(1)), inject);
 }
 
 }  // namespace

@@ -18,7 +18,20 @@ FaultContext::FaultContext(Workload& run_workload)
       random(world.get_random().draw()),
       damager(world, zone),
       restorer(workload, damager.get_victim()),
-      zone_operator(workload, damager) {}
+      zone_operator(workload, damager) {
+  workload.durability.set_acknowledgement_observer(
+      std::bind_front(&FaultContext::handle_acknowledgement, this));
+}
+
+void FaultContext::handle_acknowledgement(VolumeId id) {
+  if (!inject_after_write_ || std::ranges::count(zone.get_members(zone.get_volumes().at(id).back()),
+                                                 &damager.get_victim()) == 0) {
+    return;
+  }
+  world.schedule({}, [this, inject = std::exchange(inject_after_write_, nullptr)]() mutable {
+    if (!is_stopped_) inject();
+  });
+}
 
 void FaultContext::undo_later(Callback undo) {
   undo_after(random.draw_duration({}, random.draw_element(kMaxFaultDurations)), std::move(undo));
@@ -38,11 +51,17 @@ void FaultContext::start_later(Host& host) {
   undo_later([&host] { host.start(); });
 }
 
-void FaultContext::crash_servers_with_victim() {
+void FaultContext::crash_hosts_with_victim() {
   for (const auto& server : zone.get_servers()) {
-    if (server.get() != &damager.get_victim() && random.draw_chance(0.6)) continue;
+    const bool is_victim = server.get() == &damager.get_victim();
+    if (!is_victim && random.draw_chance(0.6)) continue;
     server->power_off();
-    start_later(*server);
+    // Long enough for the victim to be copied, if it returns first.
+    const Duration min_downtime = !is_victim && random.draw_chance(0.5) ? 5s : 0s;
+    world.schedule(min_downtime, [this, &host = *server] { start_later(host); });
+  }
+  if (random.draw_chance(0.5)) {
+    for (const auto& restart_agent : workload.agent_restarters) restart_agent();
   }
 }
 

@@ -17,9 +17,11 @@ class FaultContext {
   void undo_later(Callback undo);
   void undo_after(Duration duration, Callback undo);
   void start_later(Host& host);
-  // Cuts the power of the victim and of a random subset of the other servers, and starts them
-  // later.
-  void crash_servers_with_victim();
+  // Runs `inject` right after the next acknowledgement of a write on the victim, unless the faults
+  // stop or a later call replaces it first.
+  void inject_after_write(Callback inject) { inject_after_write_ = std::move(inject); }
+  // Crashes the victim, some other servers and perhaps the agents. All start again later.
+  void crash_hosts_with_victim();
   // The servers of a random volume's latest config, or nothing before the first volume.
   std::vector<ServerHost*> draw_members();
 
@@ -36,6 +38,9 @@ class FaultContext {
   ZoneOperator zone_operator;
 
  private:
+  void handle_acknowledgement(VolumeId id);
+
+  Callback inject_after_write_;
   std::map<std::uint64_t, Callback> undo_callbacks_;
   std::uint64_t undo_count_ = 0;
   bool is_stopped_ = false;
