@@ -34,7 +34,7 @@
 #define NO_PRIMARY_FLUSH 5
 #define NO_IN_DOUBT_WAIT 6
 #define NO_WRITE_PROOF 7
-#define NO_SETTLED_ATTACHMENT 8
+#define READ_UNSETTLED 8
 #define VOLATILE_SEAL 9
 #define FENCE_BY_LEASE_EXPIRY 10
 #ifndef BUG
@@ -66,7 +66,7 @@ typedef Replica {
   unsigned value : 2;
   unsigned is_in_doubt : 1; /* The last write is above the committed sequence. */
   unsigned is_sealed : 1;
-  unsigned settled_attachment : 1; /* The attachment number at the last rejoin. */
+  unsigned has_first_writer : 1; /* The peer may hold a write of client 0; see writers.pml. */
   /* Volatile. */
   unsigned is_unflushed : 1;
   unsigned previous_value : 2; /* What a crash leaves while is_unflushed. */
@@ -194,6 +194,9 @@ inline apply_config(node, new_version) {
     replicas[node].is_sealed = false;
     if
     :: configs[new_version].primary == node || configs[new_version].mirror == node ->
+      /* A cutover leaves no peer that could bring a write. */
+      replicas[node].has_first_writer = replicas[node].has_first_writer &&
+          configs[new_version].primary + configs[new_version].mirror == view(node).primary + view(node).mirror;
       replicas[node].kind = (replicas[node].kind == ABSENT -> ABSENT : MEMBER)
     :: else ->
       flush_log(node);
@@ -201,7 +204,7 @@ inline apply_config(node, new_version) {
       replicas[node].sequence = 0;
       replicas[node].value = 0;
       replicas[node].is_in_doubt = false;
-      replicas[node].settled_attachment = 0
+      replicas[node].has_first_writer = false
     fi
   fi;
   replicas[node].has_lease = replicas[node].has_lease && configs[new_version].primary == node;
@@ -286,7 +289,7 @@ proctype Frontend(byte n) {
     }
   :: d_step {
       request.state == READ_SENT &&
-      (self.settled_attachment == view(n).attachment || BUG == NO_SETTLED_ATTACHMENT) ->
+      (!self.has_first_writer || view(n).attachment == 0 || self.is_paired || BUG == READ_UNSETTLED) ->
       request.state = READ_EXECUTED;
       request.value = self.value;
       request.is_in_doubt = self.is_in_doubt && BUG != NO_IN_DOUBT_WAIT
@@ -304,9 +307,15 @@ proctype Frontend(byte n) {
       request.state == WRITE_SENT && (has_proof(n) || BUG == NO_WRITE_PROOF) ->
       request.state = WRITE_PROVEN
     }
+  /* Both members record the writer before its first write. */
+  :: d_step {
+      CLIENT_COUNT > 1 && request.state == WRITE_PROVEN && view(n).attachment == 0 && is_connected(n) ->
+      self.has_first_writer = true;
+      peer.has_first_writer = true
+    }
   :: d_step {
       request.state == WRITE_PROVEN && self.is_paired && !self.is_unflushed &&
-      self.sequence < MAX_SEQUENCE ->
+      self.sequence < MAX_SEQUENCE && (CLIENT_COUNT == 1 || view(n).attachment == 1 || self.has_first_writer) ->
       assert(!request.is_forbidden);
       request.state = WRITE_LOGGED;
       self.previous_value = self.value;
@@ -370,8 +379,8 @@ proctype Backend(byte n) {
         set_transfer(peer_of(n), 0, 0, false);
         self.is_paired = true;
         peer.is_paired = true;
-        self.settled_attachment = view(n).attachment;
-        peer.settled_attachment = view(n).attachment
+        self.has_first_writer = false;
+        peer.has_first_writer = false
       :: self.sequence > peer.sequence ->
         set_transfer(peer_of(n), peer.sequence + 1, self.value, true)
       :: else -> set_transfer(n, self.sequence + 1, peer.value, true)

@@ -9,21 +9,29 @@ target_link_libraries(bulkhead-sim PRIVATE bulkhead_simulator bulkhead_bugs_enab
 add_test(NAME simulator_seeds COMMAND bulkhead-sim --seeds 4000 --jobs 4)
 set_tests_properties(simulator_seeds PROPERTIES LABELS simulator PROCESSORS 4)
 
-# Passes if some seed makes `bug` fail `check`. Further arguments go to bulkhead-sim.
-function(add_bug_test bug check)
-  add_test(NAME simulator_catches_${bug}
-           COMMAND bulkhead-sim --bugs ${bug} --only-check ${check} --max-failures 1 --seeds 10000
-                   --jobs 2 ${ARGN})
-  set_tests_properties(simulator_catches_${bug} PROPERTIES
+# Passes if some seed makes the comma-separated `bugs` fail `check`. Further arguments go to
+# bulkhead-sim.
+function(add_bug_test bugs check)
+  string(REPLACE "," "_and_" name simulator_catches_${bugs})
+  add_test(NAME ${name} COMMAND bulkhead-sim --bugs ${bugs} --only-check ${check} --max-failures 1
+                                --seeds 10000 --jobs 2 ${ARGN})
+  set_tests_properties(${name} PROPERTIES
                        LABELS simulator PROCESSORS 2 PASS_REGULAR_EXPRESSION "seed [0-9]+: ${check}:")
 endfunction()
 
+# A volume moves twice while its first primary is down, and that server then reports to a rebuild.
+set(outdated_rebuild --faults long_outage,drain,late_servers --in-order)
+
 add_bug_test(accept_delayed_write stale_read --faults blocked_link,network_delay)
+add_bug_test(accept_unconfirmed_config lost_write ${outdated_rebuild})
 add_bug_test(acknowledge_before_mirror_flush early_acknowledgement)
 add_bug_test(acknowledge_without_mirror early_acknowledgement)
 add_bug_test(attach_by_host_name two_writers)
 add_bug_test(catch_up_without_data stale_read)
+add_bug_test(confirm_leadership_by_read two_primaries --faults stale_etcd_reads,split,pause)
 add_bug_test(copy_ignores_writes lost_write)
+add_bug_test(delete_on_removal deleted_last_copy --faults unwitnessed_old_disk)
+add_bug_test(delete_on_removal,accept_unconfirmed_config deleted_last_copy ${outdated_rebuild})
 add_bug_test(fence_by_lease_expiry fenced_io)
 add_bug_test(forget_seal lost_write --faults drain,kill,etcd_outage,leader_handover)
 add_bug_test(ignore_checksum corrupt_read)
@@ -33,6 +41,7 @@ add_bug_test(naive_recovery budget_overcommitted)
 add_bug_test(overlapping_writes stale_read)
 add_bug_test(promote_incomplete_copy lost_write)
 add_bug_test(read_uncommitted stale_read)
+add_bug_test(read_unsettled unstable_read --faults kill,pair_crash,blocked_link)
 add_bug_test(rebase_proposal lost_write --faults blocked_link,split)
 add_bug_test(release_lease_on_reset two_primaries)
 add_bug_test(reuse_log_area_early unrecoverable_disk --faults hung_flushes)
@@ -41,9 +50,10 @@ add_bug_test(skip_detach_fencing fenced_io)
 add_bug_test(skip_grant_wait budget_overcommitted --faults leader_handover,drain)
 add_bug_test(skip_leadership_check two_primaries --faults split)
 add_bug_test(skip_lease_wait two_primaries)
-add_bug_test(read_unsettled unstable_read)
 add_bug_test(skip_log_flush early_acknowledgement)
 add_bug_test(skip_primary_proof superseded_read)
 add_bug_test(skip_rollback_check lost_write --faults old_disk,isolation)
 add_bug_test(skip_seal stuck_tenant)
 add_bug_test(treat_corruption_as_torn_tail truncated_log --faults bit_rot,kill)
+add_bug_test(trust_damaged_log stale_read --faults last_batch_rot)
+add_bug_test(unconfirmed_resize unconfirmed_resize --scale full_servers)

@@ -27,7 +27,10 @@ add_model_controls(replication MACROS MAX_EPOCH=2 BUGS
                    NO_SEAL VOLATILE_SEAL NO_LEASE_WAIT NO_MIRROR_WAIT NO_PRIMARY_FLUSH NO_IN_DOUBT_WAIT)
 add_model_controls(replication MACROS HAS_READS=0 BUGS NO_COMPARE_AND_SWAP)
 add_model_controls(replication MACROS NODE_COUNT=2 CLIENT_COUNT=2 BUGS
-                   NO_WRITE_PROOF NO_SETTLED_ATTACHMENT FENCE_BY_LEASE_EXPIRY)
+                   NO_WRITE_PROOF READ_UNSETTLED FENCE_BY_LEASE_EXPIRY)
+
+add_model_test(writers departures holds)
+add_model_controls(writers BUGS READ_UNSETTLED NO_WRITER_FLUSH NO_WRITER_ON_MIRROR)
 
 add_model_test(history damaged_log holds)
 add_model_test(history old_disk holds HAS_OLD_DISK=1)
