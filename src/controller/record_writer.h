@@ -30,7 +30,9 @@ class RecordWriter {
   void load_slot(const Etcd::Entry& entry);
   // Writes are not ordered: wait for `on_committed` before writing the same key again.
   void write(Priority priority, Etcd::Operation operation, Callback on_committed);
-  [[nodiscard]] std::size_t get_queue_size(Priority priority) { return get_queue(priority).size(); }
+  [[nodiscard]] std::size_t get_queue_size(Priority priority) const {
+    return queues_.at(static_cast<std::size_t>(priority)).size();
+  }
 
   // Each used slot's key as of the last transaction whose callbacks have run.
   [[nodiscard]] std::vector<Etcd::Entry> list_slots() const;

@@ -4,7 +4,6 @@
 
 #include "common/injected_bug.h"
 #include "common/names.h"
-#include "controller/completion_counter.h"
 #include "controller/etcd_keys.h"
 #include "controller/node_admission.h"
 #include "controller/shared_fields.h"
@@ -15,6 +14,8 @@ namespace bulkhead {
 namespace {
 
 constexpr auto kPriority = RecordWriter::Priority::kReconfiguration;
+// Not zero, so that the loop sends and receives between steps.
+constexpr Duration kStepDelay = std::chrono::milliseconds(1);
 
 // Keeps the record's idempotency keys, which configs lack.
 void copy_config(const pb::VolumeConfig& config, pb::VolumeRecord& record) {
@@ -40,22 +41,44 @@ ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& li
     : zone_(zone), listener_(listener), on_done_(std::move(on_done)), timer_(runtime) {
   spdlog::warn("rebuilding the zone's records from the servers' reports");
   const auto add_volumes = [this](const absl::btree_set<VolumeId>& ids) {
-    for (const VolumeId id : ids) volumes_[id].record = *zone_.volumes.find(id);
+    volume_ids_.insert(volume_ids_.end(), ids.begin(), ids.end());
   };
   if (zone_.is_rebuild_resumed) {
     add_volumes(zone_.volumes.get_unconfirmed_ids());
   } else {
     add_volumes(zone_.volumes.get_tombstone_ids());
-    for (const auto& [id, node] : zone_.nodes.get_nodes()) {
-      add_volumes(zone_.volumes.get_node_usage(id).volume_ids);
+    for (const auto& [tenant, usage] : zone_.volumes.get_tenants()) {
+      for (const auto& [name, id] : usage.names_and_ids) volume_ids_.push_back(id);
     }
   }
+  visit_volumes(&ZoneRebuilder::load_volume, [this] { collect_reports(); });
+}
+
+// In steps, because a leader that does not renew its term for 1.6 s is replaced.
+void ZoneRebuilder::visit_volumes(Visitor visitor, Callback on_visited, std::size_t first_index) {
+  const std::size_t end_index = std::min(volume_ids_.size(), first_index + kVolumesPerStep);
+  for (std::size_t index = first_index; index < end_index; ++index) {
+    (this->*visitor)(volume_ids_[index], volumes_[volume_ids_[index]]);
+  }
+  if (end_index == volume_ids_.size()) return on_visited();
+  timer_.start(kStepDelay,
+               [this, visitor, on_visited = std::move(on_visited), end_index]() mutable {
+                 visit_volumes(visitor, std::move(on_visited), end_index);
+               });
+}
+
+void ZoneRebuilder::load_volume(VolumeId id, Volume& volume) {
+  volume.record = *zone_.volumes.find(id);
+  counter_floor_ = std::max({counter_floor_, volume.record.version(), volume.record.epoch()});
+}
+
+void ZoneRebuilder::collect_reports() {
   // A resumed rebuild needs every report again: the records do not name the complete candidates.
   for (const auto& [id, node] : zone_.nodes.get_nodes()) {
     zone_.nodes.get_node(id).record.set_is_unreported(true);
   }
   wait_for_reports();
-  listener.start(
+  listener_.start(
       {.admit_node = std::bind_front(admit_node, std::ref(zone_), choose_stranger_policy(zone_)),
        .on_register = std::bind_front(&ZoneRebuilder::handle_register, this),
        .on_message = [](NodeId, const pb::NodeToController&) {},
@@ -136,7 +159,10 @@ void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config,
   const bool is_verified = !volumes_.contains(VolumeId(config.volume_id())) &&
                            zone_.volumes.find(VolumeId(config.volume_id())) != nullptr;
   if (is_verified) return;
-  Volume& volume = volumes_[VolumeId(config.volume_id())];
+  const auto [entry, is_new] = volumes_.try_emplace(VolumeId(config.volume_id()));
+  if (is_new) volume_ids_.push_back(entry->first);
+  Volume& volume = entry->second;
+  counter_floor_ = std::max({counter_floor_, config.version(), config.epoch()});
   volume.holder_ids.insert(node_id);
   if (config.epoch() > volume.record.epoch()) volume.candidate_ids.clear();
   if (source_id != 0 && config.epoch() >= volume.record.epoch()) {
@@ -175,9 +201,6 @@ void ZoneRebuilder::reserve_counters() {
   for (const auto& [id, node] : zone_.nodes.get_nodes()) {
     counter_floor_ = std::max(counter_floor_, node.record.issued_incarnation());
   }
-  for (const auto& [id, volume] : volumes_) {
-    counter_floor_ = std::max({counter_floor_, volume.record.version(), volume.record.epoch()});
-  }
   counter_floor_ += kCounterGap;
   timer_.start(unreserved_node_ids_.empty() ? Duration::zero() : kQuietPeriod,
                [this] { store_records(); });
@@ -204,7 +227,8 @@ void ZoneRebuilder::store_records() {
   }
   missing_count_ = std::ranges::count_if(
       zone_.nodes.get_nodes(), [this](const auto& entry) { return is_missing(entry.second); });
-  store_nodes([this] { store_volumes(); });
+  store_nodes(
+      [this] { visit_volumes(&ZoneRebuilder::settle_volume, [this] { store_volumes(); }); });
 }
 
 bool ZoneRebuilder::is_missing(const NodeState& node) const {
@@ -284,24 +308,28 @@ bool ZoneRebuilder::was_deleted(const Volume& volume) const {
           (lacks_replica(volume, mirror_id) && is_gone(primary_id)));
 }
 
-// A server that missed a delete brings the volume back, perhaps under a name that was reused.
-void ZoneRebuilder::rename_duplicates() {
-  std::map<std::pair<std::string, std::string>, pb::VolumeRecord*> records_by_name;
-  for (auto& [id, volume] : volumes_) {
-    if (volume.record.is_deleted() || was_deleted(volume)) continue;
-    pb::VolumeRecord* record = &volume.record;
-    const auto [entry, is_unique] =
-        records_by_name.try_emplace({record->tenant(), record->name()}, record);
-    const pb::VolumeRecord* owner = zone_.volumes.find_by_name(record->tenant(), record->name());
-    if (owner == nullptr || volumes_.contains(VolumeId(owner->volume_id()))) {
-      if (is_unique) continue;
-      if (record->created_unix_seconds() > entry->second->created_unix_seconds()) {
-        std::swap(record, entry->second);
-      }
-    }
-    const std::string suffix = fmt::format("-{:016x}", record->volume_id());
-    record->set_name(record->name().substr(0, kMaxNameSize - suffix.size()) + suffix);
+void ZoneRebuilder::settle_volume(VolumeId id, Volume& volume) {
+  if (deleted_ids_.contains(id) || is_requested(pb::ControlRebuild::DISCARD, id)) {
+    make_tombstone(volume.record);
+  } else if (is_zone_accepted() || is_bug_injected("accept_unconfirmed_config")) {
+    redo_lost_cutover(volume);
   }
+  if (!volume.record.is_deleted() && !was_deleted(volume)) claim_name(&volume.record);
+}
+
+// A volume whose deletion was lost may come back under a name that was reused.
+void ZoneRebuilder::claim_name(pb::VolumeRecord* record) {
+  const auto [entry, is_unique] =
+      records_by_name_.try_emplace({record->tenant(), record->name()}, record);
+  const pb::VolumeRecord* owner = zone_.volumes.find_by_name(record->tenant(), record->name());
+  if (owner == nullptr || volumes_.contains(VolumeId(owner->volume_id()))) {
+    if (is_unique) return;
+    if (record->created_unix_seconds() > entry->second->created_unix_seconds()) {
+      std::swap(record, entry->second);
+    }
+  }
+  const std::string suffix = fmt::format("-{:016x}", record->volume_id());
+  record->set_name(record->name().substr(0, kMaxNameSize - suffix.size()) + suffix);
 }
 
 void ZoneRebuilder::store_nodes(Callback on_stored) {
@@ -313,43 +341,37 @@ void ZoneRebuilder::store_nodes(Callback on_stored) {
 }
 
 void ZoneRebuilder::store_volumes() {
-  for (auto& [id, volume] : volumes_) {
-    if (deleted_ids_.contains(id) || is_requested(pb::ControlRebuild::DISCARD, id)) {
-      make_tombstone(volume.record);
-    } else if (is_zone_accepted() || is_bug_injected("accept_unconfirmed_config")) {
-      redo_lost_cutover(volume);
-    }
-  }
-  rename_duplicates();
-  std::size_t unconfirmed_count = 0;
-  CompletionCounter counter([this] { finish_rebuild(); });
+  writes_.emplace([this] { finish_rebuild(); });
   zone_.writer.write(kPriority, {kFormatKey, format_feature_level(zone_.feature_level)},
-                     counter.add_callback());
-  for (auto& [id, volume] : volumes_) {
-    Etcd::Operation operation{.key = get_volume_key(id), .is_delete = was_deleted(volume)};
-    if (!operation.is_delete) {
-      pb::VolumeRecord& record = volume.record;
-      record.set_is_unconfirmed(!record.is_deleted() && !has_current_members(volume) &&
-                                !is_accepted(volume));
-      if (record.is_unconfirmed()) {
-        ++unconfirmed_count;
-      } else {
-        record.set_were_replicas_created(true);
-        record.set_version(counter_floor_);
-        record.set_epoch(counter_floor_);
-      }
-      operation.value = record.SerializeAsString();
-    }
-    zone_.writer.write(kPriority, std::move(operation), counter.add_callback());
-  }
+                     writes_->add_callback());
   zone_.writer.write(kPriority,
                      {.key = kUnacceptedKey,
                       .is_delete = zone_.is_rebuild_resumed &&
                                    (!zone_.is_rebuild_unaccepted || is_zone_accepted())},
-                     counter.add_callback());
-  spdlog::warn("{} nodes have reported and {} are missing; {} volumes are unconfirmed",
-               reported_node_ids_.size(), missing_count_, unconfirmed_count);
-  counter.finish();
+                     writes_->add_callback());
+  visit_volumes(&ZoneRebuilder::store_volume, [this] {
+    spdlog::warn("{} nodes have reported and {} are missing; {} volumes are unconfirmed",
+                 reported_node_ids_.size(), missing_count_, unconfirmed_count_);
+    writes_->finish();
+  });
+}
+
+void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
+  Etcd::Operation operation{.key = get_volume_key(id), .is_delete = was_deleted(volume)};
+  if (!operation.is_delete) {
+    pb::VolumeRecord& record = volume.record;
+    record.set_is_unconfirmed(!record.is_deleted() && !has_current_members(volume) &&
+                              !is_accepted(volume));
+    if (record.is_unconfirmed()) {
+      ++unconfirmed_count_;
+    } else {
+      record.set_were_replicas_created(true);
+      record.set_version(counter_floor_);
+      record.set_epoch(counter_floor_);
+    }
+    operation.value = record.SerializeAsString();
+  }
+  zone_.writer.write(kPriority, std::move(operation), writes_->add_callback());
 }
 
 // A node counts as reported only once the volume records hold what it reported.

@@ -3,8 +3,11 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <map>
+#include <optional>
 #include <set>
+#include <vector>
 
+#include "controller/completion_counter.h"
 #include "controller/node_listener.h"
 #include "controller/zone_state.h"
 
@@ -21,6 +24,7 @@ class ZoneRebuilder {
   static constexpr Duration kQuietPeriod = std::chrono::seconds(3);
   // Added to the highest version, epoch or incarnation, to pass any that no report showed.
   static constexpr std::uint64_t kCounterGap = 1 << 20;
+  static constexpr std::size_t kVolumesPerStep = 4096;
 
   // After `on_done`, which must not destroy the rebuilder, `zone` has to be loaded again.
   ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& listener, Callback on_done);
@@ -39,6 +43,11 @@ class ZoneRebuilder {
     }
   };
 
+  using Visitor = void (ZoneRebuilder::*)(VolumeId, Volume&);
+
+  void visit_volumes(Visitor visitor, Callback on_visited, std::size_t first_index = 0);
+  void load_volume(VolumeId id, Volume& volume);
+  void collect_reports();
   void wait_for_reports();
   void handle_register(Connection& connection, const pb::Register& registration);
   void merge_report(const pb::Register& registration);
@@ -57,21 +66,27 @@ class ZoneRebuilder {
   [[nodiscard]] bool is_zone_accepted() const;
   [[nodiscard]] bool is_accepted(const Volume& volume) const;
   [[nodiscard]] bool was_deleted(const Volume& volume) const;
-  void rename_duplicates();
+  void settle_volume(VolumeId id, Volume& volume);
+  void claim_name(pb::VolumeRecord* record);
   void store_nodes(Callback on_stored);
   void store_volumes();
+  void store_volume(VolumeId id, Volume& volume);
   void finish_rebuild();
 
   ZoneState& zone_;
   NodeListener& listener_;
   Callback on_done_;
   std::map<VolumeId, Volume> volumes_;  // Those in doubt.
+  std::vector<VolumeId> volume_ids_;    // The keys of `volumes_`, once it is loaded.
+  std::map<std::pair<std::string, std::string>, pb::VolumeRecord*> records_by_name_;
   std::set<NodeId> reported_node_ids_;
   std::set<NodeId> unreserved_node_ids_;  // They have reported, and not stored `counter_floor_`.
   absl::flat_hash_set<VolumeId> deleted_ids_;
   Phase phase_ = Phase::kCollecting;
   std::size_t missing_count_ = 0;    // Known in Phase::kStoring.
   std::uint64_t counter_floor_ = 0;  // The version and epoch of every rebuilt record.
+  std::size_t unconfirmed_count_ = 0;
+  std::optional<CompletionCounter> writes_;
   Timer timer_;
 };
 

@@ -157,6 +157,33 @@ TEST_F(RebuildTest, RecoversEveryChangeSinceTheBackup) {
   EXPECT_FALSE(get_node(NodeId(1)).last_registered.is_rolled_back());
 }
 
+TEST_F(RebuildTest, StoresALargeZoneInBoundedSteps) {
+  constexpr std::size_t kVolumeCount = 3 * ZoneRebuilder::kVolumesPerStep;
+  pb::VolumeConfig config = get_node(NodeId(1)).configs.at(create_volume("v"));
+  for (std::uint64_t id = 1; id < kVolumeCount; ++id) {
+    config.set_volume_id(id);
+    config.set_name(fmt::format("v{}", id));
+    for (const NodeId node_id : {NodeId(1), NodeId(2)}) {
+      get_node(node_id).configs[VolumeId(id)] = config;
+    }
+  }
+  roll_back_etcd({{kRebuildKey, ""}});
+  const auto get_queue_size = [this] {
+    std::size_t queue_size = 0;
+    for (const ControllerProcess& process : controllers_) {
+      const LeaderTerm* term = process.controller.get_term();
+      if (term == nullptr) continue;
+      queue_size +=
+          term->get_zone().writer.get_queue_size(RecordWriter::Priority::kReconfiguration);
+    }
+    return queue_size;
+  };
+  wait_until([&] { return get_queue_size() > RecordWriter::kBatchSize; });
+  EXPECT_LT(get_queue_size(), 2 * ZoneRebuilder::kVolumesPerStep);
+  world_.run_for(15s);
+  EXPECT_EQ(get_zone_status().healthy_count(), kVolumeCount);
+}
+
 TEST_F(RebuildTest, PassesTheCountersOfAnEarlierRebuildThatNoReportShows) {
   const VolumeId id = create_volume("v");
   world_.run_for(1s);
