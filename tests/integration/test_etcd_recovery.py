@@ -161,10 +161,11 @@ def test_volume_on_unknown_late_servers_waits_and_keeps_its_data(cluster: Cluste
 
 
 def test_restore_revives_no_deleted_volume_and_no_revoked_token(
-        cluster: Cluster, tmp_path: Path) -> None:
+        start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(metrics=True, servers_per_zone=2)
     backup_path = tmp_path / "zone.backup"
     create_written_volume(cluster, "data", 0)
-    mirror = cluster.get_volume("data")["mirror"]
+    primary, mirror = (cluster.get_volume("data")[role] for role in ("primary", "mirror"))
     issued = cluster.cli.run("token", "issue", "acme")
     token_config = cluster.directory / "acme.toml"
     token_config.write_text(re.sub(r"(?m)^token = .*", f"token = '{issued['token']}'",
@@ -176,6 +177,9 @@ def test_restore_revives_no_deleted_volume_and_no_revoked_token(
     cluster.kill_processes(mirror, *list_names(cluster, "agent"))
     cluster.cli.run("volume", "detach", "a/data", "--force")
     cluster.cli.run("volume", "delete", "a/data")
+    wait_until(lambda: not any(value for series, value in read_metrics(cluster, primary).items()
+                               if series.startswith("server_provisioned_bytes")),
+               "the primary has stored the deletion")
     lose_etcd(cluster)
     cluster.kill_processes(*list_names(cluster, "api"))
     cluster.cli.run(*list_backup_arguments(cluster, "restore", backup_path))
@@ -186,6 +190,26 @@ def test_restore_revives_no_deleted_volume_and_no_revoked_token(
     wait_until(lambda: cluster.cli.try_run("rebuild", "accept", "--zone", "a").returncode == 0,
                "all servers have reported", 60)
     assert cluster.cli.run("volume", "list")["volumes"] == []
+
+
+def test_cloned_disk_is_refused_and_leaves_the_original_intact(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(servers_per_zone=2)
+    handle = connect_nbd(create_written_volume(cluster, "data", 0))
+    original, clone = (cluster.get_process(cluster.get_volume("data")[role])
+                       for role in ("primary", "mirror"))
+    cluster.stop_processes(clone.name, original.name)
+    subprocess.run(["cp", "--sparse=always", original.data_directory / "disk",
+                    clone.data_directory / "disk"], check=True)
+    cluster.start_processes(original.name)
+    assert read_range(handle, DATA_SIZE) == generate_data(DATA_SIZE, 0)
+
+    cluster.start_processes(clone.name)
+    wait_until(lambda: f"{clone.name} is refused" in cluster.cli.try_run("status").stdout,
+               "status names the clone", 60)
+    cluster.stop_processes(clone.name, original.name)
+    cluster.start_processes(original.name)
+    assert read_range(handle, DATA_SIZE) == generate_data(DATA_SIZE, 0)
 
 
 def test_warning_about_a_stalled_member_stays_out_of_the_json_output(
