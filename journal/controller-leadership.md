@@ -52,3 +52,12 @@ failed Raft leader. Leases last one second, so a confirmation is sent again afte
 
 The same stale member could give a new leader old records. Its reads must now come from at least the
 revision of its election.
+
+Three alternating runs on a heavily loaded machine, with 400 sequential `GET`s of a volume each:
+
+| | Range read | Transaction |
+|---|---|---|
+| Median latency | 3.5, 4.5, 4.1 ms | 4.8, 6.4, 6.1 ms |
+| Longest read of a degraded volume after etcd's leader is killed | 0.12, 0.14, 2.54 s | 2.59, 0.59, 0.52 s |
+
+The second row varies more between runs than between the methods. The two programs differ in more than this change.

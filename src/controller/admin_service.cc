@@ -243,6 +243,15 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
     wait_for_operation(call, id, pb::VolumeOperation::kPromotion, std::move(send));
   } else if (request.update_volume().size_bytes() > zone_.volumes.find(id)->size_bytes()) {
     wait_for_operation(call, id, pb::VolumeOperation::kResize, std::move(send));
+  } else if (request.has_delete_volume()) {
+    // The deletion then outlives a loss of etcd. A volume on lost servers can still be deleted.
+    const pb::VolumeRecord& record = *zone_.volumes.find(id);
+    CompletionCounter members(std::move(send));
+    for (const std::uint64_t node_id : {record.primary_node_id(), record.mirror_node_id()}) {
+      nodes_.get_channel(NodeId(node_id))
+          .fence(id, [count_down = members.add_callback()](bool) mutable { count_down(); });
+    }
+    members.finish();
   } else {
     send();
   }

@@ -49,6 +49,18 @@ TEST_F(TombstoneTest, LoopOfCreatesAndDeletesIsBoundedWhileAnotherServerIsAway) 
   EXPECT_EQ(create_and_delete_batch("flood"), StatusCode::kOk);
 }
 
+TEST_F(TombstoneTest, DeleteWaitsForTheMembersThatHoldALease) {
+  const VolumeId id = create_volume("v");
+  FakeNode& mirror = get_node(NodeId(2));
+  mirror.process.pause();
+  const PendingReply reply = start_call("volume {name: 'v'} delete_volume {}");
+  world_.run_for(100ms);
+  EXPECT_FALSE(reply->has_value());
+  mirror.process.resume();
+  EXPECT_TRUE(wait_for_reply(reply).ok());
+  EXPECT_THAT(mirror.deleted_volume_ids, testing::Contains(id));
+}
+
 TEST_F(TombstoneTest, VolumeThatHasMovedKeepsItsTombstoneForAFormerMember) {
   const VolumeId id = create_volume("v");
   FakeNode& former = get_node(NodeId(2));
