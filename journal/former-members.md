@@ -42,3 +42,15 @@ having proof, which is the released program's rule plus the answer of both membe
   way. The mirror only asks for the failover, and the client's next `Open` verifies it.
 - **A client's evidence is a number, not a flag.** A suspect is cleared by pairing with a peer that is
   not, and that peer may be its own fresh copy. `required_sequence` is stored and passed on.
+- **A complete candidate can be the last copy.** If its source dies before the proposal commits, the
+  candidate lifts the seal itself, and used to be evicted 15 s later. It is now kept like a former member.
+
+## Rollbacks that remain
+
+A restarted replica without proof still serves alone once the controller has checked its mark. Refusing it
+would close the last unwitnessed rollback, but after a power failure of a zone, which restarts the clients
+too, every volume with one dead server would wait for an operator. The peer's copy is kept instead.
+
+Two limits were closed. A replica that knows that it lost records no longer rejoins after the 5 s timeout.
+And each replica records the pairing that sequenced its latest writes, at the cost of one record for each
+pairing that has a write, so two different writes with one number no longer pair.

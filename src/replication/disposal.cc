@@ -28,7 +28,10 @@ Disposal compare_writes(const DisposalFacts& facts, const ReplicaPosition& membe
 
 Disposal check_member(const DisposalFacts& facts, const std::optional<MemberReport>& member) {
   if (!member) return Disposal::kKeepUnconfirmed;
-  if (!facts.is_partial && facts.position.last_sequence > 0) {
+  if (facts.is_unused_copy) {
+    if (member->position.history.get_id() != facts.position.history.get_id())
+      return Disposal::kKeepOtherHistory;
+  } else if (!facts.is_partial && facts.position.last_sequence > 0) {
     const Disposal disposal = compare_writes(facts, member->position);
     // An unusable member is about to be replaced, so its history is not the pair's.
     if (disposal != Disposal::kDelete && member->is_usable) return disposal;
@@ -60,8 +63,8 @@ Disposal decide_former_member(const DisposalFacts& facts) {
 Disposal decide_disposal(const DisposalFacts& facts) {
   if (facts.kind == Kind::kFormerMember) return decide_former_member(facts);
   // A complete candidate may be a member already, without having heard of it.
-  const bool is_evictable =
-      facts.kind == Kind::kIncompleteCandidate && facts.cause == Cause::kEviction;
+  const bool is_evictable = facts.kind == Kind::kIncompleteCandidate && !facts.is_unused_copy &&
+                            facts.cause == Cause::kEviction;
   return is_evictable || facts.cause == Cause::kTombstone ? Disposal::kDelete
                                                           : Disposal::kKeepInUse;
 }

@@ -30,6 +30,8 @@ struct DisposalFacts {
   ReplicaPosition position;
   // It never held a whole copy, so none of its data can be served.
   bool is_partial = false;
+  // It was completed for a cutover that did not commit, so it has no write of its own.
+  bool is_unused_copy = false;
   // It knows that no write after its committed sequence was acknowledged.
   bool is_commit_exact = false;
   // The config names it as the retained node.

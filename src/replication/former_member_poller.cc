@@ -59,8 +59,8 @@ void FormerMemberPoller::send_requests(PairId id, Poll& poll) {
   pb::PeerMessage message = make_peer_message(id, 0);
   *message.mutable_sync_request() = describe_replica_with_history(*replica);
   *message.mutable_sync_request()->mutable_former_member() = self_;
-  // The sequence numbers of a partial copy are no evidence against the members.
-  if (replica->get_record().is_partial())
+  // The sequence numbers of a copy that never was in a pair are no evidence against the members.
+  if (replica->get_record().is_partial() || replica->get_record().is_unused_copy())
     message.mutable_sync_request()->clear_committed_sequence();
   const pb::VolumeConfig& config = replica->get_config();
   poll.links = {links_.acquire_link(config.primary()), links_.acquire_link(config.mirror())};

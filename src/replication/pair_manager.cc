@@ -13,8 +13,25 @@ const pb::SyncState& get_sync_state(const pb::PeerMessage& message) {
   return message.has_sync_reply() ? message.sync_reply() : message.unpaired();
 }
 
+// The first sequence number that names different writes on the two, if any. It takes a disk image
+// with a write that the pair has since lost, and whose number it has used again.
+std::optional<Sequence> find_disputed_sequence(const pb::SyncState& left,
+                                               const pb::SyncState& right) {
+  const Sequence sequence(
+      std::max(left.write_origin().first_sequence(), right.write_origin().first_sequence()));
+  const bool is_disputed = left.has_write_origin() && right.has_write_origin() &&
+                           left.write_origin().pairing_id() != right.write_origin().pairing_id() &&
+                           left.cutover_epoch() == right.cutover_epoch() &&
+                           sequence <= std::min(left.last_sequence(), right.last_sequence());
+  return is_disputed ? std::optional(sequence) : std::nullopt;
+}
+
 // Whether no rejoin with `witness` can give `member` every acknowledged write.
 bool is_stale(const pb::SyncState& member, const pb::SyncState& witness) {
+  if (const auto disputed = find_disputed_sequence(member, witness)) {
+    // Only the write that the pair has kept can be committed, or be on a disk that was never away.
+    return member.committed_sequence() < *disputed && !member.has_paired_since_start();
+  }
   // The sequence numbers of an old disk's uncommitted writes may have been reused since.
   const bool may_have_diverged = member.is_suspect() && !witness.is_suspect() &&
                                  !witness.is_unusable() &&
@@ -185,12 +202,16 @@ bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& pee
 
   replica.set_peer_unusable(peer.is_unusable() || is_stale(peer, local) ||
                             (is_bug_injected("naive_recovery") && replica.is_degraded()));
-  if (!replica.can_pair() || !peer.can_pair() || replica.is_peer_unusable() ||
-      (replica.get_record().is_suspect() && peer.is_suspect())) {
+  if (!replica.can_pair() || !peer.can_pair() || find_disputed_sequence(local, peer) ||
+      replica.is_peer_unusable() || (replica.get_record().is_suspect() && peer.is_suspect())) {
     return false;
   }
   if (local.last_sequence() > peer.last_sequence()) {
     request_catch_up_(replica, Sequence(peer.last_sequence()));
+  }
+  if (local.last_sequence() == peer.last_sequence() && !local.has_write_origin() &&
+      peer.has_write_origin()) {
+    replicas_.adopt_write_origin(replica, peer.write_origin());
   }
   return local.last_sequence() == peer.last_sequence() && !replica.lacks_required_writes() &&
          replica.get_pair_state() == PairState::kSyncing;

@@ -73,6 +73,7 @@ DisposalFacts Replica::collect_disposal_facts(DisposalFacts::Cause cause) const 
           .cause = cause,
           .position = get_position(),
           .is_partial = record_.is_partial(),
+          .is_unused_copy = record_.is_unused_copy(),
           .is_commit_exact = has_last_paired_as_primary_,
           .is_retained = get_config().retained_node_id() == node_id_,
           .primary = find_report(get_config().primary()),
@@ -109,6 +110,7 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
 
   // A candidate that lost its race keeps its chunks for the next attempt.
   if (config.epoch() > get_epoch()) {
+    if (record_.is_candidate() && record_.completed_epoch() != 0) record_.set_is_unused_copy(true);
     record_.clear_completed_epoch();
     record_.clear_source_node_id();
     record_.clear_pending_cutover();
@@ -152,11 +154,20 @@ void Replica::promote_candidate(const pb::VolumeConfig& config) {
   }
   record_.set_is_candidate(false);
   record_.set_is_standby(false);
+  record_.clear_is_unused_copy();
+}
+
+void Replica::keep_unused_copy() {
+  BULKHEAD_CHECK(role_ == ReplicaRole::kCandidate && record_.is_unused_copy(), "pair {:016x}", id_);
+  record_.set_is_candidate(false);
+  record_.set_is_standby(false);
+  role_ = derive_role();
 }
 
 // An operator has declared that this replica's data is the volume's.
 void Replica::promote_kept_copy(const pb::VolumeConfig& config) {
   set_history(PairHistory::create_promoted(config.history_id(), node_id_, stored_.last_sequence));
+  record_.clear_is_unused_copy();
   record_.clear_is_stale();
   record_.clear_is_suspect();
   record_.clear_is_unverified();
@@ -298,6 +309,18 @@ bool Replica::needs_former_members() const {
   const auto& counts = stored_.bad_block_counts;
   return record_.audit() != pb::AUDIT_DONE ||
          (!counts.empty() && counts.begin()->first < record_.cutover_epoch());
+}
+
+bool Replica::update_write_origin() {
+  if (!is_paired()) {
+    const bool had_origin = record_.has_write_origin();
+    record_.clear_write_origin();
+    return had_origin;
+  }
+  if (record_.write_origin().pairing_id() == pairing_.id) return false;
+  record_.mutable_write_origin()->set_pairing_id(pairing_.id);
+  record_.mutable_write_origin()->set_first_sequence(stored_.last_sequence + 1);
+  return true;
 }
 
 void Replica::announce_write(ByteRange range) const {

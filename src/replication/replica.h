@@ -30,6 +30,10 @@ enum class Integrity {
 // first.
 enum class PairState { kUnpaired, kSyncing, kPaired };
 
+// A loaded replica may have forgotten a seal or a detach, so it waits for the controller's configs
+// before it pairs. One that is known to have lost records waits beyond the timeout.
+enum class WitnessWait { kPending, kTimedOut, kAnswered };
+
 // Whether `range` is one or more whole blocks below `size`.
 inline bool is_block_range(ByteRange range, std::uint64_t size) {
   return range.offset % kBlockSize == 0 && range.length % kBlockSize == 0 && range.length > 0 &&
@@ -165,7 +169,12 @@ class Replica {
   [[nodiscard]] std::uint64_t get_pairing_id() const { return pairing_.id; }
   [[nodiscard]] StreamProgress& get_progress() { return pairing_.progress; }
   [[nodiscard]] const StreamProgress& get_progress() const { return pairing_.progress; }
-  [[nodiscard]] bool can_pair() const { return is_intact() && !is_sealed() && !awaits_witness_; }
+  [[nodiscard]] bool can_pair() const {
+    const bool is_witnessed =
+        witness_wait_ == WitnessWait::kAnswered ||
+        (witness_wait_ == WitnessWait::kTimedOut && get_integrity() <= Integrity::kPresumed);
+    return is_intact() && !is_sealed() && is_witnessed;
+  }
   [[nodiscard]] bool has_paired_since_start() const { return has_paired_; }
   // Whether it has been the primary ever since it last paired.
   [[nodiscard]] bool has_every_write() const { return has_every_write_; }
@@ -220,6 +229,7 @@ class Replica {
   void adopt_config(const pb::VolumeConfig& config);
   void adopt_cutover(Epoch sealed_epoch);
   void promote_candidate(const pb::VolumeConfig& config);
+  void keep_unused_copy();
   void promote_kept_copy(const pb::VolumeConfig& config);
   // Records that the replica has every acknowledged write. Returns whether the record has changed.
   bool verify();
@@ -229,6 +239,8 @@ class Replica {
   void unpair(Time now);
   void seal();
   void complete_copy(NodeId source_id, const pb::FinishCopy& finish);
+  // Call before each write. Returns whether the record has changed.
+  bool update_write_origin();
   void announce_write(ByteRange range) const;
 
   NodeId node_id_;
@@ -249,8 +261,7 @@ class Replica {
   std::shared_ptr<PeerLink> link_;
   Pairing pairing_;
   bool needs_sync_ = true;
-  // It was loaded from a disk that may have forgotten a seal or a detach, so it must not pair yet.
-  bool awaits_witness_ = false;
+  WitnessWait witness_wait_ = WitnessWait::kAnswered;
   bool has_paired_ = false;
   bool has_every_write_ = false;
   bool has_last_paired_as_primary_ = false;

@@ -37,12 +37,12 @@ Status ReplicaTable::load_replicas() {
       return make_error(StatusCode::kDataLoss, "the record of volume {} is malformed",
                         format_volume_id(id));
     }
-    Replica& replica = index_replica(std::move(record));
+    Replica& replica = index_replica(record);
     replica.durable_epoch_ = replica.get_epoch();
     replica.durable_version_ = replica.get_config().version();
     replica.has_proof_ = false;
-    replica.awaits_witness_ = !is_bug_injected("skip_witness_wait");
-    grow_replica(replica, Eviction::kNone);
+    if (!is_bug_injected("skip_witness_wait")) replica.witness_wait_ = WitnessWait::kPending;
+    resize_replica(replica, Eviction::kNone);
     if (replica.get_record().has_markers()) import_markers(replica);
     if (damage && damage->affects(id) && !is_bug_injected("trust_damaged_log")) {
       spdlog::warn("volume {}: a damaged log batch was dropped; this replica is unverified",
@@ -107,7 +107,10 @@ void ReplicaTable::set_disk_verified(bool is_rolled_back) {
 
 void ReplicaTable::end_witness_wait() {
   for (auto& [id, replica] : replicas_) {
-    if (std::exchange(replica.awaits_witness_, false)) unpair_replica(replica);
+    if (replica.witness_wait_ == WitnessWait::kAnswered) continue;
+    const bool could_pair = replica.can_pair();
+    replica.witness_wait_ = is_disk_verified_ ? WitnessWait::kAnswered : WitnessWait::kTimedOut;
+    if (!could_pair) unpair_replica(replica);
   }
 }
 
@@ -144,8 +147,7 @@ void ReplicaTable::create_member(const pb::VolumeConfig& config) {
   record.set_writer_id(0);
   // A first member without a replica has acknowledged no write, unless its disk was rolled back.
   record.set_is_suspect(was_rolled_back_ || config.were_replicas_created());
-  if (const auto replica = create_replica(std::move(record), Eviction::kAllCandidates);
-      !replica.ok()) {
+  if (const auto replica = create_replica(record, Eviction::kAllCandidates); !replica.ok()) {
     missing_replicas_[PairId(config.volume_id())] = config;
     notify_change(PairId(config.volume_id()));
   }
@@ -161,7 +163,7 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
     commit_writes(replica, replica.get_stored().last_sequence);
   }
   save_record(replica);
-  grow_replica(replica, replica.is_member() ? Eviction::kAllCandidates : Eviction::kNone);
+  resize_replica(replica, replica.is_member() ? Eviction::kAllCandidates : Eviction::kNone);
 
   if (is_new_epoch || !replica.is_intact() || was_undersized || replica.is_undersized()) {
     unpair_replica(replica);
@@ -172,6 +174,7 @@ void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
                                 std::vector<std::uint64_t> bad_blocks) {
   BULKHEAD_CHECK(replica.can_pair() && replica.contains(range), "pair {:016x} offset={} length={}",
                  replica.get_id(), range.offset, range.length);
+  if (replica.update_write_origin()) save_record(replica);
   replica.announce_write(range);
   ++replica.get_load().write_count;
   // A primary sequences a write only once the one that many before it is committed. The receiver of
@@ -207,6 +210,11 @@ void ReplicaTable::replace_bad_block(Replica& replica, std::uint64_t offset, Buf
   replica.announce_write({offset, kBlockSize});
   store_.install_blocks(replica.get_id(), offset, {.data = std::move(data)}, version);
   notify_change(replica.get_id());
+}
+
+void ReplicaTable::adopt_write_origin(Replica& replica, const pb::WriteOrigin& origin) {
+  *replica.record_.mutable_write_origin() = origin;
+  save_record(replica);
 }
 
 void ReplicaTable::commit_writes(Replica& replica, Sequence sequence) {
@@ -337,7 +345,10 @@ void ReplicaTable::delete_outdated_copy(Replica& replica, NodeId source_id,
     if (!names_member(config, source_id)) return;
     try_delete_replica(replica, config.primary().node_id() == source_id ? Cause::kCopyFromPrimary
                                                                         : Cause::kCopyFromMirror);
-  } else if (begin.has_history()) {
+    return;
+  }
+  replica.record_.clear_is_unused_copy();
+  if (begin.has_history()) {
     const auto descent = PairHistory(begin.history()).find_descent(replica.get_history());
     if (!descent || !descent->has_proof_throughout) try_delete_replica(replica, Cause::kEviction);
   }
@@ -364,13 +375,13 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
     pb::ReplicaRecord record;
     *record.mutable_config() = config;
     record.set_is_candidate(true);
-    BULKHEAD_ASSIGN_OR_RETURN(created, create_replica(std::move(record), eviction));
+    BULKHEAD_ASSIGN_OR_RETURN(created, create_replica(record, eviction));
     replica = created;
   }
   replica->record_.set_is_standby(is_standby);
   if (begin.has_history()) replica->set_history(PairHistory(begin.history()));
   save_record(*replica);
-  grow_replica(*replica, eviction);
+  resize_replica(*replica, eviction);
   if (replica->get_stored().size < get_reserved_size(config)) {
     return make_error(StatusCode::kResourceExhausted, "no space to grow volume {}",
                       format_volume_id(replica->get_id()));
@@ -386,7 +397,13 @@ void ReplicaTable::complete_candidate(Replica& replica, NodeId source_id,
 }
 
 void ReplicaTable::evict_candidate(PairId id) {
-  if (Replica* replica = find_replica(id)) try_delete_replica(*replica, Cause::kEviction);
+  Replica* replica = find_replica(id);
+  if (replica == nullptr || !is_incomplete_candidate(*replica) ||
+      try_delete_replica(*replica, Cause::kEviction)) {
+    return;
+  }
+  replica->keep_unused_copy();
+  save_record(*replica);
 }
 
 void ReplicaTable::notify_change(PairId id) {
@@ -400,11 +417,10 @@ void ReplicaTable::notify_change(PairId id) {
   });
 }
 
-Replica& ReplicaTable::index_replica(pb::ReplicaRecord record) {
+Replica& ReplicaTable::index_replica(const pb::ReplicaRecord& record) {
   const PairId id(record.config().volume_id());
-  const auto [entry, is_new] =
-      replicas_.try_emplace(id, node_id_, ++last_instance_, std::move(record),
-                            *store_.find_replica(id), runtime_.get_time());
+  const auto [entry, is_new] = replicas_.try_emplace(id, node_id_, ++last_instance_, record,
+                                                     *store_.find_replica(id), runtime_.get_time());
   BULKHEAD_CHECK(is_new, "pair {:016x} has a replica already", id);
   Replica& replica = entry->second;
   replica_index_[id] = &replica;
@@ -412,23 +428,30 @@ Replica& ReplicaTable::index_replica(pb::ReplicaRecord record) {
   return replica;
 }
 
-Result<Replica*> ReplicaTable::create_replica(pb::ReplicaRecord record, Eviction eviction) {
+Result<Replica*> ReplicaTable::create_replica(const pb::ReplicaRecord& record, Eviction eviction) {
   const PairId id(record.config().volume_id());
   Status status;
   do {
     status = store_.create_replica(id, record.config().size_bytes(), record.SerializeAsString());
   } while (absl::IsResourceExhausted(status) && evict_one_candidate(eviction));
   BULKHEAD_RETURN_IF_ERROR(status);
-  Replica& replica = index_replica(std::move(record));
+  Replica& replica = index_replica(record);
   save_record(replica);
-  grow_replica(replica, eviction);
+  resize_replica(replica, eviction);
   return &replica;
 }
 
-void ReplicaTable::grow_replica(Replica& replica, Eviction eviction) {
+void ReplicaTable::resize_replica(Replica& replica, Eviction eviction) {
   undersized_ids_.erase(replica.get_id());
   const std::uint64_t size = get_reserved_size(replica.get_config());
-  if (replica.is_former_member() || replica.get_stored().size >= size) return;
+  if (replica.is_former_member()) return;
+  if (replica.get_stored().size >= size) {
+    // Releases the reservation of a resize that has failed.
+    const std::uint64_t old_size = replica.get_stored().size;
+    store_.shrink_replica(replica.get_id(), size);
+    if (replica.get_stored().size < old_size) schedule_allocations();
+    return;
+  }
 
   while (!store_.grow_replica(replica.get_id(), size).ok()) {
     if (evict_one_candidate(eviction)) continue;
@@ -442,7 +465,7 @@ bool ReplicaTable::evict_one_candidate(Eviction eviction) {
   if (eviction == Eviction::kNone) return false;
   Replica* victim = nullptr;
   for (auto& [id, replica] : replicas_) {
-    if (!is_incomplete_candidate(replica)) continue;
+    if (!is_incomplete_candidate(replica) || replica.get_record().is_unused_copy()) continue;
     if (replica.get_record().is_standby() ||
         (victim == nullptr && eviction == Eviction::kAllCandidates)) {
       victim = &replica;
@@ -459,10 +482,13 @@ bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
   replicas_.erase(id);
   store_.delete_replica(id);
   notify_change(id);
-  if (!missing_replicas_.empty() || !undersized_ids_.empty()) {
-    allocation_timer_.start(Duration::zero(), [this] { retry_allocations(); });
-  }
+  schedule_allocations();
   return true;
+}
+
+void ReplicaTable::schedule_allocations() {
+  if (missing_replicas_.empty() && undersized_ids_.empty()) return;
+  allocation_timer_.start(Duration::zero(), [this] { retry_allocations(); });
 }
 
 void ReplicaTable::retry_allocations() {
@@ -470,7 +496,7 @@ void ReplicaTable::retry_allocations() {
     Replica* replica = find_replica(id);
     if (replica == nullptr || !replica->is_member()) continue;
     const bool was_undersized = replica->is_undersized();
-    grow_replica(*replica, Eviction::kAllCandidates);
+    resize_replica(*replica, Eviction::kAllCandidates);
     // The next sync tells the peer.
     if (was_undersized && !replica->is_undersized()) unpair_replica(*replica);
   }

@@ -48,7 +48,8 @@ class ReplicaTable {
   void inherit_rollback() { was_rolled_back_ = true; }
   [[nodiscard]] bool is_disk_verified() const { return is_disk_verified_; }
 
-  // Lets the replicas that load_replicas() found rejoin their peers.
+  // Lets the replicas that load_replicas() found rejoin their peers without the controller, unless
+  // they are known to have lost records.
   void end_witness_wait();
 
   void apply_config(const pb::VolumeConfig& config, ConfigSource source);
@@ -57,6 +58,7 @@ class ReplicaTable {
                     std::vector<std::uint64_t> bad_blocks = {});
   // `version` is that of the block's chunk afterwards.
   void replace_bad_block(Replica& replica, std::uint64_t offset, Buffer data, Sequence version);
+  void adopt_write_origin(Replica& replica, const pb::WriteOrigin& origin);
   void commit_writes(Replica& replica, Sequence sequence);
   void pair_replica(Replica& replica, bool are_writers_announced);
   void unpair_replica(Replica& replica);
@@ -86,7 +88,8 @@ class ReplicaTable {
   // kFailedPrecondition if the node holds another replica of the volume that it must keep.
   Result<Replica*> prepare_candidate(NodeId source_id, const pb::BeginCopy& begin);
   void complete_candidate(Replica& replica, NodeId source_id, const pb::FinishCopy& finish);
-  // Does nothing unless the volume's replica is an incomplete candidate.
+  // Does nothing unless the volume's replica is an incomplete candidate. One that was complete may
+  // be the last copy, and is kept like a former member.
   void evict_candidate(PairId id);
 
   void notify_change(PairId id);
@@ -94,18 +97,19 @@ class ReplicaTable {
  private:
   enum class Eviction { kNone, kStandbys, kAllCandidates };
 
-  Replica& index_replica(pb::ReplicaRecord record);
-  Result<Replica*> create_replica(pb::ReplicaRecord record, Eviction eviction);
+  Replica& index_replica(const pb::ReplicaRecord& record);
+  Result<Replica*> create_replica(const pb::ReplicaRecord& record, Eviction eviction);
   void import_markers(Replica& replica);
   void create_member(const pb::VolumeConfig& config);
   void update_config(Replica& replica, const pb::VolumeConfig& config);
-  void grow_replica(Replica& replica, Eviction eviction);
+  void resize_replica(Replica& replica, Eviction eviction);
   bool evict_one_candidate(Eviction eviction);
   // Returns whether decide_disposal() has permitted the deletion, which invalidates `replica`.
   bool try_delete_replica(Replica& replica, DisposalFacts::Cause cause);
   void delete_outdated_copy(Replica& replica, NodeId source_id, const pb::BeginCopy& begin);
   void verify_if_detached(PairId id);
 
+  void schedule_allocations();
   void retry_allocations();
   void save_record(Replica& replica);
   [[nodiscard]] bool is_named_by(const pb::VolumeConfig& config) const;

@@ -16,6 +16,8 @@ pb::SyncState describe_replica(const Replica& replica) {
   state.set_required_sequence(record.required_sequence());
   state.set_is_unusable(!replica.is_intact());
   state.set_is_paired(replica.is_paired());
+  state.set_has_paired_since_start(replica.has_paired_since_start());
+  if (record.has_write_origin()) *state.mutable_write_origin() = record.write_origin();
   state.set_has_markers(replica.needs_former_members());
   if (replica.is_undersized()) state.set_size_limit(replica.get_stored().size);
   return state;

@@ -264,11 +264,12 @@ pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
     condition.set_state(pb::ReplicaCondition::UNUSABLE);
   } else if (replica != nullptr) {
     condition.set_epoch(replica->get_epoch());
-    if (replica->awaits_verifying_client()) {
-      condition.set_state(pb::ReplicaCondition::LONE);
-    } else if (replica->is_member() && !replicas_.is_trusted(*replica)) {
+    // Only a failover lets such a client verify the replica.
+    const bool is_usable = replicas_.is_trusted(*replica) || replica->awaits_verifying_client();
+    if (replica->is_member() && !is_usable) {
       condition.set_state(pb::ReplicaCondition::UNUSABLE);
-    } else if (replica->is_member() && replica->is_degraded()) {
+    } else if (replica->is_member() &&
+               (replica->is_degraded() || replica->awaits_verifying_client())) {
       condition.set_state(pb::ReplicaCondition::LONE);
     }
   }

@@ -325,6 +325,8 @@ bool Session::try_reply_to_read(Replica& replica, Request& request, Time now) {
       !check_proof(replica, request, now)) {
     return false;
   }
+  // In a pair this covers every acknowledged write, so a client that only reads is a witness too.
+  if (replica.is_paired()) request.reply->set_sequence(replica.get_stored().committed_sequence);
   send_reply(request);
   return true;
 }

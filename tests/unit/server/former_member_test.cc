@@ -113,6 +113,19 @@ TEST_F(FormerMemberTest, LastCopyIsPromotedAndTheOldMembersDataIsKept) {
   EXPECT_TRUE(write_value(successor, kWrittenBlock, 'c'));
 }
 
+TEST_F(FormerMemberTest, CompleteCopyOutlivesASourceThatDiesBeforeTheCutover) {
+  kill_server(1);
+  world.run_for(2s);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  kill_server(0);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::UNSEAL));
+  commit_epoch(0, 1, {2});
+  expect_kept(2, Disposal::kKeepUnconfirmed);
+  promote_copy(2, 0);
+  EXPECT_EQ(read_value(open_client(), kWrittenBlock), 'a');
+}
+
 // As after a rebuild of etcd from the report of node 1 alone.
 TEST_F(FormerMemberTest, IsKeptIfTheConfigDescendsFromAnOutdatedReplica) {
   kill_server(1);

@@ -90,6 +90,7 @@ TEST_F(UndersizedMemberTest, FailedReservationIsOnlyReported) {
   force_new_attachment({0, 1});
   world.run_for(1s);
   EXPECT_EQ(count_undersized(1), 0);
+  EXPECT_EQ(servers[0].shard->get_store()->get_provisioned_bytes(), kVolumeSize);
 }
 
 }  // namespace

@@ -86,6 +86,68 @@ TEST_F(UnverifiedReplicaTest, UninterruptedClientVerifiesIt) {
   EXPECT_EQ(read_value(volume_, {kBlockSize, kBlockSize}), 0);
 }
 
+TEST_F(UnverifiedReplicaTest, ClientThatHasOnlyReadIsAWitness) {
+  const auto old_disk = servers[0].medium->get_image();
+  ASSERT_TRUE(write_value(volume_, kDamagedBlock, 'b'));
+  AttachedVolume& reader = open_client();
+  ASSERT_EQ(read_value(reader, kDamagedBlock), 'b');
+  crash_members({});
+  servers[0].medium->restore(old_disk);
+  start_server(0);
+  EXPECT_EQ(read_value(reader, kDamagedBlock), std::nullopt);
+}
+
+// The damaged batch may have held a seal.
+TEST_F(UnverifiedReplicaTest, DoesNotRejoinWithoutTheController) {
+  damage_unacknowledged_write(0);
+  for (const std::size_t index : {0, 1}) {
+    world.get_fabric().block_link("controller", get_host(index));
+    start_server(index);
+  }
+  world.run_for(60s);
+  EXPECT_FALSE(find_replica(0)->is_paired());
+  world.get_fabric().heal();
+  EXPECT_TRUE(write_value(volume_, {kBlockSize, kBlockSize}, 'c'));
+}
+
+TEST_F(UnverifiedReplicaTest, ImageWithALostWriteDoesNotPairAtItsReusedSequence) {
+  const auto earlier_image = servers[0].medium->get_image();
+  world.get_fabric().block_link(get_host(0), get_host(1));
+  start_write(volume_, kDamagedBlock, 'b');
+  world.run_for(20ms);
+  kill_server(0);
+  const auto later_image = servers[0].medium->get_image();
+  force_new_attachment({1});
+  world.get_fabric().reset_connections(get_host(1));
+  world.get_fabric().heal();
+  servers[0].medium->restore(earlier_image);
+  start_server(0);
+  AttachedVolume& successor = open_client();
+  ASSERT_TRUE(write_value(successor, kDamagedBlock, 'c'));
+
+  kill_server(0);
+  servers[0].medium->restore(later_image);
+  world.get_fabric().block_link("controller", get_host(0));
+  start_server(0);
+  world.run_for(20s);
+  ASSERT_EQ(find_replica(0)->get_stored().last_sequence,
+            find_replica(1)->get_stored().last_sequence);
+  EXPECT_EQ(read_value(successor, kDamagedBlock), std::nullopt);
+  EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kStale);
+  EXPECT_EQ(find_replica(1)->get_integrity(), Integrity::kProven);
+}
+
+TEST_F(UnverifiedReplicaTest, ClientVerifiesAMirrorOnlyAfterTheFailover) {
+  world.get_fabric().block_link(get_host(1), get_host(0));
+  start_write(volume_, kDamagedBlock, 'b');
+  world.run_for(20ms);
+  crash_members({1});
+  EXPECT_EQ(start_alone(1), Integrity::kUnverified);
+  EXPECT_TRUE(find_replica(1)->awaits_verifying_client());
+  commit_epoch(1, 0, {1});
+  EXPECT_EQ(read_value(volume_, {kBlockSize, kBlockSize}), 0);
+}
+
 TEST_F(UnverifiedReplicaTest, RestartedClientDoesNotVerifyIt) {
   damage_unacknowledged_write(0);
   force_new_attachment({});
