@@ -37,6 +37,11 @@ members are kept until then. A fresh copy has just read every block, and needs n
   acceptable. An existing test showed otherwise: the source's block went bad after the copy, and the source
   took an unacknowledged write from the former member while the new member kept the older content. Such a
   block is now taken only if both members have had it marked since the cutover.
+- Any former member of the mark's pair seemed able to declare the block lost. The simulator found a source
+  that had missed its own cutover and was then removed too: it reported the block that it had marked itself, and
+  the member that held the block was released. Only the member that the pair's cutover removed may say so.
+- A repair asked the former members before the peer. With a pacer that admits ten requests a second, they were
+  always due again, and the peer was never asked (4 of 5,000 seeds). The holders now take turns.
 
 ## Limit
 

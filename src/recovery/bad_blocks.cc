@@ -58,6 +58,19 @@ BlockMatch match_block(const Replica& former, const PairHistory& history, std::u
   return has_acknowledged_writes ? BlockMatch::kAcknowledged : BlockMatch::kNone;
 }
 
+// A source may have missed the commit of its own cutover, so its `cutover_epoch` may be the earlier
+// one.
+bool is_removed_from_pair(NodeId node_id, Epoch cutover_epoch, const pb::CutoverList& cutovers,
+                          Epoch origin_epoch) {
+  bool was_member = cutover_epoch == origin_epoch;
+  for (const pb::Cutover& cutover : cutovers.cutovers()) {
+    const bool is_source = cutover.source_node_id() == node_id;
+    if (cutover.epoch() > origin_epoch) return was_member && !is_source;
+    was_member |= is_source && cutover.epoch() == origin_epoch;
+  }
+  return was_member;
+}
+
 pb::BlockOrigin encode_origin(const BlockOrigin& origin) {
   pb::BlockOrigin message;
   message.set_cutover_epoch(origin.cutover_epoch);

@@ -29,6 +29,11 @@ enum class BlockMatch {
 BlockMatch match_block(const Replica& former, const PairHistory& history, std::uint64_t offset,
                        const BlockOrigin& origin);
 
+// Whether the former member `node_id` is the one that bad blocks from the pair of `origin_epoch`
+// depend on: the member that this pair's cutover removed. `cutovers` are those of a present member.
+bool is_removed_from_pair(NodeId node_id, Epoch cutover_epoch, const pb::CutoverList& cutovers,
+                          Epoch origin_epoch);
+
 pb::BlockOrigin encode_origin(const BlockOrigin& origin);
 BlockOrigin decode_origin(const pb::BlockOrigin& origin);
 

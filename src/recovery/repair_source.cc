@@ -39,13 +39,16 @@ BlockMatch match_request(ReplicaTable& replicas, NodeId sender, const pb::PeerMe
 pb::FetchedBlock::Outcome derive_outcome(const Store& store, const Replica& replica,
                                          const pb::FetchBlock& request, const ReadResult& content) {
   if (content.bad_blocks.empty()) return pb::FetchedBlock::FOUND;
-  const auto origin = find_block_origin(store, replica.get_id(), request.offset());
-  // The former member that the requester's mark names is still to answer.
-  const bool is_later_member =
-      replica.is_former_member() && replica.get_record().cutover_epoch() > request.epoch();
-  return is_later_member || (origin && is_from_earlier_pair(replica, *origin))
-             ? pb::FetchedBlock::INHERITED
-             : pb::FetchedBlock::BAD;
+  bool may_be_elsewhere = false;
+  if (replica.is_former_member()) {
+    may_be_elsewhere =
+        request.epoch() < request.cutover_epoch() &&
+        !is_removed_from_pair(store.get_node_id(), Epoch(replica.get_record().cutover_epoch()),
+                              request.history(), Epoch(request.epoch()));
+  } else if (const auto origin = find_block_origin(store, replica.get_id(), request.offset())) {
+    may_be_elsewhere = is_from_earlier_pair(replica, *origin);
+  }
+  return may_be_elsewhere ? pb::FetchedBlock::INHERITED : pb::FetchedBlock::BAD;
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "common/check.h"
 #include "common/volume_id.h"
 #include "recovery/bad_blocks.h"
@@ -122,15 +124,22 @@ void Repairer::send_requests() {
   for (const BlockAddress& address : finished_addresses) finish_repair(address, true);
 }
 
+// The holder that has waited longest goes first, or a slow pacer would admit only the first one.
 Repairer::Progress Repairer::request_from_holders(Replica& replica, Repair& repair) {
-  Progress progress = Progress::kFinished;
+  std::vector<const pb::Member*> holders{&replica.get_peer()};
   if (replica.needs_former_members()) {
-    for (const pb::Member& member : replica.get_former_members()) {
-      progress = std::max(progress, request_block(replica, repair, member));
-    }
+    for (const pb::Member& member : replica.get_former_members()) holders.push_back(&member);
   }
-  progress = std::max(progress, request_block(replica, repair, replica.get_peer()));
-  return repair.is_awaited ? std::max(progress, Progress::kWaiting) : progress;
+  const auto get_sending_time = [&](const pb::Member* holder) {
+    const auto request = repair.requests.find(NodeId(holder->node_id()));
+    return request != repair.requests.end() ? request->second.sent_at : Time::min();
+  };
+  std::ranges::stable_sort(holders, {}, get_sending_time);
+  Progress progress = repair.is_awaited ? Progress::kWaiting : Progress::kFinished;
+  for (const pb::Member* holder : holders) {
+    progress = std::max(progress, request_block(replica, repair, *holder));
+  }
+  return progress;
 }
 
 Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
