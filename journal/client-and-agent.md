@@ -39,8 +39,8 @@ controller calls in 10 s.
 An NBD connection stops reading at 64 MiB outstanding. The first version resumed as requests
 completed. If the client had died meanwhile and its successor had written the same bytes, the dead
 client's unread write was submitted later and overwrote an acknowledged one. A test on real
-processes reproduced it. Reading now resumes only after a send has succeeded, which shows that the
-client is still there.
+processes reproduced it. The first fix resumed reading only after a send had succeeded. That still
+failed in about 2% of tries; `departed-writers.md` has the replacement.
 
 ## Cost per request
 

@@ -47,6 +47,9 @@ The announcement rides on the mirror's confirmation of the primary's role. A rel
 without storing anything, so a mixed pair keeps writing. A record without the field, from a released
 disk or a released primary, means "unknown", and reads on that member alone wait for the next pairing.
 
+With the old rule, 10 of 1,438 simulated seeds with departing writers ended in `unstable_read`; with the
+new one, none of 2,500.
+
 ## Memory
 
 Each connection could hold 127 MiB: the limit was checked before a request, not with it, and a partly
@@ -58,3 +61,19 @@ request of any size is no bound at 64 MiB times a thousand volumes. So each volu
 own, and half of the pool is kept for first requests. A request above 4 MiB on a healthy volume still
 waits if stalled volumes fill the pool with single large requests, which takes at least four of 64 MiB.
 Streaming large requests in pieces would remove that, but a simple reply cannot report an error midway.
+
+With 32 connections that never receive their 127 MiB of replies, the agent now has 149 MiB resident.
+
+The first version kept a read's reservation in the library's callback, like a write's. Reads of exited
+clients that waited behind a stalled write could then use up the volume's read memory. The connection
+now collects a large read's pieces itself, so closing it frees them. That also removed a copy.
+
+| fio through NBD, one volume | Agent's user time per request, released | Now |
+|---|---|---|
+| 4 KiB write, depth 32 | 2.9, 2.0 and 1.3 µs | 2.2, 2.2 and 2.2 µs |
+| 4 KiB read, depth 32 | 1.6, 1.2 and 1.7 µs | 1.5, 1.5 and 1.7 µs |
+| 4 KiB mixed, 4 connections of depth 16 | 1.3, 1.2 and 1.7 µs | 1.4, 1.7 and 1.6 µs |
+| 32 MiB read, depth 2 | 2.3, 2.6 and 2.3 ms | 0.6, 0.6 and 0.6 ms |
+
+These are alternating runs of 1.5 s on a machine with a load average of 17 to 27, so only the last row
+shows a difference.

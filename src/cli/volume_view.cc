@@ -132,11 +132,10 @@ std::string format_explanation(const json& explanation) {
   if (volume.at("health") == "unavailable") {
     text += fmt::format("Reads wait too. There is no live copy to recover from. Start {} or {}.\n",
                         format_field(volume, "primary"), format_field(volume, "mirror"));
-  } else if (explanation.at("is_last_detach_forced") && volume.at("health") == "degraded") {
+  } else if (volume.at("health") == "degraded" && volume.at("attached_host").is_string()) {
     text +=
-        "Its last detach was forced. If the missing replica was the primary and has been away "
-        "since then,\nreads wait too until it rejoins or the volume is copied: it may hold "
-        "writes of the fenced host.\n";
+        "If an agent was killed or a host was detached while a member was away, reads may wait "
+        "too:\nthat member may hold a write that the other lacks.\n";
   }
   if (const json& error = explanation.at("recovery_error"); !error.is_null()) {
     text +=

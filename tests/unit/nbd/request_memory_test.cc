@@ -15,9 +15,12 @@ class Holder final : public MemoryAccount::Waiter {
 
   bool reserve(std::uint64_t size) {
     auto reservation = account.reserve(size, *this);
-    if (reservation) reservations.push_back(*std::move(reservation));
-    waiting_count += reservation ? 0 : 1;
-    return reservation.has_value();
+    if (!reservation) {
+      ++waiting_count;
+      return false;
+    }
+    reservations.push_back(*std::move(reservation));
+    return true;
   }
 
   void handle_reservation(MemoryReservation reservation) override {

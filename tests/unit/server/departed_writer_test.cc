@@ -73,6 +73,11 @@ TEST_F(DepartedWriterTest, NextAttachmentWaitsAfterADetachThatWasNotForced) {
 
 TEST_F(DepartedWriterTest, RestartedPrimaryWaitsForAWriteThatOnlyTheMirrorHolds) {
   servers[0].medium->get_options().is_hung = true;
+  // These occupy the log, so that no part of the last write reaches the disk.
+  for (std::uint64_t index = 1; index < 16; ++index) {
+    start_write(*writer_, {index * kBlockSize, kBlockSize}, 'c');
+    world.run_for(1ms);
+  }
   start_write(*writer_, kBlock, 'b');
   world.run_for(20ms);
   kill_server(0);
@@ -81,6 +86,7 @@ TEST_F(DepartedWriterTest, RestartedPrimaryWaitsForAWriteThatOnlyTheMirrorHolds)
   servers[0].medium->get_options().is_hung = false;
   start_server(0);
   world.run_for(2s);
+  ASSERT_EQ(find_replica(0)->find_uncommitted_write(kBlock), 0);
   expect_read_after_rejoin(1, 'b');
 }
 
