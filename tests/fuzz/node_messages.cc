@@ -155,7 +155,7 @@ class ScriptedSender {
 
   void fill_message(Message& message, const Channel& channel) {
     const auto& type = *message.GetDescriptor();
-    // Most arbitrary configs would only make the node delete its replica.
+    // Most arbitrary configs would only remove the node from its pair.
     if (&type == pb::VolumeConfig::descriptor() && read_byte() < 224) {
       message.CopyFrom(zone_.config);
       for (int count = read_byte() % 4; count > 0; --count) {
@@ -174,9 +174,10 @@ class ScriptedSender {
     const auto& body = *type.oneof_decl(0);
     const std::uint8_t byte = read_byte();
     const BodyNames& names = *channel.bodies;
+    // A nested message has a oneof of its own, to which the names do not apply.
+    const FieldDescriptor* expected = type.FindFieldByName(names[byte % names.size()]);
     fill_field(message,
-               byte < 224 ? type.FindFieldByName(names[byte % names.size()])
-                          : body.field(byte % body.field_count()),
+               byte < 224 && expected != nullptr ? expected : body.field(byte % body.field_count()),
                channel);
   }
 
