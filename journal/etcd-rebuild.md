@@ -57,3 +57,11 @@ With late servers and no backup, 6 of 3,000 seeds failed a call with "not found"
 had registered first, and nothing showed a loss yet. Only the operator knows, so the procedure now has `etcd
 restore --without-backup`. If that step is skipped, the first used disk still starts the rebuild, and a zone
 without any volume record ends no attachment.
+
+## A million volumes
+
+Raising the size limit of `etcd restore` was not enough. With a restored backup of a million valid records
+(465 MB), the rebuild handled all volumes in single turns of several seconds. Each cost the leader its term,
+and the two controllers restarted the rebuild in turn: it had not finished after 150 s. In steps of 4,096
+volumes it finished in one term, and the zone served 66 s after the controllers' start. Both runs had etcd
+on tmpfs, no reporting servers and a heavily loaded machine.
