@@ -81,6 +81,12 @@ void ZoneOperator::discard_kept_copies() {
           !(disposal == Disposal::kKeepOtherHistory && may_have_forked)) {
         continue;
       }
+      // The members are still being repaired from it.
+      const DisposalFacts facts = replica.collect_disposal_facts(DisposalFacts::Cause::kRelease);
+      if ((facts.primary && facts.primary->has_missing_blocks) ||
+          (facts.mirror && facts.mirror->has_missing_blocks)) {
+        continue;
+      }
       spdlog::debug("DISCARD volume {} on {}", id, server->get_name());
       pb::ControllerRequest request;
       request.set_is_operator(true);

@@ -219,6 +219,7 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   session.needs_lease_soon = lease_expiry < now + kUrgentLeaseRemainder;
   if (is_first) {
     node.conditions.clear();
+    node.bad_block_counts.clear();
     session.has_direct_connection =
         !heartbeat.client_address().empty() &&
         heartbeat.client_address() == session.channel.get_client_address();
@@ -257,6 +258,8 @@ std::vector<VolumeId> NodeService::update_conditions(NodeState& node,
         (is_paired && resigning_node_count_ > 0)) {
       changed_ids.push_back(id);
     }
+    node.bad_block_counts.erase(id);
+    if (condition.bad_block_count() > 0) node.bad_block_counts[id] = condition.bad_block_count();
     if (is_paired) {
       node.conditions.erase(id);
     } else if (is_current(condition)) {

@@ -101,6 +101,11 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
     volume.set_health_reason(get_message(make_unconfirmed_error(zone, record)));
   }
   describe_stall(zone, record, volume);
+  for (const NodeState* member : {&primary, &mirror}) {
+    const auto count = member->bad_block_counts.find(VolumeId(record.volume_id()));
+    if (count == member->bad_block_counts.end()) continue;
+    volume.set_bad_block_count(std::max(volume.bad_block_count(), count->second));
+  }
   volume.set_is_attached(!record.attachment_secret().empty());
   volume.set_attached_host(record.attached_host());
   volume.set_agent_id(get_agent_id(record));

@@ -40,6 +40,16 @@ Disposal check_member(const DisposalFacts& facts, const std::optional<MemberRepo
   return member->is_usable ? Disposal::kDelete : Disposal::kKeepUnconfirmed;
 }
 
+// The source's peer may be gone, and this node the only one that can take its place. While that
+// peer answers and lacks blocks, the source would be left with their only copy.
+Disposal check_copy(const DisposalFacts& facts, const std::optional<MemberReport>& source,
+                    const std::optional<MemberReport>& peer) {
+  const bool is_needed_by_peer =
+      peer && peer->is_usable && check_member(facts, peer) == Disposal::kKeepMissingBlocks;
+  return std::max(check_member(facts, source),
+                  is_needed_by_peer ? Disposal::kKeepMissingBlocks : Disposal::kDelete);
+}
+
 Disposal decide_former_member(const DisposalFacts& facts) {
   if (is_bug_injected("delete_on_removal") && !facts.is_retained) return Disposal::kDelete;
   switch (facts.cause) {
@@ -49,11 +59,10 @@ Disposal decide_former_member(const DisposalFacts& facts) {
     case Cause::kEviction:
     case Cause::kRelease:
       return std::max(check_member(facts, facts.primary), check_member(facts, facts.mirror));
-    // The source's peer may be gone, and this node the only one that can take its place.
     case Cause::kCopyFromPrimary:
-      return check_member(facts, facts.primary);
+      return check_copy(facts, facts.primary, facts.mirror);
     case Cause::kCopyFromMirror:
-      return check_member(facts, facts.mirror);
+      return check_copy(facts, facts.mirror, facts.primary);
   }
   return Disposal::kKeepUnconfirmed;
 }

@@ -68,6 +68,15 @@ TEST(DisposalTest, BothMembersMustAnswerUnlessOneNeedsTheNodeAsItsTarget) {
   EXPECT_EQ(decide_disposal(facts), Disposal::kKeepMissingBlocks);
 }
 
+TEST(DisposalTest, IsNotOverwrittenWhileTheSourcesPeerLacksBlocks) {
+  DisposalFacts facts = make_facts(add_cutover({}, 2, 12, true));
+  facts.cause = Cause::kCopyFromPrimary;
+  facts.mirror->has_missing_blocks = true;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepMissingBlocks);
+  facts.mirror->is_usable = false;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kDelete);
+}
+
 TEST(DisposalTest, KeepsACopyThatTheMembersDoNotDescendFrom) {
   DisposalFacts facts = make_facts(add_cutover({}, 5000, 100, true));
   facts.position.history = add_cutover({}, 2, 5, true);
