@@ -34,6 +34,9 @@ beyond the old size is then acknowledged and hidden. So the members first reserv
 and the size rises afterwards. Rollback and cancellation then only remove the operation. A record holds one operation of
 each kind instead of one in all, because a detach must never wait behind a resize.
 
+The first version forgot that the member that *could* grow keeps its reservation after a rollback, outside every quota. The
+store now gives up a replica's end, but never a chunk that was written or trimmed, so an outdated config cannot cost data.
+
 ## The attachment's owner
 
 Moving the attachment's fields into one message would have meant writing each twice for as long as released servers and
