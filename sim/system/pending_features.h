@@ -10,7 +10,7 @@ namespace bulkhead::sim {
 
 // Fault kinds, workloads and checks that the product does not pass yet. They are off unless
 // --enable names them. The change that fixes the product removes the name from this list.
-inline constexpr std::string_view kPendingFeatures[]{"departing_writers", "frozen_clock"};
+inline constexpr std::string_view kPendingFeatures[]{"departing_writers"};
 
 struct PendingFeatures {
   std::vector<std::string> enabled_names;

@@ -229,7 +229,7 @@ void PairManager::handle_link_change(const PeerLink& link) {
     if (replica.is_primary() && !link.is_connected()) replicas_.unpair_replica(replica);
     // The grace period is for a peer that can be reached.
     if (!replica.is_paired() && replica.is_degraded() && !link.is_failing()) {
-      replica.restart_grace_period(runtime_.get_time());
+      replica.record_reconnection(runtime_.get_time());
       if (is_bug_injected("naive_recovery")) replica.set_peer_unusable(true);
     }
     replicas_.notify_change(id);

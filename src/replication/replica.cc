@@ -198,7 +198,10 @@ void Replica::mark_suspect() {
 
 void Replica::set_link(std::shared_ptr<PeerLink> link, Time now) {
   BULKHEAD_CHECK(link ? has_peer(link->get_node_id()) : !is_member(), "pair {:016x}", id_);
-  if (link && (!link_ || link_->get_node_id() != link->get_node_id())) restart_grace_period(now);
+  if (link && (!link_ || link_->get_node_id() != link->get_node_id())) {
+    unpaired_at_ = now;
+    outage_.reset();
+  }
   link_ = std::move(link);
 }
 
@@ -206,11 +209,14 @@ void Replica::update_degradation(Time now) {
   const bool is_rejoin_failing =
       !is_paired() && (is_peer_unusable_ || now - unpaired_at_ >= kRejoinGracePeriod);
   // A peer without space for the volume is replaced like a lost one, while the pair serves.
-  if (!link_->is_failing() && !is_rejoin_failing && !peer_size_limit_) {
-    degraded_at_.reset();
-  } else if (!degraded_at_) {
-    degraded_at_ = now;
-  }
+  const bool is_degraded = link_->is_failing() || is_rejoin_failing || peer_size_limit_;
+  if (is_degraded && !outage_) outage_ = {.started_at = now};
+  if (!is_degraded && is_paired()) outage_.reset();
+  if (outage_) outage_->is_degraded = is_degraded;
+}
+
+void Replica::record_reconnection(Time now) {
+  if (outage_ && !std::exchange(outage_->has_reconnected, true)) unpaired_at_ = now;
 }
 
 bool Replica::is_sync_due(Time now) const {
@@ -253,7 +259,7 @@ bool Replica::pair(bool are_writers_announced) {
 }
 
 void Replica::unpair(Time now) {
-  if (is_paired()) restart_grace_period(now);
+  if (is_paired()) unpaired_at_ = now;
   pairing_ = {};
   needs_sync_ = true;
 }

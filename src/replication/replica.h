@@ -153,13 +153,19 @@ class Replica {
   // Null unless this is a member.
   [[nodiscard]] PeerLink* get_link() const { return link_.get(); }
   [[nodiscard]] bool is_peer_unusable() const { return is_peer_unusable_; }
-  // Since when recovery should treat the pair as broken.
-  [[nodiscard]] std::optional<Time> get_degraded_at() const { return degraded_at_; }
-  [[nodiscard]] bool is_degraded() const { return degraded_at_.has_value(); }
+  // An outage lasts until the pair is in sync on a working link, whatever reconnects meanwhile.
+  [[nodiscard]] bool is_in_outage() const { return outage_.has_value(); }
+  // Whether recovery should treat the pair as broken: in an outage, except for one grace period.
+  [[nodiscard]] bool is_degraded() const { return outage_ && outage_->is_degraded; }
+  // The start of the outage, if the replica is degraded.
+  [[nodiscard]] std::optional<Time> get_degraded_at() const {
+    return is_degraded() ? std::optional(outage_->started_at) : std::nullopt;
+  }
   void set_link(std::shared_ptr<PeerLink> link, Time now);
   void set_peer_unusable(bool is_unusable) { is_peer_unusable_ = is_unusable; }
   void set_peer_size_limit(std::optional<std::uint64_t> size) { peer_size_limit_ = size; }
-  void restart_grace_period(Time now) { unpaired_at_ = now; }
+  // The link works again. The first time in an outage, a rejoin gets a head start on copies.
+  void record_reconnection(Time now);
   void update_degradation(Time now);
 
   // Pairing.
@@ -224,6 +230,12 @@ class Replica {
     StreamProgress progress;
   };
 
+  struct Outage {
+    Time started_at;
+    bool is_degraded = true;
+    bool has_reconnected = false;
+  };
+
   [[nodiscard]] ReplicaRole derive_role() const;
   void set_history(const PairHistory& history);
   void adopt_config(const pb::VolumeConfig& config);
@@ -269,7 +281,7 @@ class Replica {
   std::optional<std::uint64_t> peer_size_limit_;
   Time unpaired_at_;
   Time sync_attempted_at_;
-  std::optional<Time> degraded_at_;
+  std::optional<Outage> outage_;
 
   std::uint64_t requested_confirmation_ = 0;
   std::uint64_t received_confirmation_ = 0;

@@ -1,6 +1,7 @@
 #include "server/client_service.h"
 
 #include "common/injected_bug.h"
+#include "protocol/timing.h"
 #include "security/crypto.h"
 
 namespace bulkhead {
@@ -10,6 +11,7 @@ namespace {
 constexpr std::size_t kMaxUnsentBytes = 512 * kMiB;
 constexpr std::size_t kMaxWatchCountPerVolume = 8;
 constexpr int kMaxRequestSize = 1024;
+constexpr Duration kTakeoverRetryInterval = std::chrono::milliseconds(500);
 
 pb::ServerMessage make_reply(const pb::ClientMessage& request) {
   pb::ServerMessage reply;
@@ -79,7 +81,7 @@ ClientService::Access ClientService::check_access(const Replica& replica, const 
 bool ClientService::can_serve(const Replica& replica) const {
   return replica.is_primary() && context_.replicas.is_trusted(replica) &&
          (!replica.is_degraded() ||
-          context_.lease.covers_volume(replica.get_id(), context_.runtime.get_time()) ||
+          context_.proofs.lease.covers_volume(replica.get_id(), context_.runtime.get_time()) ||
           is_bug_injected("skip_primary_proof"));
 }
 
@@ -130,6 +132,9 @@ void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& req
   sessions_[id] = {client_id,
                    std::make_unique<Session>(context_, *replica, connection, request.request_id(),
                                              get_writer_id(request.open()))};
+  if (const std::uint64_t wait_ms = request.open().writer_wait_ms(); wait_ms != 0) {
+    sessions_[id].session->inherit_writer_wait(context_.runtime.get_time() - to_duration(wait_ms));
+  }
   pb::ServerMessage reply = make_reply(request);
   reply.set_session_id(request.request_id());
   *reply.mutable_opened()->mutable_config() = replica->get_config();
@@ -164,11 +169,37 @@ void ClientService::handle_watch(ClientId client_id, const pb::ClientMessage& re
     return refuse_request(client_id, request, &replica, access);
   }
   if (access == Access::kGranted) {
-    if (request.watch().has_waiting_writer()) watch.writer_arrived_at = context_.runtime.get_time();
+    const pb::Open& open = request.watch().open();
+    if (request.watch().has_waiting_writer()) {
+      watch.writer_arrived_at = context_.runtime.get_time() - to_duration(open.writer_wait_ms());
+    }
+    propose_takeover(watch);
     if (replica.get_link() != nullptr) replica.get_link()->expect_reply();
     context_.replicas.notify_change(id);
   }
   watches_.emplace(id, std::move(watch));
+}
+
+void ClientService::propose_takeover(const Watch& watch) {
+  const pb::Open& open = watch.request.watch().open();
+  const Replica* replica = find_member(PairId(watch.request.volume_id()));
+  if (!watch.request.watch().requests_takeover() || replica == nullptr || replica->is_primary() ||
+      check_access(*replica, open) != Access::kGranted || replica->get_epoch() != open.epoch()) {
+    return;
+  }
+  if (!takeover_timer_.is_pending()) {
+    takeover_timer_.start(kTakeoverRetryInterval, [this] { repeat_takeover_proposals(); });
+  }
+  if (replica->is_sealed()) return;  // Its cutover is about to make it the primary.
+  pb::Proposal proposal;
+  proposal.set_kind(pb::Proposal::TAKE_OVER);
+  proposal.set_volume_id(replica->get_id());
+  proposal.set_epoch(replica->get_epoch());
+  send_proposal_(proposal);
+}
+
+void ClientService::repeat_takeover_proposals() {
+  for (const auto& [id, watch] : watches_) propose_takeover(watch);
 }
 
 bool ClientService::try_answer_watch(const Watch& watch) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "protocol/membership.pb.h"
 #include "server/session.h"
 
 namespace bulkhead {
@@ -12,7 +13,10 @@ namespace bulkhead {
 // Serves data.proto: authorizes clients, and opens and ends their sessions and watches.
 class ClientService {
  public:
-  explicit ClientService(const SessionContext& context) : context_(context) {}
+  using ProposalSender = absl::AnyInvocable<void(const pb::Proposal&)>;
+
+  ClientService(const SessionContext& context, ProposalSender send_proposal)
+      : context_(context), send_proposal_(std::move(send_proposal)) {}
 
   void add_connection(std::unique_ptr<Connection> connection);
   void update_replica(PairId id);
@@ -22,7 +26,7 @@ class ClientService {
   void advance_all_sessions();
   void close_connections();
 
-  // When the oldest request arrived that waits for the volume to have two replicas, if any.
+  // Since when the client has waited for the volume to have two replicas, if it does.
   [[nodiscard]] std::optional<Time> get_writer_arrival(const Replica& replica) const;
   [[nodiscard]] const RequestStatistics& get_read_statistics() const { return context_.reads; }
   [[nodiscard]] const RequestStatistics& get_write_statistics() const { return context_.writes; }
@@ -52,6 +56,8 @@ class ClientService {
   void handle_frame(ClientId client_id, Frame frame);
   void handle_open(ClientId client_id, const pb::ClientMessage& request);
   void handle_watch(ClientId client_id, const pb::ClientMessage& request);
+  void propose_takeover(const Watch& watch);
+  void repeat_takeover_proposals();
   void handle_io(ClientId client_id, const pb::ClientMessage& request, Buffer payload);
   Session* find_session(ClientId client_id, const pb::ClientMessage& request);
   // Returns whether the watch was answered.
@@ -63,10 +69,12 @@ class ClientService {
   void close_connection(ClientId client_id);
 
   SessionContext context_;
+  ProposalSender send_proposal_;
   ClientId last_client_id_ = 0;
   absl::btree_map<ClientId, std::unique_ptr<Connection>> connections_;
   std::map<PairId, ActiveSession> sessions_;
   std::multimap<PairId, Watch> watches_;
+  Timer takeover_timer_{context_.runtime};
 };
 
 }  // namespace bulkhead

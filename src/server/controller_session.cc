@@ -198,6 +198,11 @@ bool ControllerSession::remember_tombstones(
   return has_changed;
 }
 
+void ControllerSession::save_standing_rejoin_rate(std::uint64_t rate) {
+  state_.set_standing_rejoin_rate(rate);
+  save_state();
+}
+
 void ControllerSession::save_state() {
   store_.set_node_metadata(state_.SerializeAsString());
   store_.flush([this, state = state_] { durable_state_ = state; });
@@ -240,7 +245,23 @@ void ControllerSession::handle_lease(const pb::Lease& lease) {
   if (!sent_at || is_stopped_) return;
   const bool was_valid = lease_.is_valid(runtime_.get_time());
   lease_.expires_at = std::max(lease_.expires_at, *sent_at + kLeaseTerm);
-  if (!was_valid) handlers_.on_lease_regained();
+  const bool was_awaited = lease_.heartbeat_number < awaited_heartbeat_number_;
+  lease_.heartbeat_number = std::max(lease_.heartbeat_number, lease.heartbeat_number());
+  if (!was_valid) {
+    handlers_.on_lease_regained();
+  } else if (was_awaited) {
+    handlers_.on_prompt_lease();
+  }
+}
+
+// One request is outstanding at a time, so that a slow controller gets fewer. Its answer makes the
+// reads that it does not cover ask again.
+void ControllerSession::request_prompt_lease(std::uint64_t heartbeat_number) {
+  awaited_heartbeat_number_ = std::max(awaited_heartbeat_number_, heartbeat_number);
+  if (lease_.heartbeat_number >= prompt_heartbeat_number_ &&
+      lease_.heartbeat_number < awaited_heartbeat_number_) {
+    heartbeats_.send_soon();
+  }
 }
 
 void ControllerSession::handle_disconnect(const Status& status) {
@@ -269,7 +290,7 @@ pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
     if (replica->is_member() && !is_usable) {
       condition.set_state(pb::ReplicaCondition::UNUSABLE);
     } else if (replica->is_member() &&
-               (replica->is_degraded() || replica->awaits_verifying_client())) {
+               (replica->is_in_outage() || replica->awaits_verifying_client())) {
       condition.set_state(pb::ReplicaCondition::LONE);
     }
   }
@@ -302,6 +323,10 @@ void ControllerSession::send_heartbeat(std::uint64_t number) {
   kept_copies_.fill_heartbeat(heartbeat);
   for (const PairId id : replicas_.list_undersized_ids()) heartbeat.add_undersized_volume_ids(id);
   heartbeat.set_is_resigning(handlers_.is_resigning());
+  if (lease_.heartbeat_number < awaited_heartbeat_number_) {
+    heartbeat.set_needs_prompt_lease(true);
+    prompt_heartbeat_number_ = number;
+  }
   heartbeat.set_is_stopped(is_stopped_);
   heartbeat.set_client_address(std::exchange(unreported_address_, {}));
   link_.send(message);

@@ -14,10 +14,11 @@
 namespace bulkhead {
 
 // The node's side of membership.proto: registration, heartbeats, the lease and config updates.
-class ControllerSession {
+class ControllerSession final : public LeaseSource {
  public:
   struct Handlers {
     Callback on_lease_regained;
+    Callback on_prompt_lease;  // A lease has arrived that a read may wait for.
     Callback on_registered;
     Callback on_refused;  // The controller does not admit the node. It keeps asking.
     absl::AnyInvocable<bool()> is_resigning;
@@ -34,9 +35,14 @@ class ControllerSession {
   }
   void update_replica(PairId id);
   void send_heartbeat_soon() { heartbeats_.send_soon(); }
+  [[nodiscard]] std::uint64_t get_next_heartbeat_number() const override {
+    return heartbeats_.get_next_number();
+  }
+  void request_prompt_lease(std::uint64_t heartbeat_number) override;
   // Gives up the lease for good. The node has stopped serving, and its store is durable or
   // has failed.
   void announce_stop();
+  void save_standing_rejoin_rate(std::uint64_t rate);
 
   // Both drop the message unless the node is registered.
   void send_proposal(const pb::Proposal& proposal);
@@ -79,6 +85,8 @@ class ControllerSession {
   bool is_stopped_ = false;
   std::uint64_t registered_instance_ = 0;  // Register listed the replicas up to this instance.
   std::uint64_t applied_update_number_ = 0;
+  std::uint64_t awaited_heartbeat_number_ = 0;  // Reads wait for its lease.
+  std::uint64_t prompt_heartbeat_number_ = 0;   // The last that has asked for a prompt lease.
   std::map<PairId, pb::ReplicaCondition> conditions_;  // All that are not PAIRED.
   absl::btree_set<PairId> unreported_ids_;
   KeptCopyReporter kept_copies_{replicas_};

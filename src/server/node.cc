@@ -23,8 +23,11 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       store_(store),
       options_(std::move(options)),
       is_disk_slow_(std::move(is_disk_slow)),
-      rejoin_allowance_(runtime, store, options_.bandwidth_bytes_per_second, options_.mtu,
-                        {.request_report = [this] { placement_.send_report_soon(); }}),
+      rejoin_allowance_(
+          runtime, store, options_.bandwidth_bytes_per_second, options_.mtu,
+          {.request_report = [this] { placement_.send_report_soon(); },
+           .save_standing_rate =
+               [this](std::uint64_t rate) { controller_.save_standing_rejoin_rate(rate); }}),
       write_gate_(runtime, store, options_.pending_write_limit),
       peer_links_(runtime, network, store.get_node_id(), options_.zone, PeerPort::kReplication,
                   {.on_message = [this](NodeId sender, const pb::PeerMessage& message,
@@ -73,7 +76,14 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
           runtime, store, replicas_, inbound_recovery_,
           [this](const std::vector<PairId>& ids) { controller_.query_configs(ids); },
           [this](const auto& proposal) { controller_.send_proposal(proposal); }),
-      clients_({runtime, store, replicas_, replicator_, repairer_, lease_, options_.controllers}),
+      clients_({runtime,
+                store,
+                replicas_,
+                replicator_,
+                repairer_,
+                {replicator_, lease_, controller_, options_.trusts_lease_clock},
+                options_.controllers},
+               [this](const auto& proposal) { controller_.send_proposal(proposal); }),
       controller_(
           runtime, network,
           {.addresses = options_.controllers, .role = Role::kController, .zone = options_.zone},
@@ -83,6 +93,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                  pairs_.refresh_unpaired_replicas();
                  clients_.advance_all_sessions();
                },
+           .on_prompt_lease = [this] { clients_.advance_all_sessions(); },
            .on_registered =
                [this] {
                  placement_.start();

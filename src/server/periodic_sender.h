@@ -28,6 +28,7 @@ class PeriodicSender {
   // Does nothing while stopped.
   void send_soon();
 
+  [[nodiscard]] std::uint64_t get_next_number() const { return last_number_ + 1; }
   // Empty if the message is too old to matter.
   [[nodiscard]] std::optional<Time> find_sending_time(std::uint64_t number) const;
 

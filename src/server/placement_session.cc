@@ -124,6 +124,8 @@ pb::ReplicaReport PlacementSession::describe_replica(const Replica& replica, Tim
   if (const std::optional<Time> arrival = clients_.get_writer_arrival(replica)) {
     report.set_has_waiting_writer(true);
     report.set_writer_wait_ms(to_milliseconds(now - *arrival));
+    // For the tenant, the outage has lasted as long as its wait, also across a failover.
+    report.set_degraded_ms(std::max(report.degraded_ms(), report.writer_wait_ms()));
   }
   return report;
 }

@@ -32,7 +32,9 @@ void RejoinAllowance::apply_grants(const pb::Grants& grants, Time expires_at) {
       now < expires_at ? std::min(whole_share_ - standing_rate, grants.granted_rejoin_rate()) : 0;
   // Placement reuses a rate that it has taken back only once the node confirms.
   if (standing_rate < standing_rate_ || granted_rate < granted_rate_) handlers_.request_report();
-  standing_rate_ = standing_rate;
+  if (std::exchange(standing_rate_, standing_rate) != standing_rate) {
+    handlers_.save_standing_rate(standing_rate);
+  }
   set_granted_rate(granted_rate);
   if (granted_rate > 0) expiry_timer_.start(expires_at - now, [this] { set_granted_rate(0); });
 }

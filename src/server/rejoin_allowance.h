@@ -15,6 +15,7 @@ class RejoinAllowance {
  public:
   struct Handlers {
     Callback request_report;
+    absl::AnyInvocable<void(std::uint64_t)> save_standing_rate;  // In the store's NodeState.
   };
 
   RejoinAllowance(Runtime& runtime, const Store& store, std::uint64_t bandwidth_bytes_per_second,

@@ -25,6 +25,7 @@ ServerOptions read_server_options(ConfigReader& config) {
   node.recovery_address = read_address(config, "recovery_address");
   node.bandwidth_bytes_per_second = config.get_rate("bandwidth");
   node.mtu = read_mtu(config, "mtu", static_cast<std::int64_t>(node.mtu));
+  node.trusts_lease_clock = config.get_bool("trust_lease_clock", false);
   node.controllers = read_addresses(config, "controllers");
   node.placements = read_addresses(config, "placements");
   node.scrub.interval = config.get_duration("scrub_interval", node.scrub.interval);

@@ -38,6 +38,10 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
       attachment_number_(replica.get_config().attachment_number()),
       config_version_(replica.get_config().version()),
       inherited_sequence_(replica.get_stored().last_sequence),
+      prover_(context.runtime, context.proofs,
+              [this] {
+                if (Replica* current = find_replica()) advance(*current);
+              }),
       throttle_timer_(context.runtime) {
   ++replica.get_load().session_count;
   update_config(replica);
@@ -95,7 +99,7 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
     context_.replicas.notify_change(pair_id_);
   }
   throttled_requests_.push_back(std::move(request));
-  advance(replica);
+  start_requests(replica);
   return {};
 }
 
@@ -158,7 +162,7 @@ void Session::admit_requests(Replica& replica) {
       charge_limit(replica.get_load().byte_bucket, next.get_transfer_size(), now);
     }
     if (next.is_write()) {
-      next.confirmation_number = replica.get_next_confirmation();
+      next.challenge = prover_.start_write(replica);
       has_submitted_write_ = true;
       unsequenced_writes_.push_back(std::move(next));
     } else {
@@ -169,6 +173,14 @@ void Session::admit_requests(Replica& replica) {
 }
 
 void Session::advance(Replica& replica) {
+  start_requests(replica);
+  prover_.request_confirmation(replica);
+  if (unproven_reads_.empty()) return;
+  const Time now = context_.runtime.get_time();
+  unproven_reads_.remove_if([&](Request& read) { return try_reply_to_read(replica, read, now); });
+}
+
+void Session::start_requests(Replica& replica) {
   admit_requests(replica);
   deferred_reads_.remove_if([&](Request& read) {
     if (!can_start_read(replica, read)) return false;
@@ -187,7 +199,7 @@ void Session::advance(Replica& replica) {
     sort_oversized_writes(replica);
   const bool is_writer_recorded =
       context_.replicator.record_writer(replica, has_submitted_write_ ? writer_id_ : 0);
-  if (unsequenced_writes_.empty() && unproven_reads_.empty()) return;
+  if (unsequenced_writes_.empty()) return;
   const Time now = context_.runtime.get_time();
   // A write needs proof too: once it is logged, a rejoin applies it even if its client is fenced.
   // It follows the commit of earlier sessions' writes, so that those cannot pile up in memory.
@@ -195,7 +207,7 @@ void Session::advance(Replica& replica) {
          Replicator::can_submit_write(replica) &&
          replica.get_stored().committed_sequence >= inherited_sequence_ &&
          fits_window(replica, unsequenced_writes_.front(), now) &&
-         check_proof(replica, unsequenced_writes_.front(), now)) {
+         prover_.check_write(replica, unsequenced_writes_.front().challenge, now)) {
     Request& write = sequenced_writes_.emplace_back(take_next_write(replica, now));
     sequenced_bytes_ += write.data.size();
     const ByteRange range{write.range.offset + write.split_length,
@@ -203,7 +215,6 @@ void Session::advance(Replica& replica) {
     write.sequence =
         context_.replicator.submit_write(replica, range, std::exchange(write.data, {}));
   }
-  unproven_reads_.remove_if([&](Request& read) { return try_reply_to_read(replica, read, now); });
 }
 
 // A write that a member has no space for waits until it has, and lets the others pass.
@@ -228,6 +239,7 @@ void Session::start_read(Replica& replica, Request request) {
     deferred_reads_.push_back(std::move(request));
     return context_.replicas.notify_change(pair_id_);
   }
+  request.challenge = prover_.start_read(replica, context_.runtime.get_time());
   if (request.kind == pb::IoRequest::BLOCK_STATUS) {
     const ByteRange range = request.range;
     return context_.store.list_changes(
@@ -259,7 +271,7 @@ void Session::handle_content(Request request, ReadResult content) {
   --reading_count_;
   Replica* replica = find_replica();
   if (replica == nullptr) return;
-  if (!throttled_requests_.empty()) advance(*replica);
+  if (!throttled_requests_.empty()) start_requests(*replica);
   if (!content.bad_blocks.empty()) {
     return repair_and_reread(*replica, std::move(request), content.bad_blocks);
   }
@@ -304,25 +316,14 @@ void Session::finish_read(Replica& replica, Request request) {
   if (!is_bug_injected("read_uncommitted")) {
     request.sequence = replica.find_uncommitted_write(request.range);
   }
-  request.confirmation_number = replica.get_next_confirmation();
   if (try_reply_to_read(replica, request, context_.runtime.get_time())) return;
   unproven_reads_.push_back(std::move(request));
   if (replica.is_degraded()) context_.replicas.notify_change(pair_id_);
 }
 
-bool Session::check_proof(Replica& replica, const Request& request, Time now) {
-  if (context_.lease.covers_volume(replica.get_id(), now) ||
-      replica.get_received_confirmation() >= request.confirmation_number ||
-      is_bug_injected("skip_primary_proof")) {
-    return true;
-  }
-  context_.replicator.request_confirmation(replica);
-  return false;
-}
-
 bool Session::try_reply_to_read(Replica& replica, Request& request, Time now) {
   if (request.sequence > replica.get_stored().committed_sequence ||
-      !check_proof(replica, request, now)) {
+      !prover_.check_read(replica, request.challenge, now)) {
     return false;
   }
   // In a pair this covers every acknowledged write, so a client that only reads is a witness too.
@@ -335,6 +336,7 @@ void Session::send_reply(Request& request) {
   (request.is_write() ? context_.writes : context_.reads)
       .record_reply(context_.runtime, request.arrived_at, request.get_transfer_size());
   --outstanding_count_;
+  if (request.is_write()) inherited_wait_since_.reset();
   outstanding_bytes_ -= request.get_transfer_size();
   pb::ServerMessage message = make_message(request.id);
   *message.mutable_io() = std::move(*request.reply);
@@ -350,6 +352,11 @@ pb::ServerMessage Session::make_message(std::uint64_t request_id) const {
 }
 
 std::optional<Time> Session::get_writer_arrival(const Replica& replica) const {
+  const std::optional<Time> arrival = find_oldest_arrival(replica);
+  return arrival && inherited_wait_since_ ? inherited_wait_since_ : arrival;
+}
+
+std::optional<Time> Session::find_oldest_arrival(const Replica& replica) const {
   if (!sequenced_writes_.empty()) return sequenced_writes_.front().arrived_at;
   if (!unsequenced_writes_.empty()) return unsequenced_writes_.front().arrived_at;
   if (!oversized_writes_.empty()) return oversized_writes_.front().arrived_at;

@@ -6,10 +6,10 @@
 
 #include "protocol/data.pb.h"
 #include "recovery/repairer.h"
-#include "replication/lease.h"
 #include "replication/replica_table.h"
 #include "replication/replicator.h"
 #include "server/request_statistics.h"
+#include "server/role_prover.h"
 
 namespace bulkhead {
 
@@ -20,7 +20,7 @@ struct SessionContext {
   ReplicaTable& replicas;
   Replicator& replicator;
   Repairer& repairer;
-  const Lease& lease;
+  RoleProver::Context proofs;
   const std::vector<std::string>& controllers;
   RequestStatistics reads;
   RequestStatistics writes;
@@ -39,6 +39,8 @@ class Session {
 
   // The replica, if it is still the primary and the attachment that opened the session is current.
   [[nodiscard]] Replica* find_replica() const;
+  // The client's writes have waited since `time`, in earlier sessions.
+  void inherit_writer_wait(Time time) { inherited_wait_since_ = time; }
   // Fails if the request breaks the protocol.
   Status submit_request(Replica& replica, std::uint64_t request_id, const pb::IoRequest& request,
                         Buffer payload);
@@ -67,8 +69,7 @@ class Session {
     std::uint64_t split_length = 0;
     // The write's own sequence number, or the last uncommitted write that a read may have seen.
     Sequence sequence;
-    // Proves the primary's role for this request, if the lease does not.
-    std::uint64_t confirmation_number = 0;
+    RoleProver::Challenge challenge;
     std::optional<pb::IoReply> reply;
 
     [[nodiscard]] bool is_write() const {
@@ -79,6 +80,9 @@ class Session {
     }
   };
 
+  // The part of advance() that a new request or a finished read can affect.
+  void start_requests(Replica& replica);
+  [[nodiscard]] std::optional<Time> find_oldest_arrival(const Replica& replica) const;
   void admit_requests(Replica& replica);
   [[nodiscard]] bool has_light_neighbor(const Replica& replica, const Request& request,
                                         Time now) const;
@@ -92,7 +96,6 @@ class Session {
                          const std::vector<std::uint64_t>& bad_blocks);
   void describe_blocks(Request request, const ChangePage& page);
   void finish_read(Replica& replica, Request request);
-  bool check_proof(Replica& replica, const Request& request, Time now);
   bool try_reply_to_read(Replica& replica, Request& request, Time now);
   void send_reply(Request& request);
   [[nodiscard]] pb::ServerMessage make_message(std::uint64_t request_id) const;
@@ -120,6 +123,8 @@ class Session {
   std::uint64_t sequenced_bytes_ = 0;
   std::size_t reading_count_ = 0;
 
+  std::optional<Time> inherited_wait_since_;  // Until a write is acknowledged.
+  RoleProver prover_;
   Timer throttle_timer_;
   CallbackScope scope_;
 };

@@ -36,5 +36,15 @@ TEST_F(RejoinAllowanceTest, RejoinAsksForGrantAndKeepsToIt) {
   EXPECT_FALSE(servers[0].report.is_rejoin_waiting());
 }
 
+TEST_F(RejoinAllowanceTest, StandingRateOutlastsRestartsWithoutPlacement) {
+  get_placement().pause();
+  for (int restart = 0; restart < 2; ++restart) {
+    kill_server(0);
+    start_server(0);
+    world.run_for(3s);
+  }
+  EXPECT_FALSE(write_->has_value());
+}
+
 }  // namespace
 }  // namespace bulkhead

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "replication/lease.h"
+#include "replication/replicator.h"
+
+namespace bulkhead {
+
+// Proves for one session's requests that its node is still the primary ("Reads" in
+// docs/replication.md). The proof for a read is an answer, from the mirror or the controller, to a
+// message that was sent after the read began. It depends on no clock.
+class RoleProver {
+ public:
+  struct Context {
+    Replicator& replicator;
+    const Lease& lease;
+    LeaseSource& lease_source;
+    // Lets an unexpired lease prove a read, which saves a message to the mirror and its answer. It
+    // is off because a clock that stands still, as in a paused virtual machine, makes an expired
+    // lease look valid. Turn it on for servers that run on physical machines and are limited by
+    // reads (journal/reads-without-clocks.md).
+    bool trusts_lease_clock = false;
+  };
+  // The first messages that are sent after a request has begun.
+  struct Challenge {
+    std::uint64_t confirmation_number = 0;
+    std::uint64_t heartbeat_number = 0;
+    Time started_at;
+  };
+
+  // `advance_session` must call request_confirmation() and check each waiting request.
+  RoleProver(Runtime& runtime, const Context& context, Callback advance_session);
+
+  // The proof of a read overlaps with reading its data.
+  Challenge start_read(const Replica& replica, Time now);
+  [[nodiscard]] Challenge start_write(const Replica& replica) const;
+  // Asks the mirror on behalf of all reads that have started, unless it has been asked already.
+  void request_confirmation(Replica& replica);
+
+  // If these return false, they have asked for what is missing.
+  bool check_read(Replica& replica, const Challenge& challenge, Time now);
+  bool check_write(Replica& replica, const Challenge& challenge, Time now);
+
+ private:
+  bool check_lease_or_confirmation(Replica& replica, const Challenge& challenge, Time now);
+
+  Context context_;
+  Callback advance_session_;
+  std::uint64_t needed_confirmation_ = 0;
+  Timer batch_timer_;
+  Timer mirror_timer_;
+};
+
+}  // namespace bulkhead

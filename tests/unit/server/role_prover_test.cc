@@ -1,0 +1,95 @@
+#include <gtest/gtest.h>
+
+#include "common/injected_bug.h"
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ByteRange kReadRange{0, kBlockSize};
+
+class RoleProverTest : public testing::Test, public ScriptedZone {
+ protected:
+  ~RoleProverTest() override { set_injected_bugs(""); }
+
+  AttachedVolume& open_written_volume() {
+    AttachedVolume& volume = open_client();
+    EXPECT_TRUE(write_value(volume, kReadRange, 'a'));
+    world.run_for(1s);
+    return volume;
+  }
+
+  // While the primary's clock stands still, its client is fenced and the other member takes over.
+  bool answers_fenced_client_after_pause(bool is_lone) {
+    AttachedVolume& volume = open_written_volume();
+    if (is_lone) {
+      kill_server(1);
+      world.run_for(2s);
+      EXPECT_EQ(read_value(volume, kReadRange), 'a');
+    }
+    servers[0].process->freeze();
+    servers[0].gets_leases = false;
+    world.get_fabric().block_link(get_host(1), get_host(0));
+    if (is_lone) start_server(1);
+    world.run_for(2s);
+    commit_epoch(1, 0, {1});
+    force_new_attachment({1});
+    world.run_for(2s);
+    world.get_fabric().block_link("client-0", get_host(1));
+    servers[0].process->resume();
+    return read_value(volume, kReadRange).has_value();
+  }
+
+  Duration measure_read(AttachedVolume& volume) {
+    const Duration started_at = world.get_time();
+    EXPECT_EQ(read_value(volume, kReadRange), 'a');
+    return world.get_time() - started_at;
+  }
+};
+
+TEST_F(RoleProverTest, ResumedPrimaryDoesNotTrustItsLease) {
+  EXPECT_FALSE(answers_fenced_client_after_pause(/*is_lone=*/false));
+}
+
+TEST_F(RoleProverTest, ResumedLonePrimaryDoesNotTrustItsLease) {
+  EXPECT_FALSE(answers_fenced_client_after_pause(/*is_lone=*/true));
+}
+
+TEST_F(RoleProverTest, ControlResumedPrimaryThatTrustsItsClockAnswers) {
+  set_injected_bugs("trust_lease_clock");
+  EXPECT_TRUE(answers_fenced_client_after_pause(/*is_lone=*/false));
+}
+
+TEST_F(RoleProverTest, ControlResumedLonePrimaryThatTrustsItsClockAnswers) {
+  set_injected_bugs("trust_lease_clock");
+  EXPECT_TRUE(answers_fenced_client_after_pause(/*is_lone=*/true));
+}
+
+TEST_F(RoleProverTest, ConcurrentReadsShareConfirmationsAndNeedNoController) {
+  AttachedVolume& volume = open_written_volume();
+  get_controller().pause();
+  world.run_for(2s);
+  const std::uint64_t confirmation_count = find_replica(0)->get_received_confirmation();
+  std::vector<PendingRead> reads;
+  reads.reserve(64);
+  for (std::uint64_t index = 0; index < 64; ++index) {
+    reads.push_back(start_read(volume, {index * kBlockSize, kBlockSize}));
+  }
+  world.run_for(10ms);
+  EXPECT_TRUE(
+      std::ranges::all_of(reads, [](const PendingRead& read) { return read->has_value(); }));
+  EXPECT_LE(find_replica(0)->get_received_confirmation() - confirmation_count, 3);
+}
+
+TEST_F(RoleProverTest, ControllerProvesReadsSoonAfterTheMirrorHangs) {
+  AttachedVolume& volume = open_written_volume();
+  servers[1].process->pause();
+  EXPECT_LT(measure_read(volume), 60ms);
+  world.run_for(1s);
+  for (int index = 0; index < 500; ++index) ASSERT_LT(measure_read(volume), 10ms);
+}
+
+}  // namespace
+}  // namespace bulkhead
