@@ -434,7 +434,7 @@ components:
       type: object
       additionalProperties: false
       required: [id, name, zone, tenant, size_bytes, epoch, primary, mirror, health, health_reason,
-                 attached_host, attached_agent_id, pending_operations, revision, limits, created_at]
+                 bad_block_count, attached_host, attached_agent_id, pending_operations, revision, limits, created_at]
       properties:
         id: {$ref: "#/components/schemas/VolumeId"}
         name: {type: string}
@@ -449,6 +449,9 @@ components:
           description: How long a request has waited, as the client reports it. 0 unless it is stalled.
           type: number
         health_reason: {type: string, description: Why the volume is not writable; empty if it is}
+        bad_block_count:
+          type: integer
+          description: Blocks that a member cannot read and has not yet repaired. Reads of them may wait or fail
         attached_host: {type: [string, "null"], description: Null once the last attachment is fenced}
         attached_agent_id: {type: [string, "null"]}
         pending_operations:

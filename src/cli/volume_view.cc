@@ -28,6 +28,12 @@ std::string format_operations(const json& volume) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+// Empty if there are none.
+std::string format_bad_blocks(const json& volume) {
+  const auto count = volume.value("bad_block_count", std::uint64_t{0});
+  return count == 0 ? "" : fmt::format(" with {} bad block{}", count, count == 1 ? "" : "s");
+}
+
 std::string format_health(const json& volume) {
   const std::string name = get_qualified_name(volume);
   if (volume.at("health") == "healthy") {
@@ -91,7 +97,7 @@ std::string get_qualified_name(const json& volume) {
 }
 
 std::string format_volume(const json& volume) {
-  std::string health = format_field(volume, "health");
+  std::string health = format_field(volume, "health") + format_bad_blocks(volume);
   const std::string reason = format_field(volume, "health_reason");
   if (!reason.empty()) health += fmt::format(" ({})", reason);
   return format_table({{"Name", get_qualified_name(volume)},
@@ -115,9 +121,9 @@ std::string format_volume_list(const json& list) {
   for (const json& volume : list.at("volumes")) {
     rows.push_back({format_field(volume, "zone"), format_field(volume, "name"),
                     format_field(volume, "tenant"), format_size_field(volume, "size_bytes"),
-                    format_field(volume, "health"), format_field(volume, "primary"),
-                    format_field(volume, "mirror"), format_field(volume, "attached_host"),
-                    format_field(volume, "id")});
+                    format_field(volume, "health") + format_bad_blocks(volume),
+                    format_field(volume, "primary"), format_field(volume, "mirror"),
+                    format_field(volume, "attached_host"), format_field(volume, "id")});
   }
   return format_table(rows);
 }
@@ -125,6 +131,13 @@ std::string format_volume_list(const json& list) {
 std::string format_explanation(const json& explanation) {
   const json& volume = explanation.at("volume");
   std::string text = format_health(volume);
+  if (const std::string bad_blocks = format_bad_blocks(volume); !bad_blocks.empty()) {
+    text += fmt::format(
+        "It has a replica{}. Each is repaired once the other member or a former member that "
+        "holds it\nis running; a write replaces it too. Until then, a read of it may wait or "
+        "fail.\n",
+        bad_blocks);
+  }
   if (volume.value("client_wait_seconds", 0.0) > 0) {
     text += fmt::format("Its client has waited {}.\n",
                         format_seconds_field(volume, "client_wait_seconds"));
