@@ -42,6 +42,11 @@ members are kept until then. A fresh copy has just read every block, and needs n
   the member that held the block was released. Only the member that the pair's cutover removed may say so.
 - A repair asked the former members before the peer. With a pacer that admits ten requests a second, they were
   always due again, and the peer was never asked (4 of 5,000 seeds). The holders now take turns.
+- One member's release seemed enough to overwrite a former member with a new copy. In 6 of 6,000 seeds the
+  other member still lacked the block, and the source then lost it again. A former member now refuses while the
+  other member reports missing blocks, and, once it has supplied any, for 5 minutes of that member's silence.
+  The wait is bounded because it may be the only possible target. A copy that keeps whatever its source lacks
+  would need no wait.
 
 ## Limit
 

@@ -66,7 +66,7 @@ bool is_removed_from_pair(NodeId node_id, Epoch cutover_epoch, const pb::Cutover
   for (const pb::Cutover& cutover : cutovers.cutovers()) {
     const bool is_source = cutover.source_node_id() == node_id;
     if (cutover.epoch() > origin_epoch) return was_member && !is_source;
-    was_member |= is_source && cutover.epoch() == origin_epoch;
+    was_member |= is_source && cutover.epoch() == origin_epoch && cutover_epoch < origin_epoch;
   }
   return was_member;
 }

@@ -66,9 +66,11 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message)
     pb::FetchedBlock& block = *reply.message.mutable_fetched_block();
     if (const BlockMatch match = match_request(replicas_, reply.receiver, message);
         match != BlockMatch::kNone) {
-      const Replica& replica = *replicas_.find_replica(PairId(message.volume_id()));
+      Replica& replica = *replicas_.find_replica(PairId(message.volume_id()));
       block.set_outcome(derive_outcome(store_, replica, get_block_request(message), content));
       block.set_is_exact(match == BlockMatch::kExact);
+      if (replica.is_former_member() && content.bad_blocks.empty())
+        replicas_.record_supplied_block(replica);
     }
     if (block.outcome() == pb::FetchedBlock::FOUND) reply.payload = std::move(content.data);
     store_.flush([this, reply = std::move(reply)]() mutable {

@@ -210,7 +210,8 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   if (request.is_for_peer)
     repair.is_inherited_by_peer = block.outcome() == pb::FetchedBlock::INHERITED;
   // Neither member has been able to read the block since the cutover, so either content is valid.
-  if (!repair.inexact_block.empty() && repair.is_inherited_by_peer && !replica->is_sealed() &&
+  if (!repair.inexact_block.empty() &&
+      (repair.is_inherited_by_peer || replica->is_peer_unusable()) && !replica->is_sealed() &&
       is_from_earlier_pair(*replica, mark_bad_block(store_, replicas_, *replica, block.offset()))) {
     return store_block(*replica, block.offset(), std::move(repair.inexact_block), false);
   }

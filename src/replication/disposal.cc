@@ -40,12 +40,13 @@ Disposal check_member(const DisposalFacts& facts, const std::optional<MemberRepo
   return member->is_usable ? Disposal::kDelete : Disposal::kKeepUnconfirmed;
 }
 
-// The source's peer may be gone, and this node the only one that can take its place. While that
-// peer answers and lacks blocks, the source would be left with their only copy.
+// The source's peer may be gone, and this node the only one that can take its place. If that peer
+// lacks blocks, however, the source would be left with their only copy.
 Disposal check_copy(const DisposalFacts& facts, const std::optional<MemberReport>& source,
                     const std::optional<MemberReport>& peer) {
   const bool is_needed_by_peer =
-      peer && peer->is_usable && check_member(facts, peer) == Disposal::kKeepMissingBlocks;
+      peer ? peer->is_usable && check_member(facts, peer) == Disposal::kKeepMissingBlocks
+           : facts.awaits_silent_member;
   return std::max(check_member(facts, source),
                   is_needed_by_peer ? Disposal::kKeepMissingBlocks : Disposal::kDelete);
 }

@@ -36,6 +36,8 @@ struct DisposalFacts {
   bool is_commit_exact = false;
   // The config names it as the retained node.
   bool is_retained = false;
+  // One member has needed its blocks, so the other, which may yet return, probably does too.
+  bool awaits_silent_member = false;
   std::optional<MemberReport> primary;
   std::optional<MemberReport> mirror;
 };

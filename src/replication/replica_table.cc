@@ -11,6 +11,9 @@
 namespace bulkhead {
 namespace {
 
+// How long a former member that has supplied blocks refuses a copy while one member is silent.
+constexpr Duration kSilentMemberTimeout = std::chrono::minutes(5);
+
 using Cause = DisposalFacts::Cause;
 
 bool is_incomplete_candidate(const Replica& replica) {
@@ -325,6 +328,14 @@ void ReplicaTable::record_member_report(Replica& replica, NodeId member_id, Memb
   notify_change(replica.get_id());
 }
 
+void ReplicaTable::record_supplied_block(Replica& replica) {
+  BULKHEAD_CHECK(replica.is_former_member(), "pair {:016x}", replica.get_id());
+  overwrite_requested_at_.erase(replica.get_id());
+  if (replica.get_record().has_supplied_blocks()) return;
+  replica.record_.set_has_supplied_blocks(true);
+  save_record(replica);
+}
+
 void ReplicaTable::forget_member_report(PairId id, NodeId member_id) {
   Replica* replica = find_replica(id);
   if (replica != nullptr && replica->member_reports_.erase(member_id) != 0) notify_change(id);
@@ -475,8 +486,16 @@ bool ReplicaTable::evict_one_candidate(Eviction eviction) {
 }
 
 bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
-  if (decide_disposal(replica.collect_disposal_facts(cause)) != Disposal::kDelete) return false;
   const PairId id = replica.get_id();
+  DisposalFacts facts = replica.collect_disposal_facts(cause);
+  if (replica.get_record().has_supplied_blocks() &&
+      (cause == Cause::kCopyFromPrimary || cause == Cause::kCopyFromMirror)) {
+    const Time now = runtime_.get_time();
+    facts.awaits_silent_member =
+        now - overwrite_requested_at_.try_emplace(id, now).first->second < kSilentMemberTimeout;
+  }
+  if (decide_disposal(facts) != Disposal::kDelete) return false;
+  overwrite_requested_at_.erase(id);
   undersized_ids_.erase(id);
   replica_index_.erase(id);
   replicas_.erase(id);

@@ -80,6 +80,7 @@ class ReplicaTable {
   void add_former_member(Replica& replica, const pb::Member& former_member);
   // Deletes the former member `replica` if both members have now shown that they hold its data.
   void record_member_report(Replica& replica, NodeId member_id, MemberReport report);
+  void record_supplied_block(Replica& replica);
   void forget_member_report(PairId id, NodeId member_id);
   // On an operator's order. Does nothing unless the replica is a former member.
   void discard_former_member(PairId id);
@@ -123,6 +124,8 @@ class ReplicaTable {
   std::map<PairId, pb::VolumeConfig> missing_replicas_;
   absl::btree_set<PairId> undersized_ids_;
   absl::btree_set<PairId> changed_ids_;
+  // For former members that have supplied blocks: when a copy first asked to overwrite them.
+  std::map<PairId, Time> overwrite_requested_at_;
   std::uint64_t last_instance_ = 0;
   bool is_disk_verified_ = false;
   bool was_rolled_back_ = false;

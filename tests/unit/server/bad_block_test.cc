@@ -95,6 +95,19 @@ TEST_F(InheritedBadBlockTest, FormerMemberIsKeptWhileAMemberWithMarksIsAway) {
   EXPECT_EQ(find_replica(2)->get_bad_block_count(), 0);
 }
 
+TEST_F(InheritedBadBlockTest,
+       CopyOverwritesTheFormerMemberOnlyAfterALongWaitForTheUnrepairedMember) {
+  kill_server(2);
+  start_server(1);
+  ASSERT_TRUE(world.run_until([&] { return find_replica(0)->get_bad_block_count() == 0; }, 30s));
+  kill_server(1);
+  start_server(1);
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  world.run_for(280s);
+  EXPECT_TRUE(find_replica(1)->is_former_member());
+  EXPECT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+}
+
 TEST_F(InheritedBadBlockTest, ReadWaitsForTheFormerMemberAndKeepsALaterWrite) {
   ASSERT_TRUE(write_value(volume_, kSecondBlock, 'b'));
   const PendingRead read = start_read(volume_, kFirstBlock);
