@@ -50,6 +50,14 @@ Epoch PairHistory::get_cutover_epoch() const {
   return list_.cutovers().empty() ? Epoch() : Epoch(list_.cutovers().rbegin()->epoch());
 }
 
+Epoch PairHistory::find_cutover_epoch_before(Sequence sequence) const {
+  const auto& cutovers = list_.cutovers();
+  const auto found =
+      std::find_if(cutovers.rbegin(), cutovers.rend(),
+                   [&](const pb::Cutover& cutover) { return cutover.last_sequence() < sequence; });
+  return found == cutovers.rend() ? Epoch() : Epoch(found->epoch());
+}
+
 std::optional<int> PairHistory::find_first_later_index(const PairHistory& earlier) const {
   if (earlier.get_id() != get_id()) return std::nullopt;
   const auto& cutovers = list_.cutovers();

@@ -41,6 +41,8 @@ class PairHistory {
   [[nodiscard]] std::uint64_t get_id() const { return list_.history_id(); }
   // 0 for the first pair.
   [[nodiscard]] Epoch get_cutover_epoch() const;
+  // The epoch of the last cutover before the write `sequence`, or 0.
+  [[nodiscard]] Epoch find_cutover_epoch_before(Sequence sequence) const;
   // Empty unless this history is known to equal or continue `earlier`.
   [[nodiscard]] std::optional<Descent> find_descent(const PairHistory& earlier) const;
 

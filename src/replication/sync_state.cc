@@ -13,7 +13,10 @@ pb::SyncState describe_replica(const Replica& replica) {
   state.set_can_pair(replica.can_pair());
   state.set_is_suspect(record.is_suspect());
   state.set_is_unverified(record.is_unverified());
-  state.set_required_sequence(record.required_sequence());
+  // A promotion has given up the writes that only an earlier history knows.
+  if (record.history().history_id() == replica.get_config().history_id()) {
+    state.set_required_sequence(record.required_sequence());
+  }
   state.set_is_unusable(!replica.is_intact());
   state.set_is_paired(replica.is_paired());
   state.set_has_paired_since_start(replica.has_paired_since_start());

@@ -29,7 +29,8 @@ pb::KeptCopy describe_copy(const Replica& replica, pb::KeptCopy::Reason reason) 
   copy.set_volume_id(replica.get_id());
   copy.set_reason(reason);
   copy.set_history_id(record.history().history_id());
-  copy.set_cutover_epoch(record.cutover_epoch());
+  copy.set_cutover_epoch(
+      replica.get_history().find_cutover_epoch_before(replica.get_stored().last_sequence));
   copy.set_last_sequence(replica.get_stored().last_sequence);
   copy.set_member_epoch(get_member_epoch(record, replica.is_member()));
   copy.set_size_bytes(replica.get_stored().size);

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "server/kept_copy_reporter.h"
 #include "tests/unit/server/scripted_zone.h"
 
 namespace bulkhead {
@@ -44,6 +45,14 @@ class FormerMemberTest : public testing::Test, public ScriptedZone {
     servers[0].medium->restore(old_disk);
     start_server(0);
     world.run_for(1s);
+  }
+  std::pair<std::uint64_t, std::uint64_t> get_reported_age(std::size_t index) {
+    KeptCopyReporter reporter(servers.at(index).shard->get_node()->get_replicas());
+    reporter.update_replica(find_replica(index)->get_id());
+    pb::Heartbeat heartbeat;
+    reporter.fill_heartbeat(heartbeat);
+    const pb::KeptCopy& copy = heartbeat.kept_copies().at(0);
+    return {copy.cutover_epoch(), copy.last_sequence()};
   }
   void expect_kept(std::size_t index, Disposal reason) {
     world.run_for(60s);
@@ -164,6 +173,7 @@ TEST_F(FormerMemberTest, ItsCommittedWriteStopsTheMembersThatLackIt) {
   world.run_for(1s);
   EXPECT_EQ(read_value(open_client(), kWrittenBlock), std::nullopt);
   ASSERT_NE(find_replica(1), nullptr);
+  EXPECT_GT(get_reported_age(1), get_reported_age(0));
   promote_copy(1, 0);
   EXPECT_EQ(read_value(open_client(), kWrittenBlock), 'b');
 }
@@ -199,6 +209,17 @@ TEST_F(FormerMemberTest, ClientsLaterWriteMakesAnOldDiskSuspectForGood) {
   commit_epoch(1, 0, {0, 1});
   replace_peer(1, 2);
   EXPECT_EQ(read_value(successor, kWrittenBlock), 'b');
+}
+
+TEST_F(FormerMemberTest, PromotionVoidsThePeersEvidenceOfALostWrite) {
+  const auto old_disk = servers[1].medium->get_image();
+  lose_write_on_primary(1s);
+  servers[1].medium->restore(old_disk);
+  start_server(1);
+  ASSERT_EQ(read_value(volume_, kWrittenBlock), std::nullopt);
+  ASSERT_TRUE(find_replica(1)->lacks_required_writes());
+  promote_copy(0, 1);
+  EXPECT_EQ(read_value(open_client(), kWrittenBlock), 'a');
 }
 
 // The standby has write 2 in the version of a chunk, and the new pair reuses that number.
