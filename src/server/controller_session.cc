@@ -285,6 +285,7 @@ pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
     condition.set_state(pb::ReplicaCondition::UNUSABLE);
   } else if (replica != nullptr) {
     condition.set_epoch(replica->get_epoch());
+    if (replica->is_member()) condition.set_bad_block_count(replica->get_bad_block_count());
     // Only a failover lets such a client verify the replica.
     const bool is_usable = replicas_.is_trusted(*replica) || replica->awaits_verifying_client();
     if (replica->is_member() && !is_usable) {
@@ -300,11 +301,15 @@ pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
 void ControllerSession::update_replica(PairId id) {
   if (kept_copies_.update_replica(id)) heartbeats_.send_soon();
   const pb::ReplicaCondition condition = derive_condition(id);
-  if (condition.state() == pb::ReplicaCondition::PAIRED) {
+  if (condition.state() == pb::ReplicaCondition::PAIRED && condition.bad_block_count() == 0) {
     if (conditions_.erase(id) == 0) return;
   } else {
     const pb::ReplicaCondition old = std::exchange(conditions_[id], condition);
-    if (old.state() == condition.state() && old.epoch() == condition.epoch()) return;
+    if (old.state() == condition.state() && old.epoch() == condition.epoch()) {
+      // A new count waits for the next regular heartbeat.
+      if (old.bad_block_count() != condition.bad_block_count()) unreported_ids_.insert(id);
+      return;
+    }
   }
   unreported_ids_.insert(id);
   heartbeats_.send_soon();
