@@ -69,6 +69,10 @@ class Medium {
   void corrupt_block(std::uint64_t offset);
   // Reads of the block fail until it is written.
   void make_unreadable(std::uint64_t offset) { unreadable_offsets_.insert(offset); }
+  // Whether the block has a write that is not durable yet.
+  [[nodiscard]] bool is_cached(std::uint64_t offset) const {
+    return cached_blocks_.contains(offset);
+  }
   // The offsets of the durable blocks that are not all zeros.
   [[nodiscard]] std::vector<std::uint64_t> list_written_offsets() const;
   // The durable content only: what a power loss is certain to leave.

@@ -4,6 +4,7 @@
 #include "protocol/membership.pb.h"
 #include "protocol/node_state.pb.h"
 #include "protocol/timing.h"
+#include "sim/system/volume_model.h"
 #include "storage/engine/format.h"
 
 namespace bulkhead::sim {
@@ -151,6 +152,21 @@ void DiskDamager::damage_blocks() {
 void DiskDamager::damage_data_area(double block_probability) {
   for (const std::uint64_t offset : victim_.get_medium().list_written_offsets()) {
     if (offset >= data_offset_ && random_.draw_chance(block_probability)) damage_block(offset);
+  }
+}
+
+void DiskDamager::damage_share(ServerHost& server, double block_probability) {
+  const std::uint64_t share_count = zone_.get_options().server_count;
+  const auto& servers = zone_.get_servers();
+  Medium& medium = server.get_medium();
+  for (const auto& [offset, block] : Medium::Image(medium.get_image())) {
+    if (offset < data_offset_ || medium.is_cached(offset)) continue;
+    const std::optional<std::uint32_t> hash = VolumeModel::hash_block_address(*block);
+    if (hash && servers[*hash % share_count].get() == &server &&
+        random_.draw_chance(block_probability)) {
+      spdlog::debug("DAMAGE {} offset {}", server.get_name(), offset);
+      medium.corrupt_block(offset);
+    }
   }
 }
 

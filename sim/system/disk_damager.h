@@ -28,6 +28,8 @@ class DiskDamager {
   // Flips bits in some blocks, or makes them unreadable.
   void damage_blocks();
   void damage_data_area(double block_probability);
+  // Of any server, and only in the blocks of volumes that no other server's share includes.
+  void damage_share(ServerHost& server, double block_probability);
   void set_misdirecting(bool is_misdirecting);
 
  private:

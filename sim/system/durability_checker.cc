@@ -205,7 +205,8 @@ void DurabilityChecker::audit_replica(RecoveredDisk& disk, const ServerHost& ser
     return;
   }
   // A copy from a damaged disk has error markers until it is repaired.
-  const bool may_have_markers = std::ranges::any_of(zone_.get_servers(), &ServerHost::is_damaged);
+  const bool may_have_markers =
+      may_have_bad_blocks_ || std::ranges::any_of(zone_.get_servers(), &ServerHost::is_damaged);
   for (const ByteRange range : model.list_checked_ranges(record.size_bytes())) {
     const ReadResult content = disk.read(pair_id, range);
     std::optional<Violation> violation = check_readable_blocks(model, range, content);

@@ -27,6 +27,8 @@ class DurabilityChecker {
   // server must have everything that its clients have had acknowledged or have read.
   void audit_server(ServerHost& server);
 
+  // From now on, an audit accepts bad blocks on any server.
+  void expect_bad_blocks() { may_have_bad_blocks_ = true; }
   // After a rollback that nobody may be able to notice, the members may lack acknowledged writes.
   // Suspends the checks that assume otherwise.
   void expect_outdated_members();
@@ -62,6 +64,7 @@ class DurabilityChecker {
   // The start of each volume's latest acknowledged write. Its members were paired after that.
   std::map<VolumeId, Duration> paired_times_;
   std::uint64_t audit_count_ = 0;
+  bool may_have_bad_blocks_ = false;
   bool may_members_be_outdated_ = false;
 };
 

@@ -53,6 +53,7 @@ FaultInjector::FaultInjector(Workload& workload, const std::vector<std::string>&
       weights_.push_back(is_enabled ? random_.draw_between(1, 4) : 0);
     }
   }
+  exclude_victim_faults();
   for (Host* host : zone_.list_hosts()) {
     host->set_clock_drift(static_cast<double>(random_.draw_below(3)) - 1);
   }
@@ -63,6 +64,15 @@ FaultInjector::FaultInjector(Workload& workload, const std::vector<std::string>&
                                  ? random_.draw_element(members)->get_name()
                                  : random_.draw_element(zone_.get_control_hosts())->get_name());
   });
+}
+
+void FaultInjector::exclude_victim_faults() {
+  const std::vector<FaultKind>& kinds = list_kinds();
+  const auto scattered = std::ranges::find(kinds, DataLoss::kScattered, &FaultKind::data_loss);
+  if (weights_[scattered - kinds.begin()] == 0) return;
+  for (std::size_t index = 0; index < kinds.size(); ++index) {
+    if (kinds[index].data_loss == DataLoss::kOnVictim) weights_[index] = 0;
+  }
 }
 
 void FaultInjector::start() {

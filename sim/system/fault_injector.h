@@ -29,6 +29,8 @@ class FaultInjector {
   [[nodiscard]] bool is_stopped() const { return !context_.zone_operator.is_changing_mode(); }
 
  private:
+  // In a run that scatters bad blocks over all servers.
+  void exclude_victim_faults();
   void schedule_random_fault();
   void schedule_triggered_fault(const std::string& host_name);
   const FaultKind& draw_kind();

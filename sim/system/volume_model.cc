@@ -96,6 +96,14 @@ std::uint64_t VolumeModel::get_word(const Write& write, std::uint64_t offset) co
          static_cast<std::uint32_t>(id_ + offset);
 }
 
+std::optional<std::uint32_t> VolumeModel::hash_block_address(std::span<const std::uint8_t> block) {
+  for (std::size_t position = 0; position < block.size(); position += kSectorSize) {
+    const std::uint64_t word = load_word(block, position);
+    if (word != 0) return static_cast<std::uint32_t>(word - position) / kBlockSize;
+  }
+  return std::nullopt;
+}
+
 bool VolumeModel::is_write_stored(const Write& write, std::uint64_t offset,
                                   absl::FunctionRef<bool(std::uint64_t)> is_stored) const {
   return std::any_of(

@@ -51,6 +51,9 @@ class VolumeModel {
   [[nodiscard]] Buffer make_data(const Write& write) const;
   [[nodiscard]] std::uint64_t get_word(const Write& write, std::uint64_t offset) const;
 
+  // Equal for all contents that one block of one volume can have. Empty for zeros.
+  static std::optional<std::uint32_t> hash_block_address(std::span<const std::uint8_t> block);
+
   // Whether `is_stored` accepts the word of `write` at `offset`, or of a later write of its
   // attachment that replaces it. The client library merges queued writes to one block.
   [[nodiscard]] bool is_write_stored(const Write& write, std::uint64_t offset,

@@ -9,6 +9,12 @@ void damage_many_blocks(FaultContext& context, Host& /*target*/) {
   context.damager.damage_data_area(context.random.draw_fraction());
 }
 
+// Both members of a volume may have bad blocks, but never the same one.
+void damage_share_of_blocks(FaultContext& context, Host& target) {
+  context.workload.durability.expect_bad_blocks();
+  context.damager.damage_share(static_cast<ServerHost&>(target), context.random.draw_fraction());
+}
+
 // The batch may have been acknowledged. Other servers, which may hold it, crash at the same time.
 void damage_last_batch(FaultContext& context, Host& /*target*/) {
   const auto inject = [&context] {
@@ -26,10 +32,19 @@ void misdirect_writes(FaultContext& context, Host& /*target*/) {
 }  // namespace
 
 std::vector<FaultKind> list_disk_damage_faults() {
-  return {{"bit_rot", damage_blocks},
-          {"many_bad_blocks", damage_many_blocks, /*needs_server=*/false, /*frequency=*/0.4},
-          {"last_batch_rot", damage_last_batch},
-          {"misdirected_writes", misdirect_writes}};
+  return {
+      {.name = "bit_rot", .inject = damage_blocks, .data_loss = DataLoss::kOnVictim},
+      {.name = "many_bad_blocks",
+       .inject = damage_many_blocks,
+       .frequency = 0.4,
+       .data_loss = DataLoss::kOnVictim},
+      {.name = "last_batch_rot", .inject = damage_last_batch, .data_loss = DataLoss::kOnVictim},
+      {.name = "misdirected_writes", .inject = misdirect_writes, .data_loss = DataLoss::kOnVictim},
+      {.name = "scattered_rot",
+       .inject = damage_share_of_blocks,
+       .needs_server = true,
+       .frequency = 0.5,
+       .data_loss = DataLoss::kScattered}};
 }
 
 }  // namespace bulkhead::sim

@@ -37,10 +37,12 @@ void install_unwitnessed_disk(FaultContext& context, Host& /*target*/) {
 }  // namespace
 
 std::vector<FaultKind> list_disk_replacement_faults() {
-  return {{"empty_disk", install_empty_disk},
-          {"old_disk", install_old_disk},
-          {"unwitnessed_old_disk", install_unwitnessed_disk, /*needs_server=*/false,
-           /*frequency=*/0.2}};
+  return {{.name = "empty_disk", .inject = install_empty_disk, .data_loss = DataLoss::kOnVictim},
+          {.name = "old_disk", .inject = install_old_disk, .data_loss = DataLoss::kOnVictim},
+          {.name = "unwitnessed_old_disk",
+           .inject = install_unwitnessed_disk,
+           .frequency = 0.2,
+           .data_loss = DataLoss::kOnVictim}};
 }
 
 }  // namespace bulkhead::sim

@@ -6,12 +6,20 @@
 
 namespace bulkhead::sim {
 
+// A run has only one of the last two, so that every block keeps a good copy.
+enum class DataLoss {
+  kNone,
+  kOnVictim,   // One server may lose anything.
+  kScattered,  // Each server may lose its own share of the volumes' blocks.
+};
+
 struct FaultKind {
   const char* name;
   void (*inject)(FaultContext& context, Host& target);
   bool needs_server = false;  // `target` is a ServerHost.
   // Scales the probability that a run enables the kind. Low for one that suspends other checks.
   double frequency = 1;
+  DataLoss data_loss = DataLoss::kNone;
 };
 
 // Each is defined in the file of its name.

@@ -32,8 +32,11 @@ void add_server(FaultContext& context, Host& /*target*/) {
 
 std::vector<FaultKind> list_operator_faults() {
   return {{"drain", drain_server, /*needs_server=*/true},
-          {"server_loss", lose_server},
-          {"forced_removal", remove_absent_server, /*needs_server=*/false, /*frequency=*/0.4},
+          {.name = "server_loss", .inject = lose_server, .data_loss = DataLoss::kOnVictim},
+          {.name = "forced_removal",
+           .inject = remove_absent_server,
+           .frequency = 0.4,
+           .data_loss = DataLoss::kOnVictim},
           {"added_server", add_server, /*needs_server=*/false, /*frequency=*/0.4}};
 }
 
