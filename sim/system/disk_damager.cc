@@ -97,13 +97,15 @@ void DiskDamager::prevent_unwitnessed_rejoin() {
 
 void DiskDamager::take_image() {
   const Store* store = victim_.get_store();
-  if (store == nullptr || store->get_pending_bytes() > 0) return;
+  if (store == nullptr) return;
   pb::NodeState state;
   BULKHEAD_CHECK(state.ParseFromString(store->get_node_metadata()));
   Image image{
       store->get_node_id(), victim_.get_rollback_count(), {}, victim_.get_medium().get_image()};
   image.mark.set_incarnation(state.incarnation());
-  image.mark.set_position(store->get_durable_position());
+  // A batch in flight may be on the disk already.
+  image.mark.set_position(store->get_pending_bytes() == 0 ? store->get_durable_position()
+                                                          : UINT64_MAX);
   images_.push_back(std::move(image));
 }
 
@@ -171,6 +173,7 @@ void DiskDamager::damage_share(ServerHost& server, double block_probability) {
 }
 
 void DiskDamager::damage_last_batch() {
+  take_image();  // It may come back with a write whose sequence number has been reused.
   victim_.power_off();
   const ByteRange batch = find_last_batch(victim_.get_medium(), log_end_offset_);
   if (batch.length == 0) return;
