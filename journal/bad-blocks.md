@@ -40,6 +40,8 @@ members are kept until then. A fresh copy has just read every block, and needs n
 - Any former member of the mark's pair seemed able to declare the block lost. The simulator found a source
   that had missed its own cutover and was then removed too: it reported the block that it had marked itself, and
   the member that held the block was released. Only the member that the pair's cutover removed may say so.
+- A member that is repaired and loses the block again marks it with a later origin, and the pair's removed member,
+  which still had the first marker, then declared it lost. That member now passes on its earlier origin instead.
 - A repair asked the former members before the peer. With a pacer that admits ten requests a second, they were
   always due again, and the peer was never asked (4 of 5,000 seeds). The holders now take turns.
 - One member's release seemed enough to overwrite a former member with a new copy. In 6 of 6,000 seeds the

@@ -36,19 +36,26 @@ BlockMatch match_request(ReplicaTable& replicas, NodeId sender, const pb::PeerMe
                       request.has_uncommitted_write()});
 }
 
-pb::FetchedBlock::Outcome derive_outcome(const Store& store, const Replica& replica,
-                                         const pb::FetchBlock& request, const ReadResult& content) {
-  if (content.bad_blocks.empty()) return pb::FetchedBlock::FOUND;
-  bool may_be_elsewhere = false;
+// Says whether a member of an earlier pair may hold the block that is bad on `replica`.
+void describe_bad_block(const Store& store, const Replica& replica, const pb::FetchBlock& request,
+                        pb::FetchedBlock& block) {
+  const auto origin = find_block_origin(store, replica.get_id(), request.offset());
+  bool may_be_elsewhere = origin && is_from_earlier_pair(replica, *origin);
   if (replica.is_former_member()) {
-    may_be_elsewhere =
-        request.epoch() < request.cutover_epoch() &&
-        !is_removed_from_pair(store.get_node_id(), Epoch(replica.get_record().cutover_epoch()),
-                              request.history(), Epoch(request.epoch()));
-  } else if (const auto origin = find_block_origin(store, replica.get_id(), request.offset())) {
-    may_be_elsewhere = is_from_earlier_pair(replica, *origin);
+    if (request.epoch() >= request.cutover_epoch()) {
+      may_be_elsewhere = false;
+    } else if (!is_removed_from_pair(store.get_node_id(),
+                                     Epoch(replica.get_record().cutover_epoch()), request.history(),
+                                     Epoch(request.epoch()))) {
+      may_be_elsewhere = true;
+    } else {
+      // Its peer had repaired the block and lost it again, and so forgot where it came from.
+      may_be_elsewhere =
+          may_be_elsewhere && block.is_exact() && origin->cutover_epoch < request.epoch();
+      if (may_be_elsewhere) *block.mutable_earlier_origin() = encode_origin(*origin);
+    }
   }
-  return may_be_elsewhere ? pb::FetchedBlock::INHERITED : pb::FetchedBlock::BAD;
+  block.set_outcome(may_be_elsewhere ? pb::FetchedBlock::INHERITED : pb::FetchedBlock::BAD);
 }
 
 }  // namespace
@@ -67,10 +74,13 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message)
     if (const BlockMatch match = match_request(replicas_, reply.receiver, message);
         match != BlockMatch::kNone) {
       Replica& replica = *replicas_.find_replica(PairId(message.volume_id()));
-      block.set_outcome(derive_outcome(store_, replica, get_block_request(message), content));
       block.set_is_exact(match == BlockMatch::kExact);
-      if (replica.is_former_member() && content.bad_blocks.empty())
-        replicas_.record_supplied_block(replica);
+      if (content.bad_blocks.empty()) {
+        block.set_outcome(pb::FetchedBlock::FOUND);
+        if (replica.is_former_member()) replicas_.record_supplied_block(replica);
+      } else {
+        describe_bad_block(store_, replica, get_block_request(message), block);
+      }
     }
     if (block.outcome() == pb::FetchedBlock::FOUND) reply.payload = std::move(content.data);
     store_.flush([this, reply = std::move(reply)]() mutable {

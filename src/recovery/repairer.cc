@@ -127,7 +127,7 @@ void Repairer::send_requests() {
 // The holder that has waited longest goes first, or a slow pacer would admit only the first one.
 Repairer::Progress Repairer::request_from_holders(Replica& replica, Repair& repair) {
   std::vector<const pb::Member*> holders{&replica.get_peer()};
-  if (replica.needs_former_members()) {
+  if (replica.needs_former_members() || repair.is_missing_on_peer) {
     for (const pb::Member& member : replica.get_former_members()) holders.push_back(&member);
   }
   const auto get_sending_time = [&](const pb::Member* holder) {
@@ -162,7 +162,8 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
   request = {.link = request.link,
              .id = runtime_.get_random(),
              .sent_at = now,
-             .is_for_peer = replica.has_peer(NodeId(holder.node_id()))};
+             .is_for_peer = replica.has_peer(NodeId(holder.node_id())),
+             .is_answered = request.is_answered};
   pb::PeerMessage message = make_peer_message(replica.get_id(), request.id);
   if (request.is_for_peer) {
     pb::FetchBlock& fetch = *message.mutable_fetch_block();
@@ -206,6 +207,11 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   if (is_found && (request.is_for_peer || block.is_exact()) && !replica->is_sealed()) {
     return store_block(*replica, block.offset(), std::move(payload), block.is_exact());
   }
+  if (block.has_earlier_origin() && !request.is_for_peer) {
+    const std::uint64_t offset = block.offset();
+    store_.mark_bad_blocks(replica->get_id(), {&offset, 1}, decode_origin(block.earlier_origin()));
+    replicas_.notify_change(replica->get_id());
+  }
   if (is_found && !request.is_for_peer) repair.inexact_block = std::move(payload);
   if (request.is_for_peer)
     repair.is_inherited_by_peer = block.outcome() == pb::FetchedBlock::INHERITED;
@@ -216,6 +222,14 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
     return store_block(*replica, block.offset(), std::move(repair.inexact_block), false);
   }
   handle_missing_block(*replica, repair, request, block.outcome());
+}
+
+bool Repairer::awaits_former_member(const Replica& replica, const Repair& repair) {
+  return std::ranges::any_of(replica.get_former_members(), [&](const pb::Member& member) {
+    const auto found = repair.requests.find(NodeId(member.node_id()));
+    return found == repair.requests.end() ||
+           (!found->second.is_answered && !found->second.link->is_failing());
+  });
 }
 
 void Repairer::store_block(Replica& replica, std::uint64_t offset, Buffer data, bool is_exact) {
@@ -243,9 +257,11 @@ void Repairer::handle_missing_block(Replica& replica, Repair& repair, const Requ
     }
   } else if (request.is_for_peer &&
              (outcome == pb::FetchedBlock::BAD || outcome == pb::FetchedBlock::INHERITED)) {
+    repair.is_missing_on_peer = true;
     const bool is_auditing = replica.get_record().audit() != pb::AUDIT_DONE;
     const bool may_survive = is_inherited || outcome == pb::FetchedBlock::INHERITED ||
-                             (is_auditing && !repair.is_bad_on_former_member);
+                             (is_auditing && !repair.is_bad_on_former_member) ||
+                             awaits_former_member(replica, repair);
     if (!may_survive || runtime_.get_time() - repair.started_at >= kLastCopyTimeout) {
       if (repair.reports_loss) {
         ++lost_count_;

@@ -42,7 +42,7 @@ class Repairer {
     std::uint64_t id = 0;
     Time sent_at = Time::min();
     bool is_for_peer = false;
-    bool is_answered = false;
+    bool is_answered = false;  // This request or an earlier one.
   };
   // In the order of increasing urgency.
   enum class Progress { kFinished, kWaiting, kBlocked };
@@ -59,6 +59,7 @@ class Repairer {
     bool is_counted = false;  // In attempt_count_.
     bool reports_loss = false;
     bool is_bad_on_former_member = false;
+    bool is_missing_on_peer = false;
     bool is_inherited_by_peer = false;
     Buffer inexact_block;  // A former member's, which may differ by an unacknowledged write.
     Time started_at;
@@ -74,6 +75,8 @@ class Repairer {
   void send_requests();
   Progress request_from_holders(Replica& replica, Repair& repair);
   Progress request_block(Replica& replica, Repair& repair, const pb::Member& holder);
+  // Whether a former member that can be reached has yet to answer.
+  static bool awaits_former_member(const Replica& replica, const Repair& repair);
   void store_block(Replica& replica, std::uint64_t offset, Buffer data, bool is_exact);
   void handle_missing_block(Replica& replica, Repair& repair, const Request& request,
                             pb::FetchedBlock::Outcome outcome);
