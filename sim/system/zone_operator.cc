@@ -83,8 +83,8 @@ void ZoneOperator::discard_kept_copies() {
       }
       // The members are still being repaired from it.
       const DisposalFacts facts = replica.collect_disposal_facts(DisposalFacts::Cause::kRelease);
-      if ((facts.primary && facts.primary->has_missing_blocks) ||
-          (facts.mirror && facts.mirror->has_missing_blocks)) {
+      if (!accepts_data_loss_ && ((facts.primary && facts.primary->has_missing_blocks) ||
+                                  (facts.mirror && facts.mirror->has_missing_blocks))) {
         continue;
       }
       spdlog::debug("DISCARD volume {} on {}", id, server->get_name());
