@@ -6,8 +6,8 @@
 #include "protocol/membership.pb.h"
 #include "protocol/recovery.pb.h"
 #include "recovery/copy_inbox.h"
-#include "replication/inbound_peers.h"
 #include "replication/replica_table.h"
+#include "transport/inbound_peers.h"
 
 namespace bulkhead {
 

@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "recovery/pacer.h"
-#include "replication/inbound_peers.h"
 #include "replication/replica_table.h"
+#include "transport/inbound_peers.h"
 
 namespace bulkhead {
 

@@ -1,2 +1,2 @@
-bulkhead_add_component(replication DEPENDS bulkhead_protocol bulkhead_storage
+bulkhead_add_component(replication DEPENDS bulkhead_storage bulkhead_transport
                        TEST_DEPENDS bulkhead_sim)

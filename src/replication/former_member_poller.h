@@ -3,8 +3,8 @@
 #include <array>
 #include <map>
 
-#include "replication/peer_link.h"
 #include "replication/replica_table.h"
+#include "transport/peer_link.h"
 
 namespace bulkhead {
 

@@ -2,9 +2,9 @@
 
 #include <absl/container/btree_set.h>
 
-#include "replication/inbound_peers.h"
-#include "replication/peer_link.h"
 #include "replication/replica_table.h"
+#include "transport/inbound_peers.h"
+#include "transport/peer_link.h"
 
 namespace bulkhead {
 

@@ -9,8 +9,8 @@
 #include "common/token_bucket.h"
 #include "protocol/node_state.pb.h"
 #include "replication/disposal.h"
-#include "replication/peer_link.h"
 #include "storage/store.h"
+#include "transport/peer_link.h"
 
 namespace bulkhead {
 

@@ -3,9 +3,9 @@
 #include <optional>
 #include <vector>
 
-#include "replication/inbound_peers.h"
 #include "replication/neighbor_guard.h"
 #include "replication/replica_table.h"
+#include "transport/inbound_peers.h"
 
 namespace bulkhead {
 

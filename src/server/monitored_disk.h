@@ -5,7 +5,7 @@
 #include "common/duration_histogram.h"
 #include "io/disk.h"
 #include "io/runtime.h"
-#include "replication/slowness_detector.h"
+#include "transport/slowness_detector.h"
 
 namespace bulkhead {
 

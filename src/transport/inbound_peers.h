@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "io/network.h"
-#include "replication/peer_link.h"
+#include "transport/peer_link.h"
 
 namespace bulkhead {
 

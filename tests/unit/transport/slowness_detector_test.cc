@@ -1,4 +1,4 @@
-#include "replication/slowness_detector.h"
+#include "transport/slowness_detector.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "replication/inbound_peers.h"
+#include "transport/inbound_peers.h"
 
 namespace bulkhead {
 

@@ -1,4 +1,4 @@
-#include "replication/peer_link.h"
+#include "transport/peer_link.h"
 
 #include <algorithm>
 

@@ -10,7 +10,7 @@
 #include "io/runtime.h"
 #include "protocol/backoff.h"
 #include "protocol/peer.pb.h"
-#include "replication/slowness_detector.h"
+#include "transport/slowness_detector.h"
 
 namespace bulkhead {
 

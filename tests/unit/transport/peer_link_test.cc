@@ -1,12 +1,12 @@
-#include "replication/peer_link.h"
+#include "transport/peer_link.h"
 
 #include <gtest/gtest.h>
 
 #include <list>
 #include <set>
 
-#include "replication/inbound_peers.h"
 #include "sim/process.h"
+#include "transport/inbound_peers.h"
 
 namespace bulkhead {
 namespace {

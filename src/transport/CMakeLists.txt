@@ -1,0 +1,1 @@
+bulkhead_add_component(transport DEPENDS bulkhead_protocol TEST_DEPENDS bulkhead_sim)
