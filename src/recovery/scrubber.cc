@@ -124,7 +124,7 @@ bool Scrubber::advance_audit() {
 }
 
 void Scrubber::advance_pass() {
-  if (!pass_) pass_.emplace();
+  if (!pass_) pass_ = Walk{};
   const auto& replicas = replicas_.get_replicas();
   for (auto entry = replicas.lower_bound(pass_->id); entry != replicas.end(); ++entry) {
     const auto& [id, replica] = *entry;
