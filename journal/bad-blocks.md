@@ -36,7 +36,8 @@ members are kept until then. A fresh copy has just read every block, and needs n
 - A former member of the mark's own pair has every acknowledged write, so its block seemed always
   acceptable. An existing test showed otherwise: the source's block went bad after the copy, and the source
   took an unacknowledged write from the former member while the new member kept the older content. Such a
-  block is now taken only if both members have had it marked since the cutover.
+  block is now taken only if both members have had it marked since the cutover. That was still not enough: in
+  one of 8,000 seeds the members chose different former members. The primary now sequences the block as a write.
 - Any former member of the mark's pair seemed able to declare the block lost. The simulator found a source
   that had missed its own cutover and was then removed too: it reported the block that it had marked itself, and
   the member that held the block was released. Only the member that the pair's cutover removed may say so.

@@ -22,12 +22,13 @@ constexpr std::size_t kMaxAttemptCount = 64;
 }  // namespace
 
 Repairer::Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-                   Pacer& pacer)
+                   Pacer& pacer, Replicator& replicator)
     : runtime_(runtime),
       store_(store),
       replicas_(replicas),
       links_(links),
       pacer_(pacer),
+      replicator_(replicator),
       request_timer_(runtime) {}
 
 Repairer::~Repairer() {
@@ -215,13 +216,32 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   if (is_found && !request.is_for_peer) repair.inexact_block = std::move(payload);
   if (request.is_for_peer)
     repair.is_inherited_by_peer = block.outcome() == pb::FetchedBlock::INHERITED;
-  // Neither member has been able to read the block since the cutover, so either content is valid.
-  if (!repair.inexact_block.empty() &&
-      (repair.is_inherited_by_peer || replica->is_peer_unusable()) && !replica->is_sealed() &&
-      is_from_earlier_pair(*replica, mark_bad_block(store_, replicas_, *replica, block.offset()))) {
-    return store_block(*replica, block.offset(), std::move(repair.inexact_block), false);
-  }
+  if (try_inexact_block(*replica, repair)) return;
   handle_missing_block(*replica, repair, request, block.outcome());
+}
+
+// If neither member has been able to read the block since the cutover, either content is valid. The
+// peer may still fetch the other one elsewhere, so a pair decides with a write.
+bool Repairer::try_inexact_block(Replica& replica, Repair& repair) {
+  const ByteRange range = repair.range;
+  if (repair.inexact_block.empty() || replica.is_sealed() ||
+      !is_from_earlier_pair(replica, mark_bad_block(store_, replicas_, replica, range.offset))) {
+    return false;
+  }
+  if (replica.is_peer_unusable()) {
+    store_block(replica, range.offset, std::move(repair.inexact_block), /*is_exact=*/false);
+    return true;
+  }
+  if (!repair.is_inherited_by_peer || !replica.is_primary() ||
+      !Replicator::can_submit_write(replica) || range.get_end() > replica.get_writable_size()) {
+    return false;
+  }
+  ++repaired_count_;
+  spdlog::warn("volume {}: rewrote the block at offset {} with a former member's",
+               format_volume_id(replica.get_id()), range.offset);
+  replicator_.submit_write(replica, range, std::move(repair.inexact_block));
+  finish_repair({replica.get_id(), range.offset}, true);
+  return true;
 }
 
 bool Repairer::awaits_former_member(const Replica& replica, const Repair& repair) {

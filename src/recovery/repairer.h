@@ -6,6 +6,7 @@
 
 #include "recovery/pacer.h"
 #include "replication/replica_table.h"
+#include "replication/replicator.h"
 
 namespace bulkhead {
 
@@ -16,7 +17,8 @@ class Repairer {
   // Receives false if no replica has the block, otherwise true: read it again.
   using Completion = absl::AnyInvocable<void(bool)>;
 
-  Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer);
+  Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer,
+           Replicator& replicator);
   Repairer(const Repairer&) = delete;
   Repairer& operator=(const Repairer&) = delete;
   ~Repairer();
@@ -77,6 +79,8 @@ class Repairer {
   Progress request_block(Replica& replica, Repair& repair, const pb::Member& holder);
   // Whether a former member that can be reached has yet to answer.
   static bool awaits_former_member(const Replica& replica, const Repair& repair);
+  // Returns whether it has finished the repair.
+  bool try_inexact_block(Replica& replica, Repair& repair);
   void store_block(Replica& replica, std::uint64_t offset, Buffer data, bool is_exact);
   void handle_missing_block(Replica& replica, Repair& repair, const Request& request,
                             pb::FetchedBlock::Outcome outcome);
@@ -87,6 +91,7 @@ class Repairer {
   ReplicaTable& replicas_;
   PeerLinks& links_;
   Pacer& pacer_;
+  Replicator& replicator_;
   std::map<BlockAddress, Repair> repairs_;
   // The repairs take turns, because some wait for others, also for those of the peer.
   BlockAddress last_requested_address_;

@@ -54,7 +54,8 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
            .on_connected = [this](NodeId id) { recovery_links_.retry_peer(id); },
            .on_disconnected = [this](NodeId id) { copy_target_.handle_inbound_closed(id); }}),
       replicas_(runtime, store, [this](PairId id) { update_replica(id); }),
-      repairer_(runtime, store, replicas_, recovery_links_, rejoin_allowance_.get_pacer()),
+      repairer_(runtime, store, replicas_, recovery_links_, rejoin_allowance_.get_pacer(),
+                replicator_),
       repair_source_(runtime, store, replicas_, inbound_recovery_, rejoin_allowance_.get_pacer()),
       catch_up_(
           runtime, store, replicas_, recovery_links_, rejoin_allowance_.get_pacer(),

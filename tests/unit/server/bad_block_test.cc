@@ -209,6 +209,7 @@ TEST_F(BadBlockTest, BothMembersTakeAnUnacknowledgedWriteIfItIsTheOnlyContentLef
         return find_replica(0)->get_bad_block_count() + find_replica(2)->get_bad_block_count() == 0;
       },
       10s));
+  EXPECT_EQ(find_replica(2)->get_stored().last_sequence, 2);
   AttachedVolume& volume = open_client();
   EXPECT_EQ(read_value(volume, kFirstBlock), 'b');
   kill_server(0);
