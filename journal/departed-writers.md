@@ -77,3 +77,11 @@ now collects a large read's pieces itself, so closing it frees them. That also r
 
 These are alternating runs of 1.5 s on a machine with a load average of 17 to 27, so only the last row
 shows a difference.
+
+## A reader as a witness
+
+A replica that has dropped a damaged log batch may have lost its writer's announcement, so it takes the
+client that verifies it as the writer. That assumed that a client knows a sequence number only from its
+own writes. Then read replies began to carry the committed sequence, and a simulated seed had a new
+client vouch for its predecessor's uncommitted write. A read now carries the sequence only once the
+earlier sessions' writes are committed.

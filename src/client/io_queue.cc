@@ -237,7 +237,10 @@ bool IoQueue::handle_reply(std::uint64_t request_id, const pb::IoReply& reply,
   if (operation->window_index == kWrites) {
     release_blocks(operation);
     --operation->next_barrier->write_count;
-    if (operation->is_content_sent) --sent_write_count_;
+    if (operation->is_content_sent) {
+      --sent_write_count_;
+      ++answered_write_count_;
+    }
   }
   auto completions = std::move(operation->completions);
   in_flight_.erase(operation);

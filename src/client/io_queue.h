@@ -59,6 +59,7 @@ class IoQueue {
   [[nodiscard]] bool overlaps_write(ByteRange range) const;
   // Whether a server may hold a write that it has not acknowledged.
   [[nodiscard]] bool has_sent_write() const { return sent_write_count_ > 0; }
+  [[nodiscard]] std::uint64_t get_answered_write_count() const { return answered_write_count_; }
   // 0 if no request is in flight.
   [[nodiscard]] std::uint64_t get_oldest_request_id() const {
     return in_flight_.empty() ? 0 : in_flight_.front().request_id;
@@ -143,7 +144,8 @@ class IoQueue {
   // For each block with unfinished writes, the last of them: disjoint intervals, keyed by offset.
   IntervalMap latest_writes_;
   std::size_t operation_count_ = 0;
-  std::size_t sent_write_count_ = 0;
+  std::size_t sent_write_count_ = 0;  // And not answered.
+  std::uint64_t answered_write_count_ = 0;
   // The last one has not been pushed yet. It counts the writes that follow the others.
   std::list<Barrier> barriers_ = std::list<Barrier>(1);
   bool allows_overlapping_writes_ = is_bug_injected("overlapping_writes");

@@ -66,15 +66,16 @@ void VolumeSession::advance() {
 
 // The report is a new Open. The reply to any request shows that the Open has arrived.
 void VolumeSession::report_settled(Callback on_done) {
-  if (!end_status_.ok() || queue_.has_write() || settled_sequence_ == acknowledged_sequence_) {
+  const std::uint64_t write_count = queue_.get_answered_write_count();
+  if (!end_status_.ok() || queue_.has_write() || settled_write_count_ == write_count) {
     return on_done();
   }
   if (primary_ != nullptr) primary_->release();
   queue_.requeue_in_flight();
   queue_.push_block_status({0, kBlockSize},
-                           [this, sequence = acknowledged_sequence_, on_done = std::move(on_done)](
+                           [this, write_count, on_done = std::move(on_done)](
                                const Status&, const pb::IoReply&, const Buffer&) mutable {
-                             settled_sequence_ = std::max(settled_sequence_, sequence);
+                             settled_write_count_ = std::max(settled_write_count_, write_count);
                              on_done();
                            });
   advance();
@@ -271,9 +272,11 @@ void VolumeSession::handle_message(NodeLink& link, const pb::ServerMessage& mess
 
 void VolumeSession::handle_io_reply(const pb::ServerMessage& message, const Buffer& payload) {
   if (primary_->get_state() != State::kOpen) return;
-  progress_.record_reply(message.io().sequence() != 0);
   acknowledged_sequence_ = std::max(acknowledged_sequence_, Sequence(message.io().sequence()));
-  if (!queue_.handle_reply(message.request_id(), message.io(), payload)) {
+  const std::uint64_t write_count = queue_.get_answered_write_count();
+  const bool is_valid = queue_.handle_reply(message.request_id(), message.io(), payload);
+  progress_.record_reply(queue_.get_answered_write_count() != write_count);
+  if (!is_valid) {
     get_client_logger().error(
         "volume {}: node {} sent a reply that does not match its request",
         format_volume_id(attachment_.zone, VolumeId(attachment_.config.volume_id())),

@@ -71,7 +71,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   IoQueue queue_;
   std::uint64_t writer_id_;
   Sequence acknowledged_sequence_;
-  Sequence settled_sequence_;  // The value of acknowledged_sequence_ at the last report_settled().
+  std::uint64_t settled_write_count_ = 0;  // The answered writes at the last report_settled().
 
   // Created on first use.
   std::unique_ptr<MemberRoute> primary_;

@@ -104,8 +104,8 @@ void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
   }
 }
 
-// The client has had a write acknowledged, so any later write is its own. No write can follow
-// `open` before this primary has paired.
+// Any write after the client's acknowledged_sequence is its own. None can follow `open` before this
+// primary has paired.
 void ClientService::record_last_writer(Replica& replica, const pb::Open& open) {
   const pb::ReplicaRecord& record = replica.get_record();
   const bool is_unknown = !record.has_writer_id() || record.is_unverified();

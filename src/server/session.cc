@@ -327,7 +327,11 @@ bool Session::try_reply_to_read(Replica& replica, Request& request, Time now) {
     return false;
   }
   // In a pair this covers every acknowledged write, so a client that only reads is a witness too.
-  if (replica.is_paired()) request.reply->set_sequence(replica.get_stored().committed_sequence);
+  // A witness also vouches that any later write is its own, so earlier sessions' must be covered.
+  const Sequence committed_sequence = replica.get_stored().committed_sequence;
+  if (replica.is_paired() && committed_sequence >= inherited_sequence_) {
+    request.reply->set_sequence(committed_sequence);
+  }
   send_reply(request);
   return true;
 }

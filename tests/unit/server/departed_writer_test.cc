@@ -90,6 +90,27 @@ TEST_F(DepartedWriterTest, RestartedPrimaryWaitsForAWriteThatOnlyTheMirrorHolds)
   expect_read_after_rejoin(1, 'b');
 }
 
+TEST_F(DepartedWriterTest, ReaderDoesNotVouchForItsPredecessorsUncommittedWrite) {
+  world.get_fabric().block_link(get_host(1), get_host(0));
+  start_write(*writer_, kBlock, 'b');
+  world.run_for(20ms);
+  world.get_fabric().block_link(get_host(0), get_host(1));
+  open_writer();
+  ASSERT_EQ(read_value(*writer_, {kBlockSize, kBlockSize}), 0);
+  ASSERT_TRUE(find_replica(0)->is_paired());
+  kill_server(0);
+  kill_server(1);
+  corrupt_blocks(1, 'b');
+  world.get_fabric().reset_connections(get_host(1));
+  world.get_fabric().heal();
+  start_server(1);
+  world.run_for(1s);
+  commit_epoch(1, 0, {1});
+  EXPECT_EQ(read_value(*writer_, kBlock), std::nullopt);
+  start_server(0);
+  EXPECT_EQ(read_value(*writer_, kBlock), 'b');
+}
+
 TEST_F(DepartedWriterTest, FirstWriteIsNotLoggedBeforeTheMirrorHasItsWriterOnDisk) {
   open_writer();
   world.run_for(100ms);

@@ -32,6 +32,8 @@ std::unique_ptr<Listener> ScriptedZone::serve(sim::Process& process,
                                               void (ScriptedZone::*handle)(Server&, Connection&,
                                                                            const Message&)) {
   const auto accept = [this, handle](std::unique_ptr<Connection> accepted) {
+    // Clients learn this address from the servers, and get no answer.
+    if (accepted->get_peer().role != Role::kServer) return;
     Connection& connection = *connections_.emplace_back(std::move(accepted));
     Server& server = servers.at(connection.get_peer().name.back() - '0');
     connection.set_handlers({.on_frame =
