@@ -51,6 +51,8 @@ Status ReplicaTable::load_replicas() {
       spdlog::warn("volume {}: a damaged log batch was dropped; this replica is unverified",
                    format_volume_id(id));
       replica.record_.set_is_unverified(true);
+      // The batch may have named a writer, and verification covers only acknowledged writes.
+      if (replica.record_.writer_id() == 0) replica.record_.clear_writer_id();
       save_record(replica);
     }
   }

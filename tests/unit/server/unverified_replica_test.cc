@@ -148,6 +148,50 @@ TEST_F(UnverifiedReplicaTest, ClientVerifiesAMirrorOnlyAfterTheFailover) {
   EXPECT_EQ(read_value(volume_, {kBlockSize, kBlockSize}), 0);
 }
 
+TEST_F(UnverifiedReplicaTest, AssumesThatTheDamagedBatchNamedAWriter) {
+  AttachedVolume& writer = open_client();
+  ASSERT_EQ(read_value(writer, kDamagedBlock), 'a');
+  world.run_for(1s);
+  ASSERT_EQ(find_replica(1)->get_record().writer_id(), 0);
+  start_write(writer, kDamagedBlock, 'b');
+  ASSERT_TRUE(world.run_until([&] { return find_replica(1)->get_record().writer_id() != 0; }));
+  world.get_fabric().block_link(get_host(0), get_host(1));
+  const auto earlier_image = servers[1].medium->get_image();
+  world.run_for(20ms);
+
+  ASSERT_FALSE(find_replica(0)->get_stored().uncommitted_writes.empty());
+  crash_members({});
+  // The mirror's last batch has only the record of the writer.
+  sim::Medium::Image damaged_image = servers[1].medium->get_image();
+  for (auto& [offset, block] : damaged_image) {
+    if (earlier_image.contains(offset) && earlier_image.at(offset) == block) continue;
+    auto damaged_block = std::make_shared<sim::Medium::Block>(*block);
+    damaged_block->at(100) ^= 1;
+    block = damaged_block;
+  }
+  servers[1].medium->restore(damaged_image);
+  ASSERT_EQ(start_alone(1), Integrity::kUnverified);
+
+  EXPECT_TRUE(find_replica(1)->may_lack_writes_of_others(/*writer_id=*/1));
+}
+
+// Its sequence number would claim that every later write is its own.
+TEST_F(UnverifiedReplicaTest, ReaderIsNoWitnessWhileAnEarlierWritersWriteIsUncommitted) {
+  ASSERT_TRUE(write_value(volume_, kDamagedBlock, 'c'));
+  world.get_fabric().block_link(get_host(0), get_host(1));
+  start_write(volume_, kDamagedBlock, 'b');
+  world.run_for(10ms);
+  force_new_attachment({0, 1});
+  world.run_for(10ms);
+  AttachedVolume& reader = open_client();
+  ASSERT_EQ(read_value(reader, {kBlockSize, kBlockSize}), 0);
+  ASSERT_TRUE(find_replica(0)->is_paired());
+  crash_members({});
+  commit_epoch(1, 0, {});
+  start_read(reader, kDamagedBlock);
+  EXPECT_EQ(start_alone(1), Integrity::kPresumed);
+}
+
 TEST_F(UnverifiedReplicaTest, RestartedClientDoesNotVerifyIt) {
   damage_unacknowledged_write(0);
   force_new_attachment({});
