@@ -54,3 +54,11 @@ too, every volume with one dead server would wait for an operator. The peer's co
 Two limits were closed. A replica that knows that it lost records no longer rejoins after the 5 s timeout.
 And each replica records the pairing that sequenced its latest writes, at the cost of one record for each
 pairing that has a write, so two different writes with one number no longer pair.
+
+## Wrong guesses that the simulator found
+
+- A read's reply carries the committed sequence, so that a reader is a witness. But a witness also vouches
+  that every later write is its own, which was false while a departed writer's write was uncommitted.
+- `required_sequence` came back from the old peer after a promotion, and made the promoted copy suspect again.
+- Ordering kept copies by their last cutover listed the members that had lost a write before the former
+  member that held it. They are now ordered by their last write.
