@@ -1,0 +1,63 @@
+# Widening the simulator and the models
+
+## Problem
+
+A million seeds passed on a program that lost acknowledged writes on real processes in six ways. None was
+a rare race. Each lay outside what the simulator tried or checked: the fault model excluded it, or the
+check had an exception that described the bug.
+
+## Method
+
+Each exclusion became a kind of fault or a workload, with random times and targets. The reproductions were
+not scripted. The table is the widened simulator on the old logic, with one addition enabled at a time in
+otherwise mixed seeds from 1 on. Later changes to the simulator have renumbered the seeds.
+
+| Fault of the old logic | What was missing | Check | Failed seeds | First seeds |
+|---|---|---|---|---|
+| A rebuild takes an outdated config, and the members delete their replicas | A server that misses two cutovers; a loss of etcd without a backup and with late servers | `deleted_last_copy` | OLD1 | OLD1S |
+| The same, with `--faults late_servers,long_outage,drain` | | | 1 of 3,000 | 794 |
+| The same, as a script of three faults | | | 7 of 1,000 | 309, 347, 395 |
+| A damaged last batch makes the primary evict its good mirror | Rot spared the last batch | `lost_write` | 4 of 3,000 | 62, 334, 1374 |
+| The same with an old disk | Every rollback had a witness | `deleted_last_copy` | 1 of 3,000 | 2253 |
+| Two agents with one name attach | Every attach had a new host name | `two_writers` | 232 of 1,000 | 1, 5, 7 |
+| A departed writer's write changes a read | Stability was checked for each attachment, not each writer, and a detach with writes in flight was always forced | `unstable_read` | 10 of 3,000 | 299, 748, 838 |
+| A reported fence does not hold | The check excused members without contact to the controller | `fenced_io`, `fenced_write` | 45 of 1,000 | 6, 28, 41 |
+| Two quick resizes overcommit the servers | Servers were never full | `stuck_tenant`, `unhealthy_volume` | 24 of 3,000 | 497, 592, 649 |
+| A stale range read confirms a deposed leader | etcd was linearizable | `fenced_io` | 1 of 3,000 | 964 |
+| A lease outlives a frozen clock, with `--faults frozen_clock,split,blocked_link` | Clocks always counted a pause | `superseded_read` | 8 of 1,000 | 84, 85, 149 |
+
+The first fault remains rare, because it needs two cutovers, a loss of etcd and a particular order of
+starts within 30 s. Its control therefore uses the script.
+
+## Decisions
+
+- **Suspend checks instead of avoiding a fault.** A rollback without a witness makes stale reads
+  unavoidable, so the old simulator never caused one. But deleting the good copy is avoidable. Such a run
+  now keeps the weaker checks that must still hold, and then lets an operator restore the pairs.
+- **A sparse model.** The history of a volume keeps only the blocks that were written, and audits read
+  only those. A 6 GiB volume then costs about as much as a 1 MiB one: 60 seeds took 0.7 s at both scales.
+  What costs time is stored data: 3.3 s with 500 first writes, so that scale has 2% of the runs.
+- **An independent reason to keep a copy.** Asking the server whether it must keep a copy would excuse a
+  server that never has proof. The operator discards one only if the simulator has seen a restart or a
+  rollback that can have cost the proof.
+- **Small separate models.** The replication model already takes minutes at its bounds. Each new model
+  has about a million states at most and takes seconds. The price is that only the simulator combines
+  their faults.
+
+## Wrong guesses
+
+- Damaging the last batch at a random time mostly hit a commit record, so the fault was moved to just after
+  an acknowledgement. That alone changed nothing: 1 of 300 seeds caught `trust_damaged_log`. The surviving
+  client was exposing the loss. With the agents crashing too, and a longer absence of the peer, 23 of 300 did.
+- The first rollback without a witness installed an image taken in the same instant, and lost nothing in
+  1,000 seeds. A passing run says nothing until a control fails.
+
+## Bugs found in the new logic
+
+| Check | Cause |
+|---|---|
+| `unhealthy_volume` | Placement overwrote a server's description with a rebuild's placeholder, and never granted it a copy |
+| `stuck_tenant`, `leaked_space` | A repair always asked a former member first. That used up the pacer, so the peer was never asked |
+| `io_error` | A block was declared lost on the answer of a former member that had never held it intact, or after its last holder had been overwritten by a copy |
+| `unhealthy_volume` | A promoted copy took its old peer's evidence of a lost write, and became suspect again |
+| None; seen in that trace | The list of kept copies put the stale members before the copy that held the lost write |
