@@ -43,7 +43,7 @@ std::vector<FaultKind> list_disk_damage_faults() {
       {.name = "scattered_rot",
        .inject = damage_share_of_blocks,
        .needs_server = true,
-       .frequency = 0,
+       .frequency = 0.5,
        .data_loss = DataLoss::kScattered}};
 }
 
