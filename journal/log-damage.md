@@ -45,6 +45,12 @@ These were compared by reasoning. Only the last was built.
 A write that the disk acknowledges and drops, and a sector of zeros where the log was never written,
 are identical to a tear. The controller's disk marks and the peers' checks cover those.
 
+## Cost
+
+Three alternating runs of `storage-bench --stores 1 --jobs write-qd1` on tmpfs gave 198, 158 and 164 kIOPS
+before and 134, 199 and 154 after. The machine was heavily loaded, so this shows only that the cost is
+not large. It has not been measured on an idle one.
+
 ## Checks
 
 `crash_test.cc` fails if any crash is reported as damage, or if a flipped log bit loses a flushed

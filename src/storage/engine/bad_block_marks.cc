@@ -41,7 +41,8 @@ void BadBlockMarks::erase_blocks(Groups& groups, std::uint64_t block_mask) {
     if (count->second == 0) counts_.erase(count);
     group.block_mask &= ~block_mask;
   }
-  groups.erase(std::ranges::remove(groups, 0U, &MarkGroup::block_mask).begin(), groups.end());
+  const auto is_empty = [](const MarkGroup& group) { return group.block_mask == 0; };
+  groups.erase(std::remove_if(groups.begin(), groups.end(), is_empty), groups.end());
 }
 
 std::vector<BadBlock> BadBlockMarks::list_marks(ByteRange range, std::size_t limit) const {
