@@ -16,8 +16,6 @@ from scenarios.parameters import Parameters
 from scenarios.result import Result
 from scenarios.testbed import Testbed, get_names, wait_for_api
 
-# placement's default `server_cap`.
-SERVER_CAP = 0.5
 RECOVERY_TIMEOUT_SECONDS = 240
 
 
@@ -31,7 +29,7 @@ def compute_copy_floor(
         bytes_by_source[members] = bytes_by_source.get(members, 0) + written_sizes[volume_id]
     source_bytes = bytes_by_source.values()
     return max(sum(source_bytes) / parameters.copy_bytes_per_second,
-               max(source_bytes, default=0) / (SERVER_CAP * parameters.server_bandwidth))
+               max(source_bytes, default=0) / parameters.server_bandwidth)
 
 
 @dataclass(frozen=True)

@@ -11,7 +11,6 @@ from typing import Any
 from scenarios.machines.links import SLOTS_PER_SECOND
 from scenarios.machines.records import read_records
 from scenarios.measures import compute_longest_stall, compute_quantile, summarize_stalls
-from scenarios.run import SERVER_CAP
 
 # The part of the default budget that copies may use (docs/recovery.md).
 COPY_SHARE = 0.936
@@ -95,7 +94,7 @@ def compute_copy_floor(zone: Zone, fault: Fault) -> float | None:
     return None if copies_per_target is None else float(volume_size * max(
         counts_by_pair.total() / (COPY_SHARE * zone.budget),
         max([copies_per_target, *counts_by_pair.values()])
-        / (SERVER_CAP * first["server_bandwidth"])))
+        / first["server_bandwidth"]))
 
 
 def list_stalls_after_links(zone: Zone, fault: Fault, links: Sequence[Any]) -> list[float]:

@@ -12,8 +12,7 @@ using std::chrono::seconds;
 constexpr Duration kGapPerRecentReport = std::chrono::microseconds(500);
 constexpr Duration kReportHistory = seconds(2);
 constexpr Duration kChangedInventoryInterval = seconds(1);
-// Less often than on real servers, and enough for write rates that never change.
-constexpr Duration kWrittenInventoryInterval = seconds(20);
+constexpr Duration kWrittenInventoryInterval = seconds(5);
 constexpr Duration kCandidateLifetime = seconds(15);
 
 }  // namespace
@@ -50,8 +49,9 @@ void FluidZone::send_report(std::size_t server) {
   state.report_times.push_back(now_);
   while (now_ - state.report_times.front() > kReportHistory) state.report_times.pop_front();
   report.set_provisioned_bytes(state.provisioned_bytes);
-  if (state.restarted_at) report.set_uptime_ms(to_milliseconds(now_ - *state.restarted_at));
-  if (std::exchange(state.is_degraded_list_outdated, false)) {
+  report.set_is_degraded_list_omitted(!std::exchange(state.is_degraded_list_outdated, false) &&
+                                      state.has_leader_degraded_list);
+  if (!report.is_degraded_list_omitted()) {
     report.clear_degraded_replicas();
     for (const PairId id : state.degraded_volume_ids) {
       describe_replica(server, id, *report.add_degraded_replicas());
@@ -66,6 +66,7 @@ void FluidZone::send_report(std::size_t server) {
     entry.set_volume_id(id);
     entry.set_target_node_id(copy.target + 1);
     entry.set_state(copy.state);
+    entry.set_is_listed(copy.has_begun);
     entry.set_remaining_bytes(copy.has_begun && candidates.contains(id)
                                   ? static_cast<std::uint64_t>(candidates.at(id).missing_bytes)
                                   : get_volume(id).stored_bytes);
@@ -116,6 +117,7 @@ void FluidZone::describe_replica(std::size_t server, PairId id, pb::ReplicaRepor
   }
   if (is_primary && volume.writer_at && *volume.writer_at <= now_) {
     report.set_has_waiting_writer(true);
+    report.set_is_relay_possible(options_.is_relay_possible);
     report.set_writer_wait_ms(to_milliseconds(now_ - *volume.writer_at));
   }
 }

@@ -23,6 +23,8 @@ struct ZoneOptions {
   std::uint64_t server_capacity = 64 * kGiB;
   std::uint64_t server_bandwidth = 1'250'000'000;
   std::uint64_t seed = 1;
+  // Whether the servers say that a relay may serve their writers. None ever does in this model.
+  bool is_relay_possible = false;
   placement::Policy policy;
   placement::Settings settings;
 };
@@ -84,6 +86,7 @@ class FluidZone {
     placement::NodeIndex index = 0;
     pb::NodeReport report;
     bool is_degraded_list_outdated = false;
+    bool has_leader_degraded_list = false;
     bool is_inventory_outdated = true;
     bool is_report_scheduled = false;
     std::deque<Time> report_times;

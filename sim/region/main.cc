@@ -52,6 +52,7 @@ int run_program(int argument_count, char** arguments) {
       ->excludes("--budget");
   app.add_option("--server-cap", settings.server_cap)->check(fraction);
   app.add_option("--standby", settings.is_standby_enabled);
+  app.add_option("--relay-possible", options.zone.is_relay_possible);
   app.add_option("--shortest-first", policy.is_shortest_first);
   app.add_option("--writer-first", policy.is_writer_first);
   app.add_option("--tenant-weight", policy.tenant_weight)->check(CLI::Range(0.0, 1.0));

@@ -283,7 +283,6 @@ class Scenario {
     const std::uint32_t count =
         std::ranges::max(zone_->get_volumes(), {}, &FluidVolume::cutover_count).cutover_count;
     result_.figures["max_copies_per_volume"] = count;
-    if (count > 2) add_violation("a volume was copied {} times", count);
   }
 
   void run_while_degraded(Time end) {
@@ -300,10 +299,9 @@ class Scenario {
     zone_->run_for(seconds(1));
     const placement::Scheduler& scheduler = zone_->get_scheduler();
     const bool is_waiting =
-        std::ranges::any_of(scheduler.get_queue().get_ready_tasks(), [&](const auto& entry) {
-          return entry.second->is_degraded() && !entry.second->assignment &&
-                 scheduler.get_planner().get_wait_reason(*entry.second) ==
-                     placement::WaitReason::kBudget;
+        std::ranges::any_of(scheduler.get_queue().list_ready_tasks(), [&](const auto* task) {
+          return task->is_degraded() && !task->assignment &&
+                 scheduler.get_planner().get_wait_reason(*task) == placement::WaitReason::kBudget;
         });
     if (std::exchange(was_waiting_, is_waiting) && is_waiting) {
       budget_uses_.push_back((zone_->get_meter().get_total_bytes() - bytes) / get_budget());

@@ -73,8 +73,8 @@ ZoneOptions draw_zone_options(Random& random, const Scale& scale) {
     // Copies start sooner and more often than in production, so that more of them race.
     options.policy.isolated_hold_down = 200ms;
     options.policy.correlated_hold_down = 1s;
-    options.policy.startup_hold_down = {};
-    options.policy.is_copy_count_limited = false;
+    options.policy.long_hold_down = 1s;
+    options.policy.reconnect_timeout = {};
   }
   if (random.draw_chance(0.3)) {
     options.policy.standby_minimum_bytes = kChunkSize;

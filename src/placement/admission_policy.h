@@ -1,18 +1,19 @@
 #pragma once
 
-#include "placement/copy_limiter.h"
+#include <absl/container/flat_hash_map.h>
+
 #include "placement/task.h"
 #include "placement/zone_map.h"
 
 namespace bulkhead::placement {
 
-// Decides how urgent a task is, and how long it must wait before it may ask for bandwidth: for a
-// retry, for its peer to rejoin, or because its volume has moved too often.
+// Decides a task's class and source, and how long it leaves its pair to reconnect before it asks
+// for bandwidth.
 class AdmissionPolicy {
  public:
   struct Delay {
     WaitReason reason;
-    Time until;  // `now` if the task may start.
+    Time until;  // Not after `now` if the task may start.
   };
 
   AdmissionPolicy(const ZoneMap& zone, const Policy& policy, const Settings& settings)
@@ -20,23 +21,22 @@ class AdmissionPolicy {
 
   [[nodiscard]] Priority get_priority(const Task& task) const;
   [[nodiscard]] Delay get_delay(const Task& task, Priority priority, Time now) const;
+  [[nodiscard]] Route choose_route(const Task& task) const;
 
-  // These three maintain the history of copies; see CopyLimiter.
-  void record_attempt(const Task& task, const Assignment& assignment, Time now);
-  void observe_members(PairId pair_id, NodeIndex member, NodeIndex other_member);
-  void remove_expired_history(Time now);
+  // Records that the pair is being copied to replace `node`, which may be down.
+  void add_lost_member(PairId pair_id, NodeIndex node);
+  // Call when `node` reports or has been replaced.
+  // Returns the pairs that this frees from suspicion.
+  std::vector<PairId> remove_lost_member(NodeIndex node);
 
  private:
-  [[nodiscard]] Duration get_hold_down(const Task& task) const;
-  [[nodiscard]] Time get_copy_start_time(const Task& task, Time now) const;
-  [[nodiscard]] bool can_peer_return(const Task& task, Time now) const;
+  [[nodiscard]] Time get_hold_down_end(const Task& task, const Survivor& survivor, Time now) const;
 
   const ZoneMap& zone_;
   const Policy& policy_;
   const Settings& settings_;
-  // Separate, so that a drain or a rebalancing never delays a later recovery.
-  CopyLimiter remirror_limiter_;
-  CopyLimiter move_limiter_;
+  absl::flat_hash_map<NodeIndex, absl::btree_set<PairId>> pair_ids_by_lost_member_;
+  absl::flat_hash_map<PairId, std::size_t> lost_member_counts_;
 };
 
 }  // namespace bulkhead::placement

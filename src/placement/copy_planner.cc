@@ -3,47 +3,26 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <limits>
 
+#include "placement/rates.h"
 #include "placement/saturating.h"
 
 namespace bulkhead::placement {
 namespace {
 
-constexpr std::uint64_t kUnlimited = std::numeric_limits<std::uint64_t>::max();
 constexpr std::uint32_t kMaxCopiesPerNode = 64;
-// A busy node reports about this often, so the rate of a shorter copy would be held unused.
-constexpr std::uint64_t kMaxCopiesPerSecond = 32;
-// A node with less than this part of its cap left starts no further copy.
-constexpr std::uint64_t kSaturationDivisor = 32;
 // At lower rates the allowance for one block per copy wastes more than 2% of the budget.
 constexpr std::uint64_t kEfficientRate = 256 * kKiB;
-// A copy that has sent everything keeps this part of its rate, for its last control messages.
-constexpr std::uint64_t kFinishingRateDivisor = 128;
-
-// A copy that will probably fail gets this part of the cap until it progresses. At full rate,
-// volumes with both members cut off would hold most of the budget while their connections time out.
-constexpr std::uint64_t kProbeRateDivisor = 512;
-// All such copies together get this part of the budget.
-constexpr std::uint64_t kProbeBudgetDivisor = 50;
-// Each may fail and start again every second, which costs the leader processor time.
-constexpr std::size_t kMaxProbeCount = 4096;
-
-// Until the source has compared the chunk lists, this part of a candidate is taken to be outdated.
-// Rates follow the remaining bytes, and the list itself is paced (journal/write-stall.md).
-constexpr std::uint64_t kAssumedDeltaDivisor = 64;
-
-// Rebalancing and standbys get this part of the budget, and of each node's cap.
-constexpr std::uint64_t kBackgroundDivisor = 2;
-
-// After this many searches that found only busy targets, a pass skips volumes that are no smaller.
-constexpr std::size_t kMaxBusySelectionCount = 32;
-// After this many consecutive tasks with a busy source or target, a pass skips to the next class.
-constexpr std::size_t kMaxBusyTaskCount = 32768;
-constexpr std::size_t kSelectionCost = 20;
-constexpr double kInboundLoadWeight = 2;
-// How much better connected the other member must be to take over a copy that has not progressed.
-constexpr double kSourceSwitchMargin = 0.5;
+// A rate divided by this is negligible: it is the rate of a copy that only exchanges control
+// messages, and a remainder that is not worth another copy.
+constexpr std::uint64_t kNegligibleDivisor = 32;
+// A busy node reports about this often, so the rate of a shorter copy would be held unused.
+constexpr std::uint64_t kMaxCopiesPerSecond = 32;
+// The part of the budget, and of each node's cap, that writers leave to exposed volumes.
+constexpr double kExposedShare = 0.1;
+// The part of a link for copies that no writer waits for. Background copies get this part of that,
+// and of the budget, so that the first copies after a failure need not wait for a revocation.
+constexpr double kUnhurriedShare = 0.5;
 
 // A copy holds its rate for a few round trips without using it. Under a long backlog, copies run
 // side by side for up to a second each, which makes that loss small and delays none by much.
@@ -55,7 +34,7 @@ double get_minimum_copy_seconds(std::uint64_t backlog_bytes, std::uint64_t zone_
 
 pb::CopyGrant::Purpose get_purpose(const Task& task) {
   if (task.is_standby()) return pb::CopyGrant::STANDBY;
-  const bool is_move = task.move && task.move->priority != Priority::kStandby &&
+  const bool is_move = task.move && task.move->reason != MoveReason::kStandby &&
                        task.move->source == task.assignment->source;
   return is_move ? pb::CopyGrant::MOVE : pb::CopyGrant::REMIRROR;
 }
@@ -65,37 +44,63 @@ pb::CopyGrant::Purpose get_purpose(const Task& task) {
 std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, Time now) {
   ++pass_number_;
   limits_ = &limits;
-  spare_peak_rate_ = limits.zone_peak_rate;
-  minimum_copy_seconds_ = get_minimum_copy_seconds(queue_.get_backlog_bytes(), spare_peak_rate_);
-  priority_ = Priority::kCuttingOver;
+  planned_peak_rate_ = background_peak_rate_ = 0;
+  minimum_copy_seconds_ =
+      get_minimum_copy_seconds(queue_.get_demand().backlog_bytes, limits.zone_peak_rate);
   outbound_loads_.assign(limits.node_caps.size(), {});
   inbound_loads_.assign(limits.node_caps.size(), {});
-  pass_cost_ = limits.node_caps.size() / 16;
-  probe_peak_rate_ = 0;
-  probe_count_ = 0;
-  busy_selection_count_ = 0;
-  smallest_busy_size_ = kUnlimited;
+  expansions_.clear();
+  pass_cost_ = 0;
+  for (const Priority priority : {Priority::kPinned, Priority::kWriter, Priority::kExposed,
+                                  Priority::kMove, Priority::kBackground}) {
+    if (queue_.has_ready_task(priority)) plan_class(priority, now);
+  }
+  return std::exchange(plan_, {});
+}
 
-  std::vector<Task*> deferred_tasks;
-  std::size_t busy_task_count = 0;  // Since the last one that was planned or deferred.
-  queue_.visit_ready_tasks([&](Task& task) {
-    if (task.priority != priority_) {
-      start_class(task.priority);
-      busy_task_count = 0;
-    }
-    if (get_rate_within(spare_peak_rate_) < kMinimumRate) return false;
-    ++pass_cost_;
+void CopyPlanner::plan_class(Priority priority, Time now) {
+  using enum RecoveryQueue::Visit;
+  withheld_share_ = priority == Priority::kWriter && queue_.has_ready_task(Priority::kExposed)
+                        ? kExposedShare
+                        : 0;
+  std::vector<Task*> changed_tasks;
+  const std::size_t examined_count = queue_.visit_ready_tasks(priority, [&](Task& task) {
+    if (get_rate_within(get_spare_peak_rate(priority)) < kMinimumRate) return kStop;
     task.visited_pass_number = pass_number_;
     task.wait_reason = plan_task(task, now).value_or(WaitReason::kBudget);
-    if (task.wait_reason > WaitReason::kTargetBusy) deferred_tasks.push_back(&task);
-    const bool is_busy =
-        task.wait_reason == WaitReason::kSourceBusy || task.wait_reason == WaitReason::kTargetBusy;
-    busy_task_count = is_busy ? busy_task_count + 1 : 0;
-    return busy_task_count < kMaxBusyTaskCount;
+    if (is_blocking(task.wait_reason) ||
+        task.links.source.has_value() == task.assignment.has_value()) {
+      changed_tasks.push_back(&task);
+    }
+    if (task.assignment || is_blocking(task.wait_reason)) return kContinue;
+    outbound_loads_[task.route.source].skip_reason = task.wait_reason;
+    return kSkipSource;
   });
-  finish_class();
-  for (Task* task : deferred_tasks) tracker_.defer_task(*task, task->wait_reason, now);
-  return std::exchange(plan_, {});
+  pass_cost_ += examined_count;
+  for (Task* task : changed_tasks) {
+    if (is_blocking(task->wait_reason)) {
+      tracker_.defer_task(*task, task->wait_reason, now);
+    } else {
+      queue_.make_ready(*task, priority);
+    }
+  }
+  // What a class leaves goes to its own copies, in order, before the next class is offered any.
+  // What exposed volumes then leave of their share returns to the writers.
+  for (const Expansion& expansion : expansions_) {
+    if (expansion.priority != priority) continue;
+    raise_grant(plan_[expansion.plan_index], expansion.useful_rate, priority);
+  }
+  if (priority != Priority::kExposed) return;
+  for (const Expansion& expansion : expansions_) {
+    raise_grant(plan_[expansion.plan_index], expansion.useful_rate, expansion.priority);
+  }
+}
+
+WaitReason CopyPlanner::get_wait_reason(const Task& task) const {
+  if (task.blocked_until || task.visited_pass_number == pass_number_) return task.wait_reason;
+  return !task.assignment && task.route.source < outbound_loads_.size()
+             ? outbound_loads_[task.route.source].skip_reason
+             : WaitReason::kBudget;
 }
 
 std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
@@ -108,86 +113,96 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   Load& outbound = outbound_loads_[assignment.source];
   Load& inbound = inbound_loads_[assignment.target];
   if (!assignment.is_cutting_over) {
-    if (is_saturated(assignment.source, outbound)) return WaitReason::kSourceBusy;
-    if (is_saturated(assignment.target, inbound)) return WaitReason::kTargetBusy;
+    if (is_saturated(assignment.source, outbound, task.priority)) return WaitReason::kSourceBusy;
+    if (is_saturated(assignment.target, inbound, task.priority)) return WaitReason::kTargetBusy;
   }
+  const bool is_probing = is_probe(assignment);
+  if (is_probing && std::exchange(outbound.has_probe, true)) return WaitReason::kUnreachable;
+
   Grant grant{task.pair_id, assignment.source, assignment.target, assignment.replaced,
               assignment.purpose};
-  const bool is_probe = is_likely_to_fail(assignment);
-  if (is_probe && is_probe_budget_spent()) return WaitReason::kTargetBusy;
-  raise_grant(grant, is_probe ? get_probe_rate(grant.source) : get_requested_rate(task));
+  raise_grant(grant, get_requested_rate(task), task.priority);
   if (grant.rate == 0) return WaitReason::kSourceBusy;
   grant.base_rate = grant.rate;
-  if (is_probe) {
-    probe_peak_rate_ += get_peak_rate(grant.rate);
-    ++probe_count_;
-  }
-
   const bool is_finishing = assignment.is_cutting_over && assignment.remaining_bytes == 0;
-  if (!is_finishing && !task.is_standby()) {
+  if (!is_finishing && !is_probing && !task.is_standby()) {
     ++outbound.copy_count;
     ++inbound.copy_count;
     // A move must also outrun the volume's writers.
-    const std::uint64_t useful_rate =
-        task.is_degraded() ? std::min(assignment.initial_bytes, kTiB) * kMaxCopiesPerSecond
-                           : kUnlimited;
-    if (!is_probe) expandable_grants_.emplace_back(plan_.size(), useful_rate);
+    expansions_.push_back({plan_.size(), task.priority,
+                           task.is_degraded()
+                               ? std::min(assignment.initial_bytes, kTiB) * kMaxCopiesPerSecond
+                               : limits_->zone_peak_rate});
   }
   plan_.push_back(grant);
-  pass_cost_ += 2;
   return std::nullopt;
 }
 
-void CopyPlanner::start_class(Priority priority) {
-  finish_class();
-  // Background copies leave part of the budget unused, so that the first copies after a failure
-  // need not wait for a revocation.
-  if (is_background(priority) && !is_background(priority_)) {
-    spare_peak_rate_ = std::min(spare_peak_rate_, limits_->zone_peak_rate / kBackgroundDivisor);
-  }
-  priority_ = priority;
-}
-
-// What a class leaves goes to its own copies, in order, before the next class is offered any.
-void CopyPlanner::finish_class() {
-  for (const auto& [index, useful_rate] : expandable_grants_)
-    raise_grant(plan_[index], useful_rate);
-  expandable_grants_.clear();
-}
-
-void CopyPlanner::raise_grant(Grant& grant, std::uint64_t requested_rate) {
+void CopyPlanner::raise_grant(Grant& grant, std::uint64_t requested_rate, Priority priority) {
   Load& outbound = outbound_loads_[grant.source];
   Load& inbound = inbound_loads_[grant.target];
-  const std::uint64_t available_peak_rate = spare_peak_rate_ + get_peak_rate(grant.rate);
-  const std::uint64_t rate = std::min({requested_rate, get_rate_within(available_peak_rate),
-                                       grant.rate + get_spare_rate(grant.source, outbound),
-                                       grant.rate + get_spare_rate(grant.target, inbound)});
+  const std::uint64_t old_peak_rate = get_peak_rate(grant.rate);
+  const std::uint64_t rate =
+      std::min({requested_rate, get_rate_within(get_spare_peak_rate(priority) + old_peak_rate),
+                grant.rate + get_spare_rate(grant.source, outbound, priority),
+                grant.rate + get_spare_rate(grant.target, inbound, priority)});
   if (rate < grant.rate + kMinimumRate) return;
-  outbound.rate += rate - grant.rate;
-  inbound.rate += rate - grant.rate;
-  spare_peak_rate_ = available_peak_rate - get_peak_rate(rate);
+  for (Load* load : {&outbound, &inbound}) {
+    load->rate += rate - grant.rate;
+    if (priority <= Priority::kWriter) load->writer_rate += rate - grant.rate;
+  }
+  planned_peak_rate_ += get_peak_rate(rate) - old_peak_rate;
+  if (priority == Priority::kBackground) {
+    background_peak_rate_ += get_peak_rate(rate) - old_peak_rate;
+  }
   grant.rate = rate;
 }
 
-bool CopyPlanner::is_likely_to_fail(const Assignment& assignment) const {
-  return assignment.remaining_bytes >= assignment.initial_bytes && !assignment.is_cutting_over &&
-         !assignment.has_target_answered &&
-         (zone_.get_node(assignment.source).needs_probe ||
-          zone_.get_node(assignment.target).needs_probe);
+std::uint64_t CopyPlanner::get_spare_peak_rate(Priority priority) const {
+  const std::uint64_t limit = limits_->zone_peak_rate;
+  const std::uint64_t spare =
+      subtract_saturating(limit - scale_rate(limit, withheld_share_), planned_peak_rate_);
+  if (priority != Priority::kBackground) return spare;
+  return std::min(spare,
+                  subtract_saturating(scale_rate(limit, kUnhurriedShare), background_peak_rate_));
 }
 
-bool CopyPlanner::is_probe_budget_spent() const {
-  return probe_count_ >= kMaxProbeCount ||
-         probe_peak_rate_ > limits_->zone_peak_rate / kProbeBudgetDivisor;
+std::uint64_t CopyPlanner::get_spare_rate(NodeIndex node, const Load& load,
+                                          Priority priority) const {
+  const std::uint64_t cap = limits_->node_caps[node];
+  std::uint64_t limit = cap - scale_rate(cap, withheld_share_);
+  if (priority > Priority::kWriter) {
+    limit = std::min(cap, scale_rate(zone_.get_node(node).get_bandwidth(), kUnhurriedShare));
+  }
+  if (priority == Priority::kExposed) {
+    limit = std::clamp(load.writer_rate + scale_rate(cap, kExposedShare), limit, cap);
+  }
+  if (priority == Priority::kBackground) limit = scale_rate(limit, kUnhurriedShare);
+  return subtract_saturating(limit, load.rate);
 }
 
-std::uint64_t CopyPlanner::get_probe_rate(NodeIndex source) const {
-  return std::max(kMinimumRate, std::min(limits_->node_caps[source], limits_->zone_peak_rate) /
-                                    kProbeRateDivisor);
+bool CopyPlanner::is_saturated(NodeIndex node, const Load& load, Priority priority) const {
+  return (load.copy_count >= kMaxCopiesPerNode && priority != Priority::kExposed) ||
+         load.copy_count >= 2 * kMaxCopiesPerNode ||
+         get_spare_rate(node, load, priority) <
+             std::max(kMinimumRate, limits_->node_caps[node] / kNegligibleDivisor);
+}
+
+// At their full rates, copies that cannot connect would hold most of the budget until they time
+// out.
+bool CopyPlanner::is_probe(const Assignment& assignment) const {
+  return !assignment.has_target_answered && !assignment.is_cutting_over &&
+         (zone_.get_node(assignment.source).is_impaired ||
+          zone_.get_node(assignment.target).is_impaired);
 }
 
 std::uint64_t CopyPlanner::get_requested_rate(const Task& task) const {
   const Assignment& assignment = *task.assignment;
+  // A source has one probe at a time, so all of them together are negligible too.
+  if (is_probe(assignment)) {
+    return std::max(kMinimumRate,
+                    limits_->zone_peak_rate / limits_->node_caps.size() / kNegligibleDivisor);
+  }
   // Enough to catch up by the next report and to follow the writes with half as much to spare, in
   // steps so that it seldom changes.
   if (task.is_standby()) {
@@ -200,163 +215,129 @@ std::uint64_t CopyPlanner::get_requested_rate(const Task& task) const {
       std::max(kEfficientRate, static_cast<std::uint64_t>(bytes / minimum_copy_seconds_));
   if (!assignment.is_cutting_over || assignment.remaining_bytes > 0) return rate;
   return std::max(kMinimumRate,
-                  std::min(rate, limits_->node_caps[assignment.source]) / kFinishingRateDivisor);
-}
-
-std::uint64_t CopyPlanner::get_spare_rate(NodeIndex node, const Load& load) const {
-  const std::uint64_t cap =
-      limits_->node_caps[node] / (is_background(priority_) ? kBackgroundDivisor : 1);
-  return subtract_saturating(cap, load.rate);
-}
-
-bool CopyPlanner::is_saturated(NodeIndex node, const Load& load) const {
-  return load.copy_count >= kMaxCopiesPerNode ||
-         get_spare_rate(node, load) <
-             std::max(kMinimumRate, limits_->node_caps[node] / kSaturationDivisor);
+                  std::min(rate, limits_->node_caps[assignment.source]) / kNegligibleDivisor);
 }
 
 bool CopyPlanner::is_assignment_valid(const Task& task, Time now) const {
   const Assignment& assignment = *task.assignment;
+  const Node& source = zone_.get_node(assignment.source);
   const Node& target = zone_.get_node(assignment.target);
-  if (!zone_.get_node(assignment.source).is_reporting || !target.is_reporting) return false;
+  if (!source.is_reporting || !target.is_reporting) return false;
   if (assignment.is_cutting_over) return true;
-  if (!target.is_in_service() || target.shares_rack(zone_.get_node(assignment.source)))
-    return false;
+  if (!target.is_in_service() || target.shares_rack(source)) return false;
   if (!task.is_degraded()) return true;
-
   const auto survivor = std::ranges::find(task.survivors, assignment.source, &Survivor::node);
   if (survivor == task.survivors.end()) {
     // When a move seals, the other member's report can arrive before the source's.
-    return get_purpose(task) == pb::CopyGrant::MOVE &&
-           now - task.degraded_at < std::chrono::milliseconds(100);
+    return get_purpose(task) == pb::CopyGrant::MOVE && now - task.degraded_at < kCheckInterval;
   }
   if (survivor->peer != assignment.replaced) return false;
   // The first report may have come from the member on the wrong side of the fault.
-  return assignment.remaining_bytes < assignment.initial_bytes ||
-         std::ranges::none_of(task.survivors, [&](const Survivor& other) {
-           return score_source(other) + kSourceSwitchMargin < score_source(*survivor);
-         });
-}
-
-// Lower is better. The source stays a member, so it should be the one on the good side of a fault.
-double CopyPlanner::score_source(const Survivor& survivor) const {
-  const Node& node = zone_.get_node(survivor.node);
-  const auto peer_count = static_cast<double>(std::max<std::size_t>(node.peers.size(), 2));
-  return node.connectivity_penalty +
-         std::min(1.0, static_cast<double>(node.unreachable_nodes.size()) / peer_count) +
-         (node.is_in_service() && !node.is_slow ? 0 : 1) + survivor.failure_count +
-         (survivor.is_primary ? 0 : 0.01);
+  return assignment.has_target_answered || !source.is_impaired ||
+         zone_.get_node(task.route.source).is_impaired;
 }
 
 std::optional<WaitReason> CopyPlanner::assign_task(Task& task, Time now) {
-  if (!task.is_degraded()) {
-    if (!zone_.get_node(task.move->source).is_reporting) return WaitReason::kRetryDelay;
-    return assign_target(task, {task.move->source, task.move->replaced}, now);
-  }
-  const Survivor* best = &task.survivors.front();
-  const Survivor* other = &task.survivors.back();
-  if (best != other && score_source(*other) < score_source(*best)) std::swap(best, other);
-  const std::optional<WaitReason> reason = assign_target(task, {best->node, best->peer}, now);
+  if (!zone_.get_node(task.route.source).is_reporting) return WaitReason::kRetryDelay;
+  const std::optional<WaitReason> reason = assign_target(task, task.route, now);
   // The other member is in another rack, and so has other targets.
-  if (best == other || (reason != WaitReason::kNoSpace && reason != WaitReason::kNoTarget) ||
-      score_source(*other) > score_source(*best) + kSourceSwitchMargin) {
-    return reason;
+  if ((reason == WaitReason::kNoSpace || reason == WaitReason::kNoTarget) &&
+      task.survivors.size() > 1 && !zone_.get_node(task.route.replaced).is_impaired &&
+      !assign_target(task, {task.route.replaced, task.route.source}, now)) {
+    return std::nullopt;
   }
-  return assign_target(task, {other->node, other->peer}, now);
+  return reason;
 }
 
-std::optional<WaitReason> CopyPlanner::assign_target(Task& task, const Source& source, Time now) {
-  if (is_saturated(source.node, outbound_loads_[source.node])) return WaitReason::kSourceBusy;
-  const Node* target = find_prepared_target(task, source, now);
-  if (target == nullptr) return select_target(task, source, now);
-  const Candidate* candidate = target->find_candidate(task.pair_id);
-  const std::uint64_t remaining_bytes = std::max(
-      subtract_saturating(task.stored_bytes, candidate == nullptr ? 0 : candidate->stored_bytes),
-      task.stored_bytes / kAssumedDeltaDivisor);
-  tracker_.assign_copy(
-      task, {source.node, target->index, source.replaced, remaining_bytes, remaining_bytes}, now);
+std::optional<WaitReason> CopyPlanner::assign_target(Task& task, const Route& route, Time now) {
+  const Load& outbound = outbound_loads_[route.source];
+  if (is_saturated(route.source, outbound, task.priority)) return WaitReason::kSourceBusy;
+  if (outbound.has_probe && zone_.get_node(route.source).is_impaired) {
+    return WaitReason::kUnreachable;
+  }
+  const Node* target = find_prepared_target(task, route, now);
+  if (target == nullptr) return select_target(task, route, now);
+  const std::uint64_t bytes = target->estimate_missing_bytes(task.pair_id, task.stored_bytes);
+  tracker_.assign_copy(task, {route.source, target->index, route.replaced, bytes, bytes}, now);
   return std::nullopt;
 }
 
-// A node that holds the most of a candidate, or that has been cleared for the volume.
-const Node* CopyPlanner::find_prepared_target(const Task& task, const Source& source,
+// The node whose copy of the volume lacks the least, or one that has been cleared for the volume.
+const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& route,
                                               Time now) const {
-  const Node& source_node = zone_.get_node(source.node);
+  const Node& source = zone_.get_node(route.source);
   const auto is_usable = [&](const Node& node) {
-    return node.is_in_service() && !node.is_impaired && !node.is_slow &&
-           node.rack != source_node.rack && node.index != source.replaced &&
-           source_node.can_reach(node) && !task.is_excluded(source.node, node.index, now);
+    return node.is_in_service() && !node.is_impaired && !node.is_slow && node.rack != source.rack &&
+           node.index != route.replaced && source.can_reach(node) &&
+           !task.is_excluded(route.source, node.index, now) &&
+           node.get_room_for(task.pair_id) >= task.size_bytes;
   };
   const Node* best = nullptr;
-  std::uint64_t best_bytes = 0;
   for (const NodeIndex index : zone_.find_candidate_holders(task.pair_id)) {
     const Node& node = zone_.get_node(index);
-    const Candidate& candidate = *node.find_candidate(task.pair_id);
-    if (candidate.is_complete || !is_usable(node) || candidate.stored_bytes < best_bytes) continue;
-    best = &node;
-    best_bytes = candidate.stored_bytes;
+    if (node.find_candidate(task.pair_id)->is_complete || !is_usable(node)) continue;
+    if (best == nullptr || node.estimate_missing_bytes(task.pair_id, task.stored_bytes) <
+                               best->estimate_missing_bytes(task.pair_id, task.stored_bytes)) {
+      best = &node;
+    }
   }
   if (best != nullptr || !task.cleared_target) return best;
   const Node& cleared = zone_.get_node(*task.cleared_target);
-  return is_usable(cleared) && cleared.space.get_free_bytes() >= task.size_bytes ? &cleared
-                                                                                 : nullptr;
+  return is_usable(cleared) ? &cleared : nullptr;
 }
 
-std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Source& source, Time now) {
-  if (busy_selection_count_ >= kMaxBusySelectionCount && task.size_bytes >= smallest_busy_size_) {
-    return WaitReason::kTargetBusy;
-  }
-  const Node& source_node = zone_.get_node(source.node);
-  // When all links are down, one pass would otherwise choose a target for every writer.
-  if (source_node.needs_probe && is_probe_budget_spent()) return WaitReason::kTargetBusy;
-  const bool is_urgent = priority_ < Priority::kIdle || task.get_writer_waiting_since();
-  if (!is_urgent && zone_.has_room(task.size_bytes, 0) &&
-      !zone_.has_room(task.size_bytes + zone_.get_slow_free_bytes(), policy_.writer_reserve)) {
-    return WaitReason::kSpaceReserved;
-  }
+// The last free space, and what queued writers need, goes to no copy that can wait.
+bool CopyPlanner::is_space_reserved(const Task& task) const {
+  const bool is_urgent = task.priority <= Priority::kWriter || task.get_writer_waiting_since() ||
+                         (task.move && task.move->reason == MoveReason::kMakeRoom);
+  return !is_urgent && zone_.has_room(task.size_bytes, 0) &&
+         !zone_.has_room(
+             task.size_bytes + zone_.get_slow_free_bytes() + queue_.get_demand().writer_space_bytes,
+             policy_.writer_reserve);
+}
 
+std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& route, Time now) {
+  if (is_space_reserved(task)) return WaitReason::kSpaceReserved;
+  const Node& source = zone_.get_node(route.source);
+  const Node& replaced = zone_.get_node(route.replaced);
   const bool is_standby = task.is_standby();
-  const Node& replaced = zone_.get_node(source.replaced);
+  const bool is_rebalancing = !task.is_degraded() && task.move->reason == MoveReason::kRebalance;
   bool has_excluded_node = false;
-  const auto penalize_node = [&](const Node& node) -> std::optional<double> {
+  const auto get_load = [&](const Node& node) -> std::optional<double> {
     ++pass_cost_;
-    if (node.index == source.replaced) return std::nullopt;
-    if (task.is_excluded(source.node, node.index, now)) {
+    if (node.index == route.replaced) return std::nullopt;
+    if (task.is_excluded(route.source, node.index, now)) {
       has_excluded_node = true;
       return std::nullopt;
     }
-    if (!task.is_degraded() && !node.is_healthy()) return std::nullopt;
+    if (!task.is_degraded() && (node.is_impaired || node.is_slow)) return std::nullopt;
     // A standby serves whichever member survives, and never evicts another.
     if (is_standby &&
         (node.rack == replaced.rack ||
          node.space.get_free_bytes() < task.size_bytes + node.space.get_standby_bytes())) {
       return std::nullopt;
     }
-    if (priority_ == Priority::kRebalance &&
+    if (is_rebalancing &&
         node.space.get_utilization() > replaced.space.get_utilization() - policy_.rebalance_gap) {
       return std::nullopt;
     }
     const Load& load = inbound_loads_[node.index];
-    if (is_saturated(node.index, load)) return NodeSelector::kBusyPenalty;
-    const std::uint64_t rate = std::max(load.rate, ledger_.get_inbound_rate(node.index));
-    return kInboundLoadWeight * static_cast<double>(rate) /
+    if (is_saturated(node.index, load, task.priority)) return HUGE_VAL;
+    return static_cast<double>(std::max(load.rate, ledger_.get_inbound_rate(node.index))) /
            static_cast<double>(limits_->node_caps[node.index]);
   };
-  const auto choice = selector_.select_node(task.size_bytes, &source_node, penalize_node);
-  if (!choice) {
-    if (has_excluded_node) return WaitReason::kRetryDelay;
-    return selector_.has_other_rack(source_node, source.replaced) ? WaitReason::kNoSpace
-                                                                  : WaitReason::kNoTarget;
+  const std::optional<NodeIndex> target = selector_.select_node(task.size_bytes, &source, get_load);
+  if (!target) {
+    if (has_excluded_node) return task.retry_reason;
+    return selector_.has_other_rack(source, route.replaced) ? WaitReason::kNoSpace
+                                                            : WaitReason::kNoTarget;
   }
-  pass_cost_ += kSelectionCost;
-  if (is_saturated(choice->node, inbound_loads_[choice->node])) {
-    ++busy_selection_count_;
-    smallest_busy_size_ = std::min(smallest_busy_size_, task.size_bytes);
-    return WaitReason::kTargetBusy;
+  if (is_saturated(*target, inbound_loads_[*target], task.priority)) return WaitReason::kTargetBusy;
+  if (outbound_loads_[route.source].has_probe && zone_.get_node(*target).is_impaired) {
+    return WaitReason::kUnreachable;
   }
   tracker_.assign_copy(
-      task, {source.node, choice->node, source.replaced, task.stored_bytes, task.stored_bytes},
-      now);
+      task, {route.source, *target, route.replaced, task.stored_bytes, task.stored_bytes}, now);
   return std::nullopt;
 }
 

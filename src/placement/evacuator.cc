@@ -9,15 +9,14 @@ namespace {
 
 // A node that is being cleared accepts no other replica, so few are cleared at a time.
 constexpr std::size_t kNodesPerClearing = 8;
-constexpr std::size_t kMaxClearingAttemptCount = 64;
-constexpr std::size_t kMaxInspectedNodeCount = 16;
-constexpr Duration kClearingTimeout = std::chrono::seconds(15);
+// In one run, of the volumes that need room, and of the nodes for each.
+constexpr std::size_t kMaxInspectedCount = 32;
 
 }  // namespace
 
 void Evacuator::evacuate_nodes(Time now) {
-  for (const Priority priority : {Priority::kSlowServer, Priority::kDrain}) {
-    for (const PairId pair_id : moves_.list_moves(priority)) {
+  for (const MoveReason reason : {MoveReason::kSlowServer, MoveReason::kDrain}) {
+    for (const PairId pair_id : moves_.list_moves(reason)) {
       const Node& node = zone_.get_node(moves_.get_moves().at(pair_id).replaced);
       if (!node.is_slow && node.mode != pb::SetServerMode::DRAINING) {
         moves_.cancel_move(pair_id, now);
@@ -33,10 +32,10 @@ void Evacuator::evacuate_nodes(Time now) {
         const ReportedReplica* other = zone_.get_node(replica.peer).find_replica(replica.pair_id);
         const bool is_written =
             replica.writes_per_second > 0 || (other != nullptr && other->writes_per_second > 0);
-        moves_.move_replica(node, replica, is_written ? Priority::kSlowServer : Priority::kDrain,
-                            now);
+        moves_.move_replica(node, replica, is_written ? Priority::kWriter : Priority::kMove,
+                            MoveReason::kSlowServer, now);
       } else if (node.mode == pb::SetServerMode::DRAINING) {
-        moves_.move_replica(node, replica, Priority::kDrain, now);
+        moves_.move_replica(node, replica, Priority::kMove, MoveReason::kDrain, now);
       }
     }
   }
@@ -44,7 +43,7 @@ void Evacuator::evacuate_nodes(Time now) {
 
 // A server that restarts in another rack can join its peer's.
 void Evacuator::separate_racks(Time now) {
-  for (const PairId pair_id : moves_.list_moves(Priority::kSharedRack)) {
+  for (const PairId pair_id : moves_.list_moves(MoveReason::kSharedRack)) {
     const Move& move = moves_.get_moves().at(pair_id);
     if (!zone_.get_node(move.source).shares_rack(zone_.get_node(move.replaced))) {
       moves_.cancel_move(pair_id, now);
@@ -56,7 +55,7 @@ void Evacuator::separate_racks(Time now) {
       const Node& peer = zone_.get_node(replica->peer);
       if (node.is_in_service() == peer.is_in_service() ? !replica->is_primary
                                                        : peer.is_in_service()) {
-        moves_.move_replica(node, *replica, Priority::kSharedRack, now);
+        moves_.move_replica(node, *replica, Priority::kExposed, MoveReason::kSharedRack, now);
       }
     }
   }
@@ -64,7 +63,7 @@ void Evacuator::separate_racks(Time now) {
 
 void Evacuator::make_room(Time now) {
   std::map<NodeIndex, std::uint64_t> leaving_bytes;
-  for (const PairId pair_id : moves_.list_moves(Priority::kMakeRoom)) {
+  for (const PairId pair_id : moves_.list_moves(MoveReason::kMakeRoom)) {
     const Task& task = moves_.get_task(pair_id);
     const bool is_stuck = task.blocked_until && task.wait_reason != WaitReason::kRetryDelay;
     if (is_stuck || zone_.get_node(task.move->replaced).cleared_for_volume_id == 0) {
@@ -89,37 +88,29 @@ void Evacuator::make_room(Time now) {
     entry = clearings_.erase(entry);
   }
 
+  // Clearing adds tasks to the queue.
   std::vector<Task*> tasks;
-  for (const auto& [key, task] : queue_.get_blocked_tasks()) {
-    const bool needs_room = task->is_degraded() || task->priority == Priority::kSharedRack ||
-                            task->priority == Priority::kDrain;
-    if (task->wait_reason == WaitReason::kNoSpace && needs_room && !task->cleared_target) {
-      tasks.push_back(task);
-    }
+  for (const auto& [key, task] : queue_.get_tasks_without_space()) {
+    if (task->priority == Priority::kBackground || tasks.size() == kMaxInspectedCount) break;
+    const bool is_optional = !task->is_degraded() && task->move->reason <= MoveReason::kMakeRoom;
+    if (!is_optional && !task->cleared_target) tasks.push_back(task);
   }
-  const auto last =
-      tasks.begin() + std::min<std::ptrdiff_t>(std::ssize(tasks), kMaxClearingAttemptCount);
-  std::ranges::partial_sort(tasks, last, {}, [](const Task* task) {
-    return std::tuple(task->priority, task->size_bytes, task->pair_id);
-  });
-  for (auto task = tasks.begin(); task != last; ++task) {
+  for (Task* task : tasks) {
     if (clearings_.size() > zone_.get_free_index().size() / kNodesPerClearing) break;
-    start_clearing(**task, cleared_bytes, now);
+    start_clearing(*task, cleared_bytes, now);
   }
 }
 
 void Evacuator::start_clearing(Task& task, std::uint64_t& cleared_bytes, Time now) {
   // Moves only gather free space. If the zone as a whole lacks it, they would waste the budget.
-  const double reserve = task.priority < Priority::kIdle ? 0 : policy_.writer_reserve;
+  const double reserve = task.priority <= Priority::kWriter ? 0 : policy_.writer_reserve;
   if (!zone_.has_room(cleared_bytes + task.size_bytes, reserve)) return;
-  const Node& source =
-      zone_.get_node(task.is_degraded() ? task.survivors.front().node : task.move->source);
-  const NodeIndex replaced = task.is_degraded() ? task.survivors.front().peer : task.move->replaced;
+  const Node& source = zone_.get_node(task.route.source);
   std::size_t inspected_count = 0;
   for (const auto& [free_bytes, index] : zone_.get_free_index()) {
     Node& node = zone_.get_node(index);
-    if (node.rack == source.rack || index == replaced || !node.is_healthy()) continue;
-    if (free_bytes >= task.size_bytes || ++inspected_count > kMaxInspectedNodeCount) return;
+    if (node.rack == source.rack || index == task.route.replaced || !node.is_healthy()) continue;
+    if (free_bytes >= task.size_bytes || ++inspected_count > kMaxInspectedCount) return;
     const std::uint64_t missing_bytes = task.size_bytes - free_bytes;
     if (select_replicas(node, missing_bytes).empty()) continue;
     cleared_bytes += missing_bytes;
@@ -146,9 +137,11 @@ bool Evacuator::continue_clearing(PairId pair_id, Clearing& clearing, std::uint6
   }
   for (const ReportedReplica* replica :
        select_replicas(node, subtract_saturating(missing_bytes, leaving_bytes))) {
-    moves_.move_replica(node, *replica, Priority::kMakeRoom, now);
+    moves_.move_replica(node, *replica, std::max(task->priority, Priority::kWriter),
+                        MoveReason::kMakeRoom, now);
   }
-  return now - clearing.progressed_at < kClearingTimeout;
+  // Time for a cancelled move's cooldown, its next attempt and the inventory that shows it.
+  return now - clearing.progressed_at < 3 * kInventoryTimeout;
 }
 
 std::vector<const ReportedReplica*> Evacuator::select_replicas(const Node& node,

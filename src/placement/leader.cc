@@ -10,19 +10,11 @@
 namespace bulkhead::placement {
 namespace {
 
-using std::chrono::milliseconds;
-
-// Space that a delete has freed shows in the next report.
-constexpr Duration kParkingTime = kReportInterval + milliseconds(150);
-constexpr Duration kParkedRetryInterval = milliseconds(50);
 constexpr std::size_t kMaxParkedRequestCount = 4096;
 // Until most nodes have found a new leader, new volumes would concentrate on the first few.
-constexpr Duration kWarmUpTime = milliseconds(1000);
-constexpr Duration kTotalsInterval = std::chrono::seconds(1);
-
-// A status call costs one token, and one more for every kEntriesPerToken entries and servers.
+constexpr Duration kWarmUpTime = std::chrono::seconds(1);
+// A status call costs one token, and one more for every ten entries and servers.
 constexpr double kStatusTokensPerSecond = 10000;
-constexpr double kEntriesPerToken = 10;
 constexpr std::size_t kMaxUnsentBytes = 16 * kMiB;
 
 }  // namespace
@@ -61,7 +53,7 @@ Status Leader::apply_record(const pb::PlacementRecord& record) {
 }
 
 void Leader::save_totals() {
-  totals_timer_.start(kTotalsInterval, [this] { save_totals(); });
+  totals_timer_.start(2 * kReportInterval, [this] { save_totals(); });
   if (store_.is_busy() || scheduler_.get_totals() == saved_totals_) return;
   store_.update_record(
       [totals = scheduler_.get_totals()](pb::PlacementRecord& record) {
@@ -117,7 +109,8 @@ void Leader::handle_request(CallerId caller_id, const Frame& frame) {
 
   const Duration timeout = to_duration(request.timeout_ms());
   const bool can_park = parked_requests_.size() < kMaxParkedRequestCount;
-  const Time parked_until = std::max(now + kParkingTime, elected_at_ + kWarmUpTime);
+  // Space that a delete has freed shows in the next report.
+  const Time parked_until = std::max(now + kReportTimeout, elected_at_ + kWarmUpTime);
   ParkedRequest parked{caller_id, std::move(request),
                        can_park ? std::min(parked_until, now + timeout / 2) : now, now + timeout};
   if (!serve_space_request(parked, now)) park_request(std::move(parked));
@@ -150,7 +143,7 @@ bool Leader::serve_space_request(const ParkedRequest& parked, Time now) {
 void Leader::park_request(ParkedRequest parked) {
   parked_requests_.push_back(std::move(parked));
   if (retry_timer_.is_pending()) return;
-  retry_timer_.start(kParkedRetryInterval, [this] { retry_parked_requests(); });
+  retry_timer_.start(kCheckInterval, [this] { retry_parked_requests(); });
 }
 
 void Leader::retry_parked_requests() {
@@ -169,8 +162,7 @@ void Leader::serve_status_request(CallerId caller_id, const pb::PlacementRequest
   }
   pb::PlacementReply reply;
   const auto& status = *reply.mutable_recovery_status() = get_status(request.get_recovery_status());
-  status_bucket_.consume(1 + (status.entries_size() + status.servers_size()) / kEntriesPerToken,
-                         now);
+  status_bucket_.consume(1 + (status.entries_size() + status.servers_size()) / 10, now);
   send_reply(caller_id, request.request_id(), {}, std::move(reply));
 }
 

@@ -1,11 +1,6 @@
 #include "placement/move_registry.h"
 
 namespace bulkhead::placement {
-namespace {
-
-constexpr Duration kCooldown = std::chrono::seconds(5);
-
-}  // namespace
 
 const Node* MoveRegistry::find_paired_peer(const Node& node, const ReportedReplica& replica) const {
   const Node& peer = zone_.get_node(replica.peer);
@@ -18,14 +13,15 @@ const Node* MoveRegistry::find_paired_peer(const Node& node, const ReportedRepli
 }
 
 bool MoveRegistry::move_replica(const Node& node, const ReportedReplica& replica, Priority priority,
-                                Time now) {
+                                MoveReason reason, Time now) {
   if (moved_at_.contains(replica.pair_id) || find_paired_peer(node, replica) == nullptr) {
     return false;
   }
   // A move that has ended since refresh_moves() starts its cooldown there.
   const Task* task = queue_.find_task(replica.pair_id);
   if (moves_.contains(replica.pair_id) && (task == nullptr || !task->move)) return false;
-  const Move move{.priority = priority, .source = replica.peer, .replaced = node.index};
+  const Move move{
+      .priority = priority, .reason = reason, .source = replica.peer, .replaced = node.index};
   if (!tracker_.add_move(replica, move, now)) return false;
   moves_[replica.pair_id] = move;
   return true;
@@ -54,14 +50,23 @@ void MoveRegistry::cancel_move(PairId pair_id, Time now) {
 }
 
 void MoveRegistry::refresh_moves(Time now) {
-  const auto is_expired = [&](const auto& entry) { return now - entry.second >= kCooldown; };
+  const auto is_expired = [&](const auto& entry) {
+    return now - entry.second >= kInventoryTimeout;
+  };
   absl::erase_if(moved_at_, is_expired);
   absl::erase_if(handed_over_at_, is_expired);
   absl::erase_if(moves_, [&](const auto& entry) {
     const auto& [pair_id, move] = entry;
     Task* task = queue_.find_task(pair_id);
     if (task != nullptr && task->move) {
-      if (zone_.get_node(move.source).is_reporting) return false;
+      if (const Node& source = zone_.get_node(move.source); source.is_reporting) {
+        const ReportedReplica* replica = source.find_replica(pair_id);
+        if (replica != nullptr && !task->is_degraded()) {
+          task->size_bytes = replica->size_bytes;
+          task->stored_bytes = replica->stored_bytes;
+        }
+        return false;
+      }
       // The candidate stays: the other member may resume it.
       tracker_.cancel_move(*task, now);
     }
@@ -70,10 +75,10 @@ void MoveRegistry::refresh_moves(Time now) {
   });
 }
 
-std::vector<PairId> MoveRegistry::list_moves(Priority priority) const {
+std::vector<PairId> MoveRegistry::list_moves(MoveReason reason) const {
   std::vector<PairId> pair_ids;
   for (const auto& [pair_id, move] : moves_) {
-    if (move.priority == priority) pair_ids.push_back(pair_id);
+    if (move.reason == reason) pair_ids.push_back(pair_id);
   }
   return pair_ids;
 }

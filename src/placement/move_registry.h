@@ -18,17 +18,18 @@ class MoveRegistry {
       : zone_(zone), queue_(queue), tracker_(tracker), outbox_(outbox) {}
 
   // Moves `replica` off `node`, with its peer as the source. Returns whether it did.
-  bool move_replica(const Node& node, const ReportedReplica& replica, Priority priority, Time now);
+  bool move_replica(const Node& node, const ReportedReplica& replica, Priority priority,
+                    MoveReason reason, Time now);
   // Swaps the roles if `replica` is the primary and its peer is fit. Returns whether it did.
   bool swap_roles(const Node& node, const ReportedReplica& replica, Time now);
   // Deletes the move's candidate too. A move that is cutting over continues.
   void cancel_move(PairId pair_id, Time now);
-  // Forgets the moves that have ended.
+  // Forgets the moves that have ended, and follows the sizes of the others.
   void refresh_moves(Time now);
 
   [[nodiscard]] const Moves& get_moves() const { return moves_; }
   [[nodiscard]] const Task& get_task(PairId pair_id) const { return *queue_.find_task(pair_id); }
-  [[nodiscard]] std::vector<PairId> list_moves(Priority priority) const;
+  [[nodiscard]] std::vector<PairId> list_moves(MoveReason reason) const;
 
  private:
   // The peer's node, if it is up and agrees that the two are a pair.

@@ -1,41 +1,18 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
-#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <vector>
 
 #include "placement/policy.h"
+#include "placement/saturating.h"
 #include "placement/space_account.h"
-#include "protocol/timing.h"
+#include "placement/timing.h"
 
 namespace bulkhead::placement {
-
-inline bool is_recent(const std::optional<Time>& time, Duration limit, Time now) {
-  return time && now - *time < limit;
-}
-
-// A count of events in which each one's weight halves every `half_life`.
-class DecayingCount {
- public:
-  explicit DecayingCount(Duration half_life) : half_life_(half_life) {}
-
-  void increment(Time now) {
-    value_ = get_value(now) + 1;
-    updated_at_ = now;
-  }
-  void reset() { value_ = 0; }
-  [[nodiscard]] double get_value(Time now) const {
-    if (value_ == 0) return 0;
-    return value_ * std::exp2(-to_seconds(now - updated_at_) / to_seconds(half_life_));
-  }
-
- private:
-  Duration half_life_;
-  double value_ = 0;
-  Time updated_at_;
-};
 
 // A member replica, from its node's last inventory.
 struct ReportedReplica {
@@ -69,9 +46,7 @@ struct Node {
 
   bool has_session = false;  // `description` is then the node's own, and its record may be older.
   bool is_reporting = false;
-  bool has_exited = false;  // It closed its connection, which a link failure does not do.
   std::optional<Time> reported_at;
-  std::optional<Time> started_at;
   std::optional<Time> resigned_at;
 
   SpaceAccount space;
@@ -86,22 +61,23 @@ struct Node {
 
   std::vector<NodeIndex> unreachable_nodes;
   std::vector<NodeIndex> slow_nodes;
-  std::size_t unreachable_from_count = 0;
-  // The degraded replicas, on other nodes, whose peer is this node.
-  std::size_t missed_replica_count = 0;
-  DecayingCount outages{std::chrono::seconds(120)};
-  DecayingCount copy_failures{std::chrono::seconds(10)};
-  std::optional<Time> copy_progressed_at;
+  // The pairs of the degraded replicas, on other nodes, whose peer is this node.
+  absl::flat_hash_set<PairId> missed_pair_ids;
 
-  // Derived by connectivity.h and SlowNodeDetector.
-  bool is_blamed = false;           // The cause of most of the link failures that involve it.
-  bool is_impaired = false;         // Silent, blamed, or unreachable for most of its peers.
-  std::optional<Time> impaired_at;  // When it last was.
-  bool is_flapping = false;
+  // Derived by ZoneMap and SlowNodeDetector.
+  std::size_t failed_link_count = 0;  // Reported by either end, and only to nodes that report.
+  bool is_impaired = false;           // Silent, or most of its links have failed.
+  std::optional<Time> impaired_at;    // When it last was, unless that is long ago.
+  bool is_flapping = false;           // It has become impaired again while `impaired_at` was set.
   bool is_slow = false;
-  bool needs_probe = false;         // A copy from or to it will probably fail.
-  double connectivity_penalty = 0;  // 0 for a node without recent trouble, about 1 per symptom.
 
+  [[nodiscard]] std::uint64_t get_bandwidth() const {
+    return description.bandwidth_bytes_per_second();
+  }
+  // Its server has come back with another disk, or has been removed.
+  [[nodiscard]] bool is_replaced() const {
+    return description.has_member() && !is_registered && !is_reporting;
+  }
   [[nodiscard]] const std::string& get_server_name() const {
     return description.member().server_name();
   }
@@ -126,6 +102,23 @@ struct Node {
   [[nodiscard]] const Candidate* find_candidate(PairId pair_id) const {
     const auto found = std::ranges::lower_bound(candidates, pair_id, {}, &Candidate::pair_id);
     return found != candidates.end() && found->pair_id == pair_id ? &*found : nullptr;
+  }
+  // The size up to which a replica of the pair fits.
+  [[nodiscard]] std::uint64_t get_room_for(PairId pair_id) const {
+    const Candidate* candidate = find_candidate(pair_id);
+    return space.get_free_bytes() +
+           (candidate == nullptr || candidate->is_standby ? 0 : candidate->size_bytes);
+  }
+  // What a copy to this node would send, if the source has `stored_bytes`.
+  [[nodiscard]] std::uint64_t estimate_missing_bytes(PairId pair_id,
+                                                     std::uint64_t stored_bytes) const {
+    // Until the source has listed the changes, this part of a candidate is taken to be outdated.
+    // Rates follow the remaining bytes, and the list itself is paced (journal/write-stall.md).
+    constexpr std::uint64_t kAssumedDeltaDivisor = 64;
+    const Candidate* candidate = find_candidate(pair_id);
+    if (candidate == nullptr) return stored_bytes;
+    return std::max(subtract_saturating(stored_bytes, candidate->stored_bytes),
+                    stored_bytes / kAssumedDeltaDivisor);
   }
 };
 

@@ -3,16 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "coordination/shared_keys.h"
+#include "placement/timing.h"
 #include "protocol/node_record.pb.h"
 
 namespace bulkhead::placement {
-namespace {
-
-constexpr Duration kPollInterval = std::chrono::seconds(5);
-constexpr Duration kRefreshInterval = std::chrono::milliseconds(100);
-constexpr Duration kRefreshIntervalPerNode = std::chrono::microseconds(500);
-
-}  // namespace
 
 NodeDirectory::NodeDirectory(Runtime& runtime, Etcd& etcd, Observer observer)
     : runtime_(runtime), etcd_(etcd), observer_(std::move(observer)), timer_(runtime) {
@@ -49,9 +43,9 @@ void NodeDirectory::read_records() {
 }
 
 void NodeDirectory::schedule_read() {
-  const Duration refresh_interval =
-      kRefreshInterval + kRefreshIntervalPerNode * std::ssize(descriptions_);
-  const Time time = read_at_ + (is_refresh_requested_ ? refresh_interval : kPollInterval);
+  // Reading a record from etcd costs as much as examining 256 items in memory.
+  const Duration refresh_interval = kCheckInterval + get_work_interval(256 * descriptions_.size());
+  const Time time = read_at_ + (is_refresh_requested_ ? refresh_interval : kInventoryTimeout);
   timer_.start(std::max(time - runtime_.get_time(), Duration::zero()), [this] { read_records(); });
 }
 

@@ -6,27 +6,20 @@ namespace bulkhead::placement {
 namespace {
 
 constexpr std::size_t kSampleCount = 8;
-// For when the first samples hold no good node.
-constexpr std::size_t kWideSampleCount = 48;
-constexpr std::size_t kMaxIndexScanCount = 256;
-
 // In units of utilization: a pair past the peer limit is formed only to correct this imbalance.
 constexpr double kExcessPeerPenalty = 0.1;
-// Without these, equally full nodes form the same pairs again and again, and all volumes of a
-// failed node have the same source.
+// Without this bonus, and some noise, equally full nodes form the same pairs again and again, and
+// all volumes of a failed node have the same source.
 constexpr double kNewPeerBonus = 0.02;
-constexpr double kMaxNoise = 0.005;
-constexpr double kConnectivityWeight = 4;
 
 }  // namespace
 
-std::optional<NodeSelector::Choice> NodeSelector::select_node(std::uint64_t size_bytes,
-                                                              const Node* partner,
-                                                              Penalizer penalizer) {
+std::optional<NodeIndex> NodeSelector::select_node(std::uint64_t size_bytes, const Node* partner,
+                                                   LoadFunction get_load) {
   const ZoneMap::FreeIndex& free_index = zone_.get_free_index();
   if (free_index.empty() || free_index.begin()->first < size_bytes) return std::nullopt;
-
-  std::optional<Choice> best;
+  std::optional<NodeIndex> best;
+  Score best_score;
   const auto consider_node = [&](NodeIndex index) {
     const Node& node = zone_.get_node(index);
     if (!node.is_in_service() || node.cleared_for_volume_id != 0 ||
@@ -34,11 +27,12 @@ std::optional<NodeSelector::Choice> NodeSelector::select_node(std::uint64_t size
         (partner != nullptr && node.rack == partner->rack)) {
       return;
     }
-    const std::optional<double> penalty = penalizer(node);
-    if (!penalty) return;
-    const double noise = kMaxNoise * std::ldexp(static_cast<double>(random_()), -64);
-    const double score = *penalty + score_node(node, size_bytes, partner) + noise;
-    if (!best || score < best->score) best = {index, score};
+    const std::optional<double> load = get_load(node);
+    if (!load) return;
+    const Score score = score_node(node, *load, size_bytes, partner);
+    if (best && score >= best_score) return;
+    best = index;
+    best_score = score;
   };
   const auto sample_zone = [&](std::size_t sample_count) {
     const std::size_t node_count = zone_.get_nodes().size();
@@ -48,9 +42,11 @@ std::optional<NodeSelector::Choice> NodeSelector::select_node(std::uint64_t size
     }
   };
   // A copy that will probably fail is not worth a long search: the zone may have no healthy node.
-  const double good_score =
-      partner != nullptr && partner->needs_probe ? kUnreachablePenalty : kBusyPenalty;
-  const auto has_good_node = [&] { return best && best->score < good_score; };
+  const auto has_good_node = [&] {
+    return best && !best_score.is_unreachable &&
+           ((partner != nullptr && partner->is_impaired) ||
+            (!best_score.is_unhealthy && !best_score.is_saturated));
+  };
 
   if (partner != nullptr && !partner->peers.empty()) {
     for (std::size_t i = 0; i < kSampleCount; ++i) {
@@ -58,30 +54,34 @@ std::optional<NodeSelector::Choice> NodeSelector::select_node(std::uint64_t size
     }
   }
   sample_zone(kSampleCount);
-  if (!has_good_node()) sample_zone(kWideSampleCount);
+  const std::size_t wide_count = kSampleCount * kSampleCount;
+  if (!has_good_node()) sample_zone(wide_count);
   std::size_t scanned_count = 0;
   for (const auto& [free_bytes, index] : free_index) {
     // Without any usable node yet the scan goes on: one large, empty rack must not hide the rest.
-    if (has_good_node() || free_bytes < size_bytes ||
-        (best && ++scanned_count > kMaxIndexScanCount)) {
-      break;
-    }
+    if (has_good_node() || free_bytes < size_bytes || (best && ++scanned_count > wide_count)) break;
     consider_node(index);
   }
   return best;
 }
 
-double NodeSelector::score_node(const Node& node, std::uint64_t size_bytes,
-                                const Node* partner) const {
-  double score = node.space.get_utilization(size_bytes) +
-                 kConnectivityWeight * node.connectivity_penalty +
-                 (node.is_healthy() ? 0 : kUnhealthyPenalty);
+NodeSelector::Score NodeSelector::score_node(const Node& node, double load,
+                                             std::uint64_t size_bytes, const Node* partner) {
+  const double noise = kNewPeerBonus * std::ldexp(static_cast<double>(random_()), -66);
+  // A node with failed links, or with a recent outage, ranks like a full one.
+  Score score{
+      .is_unhealthy = !node.is_healthy(),
+      .is_saturated = std::isinf(load),
+      .usage =
+          node.space.get_utilization(size_bytes) + load + noise + (node.impaired_at ? 1 : 0) +
+          static_cast<double>(node.failed_link_count) / static_cast<double>(node.peers.size() + 1)};
   if (partner == nullptr) return score;
   // Not ruled out: the report may be old, and a failed attempt costs less than a stalled writer.
-  if (!partner->can_reach(node)) score += kUnreachablePenalty;
+  score.is_unreachable = !partner->can_reach(node);
   if (partner->has_peer(node.index)) return score;
   const bool is_at_limit = std::max(node.peers.size(), partner->peers.size()) >= policy_.peer_limit;
-  return score + (is_at_limit ? kExcessPeerPenalty : -kNewPeerBonus);
+  score.usage += is_at_limit ? kExcessPeerPenalty : -kNewPeerBonus;
+  return score;
 }
 
 bool NodeSelector::has_other_rack(const Node& partner, NodeIndex ignored_node) const {

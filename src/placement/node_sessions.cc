@@ -5,12 +5,22 @@
 namespace bulkhead::placement {
 namespace {
 
-// Reports of this long share one leadership check. A node's first report waits less.
+// Reports of this long share one leadership check. A node's first report does not wait.
 constexpr Duration kConfirmationDelay = std::chrono::milliseconds(200);
-constexpr Duration kFirstConfirmationDelay = std::chrono::milliseconds(5);
 // Much shorter than the timeout of TCP keepalive.
 constexpr Duration kSessionTimeout = std::chrono::seconds(10);
 constexpr std::size_t kMaxUnsentBytesPerNode = kMiB;
+
+// Gives `report` the lists that it omits and that the unapplied `previous` has.
+void carry_over_lists(pb::NodeReport& previous, pb::NodeReport& report) {
+  if (!report.has_inventory() && previous.has_inventory()) {
+    report.mutable_inventory()->Swap(previous.mutable_inventory());
+  }
+  if (report.is_degraded_list_omitted()) {
+    report.set_is_degraded_list_omitted(previous.is_degraded_list_omitted());
+    report.mutable_degraded_replicas()->Swap(previous.mutable_degraded_replicas());
+  }
+}
 
 }  // namespace
 
@@ -56,12 +66,12 @@ void NodeSessions::handle_frame(SessionId id, const Frame& frame) {
   session.active_at = runtime_.get_time();
   if (!session.unconfirmed_receipt) unconfirmed_session_ids_.push_back(id);
   session.unconfirmed_receipt = {report.number(), session.active_at};
-  schedule_confirmation(session.confirmed_receipt ? kConfirmationDelay : kFirstConfirmationDelay);
+  schedule_confirmation(session.confirmed_receipt ? kConfirmationDelay : Duration::zero());
 
   if (!session.pending_report) {
     pending_session_ids_.push_back(id);
-  } else if (!report.has_inventory() && session.pending_report->has_inventory()) {
-    report.mutable_inventory()->Swap(session.pending_report->mutable_inventory());
+  } else {
+    carry_over_lists(*session.pending_report, report);
   }
   session.pending_report = std::move(report);
   request_run();

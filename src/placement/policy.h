@@ -24,7 +24,7 @@ struct Settings {
   bool is_rebalancing_enabled = true;
   bool is_standby_enabled = true;
   // The fraction of a node's bandwidth, in each direction, that copies may use.
-  double server_cap = 0.5;
+  double server_cap = 1;
   std::map<std::string, ServerMode> server_modes;
   std::set<PairId> prioritized_volume_ids;
 };
@@ -36,18 +36,17 @@ struct Policy {
   bool is_shortest_first = true;
   bool is_writer_first = true;
   // A copy that has waited this long ranks like one of half its size.
-  Duration aging_time = std::chrono::seconds(60);
-  // The fraction of the bytes of a tenant's earlier copies that counts against its next one.
+  Duration aging_time = std::chrono::minutes(3);
+  // What each queued copy of a tenant adds to the apparent size of its next one of a similar size.
   double tenant_weight = 0.01;
 
-  // How long a degraded volume without a waiting writer leaves its peer to rejoin.
+  // How long a degraded volume without a waiting writer leaves its peer to return: if the peer is
+  // down, if several servers are, and if the peer is up or in maintenance.
   Duration isolated_hold_down = std::chrono::seconds(4);
   Duration correlated_hold_down = std::chrono::seconds(60);
-  Duration maintenance_hold_down = std::chrono::minutes(15);
-  // How long after the source's start even a writer waits: its peer is probably starting too.
-  // Twice as long once the peer reports.
-  Duration startup_hold_down = std::chrono::seconds(5);
-  bool is_copy_count_limited = true;
+  Duration long_hold_down = std::chrono::minutes(15);
+  // How long even a writer waits for a peer to start, or for a relay to a peer that is up.
+  Duration reconnect_timeout = std::chrono::seconds(5);
 
   // Fractions of the zone's capacity that new volumes, and copies of idle volumes, leave free.
   double recovery_reserve = 0.06;
@@ -60,7 +59,7 @@ struct Policy {
   double rebalance_gap = 0.15;
   // A busy volume gets a standby if it stores this much and a full copy would take this long.
   std::uint64_t standby_minimum_bytes = kGiB;
-  Duration standby_minimum_copy_time = std::chrono::seconds(5);
+  Duration standby_minimum_copy_time = std::chrono::milliseconds(2500);
 };
 
 }  // namespace bulkhead::placement

@@ -6,17 +6,17 @@
 namespace bulkhead::placement {
 namespace {
 
+// In one run, and likewise for role swaps.
 constexpr std::size_t kMovesPerNode = 8;
 // A role swap changes this difference by 4, so at a lower threshold it would only reverse it.
 constexpr std::int64_t kPrimaryExcessGap = 6;
-constexpr std::size_t kRoleSwapsPerNode = 16;
 
 }  // namespace
 
 void Rebalancer::balance_space(Time now) {
   std::set<NodeIndex> busy_nodes;
   std::size_t move_count = 0;
-  for (const PairId pair_id : moves_.list_moves(Priority::kRebalance)) {
+  for (const PairId pair_id : moves_.list_moves(MoveReason::kRebalance)) {
     const Task& task = moves_.get_task(pair_id);
     if (task.blocked_until) {
       moves_.cancel_move(pair_id, now);
@@ -60,7 +60,8 @@ void Rebalancer::balance_space(Time now) {
     for (const ReportedReplica* replica : replicas) {
       if (move_count == move_limit) break;
       if (replica->size_bytes <= excess_bytes &&
-          moves_.move_replica(*node, *replica, Priority::kRebalance, now)) {
+          moves_.move_replica(*node, *replica, Priority::kBackground, MoveReason::kRebalance,
+                              now)) {
         excess_bytes -= replica->size_bytes;
         ++move_count;
       }
@@ -73,7 +74,7 @@ void Rebalancer::balance_primaries(Time now) {
     Node& node = zone_.get_node(index);
     std::size_t role_swap_count = 0;
     for (const ReportedReplica& replica : node.replicas) {
-      if (node.primary_excess <= 0 || role_swap_count == kRoleSwapsPerNode) break;
+      if (node.primary_excess <= 0 || role_swap_count == kMovesPerNode) break;
       Node& peer = zone_.get_node(replica.peer);
       if (node.primary_excess - peer.primary_excess >= kPrimaryExcessGap && peer.is_healthy() &&
           moves_.swap_roles(node, replica, now)) {
@@ -86,7 +87,7 @@ void Rebalancer::balance_primaries(Time now) {
 }
 
 void Rebalancer::cancel_moves(Time now) {
-  for (const PairId pair_id : moves_.list_moves(Priority::kRebalance)) {
+  for (const PairId pair_id : moves_.list_moves(MoveReason::kRebalance)) {
     moves_.cancel_move(pair_id, now);
   }
 }

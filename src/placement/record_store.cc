@@ -4,6 +4,7 @@
 
 #include "coordination/shared_keys.h"
 #include "protocol/feature_level.h"
+#include "protocol/timing.h"
 
 namespace bulkhead::placement {
 namespace {
@@ -11,7 +12,6 @@ namespace {
 constexpr const char* kRecordKey = "placement/state";
 static_assert(std::string_view(kRecordKey).starts_with(kPlacementPrefix), "backups would omit it");
 constexpr Duration kEtcdTimeout = std::chrono::seconds(2);
-constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
 constexpr std::size_t kMaxQueuedUpdateCount = 1024;
 
 }  // namespace
@@ -45,7 +45,8 @@ void RecordStore::read_record(bool must_rewrite) {
       spdlog::warn("cannot load {}: {}", kRecordKey, get_message(status));
       // Their callers give up, and must not be surprised by them much later.
       for (Update& update : std::exchange(updates_, {})) update.completion(status);
-      return retry_timer_.start(kRetryDelay, [this, must_rewrite] { read_record(must_rewrite); });
+      return retry_timer_.start(kReportInterval,
+                                [this, must_rewrite] { read_record(must_rewrite); });
     }
     is_busy_ = false;
     if (must_rewrite || !updates_.empty()) write_record();
@@ -91,7 +92,7 @@ void RecordStore::write_record() {
     for (Completion& completion : completions) completion(status);
     if (!status.ok()) {
       // The transaction may still commit. Rewriting what etcd holds then rules that out.
-      return retry_timer_.start(kRetryDelay, [this] { read_record(/*must_rewrite=*/true); });
+      return retry_timer_.start(kReportInterval, [this] { read_record(/*must_rewrite=*/true); });
     }
     is_busy_ = false;
     if (!updates_.empty()) write_record();

@@ -1,36 +1,14 @@
 #include "placement/recovery_queue.h"
 
-#include <algorithm>
+#include <bit>
 #include <cmath>
+#include <queue>
 
 namespace bulkhead::placement {
-namespace {
-
-// A started copy yields only to one that is clearly cheaper, so that equals do not alternate.
-constexpr double kStartedCostFactor = 0.8;
-// What any copy costs besides its data. It also lets empty volumes age.
-constexpr double kSetupCost = 64 * kKiB;
-
-constexpr std::size_t kPrefetchDistance = 8;
-constexpr std::size_t kCacheLineSize = 64;
-
-void prefetch_task(const Task& task) {
-  for (std::size_t offset = 0; offset < sizeof(Task); offset += kCacheLineSize) {
-    __builtin_prefetch(reinterpret_cast<const char*>(&task) + offset);
-  }
-}
-
-RecoveryQueue::Rank get_rank(const Task& task) { return {task.priority, task.cost, task.pair_id}; }
-
-}  // namespace
 
 Task& RecoveryQueue::intern_task(PairId pair_id) {
-  const auto [found, is_new] = tasks_.try_emplace(pair_id);
-  Task& task = found->second;
-  if (is_new) {
-    task.pair_id = pair_id;
-    ready_.emplace(get_rank(task), &task);
-  }
+  Task& task = tasks_[pair_id];
+  task.pair_id = pair_id;
   return task;
 }
 
@@ -44,106 +22,144 @@ const Task* RecoveryQueue::find_task(PairId pair_id) const {
   return found == tasks_.end() ? nullptr : &found->second;
 }
 
-void RecoveryQueue::unlink_task(const Task& task) {
-  if (task.blocked_until) {
-    blocked_.erase({*task.blocked_until, task.pair_id});
-  } else {
-    ready_.erase(get_rank(task));
+void RecoveryQueue::unlink_task(Task& task) {
+  QueueLinks& links = task.links;
+  demand_ -= std::exchange(links.demand, {});
+  if (const auto until = std::exchange(task.blocked_until, std::nullopt)) {
+    blocked_.erase({*until, task.pair_id});
   }
+  if (const auto size_bytes = std::exchange(links.missing_space, std::nullopt)) {
+    without_space_.erase({task.priority, *size_bytes, task.pair_id});
+  }
+  const std::optional<double> rank = std::exchange(links.rank, std::nullopt);
+  if (!rank) return;
+  ReadyClass& ready = ready_[task.priority];
+  if (!links.source) {
+    ready.started.erase({*rank, task.pair_id});
+    return;
+  }
+  const auto list = ready.unstarted_by_source.find(*links.source);
+  list->second.erase({*rank, task.pair_id});
+  if (list->second.empty()) ready.unstarted_by_source.erase(list);
 }
 
 void RecoveryQueue::remove_task(Task& task) {
   unlink_task(task);
+  set_tenant_group(task, std::nullopt);
   tasks_.erase(PairId{task.pair_id});
 }
 
 void RecoveryQueue::make_ready(Task& task, Priority priority) {
   unlink_task(task);
-  task.blocked_until.reset();
-  if (task.priority != priority) task.tenant_bytes_ahead = 0;
-  // A newcomer is charged what its tenant has been served, or it would preempt every running copy.
-  task.tenant_bytes_ahead =
-      std::max(task.tenant_bytes_ahead, served_bytes_[{priority, task.tenant}]);
   task.priority = priority;
-  task.cost = compute_cost(task);
-  ready_.emplace(get_rank(task), &task);
+  set_tenant_group(task, TenantGroup(priority, task.tenant, std::bit_width(task.stored_bytes)));
+  task.links.rank = compute_rank(task);
+  task.links.source = task.assignment ? std::nullopt : std::optional(task.route.source);
+  ReadyClass& ready = ready_[priority];
+  TaskList& list = task.assignment ? ready.started : ready.unstarted_by_source[task.route.source];
+  list.emplace(std::pair(*task.links.rank, task.pair_id), &task);
+  add_demand(task);
 }
 
 void RecoveryQueue::block_task(Task& task, Priority priority, WaitReason reason, Time until) {
+  // Most updates of a task in a hold-down leave its position as it is.
+  if (reason == WaitReason::kHoldDown && task.wait_reason == reason &&
+      task.blocked_until == until && task.priority == priority) {
+    demand_ -= std::exchange(task.links.demand, {});
+    return add_demand(task);
+  }
   unlink_task(task);
   task.blocked_until = until;
   task.priority = priority;
   task.wait_reason = reason;
   blocked_.emplace(std::pair(until, task.pair_id), &task);
+  if (reason == WaitReason::kNoSpace && !task.cleared_target) {
+    task.links.missing_space = task.size_bytes;
+    without_space_.emplace(std::tuple(priority, task.size_bytes, task.pair_id), &task);
+  }
+  add_demand(task);
 }
 
-void RecoveryQueue::charge_tenant(const Task& task, std::uint64_t copied_bytes) {
-  served_bytes_[{task.priority, task.tenant}] += static_cast<double>(copied_bytes);
+void RecoveryQueue::add_demand(Task& task) {
+  ++update_count_;
+  Demand& demand = task.links.demand;
+  if (!task.blocked_until && !task.is_standby()) {
+    demand.backlog_bytes = std::min(task.get_remaining_bytes(), kGiB);
+  }
+  if (task.is_degraded()) {
+    demand.degraded_count = 1;
+    if (!task.assignment) demand.space_bytes = task.size_bytes;
+    if (task.priority <= Priority::kWriter) demand.writer_space_bytes = demand.space_bytes;
+  }
+  demand_ += demand;
 }
 
-double RecoveryQueue::compute_cost(const Task& task) const {
+void RecoveryQueue::set_tenant_group(Task& task, std::optional<TenantGroup> group) {
+  const std::optional<TenantGroup> previous = std::exchange(task.links.tenant_group, group);
+  if (previous == group) return;
+  if (previous && --tenant_group_sizes_[*previous] == 0) tenant_group_sizes_.erase(*previous);
+  if (group) task.links.tenant_group_index = tenant_group_sizes_[*group]++;
+}
+
+// The logarithm of the apparent size. That size halves with every `aging_time` of waiting, which
+// shifts all ranks alike, so only the start of the wait enters.
+double RecoveryQueue::compute_rank(const Task& task) const {
+  if (task.is_cutting_over()) return -HUGE_VAL;
   const Time waiting_since = task.get_writer_waiting_since().value_or(task.degraded_at);
-  if (!policy_.is_shortest_first) return to_seconds(waiting_since.time_since_epoch());
-  const double bytes = kSetupCost + static_cast<double>(task.get_remaining_bytes()) +
-                       policy_.tenant_weight * task.tenant_bytes_ahead;
-  const double waited_seconds = std::max(0.0, to_seconds(ranked_at_ - waiting_since));
-  return bytes * (task.assignment ? kStartedCostFactor : 1) /
-         (1 + waited_seconds / to_seconds(policy_.aging_time));
+  const double age_rank =
+      to_seconds(waiting_since.time_since_epoch()) / to_seconds(policy_.aging_time);
+  if (!policy_.is_shortest_first) return age_rank;
+  return age_rank + std::log2(static_cast<double>(task.get_remaining_bytes() + kBlockSize) *
+                              (1 + policy_.tenant_weight * task.links.tenant_group_index));
 }
 
-// A long queue's tasks are in no processor cache, so each is fetched ahead of its turn.
-void RecoveryQueue::visit_ready_tasks(absl::FunctionRef<bool(Task&)> visit) {
-  auto ahead = ready_.begin();
-  std::size_t lead = 0;
-  for (auto entry = ready_.begin(); entry != ready_.end();) {
-    for (; lead < kPrefetchDistance && ahead != ready_.end(); ++lead, ++ahead) {
-      prefetch_task(*ahead->second);
-    }
-    if (visit(*entry->second)) {
-      ++entry;
-      --lead;
-    } else {
-      entry = ahead = ready_.upper_bound({std::get<Priority>(entry->first), HUGE_VAL, PairId()});
-      lead = 0;
-    }
+std::size_t RecoveryQueue::visit_ready_tasks(Priority priority,
+                                             absl::FunctionRef<Visit(Task&)> visit) const {
+  const auto ready = ready_.find(priority);
+  if (ready == ready_.end()) return 0;
+  struct Cursor {
+    TaskList::key_type key;
+    TaskList::const_iterator position;
+    const TaskList* list;
+    bool operator<(const Cursor& other) const { return key > other.key; }
+  };
+  std::vector<Cursor> cursors;
+  const auto add_list = [&](const TaskList& list) {
+    if (!list.empty()) cursors.push_back({list.begin()->first, list.begin(), &list});
+  };
+  add_list(ready->second.started);
+  for (const auto& [source, list] : ready->second.unstarted_by_source) add_list(list);
+
+  std::size_t examined_count = cursors.size();
+  for (std::priority_queue heap(std::less<>(), std::move(cursors)); !heap.empty();) {
+    Cursor cursor = heap.top();
+    heap.pop();
+    ++examined_count;
+    const Visit next = visit(*cursor.position->second);
+    if (next == Visit::kStop) break;
+    const bool is_skipped = next == Visit::kSkipSource && cursor.list != &ready->second.started;
+    if (is_skipped || ++cursor.position == cursor.list->end()) continue;
+    cursor.key = cursor.position->first;
+    heap.push(cursor);
   }
+  return examined_count;
 }
 
-void RecoveryQueue::rank_tasks(Time now) {
-  ranked_at_ = now;
-  update_totals();
-
-  // The previous order gives each task's position among those of its tenant. A tenant without
-  // ready tasks drops out of served_bytes_.
-  TenantBytes served_bytes;
-  TenantBytes bytes_ahead;
-  std::vector<std::pair<Rank, Task*>> ranked;
-  ranked.reserve(ready_.size());
-  visit_ready_tasks([&](Task& task) {
-    const std::pair key(task.priority, task.tenant);
-    const auto [ahead, is_first] = bytes_ahead.try_emplace(key, 0);
-    if (is_first) ahead->second = served_bytes[key] = served_bytes_[key];
-    task.tenant_bytes_ahead = ahead->second;
-    ahead->second += static_cast<double>(task.get_remaining_bytes());
-    task.cost = compute_cost(task);
-    ranked.emplace_back(get_rank(task), &task);
-    return true;
-  });
-  served_bytes_ = std::move(served_bytes);
-  std::ranges::sort(ranked, {}, &std::pair<Rank, Task*>::first);
-  ready_ = ReadyTasks(ranked.begin(), ranked.end());
-}
-
-void RecoveryQueue::update_totals() {
-  backlog_bytes_ = needed_space_ = degraded_count_ = 0;
-  for (const auto& [pair_id, task] : tasks_) {
-    if (!task.blocked_until && !task.is_standby()) {
-      backlog_bytes_ += std::min(task.get_remaining_bytes(), kGiB);
-    }
-    if (!task.is_degraded()) continue;
-    ++degraded_count_;
-    if (!task.assignment) needed_space_ += task.size_bytes;
+std::vector<const Task*> RecoveryQueue::list_ready_tasks() const {
+  std::vector<const Task*> tasks;
+  for (const auto& [priority, ready] : ready_) {
+    visit_ready_tasks(priority, [&](const Task& task) {
+      tasks.push_back(&task);
+      return Visit::kContinue;
+    });
   }
+  return tasks;
+}
+
+bool RecoveryQueue::has_ready_task(Priority priority) const {
+  const auto ready = ready_.find(priority);
+  return ready != ready_.end() &&
+         !(ready->second.started.empty() && ready->second.unstarted_by_source.empty());
 }
 
 }  // namespace bulkhead::placement

@@ -9,34 +9,13 @@
 namespace bulkhead::placement {
 namespace {
 
-using std::chrono::microseconds;
-using std::chrono::milliseconds;
-using std::chrono::nanoseconds;
-using std::chrono::seconds;
-
-// By then the node's grants have expired too.
-constexpr Duration kSilenceTimeout = kGrantTerm;
-constexpr Duration kCheckInterval = milliseconds(100);
-constexpr Duration kMoveInterval = milliseconds(500);
-constexpr Duration kBackgroundMoveInterval = seconds(5);
-// Work that grows with the queue is spaced in proportion, so that it takes a bounded share of the
-// processor and reports are never starved.
-constexpr Duration kCheckIntervalPerNode = microseconds(50);
-constexpr Duration kRankingInterval = milliseconds(200);
-constexpr Duration kRankingIntervalPerTask = microseconds(10);
-constexpr Duration kPlanIntervalPerCostUnit = nanoseconds(400);
-// A longer pass outgrows the processor's caches, and each unit then takes several times as long.
-constexpr std::size_t kCachedPassCost = 16384;
-constexpr std::size_t kMaxMissFactor = 6;
-
 // Rejoins come first, but one that cannot finish must not starve the copy that would replace it.
 constexpr double kMaxRejoinFraction = 0.75;
 
-constexpr std::uint64_t kNaiveBudget = std::uint64_t{1} << 56;
-
 Policy make_naive(Policy policy) {
-  policy.isolated_hold_down = policy.correlated_hold_down = policy.startup_hold_down = {};
-  policy.is_shortest_first = policy.is_writer_first = policy.is_copy_count_limited = false;
+  policy.isolated_hold_down = policy.correlated_hold_down = policy.long_hold_down =
+      policy.reconnect_timeout = {};
+  policy.is_shortest_first = policy.is_writer_first = false;
   policy.writer_reserve = 0;
   return policy;
 }
@@ -50,9 +29,8 @@ Scheduler::Scheduler(const Policy& policy, std::uint64_t seed, Time elected_at)
       selector_(zone_, policy_, seed),
       last_degraded_at_(elected_at),
       next_check_at_(elected_at),
-      next_ranking_at_(elected_at),
       next_moves_at_(elected_at),
-      next_background_moves_at_(elected_at + kBackgroundMoveInterval),
+      next_background_moves_at_(elected_at + kInventoryTimeout),
       next_plan_at_(elected_at) {
   if (!is_bug_injected("skip_grant_wait")) {
     grants_start_at_ = elected_at + add_clock_drift(kGrantTerm);
@@ -127,7 +105,6 @@ void Scheduler::handle_disconnect(NodeIndex index, Time now) {
   Node& node = zone_.get_node(index);
   node.has_session = false;
   if (!node.is_reporting) return;
-  node.has_exited = true;
   forget_reports(node, now);
 }
 
@@ -139,7 +116,8 @@ void Scheduler::forget_reports(Node& node, Time now) {
 }
 
 Result<pb::Placed> Scheduler::place_volume(const pb::PlaceVolume& request, Time now) {
-  BULKHEAD_ASSIGN_OR_RETURN(pair, placer_.place_volume(request, queue_.get_needed_space(), now));
+  BULKHEAD_ASSIGN_OR_RETURN(pair,
+                            placer_.place_volume(request, queue_.get_demand().space_bytes, now));
   for (const NodeIndex index : pair) standbys_.evict_standbys(zone_.get_node(index), now);
   pb::Placed placed;
   placed.set_primary_node_id(zone_.get_node(pair[0]).id);
@@ -148,7 +126,8 @@ Result<pb::Placed> Scheduler::place_volume(const pb::PlaceVolume& request, Time 
 }
 
 Status Scheduler::reserve_growth(const pb::ReserveGrowth& request, Time now) {
-  BULKHEAD_ASSIGN_OR_RETURN(pair, placer_.reserve_growth(request, queue_.get_needed_space(), now));
+  BULKHEAD_ASSIGN_OR_RETURN(pair,
+                            placer_.reserve_growth(request, queue_.get_demand().space_bytes, now));
   for (const NodeIndex index : pair) standbys_.evict_standbys(zone_.get_node(index), now);
   return {};
 }
@@ -163,17 +142,15 @@ Time Scheduler::advance(Time now, Duration receive_delay) {
   // Reports may name nodes that were never described. Their caps are 0.
   limits_.node_caps.resize(zone_.get_nodes().size());
   if (now >= next_moves_at_) plan_moves(now);
-  tracker_.wake_tasks(now);
-  if (now >= next_ranking_at_) {
-    queue_.rank_tasks(now);
-    next_ranking_at_ = now + kRankingInterval + kRankingIntervalPerTask * queue_.get_size();
-    is_plan_outdated_ |= queue_.get_size() > 0;
-  }
+  tracker_.follow_nodes(now);
+  // Only just before a pass, so that no task is ready without a known reason to wait.
+  if (now >= next_plan_at_) tracker_.wake_tasks(now);
   is_plan_outdated_ |= tracker_.take_change();
   if (is_plan_outdated_ && now >= next_plan_at_) plan_copies(now);
   ledger_.raise_rates(limits_);
 
   Time next_time = std::min(next_check_at_, grants_start_at_.value_or(Time::max()));
+  if (tracker_.has_outdated_tasks()) next_time = now;
   if (is_plan_outdated_) next_time = std::min(next_time, next_plan_at_);
   if (const auto& blocked = queue_.get_blocked_tasks(); !blocked.empty()) {
     next_time = std::min(next_time, std::max(blocked.begin()->first.first, next_plan_at_));
@@ -182,14 +159,18 @@ Time Scheduler::advance(Time now, Duration receive_delay) {
 }
 
 void Scheduler::check_nodes(Time now, Duration receive_delay) {
-  next_check_at_ =
-      now + std::max(kCheckInterval, kCheckIntervalPerNode * std::ssize(zone_.get_nodes()));
+  std::size_t item_count = 0;
   for (const Node& node : zone_.get_nodes()) {
-    if (node.is_reporting && now - *node.reported_at > kSilenceTimeout + receive_delay) {
+    item_count += 1 + node.unreachable_nodes.size();
+    // By then the node's grants have expired too.
+    if (node.is_reporting && now - *node.reported_at > kGrantTerm + receive_delay) {
       forget_reports(zone_.get_node(node.index), now);
     }
   }
-  zone_.refresh_health(now);
+  next_check_at_ = now + std::max(kCheckInterval, get_work_interval(item_count));
+  zone_.refresh_health(now, receive_delay);
+  // Progress has changed the ranks, and standbys need other rates.
+  is_plan_outdated_ |= queue_.get_size() > queue_.get_blocked_tasks().size();
   ledger_.expire_grants(now);
 }
 
@@ -209,27 +190,23 @@ void Scheduler::plan_copies(Time now) {
            task->assignment->remaining_bytes < task->stored_bytes;
   });
   is_plan_outdated_ = false;
-  const std::size_t cost = planner_.get_pass_cost();
-  const std::size_t miss_factor =
-      std::clamp<std::size_t>(cost / kCachedPassCost, 1, kMaxMissFactor);
-  next_plan_at_ = now + kPlanIntervalPerCostUnit * cost * miss_factor;
+  next_plan_at_ = now + get_work_interval(planner_.get_pass_cost());
 }
 
 void Scheduler::plan_moves(Time now) {
-  next_moves_at_ = now + kMoveInterval + microseconds(2) * queue_.get_size();
+  next_moves_at_ = now + kReportInterval + get_work_interval(moves_.get_moves().size());
   moves_.refresh_moves(now);
   evacuator_.evacuate_nodes(now);
   evacuator_.separate_racks(now);
   evacuator_.make_room(now);
-  if (queue_.get_degraded_count() > 0) last_degraded_at_ = now;
+  if (queue_.get_demand().degraded_count > 0) last_degraded_at_ = now;
   if (!settings_.is_rebalancing_enabled) rebalancer_.cancel_moves(now);
   if (!settings_.is_standby_enabled) standbys_.cancel_standbys(now);
   if (now >= next_background_moves_at_) plan_background_moves(now);
 }
 
 void Scheduler::plan_background_moves(Time now) {
-  next_background_moves_at_ = now + kBackgroundMoveInterval;
-  tracker_.remove_expired_history(now);
+  next_background_moves_at_ = now + kInventoryTimeout;
   if (limits_.zone_peak_rate == 0) return;
   if (settings_.is_standby_enabled) standbys_.plan_standbys(settings_.server_cap, now);
   if (settings_.is_rebalancing_enabled && now - last_degraded_at_ >= policy_.rebalance_delay) {
@@ -245,7 +222,8 @@ void Scheduler::update_limits() {
   const std::uint64_t copy_limit = get_copy_limit().value_or(budget);
   rejoins_.set_budget(budget, copy_limit);
   rejoin_share_ = rejoins_.sum_standing_peak_rates();
-  limits_.total_peak_rate = is_naive_ ? kNaiveBudget : subtract_saturating(budget, rejoin_share_);
+  limits_.total_peak_rate =
+      is_naive_ ? kMaxVolumeSize * kKiB : subtract_saturating(budget, rejoin_share_);
   if (grants_start_at_) limits_.total_peak_rate = 0;
 
   rejoin_plan_ = rejoins_.plan_grants(scale_rate(limits_.total_peak_rate, kMaxRejoinFraction));
@@ -291,6 +269,7 @@ pb::Grants Scheduler::issue_grants(NodeIndex index, std::uint64_t report_number,
   pb::Grants grants;
   grants.set_number(ledger_.issue_grants(index, received_at + add_clock_drift(kGrantTerm)));
   grants.set_report_number(report_number);
+  grants.set_has_degraded_list(tracker_.has_degraded_list(index));
   grants.set_standing_rejoin_rate(rejoins_.get_standing_rate(zone_.get_node(index)));
   for (const GrantLedger::Entry& entry : ledger_.get_entries(index)) {
     if (entry.grant.is_for_rejoin) {

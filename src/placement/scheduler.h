@@ -96,7 +96,6 @@ class Scheduler {
   std::optional<Time> grants_start_at_;
   Time last_degraded_at_;
   Time next_check_at_;
-  Time next_ranking_at_;
   Time next_moves_at_;
   Time next_background_moves_at_;
   Time next_plan_at_;

@@ -2,117 +2,114 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <set>
 
 namespace bulkhead::placement {
 namespace {
 
-using std::chrono::seconds;
-
-// A node that is merely stopping resigns for at most about a second.
-constexpr Duration kSlowResignationTime = std::chrono::milliseconds(1500);
-// The evidence vanishes as the writers leave, so a verdict outlasts it.
-constexpr Duration kSlowVerdictTime = seconds(30);
+// The evidence vanishes as the writers leave, so a verdict outlasts it by this time.
+constexpr Duration kVerdictTime = std::chrono::seconds(30);
+// A server's SlownessDetector forgets a wait within this time.
+constexpr Duration kWaitMemory = std::chrono::seconds(12);
 // If more nodes than this look slow, the zone is overloaded and copying would add to the load.
 constexpr double kMaxSlowNodeFraction = 0.1;
-// A node that mirrors this share of its bandwidth keeps its peers waiting because it is busy.
+// A node is busy if it mirrors this share of its bandwidth, or this many bytes a second for each
+// peer that complains. It is also busy with that many bytes queued for its disk: a disk that is
+// slow for its load makes the node resign.
 constexpr double kBusyBandwidthFraction = 0.2;
-constexpr Duration kBusyTime = seconds(2);
-// SlownessDetector takes this long to forget those waits.
-constexpr Duration kBusyWaitExpiry = seconds(12);
+constexpr std::uint64_t kBusyLinkBytes = 4 * kMiB;
 
 }  // namespace
 
-void SlowNodeDetector::sample_mirror_load(const Node& node, std::uint64_t mirrored_bytes,
-                                          Time now) {
-  MirrorLoad& load = get_mirror_load(node.index);
-  if (is_recent(load.sampled_at, seconds(1), now)) return;
+void SlowNodeDetector::sample_load(const Node& node, const pb::NodeReport& report, Time now) {
+  History& history = get_history(node.index);
+  history.pending_write_bytes = report.pending_write_bytes();
+  if (is_recent(history.sampled_at, kReportTimeout, now)) return;
   // The counter starts again when the server restarts.
-  if (load.sampled_at && mirrored_bytes > load.mirrored_bytes) {
-    const double rate = static_cast<double>(mirrored_bytes - load.mirrored_bytes) /
-                        to_seconds(now - *load.sampled_at);
-    const auto bandwidth = static_cast<double>(node.description.bandwidth_bytes_per_second());
-    if (rate >= kBusyBandwidthFraction * bandwidth) load.busy_at = now;
+  const auto byte_count = static_cast<double>(
+      subtract_saturating(report.mirrored_bytes_total(), history.mirrored_bytes));
+  if (history.sampled_at) {
+    history.mirrored_bytes_per_second = byte_count / to_seconds(now - *history.sampled_at);
   }
-  load.mirrored_bytes = mirrored_bytes;
-  load.sampled_at = now;
+  history.mirrored_bytes = report.mirrored_bytes_total();
+  history.sampled_at = now;
 }
 
-SlowNodeDetector::MirrorLoad& SlowNodeDetector::get_mirror_load(NodeIndex index) {
-  if (index >= mirror_loads_.size()) mirror_loads_.resize(index + 1);
-  return mirror_loads_[index];
+SlowNodeDetector::History& SlowNodeDetector::get_history(NodeIndex index) {
+  if (index >= histories_.size()) histories_.resize(index + 1);
+  return histories_[index];
 }
 
 void SlowNodeDetector::clear_verdict(Node& node) {
   node.is_slow = false;
-  slow_until_.erase(node.index);
+  evidence_times_.erase(node.index);
 }
 
-void SlowNodeDetector::update_verdicts(std::deque<Node>& nodes, std::size_t server_count,
-                                       std::optional<Time> correlated_at, Time now) {
-  collect_evidence(nodes, /*is_storm=*/is_recent(correlated_at, kSlowVerdictTime, now), now);
-  apply_verdicts(nodes, server_count, now);
-}
-
-void SlowNodeDetector::collect_evidence(std::deque<Node>& nodes, bool is_storm, Time now) {
-  // Waits during short outages look like slowness. In a storm, moving every volume off the nodes
-  // concerned would take the budget from the writers, and go on after the links have healed.
-  const auto is_explained = [&](const Node& node) {
-    return is_storm &&
-           (node.unreachable_from_count > 0 || is_recent(node.impaired_at, kSlowVerdictTime, now));
-  };
+void SlowNodeDetector::collect_evidence(const std::deque<Node>& nodes, Time now) {
   std::map<NodeIndex, std::vector<const Node*>> reporters_by_node;
-  for (Node& node : nodes) {
-    if (is_explained(node)) {
-      clear_verdict(node);
-    } else {
-      for (const NodeIndex index : node.slow_nodes) {
-        if (!is_explained(nodes[index])) reporters_by_node[index].push_back(&node);
-      }
-    }
-    if (node.resigned_at && now - *node.resigned_at >= kSlowResignationTime) {
-      slow_until_[node.index] = now + kSlowVerdictTime;
+  for (const Node& node : nodes) {
+    for (const NodeIndex index : node.slow_nodes) reporters_by_node[index].push_back(&node);
+    // A node that is merely stopping has exited by then.
+    if (node.resigned_at && now - *node.resigned_at >= 2 * kReportTimeout) {
+      evidence_times_[node.index] = now;
     }
   }
   for (const auto& [index, reporters] : reporters_by_node) {
-    MirrorLoad& load = get_mirror_load(index);
-    if (is_recent(load.busy_at, kBusyTime, now)) load.slow_while_busy_at = load.busy_at;
-    if (is_recent(load.slow_while_busy_at, kBusyWaitExpiry, now)) continue;
+    History& history = get_history(index);
+    const double busy_rate =
+        std::min(kBusyBandwidthFraction * static_cast<double>(nodes[index].get_bandwidth()),
+                 static_cast<double>(kBusyLinkBytes * reporters.size()));
+    if (history.mirrored_bytes_per_second > busy_rate ||
+        history.pending_write_bytes >= kBusyLinkBytes) {
+      history.explained_until = now + kWaitMemory;
+    }
+    if (now < history.explained_until) continue;
     // A node with a slow link finds all its peers slow. Its report counts only against a node that
     // more nodes complain about than it complains about.
     std::set<std::uint32_t> servers;
     for (const Node* reporter : reporters) {
       if (reporter->slow_nodes.size() < reporters.size()) servers.insert(reporter->server);
     }
-    if (servers.size() >= 2) slow_until_[index] = now + kSlowVerdictTime;
+    if (servers.size() > 1) evidence_times_[index] = now;
   }
 }
 
-void SlowNodeDetector::apply_verdicts(std::deque<Node>& nodes, std::size_t server_count, Time now) {
-  // Replaced disks keep their entries.
-  const auto node_count = static_cast<double>(std::ranges::count_if(
-      nodes, [](const Node& node) { return node.is_registered || node.is_reporting; }));
+void SlowNodeDetector::update_verdicts(std::deque<Node>& nodes, std::size_t server_count,
+                                       bool is_failure_correlated, Time now) {
+  double node_count = 0;
+  for (Node& node : nodes) {
+    // Replaced disks keep their entries.
+    if (node.is_registered || node.is_reporting) ++node_count;
+    // Waits during short outages look like slowness. In a storm, moving every volume off the nodes
+    // concerned would take the budget from the writers, and go on after the links have healed.
+    if (is_failure_correlated && (node.is_impaired || node.failed_link_count > 0)) {
+      get_history(node.index).explained_until = now + kVerdictTime;
+      if (!node.resigned_at) clear_verdict(node);
+    }
+  }
+  collect_evidence(nodes, now);
+
   const auto slow_node_limit = static_cast<std::int64_t>(
       std::max(node_count * kMaxSlowNodeFraction,
                node_count / static_cast<double>(std::max(server_count, 1UL))));
-  const auto has_evidence = [&](const auto& verdict) {
-    return verdict.second == now + kSlowVerdictTime;
-  };
+  const auto is_current = [&](const auto& evidence) { return evidence.second == now; };
   // Verdicts on nodes that have recovered must not shield one that is slow now.
-  const bool is_zone_slow = std::ranges::count_if(slow_until_, has_evidence) > slow_node_limit;
-  const bool are_old_verdicts_valid = std::ssize(slow_until_) <= slow_node_limit;
-  for (const auto& verdict : slow_until_) {
-    Node& node = nodes[verdict.first];
+  const bool is_zone_slow = std::ranges::count_if(evidence_times_, is_current) > slow_node_limit;
+  const bool are_old_verdicts_valid = std::ssize(evidence_times_) <= slow_node_limit;
+  const auto is_expired = [&](const auto& evidence) {
+    return now - evidence.second >= kVerdictTime;
+  };
+  for (const auto& evidence : evidence_times_) {
+    Node& node = nodes[evidence.first];
     const bool was_slow = node.is_slow;
-    node.is_slow = now < verdict.second && node.is_reporting && !is_zone_slow &&
-                   (are_old_verdicts_valid || has_evidence(verdict));
+    node.is_slow = !is_expired(evidence) && node.is_reporting && !is_zone_slow &&
+                   (are_old_verdicts_valid || is_current(evidence));
     if (node.is_slow && !was_slow) {
       spdlog::warn("moving the volumes off server {}: {}", node.get_server_name(),
                    node.resigned_at ? "its disk is slow" : "its peers report it as slow");
     }
   }
-  std::erase_if(slow_until_, [&](const auto& verdict) { return !(now < verdict.second); });
+  std::erase_if(evidence_times_, is_expired);
 }
 
 }  // namespace bulkhead::placement

@@ -9,8 +9,6 @@ namespace {
 
 // The rest of the free space absorbs creates and recoveries without an eviction.
 constexpr double kFreeSpaceShare = 0.8;
-// An older inventory says nothing about current writes.
-constexpr Duration kMaxInventoryAge = std::chrono::seconds(30);
 constexpr Duration kIdleTimeout = std::chrono::minutes(30);
 
 }  // namespace
@@ -22,7 +20,8 @@ void StandbyPlanner::plan_standbys(double server_cap, Time now) {
   };
   std::vector<Option> options;
   for (const Node& node : zone_.get_nodes()) {
-    if (!node.is_reporting || !node.inventory_at || now - *node.inventory_at > kMaxInventoryAge) {
+    // A node that is not written sends no inventory, and its last one shows past writes.
+    if (!node.is_reporting || !is_recent(node.inventory_at, 2 * kInventoryTimeout, now)) {
       continue;
     }
     const double minimum_bytes =
@@ -45,7 +44,7 @@ void StandbyPlanner::plan_standbys(double server_cap, Time now) {
 
   auto allowance =
       static_cast<std::uint64_t>(kFreeSpaceShare * static_cast<double>(zone_.get_free_bytes()));
-  for (const PairId pair_id : moves_.list_moves(Priority::kStandby)) {
+  for (const PairId pair_id : moves_.list_moves(MoveReason::kStandby)) {
     const Task& task = moves_.get_task(pair_id);
     if (task.is_standby() && (task.blocked_until || !written_at_.contains(pair_id))) {
       moves_.cancel_move(pair_id, now);
@@ -71,14 +70,15 @@ void StandbyPlanner::plan_standbys(double server_cap, Time now) {
     const ReportedReplica* mirror = mirror_node.find_replica(primary->pair_id);
     if (primary->size_bytes <= allowance &&
         (primary->size_bytes <= largest_space || benefit == HUGE_VAL) && mirror != nullptr &&
-        moves_.move_replica(mirror_node, *mirror, Priority::kStandby, now)) {
+        moves_.move_replica(mirror_node, *mirror, Priority::kBackground, MoveReason::kStandby,
+                            now)) {
       allowance -= primary->size_bytes;
     }
   }
 }
 
 void StandbyPlanner::cancel_standbys(Time now) {
-  for (const PairId pair_id : moves_.list_moves(Priority::kStandby)) {
+  for (const PairId pair_id : moves_.list_moves(MoveReason::kStandby)) {
     moves_.cancel_move(pair_id, now);
   }
 }

@@ -6,8 +6,6 @@
 namespace bulkhead::placement {
 namespace {
 
-constexpr Duration kSummaryLifetimePerItem = std::chrono::microseconds(10);
-
 struct Explanation {
   const char* reason;
   const char* text;
@@ -24,6 +22,9 @@ Explanation explain_wait(const Scheduler& scheduler, const Task& task) {
   if (get_rate_within(scheduler.get_limits().zone_peak_rate) < kMinimumRate) {
     return {"zero_budget", "The recovery budget or its copy limit allows no copy. Raise it."};
   }
+  if (task.cleared_target && !task.assignment) {
+    return {"making_room", "Smaller volumes are moving off a server to make room."};
+  }
   switch (reason) {
     case WaitReason::kBudget:
       break;
@@ -34,14 +35,14 @@ Explanation explain_wait(const Scheduler& scheduler, const Task& task) {
     case WaitReason::kHoldDown:
       return {"hold_down",
               "The missing replica may still return. Prioritize the volume to copy it now."};
-    case WaitReason::kCopyCountLimit:
+    case WaitReason::kUnreachable:
+    case WaitReason::kConnectionFailed:
+      return {"unreachable", "The source server reaches no server with space. Repair the network."};
+    case WaitReason::kCrashSuspect:
       return {"migration_limit",
-              "The volume has been copied repeatedly in the last minutes. Repair the flapping "
-              "server, or prioritize the volume."};
+              "Several servers that held the volume are down, and it may be what crashes them. "
+              "Start them, or prioritize the volume."};
     case WaitReason::kNoSpace:
-      if (task.cleared_target) {
-        return {"making_room", "Smaller volumes are moving off a server to make room."};
-      }
       return {"no_space", "No server in another rack has space. Add servers or delete volumes."};
     case WaitReason::kSpaceReserved:
       return {"space_reserved",
@@ -58,25 +59,25 @@ Explanation explain_wait(const Scheduler& scheduler, const Task& task) {
 
 const char* get_purpose_name(const Task& task) {
   if (task.is_degraded()) return "remirror";
-  switch (task.move->priority) {
-    case Priority::kSlowServer:
+  switch (task.move->reason) {
+    case MoveReason::kSlowServer:
       return "slow_server";
-    case Priority::kMakeRoom:
+    case MoveReason::kMakeRoom:
       return "make_room";
-    case Priority::kSharedRack:
+    case MoveReason::kSharedRack:
       return "shared_rack";
-    case Priority::kRebalance:
+    case MoveReason::kRebalance:
       return "rebalance";
-    case Priority::kStandby:
+    case MoveReason::kStandby:
       return "standby";
-    default:
-      return "drain";
+    case MoveReason::kDrain:
+      break;
   }
+  return "drain";
 }
 
 NodeIndex get_source(const Task& task) {
-  if (task.assignment) return task.assignment->source;
-  return task.is_degraded() ? task.survivors.front().node : task.move->source;
+  return task.assignment ? task.assignment->source : task.route.source;
 }
 
 }  // namespace
@@ -88,8 +89,8 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
     summarize_queue(now);
     summarize_servers();
     summarize_settings();
-    summary_expires_at_ = now + kSummaryLifetimePerItem *
-                                    (queue.get_size() + scheduler_.get_zone().get_nodes().size());
+    summary_expires_at_ =
+        now + get_work_interval(2 * (queue.get_size() + scheduler_.get_zone().get_nodes().size()));
   }
   pb::RecoveryStatus status = summary_;
   status.set_granted_bytes_per_second(scheduler_.get_ledger().get_granted_rate());
@@ -119,7 +120,7 @@ void StatusReporter::summarize_queue(Time now) {
   double zone_bytes = 0;
   std::vector<double> source_bytes(limits.node_caps.size());
   const RecoveryQueue& queue = scheduler_.get_queue();
-  for (const auto& [rank, task] : queue.get_ready_tasks()) {
+  for (const Task* task : queue.list_ready_tasks()) {
     if (task->is_standby()) continue;
     summarize_task(*task, now);
     const NodeIndex source = get_source(*task);
@@ -179,7 +180,7 @@ void StatusReporter::summarize_servers() {
     server.set_is_flapping(server.is_flapping() || node.is_flapping);
     if (!node.is_reporting) {
       // Its inventory is out of date, but its peers report what they still miss.
-      server.set_replica_count(server.replica_count() + node.missed_replica_count);
+      server.set_replica_count(server.replica_count() + node.missed_pair_ids.size());
       continue;
     }
     server.set_replica_count(server.replica_count() + node.replicas.size());

@@ -4,42 +4,49 @@
 
 #include <algorithm>
 #include <optional>
+#include <tuple>
 
 #include "placement/policy.h"
 #include "protocol/recovery.pb.h"
 
 namespace bulkhead::placement {
 
-// Most urgent first. A class gets bandwidth only if the classes above it cannot use it.
+// The classes of the queue, most urgent first, by who waits for the copy.
 enum class Priority : std::uint8_t {
-  kCuttingOver,  // Sealed: nothing but the end of the copy lets writes resume.
-  kPrioritized,
-  kWaitingWriter,
+  kPinned,      // A sealed pair, or an operator.
+  kWriter,      // A writer, which is stalled or slowed.
+  kExposed,     // Nobody yet, but one more failure would make the volume unavailable.
+  kMove,        // An operator who empties a server.
+  kBackground,  // Nobody.
+};
+
+// Among moves of one class, an earlier reason replaces a later one.
+enum class MoveReason : std::uint8_t {
   kSlowServer,
   kMakeRoom,
-  kIdle,
   kSharedRack,  // Both replicas are in one rack.
   kDrain,
   kRebalance,
   kStandby,
 };
 
-// Whether nobody waits for copies of this class.
-constexpr bool is_background(Priority priority) { return priority > Priority::kDrain; }
-
 enum class WaitReason : std::uint8_t {
   // The task stays ready, because any copy's end may free the bandwidth.
   kBudget,
   kSourceBusy,
   kTargetBusy,
+  kUnreachable,  // Another copy of its source probes whether a target answers.
   // The task is blocked.
   kHoldDown,
-  kCopyCountLimit,
+  kCrashSuspect,
   kNoSpace,
   kSpaceReserved,
   kNoTarget,
+  kConnectionFailed,
   kRetryDelay,
 };
+
+constexpr bool is_blocking(WaitReason reason) { return reason >= WaitReason::kHoldDown; }
 
 // A member that reports its replica as degraded, and so can be the source.
 struct Survivor {
@@ -49,13 +56,21 @@ struct Survivor {
   bool is_primary = false;
   bool is_peer_unusable = false;
   bool is_unpaired_since_start = false;
+  bool is_relay_possible = false;
   std::uint32_t failure_count = 0;
   std::optional<Time> writer_waiting_since;
 };
 
 // A request to copy a volume whose pair is in sync.
 struct Move {
-  Priority priority = Priority::kDrain;
+  Priority priority = Priority::kMove;
+  MoveReason reason = MoveReason::kDrain;
+  NodeIndex source = 0;
+  NodeIndex replaced = 0;
+};
+
+// The member that a copy reads from, and the one that its target replaces.
+struct Route {
   NodeIndex source = 0;
   NodeIndex replaced = 0;
 };
@@ -80,6 +95,42 @@ struct Exclusion {
   Time expires_at;
 };
 
+// What tasks need.
+struct Demand {
+  // To copy for ready tasks: at most 1 GiB of each, so that it measures the short copies.
+  std::uint64_t backlog_bytes = 0;
+  // For degraded volumes without a target, and for those of them with a waiting writer.
+  std::uint64_t space_bytes = 0;
+  std::uint64_t writer_space_bytes = 0;
+  std::uint64_t degraded_count = 0;
+
+  void operator+=(const Demand& other) {
+    backlog_bytes += other.backlog_bytes;
+    space_bytes += other.space_bytes;
+    writer_space_bytes += other.writer_space_bytes;
+    degraded_count += other.degraded_count;
+  }
+  void operator-=(const Demand& other) {
+    backlog_bytes -= other.backlog_bytes;
+    space_bytes -= other.space_bytes;
+    writer_space_bytes -= other.writer_space_bytes;
+    degraded_count -= other.degraded_count;
+  }
+};
+
+// A tenant's tasks of one class and of a similar size: (class, tenant, bit width of the size).
+using TenantGroup = std::tuple<Priority, std::uint32_t, std::uint8_t>;
+
+// The keys under which RecoveryQueue has filed a task, which may have changed since.
+struct QueueLinks {
+  std::optional<double> rank;       // Of a ready task.
+  std::optional<NodeIndex> source;  // Of a ready task that has not started.
+  std::optional<std::uint64_t> missing_space;
+  std::optional<TenantGroup> tenant_group;
+  std::uint32_t tenant_group_index = 0;
+  Demand demand;
+};
+
 // A volume that needs a copy: it has survivors, a move, or both.
 struct Task {
   PairId pair_id;
@@ -92,31 +143,35 @@ struct Task {
   std::optional<Assignment> assignment;
   // A node that is being cleared for this volume.
   std::optional<NodeIndex> cleared_target;
-  // What an existing candidate already holds.
-  std::uint64_t resumable_bytes = 0;
+  // Of the next copy, and what it would have to send.
+  Route route;
+  std::uint64_t missing_bytes = 0;
   std::vector<Exclusion> exclusions;
   std::uint32_t failure_count = 0;
   Time retry_at;
+  WaitReason retry_reason = WaitReason::kRetryDelay;  // How the last attempt ended.
 
   // Maintained by RecoveryQueue.
-  Priority priority = Priority::kIdle;
-  double cost = 0;
-  double tenant_bytes_ahead = 0;
+  Priority priority = Priority::kExposed;
+  QueueLinks links;
   std::optional<Time> blocked_until;
   WaitReason wait_reason = WaitReason::kBudget;
   std::uint64_t visited_pass_number = 0;
 
+  void delay_retry(WaitReason reason, Time until) {
+    retry_reason = reason;
+    retry_at = until;
+  }
   [[nodiscard]] bool is_degraded() const { return !survivors.empty(); }
   [[nodiscard]] bool is_standby() const {
-    return !is_degraded() && move && move->priority == Priority::kStandby;
+    return !is_degraded() && move && move->reason == MoveReason::kStandby;
   }
   [[nodiscard]] bool is_cutting_over() const { return assignment && assignment->is_cutting_over; }
   [[nodiscard]] bool is_assigned_to(NodeIndex source, NodeIndex target) const {
     return assignment && assignment->source == source && assignment->target == target;
   }
   [[nodiscard]] std::uint64_t get_remaining_bytes() const {
-    if (assignment) return assignment->remaining_bytes;
-    return stored_bytes - std::min(stored_bytes, resumable_bytes);
+    return assignment ? assignment->remaining_bytes : missing_bytes;
   }
   [[nodiscard]] std::optional<Time> get_writer_waiting_since() const {
     for (const Survivor& survivor : survivors) {

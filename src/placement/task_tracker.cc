@@ -3,100 +3,131 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "placement/connectivity.h"
 #include "placement/saturating.h"
 #include "protocol/timing.h"
 
 namespace bulkhead::placement {
 namespace {
 
-using std::chrono::microseconds;
-using std::chrono::milliseconds;
-
-// After one member reports a pair as whole, the other's report is out of date for up to this long.
-constexpr Duration kStaleReportTime = kReportInterval + milliseconds(100);
 // A whole zone's hold-downs end together, and the leader must renew its term in between.
-constexpr std::size_t kMaxWakeCount = 20'000;
-constexpr std::size_t kMaxExclusionCount = 8;
-// A resumed copy sends some of its candidate again: the chunk that was under way, and what was
-// written since. Without this allowance it would look finished, and preempt every running copy.
-constexpr std::uint64_t kResentBytes = 512 * kKiB;
+constexpr std::size_t kMaxUpdateCount = 20'000;
 
-Duration get_backoff(Duration first_delay, std::uint32_t failure_count) {
-  return first_delay * (1 << std::min<std::uint32_t>(failure_count, 4));
+Duration get_backoff(std::uint32_t failure_count) {
+  return std::min(kInventoryTimeout, kCheckInterval * (1 << std::min(failure_count, 16U)));
 }
 
 }  // namespace
 
 void TaskTracker::apply_report(Node& node, const pb::NodeReport& report, Time now) {
-  apply_degraded_replicas(node, report, now);
+  if (!report.is_degraded_list_omitted()) apply_degraded_replicas(node, report, now);
   apply_copies(node, report, now);
+  remove_lost_member(node.index, now);
 }
 
 void TaskTracker::remove_reports(Node& node, Time now) {
   apply_degraded_replicas(node, pb::NodeReport::default_instance(), now);
+  get_degraded_list(node.index).is_complete = false;
   has_changed_ = true;
 }
 
-void TaskTracker::apply_degraded_replicas(Node& node, const pb::NodeReport& report, Time now) {
-  if (node.index >= last_reports_.size()) last_reports_.resize(node.index + 1);
-  LastReport& last = last_reports_[node.index];
-  // In a storm nearly every entry repeats the last report, and looking its task up is what costs.
-  // Only what other nodes have reported since can change its meaning.
-  const bool must_recheck = now >= last.recheck_at;
-  if (must_recheck) last.recheck_at = now + 4 * get_recheck_interval();
+TaskTracker::DegradedList& TaskTracker::get_degraded_list(NodeIndex node) {
+  if (node >= degraded_lists_.size()) degraded_lists_.resize(zone_.get_nodes().size());
+  return degraded_lists_[node];
+}
 
+void TaskTracker::remove_lost_member(NodeIndex node, Time now) {
+  for (const PairId pair_id : admission_.remove_lost_member(node)) {
+    if (Task* task = queue_.find_task(pair_id)) update_task(*task, now);
+  }
+}
+
+void TaskTracker::follow_nodes(Time now) {
+  for (const NodeIndex index : zone_.take_changed_nodes()) {
+    has_changed_ = true;
+    const Node& node = zone_.get_node(index);
+    if (!node.missed_pair_ids.empty()) outdated_nodes_.insert(index);
+    if (node.is_replaced()) remove_lost_member(index, now);
+  }
+  for (std::size_t count = 0; count < kMaxUpdateCount && !outdated_nodes_.empty();) {
+    const Node& node = zone_.get_node(outdated_nodes_.extract(outdated_nodes_.begin()).value());
+    std::vector<PairId> pair_ids(node.missed_pair_ids.begin(), node.missed_pair_ids.end());
+    std::ranges::sort(pair_ids);  // The order of a hash set differs between runs.
+    count += pair_ids.size();
+    for (const PairId pair_id : pair_ids) {
+      Task& task = *queue_.find_task(pair_id);
+      const Survivor survivor = *std::ranges::find(task.survivors, node.index, &Survivor::peer);
+      if (is_removed_member(task, survivor)) overrule_survivor(task, survivor.node, now);
+      update_task(task, now);
+    }
+  }
+}
+
+void TaskTracker::apply_degraded_replicas(Node& node, const pb::NodeReport& report, Time now) {
   std::vector<DegradedEntry> replicas;
   replicas.reserve(report.degraded_replicas_size());
   for (const pb::ReplicaReport& replica : report.degraded_replicas()) {
     replicas.push_back({PairId(replica.volume_id()), Epoch(replica.epoch()),
-                        replica.has_waiting_writer(), replica.is_peer_unusable()});
+                        replica.has_waiting_writer(), replica.is_peer_unusable(),
+                        replica.is_relay_possible(), replica.size_bytes()});
   }
-  if (!must_recheck && replicas == last.replicas) return;
+  // In a storm nearly every entry repeats the last report, and looking its task up is what costs.
+  const bool was_complete = std::exchange(get_degraded_list(node.index).is_complete, true);
+  const std::vector<DegradedEntry> previous = std::move(get_degraded_list(node.index).replicas);
   for (std::size_t i = 0; i < replicas.size(); ++i) {
-    if (must_recheck || !std::ranges::binary_search(last.replicas, replicas[i])) {
+    if (!was_complete || !std::ranges::binary_search(previous, replicas[i])) {
       apply_degraded_replica(node, report.degraded_replicas(static_cast<int>(i)), now);
     }
   }
   if (!std::ranges::is_sorted(replicas)) std::ranges::sort(replicas);
   std::vector<DegradedEntry> omitted_replicas;
-  std::ranges::set_difference(last.replicas, replicas, std::back_inserter(omitted_replicas), {},
+  std::ranges::set_difference(previous, replicas, std::back_inserter(omitted_replicas), {},
                               &DegradedEntry::pair_id, &DegradedEntry::pair_id);
-  last.replicas = std::move(replicas);
+  get_degraded_list(node.index).replicas = std::move(replicas);
   for (const DegradedEntry& replica : omitted_replicas) {
     Task* task = queue_.find_task(replica.pair_id);
     if (task == nullptr || task->find_survivor(node.index) == nullptr) continue;
     remove_survivor(*task, node.index, now);
-    if (node.is_reporting) task->retry_at = now + kStaleReportTime;
+    // The pair is whole again, and the other member's report is out of date.
+    if (node.is_reporting) task->delay_retry(WaitReason::kRetryDelay, now + kReportTimeout);
     update_task(*task, now);
   }
 }
 
+// A removed member reports its replica as degraded until it learns of the cutover.
+bool TaskTracker::is_removed_member(const Task& task, const Survivor& survivor) const {
+  if (task.survivors.size() > 1) return false;  // The peer agrees.
+  const ReportedReplica* peer_replica = zone_.get_node(survivor.peer).find_replica(task.pair_id);
+  return peer_replica != nullptr && peer_replica->peer != survivor.node &&
+         peer_replica->epoch > survivor.epoch;
+}
+
+void TaskTracker::overrule_survivor(Task& task, NodeIndex node, Time now) {
+  remove_survivor(task, node, now);
+  get_degraded_list(node).is_complete = false;
+}
+
 void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& replica, Time now) {
   Node& peer = zone_.intern_node(NodeId(replica.peer_node_id()));
-  // A removed member reports its replica as degraded until it learns of the cutover.
-  const ReportedReplica* peer_replica = peer.find_replica(PairId(replica.volume_id()));
-  const bool is_removed_member = peer_replica != nullptr && peer_replica->peer != node.index &&
-                                 peer_replica->epoch > replica.epoch();
   Task& task = queue_.intern_task(PairId(replica.volume_id()));
-  task.size_bytes = replica.size_bytes();
+  const bool is_removed = is_removed_member(task, {node.index, peer.index, Epoch(replica.epoch())});
+  bool has_changed = std::exchange(task.size_bytes, replica.size_bytes()) != replica.size_bytes();
   task.stored_bytes = replica.stored_bytes();
 
   // Keep only the reports that agree on the members of the latest epoch.
-  bool is_current = !is_removed_member;
-  bool has_changed = false;
+  bool is_current = !is_removed;
   for (const Survivor other : decltype(task.survivors)(task.survivors)) {
     const bool is_same_pair = (other.node == node.index && other.peer == peer.index) ||
                               (other.node == peer.index && other.peer == node.index);
-    if (other.node == node.index ? is_removed_member || !is_same_pair
+    if (other.node == node.index ? is_removed || !is_same_pair
                                  : !is_same_pair && other.epoch < replica.epoch()) {
-      remove_survivor(task, other.node, now);
+      overrule_survivor(task, other.node, now);
       has_changed = true;
     } else if (!is_same_pair) {
       is_current = false;
     }
   }
   if (!is_current) {
+    get_degraded_list(node.index).is_complete = false;
     if (has_changed || !task.is_degraded()) update_task(task, now);
     return;
   }
@@ -107,8 +138,7 @@ void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& re
     task.tenant = zone_.get_tenants().intern_name(replica.tenant());
     task.retry_at = now;
     survivor = &task.survivors.emplace_back(Survivor{.node = node.index, .peer = peer.index});
-    ++peer.missed_replica_count;
-    admission_.observe_members(task.pair_id, node.index, peer.index);
+    peer.missed_pair_ids.insert(task.pair_id);
     has_changed = true;
   }
   survivor->epoch = Epoch(replica.epoch());
@@ -116,6 +146,8 @@ void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& re
   survivor->is_unpaired_since_start = replica.is_unpaired_since_start();
   has_changed |= std::exchange(survivor->is_peer_unusable, replica.is_peer_unusable()) !=
                  replica.is_peer_unusable();
+  has_changed |= std::exchange(survivor->is_relay_possible, replica.is_relay_possible()) !=
+                 replica.is_relay_possible();
   if (survivor->writer_waiting_since.has_value() != replica.has_waiting_writer()) {
     survivor->writer_waiting_since.reset();
     if (replica.has_waiting_writer()) {
@@ -129,9 +161,7 @@ void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& re
 void TaskTracker::remove_survivor(Task& task, NodeIndex node, Time now) {
   Survivor* survivor = task.find_survivor(node);
   BULKHEAD_CHECK(survivor != nullptr, "node {} is no survivor of pair {}", node, task.pair_id);
-  Node& peer = zone_.get_node(survivor->peer);
-  BULKHEAD_CHECK(peer.missed_replica_count > 0, "node {:016x} misses no replica", peer.id);
-  --peer.missed_replica_count;
+  zone_.get_node(survivor->peer).missed_pair_ids.erase(task.pair_id);
   task.survivors.erase(survivor);
   if (task.assignment && task.assignment->source == node) {
     if (task.is_cutting_over()) task.move.reset();
@@ -175,19 +205,13 @@ void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time no
     assignment.remaining_bytes = copy.remaining_bytes();
     assignment.initial_bytes = std::max(assignment.initial_bytes, assignment.remaining_bytes);
   }
-  const bool has_progressed = assignment.remaining_bytes < previous_bytes;
-  if (has_progressed) queue_.charge_tenant(task, previous_bytes - assignment.remaining_bytes);
-  // A probe has succeeded once the target answers. At its rate, the first chunk may take a minute.
-  const bool is_first_answer =
-      copy.is_listed() && !std::exchange(assignment.has_target_answered, true);
-  has_changed_ |= is_first_answer;
-  if (has_progressed || is_first_answer) {
-    record_copy_progress(zone_.get_node(assignment.source), now);
-    record_copy_progress(zone_.get_node(assignment.target), now);
-  }
+  const bool has_answered = copy.is_listed() || assignment.remaining_bytes < previous_bytes;
+  if (has_answered) has_changed_ |= !std::exchange(assignment.has_target_answered, true);
   if (std::exchange(assignment.is_cutting_over, is_cutting_over) != is_cutting_over ||
       (is_cutting_over && assignment.remaining_bytes != previous_bytes)) {
     update_task(task, now);
+  } else if (assignment.remaining_bytes != previous_bytes && !task.blocked_until) {
+    queue_.make_ready(task, task.priority);  // The periodic pass takes the new rank into account.
   }
 }
 
@@ -213,23 +237,19 @@ void TaskTracker::adopt_cutover(Node& node, const pb::CopyReport& copy, Time now
 
 void TaskTracker::handle_copy_failure(Task& task, pb::CopyReport::State state, Time now) {
   const Assignment assignment = *task.assignment;
-  if (state == pb::CopyReport::TARGET_UNREACHABLE) {
-    // Blames both ends, unless just one is already known to be in trouble.
-    Node& source = zone_.get_node(assignment.source);
-    Node& target = zone_.get_node(assignment.target);
-    const bool is_source_blamed = source.needs_probe || !target.needs_probe;
-    if (target.needs_probe || !source.needs_probe) record_copy_failure(target, now);
-    if (is_source_blamed) record_copy_failure(source, now);
-    if (Survivor* survivor = task.find_survivor(assignment.source)) ++survivor->failure_count;
-  }
-  if (task.exclusions.size() == kMaxExclusionCount) task.exclusions.erase(task.exclusions.begin());
-  const Time retry_at = now + get_backoff(milliseconds(250), task.failure_count++);
+  const Time retry_at = now + get_backoff(++task.failure_count);
+  std::erase_if(task.exclusions, [&](const Exclusion& item) { return item.expires_at <= now; });
   task.exclusions.push_back({assignment.source, assignment.target, retry_at});
-  // Another target would not help, and other volumes get their turn to probe.
-  if (std::ranges::all_of(task.survivors, [&](const Survivor& survivor) {
-        return zone_.get_node(survivor.node).needs_probe;
-      })) {
-    task.retry_at = retry_at;
+  task.retry_reason =
+      state == pb::CopyReport::TARGET_FULL ? WaitReason::kNoSpace : WaitReason::kRetryDelay;
+  if (state == pb::CopyReport::TARGET_UNREACHABLE) {
+    task.retry_reason = WaitReason::kConnectionFailed;
+    if (Survivor* survivor = task.find_survivor(assignment.source)) ++survivor->failure_count;
+    if (!zone_.get_node(assignment.source).is_impaired) {
+      ZoneMap::record_connection_failure(zone_.get_node(assignment.target), now);
+    } else if (zone_.get_node(admission_.choose_route(task).source).is_impaired) {
+      task.retry_at = retry_at;  // Another target would not help, and other tasks get their turn.
+    }
   }
   clear_assignment(task, now);
   update_task(task, now);
@@ -238,9 +258,9 @@ void TaskTracker::handle_copy_failure(Task& task, pb::CopyReport::State state, T
 // The source has no copy for a grant that it has applied: the copy is over, or the grant is void.
 void TaskTracker::handle_copy_end(Task& task, Time now) {
   Survivor* survivor = task.find_survivor(task.assignment->source);
-  task.retry_at =
-      now + (survivor == nullptr ? kStaleReportTime
-                                 : get_backoff(milliseconds(20), survivor->failure_count++));
+  task.delay_retry(
+      WaitReason::kRetryDelay,
+      now + (survivor == nullptr ? kReportTimeout : get_backoff(survivor->failure_count++)));
   task.move.reset();
   clear_assignment(task, now);
   update_task(task, now);
@@ -249,7 +269,8 @@ void TaskTracker::handle_copy_end(Task& task, Time now) {
 bool TaskTracker::add_move(const ReportedReplica& replica, const Move& move, Time now) {
   Task& task = queue_.intern_task(replica.pair_id);
   if (task.is_degraded() || task.is_cutting_over() ||
-      (task.move && task.move->priority <= move.priority)) {
+      (task.move &&
+       std::tie(task.move->priority, task.move->reason) <= std::tie(move.priority, move.reason))) {
     return false;
   }
   clear_assignment(task, now);
@@ -258,7 +279,6 @@ bool TaskTracker::add_move(const ReportedReplica& replica, const Move& move, Tim
   task.stored_bytes = replica.stored_bytes;
   task.degraded_at = now;
   task.move = move;
-  admission_.observe_members(task.pair_id, move.source, move.replaced);
   update_task(task, now);
   return true;
 }
@@ -276,6 +296,9 @@ void TaskTracker::assign_copy(Task& task, const Assignment& assignment, Time now
                  "node {:016x} is a member of pair {}, or in its source's rack", target.id,
                  task.pair_id);
   task.assignment = assignment;
+  if (task.is_degraded() && !zone_.get_node(assignment.replaced).is_replaced()) {
+    admission_.add_lost_member(task.pair_id, assignment.replaced);
+  }
   if (target.find_candidate(task.pair_id) == nullptr) {
     zone_.reserve_space(target, task.pair_id, task.size_bytes, now);
   }
@@ -289,10 +312,7 @@ void TaskTracker::clear_assignment(Task& task, Time now) {
   if (task.is_excluded(assignment.source, assignment.target, now)) {
     zone_.release_space(zone_.get_node(assignment.target), task.pair_id);
   }
-  admission_.record_attempt(task, assignment, now);
 }
-
-void TaskTracker::remove_expired_history(Time now) { admission_.remove_expired_history(now); }
 
 void TaskTracker::update_task(Task& task, Time now) {
   if (!task.is_degraded() && !task.move) {
@@ -300,40 +320,36 @@ void TaskTracker::update_task(Task& task, Time now) {
     return queue_.remove_task(task);
   }
   const Priority priority = admission_.get_priority(task);
+  task.route = admission_.choose_route(task);
+  task.missing_bytes = task.stored_bytes;
   if (const auto delay = admission_.get_delay(task, priority, now); delay.until > now) {
-    // The cause of a long delay may end early.
-    return queue_.block_task(task, priority, delay.reason,
-                             std::min(delay.until, now + get_recheck_interval()));
+    has_changed_ |= task.links.rank.has_value();
+    return queue_.block_task(task, priority, delay.reason, delay.until);
   }
-  task.resumable_bytes = 0;
   for (const NodeIndex index : zone_.find_candidate_holders(task.pair_id)) {
     const Node& holder = zone_.get_node(index);
     if (!holder.is_reporting) continue;
-    const std::uint64_t stored_bytes = holder.find_candidate(task.pair_id)->stored_bytes;
-    task.resumable_bytes =
-        std::max(task.resumable_bytes, subtract_saturating(stored_bytes, kResentBytes));
+    task.missing_bytes = std::min(task.missing_bytes,
+                                  holder.estimate_missing_bytes(task.pair_id, task.stored_bytes));
   }
   queue_.make_ready(task, priority);
   has_changed_ = true;
 }
 
+// No single event ends a lack of space or of targets, so these tasks poll. Each poll examines the
+// task about eight times.
 void TaskTracker::defer_task(Task& task, WaitReason reason, Time now) {
-  const Duration delay =
-      reason == WaitReason::kRetryDelay ? milliseconds(100) : get_recheck_interval();
-  queue_.block_task(task, task.priority, reason, now + delay);
+  const Duration delay = task.exclusions.empty() ? kReportInterval : kCheckInterval;
+  queue_.block_task(task, task.priority, reason,
+                    now + delay + get_work_interval(8 * queue_.get_size()));
 }
 
 void TaskTracker::wake_tasks(Time now) {
   const RecoveryQueue::BlockedTasks& blocked = queue_.get_blocked_tasks();
-  for (std::size_t count = 0; count < kMaxWakeCount; ++count) {
+  for (std::size_t count = 0; count < kMaxUpdateCount; ++count) {
     if (blocked.empty() || blocked.begin()->first.first > now) return;
     update_task(*blocked.begin()->second, now);
   }
-}
-
-// Grows with the queue, so that rechecks take a bounded share of the processor.
-Duration TaskTracker::get_recheck_interval() const {
-  return kReportInterval + microseconds(20) * static_cast<std::int64_t>(queue_.get_size());
 }
 
 }  // namespace bulkhead::placement

@@ -21,6 +21,14 @@ class TaskTracker {
   // Forgets what the node has reported.
   void remove_reports(Node& node, Time now);
 
+  // Whether the node may omit its degraded replicas from a report while they do not change.
+  [[nodiscard]] bool has_degraded_list(NodeIndex node) const {
+    return node < degraded_lists_.size() && degraded_lists_[node].is_complete;
+  }
+  // Updates the tasks that depend on nodes whose state has changed.
+  void follow_nodes(Time now);
+  [[nodiscard]] bool has_outdated_tasks() const { return !outdated_nodes_.empty(); }
+
   // Replaces a less urgent move of the same volume. Returns false if the volume cannot move now.
   bool add_move(const ReportedReplica& replica, const Move& move, Time now);
   void cancel_move(Task& task, Time now);
@@ -32,7 +40,6 @@ class TaskTracker {
   // Blocks a ready task that cannot start for `reason`, and tries it again later.
   void defer_task(Task& task, WaitReason reason, Time now);
   void wake_tasks(Time now);
-  void remove_expired_history(Time now);
 
   // Whether anything that the plan depends on has changed since the previous call.
   bool take_change() { return std::exchange(has_changed_, false); }
@@ -44,13 +51,20 @@ class TaskTracker {
     Epoch epoch;
     bool has_waiting_writer = false;
     bool is_peer_unusable = false;
+    bool is_relay_possible = false;
+    std::uint64_t size_bytes = 0;
     auto operator<=>(const DegradedEntry&) const = default;  // NOLINT(modernize-use-nullptr)
   };
-  struct LastReport {
+  struct DegradedList {
     std::vector<DegradedEntry> replicas;  // Sorted.
-    Time recheck_at;
+    // False if an entry is in no task, because another node's report contradicted it.
+    bool is_complete = false;
   };
 
+  DegradedList& get_degraded_list(NodeIndex node);
+  [[nodiscard]] bool is_removed_member(const Task& task, const Survivor& survivor) const;
+  void remove_lost_member(NodeIndex node, Time now);
+  void overrule_survivor(Task& task, NodeIndex node, Time now);
   void apply_degraded_replicas(Node& node, const pb::NodeReport& report, Time now);
   void apply_degraded_replica(Node& node, const pb::ReplicaReport& replica, Time now);
   void remove_survivor(Task& task, NodeIndex node, Time now);
@@ -60,13 +74,12 @@ class TaskTracker {
   void handle_copy_failure(Task& task, pb::CopyReport::State state, Time now);
   void handle_copy_end(Task& task, Time now);
 
-  [[nodiscard]] Duration get_recheck_interval() const;
-
   ZoneMap& zone_;
   RecoveryQueue& queue_;
   const GrantLedger& ledger_;
   AdmissionPolicy admission_;
-  std::vector<LastReport> last_reports_;  // By NodeIndex.
+  std::vector<DegradedList> degraded_lists_;   // By NodeIndex.
+  absl::btree_set<NodeIndex> outdated_nodes_;  // Whose missed pairs await an update.
   bool has_changed_ = false;
 };
 

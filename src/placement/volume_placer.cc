@@ -55,9 +55,9 @@ Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& req
 Result<VolumePlacer::Pair> VolumePlacer::select_pair(std::uint64_t size_bytes) {
   const auto accept_node = [](const Node&) { return std::optional(0.0); };
   if (const auto first = selector_.select_node(size_bytes, nullptr, accept_node)) {
-    const Node& partner = zone_.get_node(first->node);
+    const Node& partner = zone_.get_node(*first);
     if (const auto second = selector_.select_node(size_bytes, &partner, accept_node)) {
-      return Pair{first->node, second->node};
+      return Pair{*first, *second};
     }
   }
   return make_error(StatusCode::kResourceExhausted,

@@ -5,13 +5,12 @@
 #include <algorithm>
 #include <set>
 
-#include "placement/connectivity.h"
-
 namespace bulkhead::placement {
 namespace {
 
-constexpr std::size_t kMinimumCorrelatedServerCount = 3;
-constexpr double kCorrelatedServerFraction = 0.01;
+constexpr std::size_t kCorrelatedServerCount = 3;
+// How long an outage counts against a node.
+constexpr Duration kOutageMemory = std::chrono::minutes(2);
 
 void sort_unique(std::vector<NodeIndex>& indexes) {
   std::ranges::sort(indexes);
@@ -25,6 +24,7 @@ NodeIndex ZoneMap::intern_index(NodeId id) {
   if (is_new) {
     nodes_.push_back({.id = id, .index = found->second, .is_impaired = true});
     indexed_spaces_.emplace_back();
+    node_states_.emplace_back();
   }
   return found->second;
 }
@@ -68,8 +68,6 @@ void ZoneMap::set_server_modes(const std::map<std::string, ServerMode>& modes) {
 
 void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
   node.is_reporting = true;
-  node.has_exited = false;
-  if (report.has_uptime_ms()) node.started_at = now - to_duration(report.uptime_ms());
   if (!report.is_resigning()) {
     node.resigned_at.reset();
   } else if (!node.resigned_at) {
@@ -80,7 +78,7 @@ void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
   apply_candidates(node, report);
   set_unreachable_nodes(node, intern_nodes(report.unreachable_node_ids()), now);
   node.slow_nodes = intern_nodes(report.slow_node_ids());
-  slow_node_detector_.sample_mirror_load(node, report.mirrored_bytes_total(), now);
+  slow_node_detector_.sample_load(node, report, now);
   node.reported_at = now;
   derive_health(node, now);
   index_space(node);
@@ -91,7 +89,7 @@ void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time n
   const double elapsed_seconds =
       node.inventory_at ? std::max(to_seconds(now - *node.inventory_at), 1.0) : 10;
   node.inventory_at = now;
-  node.replicas.clear();
+  const std::vector<ReportedReplica> previous = std::exchange(node.replicas, {});
   node.replicas.reserve(inventory.replicas_size());
   node.peers.clear();
   node.primary_excess = 0;
@@ -111,6 +109,12 @@ void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time n
   }
   std::ranges::sort(node.replicas, {}, &ReportedReplica::pair_id);
   sort_unique(node.peers);
+  const auto get_key = [](const ReportedReplica& item) {
+    return std::pair(item.pair_id, item.epoch);
+  };
+  if (previous.empty() || !std::ranges::equal(previous, node.replicas, {}, get_key, get_key)) {
+    changed_nodes_.insert(node.index);
+  }
 }
 
 void ZoneMap::apply_candidates(Node& node, const pb::NodeReport& report) {
@@ -138,11 +142,45 @@ std::vector<NodeIndex> ZoneMap::intern_nodes(
 
 void ZoneMap::set_unreachable_nodes(Node& node, std::vector<NodeIndex> indexes, Time now) {
   if (indexes == node.unreachable_nodes) return;
-  std::swap(indexes, node.unreachable_nodes);
-  for (const NodeIndex index : node.unreachable_nodes) ++nodes_[index].unreachable_from_count;
-  for (const NodeIndex index : indexes) --nodes_[index].unreachable_from_count;
-  for (const NodeIndex index : node.unreachable_nodes) derive_health(nodes_[index], now);
-  for (const NodeIndex index : indexes) derive_health(nodes_[index], now);
+  for (const NodeIndex index : node.unreachable_nodes) {
+    if (std::ranges::binary_search(indexes, index) || !nodes_[index].is_reporting) continue;
+    for (Node* end : {&node, &nodes_[index]}) {
+      end->failed_link_count = subtract_saturating(end->failed_link_count, 1);
+      derive_health(*end, now);
+    }
+  }
+  for (const NodeIndex index : indexes) {
+    if (std::ranges::binary_search(node.unreachable_nodes, index) || !nodes_[index].is_reporting) {
+      continue;
+    }
+    for (Node* end : {&node, &nodes_[index]}) {
+      ++end->failed_link_count;
+      derive_health(*end, now);
+    }
+  }
+  node.unreachable_nodes = std::move(indexes);
+}
+
+// A link counts once for each end that reports it.
+void ZoneMap::derive_health(Node& node, Time now) {
+  const bool is_impaired =
+      !node.is_reporting || node.failed_link_count > std::max<std::size_t>(node.peers.size(), 2);
+  if (!is_recent(node.impaired_at, kOutageMemory, now)) node.impaired_at.reset();
+  // The reports of one outage arrive at different times.
+  const bool is_new_outage =
+      is_impaired && !node.is_impaired && !is_recent(node.impaired_at, kReportTimeout, now);
+  node.is_flapping = node.impaired_at && (node.is_flapping || is_new_outage);
+  node.is_impaired = is_impaired;
+  if (is_impaired && node.reported_at) node.impaired_at = now;
+
+  const NodeState state(node.is_reporting, node.is_registered, node.resigned_at.has_value(),
+                        node.is_impaired, node.is_slow, node.mode);
+  if (std::exchange(node_states_[node.index], state) != state) changed_nodes_.insert(node.index);
+}
+
+std::vector<NodeIndex> ZoneMap::take_changed_nodes() {
+  const absl::btree_set<NodeIndex> nodes = std::exchange(changed_nodes_, {});
+  return {nodes.begin(), nodes.end()};
 }
 
 void ZoneMap::mark_silent(Node& node, Time now) {
@@ -155,18 +193,24 @@ void ZoneMap::mark_silent(Node& node, Time now) {
   index_space(node);
 }
 
-void ZoneMap::refresh_health(Time now) {
-  blame_link_failures(nodes_);
+void ZoneMap::refresh_health(Time now, Duration receive_delay) {
+  receive_delay_ = receive_delay;
+  // The counts have not followed the nodes that fell silent or returned.
+  for (Node& node : nodes_) node.failed_link_count = 0;
+  for (Node& node : nodes_) {
+    for (const NodeIndex index : node.unreachable_nodes) {
+      if (!nodes_[index].is_reporting) continue;
+      ++node.failed_link_count;
+      ++nodes_[index].failed_link_count;
+    }
+  }
   std::set<std::uint32_t> failed_servers;
   for (Node& node : nodes_) {
     derive_health(node, now);
-    if (node.is_impaired && node.missed_replica_count > 0) failed_servers.insert(node.server);
+    if (node.is_impaired && !node.missed_pair_ids.empty()) failed_servers.insert(node.server);
   }
-  is_failure_correlated_ = failed_servers.size() >= kMinimumCorrelatedServerCount &&
-                           static_cast<double>(failed_servers.size()) >=
-                               kCorrelatedServerFraction * static_cast<double>(servers_.get_size());
-  if (is_failure_correlated_) correlated_at_ = now;
-  slow_node_detector_.update_verdicts(nodes_, servers_.get_size(), correlated_at_, now);
+  is_failure_correlated_ = failed_servers.size() >= kCorrelatedServerCount;
+  slow_node_detector_.update_verdicts(nodes_, servers_.get_size(), is_failure_correlated_, now);
   slow_free_bytes_ = 0;
   for (const Node& node : nodes_) {
     if (node.is_slow) slow_free_bytes_ += indexed_spaces_[node.index].free_bytes;
@@ -216,13 +260,6 @@ bool ZoneMap::has_server(const std::string& server_name) const {
   return std::ranges::any_of(nodes_, [&](const Node& node) {
     return node.is_registered && node.get_server_name() == server_name;
   });
-}
-
-bool ZoneMap::is_server_reporting(const Node& node) const {
-  return node.is_reporting ||
-         (node.description.has_member() && std::ranges::any_of(nodes_, [&](const Node& other) {
-            return other.is_reporting && other.server == node.server;
-          }));
 }
 
 bool ZoneMap::are_all_nodes_reporting() const {

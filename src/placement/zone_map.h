@@ -6,6 +6,7 @@
 #include <deque>
 #include <span>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -45,8 +46,16 @@ class ZoneMap {
 
   void apply_report(Node& node, const pb::NodeReport& report, Time now);
   void mark_silent(Node& node, Time now);
-  // Call a few times a second: health decays, and depends on the reports of other nodes.
-  void refresh_health(Time now);
+  // Call a few times a second. Reports may be `receive_delay` late through no fault of the nodes.
+  void refresh_health(Time now, Duration receive_delay = {});
+  // Steers the next copies away from a node that has not answered one.
+  static void record_connection_failure(Node& node, Time now) { node.impaired_at = now; }
+  // The nodes whose state or set of replicas has changed since the previous call.
+  std::vector<NodeIndex> take_changed_nodes();
+  // When the next report of a reporting node is overdue.
+  [[nodiscard]] Time get_report_deadline(const Node& node) const {
+    return *node.reported_at + kReportTimeout + receive_delay_;
+  }
 
   void reserve_space(Node& node, PairId pair_id, std::uint64_t size_bytes, Time now);
   void reserve_growth(Node& node, const SpaceAccount::Growth& growth, Time now);
@@ -61,8 +70,6 @@ class ZoneMap {
   [[nodiscard]] NameTable& get_tenants() { return tenants_; }
   [[nodiscard]] const NameTable& get_tenants() const { return tenants_; }
   [[nodiscard]] bool has_server(const std::string& server_name) const;
-  // Whether the node's server runs, perhaps with a new disk and so as another node.
-  [[nodiscard]] bool is_server_reporting(const Node& node) const;
   // The replicas of a reporting `node` whose peer is in the same rack.
   [[nodiscard]] std::vector<const ReportedReplica*> list_replicas_in_shared_rack(
       const Node& node) const;
@@ -86,8 +93,6 @@ class ZoneMap {
   [[nodiscard]] bool are_all_nodes_reporting() const;
   // Whether volumes miss replicas on so many servers that the cause is probably shared.
   [[nodiscard]] bool is_failure_correlated() const { return is_failure_correlated_; }
-  // When that was last true.
-  [[nodiscard]] std::optional<Time> get_correlated_at() const { return correlated_at_; }
 
  private:
   // What a node contributes to free_index_ and the totals.
@@ -97,11 +102,15 @@ class ZoneMap {
     std::uint64_t capacity_bytes = 0;
   };
 
+  // What tasks depend on: reporting, registered, resigned, impaired, slow, mode.
+  using NodeState = std::tuple<bool, bool, bool, bool, bool, ServerMode>;
+
   NodeIndex intern_index(NodeId id);
   void apply_inventory(Node& node, const pb::Inventory& inventory, Time now);
   void apply_candidates(Node& node, const pb::NodeReport& report);
   void set_unreachable_nodes(Node& node, std::vector<NodeIndex> indexes, Time now);
   std::vector<NodeIndex> intern_nodes(const google::protobuf::RepeatedField<std::uint64_t>& ids);
+  void derive_health(Node& node, Time now);
   void index_space(const Node& node);
 
   std::deque<Node> nodes_;
@@ -120,7 +129,9 @@ class ZoneMap {
   std::uint64_t capacity_bytes_ = 0;
   std::uint64_t bandwidth_ = 0;
   bool is_failure_correlated_ = false;
-  std::optional<Time> correlated_at_;
+  Duration receive_delay_{};
+  std::vector<NodeState> node_states_;
+  absl::btree_set<NodeIndex> changed_nodes_;
 };
 
 }  // namespace bulkhead::placement

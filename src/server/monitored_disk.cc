@@ -1,33 +1,52 @@
 #include "server/monitored_disk.h"
 
 namespace bulkhead {
+namespace {
+
+// The slowest disk that is acceptable.
+constexpr Duration kOperationTime = std::chrono::milliseconds(5);
+constexpr double kBytesPerSecond = 20e6;
+
+}  // namespace
+
+void MonitoredDisk::record_wait(const Operation& operation, Time now) {
+  const Duration work = operation.own_work + completed_work_ - operation.earlier_work;
+  slowness_.record_wait(operation.started_at + work, now);
+}
 
 bool MonitoredDisk::check_slowness() {
   const Time now = runtime_.get_time();
-  if (!operations_.empty()) slowness_.record_wait(operations_.front().started_at, now);
+  if (!operations_.empty()) record_wait(operations_.front(), now);
   return slowness_.is_slow(now);
 }
 
 void MonitoredDisk::read(std::uint64_t offset, Buffer buffer, Completion completion) {
-  disk_.read(offset, std::move(buffer), start_operation(std::move(completion)));
+  const std::uint64_t byte_count = buffer.size();
+  disk_.read(offset, std::move(buffer), start_operation(byte_count, std::move(completion)));
 }
 
 void MonitoredDisk::write(std::uint64_t offset, std::vector<Buffer> buffers, Durability durability,
                           Completion completion) {
-  disk_.write(offset, std::move(buffers), durability, start_operation(std::move(completion)));
+  std::uint64_t byte_count = 0;
+  for (const Buffer& buffer : buffers) byte_count += buffer.size();
+  disk_.write(offset, std::move(buffers), durability,
+              start_operation(byte_count, std::move(completion)));
 }
 
 void MonitoredDisk::flush(Completion completion) {
-  disk_.flush(start_operation(std::move(completion)));
+  disk_.flush(start_operation(0, std::move(completion)));
 }
 
-Disk::Completion MonitoredDisk::start_operation(Completion completion) {
+Disk::Completion MonitoredDisk::start_operation(std::uint64_t byte_count, Completion completion) {
+  const Duration work =
+      kOperationTime + from_seconds(static_cast<double>(byte_count) / kBytesPerSecond);
   // A deque keeps its elements in place as it grows and shrinks at its ends.
-  Operation& operation =
-      operations_.emplace_back(Operation{runtime_.get_time(), std::move(completion)});
+  Operation& operation = operations_.emplace_back(
+      Operation{runtime_.get_time(), work, completed_work_, std::move(completion)});
   return [this, &operation](Status status) {
     const Time now = runtime_.get_time();
-    slowness_.record_wait(operation.started_at, now);
+    record_wait(operation, now);
+    completed_work_ += operation.own_work;
     durations_.record_duration(now - operation.started_at);
     Completion original = std::exchange(operation.completion, nullptr);
     while (!operations_.empty() && !operations_.front().completion) operations_.pop_front();

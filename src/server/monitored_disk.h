@@ -9,7 +9,9 @@
 
 namespace bulkhead {
 
-// Times a disk's operations, so that a node with a slow or hung disk can give up its volumes.
+// Times a disk's operations, so that a node with a slow or hung disk can give up its volumes. A
+// wait counts only as far as the work that the disk completed meanwhile does not explain it, so a
+// long queue alone does not make a disk slow.
 class MonitoredDisk final : public Disk {
  public:
   MonitoredDisk(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk) {}
@@ -28,14 +30,18 @@ class MonitoredDisk final : public Disk {
  private:
   struct Operation {
     Time started_at;
-    Completion completion;  // Null once it has completed.
+    Duration own_work{};
+    Duration earlier_work{};  // completed_work_ at its start.
+    Completion completion;    // Null once it has completed.
   };
 
-  Completion start_operation(Completion completion);
+  Completion start_operation(std::uint64_t byte_count, Completion completion);
+  void record_wait(const Operation& operation, Time now);
 
   Runtime& runtime_;
   Disk& disk_;
   std::deque<Operation> operations_;  // From the oldest one that is outstanding.
+  Duration completed_work_{};         // The time that the slowest acceptable disk would have taken.
   SlownessDetector slowness_;
   DurationHistogram durations_;
 };

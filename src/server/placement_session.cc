@@ -32,6 +32,7 @@ PlacementSession::PlacementSession(Runtime& runtime, Network& network, LeaderOpt
                    is_first_report_ = true;
                    has_leader_answered_ = false;
                    has_sent_inventory_ = false;
+                   has_leader_degraded_list_ = false;
                    applied_grants_number_ = 0;
                    reports_.start();
                  },
@@ -42,13 +43,19 @@ void PlacementSession::update_replica(PairId id) {
   has_replica_changed_ = true;
   const Replica* replica = replicas_.find_replica(id);
   if (replica == nullptr || !replicas_.is_trusted(*replica) || !replica->is_degraded()) {
-    if (degraded_replicas_.erase(id) != 0) reports_.send_soon();
+    if (degraded_replicas_.erase(id) != 0) report_degraded_list();
     return;
   }
   const Urgency urgency{.epoch = replica->get_epoch(),
                         .has_waiting_writer = clients_.get_writer_arrival(*replica).has_value(),
-                        .is_peer_unusable = replica->is_peer_unusable()};
-  if (std::exchange(degraded_replicas_[id], urgency) != urgency) reports_.send_soon();
+                        .is_peer_unusable = replica->is_peer_unusable(),
+                        .size_bytes = replica->get_stored().size};
+  if (std::exchange(degraded_replicas_[id], urgency) != urgency) report_degraded_list();
+}
+
+void PlacementSession::report_degraded_list() {
+  has_degraded_list_changed_ = true;
+  reports_.send_soon();
 }
 
 void PlacementSession::send_report(std::uint64_t number) {
@@ -57,13 +64,18 @@ void PlacementSession::send_report(std::uint64_t number) {
   pb::NodeReport& report = *message.mutable_report();
   report.set_number(number);
   report.set_provisioned_bytes(store_.get_provisioned_bytes());
+  report.set_pending_write_bytes(store_.get_pending_bytes());
   report.set_applied_grants_number(applied_grants_number_);
   report.set_uptime_ms(to_milliseconds(now - started_at_));
-  for (const auto& [id, urgency] : degraded_replicas_) {
-    const Replica* replica = replicas_.find_replica(id);
-    if (replica != nullptr && replicas_.is_trusted(*replica)) {
-      *report.add_degraded_replicas() = describe_replica(*replica, now);
+  if (std::exchange(has_degraded_list_changed_, false) || !has_leader_degraded_list_) {
+    for (const auto& [id, urgency] : degraded_replicas_) {
+      const Replica* replica = replicas_.find_replica(id);
+      if (replica != nullptr && replicas_.is_trusted(*replica)) {
+        *report.add_degraded_replicas() = describe_replica(*replica, now);
+      }
     }
+  } else {
+    report.set_is_degraded_list_omitted(true);
   }
   // In a link flap every server's replicas change state, which an inventory need not repeat.
   if (has_replica_changed_ && now - inventory_sent_at_ >= kChangedInventoryInterval) {
@@ -141,6 +153,7 @@ void PlacementSession::handle_frame(const Frame& frame) {
   const std::optional<Time> sent_at = reports_.find_sending_time(grants.report_number());
   handlers_.on_grants(grants, sent_at ? *sent_at + kGrantTerm : Time::min());
   applied_grants_number_ = grants.number();
+  has_leader_degraded_list_ = grants.has_degraded_list();
 
   // Placement reuses a rate that it has taken back only once the node confirms.
   std::map<PairId, std::uint64_t> rates;

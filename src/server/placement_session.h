@@ -39,12 +39,14 @@ class PlacementSession {
     Epoch epoch;
     bool has_waiting_writer = false;
     bool is_peer_unusable = false;
+    std::uint64_t size_bytes = 0;
     bool operator==(const Urgency&) const = default;
   };
 
   // What an inventory says of a replica besides its writes. The epoch determines the members.
   using InventoryKey = std::tuple<PairId, Epoch, std::uint64_t /*size*/>;
 
+  void report_degraded_list();
   void send_report(std::uint64_t number);
   [[nodiscard]] std::vector<InventoryKey> list_inventory_keys() const;
   [[nodiscard]] bool is_inventory_due(Time now) const;
@@ -65,6 +67,8 @@ class PlacementSession {
   bool has_leader_answered_ = false;
   bool has_sent_inventory_ = false;  // To this leader.
   bool has_replica_changed_ = false;
+  bool has_degraded_list_changed_ = false;  // Since it was last sent.
+  bool has_leader_degraded_list_ = false;
   std::vector<InventoryKey> inventory_keys_;
   std::uint64_t inventory_position_ = 0;
   Time inventory_sent_at_;

@@ -146,18 +146,16 @@ TEST_F(MovesTest, StandbyCutsTheStallWhicheverMemberFails) {
   }
 }
 
-TEST_F(MovesTest, StandbyDoesNotLiftTheCopyCountLimit) {
+TEST_F(MovesTest, StandbyIsNotPromotedWhileARelayMayServeTheWriter) {
+  options_.is_relay_possible = true;
   auto& zone = create_zone();
   const PairId id = create_volume_with_standby();
-  for (int outage = 0; outage < 3; ++outage) {
-    ASSERT_EQ(get_status().standby_count(), 1);
-    const std::size_t mirror = zone.get_volume(id).members[1];
-    zone.set_link_up(mirror, false);
-    zone.run_for(seconds(4));
-    zone.set_link_up(mirror, true);
-    zone.run_for(seconds(70));
-  }
-  EXPECT_EQ(zone.get_volume(id).cutover_count, 2);
+  zone.set_link_up(get_mirror(id), false);
+  zone.run_for(seconds(4));
+  zone.set_link_up(get_mirror(id), true);
+  zone.run_for(seconds(10));
+  EXPECT_EQ(zone.get_volume(id).cutover_count, 0);
+  EXPECT_EQ(get_status().standby_count(), 1);
 }
 
 TEST_F(MovesTest, StandbySurvivesLeaderChange) {

@@ -284,7 +284,7 @@ TEST_F(PlacementServiceTest, GrantFollowsReportWithinMilliseconds) {
   start_zone();
   nodes_[0].add_waiting_writer(PairId(1), kGiB);
   world_.run_for(milliseconds(3));
-  EXPECT_EQ(nodes_[0].get_rate(), kBandwidth / 2);
+  EXPECT_GT(nodes_[0].get_rate(), 0.9 * kNodeCount * kBandwidth / 5);
 }
 
 TEST_F(PlacementServiceTest, GrantsExpireWhileLeadershipCannotBeConfirmed) {

@@ -13,10 +13,11 @@ using testing::ElementsAre;
 
 class RecoveryQueueTest : public testing::Test {
  protected:
-  Task& add_task(PairId id, std::uint64_t stored_bytes, Priority priority = Priority::kIdle,
+  Task& add_task(PairId id, std::uint64_t stored_bytes, Priority priority = Priority::kExposed,
                  std::uint32_t tenant = 0, Time degraded_at = {}) {
     Task& task = queue_.intern_task(id);
-    task.stored_bytes = stored_bytes;
+    task.stored_bytes = task.missing_bytes = stored_bytes;
+    task.route.source = id % 3;
     task.tenant = tenant;
     task.degraded_at = degraded_at;
     queue_.make_ready(task, priority);
@@ -24,7 +25,7 @@ class RecoveryQueueTest : public testing::Test {
   }
   [[nodiscard]] std::vector<PairId> get_order() const {
     std::vector<PairId> ids;
-    for (const auto& [rank, task] : queue_.get_ready_tasks()) ids.push_back(task->pair_id);
+    for (const Task* task : queue_.list_ready_tasks()) ids.push_back(task->pair_id);
     return ids;
   }
 
@@ -34,41 +35,47 @@ class RecoveryQueueTest : public testing::Test {
 
 TEST_F(RecoveryQueueTest, OrdersByPriorityThenRemainingBytes) {
   add_task(PairId(1), kMiB);
-  add_task(PairId(2), kTiB, Priority::kWaitingWriter);
-  add_task(PairId(3), kGiB, Priority::kWaitingWriter);
+  add_task(PairId(2), kTiB, Priority::kWriter);
+  add_task(PairId(3), kGiB, Priority::kWriter);
   EXPECT_THAT(get_order(), ElementsAre(3, 2, 1));
 }
 
 TEST_F(RecoveryQueueTest, LongWaitOutranksSmallerNewTask) {
   add_task(PairId(1), 4 * kGiB);
-  add_task(PairId(2), kGiB, Priority::kIdle, 0, Time(minutes(10)));
-  EXPECT_THAT(get_order(), ElementsAre(2, 1));
-  queue_.rank_tasks(Time(minutes(10)));
-  EXPECT_THAT(get_order(), ElementsAre(1, 2));
+  add_task(PairId(2), kGiB, Priority::kExposed, 0, Time(minutes(10)));
+  add_task(PairId(3), kGiB, Priority::kExposed, 0, Time(minutes(1)));
+  EXPECT_THAT(get_order(), ElementsAre(3, 1, 2));
 }
 
 TEST_F(RecoveryQueueTest, NewTaskDoesNotPreemptRunningCopyOfItsTenant) {
-  Task& running = add_task(PairId(1), kMiB, Priority::kWaitingWriter);
+  Task& running = add_task(PairId(3), kMiB, Priority::kWriter);
   running.assignment = {.initial_bytes = kMiB, .remaining_bytes = kMiB};
-  queue_.charge_tenant(running, kGiB);
-  queue_.rank_tasks(Time());
-  add_task(PairId(2), kMiB, Priority::kWaitingWriter);
-  EXPECT_THAT(get_order(), ElementsAre(1, 2));
+  queue_.make_ready(running, Priority::kWriter);
+  add_task(PairId(2), kMiB, Priority::kWriter);
+  EXPECT_THAT(get_order(), ElementsAre(3, 2));
 }
 
 TEST_F(RecoveryQueueTest, TenantWithManySmallVolumesDoesNotStarveAnother) {
   constexpr PairId kOtherTenantsVolume(5000);
   for (PairId id = PairId(1); id < kOtherTenantsVolume; ++id) add_task(id, kGiB);
-  add_task(kOtherTenantsVolume, 2 * kGiB, Priority::kIdle, 1);
-  int served_count = 0;
-  for (;; ++served_count) {
-    queue_.rank_tasks({});
-    Task& first = *queue_.get_ready_tasks().begin()->second;
-    if (first.pair_id == kOtherTenantsVolume) break;
-    queue_.charge_tenant(first, first.stored_bytes);
-    queue_.remove_task(first);
-  }
+  add_task(kOtherTenantsVolume, 2 * kGiB, Priority::kExposed, 1);
+  const std::vector<PairId> order = get_order();
+  const auto served_count =
+      static_cast<double>(std::ranges::find(order, kOtherTenantsVolume) - order.begin());
   EXPECT_NEAR(served_count, 1 / policy_.tenant_weight, 2);
+}
+
+TEST_F(RecoveryQueueTest, BusySourceIsPassedOverInOneStep) {
+  for (PairId id = PairId(1); id <= 3000; ++id) add_task(id, kMiB);
+  Task& started = add_task(PairId(3001), kTiB);
+  started.assignment = {.remaining_bytes = kTiB};
+  queue_.make_ready(started, Priority::kExposed);
+  std::vector<PairId> visited_ids;
+  queue_.visit_ready_tasks(Priority::kExposed, [&](const Task& task) {
+    visited_ids.push_back(task.pair_id);
+    return RecoveryQueue::Visit::kSkipSource;
+  });
+  EXPECT_THAT(visited_ids, ElementsAre(1, 2, 3, 3001));
 }
 
 RC_GTEST_FIXTURE_PROP(RecoveryQueueTest, HoldsEachTaskExactlyOnce, ()) {
@@ -77,10 +84,6 @@ RC_GTEST_FIXTURE_PROP(RecoveryQueueTest, HoldsEachTaskExactlyOnce, ()) {
   for (const auto& [operation, number] :
        *rc::gen::arbitrary<std::vector<std::pair<std::uint8_t, std::uint16_t>>>()) {
     const PairId id(number % 8);
-    if (operation % 4 == 3) {
-      queue_.rank_tasks(Time(minutes(number)));
-      continue;
-    }
     Task& task = add_task(id, number * kMiB, static_cast<Priority>(number % 5), number % 3);
     ready_ids.erase(id);
     blocked_ids.erase(id);
@@ -96,6 +99,10 @@ RC_GTEST_FIXTURE_PROP(RecoveryQueueTest, HoldsEachTaskExactlyOnce, ()) {
   std::vector<PairId> order = get_order();
   std::ranges::sort(order);
   RC_ASSERT(order == std::vector(ready_ids.begin(), ready_ids.end()));
+  std::uint64_t backlog_bytes = 0;
+  for (const Task* task : queue_.list_ready_tasks())
+    backlog_bytes += std::min(task->stored_bytes, kGiB);
+  RC_ASSERT(queue_.get_demand().backlog_bytes == backlog_bytes);
   RC_ASSERT(queue_.get_blocked_tasks().size() == blocked_ids.size());
   RC_ASSERT(queue_.get_size() == ready_ids.size() + blocked_ids.size());
 }

@@ -34,15 +34,15 @@ class RecoveryTest : public ZoneFixture {
   }
 };
 
-TEST_F(RecoveryTest, WaitingWriterIsCopiedAtOnceAtTheServerCap) {
+TEST_F(RecoveryTest, WaitingWriterIsCopiedAtOnceOverTheWholeLink) {
   auto& zone = create_zone();
   const PairId id = create_volumes(1, kGiB, kBusyRate);
   zone.set_server_up(get_primary(id), false);
   zone.run_for(FluidZone::kDetectionTime + milliseconds(2));
   const pb::RecoveryEntry entry = get_status(id).entries(0);
-  EXPECT_EQ(entry.bytes_per_second(), options_.server_bandwidth / 2);
-  EXPECT_NEAR(entry.estimated_seconds(), 1.72, 0.01);
-  EXPECT_TRUE(wait_until_healthy(milliseconds(1850)));
+  EXPECT_EQ(entry.bytes_per_second(), options_.server_bandwidth);
+  EXPECT_NEAR(entry.estimated_seconds(), 0.86, 0.01);
+  EXPECT_TRUE(wait_until_healthy(milliseconds(930)));
 }
 
 TEST_F(RecoveryTest, IdleVolumeWaitsOutTheHoldDown) {
@@ -89,7 +89,7 @@ TEST_F(RecoveryTest, ZeroBudgetAndPauseStopAllCopyingWithoutLosingProgress) {
   auto& zone = create_zone();
   const PairId id = create_volumes(1, 2 * kGiB, kBusyRate);
   zone.set_server_up(get_mirror(id), false);
-  zone.run_for(seconds(3));
+  zone.run_for(seconds(2));
   options_.settings.budget = {.is_fraction = false, .value = 0};
   apply_settings();
   zone.run_for(milliseconds(5));
@@ -198,46 +198,103 @@ TEST_F(RecoveryTest, NaivePolicyExceedsTheBudget) {
   EXPECT_GT(get_peak_budget_use(), 2);
 }
 
-TEST_F(RecoveryTest, VolumeIsCopiedAtMostTwiceWhileItsMirrorsKeepFlapping) {
+TEST_F(RecoveryTest, IdlePairWithBothMembersUpIsCopiedOnlyAfterTheLongHoldDown) {
   auto& zone = create_zone();
-  const PairId id = create_volumes(1, kMiB, kBusyRate);
-  create_volumes(100, kMiB);
-  for (int i = 0; i < 10; ++i) {
-    const std::size_t mirror = get_mirror(id);
-    zone.set_link_up(mirror, false);
-    zone.run_for(seconds(3));
-    if (i >= 2) {
-      EXPECT_EQ(get_wait_reason(id), "migration_limit");
-    }
-    zone.set_link_up(mirror, true);
-    zone.run_for(seconds(25));
-  }
-  EXPECT_EQ(zone.get_volume(id).cutover_count, 2);
-
-  // An isolated outage of over 5 s is no flap, and the limit no longer holds its writer.
+  const PairId id = create_volumes(1, kMiB);
   zone.set_link_up(get_mirror(id), false);
-  zone.run_for(seconds(7));
-  EXPECT_EQ(zone.get_volume(id).cutover_count, 3);
+  zone.run_for(options_.policy.long_hold_down - seconds(1));
+  EXPECT_EQ(get_wait_reason(id), "hold_down");
+  EXPECT_EQ(get_copied_bytes(), 0);
+  EXPECT_TRUE(wait_until_healthy(seconds(10)));
 }
 
-TEST_F(RecoveryTest, ThirdCopyWaitsForAMinuteAfterAStorm) {
+TEST_F(RecoveryTest, LongHoldDownEndsWhenThePeerGoesDown) {
+  auto& zone = create_zone();
+  const PairId id = create_volumes(1, kMiB);
+  zone.set_link_up(get_mirror(id), false);
+  zone.run_for(seconds(30));
+  zone.set_server_up(get_mirror(id), false);
+  EXPECT_TRUE(wait_until_healthy(seconds(2)));
+}
+
+TEST_F(RecoveryTest, WriterIsCopiedOnlyOnceItsRelayHasHadItsTime) {
+  options_.is_relay_possible = true;
   auto& zone = create_zone();
   const PairId id = create_volumes(1, kMiB, kBusyRate);
   create_volumes(100, kMiB);
-  std::vector<std::size_t> failed_servers;
-  for (int i = 0; i < 3; ++i) {
-    zone.set_link_up(failed_servers.emplace_back(get_mirror(id)), false);
-    zone.run_for(milliseconds(1500));
-  }
-  ASSERT_TRUE(zone.get_scheduler().get_zone().is_failure_correlated());
-  for (const std::size_t server : failed_servers) zone.set_link_up(server, true);
-  zone.run_for(seconds(100));
-
   zone.set_link_up(get_mirror(id), false);
-  zone.run_for(seconds(58));
-  EXPECT_EQ(zone.get_volume(id).cutover_count, 2);
-  zone.run_for(seconds(5));
-  EXPECT_EQ(zone.get_volume(id).cutover_count, 3);
+  zone.run_for(options_.policy.reconnect_timeout - milliseconds(100));
+  EXPECT_EQ(get_copied_bytes(), 0);
+  zone.run_for(milliseconds(200));
+  EXPECT_EQ(zone.get_volume(id).cutover_count, 1);
+}
+
+TEST_F(RecoveryTest, WriterDoesNotWaitForRelayToSilentPeer) {
+  options_.is_relay_possible = true;
+  auto& zone = create_zone();
+  const PairId id = create_volumes(1, kMiB, kBusyRate);
+  zone.set_server_up(get_mirror(id), false);
+  EXPECT_TRUE(wait_until_healthy(FluidZone::kDetectionTime + milliseconds(50)));
+}
+
+TEST_F(RecoveryTest, IdleVolumesDoNotStarveBehindALargeCopy) {
+  for (const double budget : {0.01, 1.0}) {
+    options_.server_count = 2;
+    options_.settings = {.budget = {.value = budget}, .is_standby_enabled = false};
+    auto& zone = create_zone();
+    create_volumes(1, 20 * kGiB, kBusyRate);
+    create_volumes(6, 256 * kKiB);
+    zone.add_server();
+    zone.run_for(seconds(1));
+    zone.set_server_up(0, false);
+    zone.run_for(options_.policy.isolated_hold_down + seconds(1));
+    EXPECT_EQ(zone.get_degraded_count(), 1) << budget;
+  }
+}
+
+TEST_F(RecoveryTest, WriterKeepsNinetyPercentOfTheBudgetBesideIdleVolumes) {
+  options_.settings = {.budget = {.value = 0.02}, .is_standby_enabled = false};
+  auto& zone = create_zone();
+  const PairId id = create_volumes(1, 20 * kGiB, kBusyRate);
+  create_volumes(100, kGiB);
+  zone.set_server_up(get_mirror(id), false);
+  zone.run_for(seconds(3));
+  const auto whole_rate = static_cast<double>(get_status(id).entries(0).bytes_per_second());
+  zone.run_for(seconds(3));
+  EXPECT_NEAR(static_cast<double>(get_status(id).entries(0).bytes_per_second()) / whole_rate, 0.9,
+              0.01);
+}
+
+// Every pair loses its link, and no copy can connect.
+TEST_F(RecoveryTest, WorkDuringALinkCutDoesNotGrowWithTheNumberOfVolumes) {
+  constexpr int kVolumeCount = 20'000;
+  options_.server_count = 40;
+  auto& zone = create_zone();
+  create_volumes(kVolumeCount / 2, kMiB);
+  create_volumes(kVolumeCount / 2, kMiB, kBusyRate);
+  for (std::size_t server = 0; server < 40; ++server) zone.set_link_up(server, false);
+  zone.run_for(seconds(10));
+  const Scheduler& scheduler = zone.get_scheduler();
+  const std::uint64_t update_count = scheduler.get_queue().get_update_count();
+  zone.run_for(seconds(20));
+  EXPECT_GE(get_status().queued_count_by_reason().at("unreachable"), kVolumeCount / 2 - 40);
+  // A few for each server's probe of each second.
+  EXPECT_LT(scheduler.get_queue().get_update_count() - update_count, 20 * 40 * 5);
+  EXPECT_LT(scheduler.get_planner().get_pass_cost(), 40 * 40);
+}
+
+TEST_F(RecoveryTest, VolumeThatLeavesCrashedServersBehindIsCopiedSlowly) {
+  auto& zone = create_zone();
+  const PairId id = create_volumes(1, kMiB, kBusyRate);
+  const std::size_t first_server = get_mirror(id);
+  for (int i = 0; i < 5; ++i) {
+    zone.set_server_up(get_mirror(id), false);
+    zone.run_for(seconds(3));
+  }
+  EXPECT_EQ(zone.get_volume(id).cutover_count, 4);
+  EXPECT_EQ(get_wait_reason(id), "migration_limit");
+  zone.set_server_up(first_server, true);
+  EXPECT_TRUE(wait_until_healthy(seconds(2)));
 }
 
 }  // namespace

@@ -51,10 +51,7 @@ class SchedulerTest : public testing::Test {
 
   void run_for(Duration duration) {
     for (const Time end = now_ + duration; now_ < end; now_ += milliseconds(100)) {
-      for (auto& [index, report] : reports_) {
-        report.set_uptime_ms(to_milliseconds(now_ - kStartTime));
-        scheduler_.handle_report(index, report, now_);
-      }
+      for (auto& [index, report] : reports_) scheduler_.handle_report(index, report, now_);
       scheduler_.advance(now_, receive_delay_);
     }
   }
@@ -84,7 +81,7 @@ TEST_F(SchedulerTest, UndeliveredReportsAreNotSilence) {
 
 TEST_F(SchedulerTest, WriterWaitsTenSecondsForFirstRejoinWithReportingPeer) {
   degrade_volume(true).set_is_unpaired_since_start(true);
-  run_for(seconds(7));
+  run_for(seconds(9));
   EXPECT_EQ(get_granted_rate(), 0);
   run_for(seconds(2));
   EXPECT_GT(get_granted_rate(), 0);
@@ -93,18 +90,15 @@ TEST_F(SchedulerTest, WriterWaitsTenSecondsForFirstRejoinWithReportingPeer) {
 TEST_F(SchedulerTest, WriterWaitsFiveSecondsForFirstRejoinWithSilentPeer) {
   stop_node(1);
   degrade_volume(true).set_is_unpaired_since_start(true);
-  run_for(seconds(2));
+  run_for(seconds(4));
   EXPECT_EQ(get_granted_rate(), 0);
   run_for(seconds(2));
   EXPECT_GT(get_granted_rate(), 0);
 }
 
-TEST_F(SchedulerTest, IdleVolumeStopsWaitingForFlappingPeerOnceItIsReplaced) {
-  for (int outage = 0; outage < 2; ++outage) {
-    reports_[1];
-    run_for(seconds(1));
-    stop_node(1);
-  }
+TEST_F(SchedulerTest, IdleVolumeStopsWaitingForPeerInMaintenanceOnceItIsReplaced) {
+  scheduler_.set_settings({.server_modes = {{"server-1", pb::SetServerMode::MAINTENANCE}}}, now_);
+  stop_node(1);
   degrade_volume(false);
   run_for(seconds(10));
   EXPECT_EQ(get_granted_rate(), 0);
@@ -115,7 +109,8 @@ TEST_F(SchedulerTest, IdleVolumeStopsWaitingForFlappingPeerOnceItIsReplaced) {
 }
 
 TEST_F(SchedulerTest, ProbingCopyGetsFullRateOnceItsTargetAnswers) {
-  // Two reporters make the target look impaired.
+  // Most of the target's links have failed.
+  reports_[2].add_unreachable_node_ids(2);
   reports_[0].add_unreachable_node_ids(3);
   reports_[1].add_unreachable_node_ids(3);
   degrade_volume(true);
@@ -129,7 +124,21 @@ TEST_F(SchedulerTest, ProbingCopyGetsFullRateOnceItsTargetAnswers) {
   copy.set_remaining_bytes(kGiB);
   copy.set_is_listed(true);
   run_for(milliseconds(100));
-  EXPECT_EQ(get_granted_rate(), kBandwidth / 2);
+  EXPECT_EQ(get_granted_rate(),
+            std::min(kBandwidth, get_rate_within(scheduler_.get_limits().zone_peak_rate)));
+}
+
+TEST_F(SchedulerTest, OmittedListKeepsTheTasksUntilTheNodeFallsSilent) {
+  degrade_volume(true);
+  run_for(milliseconds(100));
+  EXPECT_TRUE(scheduler_.issue_grants(0, 1, now_).has_degraded_list());
+  reports_[0].clear_degraded_replicas();
+  reports_[0].set_is_degraded_list_omitted(true);
+  run_for(seconds(1));
+  EXPECT_GT(get_granted_rate(), 0);
+  scheduler_.handle_disconnect(0, now_);
+  run_for(seconds(1));
+  EXPECT_FALSE(scheduler_.issue_grants(0, 1, now_).has_degraded_list());
 }
 
 TEST_F(SchedulerTest, RefusesResizeThatFitsOnlyWithoutTheUnreportedOne) {
@@ -288,6 +297,25 @@ TEST_F(SharedRackTest, ReportsPairAndMovesItsMirror) {
   EXPECT_EQ(grants.copies(0).purpose(), pb::CopyGrant::MOVE);
   EXPECT_EQ(grants.copies(0).replaced_node_id(), 2);
   EXPECT_EQ(grants.copies(0).target().node_id(), 3);
+}
+
+TEST_F(SharedRackTest, MoveOfVolumeThatOutgrowsItsTargetWaitsForSpace) {
+  restart_mirror_in_rack("rack-0");
+  pb::CandidateReport& candidate = *reports_[2].add_candidates();
+  candidate.set_volume_id(kVolumeId);
+  candidate.set_size_bytes(kGiB);
+  reports_[2].set_provisioned_bytes(kTiB);
+  for (const NodeIndex index : {0, 1}) {
+    reports_[index].mutable_inventory()->mutable_replicas(0)->set_size_bytes(2 * kGiB);
+  }
+  reports_[0].set_applied_grants_number(scheduler_.issue_grants(0, 1, now_).number());
+  pb::CopyReport& copy = *reports_[0].add_copies();
+  copy.set_volume_id(kVolumeId);
+  copy.set_target_node_id(3);
+  copy.set_state(pb::CopyReport::TARGET_FULL);
+  for (int second = 0; second < 10; ++second) {
+    EXPECT_EQ(restart_mirror_in_rack("rack-0").entries(0).reason(), "no_space");
+  }
 }
 
 TEST_F(SharedRackTest, CancelsMoveOnceTheRacksDifferAgain) {

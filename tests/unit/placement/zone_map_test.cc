@@ -33,20 +33,32 @@ class ZoneMapTest : public testing::Test {
     report.mutable_slow_node_ids()->Add(slow_ids.begin(), slow_ids.end());
     zone_.apply_report(get_node(id), report, now_);
   }
+  // Both ends report each link of `id`, or none does.
+  void set_links_failed(NodeId id, bool is_failed) {
+    std::vector<std::uint64_t> other_ids;
+    for (NodeId other = NodeId(10); is_failed && other <= kMappedNodeCount; ++other)
+      other_ids.push_back(other);
+    send_report(id, other_ids);
+    std::erase(failed_ids_, id);
+    if (is_failed) failed_ids_.push_back(id);
+    for (NodeId other = NodeId(10); other <= kMappedNodeCount; ++other)
+      send_report(other, failed_ids_);
+  }
   void refresh_after(Duration delay) { zone_.refresh_health(now_ += delay); }
   Node& get_node(NodeId id) { return *zone_.find_node(id); }
 
   ZoneMap zone_;
   Time now_;
+  std::vector<std::uint64_t> failed_ids_;
 };
 
-TEST_F(ZoneMapTest, BlamesTheEndWithMoreFailedLinksAndRemembersThatItFlaps) {
+TEST_F(ZoneMapTest, NodeWithMostLinksFailedIsImpairedAndIsRememberedToFlap) {
   for (int i = 0; i < 2; ++i) {
-    send_report(NodeId(1), {2, 3, 4});
+    set_links_failed(NodeId(1), true);
     refresh_after(seconds(1));
     EXPECT_TRUE(get_node(NodeId(1)).is_impaired);
-    EXPECT_TRUE(get_node(NodeId(2)).is_healthy());
-    send_report(NodeId(1), {});
+    EXPECT_TRUE(get_node(NodeId(10)).is_healthy());
+    set_links_failed(NodeId(1), false);
     refresh_after(seconds(1));
   }
   EXPECT_FALSE(get_node(NodeId(1)).is_impaired);
@@ -81,6 +93,23 @@ TEST_F(ZoneMapTest, BusyNodeIsSlowOnlyOnceItsThroughputHasCollapsed) {
   EXPECT_TRUE(get_node(NodeId(1)).is_slow);
 }
 
+TEST_F(ZoneMapTest, SmallWritesOrADiskBacklogExplainThePeersWaits) {
+  pb::NodeReport mirroring;
+  pb::NodeReport backlogged;
+  backlogged.set_pending_write_bytes(32 * kMiB);
+  for (int second = 0; second < 20; ++second) {
+    mirroring.set_mirrored_bytes_total(mirroring.mirrored_bytes_total() + kBandwidth / 10);
+    zone_.apply_report(get_node(NodeId(1)), mirroring, now_);
+    zone_.apply_report(get_node(NodeId(2)), backlogged, now_);
+    if (second == 2) {
+      for (const NodeId reporter : {NodeId(10), NodeId(11)}) send_report(reporter, {}, {1});
+      for (const NodeId reporter : {NodeId(12), NodeId(13)}) send_report(reporter, {}, {2});
+    }
+    refresh_after(seconds(1));
+    EXPECT_FALSE(get_node(NodeId(1)).is_slow || get_node(NodeId(2)).is_slow);
+  }
+}
+
 TEST_F(ZoneMapTest, EarlierLoadDoesNotExplainWaitsThatBeginAfterIt) {
   pb::NodeReport report;
   for (int second = 0; second < 3; ++second) {
@@ -89,6 +118,7 @@ TEST_F(ZoneMapTest, EarlierLoadDoesNotExplainWaitsThatBeginAfterIt) {
     zone_.apply_report(get_node(NodeId(1)), report, now_);
   }
   refresh_after(seconds(3));
+  zone_.apply_report(get_node(NodeId(1)), report, now_);
   for (const NodeId reporter : {NodeId(10), NodeId(11)}) send_report(reporter, {}, {1});
   refresh_after(seconds(1));
   EXPECT_TRUE(get_node(NodeId(1)).is_slow);
@@ -123,15 +153,15 @@ TEST_F(ZoneMapTest, ReplacedDisksDoNotRaiseTheLimitOfSlowNodes) {
 }
 
 TEST_F(ZoneMapTest, OutagesOfStormDoNotCountAsSlowness) {
-  for (const NodeId reporter : {NodeId(10), NodeId(11)}) send_report(reporter, {}, {1});
-  for (const NodeId reporter : {NodeId(12), NodeId(13)}) send_report(reporter, {}, {4});
   for (const NodeId id : {NodeId(1), NodeId(2), NodeId(3)}) {
-    get_node(id).missed_replica_count = 1;
-    send_report(id, {20 + id, 25 + id, 30 + id});
+    get_node(id).missed_pair_ids.insert(PairId(1));
+    set_links_failed(id, true);
   }
   refresh_after(seconds(1));
   ASSERT_TRUE(zone_.is_failure_correlated());
-  for (const NodeId id : {NodeId(1), NodeId(2), NodeId(3)}) send_report(id, {});
+  for (const NodeId id : {NodeId(1), NodeId(2), NodeId(3)}) set_links_failed(id, false);
+  for (const NodeId reporter : {NodeId(10), NodeId(11)}) send_report(reporter, {}, {1});
+  for (const NodeId reporter : {NodeId(12), NodeId(13)}) send_report(reporter, {}, {4});
   refresh_after(seconds(10));
   EXPECT_FALSE(get_node(NodeId(1)).is_slow);
   EXPECT_TRUE(get_node(NodeId(4)).is_slow);

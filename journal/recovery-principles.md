@@ -1,0 +1,51 @@
+# Six principles for the recovery policy
+
+The policy had grown one rule for each run that went wrong: ten classes, seven estimates of whether a
+peer would return, and a ranking of the whole queue several times a second.
+`grep -hE 'constexpr .* k[A-Z]\w* =' src/placement/* | wc -l` counted 106 constants before this
+change and 50 after it. `Policy` went from 16 fields to 15. Some constants went because several
+timers now share the four of `timing.h`. [The manual](../docs/recovery.md#the-policy) has the result.
+
+## What replaced what
+
+| Before | Now |
+|---|---|
+| Two copies in 330 s, with four exceptions | Nothing. A relay serves writers whose members are both up, and a returning member costs a delta |
+| Blame, outage counts, copy failure counts and a weighted penalty | One count of failed links, and the time of the last outage |
+| A probe budget, a probe count and a probe rate | One probe for each source, at 1/32 of an equal share |
+| Ranking by size / (1 + wait / 60 s), recomputed | log2(size) + start of the wait / 180 s, which never changes |
+| One ready list, with cut-offs after 32,768 busy tasks and 32 busy searches | A list for each source, merged by a heap |
+| Polling of every blocked task, and rechecks of every report | A node's change updates the tasks that miss it. Only a lack of space is polled |
+
+The guard against a volume that crashes its servers stayed, as one count and one delay.
+
+## Region model, one seed, no standbys
+
+| Scenario | Figure | Before | After |
+|---|---|---|---|
+| `mass-loss` | Mean stall | 74.0 s | 76.6 s |
+| | Exposure, million volume-seconds | 26.9 | 23.2 |
+| | Writers still queued at the end | 22 | 8 |
+| `link-flap` | Mean stall | 15.3 s | 15.0 s |
+| | Copied | 40.8 TB | 40.7 TB |
+| | Most copies of one volume | 2 | 3 |
+
+The exposed class's 10% and the larger server cap were not measured apart. The model has no relay, so
+its `link-flap` is the case in which every writer must be copied. The model leaves out the parsing of
+reports, which omitted lists save.
+
+## Load made healthy servers slow
+
+Six `fio` jobs of 4 KiB writes at a queue depth of 1,024, on four local servers, had one server
+evacuated within 20 s. The first guess was the disk's own detector, but the log said that its peers had
+reported it: their pings queue behind the writes. The server mirrored far less than the 20% of its
+bandwidth that counted as busy. Options:
+
+| Option | Outcome |
+|---|---|
+| Compare its throughput with the other servers' | Under even saturation and under a gray failure with a light load, the ratio is 1 alike |
+| A fixed floor for the whole server | A production server's normal 20 MB/s would excuse a lossy link |
+| A floor for each complaining peer, or a backlog in its own store | Chosen. A slow link carries little, and a slow disk resigns by itself |
+
+The disk's detector had the same fault, which a unit test shows. It now subtracts the work done
+during a wait.

@@ -1,0 +1,69 @@
+#include "server/monitored_disk.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/process.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Completes one operation at a time, in order.
+class SerialDisk final : public Disk {
+ public:
+  SerialDisk(Runtime& runtime, Duration service_time)
+      : service_time_(service_time), timer_(runtime) {}
+
+  [[nodiscard]] std::uint64_t get_size() const override { return kGiB; }
+  void read(std::uint64_t /*offset*/, Buffer /*buffer*/, Completion completion) override {
+    flush(std::move(completion));
+  }
+  void write(std::uint64_t /*offset*/, std::vector<Buffer> /*buffers*/, Durability /*durability*/,
+             Completion completion) override {
+    flush(std::move(completion));
+  }
+  void flush(Completion completion) override {
+    completions_.push_back(std::move(completion));
+    if (!timer_.is_pending()) serve_next();
+  }
+
+ private:
+  void serve_next() {
+    timer_.start(service_time_, [this] {
+      Completion completion = std::move(completions_.front());
+      completions_.pop_front();
+      if (!completions_.empty()) serve_next();
+      completion(Status());
+    });
+  }
+
+  Duration service_time_;
+  std::deque<Completion> completions_;
+  Timer timer_;
+};
+
+bool is_slow_under_load(Duration service_time, int queue_depth) {
+  sim::World world;
+  sim::Process process(world, {Role::kServer, "a", "server"});
+  SerialDisk disk(process, service_time);
+  MonitoredDisk monitored(process, disk);
+  std::function<void(const Status&)> start_read = [&](const Status&) {
+    monitored.read(0, Buffer::allocate_zeroed(4 * kKiB), start_read);
+  };
+  for (int index = 0; index < queue_depth; ++index) start_read({});
+  world.run_for(10s);
+  return monitored.check_slowness();
+}
+
+TEST(MonitoredDiskTest, LongQueueDoesNotMakeAFastDiskSlow) {
+  EXPECT_FALSE(is_slow_under_load(1ms, 1000));
+}
+
+TEST(MonitoredDiskTest, SlowDiskIsSlowUnderAnyLoad) {
+  EXPECT_TRUE(is_slow_under_load(300ms, 1));
+  EXPECT_TRUE(is_slow_under_load(50ms, 100));
+}
+
+}  // namespace
+}  // namespace bulkhead
