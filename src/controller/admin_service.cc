@@ -95,6 +95,8 @@ void AdminService::create_volume(const AdminCallPointer& call) {
     if (!status.ok()) return reply_after_confirmation(call, status);
     return reply_after_confirmation(call, make_volume_reply(request, *existing));
   }
+  // A late server may hold a volume of this name, which a blank one would hide.
+  if (zone_.may_lack_volumes()) return call->send_reply(make_unconfirmed_error(zone_));
   const Reservation reservation{1, record->size_bytes()};
   Status quota_status = check_quota(request.quota(), request.tenant(), reservation);
   quota_status.Update(configs_.get_tombstones().check_quota(request.quota(), request.tenant()));

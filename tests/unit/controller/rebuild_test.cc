@@ -109,6 +109,44 @@ TEST_F(RebuildTest, VolumeOfUnknownLateServersIsUnavailableUntilTheOperatorAccep
   EXPECT_EQ(get_code("volume {name: 'v'} get_volume {}"), StatusCode::kNotFound);
 }
 
+TEST_F(RebuildTest, CreateDoesNotTakeTheNameOfAVolumeOnLateServers) {
+  const VolumeId id = create_volume("v");
+  for (const NodeId node_id : {NodeId(1), NodeId(2)}) get_node(node_id).process.pause();
+  roll_back_etcd({});
+  world_.run_for(15s);
+  const char* create = "create_volume {name: 'v' size_bytes: 4096}";
+  EXPECT_THAT(get_message(call(create).status()), testing::HasSubstr("rebuild accept"));
+
+  for (const NodeId node_id : {NodeId(1), NodeId(2)}) get_node(node_id).process.resume();
+  world_.run_for(15s);
+  EXPECT_EQ(get_code(create), StatusCode::kAlreadyExists);
+  EXPECT_EQ(get_volume("v").config().volume_id(), id);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  create_volume("other");
+}
+
+TEST_F(RebuildTest, FenceThatOneMemberHasStoredSurvivesARestore) {
+  const VolumeId id = create_volume("v");
+  call_for_volume("volume {name: 'v'} attach_volume {host: 'h'}");
+  world_.run_for(1s);
+  std::vector<Etcd::Entry> backup = read_all_keys();
+  backup.push_back({kRebuildKey, ""});
+  const pb::VolumeConfig attached_config = get_node(NodeId(2)).configs.at(id);
+  call_for_volume("volume {name: 'v'} detach_volume {is_forced: true}");
+  world_.run_for(1s);
+  get_node(NodeId(2)).configs[id] = attached_config;
+  get_node(NodeId(1)).process.pause();
+  roll_back_etcd(backup);
+  world_.run_for(15s);
+  EXPECT_THAT(get_node(NodeId(2)).last_registered.unconfirmed_volume_ids(),
+              testing::ElementsAre(id));
+
+  get_node(NodeId(1)).process.resume();
+  world_.run_for(15s);
+  EXPECT_FALSE(get_volume("v").is_attached());
+  EXPECT_EQ(get_node(NodeId(2)).configs.at(id).attachment_secret(), "");
+}
+
 TEST_F(RebuildTest, TombstoneOfAServerKeepsAVolumeDeleted) {
   std::vector<Etcd::Entry> backup;
   delete_attached_volume_behind_the_mirror(backup);
