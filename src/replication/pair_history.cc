@@ -98,6 +98,8 @@ bool ReplicaPosition::lacks_writes_of(const ReplicaPosition& peer) const {
 }
 
 bool ReplicaPosition::lacks_writes_of_ancestor(const ReplicaPosition& former) const {
+  // The ids of histories are epochs. A rebuild of etcd has missed the former member's promotion.
+  if (former.history.get_id() > history.get_id()) return true;
   const auto descent = history.find_descent(former.history);
   return descent && descent->is_recorded && descent->shared_sequence &&
          *descent->shared_sequence < former.committed_sequence;

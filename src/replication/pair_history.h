@@ -61,7 +61,8 @@ struct ReplicaPosition {
 
   // Whether `peer`, a member of the same config, proves that this lacks a write that both stored.
   [[nodiscard]] bool lacks_writes_of(const ReplicaPosition& peer) const;
-  // The same for a former member: a cutover since its removal has dropped such a write.
+  // The same for a former member: a cutover since its removal has dropped such a write, or a
+  // promotion has ended this history.
   [[nodiscard]] bool lacks_writes_of_ancestor(const ReplicaPosition& former) const;
   // Whether `peer`, a member of the same config, has nothing that this lacks.
   [[nodiscard]] bool covers_peer(const ReplicaPosition& peer) const;

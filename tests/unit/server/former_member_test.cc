@@ -122,6 +122,29 @@ TEST_F(FormerMemberTest, LastCopyIsPromotedAndTheOldMembersDataIsKept) {
   EXPECT_TRUE(write_value(successor, kWrittenBlock, 'c'));
 }
 
+TEST_F(FormerMemberTest, PairThatARebuildRevivesStopsWhenThePromotedCopyReturns) {
+  kill_server(1);
+  replace_peer(0, 2);
+  kill_server(0);
+  kill_server(2);
+  start_server(1);
+  expect_kept(1, Disposal::kKeepUnconfirmed);
+  promote_copy(1, 0);
+  kill_server(1);
+
+  config.clear_history_id();
+  commit_epoch(0, 2, {});
+  start_server(0);
+  start_server(2);
+  ASSERT_TRUE(world.run_until([&] { return find_replica(0) && find_replica(0)->is_paired(); }));
+  start_server(1);
+  world.run_for(60s);
+  EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kStale);
+  EXPECT_EQ(find_replica(2)->get_integrity(), Integrity::kStale);
+  promote_copy(1, 0);
+  EXPECT_EQ(read_value(open_client(), kWrittenBlock), 'a');
+}
+
 TEST_F(FormerMemberTest, CompleteCopyOutlivesASourceThatDiesBeforeTheCutover) {
   kill_server(1);
   world.run_for(2s);
