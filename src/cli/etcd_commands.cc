@@ -107,8 +107,7 @@ Status print_backup(const Arguments& arguments, const pb::ZoneBackup& backup, st
 Status back_up_etcd(const Arguments& arguments) {
   BULKHEAD_ASSIGN_OR_RETURN(etcd, open_etcd(arguments));
   BULKHEAD_ASSIGN_OR_RETURN(backup, read_backup(etcd));
-  BULKHEAD_RETURN_IF_ERROR(
-      write_file_atomically(arguments.get_text("FILE"), encode_backup(backup)));
+  BULKHEAD_RETURN_IF_ERROR(save_backup(arguments.get_text("FILE"), backup));
   return print_backup(arguments, backup, "Saved");
 }
 

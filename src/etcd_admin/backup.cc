@@ -1,5 +1,8 @@
 #include "etcd_admin/backup.h"
 
+#include <fstream>
+
+#include "common/files.h"
 #include "controller/etcd_keys.h"
 #include "controller/fingerprint.h"
 #include "coordination/feature_level_monitor.h"
@@ -96,6 +99,20 @@ Status restore_backup(BlockingEtcd& etcd, const ZoneIdentity& identity,
   BULKHEAD_RETURN_IF_ERROR(etcd.commit_in_batches(conditions, std::move(operations)));
   const std::string format = format_feature_level(to_feature_level(backup.feature_level()));
   return etcd.commit({conditions, {{kFormatKey, format}, {kRebuildKey, ""}}}).status();
+}
+
+Status save_backup(const std::filesystem::path& path, const pb::ZoneBackup& backup) {
+  std::error_code error;
+  if (std::filesystem::exists(path, error)) {
+    const bool is_regular = std::filesystem::is_regular_file(path, error);
+    std::string head(kMagic.size(), '\0');
+    if (is_regular) std::ifstream(path).read(head.data(), std::ssize(head));
+    if (!is_regular || (head != kMagic && !std::filesystem::is_empty(path, error))) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "{} exists and is not a backup\nChoose another file.", path.string());
+    }
+  }
+  return write_file_atomically(path, encode_backup(backup));
 }
 
 std::string encode_backup(const pb::ZoneBackup& backup) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <string_view>
 
@@ -18,6 +19,9 @@ Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd);
 // Fills an empty etcd, or finishes an interrupted restore of the same backup.
 Status restore_backup(BlockingEtcd& etcd, const ZoneIdentity& identity,
                       const pb::ZoneBackup& backup);
+
+// Writes `backup` atomically. Refuses to replace anything but an empty file or another backup.
+Status save_backup(const std::filesystem::path& path, const pb::ZoneBackup& backup);
 
 std::string encode_backup(const pb::ZoneBackup& backup);
 Result<pb::ZoneBackup> decode_backup(std::string_view content);

@@ -150,6 +150,8 @@ def test_volume_on_unknown_late_servers_waits_and_keeps_its_data(cluster: Cluste
                "the controller has rebuilt the records", 60)
     handle.poll(1000)
     assert not handle.aio_command_completed(read_cookie)
+    cluster.cli.run_failing("volume", "create", "new", "--zone", "a", "--size", "1M",
+                            "--retries", "0")
 
     cluster.start_processes(*members)
     write_range(handle, generate_data(4096), DATA_SIZE)
@@ -229,6 +231,17 @@ def test_restore_refuses_a_live_etcd_and_a_damaged_backup(cluster: Cluster, tmp_
     backup_path.write_bytes(backup_path.read_bytes()[:-1])
     assert "truncated or damaged" in cluster.cli.run_failing(*restore)
     cluster.create_volume("unharmed")
+
+
+def test_backup_replaces_only_a_backup(cluster: Cluster, tmp_path: Path) -> None:
+    path = tmp_path / "file"
+    path.write_text("other content")
+    backup = list_backup_arguments(cluster, "backup", path)
+    assert "is not a backup" in cluster.cli.run_failing(*backup)
+    assert path.read_text() == "other content"
+    path.write_text("")
+    for _ in range(2):
+        cluster.cli.run(*backup)
 
 
 def test_restore_reads_a_backup_of_the_documented_zone_size(
