@@ -85,8 +85,10 @@ def test_block_that_is_bad_on_both_replicas_fails_until_it_is_overwritten(start_
     with pytest.raises(nbd.Error) as failure:
         read_range(handle, BLOCK_SIZE, BAD_OFFSET)
     assert failure.value.errnum == errno.EIO
-    assert max(read_metrics(cluster, volume[role])["server_lost_blocks_total"]
-               for role in ("primary", "mirror")) == 1
+    lost_counts = [read_metrics(cluster, volume[role])["server_lost_blocks_total"]
+                   for role in ("primary", "mirror")]
+    has_failed_over = cluster.get_volume(volume["id"])["epoch"] > volume["epoch"]
+    assert (max(lost_counts) if has_failed_over else lost_counts[0]) == 1
     assert read_range(handle, BAD_OFFSET) == DATA[:BAD_OFFSET]
     write_range(handle, BAD_BLOCK, BAD_OFFSET)
     assert read_range(handle, MIB) == DATA

@@ -53,6 +53,22 @@ def test_everything_survives_an_outage_of_all_processes(start_cluster, outage):
     cluster.wait_for_empty_queue()
 
 
+@pytest.mark.exclusive  # A delayed server would correctly be replaced by a copy.
+@pytest.mark.parametrize("outage", ["down", "kill"])
+def test_outage_of_all_processes_causes_no_copy(start_cluster, outage):
+    cluster = start_cluster(zones=1, servers_per_zone=3)
+    cluster.create_volume("volume", VOLUME_SIZE)
+    uri = cluster.attach_volume("volume")
+    for seed in range(2):
+        content = write_volume(uri, seed)
+        if outage == "kill":
+            cluster.kill_processes(*(process.name for process in cluster.list_processes()))
+        cluster.stop()
+        cluster.start()
+        assert read_volume(uri) == content
+    assert cluster.get_recovery_status()["copied_bytes_total"] == 0
+
+
 def test_new_volume_reads_as_zeros_where_a_deleted_one_was(start_cluster):
     """The two volumes do not fit side by side, so the second reuses the space of the first."""
     cluster = start_cluster(servers_per_zone=2, server_capacity="512MiB")

@@ -70,8 +70,11 @@ def test_drain_moves_every_replica_of_volumes_that_are_written(cluster):
         stop_load(load)
 
 
-def test_maintenance_hands_over_primaries_without_copying(cluster):
-    cluster.set_budget("0")  # A copy that maintenance asked for would stay in the queue.
+# At budget 0, a lasting request for a copy stays in the queue. Otherwise even a brief one copies,
+# but so would a delayed server.
+@pytest.mark.parametrize("budget", ["0", pytest.param("20%", marks=pytest.mark.exclusive)])
+def test_maintenance_hands_over_primaries_without_copying(cluster, budget):
+    cluster.set_budget(budget)
     volumes = create_attached_volumes(cluster, 12, 16 * MIB)
     server = get_members(cluster, 0)[0]
     with TenantLoad(cluster, volumes, iops=1000, prefill="1MiB") as load:
@@ -81,6 +84,7 @@ def test_maintenance_hands_over_primaries_without_copying(cluster):
             f"{server} is the primary of no volume")
         stop_load(load)
     cluster.wait_for_empty_queue()
+    assert cluster.get_recovery_status()["copied_bytes_total"] == 0
 
 
 def test_budget_survives_the_loss_of_both_placement_processes(cluster):
