@@ -75,6 +75,23 @@ def check_budget(run: Run) -> None:
         "sample_gap_max_seconds": max(gaps)}
 
 
+def discard_unproven_copies(run: Run) -> None:
+    """Acts as the operator for the kept copies that docs/former-members.md leaves to one.
+
+    A copy's later writes are unproven only if its former peer has restarted. Any other kept copy
+    stays, and counts as a leak.
+    """
+    api = run.testbed.api
+    restarted_names = {server["name"] for server in api.list_servers()["servers"]
+                       if server["incarnation"] > 1}
+    for volume_id in run.testbed.list_volumes("a").volumes:
+        for copy in api.call("GET", f"/v1/volumes/{volume_id}/kept-copies")["kept_copies"]:
+            if copy["reason"] == "later_writes" and restarted_names - {copy["server"]}:
+                run.record_event(f"discard the kept copy of {volume_id} on {copy['server']}")
+                api.call("POST", f"/v1/volumes/{volume_id}/discard-copy",
+                         {key: copy[key] for key in ("server", "last_sequence")})
+
+
 def wait_for_no_surplus(run: Run) -> None:
     """Waits until no zone's servers report space beyond two replicas of each volume."""
     expected_bytes = {
@@ -85,6 +102,8 @@ def wait_for_no_surplus(run: Run) -> None:
     def has_no_surplus() -> bool:
         time.sleep(STATUS_AGE_SECONDS)
         statuses = {zone: run.testbed.api.get_recovery_status(zone) for zone in ZONES}
+        if statuses["a"]["provisioned_bytes"] > expected_bytes["a"]:
+            discard_unproven_copies(run)
         return all(status["provisioned_bytes"] == expected_bytes[zone]
                    and status["active_count"] == 0 for zone, status in statuses.items())
 

@@ -40,6 +40,11 @@ def parse_arguments() -> argparse.Namespace:
                         help="adds power loss and hung and failing disks; needs root and nbdkit")
     parser.add_argument("--standby", action="store_true",
                         help="adds the standby episode, which stores up to 5 GiB")
+    parser.add_argument("--upgrade-from", type=Path, metavar="PROGRAM",
+                        help="starts with this release, and upgrades one process at a time under "
+                             "faults; --seconds counts from the end of the upgrade")
+    parser.add_argument("--shuffle-upgrade", action="store_true",
+                        help="upgrades in a random order instead of the documented one")
     parser.add_argument("--episodes", nargs="+", choices=EPISODES)
     arguments = parser.parse_args()
     if not arguments.episodes:
@@ -64,6 +69,7 @@ def summarize_record(record: Record) -> dict[str, object]:
         "sick_period_p99_seconds": round(get_p99_seconds(get_sick_period_calls(record)), 4),
         "rejection_count": len(record.rejections),
         "outcome_count": len(record.outcomes),
+        "kept_copy_counts": Counter(copy.reason for copy in record.kept_copies),
     }
 
 
@@ -73,7 +79,9 @@ def main() -> int:
     directory = Path(
         tempfile.mkdtemp(prefix=f"check-{arguments.seed}-", dir=arguments.parent_directory))
     options = RunOptions(arguments.bulkhead.resolve(), directory, arguments.seed, arguments.zones,
-                         arguments.servers, arguments.shards, arguments.rate, arguments.netns)
+                         arguments.servers, arguments.shards, arguments.rate, arguments.netns,
+                         arguments.upgrade_from and arguments.upgrade_from.resolve(),
+                         arguments.shuffle_upgrade)
     record = run_episodes(
         options, draw_episodes(arguments.seed, arguments.episodes, arguments.seconds))
     violations = check_record(record, arguments.api_limit_seconds)

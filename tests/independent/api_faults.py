@@ -75,13 +75,27 @@ def exercise_volume(testbed: Testbed, token: str, other_token: str, name: str) -
     replies = race("attach", f"{path}/attach", [{"host": "0"}, {"host": "1"}], [200, 409])
     host = str(int(replies[0].status != 200))
     expect("delete while attached", call("DELETE", path, key="early delete").status, 409)
+    expect("attach by a namesake", call(
+        "POST", f"{path}/attach", {"host": host, "agent_id": "other"}, "namesake").status, 409)
+    expect("forced detach of another host", call(
+        "POST", f"{path}/detach", {"force": True, "host": "2"}, "other host").status, 409)
+    revision = call("GET", path).document.get("revision")
     call("POST", f"{path}/detach", {"force": True}, "detach")
-    call("POST", f"{path}/attach", {"host": host}, f"attach {host}")
+    expect("late attach", call(
+        "POST", f"{path}/attach?revision={revision}", {"host": host}, "late attach").status, 412)
+    expect("repeated attach",
+           call("POST", f"{path}/attach", {"host": host}, f"attach {host}").status, 409)
     expect("host after a repeated attach", call("GET", path).document.get("attached_host"), None)
     call("POST", f"{path}/attach", {"host": "2"}, "attach 2")
-    call("POST", f"{path}/detach", {"force": True}, "detach")
+    expect("repeated detach", call("POST", f"{path}/detach", {"force": True}, "detach").status, 409)
     expect("host after a repeated detach", call("GET", path).document.get("attached_host"), "2")
     expect("detach", call("POST", f"{path}/detach", {"host": "2"}, "detach 2").status, 200)
+
+    expect("resize", call("PATCH", path, {"size_bytes": 2 * MIB}, "resize").status, 200)
+    expect("reused key", call("PATCH", path, {"size_bytes": 3 * MIB}, "resize").status, 409)
+    volume = call("GET", path).document
+    expect("state after a resize", (volume.get("size_bytes"), volume.get("pending_operations")),
+           (2 * MIB, []))
 
     expect("delete", call("DELETE", path, key="delete").status, 200)
     call("POST", COLLECTION, creation, create_key)

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from independent.linearizability import find_register_violations, find_torn_blocks
 from independent.record import (
-    DISCONNECTED, ApiCall, Interval, Kind, Membership, Operation, Record, VolumeHistory)
+    ABANDONED, DISCONNECTED, ApiCall, Interval, Kind, Membership, Operation, Record, VolumeHistory)
 
 API_LATENCY_LIMIT_SECONDS = 0.2
 RECOVERY_TIMEOUT_SECONDS = 90.0
@@ -20,7 +20,7 @@ REPORTED_VIOLATION_LIMIT = 5
 
 def check_linearizability(record: Record) -> Iterator[str]:
     for volume_id, history in record.volumes.items():
-        for violation in find_register_violations(history):
+        for violation in find_register_violations(history, record.upgrade_end_time):
             yield f"{volume_id} {violation}"
 
 
@@ -90,11 +90,8 @@ def check_fencing(record: Record) -> Iterator[str]:
         successes = [operation for operation in history.operations
                      if operation.error is None and operation.kind != Kind.FLUSH]
         for fence in history.fences:
-            deadline = fence.end if fence.is_controller_reachable else min(
-                (operation.end for operation in successes
-                 if operation.attachment > fence.attachment), default=math.inf)
             for operation in successes:
-                if operation.attachment == fence.attachment and operation.start > deadline:
+                if operation.attachment == fence.attachment and operation.start > fence.end:
                     yield (f"{volume_id}: the {operation.kind.value} at {operation.start:.4f} "
                            f"succeeded after {fence}")
 
@@ -106,6 +103,8 @@ def overlaps_disruption(record: Record, role: str, start: float, end: float) -> 
 
 
 def is_error_documented(record: Record, history: VolumeHistory, operation: Operation) -> bool:
+    if operation.error == ABANDONED:
+        return True
     if any(fence.attachment == operation.attachment and fence.start < operation.end
            for fence in history.fences):
         return operation.error in ("EPERM", DISCONNECTED)
@@ -179,6 +178,15 @@ def check_outcomes(record: Record) -> Iterator[str]:
             yield f"{outcome.description}: got {outcome.actual}, expected {outcome.expected}"
 
 
+def check_kept_copies(record: Record) -> Iterator[str]:
+    """Only the causes in docs/former-members.md may leave a copy for an operator to discard."""
+    for copy in record.kept_copies:
+        # A cutover lacks proof only if its source has restarted. An image may be of any age.
+        may_lack_proof = copy.reason == "later_writes" and copy.restarted_servers - {copy.server}
+        if not may_lack_proof and not copy.is_from_disk_image:
+            yield f"no documented cause explains {copy}"
+
+
 def check_recovery(record: Record) -> Iterator[str]:
     if record.abort_reason:
         yield f"the run was aborted: {record.abort_reason}"
@@ -204,6 +212,7 @@ def check_record(record: Record,
         "api_latency": check_api_latency(record, api_limit_seconds),
         "rejections": check_rejections(record),
         "outcomes": check_outcomes(record),
+        "kept_copies": check_kept_copies(record),
         "recovery": check_recovery(record),
     }
     results = {name: list(itertools.islice(violations, REPORTED_VIOLATION_LIMIT))

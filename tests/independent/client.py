@@ -14,7 +14,7 @@ from typing import Any
 import nbd
 
 from independent.layout import Layout
-from independent.record import DISCONNECTED, UPDATE_KINDS, ZERO_VALUE, Kind, Operation
+from independent.record import ABANDONED, DISCONNECTED, UPDATE_KINDS, ZERO_VALUE, Kind, Operation
 
 CONTEXT = multiprocessing.get_context("spawn")
 CONNECTION_COUNT = 2
@@ -59,9 +59,11 @@ class Client:
         # For each kind, the latest start of a request that has succeeded.
         self._success_starts = CONTEXT.RawArray("d", len(Kind))
         self._scan_count = CONTEXT.RawValue("i", 0)
+        self._should_reconnect = CONTEXT.RawValue("b", 0)
         self._process = CONTEXT.Process(
             target=run_workload, daemon=True,
-            args=(options, self._should_stop, self._success_starts, self._scan_count))
+            args=(options, self._should_stop, self._success_starts, self._scan_count,
+                  self._should_reconnect))
         self._process.start()
 
     def has_succeeded_since(self, kind: Kind, start: float) -> bool:
@@ -70,6 +72,10 @@ class Client:
     def request_scan(self) -> None:
         """Makes the client read the whole volume, among its other requests."""
         self._scan_count.value += 1
+
+    def request_reconnection(self) -> None:
+        """Makes the client close its connections without waiting for replies, as an exit does."""
+        self._should_reconnect.value = 1
 
     def stop(self) -> list[Operation]:
         self._should_stop.value = 1
@@ -94,6 +100,7 @@ class Workload:
         self.pending: dict[int, Operation] = {}
         self.last_send_times = {False: 0.0, True: 0.0}
         self.scan_requests: list[tuple[Kind, int, int]] = []
+        self.unanswered_updates: list[Operation] = []
 
     def queue_scan(self, kind: Kind) -> None:
         step = SCAN_BLOCK_COUNT * self.layout.cells_per_block
@@ -182,6 +189,8 @@ class Workload:
         operation.end = time.monotonic()
         if error_number == errno.ENOTCONN:
             operation.error = DISCONNECTED
+            if operation.kind in UPDATE_KINDS:
+                self.unanswered_updates.append(operation)
         elif error_number:
             operation.error = errno.errorcode[error_number]
         elif operation.kind == Kind.READ:
@@ -192,16 +201,21 @@ class Workload:
             self.success_starts[index] = max(self.success_starts[index], operation.start)
 
     def open_connections(self) -> None:
+        """Then reads the ranges of unanswered updates, which must not change afterwards."""
         while len(self.connections) < CONNECTION_COUNT:
             connection = connect_to_export(self.options.uri)
             if connection.get_size() < self.options.size_bytes:
                 raise RuntimeError(
                     f"export size {connection.get_size()} is below {self.options.size_bytes}")
             self.connections.append(connection)
+        while self.unanswered_updates:
+            update = self.unanswered_updates.pop()
+            self.send_request(Kind.READ, update.first_cell, len(update.values))
 
-    def abandon_connections(self) -> None:
+    def abandon_connections(self, error: str = DISCONNECTED) -> None:
         for operation in list(self.pending.values()):
             self.complete_operation(operation, errno.ENOTCONN, bytearray())
+            operation.error = error
         self.connections.clear()
 
     def poll_connections(self, timeout_seconds: float) -> None:
@@ -214,7 +228,7 @@ class Workload:
 
 
 def run_workload(options: ClientOptions, should_stop: Any, success_starts: Any,
-                 scan_count: Any) -> None:
+                 scan_count: Any, should_reconnect: Any) -> None:
     workload = Workload(options, success_starts)
     workload.queue_scan(Kind.READ)
     if options.should_fill:
@@ -225,6 +239,9 @@ def run_workload(options: ClientOptions, should_stop: Any, success_starts: Any,
         if started_scan_count < scan_count.value and not workload.scan_requests:
             started_scan_count = scan_count.value
             workload.queue_scan(Kind.READ)
+        if should_reconnect.value:
+            should_reconnect.value = 0
+            workload.abandon_connections(ABANDONED)
         try:
             workload.open_connections()
             if time.monotonic() >= next_burst_time:

@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 from scenarios.network import enter_namespace
 
 COMMAND_TIMEOUT_SECONDS = 180
+API = "api-1"
 AGENTS = ("agent-1", "agent-2")
 
 
@@ -58,13 +59,17 @@ def halt_process(pid: int, signal_number: signal.Signals) -> None:
 class Cluster:
     def __init__(self, program: Path, directory: Path) -> None:
         self.program = program
+        # The processes that no longer run `program`. The client commands are upgraded with the API.
+        self.upgraded_programs: dict[str, Path] = {}
         self.directory = directory
         self.router_namespace: str | None = None
 
-    def run_program(self, *arguments: str, namespace: str | None = None) -> Any:
+    def run_program(self, *arguments: str, namespace: str | None = None,
+                    program: Path | None = None) -> Any:
         prefix = ["ip", "netns", "exec", namespace] if namespace else []
-        result = subprocess.run([*prefix, self.program, *arguments, "--json"], capture_output=True,
-                                text=True, timeout=COMMAND_TIMEOUT_SECONDS, check=False)
+        result = subprocess.run(
+            [*prefix, program or self.program, *arguments, "--json"], capture_output=True,
+            text=True, timeout=COMMAND_TIMEOUT_SECONDS, check=False)
         if result.returncode != 0:
             raise CommandError(f"bulkhead {' '.join(arguments)}: {result.stderr.strip()}")
         return json.loads(result.stdout)
@@ -72,10 +77,16 @@ class Cluster:
     def run_dev(self, command: str, *arguments: str) -> Any:
         return self.run_program("dev", command, "--dir", str(self.directory), *arguments)
 
+    def start_process(self, name: str) -> None:
+        """A process runs the program that starts it."""
+        self.run_program("dev", "start", "--dir", str(self.directory), name,
+                         program=self.upgraded_programs.get(name))
+
     def run_client(self, *arguments: str, agent: str = AGENTS[0]) -> Any:
         """Runs a client command, whose own retries must outlast any injected fault."""
         return self.run_program(*arguments, "--config", str(self.directory / f"{agent}.toml"),
-                                "--retries", "60", "--timeout", "90s")
+                                "--retries", "60", "--timeout", "90s",
+                                program=self.upgraded_programs.get(API))
 
     def create(self, zone_count: int, server_count: int, shard_count: int,
                has_namespaces: bool) -> None:

@@ -69,7 +69,7 @@ def interrupt_process(testbed: Testbed, name: str, method: str) -> Iterator[None
         else:
             if method == "pause_and_kill":
                 halt_process(pid, signal.SIGKILL)
-            testbed.cluster.run_dev("start", name)
+            testbed.cluster.start_process(name)
         testbed.record.disruptions.append(Interval(name, signal_time, time.monotonic()))
 
 
@@ -118,6 +118,7 @@ def save_disk_image(testbed: Testbed, name: str, generator: random.Random) -> No
 def restore_disk_image(testbed: Testbed, name: str, generator: random.Random) -> None:
     with interrupt_process(testbed, name, "kill"):
         testbed.record.fault_names.append("roll_back")
+        testbed.rolled_back_servers[-1].add(name)
         log_event(f"roll back {name}")
         copy_directory(testbed.disk_images[name], get_data_directory(testbed, name))
         time.sleep(generator.choice(HOLD_SECONDS))
@@ -160,7 +161,7 @@ def corrupt_or_erase_disk(testbed: Testbed, name: str, generator: random.Random)
             raise
         log_event(f"{name} refuses its corrupt disk")
         erase_directory(testbed, name)
-        testbed.cluster.run_dev("start", name)
+        testbed.cluster.start_process(name)
         return False
     return True
 
@@ -192,25 +193,31 @@ def change_budget(testbed: Testbed, generator: random.Random) -> None:
     testbed.set_budget(DEFAULT_BUDGET)
 
 
-def move_attachment(testbed: Testbed, volume: Volume, is_controller_reachable: bool,
-                    generator: random.Random,
+def get_other_agent(volume: Volume) -> str:
+    return AGENTS[1 - AGENTS.index(volume.agent)]
+
+
+def move_attachment(testbed: Testbed, volume: Volume, generator: random.Random,
                     partition: contextlib.AbstractContextManager[None] | None = None) -> None:
-    """Detaches by force and attaches on the other agent, while the former client keeps sending."""
+    """Detaches by force and attaches again, while the former client sends and reconnects."""
     testbed.record.fault_names.append("force_detach")
     history = testbed.record.volumes[volume.id]
     former_client = volume.client
     assert former_client
+    # The previous release gave every attachment of a volume on one agent the same socket.
+    keeps_agent = (not partition and time.monotonic() > testbed.record.upgrade_end_time
+                   and generator.random() < 0.3)
     with contextlib.ExitStack() as stack:
         if partition:
             stack.enter_context(partition)
-        elif generator.random() < 0.6:
+        elif not keeps_agent and generator.random() < 0.8:
             stack.enter_context(interrupt_process(testbed, volume.agent, "pause"))
-        volume.agent = AGENTS[1 - AGENTS.index(volume.agent)]
+        if not keeps_agent:
+            volume.agent = get_other_agent(volume)
         log_event(f"force detach {volume.id}")
         start = time.monotonic()
         testbed.cluster.run_client("volume", "detach", volume.id, "--force", agent=volume.agent)
-        history.fences.append(
-            Fence(volume.attachment, start, time.monotonic(), is_controller_reachable))
+        history.fences.append(Fence(volume.attachment, start, time.monotonic()))
         time.sleep(generator.choice((0, 0.5)))
         testbed.attach_volume(volume)
         testbed.start_client(volume)
@@ -288,7 +295,7 @@ def run_crash_episode(testbed: Testbed, generator: random.Random) -> None:
 def run_fencing_episode(testbed: Testbed, generator: random.Random) -> None:
     roles = choose_roles(generator) if generator.random() < 0.7 else []
     volume = generator.choice(testbed.volumes)
-    run_concurrently([partial(move_attachment, testbed, volume, not roles),
+    run_concurrently([partial(move_attachment, testbed, volume),
                       *choose_flaps(testbed, generator, roles)], generator)
 
 
@@ -438,6 +445,32 @@ def run_cutover_race_episode(testbed: Testbed, generator: random.Random) -> None
     cluster.run_client("recovery", "prioritize", volume_id, "--undo")
 
 
+def run_last_copy_episode(testbed: Testbed, generator: random.Random) -> None:
+    """A former member starts while both members are down, and must keep its data."""
+    cluster = testbed.cluster
+    volume = generator.choice(testbed.volumes)
+    name = choose_member(testbed, generator, volume)
+    directory = get_data_directory(testbed, name)
+    with contextlib.ExitStack() as members:
+        with interrupt_process(testbed, name, "kill"):
+            image = testbed.export_replica(volume.id, directory)
+            testbed.wait_for_recovery(expected_exit=name)
+            testbed.set_budget("0")  # A copy between the two kills would leave a third member.
+            time.sleep(GRANT_SECONDS)
+            configuration = cluster.run_client("volume", "show", volume.id)
+            for role in ("primary", "mirror"):
+                members.enter_context(interrupt_process(testbed, configuration[role], "kill"))
+        wait_until(lambda: name in [copy["server"] for copy in testbed.list_kept_copies(volume)],
+                   RECOVERY_TIMEOUT_SECONDS, f"{name} to report its copy")
+        time.sleep(generator.uniform(1, 3))
+        with interrupt_process(testbed, name, "stop"):
+            testbed.expect_outcome("the last copy is unchanged",
+                                   testbed.export_replica(volume.id, directory) == image, True)
+            testbed.expect_refusal("the removal of a last copy's server",
+                                   "server", "remove", name, "--zone", ZONE)
+    testbed.set_budget(DEFAULT_BUDGET)
+
+
 def run_etcd_disk_episode(testbed: Testbed, generator: random.Random) -> None:
     name = generator.choice(get_names(testbed, "etcd"))
     flaps = choose_flaps(testbed, generator, ["server"])
@@ -529,8 +562,10 @@ def run_budget_episode(testbed: Testbed, generator: random.Random) -> None:
     name = choose_member(testbed, generator, testbed.volumes[0])
     with interrupt_process(testbed, name, generator.choice(METHODS)):
         sample_counter(0, 3)
-        status = testbed.set_budget(f"{generator.choice((5, 6)) * MIB}B/s")
-        sample_counter(status["budget_bytes_per_second"] - status["rejoin_bytes_per_second"], 4)
+        bytes_per_second = generator.choice((3, 4)) * MIB
+        testbed.set_budget(*generator.choice(((), (DEFAULT_BUDGET, "--copy-limit"))),
+                           f"{bytes_per_second}B/s")
+        sample_counter(bytes_per_second, 4)
     testbed.set_budget(DEFAULT_BUDGET)
 
 
@@ -563,6 +598,7 @@ PROCESS_EPISODES: dict[str, tuple[Episode, int]] = {
     "address": (run_address_episode, 2),
     "move": (run_move_episode, 3),
     "cutover_race": (run_cutover_race_episode, 3),
+    "last_copy": (run_last_copy_episode, 2),
     "etcd_disk": (run_etcd_disk_episode, 1),
     "etcd_loss": (run_etcd_loss_episode, 1),
     "budget": (run_budget_episode, 1),

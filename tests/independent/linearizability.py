@@ -24,16 +24,18 @@ class Group:
     latest_start: float
 
 
-def get_effect_deadline(update: Operation, operations: list[Operation],
-                        last_attachment: int) -> float:
+def get_effect_deadline(update: Operation, operations: list[Operation], last_attachment: int,
+                        upgrade_end_time: float) -> float:
     """Returns the time after which `update` can no longer take effect on the cell.
 
-    An unacknowledged update may take effect until the cell is written again. No update takes effect
-    after a later attachment has used the cell.
+    An unacknowledged update takes effect before any request that follows its failure, or never.
+    Before `upgrade_end_time` it may take effect until the cell is written again. No update takes
+    effect after a later attachment has used the cell.
     """
-    if update.error is None and update.attachment == last_attachment:
+    is_settled = update.error is None or update.start > upgrade_end_time
+    if is_settled and update.attachment == last_attachment:
         return update.end
-    deadline = update.end if update.error is None else math.inf
+    deadline = update.end if is_settled else math.inf
     first_index = bisect.bisect_left(operations, update.start, key=lambda other: other.start)
     for index in range(first_index, len(operations)):
         other = operations[index]
@@ -72,7 +74,8 @@ class GroupIndex:
         return None
 
 
-def find_cell_violation(cell: int, operations: list[Operation]) -> str | None:
+def find_cell_violation(cell: int, operations: list[Operation],
+                        upgrade_end_time: float = -math.inf) -> str | None:
     """`operations` are those that cover `cell`, sorted by start time."""
     last_attachment = max(operation.attachment for operation in operations)
     writes: dict[int, Operation] = {}
@@ -83,7 +86,7 @@ def find_cell_violation(cell: int, operations: list[Operation]) -> str | None:
     for update in operations:
         if update.kind not in UPDATE_KINDS:
             continue
-        deadline = get_effect_deadline(update, operations, last_attachment)
+        deadline = get_effect_deadline(update, operations, last_attachment, upgrade_end_time)
         group = Group(update.values[0], deadline, update.start)
         if update.kind == Kind.WRITE:
             writes[group.value] = update
@@ -129,14 +132,14 @@ def find_cell_violation(cell: int, operations: list[Operation]) -> str | None:
     return None
 
 
-def find_register_violations(history: VolumeHistory) -> Iterator[str]:
+def find_register_violations(history: VolumeHistory, upgrade_end_time: float) -> Iterator[str]:
     operations_by_cell = defaultdict(list)
     for operation in sorted(history.operations, key=lambda operation: operation.start):
         if operation.kind != Kind.BLOCK_STATUS:  # Its extents of zeros are recorded as reads.
             for cell in operation.cells:
                 operations_by_cell[cell].append(operation)
     for cell, operations in sorted(operations_by_cell.items()):
-        if violation := find_cell_violation(cell, operations):
+        if violation := find_cell_violation(cell, operations, upgrade_end_time):
             yield f"cell {cell}: {violation}"
 
 

@@ -69,15 +69,15 @@ def run_split_brain_episode(testbed: Testbed, generator: random.Random) -> None:
     side = [testbed.cluster.run_client("volume", "show", volume.id)["primary"], volume.agent]
     partition = cut_links(testbed, side, get_other_names(testbed, side),
                           generator.choice(("drop", "reset")), True)
-    move_attachment(testbed, volume, True, generator, partition)
+    move_attachment(testbed, volume, generator, partition)
 
 
 def run_wire_budget_episode(testbed: Testbed, generator: random.Random) -> None:
     """Meters a slow copy on the wire, through a failure of either placement instance."""
     testbed.record.fault_names.append("budget")
-    status = testbed.set_budget(f"{generator.choice((5, 6)) * MIB}B/s")
+    period = BudgetPeriod(generator.choice((5, 6)) * MIB)
+    testbed.set_budget(f"{period.bytes_per_second}B/s")
     time.sleep(GRANT_SECONDS + 0.5)
-    period = BudgetPeriod(status["budget_bytes_per_second"])
     testbed.record.wire_periods.append(period)
 
     def sample_wire(generator: random.Random) -> None:

@@ -1,11 +1,13 @@
 """What a run observed. Times are seconds of the system-wide monotonic clock."""
 
+import math
 from dataclasses import dataclass, field
 from enum import Enum
 
 ZERO_VALUE = 0
 CORRUPT_VALUE = -1
 DISCONNECTED = "disconnected"
+ABANDONED = "abandoned"
 
 
 class Kind(Enum):
@@ -25,7 +27,8 @@ class Operation:
     """An NBD request and its reply.
 
     `values` has one entry per cell: the id of the write whose data was sent or returned.
-    `error` is None, an errno name, or DISCONNECTED if no reply arrived.
+    `error` is None, an errno name, DISCONNECTED if the agent closed the connection before its
+    reply, or ABANDONED if the client did.
     """
 
     kind: Kind
@@ -57,12 +60,11 @@ class Membership:
 
 @dataclass
 class Fence:
-    """A forced detach, called at `start`, that returned at `end`."""
+    """A forced detach, first called at `start`, that first succeeded at `end`."""
 
     attachment: int
     start: float
     end: float
-    is_controller_reachable: bool
 
 
 @dataclass
@@ -135,6 +137,17 @@ class Outcome:
 
 
 @dataclass
+class KeptCopy:
+    """A copy that waited for an operator."""
+
+    volume_id: str
+    server: str
+    reason: str
+    restarted_servers: set[str]  # In the episode in which it was found, or in the one before.
+    is_from_disk_image: bool  # Its server was rolled back in one of those episodes.
+
+
+@dataclass
 class Record:
     volumes: dict[str, VolumeHistory] = field(default_factory=dict)
     # The process certainly did not run during these.
@@ -154,5 +167,8 @@ class Record:
     recovery_seconds: list[float] = field(default_factory=list)
     unexpected_exits: list[str] = field(default_factory=list)
     leaked_bytes: int = 0
+    kept_copies: list[KeptCopy] = field(default_factory=list)
+    # The previous release ran until then. It did not settle the writes of a departed client.
+    upgrade_end_time: float = -math.inf
     fault_names: list[str] = field(default_factory=list)
     abort_reason: str | None = None

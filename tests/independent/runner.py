@@ -1,5 +1,6 @@
 """Runs episodes of faults against a new cluster, and returns the record."""
 
+import itertools
 import math
 import random
 import signal
@@ -14,12 +15,14 @@ from independent.api_faults import API_EPISODES
 from independent.availability_faults import AVAILABILITY_EPISODES
 from independent.cluster import Cluster, halt_process
 from independent.disk_faults import DISK_EPISODES
-from independent.faults import PROCESS_EPISODES
+from independent.faults import PROCESS_EPISODES, Episode
 from independent.network_faults import NETWORK_EPISODES
 from independent.record import Interval, Record
 from independent.testbed import Testbed, log_event
+from independent.upgrade import list_upgrade_episodes
+from independent.writer_faults import WRITER_EPISODES
 
-ROOTLESS_EPISODES = PROCESS_EPISODES | AVAILABILITY_EPISODES | API_EPISODES
+ROOTLESS_EPISODES = PROCESS_EPISODES | AVAILABILITY_EPISODES | API_EPISODES | WRITER_EPISODES
 EPISODES = ROOTLESS_EPISODES | NETWORK_EPISODES | DISK_EPISODES
 
 
@@ -33,6 +36,9 @@ class RunOptions:
     shard_count: int = 1
     requests_per_second: float = 300
     has_namespaces: bool = False
+    # If set, the cluster starts with this program, and is upgraded before the episodes.
+    previous_program: Path | None = None
+    is_upgrade_shuffled: bool = False
 
 
 def draw_episodes(seed: int, names: list[str], duration_seconds: float) -> Iterator[str]:
@@ -56,7 +62,7 @@ def read_both_replicas(testbed: Testbed) -> None:
 
 
 def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
-    cluster = Cluster(options.program, options.directory)
+    cluster = Cluster(options.previous_program or options.program, options.directory)
     testbed = Testbed(cluster, options.seed, options.requests_per_second)
     observers = [threading.Thread(target=testbed.observe_memberships, daemon=True)]
     if options.zone_count > 1:
@@ -71,10 +77,18 @@ def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
         for observer in observers:
             observer.start()
         testbed.wait_for_recovery()
-        for index, name in enumerate(episode_names):
+        episodes: Iterator[tuple[str, Episode]] = (
+            (name, EPISODES[name][0]) for name in episode_names)
+        if options.previous_program:
+            testbed.record.upgrade_end_time = math.inf
+            episodes = itertools.chain(list_upgrade_episodes(
+                testbed, options.program, options.is_upgrade_shuffled), episodes)
+        for index, (name, run_episode) in enumerate(episodes):
             log_event(f"episode {index}: {name}")
-            EPISODES[name][0](testbed, random.Random(f"{options.seed}/{index}"))
+            testbed.begin_episode()
+            run_episode(testbed, random.Random(f"{options.seed}/{index}"))
             testbed.wait_for_recovery()
+            testbed.discard_kept_copies()
             for volume in testbed.volumes:
                 if volume.client:
                     volume.client.request_scan()

@@ -15,13 +15,15 @@ from independent.checks import (
 from independent.layout import UNALIGNED_LAYOUT
 from independent.linearizability import find_cell_violation
 from independent.record import (
-    CORRUPT_VALUE, DISCONNECTED, ZERO_VALUE, ApiCall, BudgetPeriod, CounterSample, Fence, Interval,
-    Kind, Membership, Operation, Outcome, Record, Rejection, ServicePeriod, VolumeHistory)
+    ABANDONED, CORRUPT_VALUE, DISCONNECTED, ZERO_VALUE, ApiCall, BudgetPeriod, CounterSample, Fence,
+    Interval, KeptCopy, Kind, Membership, Operation, Outcome, Record, Rejection, ServicePeriod,
+    VolumeHistory)
 from independent.runner import RunOptions, run_episodes
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = REPOSITORY / os.environ.get("BULKHEAD_BUILD_DIRECTORY", "build") / "bin" / "bulkhead"
-EPISODE_NAMES = ["budget", "crash", "fencing", "empty_disk", "life_cycle", "old_disk", "outage"]
+EPISODE_NAMES = ["budget", "crash", "fencing", "empty_disk", "life_cycle", "old_disk", "outage",
+                 "departed_writer"]
 # Tests share their processors, so this limit detects only calls that fail or wait for the other
 # zone. The long run applies the promised 200 ms.
 SHARED_MACHINE_API_LIMIT_SECONDS = 2.0
@@ -99,6 +101,15 @@ def test_promises_hold_under_faults(tmp_path):
         assert any(check(falsified_record)), falsify.__name__
 
 
+@pytest.mark.skipif("BULKHEAD_PREVIOUS_PROGRAM" not in os.environ,
+                    reason="BULKHEAD_PREVIOUS_PROGRAM does not name the previous release")
+def test_rolling_upgrade_keeps_the_promises(tmp_path):
+    options = RunOptions(PROGRAM, tmp_path / "cluster", seed=1, zone_count=1,
+                         requests_per_second=150,
+                         previous_program=Path(os.environ["BULKHEAD_PREVIOUS_PROGRAM"]).resolve())
+    assert check_record(run_episodes(options, ["departed_writer", "outage"])) == {}
+
+
 def make_write(value, start, end, error=None, attachment=1):
     kind = Kind.ZERO if value == ZERO_VALUE else Kind.WRITE
     return Operation(kind, attachment, 0, [value], start, end, error)
@@ -121,15 +132,24 @@ CONTROLS = {
         make_write(1, 0, 1), make_write(0, 2, 3), make_read(1, 4, 5))),
     "read_goes_back": ("linearizability", make_record(
         make_write(1, 0, 1), make_write(2, 2, 9), make_read(2, 3, 4), make_read(1, 5, 6))),
-    "late_write": (None, make_record(
+    "settled_write": (None, make_record(
+        make_write(1, 0, 1, ABANDONED), make_read(1, 2, 3), make_read(1, 4, 5))),
+    "dropped_write": (None, make_record(make_write(1, 0, 1, ABANDONED), make_read(0, 2, 3))),
+    "late_write": ("linearizability", make_record(
         make_write(1, 0, 1, DISCONNECTED), make_read(0, 2, 3), make_read(1, 4, 5),
         disruptions=AGENT_RESTART)),
+    "late_zeroing": ("linearizability", make_record(
+        make_write(1, 0, 1), make_write(0, 2, 3, ABANDONED), make_read(1, 4, 5),
+        make_read(0, 6, 7))),
+    "late_write_during_an_upgrade": (None, make_record(
+        make_write(1, 0, 1, ABANDONED), make_read(0, 2, 3), make_read(1, 4, 5),
+        upgrade_end_time=6)),
     "late_write_after_overwrite": ("linearizability", make_record(
         make_write(1, 0, 1, DISCONNECTED), make_write(2, 2, 3), make_read(1, 4, 5),
-        disruptions=AGENT_RESTART)),
+        disruptions=AGENT_RESTART, upgrade_end_time=6)),
     "late_write_after_next_attachment": ("linearizability", make_record(
         make_write(1, 0, 9, "EPERM"), make_read(0, 2, 3, attachment=2),
-        make_read(1, 4, 5, attachment=2), fences=[Fence(1, 1, 1.5, True)])),
+        make_read(1, 4, 5, attachment=2), fences=[Fence(1, 1, 1.5)])),
     "torn_block": ("block_atomicity", make_record(*(
         dataclasses.replace(operation, values=values) for operation, values in (
             (make_write(1, 0, 1), [1, 1]), (make_write(2, 0, 1), [2, 2]),
@@ -146,7 +166,7 @@ CONTROLS = {
     "read_waits_for_the_end_of_a_fault": ("availability", make_record(
         make_read(0, 1, 3), periods=[ServicePeriod(Kind.READ, 0, 2, "fault")])),
     "read_after_detach": ("fencing", make_record(
-        make_read(0, 2, 3), fences=[Fence(1, 0, 1, True)])),
+        make_read(0, 2, 3), fences=[Fence(1, 0, 1)])),
     "unexplained_disconnection": ("io_errors", make_record(make_read(0, 0, 1, DISCONNECTED))),
     "burst_on_the_wire": ("wire_rate", make_record(wire_periods=[BudgetPeriod(100, [
         CounterSample(0, 0, 0), CounterSample(2, 2, 0), CounterSample(2.9, 2.9, 101)])])),
@@ -158,6 +178,12 @@ CONTROLS = {
     "late_rejection": ("rejections", make_record(rejections=[Rejection(7, 503, "1")])),
     "no_retry_after": ("rejections", make_record(rejections=[Rejection(0, 503, None)])),
     "second_attachment": ("outcomes", make_record(outcomes=[Outcome("attach", 200, 409)])),
+    "copy_kept_after_two_restarts": (None, make_record(
+        kept_copies=[KeptCopy("volume", MEMBERS[0], "later_writes", set(MEMBERS), False)])),
+    "copy_kept_after_one_restart": ("kept_copies", make_record(
+        kept_copies=[KeptCopy("volume", MEMBERS[0], "later_writes", {MEMBERS[0]}, False)])),
+    "copy_of_an_unexplained_history": ("kept_copies", make_record(
+        kept_copies=[KeptCopy("volume", MEMBERS[0], "other_history", set(MEMBERS), False)])),
     "leaked_space": ("recovery", make_record(leaked_bytes=4096)),
     "crashed_process": ("recovery", make_record(unexpected_exits=["a-server-1"])),
     "timeout": ("recovery", make_record(abort_reason="timeout")),

@@ -6,16 +6,17 @@ import logging
 import math
 import threading
 import time
+from collections import deque
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from independent.checks import RECOVERY_TIMEOUT_SECONDS
 from independent.client import Client, ClientOptions
-from independent.cluster import AGENTS, ApiConnection, Cluster, wait_until
+from independent.cluster import AGENTS, ApiConnection, Cluster, CommandError, wait_until
 from independent.layout import BLOCK_LAYOUT, SECTOR_LAYOUT, UNALIGNED_LAYOUT, Layout
 from independent.record import (
-    ApiCall, Kind, Membership, Operation, Outcome, Record, ServicePeriod, VolumeHistory)
+    ApiCall, KeptCopy, Kind, Membership, Operation, Outcome, Record, ServicePeriod, VolumeHistory)
 
 MIB = 1 << 20
 CHUNK_SIZE = 256 << 10
@@ -26,6 +27,8 @@ ZONE = "a"
 HEALTHY_ZONE = "b"
 PROBE_INTERVAL_SECONDS = 0.05
 EXPLANATION_INTERVAL_SECONDS = 7
+# A copy that is kept for any other reason must be released without an operator.
+OPERATOR_REASONS = ("later_writes", "other_history")
 
 
 def log_event(message: str) -> None:
@@ -56,6 +59,9 @@ class Testbed:
         self.client_indexes = itertools.count(1)
         self.is_finished = threading.Event()
         self.disk_images: dict[str, Path] = {}
+        # Of the previous episode and the present one.
+        self.server_pids: deque[dict[str, int]] = deque(maxlen=2)
+        self.rolled_back_servers: deque[set[str]] = deque(maxlen=2)
 
     def create_volume(self, volume: Volume) -> None:
         volume_id = self.cluster.run_client(
@@ -83,12 +89,20 @@ class Testbed:
         if client:
             self.record.volumes[volume.id].operations += client.stop()
 
-    def set_budget(self, budget: str) -> Any:
-        log_event(f"budget {budget}")
-        return self.cluster.run_client("recovery", "set-budget", "--zone", ZONE, budget)
+    def set_budget(self, budget: str, *options: str) -> None:
+        log_event(f"budget {budget} {' '.join(options)}")
+        self.cluster.run_client("recovery", "set-budget", "--zone", ZONE, budget, *options)
 
     def expect_outcome(self, description: str, actual: object, expected: object) -> None:
         self.record.outcomes.append(Outcome(description, actual, expected))
+
+    def expect_refusal(self, description: str, *arguments: str, agent: str = AGENTS[0]) -> None:
+        try:
+            self.cluster.run_client(*arguments, agent=agent)
+        except CommandError as error:
+            log_event(str(error))
+        else:
+            self.expect_outcome(description, "success", "a refusal")
 
     def expect_service(self, kind: Kind, fault: str, volume_count: int | None = None) -> None:
         """Waits for a new request of `kind` to succeed on the first `volume_count` volumes."""
@@ -133,7 +147,7 @@ class Testbed:
                 if not is_successful:
                     break
 
-    def wait_for_recovery(self) -> None:
+    def wait_for_recovery(self, expected_exit: str = "") -> None:
         """Waits until every volume acknowledges a new write and is then reported healthy."""
         start = time.monotonic()
         explanation_time = start + EXPLANATION_INTERVAL_SECONDS
@@ -159,15 +173,42 @@ class Testbed:
         finally:
             self.record.unexpected_exits += [
                 name for name, process in self.cluster.get_processes().items()
-                if process["pid"] is None]
+                if process["pid"] is None and name != expected_exit]
         self.record.recovery_seconds.append(time.monotonic() - start)
         log_event(f"recovered in {time.monotonic() - start:.2f} s")
+
+    def get_server_pids(self) -> dict[str, int]:
+        return {name: process["pid"] for name, process in self.cluster.get_processes().items()
+                if process["role"] == "server"}
+
+    def begin_episode(self) -> None:
+        self.server_pids.append(self.get_server_pids())
+        self.rolled_back_servers.append(set())
+
+    def list_kept_copies(self, volume: Volume) -> list[Any]:
+        reply = self.cluster.run_client("volume", "explain", volume.id)
+        return list(reply.get("kept_copies", []))  # The previous release keeps none.
+
+    def discard_kept_copies(self) -> None:
+        """Acts as the operator for the copies that need one. check_kept_copies judges them."""
+        for volume in self.volumes:
+            for copy in self.list_kept_copies(volume):
+                if copy["reason"] not in OPERATOR_REASONS:
+                    continue
+                log_event(f"discard {copy} of {volume.id}")
+                restarts = self.get_server_pids().items() - self.server_pids[0].items()
+                self.record.kept_copies.append(KeptCopy(
+                    volume.id, copy["server"], copy["reason"], {name for name, _ in restarts},
+                    any(copy["server"] in names for names in self.rolled_back_servers)))
+                self.cluster.run_client("volume", "discard-copy", volume.id, "--from",
+                                        copy["server"], "--accept-data-loss")
 
     def measure_leaked_space(self) -> None:
         expected_bytes = 2 * CHUNK_SIZE * sum(
             math.ceil(volume.size_bytes / CHUNK_SIZE) for volume in self.volumes)
 
         def is_space_released() -> bool:
+            self.discard_kept_copies()
             status = self.cluster.run_client("recovery", "status", "--zone", ZONE)
             self.record.leaked_bytes = status["provisioned_bytes"] - expected_bytes
             return self.record.leaked_bytes == 0
