@@ -47,6 +47,7 @@ class DurabilityChecker {
  private:
   void handle_frame(const SentFrame& frame);
   void check_rebuilt_record(const pb::VolumeRecord& record, const pb::VolumeRecord& previous);
+  void check_seal(const pb::VolumeRecord& record, const pb::VolumeRecord& previous);
   void record_removal(const Zone::RecordHistory& history);
   void handle_record(const Zone::RecordHistory& history);
   void audit_replica(RecoveredDisk& disk, const ServerHost& server, const pb::VolumeRecord& record);

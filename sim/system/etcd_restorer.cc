@@ -32,12 +32,7 @@ void EtcdRestorer::take_backup() {
   if (server_names.size() == zone_.get_servers().size()) backup_ = std::move(backup);
 }
 
-bool EtcdRestorer::restore_backup() {
-  return backup_ &&
-         (workload_.pending.is_enabled("late_servers") ||
-          zone_.get_servers().size() == zone_.get_options().server_count) &&
-         replace_etcd(*backup_);
-}
+bool EtcdRestorer::restore_backup() { return backup_ && replace_etcd(*backup_); }
 
 bool EtcdRestorer::erase_etcd() {
   return replace_etcd({.operations = {{kFormatKey, format_feature_level(FeatureLevel::kLevel1)},

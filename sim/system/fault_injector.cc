@@ -47,8 +47,7 @@ FaultInjector::FaultInjector(Workload& workload, const std::vector<std::string>&
     weights_.clear();
     for (const FaultKind& kind : list_kinds()) {
       const bool is_enabled = kind_names.empty()
-                                  ? random_.draw_chance(kind_probability * kind.frequency) &&
-                                        workload.pending.is_enabled(kind.name)
+                                  ? random_.draw_chance(kind_probability * kind.frequency)
                                   : std::ranges::count(kind_names, kind.name) > 0;
       weights_.push_back(is_enabled ? random_.draw_between(1, 4) : 0);
     }

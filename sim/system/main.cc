@@ -56,8 +56,6 @@ int run_command(int argc, char** argv) {
   app.add_option("--scale", options.simulation.scale_name,
                  "Use only these sizes of servers and volumes")
       ->check(CLI::IsMember(list_scale_names()));
-  app.add_option("--enable", options.simulation.pending.enabled_names, "Pending features, or all")
-      ->delimiter(',');
   app.add_option("--only-check", options.simulation.only_check,
                  "Ignore the failures of all other checks");
   auto* replay = app.add_option("--replay", replayed_seed, "Run one seed and print its trace");

@@ -82,6 +82,7 @@ ZoneOptions draw_zone_options(Random& random, const Scale& scale) {
   }
   if (random.draw_chance(0.3)) options.policy.rebalance_delay = 1s;
   if (random.draw_chance(0.3)) options.storm_queue_size = 0;
+  options.trusts_lease_clock = random.draw_chance(0.15);
   return options;
 }
 
@@ -128,8 +129,7 @@ class Simulation {
                   zone_,
                   durability_,
                   draw_io_profile(random_, scale_),
-                  draw_tenant_profile(random_, scale_),
-                  options.pending},
+                  draw_tenant_profile(random_, scale_)},
         faults_(workload_, options.fault_kinds),
         script_(options.is_scripted ? options.fault_kinds : std::vector<std::string>()) {}
 
@@ -297,6 +297,7 @@ Statistics& Statistics::operator+=(const Statistics& other) {
 
 std::vector<std::string> list_scale_names() {
   std::vector<std::string> names;
+  names.reserve(kScales.size());
   for (const Scale& scale : kScales) names.emplace_back(scale.name);
   return names;
 }

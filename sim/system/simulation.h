@@ -2,9 +2,10 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "common/types.h"
-#include "sim/system/pending_features.h"
 #include "sim/system/verdict.h"
 
 namespace bulkhead::sim {
@@ -39,7 +40,6 @@ struct SimulationOptions {
   std::string scale_name;
   // If not empty, the failures of all other checks are ignored.
   std::string only_check;
-  PendingFeatures pending;
   spdlog::level::level_enum log_level = spdlog::level::off;
 };
 

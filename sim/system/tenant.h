@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "sim/system/guest.h"
-#include "sim/system/pending_features.h"
 
 namespace bulkhead::sim {
 
@@ -34,7 +33,6 @@ struct Workload {
   DurabilityChecker& durability;
   IoProfile io_profile;
   TenantProfile tenant_profile;
-  PendingFeatures pending;
   // The current process of each compute host.
   std::vector<std::shared_ptr<Agent>> agents;
   // Each restarts the agent of one tenant's guest.

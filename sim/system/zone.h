@@ -33,6 +33,7 @@ struct ZoneOptions {
   std::uint64_t budget_bytes_per_second = 4 * kMiB;
   std::uint64_t pending_write_limit = NodeOptions().pending_write_limit;
   std::size_t storm_queue_size = ControllerOptions().storm_queue_size;
+  bool trusts_lease_clock = false;
   Scrubber::Options scrub;
   placement::Policy policy;
 };

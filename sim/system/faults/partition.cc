@@ -48,6 +48,14 @@ void block_random_link(FaultContext& context, Host& target) {
   block_links(context, {target.get_name()}, {draw_host_name(context)});
 }
 
+// The usual reason for a forced detach.
+void cut_off_agent(FaultContext& context, Host& /*target*/) {
+  std::vector<std::string> names;
+  for (const Host* host : context.zone.list_hosts()) names.push_back(host->get_name());
+  const Agent& agent = *context.random.draw_element(context.workload.agents);
+  block_links(context, {agent.process.get_identity().name}, names);
+}
+
 // As with a wrong MTU: heartbeats and handshakes pass, and a connection stalls at its first data.
 void drop_large_frames(FaultContext& context, Host& target) {
   std::vector<std::string> names{draw_host_name(context)};
@@ -97,6 +105,7 @@ void hand_over_leadership(FaultContext& context, Host& target) {
 std::vector<FaultKind> list_partition_faults() {
   return {{"isolation", isolate_host},
           {"blocked_link", block_random_link},
+          {"agent_cut", cut_off_agent},
           {"large_frame_loss", drop_large_frames},
           {"split", split_network},
           {"control_plane_cut", cut_off_control_plane, /*needs_server=*/true},

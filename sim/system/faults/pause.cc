@@ -19,7 +19,7 @@ void pause_agent(FaultContext& context, Host& /*target*/) {
 
 // The host is a paused virtual machine, whose monotonic clock does not count the pause.
 void freeze_process(FaultContext& context, Host& target) {
-  if (target.get_process() == nullptr) return;
+  if (target.get_process() == nullptr || context.zone.get_options().trusts_lease_clock) return;
   // The holder of a lease or grant then overrates its term. What it answers must still be right.
   context.workload.verdict.suspend_checks(
       {"two_primaries", "budget_exceeded", "budget_overcommitted"});
