@@ -404,7 +404,8 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
 
 void ReplicaTable::complete_candidate(Replica& replica, NodeId source_id,
                                       const pb::FinishCopy& finish) {
-  store_.reset_sequence(replica.get_id(), Sequence(finish.last_sequence()));
+  store_.reset_sequence(replica.get_id(), Sequence(finish.last_sequence()),
+                        Sequence(finish.last_sequence()));
   replica.complete_copy(source_id, finish);
   save_record(replica);
 }

@@ -195,7 +195,8 @@ class Store {
   virtual void commit(PairId id, Sequence sequence) = 0;
 
   // For copies. Replaces blocks within one chunk, or frees the whole chunk if `content.data` is
-  // empty, and sets the chunk's version. Bad blocks are stored as error markers.
+  // empty, and sets the chunk's version, which may fall. A freed chunk is listed as trimmed unless
+  // `version` is 0. Bad blocks are stored as error markers.
   virtual void install_blocks(PairId id, std::uint64_t offset, ReadResult content,
                               Sequence version) = 0;
   // For copies. Writes kChunkSize bytes outside the order of mutations, so that no flush waits for
@@ -207,9 +208,9 @@ class Store {
   virtual void install_chunk(PairId id, std::uint64_t index, const StagedChunk& chunk,
                              Sequence version) = 0;
   virtual void discard_chunk(const StagedChunk& chunk) = 0;
-  // For copies. Sets last_sequence, committed_sequence and oldest_listable_sequence, and clears
-  // uncommitted_writes.
-  virtual void reset_sequence(PairId id, Sequence sequence) = 0;
+  // For copies. Sets last_sequence and committed_sequence to `sequence`, and clears
+  // uncommitted_writes. The chunks keep their versions.
+  virtual void reset_sequence(PairId id, Sequence sequence, Sequence oldest_listable_sequence) = 0;
 
   // Remembers that the blocks at `offsets`, which are increasing, are bad. A mark replaces an
   // earlier one, does not affect reads, and is removed by the mutation that next changes its block.

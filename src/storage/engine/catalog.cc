@@ -147,10 +147,14 @@ void Catalog::apply_record(Record record) {
       break;
     case RecordType::kFreeChunk:
       free_chunk(replica, record.range.offset / kChunkSize);
+      if (record.sequence != 0) add_trimmed_row(replica, record);
       break;
     case RecordType::kResetSequence:
       stored.last_sequence = stored.committed_sequence = record.sequence;
-      stored.oldest_listable_sequence = record.sequence;
+      // A record of format 2 has no metadata, and its copy has no trims.
+      if (!Decoder(record.metadata).read_value(stored.oldest_listable_sequence)) {
+        stored.oldest_listable_sequence = record.sequence;
+      }
       stored.uncommitted_writes.clear();
       break;
     case RecordType::kCreateReplica:
@@ -216,6 +220,14 @@ void Catalog::free_chunk(CatalogEntry& replica, std::uint64_t index) {
       table_.free_row(entry.mapped());
     }
   }
+}
+
+void Catalog::add_trimmed_row(CatalogEntry& replica, const Record& record) {
+  if (record.range.offset >= replica.stored.size) return;
+  const auto index = static_cast<std::uint32_t>(record.range.offset / kChunkSize);
+  const RowIndex row = table_.create_row(record.pair_id, index);
+  table_.set_version(row, record.sequence);
+  replica.trimmed_rows.emplace(index, row);
 }
 
 void Catalog::resize_replica(StoredReplica& replica, std::uint64_t size) {

@@ -62,6 +62,7 @@ class Catalog {
   void store_blocks(CatalogEntry& replica, Record& record);
   void store_zeros(CatalogEntry& replica, ByteRange range, Sequence version);
   void free_chunk(CatalogEntry& replica, std::uint64_t index);
+  void add_trimmed_row(CatalogEntry& replica, const Record& record);
   void mark_bad_blocks(CatalogEntry& replica, const Record& record);
   void apply_node_record(Record record);
   void add_log_damage(const Record& record);

@@ -164,7 +164,8 @@ class DiskStore final : public Store {
                       Sequence version) override {
     const ByteRange range{offset, content.data.size()};
     if (range.length == 0) {
-      return submit_record({.type = RecordType::kFreeChunk, .pair_id = id, .range = range});
+      return submit_record(
+          {.type = RecordType::kFreeChunk, .pair_id = id, .range = range, .sequence = version});
     }
     submit_blocks(
         {.type = RecordType::kInstallBlocks, .pair_id = id, .range = range, .sequence = version},
@@ -201,8 +202,11 @@ class DiskStore final : public Store {
     table_.release_reserved_extent(chunk.extent);
   }
 
-  void reset_sequence(PairId id, Sequence sequence) override {
-    submit_record({.type = RecordType::kResetSequence, .pair_id = id, .sequence = sequence});
+  void reset_sequence(PairId id, Sequence sequence, Sequence oldest_listable_sequence) override {
+    submit_record({.type = RecordType::kResetSequence,
+                   .pair_id = id,
+                   .sequence = sequence,
+                   .metadata = std::string(view_bytes(oldest_listable_sequence))});
   }
 
   void mark_bad_blocks(PairId id, std::span<const std::uint64_t> offsets,

@@ -357,8 +357,9 @@ class Workload {
       install_blocks(id, replica);
     } else if (choice < 94) {
       replica.uncommitted_ranges.clear();
-      store_->reset_sequence(id, replica.committed_sequence = Sequence(random_.draw_below(1000)));
-      replica.oldest_listable_sequence = replica.committed_sequence;
+      replica.committed_sequence = Sequence(random_.draw_below(1000));
+      replica.oldest_listable_sequence = Sequence(replica.committed_sequence / 2);
+      store_->reset_sequence(id, replica.committed_sequence, replica.oldest_listable_sequence);
     } else if (choice < 96) {
       store_->set_replica_metadata(id, replica.metadata = draw_metadata());
     } else if (choice < 98) {

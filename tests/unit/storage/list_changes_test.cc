@@ -52,7 +52,7 @@ TEST_F(ListChangesTest, PageEndsAfterBoundedWorkAlthoughItIsEmpty) {
   for (std::uint64_t offset = 0; offset < kAllBlocks.length; offset += kChunkSize) {
     store_->install_blocks(kPair, offset, make_content(offset, {0}), Sequence(1));
   }
-  store_->reset_sequence(kPair, Sequence(1));
+  store_->reset_sequence(kPair, Sequence(1), Sequence());
   const ByteRange last_chunk{kAllBlocks.length - kChunkSize, kChunkSize};
   store_.write(kPair, last_chunk.offset, {1});
   const ChangePage page = store_.list_changes(kPair, Sequence(1), kAllBlocks);
@@ -62,8 +62,25 @@ TEST_F(ListChangesTest, PageEndsAfterBoundedWorkAlthoughItIsEmpty) {
             (std::vector<Change>{{last_chunk, Sequence(2)}}));
 }
 
-TEST_F(ListChangesTest, CopyCannotListFromBeforeItsCompletion) {
-  store_->reset_sequence(kPair, Sequence(9));
+TEST_F(ListChangesTest, InstalledTrimReplacesTheChunkAndItsVersion) {
+  for (const std::uint64_t index : {0, 1}) store_.write(kPair, index * kChunkSize, {1});
+  store_->install_blocks(kPair, 0, {}, Sequence(7));
+  store_->install_blocks(kPair, kChunkSize, {}, Sequence());
+  store_->install_blocks(kPair, 2 * kChunkSize, {}, Sequence(8));
+  store_->reset_sequence(kPair, Sequence(9), Sequence(3));
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    ASSERT_TRUE(store_.flush());
+    ASSERT_TRUE(store_.restart().ok());
+    EXPECT_EQ(list_changes(3),
+              (std::vector<Change>{{{0, kChunkSize}, Sequence(7), true},
+                                   {{2 * kChunkSize, kChunkSize}, Sequence(8), true}}));
+    EXPECT_EQ(store_->get_stored_bytes(kPair), 0);
+    store_.run_until_idle();
+  }
+}
+
+TEST_F(ListChangesTest, CopyCannotListFromBeforeTheTrimsThatItHasReceived) {
+  store_->reset_sequence(kPair, Sequence(12), Sequence(9));
   EXPECT_EQ(store_->find_replica(kPair)->oldest_listable_sequence, 9);
   EXPECT_DEATH(list_changes(8), "");
 }
