@@ -59,6 +59,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
       for (const pb::Volume& volume : reply->page().volumes()) {
         volumes_.push_back(render_volume(cursor_->zone, volume));
       }
+      if (reply->page().is_incomplete()) unreachable_zones_.push_back(cursor_->zone);
       cursor_->zone_page_token = reply->page().next_page_token();
       if (!cursor_->zone_page_token.empty()) return respond_with_page();
     } else if (to_api_error(reply.status()).http_status == 503) {

@@ -73,7 +73,9 @@ Status list_volumes(const CliSession& session) {
     page_query = "&page_token=" + encode_url_component(format_field(page, "next_page_token"));
   }
   for (const std::string& zone : unreachable_zones) {
-    print_note(fmt::format("warning: zone {} is unreachable, so its volumes are missing", zone));
+    print_note(fmt::format(
+        "warning: zone {} is unreachable or awaits `rebuild accept`, so volumes may be missing",
+        zone));
   }
   if (volumes.empty() && session.arguments.has("--server")) {
     print_note("note: --server is not checked; `bulkhead server list` shows the exact names");

@@ -65,6 +65,7 @@ void AdminService::handle_call(const AdminCallPointer& call) {
     }
     case Request::kListVolumes:
       *reply.mutable_page() = list_volumes(zone_, request);
+      reply.mutable_page()->set_is_incomplete(zone_.may_lack_volumes());
       break;
     case Request::kListNodes:
       *reply.mutable_zone_status() = describe_zone(zone_);

@@ -152,6 +152,7 @@ def test_volume_on_unknown_late_servers_waits_and_keeps_its_data(cluster: Cluste
     assert not handle.aio_command_completed(read_cookie)
     cluster.cli.run_failing("volume", "create", "new", "--zone", "a", "--size", "1M",
                             "--retries", "0")
+    assert cluster.cli.run("volume", "list")["unreachable_zones"] == ["a"]
 
     cluster.start_processes(*members)
     write_range(handle, generate_data(4096), DATA_SIZE)
@@ -160,6 +161,7 @@ def test_volume_on_unknown_late_servers_waits_and_keeps_its_data(cluster: Cluste
     wait_until(lambda: "rebuild accept" in cluster.cli.try_run("status").stdout, "status asks")
     cluster.cli.run("rebuild", "accept", "--zone", "a", "--timeout", "60s")
     assert "there is no volume" in cluster.cli.run_failing("volume", "show", "a/unknown")
+    assert cluster.cli.run("volume", "list")["unreachable_zones"] == []
 
 
 def test_restore_revives_no_deleted_volume_and_no_revoked_token(
