@@ -82,8 +82,9 @@ def discard_unproven_copies(run: Run) -> None:
     stays, and counts as a leak.
     """
     api = run.testbed.api
-    restarted_names = {server["name"] for server in api.list_servers()["servers"]
-                       if server["incarnation"] > 1}
+    pids = {server.name: server.pid for server in run.testbed.cluster.list_processes("server")}
+    restarted_names = {server.name for server in run.testbed.servers
+                       if pids[server.name] != server.pid}
     for volume_id in run.testbed.list_volumes("a").volumes:
         for copy in api.call("GET", f"/v1/volumes/{volume_id}/kept-copies")["kept_copies"]:
             if copy["reason"] == "later_writes" and restarted_names - {copy["server"]}:

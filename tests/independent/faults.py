@@ -533,13 +533,21 @@ def run_etcd_loss_episode(testbed: Testbed, generator: random.Random) -> None:
 
 
 def accept_rebuild(testbed: Testbed) -> None:
-    """The operator's last steps. Every server is back, and none holds a deleted volume."""
+    """The operator's last step. Every server is back, so no single volume may need a decision."""
     api = ApiConnection(testbed.cluster)
     path = f"/v1/zones/{ZONE}/rebuild"
     wait_until(lambda: api.call("POST", path, {"action": "accept"}) is not None, 120,
                "the acceptance of the rebuild")
-    for volume in testbed.cluster.run_client("volume", "list", "--zone", ZONE)["volumes"]:
-        testbed.cluster.run_client("rebuild", "accept-volume", volume["id"])
+
+    def list_volume_ids() -> list[str] | None:
+        page = api.call("GET", f"/v1/volumes?zone={ZONE}")
+        if not page or page["unreachable_zones"]:
+            return None
+        return sorted(volume["id"] for volume in page["volumes"])
+
+    wait_until(lambda: list_volume_ids() is not None, 120, "a complete listing")
+    testbed.expect_outcome("the volumes after a rebuild", list_volume_ids(),
+                           sorted(volume.id for volume in testbed.volumes))
 
 
 def run_budget_episode(testbed: Testbed, generator: random.Random) -> None:

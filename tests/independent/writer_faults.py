@@ -43,19 +43,28 @@ def run_departed_writer_episode(testbed: Testbed, generator: random.Random) -> N
     testbed.set_budget("0")
     time.sleep(GRANT_SECONDS)
     configuration = testbed.cluster.run_client("volume", "show", volume.id)
+
+    def remove_writer() -> None:
+        if generator.random() < 0.4:
+            reconnect_clients(testbed)
+        else:
+            with interrupt_process(testbed, volume.agent, generator.choice(("kill", "stop"))):
+                pass
+
+    # An agent that leaves before the mirror returns cannot verify it, so a copy has no proof.
+    leaves_early = generator.random() < 0.5
     with contextlib.ExitStack() as primary_outage:
         with interrupt_process(testbed, configuration["mirror"], "pause_and_kill"):
             time.sleep(0.2)
             primary_outage.enter_context(
                 interrupt_process(testbed, configuration["primary"], "kill"))
-        time.sleep(generator.choice((0, 2)))
-        if generator.random() < 0.5:
-            reconnect_clients(testbed)
-        else:
-            with interrupt_process(testbed, volume.agent, generator.choice(("kill", "stop"))):
-                pass
+            if leaves_early:
+                remove_writer()
+        if not leaves_early:
+            time.sleep(generator.choice((0, 2)))
+            remove_writer()
         time.sleep(3)
-        if generator.random() < 0.3:
+        if generator.random() < 0.5:
             testbed.set_budget(DEFAULT_BUDGET)
             time.sleep(2)
     testbed.set_budget(DEFAULT_BUDGET)
