@@ -32,6 +32,10 @@ add_model_controls(replication MACROS NODE_COUNT=2 CLIENT_COUNT=2 BUGS
 add_model_test(writers departures holds)
 add_model_controls(writers BUGS READ_UNSETTLED NO_WRITER_FLUSH NO_WRITER_ON_MIRROR)
 
+add_model_test(relay two_relays holds MAX_SYNC_COUNT=5)
+add_model_test(relay witness fails WITNESS=1)
+add_model_controls(relay BUGS ACCEPT_DELAYED_SYNC STALE_SYNC_ID EVICT_ON_OPEN KEEP_PAIRING)
+
 add_model_test(history damaged_log holds)
 add_model_test(history old_disk holds HAS_OLD_DISK=1)
 add_model_controls(history BUGS TRUST_DAMAGED_LOG)
