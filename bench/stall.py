@@ -91,13 +91,13 @@ def inject_failure(testbed: Testbed, volumes: list[Any], failure: Failure) -> Ou
     victim = find_victim(testbed, listing, volumes, failure)
     written_sizes = {one["id"]: one["prefill_bytes"] for one in volumes if "weight" not in one}
     affected_ids = listing.find_volumes_on([victim.name]) & written_sizes.keys()
-    initial_bytes, _ = testbed.firewall.read_counters()
+    initial_bytes, *_ = testbed.firewall.read_counters()
     start = time.monotonic()
     with fail_server(testbed, victim, failure.kind):
         wait_for_api(
             lambda: affected_ids.isdisjoint(testbed.list_volumes().find_volumes_on([victim.name])),
             f"all written volumes have left {victim.name}", RECOVERY_TIMEOUT_SECONDS)
-        final_bytes, _ = testbed.firewall.read_counters()
+        final_bytes, *_ = testbed.firewall.read_counters()
         time.sleep(PUBLICATION_SECONDS)
         end = time.monotonic()
     floor_seconds = compute_copy_floor(testbed.parameters, listing, victim, written_sizes)

@@ -26,6 +26,7 @@ class CounterSample:
     finished_at: float
     recovery_bytes: int
     placement_packet_count: int
+    relay_bytes: int = 0  # A part of `recovery_bytes`.
 
 
 @dataclass(frozen=True)
@@ -83,6 +84,8 @@ class Monitor:
         # For each volume of zone a, when a listing first showed each change of its members.
         self.move_times: dict[str, list[float]] = {
             volume_id: [] for volume_id in initial_listing.volumes}
+        # Volume id and server name, for each copy that was seen under way or complete.
+        self.copy_targets: set[tuple[str, str]] = set()
         self._listing = initial_listing
         self._testbed = testbed
         self._firewall = Firewall(testbed.router_namespace)
@@ -135,6 +138,11 @@ class Monitor:
         for volume_id, times in self.move_times.items():
             added = self._listing.get_members(volume_id) - previous.get_members(volume_id)
             times += [self._listing.started_at] * len(added)
+            self.copy_targets.update((volume_id, name) for name in added)
+        self.copy_targets.update(
+            (entry["volume_id"], entry["target_server"])
+            for entry in self._testbed.api.get_recovery_status(entry_limit=1000)["entries"]
+            if entry["is_active"] and entry["volume_id"] in self.move_times)
 
     def _sample_resources(self) -> None:
         self.resources.append(sample_resources(self._testbed))

@@ -25,10 +25,9 @@ table ip scenario {{
   set isolated {{ type ipv4_addr; }}
   set lossy {{ type ipv4_addr; }}
   counter recovery {{ }}
+  counter relay {{ }}
   counter placement {{ }}
   chain between_servers {{
-    tcp dport {recovery_port} counter name recovery
-    tcp sport {recovery_port} counter name recovery
     ip saddr @partitioned drop
     ip daddr @partitioned drop
     ip saddr @lossy numgen random mod 100 < {loss_percent} drop
@@ -36,6 +35,10 @@ table ip scenario {{
   }}
   chain forward {{
     type filter hook forward priority 0;
+    ip daddr @servers tcp dport {recovery_port} counter name recovery
+    ip saddr @servers tcp sport {recovery_port} counter name recovery
+    ip saddr != @servers ip daddr @servers tcp dport {recovery_port} counter name relay
+    ip daddr != @servers ip saddr @servers tcp sport {recovery_port} counter name relay
     ip saddr @servers ip daddr @servers jump between_servers
     ip saddr @isolated drop
     ip daddr @isolated drop
@@ -78,7 +81,8 @@ class Firewall:
 
     A `partitioned` server reaches no other server of zone a, but clients and the control plane.
     A `lossy` one loses LOSS_PERCENT of those packets. An `isolated` process reaches nothing.
-    Recovery bytes are counted as they are sent, whether or not they are then dropped.
+    Recovery bytes are counted as they are sent, whether or not they are then dropped. They
+    include both hops of a relay.
     """
 
     def __init__(self, router_namespace: str) -> None:
@@ -115,14 +119,15 @@ class Firewall:
         finally:
             run_tc("qdisc delete dev {} root")
 
-    def read_counters(self) -> tuple[int, int]:
-        """Returns zone a's recovery bytes, and the packets from its servers to placement."""
+    def read_counters(self) -> tuple[int, int, int]:
+        """Returns zone a's recovery bytes, its packets to placement, and its relayed bytes."""
         entries = json.loads(self._run_commands("list counters table ip scenario"))["nftables"]
         counters = {entry["counter"]["name"]: entry["counter"]
                     for entry in entries if "counter" in entry}
-        recovery = counters["recovery"]
-        return (recovery["bytes"] + ETHERNET_HEADER_SIZE * recovery["packets"],
-                counters["placement"]["packets"])
+        recovery_bytes, relay_bytes = (
+            counters[name]["bytes"] + ETHERNET_HEADER_SIZE * counters[name]["packets"]
+            for name in ("recovery", "relay"))
+        return recovery_bytes, counters["placement"]["packets"], relay_bytes
 
     def _replace_set(self, name: str, processes: Iterable[Process]) -> None:
         """One transaction, so all links change at the same instant."""

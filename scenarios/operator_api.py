@@ -61,8 +61,8 @@ class OperatorApi:
             raise ApiUnavailableError(f"{method} {path} returned {response.status}: {reply}")
         return reply
 
-    def get_recovery_status(self, zone: str = "a") -> Any:
-        return self.call("GET", f"/v1/zones/{zone}/recovery?entry_limit=0")
+    def get_recovery_status(self, zone: str = "a", entry_limit: int = 0) -> Any:
+        return self.call("GET", f"/v1/zones/{zone}/recovery?entry_limit={entry_limit}")
 
     def list_servers(self, zone: str = "a") -> Any:
         return self.call("GET", f"/v1/zones/{zone}/servers")

@@ -1,6 +1,6 @@
 from scenarios.faults.base import Scenario
 from scenarios.faults.gray_failure import GrayFailure
-from scenarios.faults.link_flap import LinkCut, LinkFlap
+from scenarios.faults.link_flap import IsolationFlap, LinkCut, LinkFlap
 from scenarios.faults.mass_loss import MassLoss
 from scenarios.faults.outages import ControlPlaneOutage, PowerBlip
 from scenarios.faults.placement_outage import PlacementOutage
@@ -13,6 +13,7 @@ SCENARIOS: dict[str, type[Scenario]] = {
     "server-failure": ServerFailure,
     "link-flap": LinkFlap,
     "link-cut": LinkCut,
+    "isolation-flap": IsolationFlap,
     "mass-loss": MassLoss,
     "placement-outage": PlacementOutage,
     "sick-zone": SickZone,

@@ -1,7 +1,8 @@
-"""Replication links go down and come back, while clients and the control plane stay connected."""
+"""Links go down and come back: the replication links alone, or all links of some servers."""
 
 import random
 import time
+from collections.abc import Iterable
 from dataclasses import replace
 
 from harness import KIB, Process
@@ -17,26 +18,45 @@ PERIOD_SECONDS = (1.0, 30.0)
 OBSERVATION_SECONDS = 45
 
 
+def move_volumes_to_one_zone(parameters: Parameters, size: str) -> Parameters:
+    if size != "stand-in":
+        return parameters
+    return replace(parameters, server_counts=(1000, 3, 3), volume_counts=(40_000, 3, 3),
+                   fill_sizes=(256 * KIB, 64 * KIB, 64 * KIB))
+
+
 class LinkFlap(Scenario):
-    """Each victim has its own schedule. All are down at the start and just before the heal."""
+    """Each victim has its own schedule. All are down at the start and just before the heal.
+
+    Clients and the control plane reach every server.
+    """
 
     are_victims_unreadable = False
+    # Of the write stall over the whole fault: p99 and maximum, in seconds.
+    stall_limits = (1.5, 3.0)
 
     @classmethod
     def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
         return limit_copy_rate(parameters, size)
 
     def inject_faults(self, run: Run) -> None:
+        self.started_at = time.monotonic()
         self._cut_links(run, run.scale_duration(10, minimum_seconds=3))
         self._flap_links(run, run.scale_duration(280, minimum_seconds=8))
         self._cut_links(run, run.scale_duration(10, minimum_seconds=3))
         self._heal_links(run)
 
+    def _set_down(self, run: Run, servers: Iterable[Process]) -> None:
+        run.testbed.firewall.set_partitioned(servers)
+
     def _cut_links(self, run: Run, seconds: float) -> None:
-        run.testbed.firewall.set_partitioned(self.victims)
+        self._set_down(run, self.victims)
         run.record_event(f"links of {len(self.victims)} servers down")
         mark_index = run.add_mark()
         time.sleep(seconds)
+        self._observe_cut(run, mark_index)
+
+    def _observe_cut(self, run: Run, mark_index: int) -> None:
         self.last_listing = run.record_write_gate(mark_index, self.victims)
 
     def _flap_links(self, run: Run, seconds: float) -> None:
@@ -51,12 +71,12 @@ class LinkFlap(Scenario):
                 change_times[server] = now + shortest * (longest / shortest) ** run.random.random()
             if due_servers:
                 down_servers.symmetric_difference_update(due_servers)
-                run.testbed.firewall.set_partitioned(down_servers)
+                self._set_down(run, down_servers)
             time.sleep(0.1)
 
     def _heal_links(self, run: Run) -> None:
         self.healed_at = run.record_event("links healed")
-        run.testbed.firewall.set_partitioned([])
+        self._set_down(run, [])
         run.result.measures["seconds_to_change_the_firewall"] = time.monotonic() - self.healed_at
         self.redundant_at = run.wait_for_redundancy()
         end = self.healed_at + run.scale_duration(OBSERVATION_SECONDS, minimum_seconds=5)
@@ -64,8 +84,32 @@ class LinkFlap(Scenario):
         self.observed_until = time.monotonic()
 
     def evaluate(self, run: Run) -> None:
-        result = run.result
         affected_ids = run.initial_listing.find_volumes_on(get_names(self.victims))
+        self._evaluate_fault(run, affected_ids)
+        self._evaluate_heal(run, affected_ids)
+
+    def _evaluate_fault(self, run: Run, affected_ids: set[str]) -> None:
+        result = run.result
+        stalls = summarize_stalls(run.list_stalls(affected_ids, self.started_at))
+        for name, limit in zip(("p99", "max"), self.stall_limits):
+            result.add_target(f"write stall over the whole fault: {name}, s",
+                              stalls[f"{name}_seconds"], "<=", limit)
+        direct_bytes, relay_bytes = self._count_bytes(run, self.started_at)
+        result.add_target("bytes copied or rejoined, % of the affected stored bytes",
+                          100 * direct_bytes / run.sum_stored_bytes(affected_ids), "<=", 1)
+        result.measures["fault"] = {
+            "write_stall": stalls, "direct_recovery_bytes": direct_bytes,
+            "relay_bytes": relay_bytes}
+
+    def _count_bytes(self, run: Run, start: float) -> tuple[int, int]:
+        """Returns the recovery bytes between servers, and those between servers and clients."""
+        total_bytes, relay_bytes = (
+            compute_counter_increase(run.monitor.counters, start, self.observed_until, name)
+            for name in ("recovery_bytes", "relay_bytes"))
+        return total_bytes - relay_bytes, relay_bytes
+
+    def _evaluate_heal(self, run: Run, affected_ids: set[str]) -> None:
+        result = run.result
         # Volumes that had already moved, or were between writes, would only dilute the quantiles.
         stalls = summarize_stalls(
             [stall for stall in run.list_stalls(affected_ids, self.healed_at) if stall > 0])
@@ -73,8 +117,7 @@ class LinkFlap(Scenario):
             "write stall after the heal: p99, s", stalls["p99_seconds"] or 0, "<=", 1)
         result.add_target(
             "write stall after the heal: max, s", stalls["max_seconds"] or 0, "<=", 3)
-        sent_bytes = compute_counter_increase(
-            run.monitor.counters, self.healed_at, self.observed_until)
+        sent_bytes, _ = self._count_bytes(run, self.healed_at)
         stored_bytes = run.sum_stored_bytes(affected_ids)
         result.add_target("recovery traffic after the heal, % of the affected stored bytes",
                           100 * sent_bytes / stored_bytes, "<=", 1)
@@ -96,17 +139,54 @@ class LinkFlap(Scenario):
 class LinkCut(LinkFlap):
     """The variant with all volumes in zone a, which all lose their peer at the same instant."""
 
+    stall_limits = (3.0, 5.0)
+
     @classmethod
     def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
-        if size == "stand-in":
-            parameters = replace(
-                parameters, server_counts=(1000, 3, 3), volume_counts=(40_000, 3, 3),
-                fill_sizes=(256 * KIB, 64 * KIB, 64 * KIB))
-        return limit_copy_rate(parameters, size)
+        return super().adjust_parameters(move_volumes_to_one_zone(parameters, size), size)
 
     def choose_victims(self, servers: list[Process], generator: random.Random) -> list[Process]:
         return servers
 
     def inject_faults(self, run: Run) -> None:
+        self.started_at = time.monotonic()
         self._cut_links(run, run.scale_duration(60, minimum_seconds=6))
         self._heal_links(run)
+
+    def evaluate(self, run: Run) -> None:
+        super().evaluate(run)
+        run.result.add_check("copies", sum(map(len, run.monitor.move_times.values())))
+
+
+class IsolationFlap(LinkFlap):
+    """The variant in which a victim reaches nothing, so that only a copy or a rejoin helps."""
+
+    are_victims_unreadable = True
+
+    @classmethod
+    def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
+        return limit_copy_rate(move_volumes_to_one_zone(parameters, size), size)
+
+    def _set_down(self, run: Run, servers: Iterable[Process]) -> None:
+        run.testbed.firewall.set_isolated(servers)
+
+    def _evaluate_fault(self, run: Run, affected_ids: set[str]) -> None:
+        monitor = run.monitor
+        unavailable_ids = run.initial_listing.find_volumes_on(get_names(self.victims), 2)
+        move_counts = {volume_id: sum(moved_at < self.healed_at for moved_at in times)
+                       for volume_id, times in monitor.move_times.items()}
+        move_count = sum(move_counts.values())
+        writer_move_count = sum(move_counts[volume_id] for volume_id in run.writer_ids)
+        run.result.add_target("copies of volumes with a writer, % of those before the heal",
+                              100 * writer_move_count / move_count if move_count else None,
+                              ">=", 90)
+        copied_bytes = (monitor.recovery[-1][1]["copied_bytes_total"]
+                        - monitor.recovery[0][1]["copied_bytes_total"])
+        # What one whole copy to each target would take. The margin is for windows in flight.
+        distinct_bytes = run.sum_stored_bytes(volume_id for volume_id, _ in monitor.copy_targets)
+        run.result.add_target("bytes copied, % of one copy of each volume to each of its targets",
+                              100 * copied_bytes / max(distinct_bytes, 1), "<=", 110)
+        run.result.measures["fault"] = {
+            "write_stall": summarize_stalls(
+                run.list_stalls(affected_ids - unavailable_ids, self.started_at)),
+            "copied_bytes": copied_bytes, "copy_count": move_count}
