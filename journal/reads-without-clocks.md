@@ -29,8 +29,17 @@ would be the latency of each read, so a heartbeat can ask for a prompt answer. A
 outstanding, and the leader spaces its checks by 4 ms plus 20 µs for each node. A primary whose mirror is 50 ms late
 asks too. Otherwise a mirror with a hung disk would stop reads, which it never did before.
 
-Writes still use the lease before they are logged. A false lease can log a fenced host's write, but the mirror
-refuses it, and it is settled before the next host reads, like one that was in flight at the fence.
+At first writes still used the lease before they were logged. We reasoned that the mirror refuses a fenced host's
+write, and that it is settled before the next host reads. Both hold, but one simulator seed in 240,000 showed the
+price: a write that was *issued* after the fence had been reported was logged by a resumed primary, and the rejoin
+applied it. The options were:
+
+| Option | Verdict |
+|---|---|
+| Discard such writes at the rejoin | Not enough: if the member that knows of the fence is lost, the write stays |
+| Compare the client's clock with the server's | Fails when both are paused together |
+| Send the write to the mirror first, and log it on the mirror's receipt, before its flush | Costs no latency, but the mirror is then usually ahead, and a lone primary no longer has every write. Not built |
+| **Wait for a confirmation, as a read does** | Chosen. It costs one round trip, which concurrent requests share |
 
 ## Cost
 

@@ -16,22 +16,27 @@ RoleProver::RoleProver(Runtime& runtime, const Context& context, Callback advanc
       batch_timer_(runtime),
       mirror_timer_(runtime) {
   context_.trusts_lease_clock |= is_bug_injected("trust_lease_clock");
+  logs_writes_under_lease_ =
+      context_.trusts_lease_clock || is_bug_injected("log_write_under_lease");
 }
 
 RoleProver::Challenge RoleProver::start_read(const Replica& replica, Time now) {
-  const Challenge challenge{replica.get_next_confirmation(),
-                            context_.lease_source.get_next_heartbeat_number(), now};
-  if (context_.trusts_lease_clock) return challenge;
-  needed_confirmation_ = challenge.confirmation_number;
-  // One request covers the reads of a loop iteration, or all that start while another is pending.
+  return {reserve_confirmation(replica), context_.lease_source.get_next_heartbeat_number(), now};
+}
+
+RoleProver::Challenge RoleProver::start_write(const Replica& replica) {
+  return {logs_writes_under_lease_ ? replica.get_next_confirmation()
+                                   : reserve_confirmation(replica)};
+}
+
+std::uint64_t RoleProver::reserve_confirmation(const Replica& replica) {
+  if (context_.trusts_lease_clock) return replica.get_next_confirmation();
+  needed_confirmation_ = replica.get_next_confirmation();
+  // One request covers the I/O of a loop iteration, or all that starts while another is pending.
   if (!replica.is_confirmation_pending() && !batch_timer_.is_pending()) {
     batch_timer_.start(Duration::zero(), [this] { advance_session_(); });
   }
-  return challenge;
-}
-
-RoleProver::Challenge RoleProver::start_write(const Replica& replica) const {
-  return {.confirmation_number = replica.get_next_confirmation()};
+  return needed_confirmation_;
 }
 
 void RoleProver::request_confirmation(Replica& replica) {
@@ -58,11 +63,11 @@ bool RoleProver::check_read(Replica& replica, const Challenge& challenge, Time n
   return false;
 }
 
-// The mirror refuses the write of a deposed primary or a fenced client, so it is never
-// acknowledged. If a false lease lets it into the log, it is settled like a write that was in
-// flight at the fence.
+// The mirror would refuse a fenced client's write, but once it is in this log a rejoin applies it.
 bool RoleProver::check_write(Replica& replica, const Challenge& challenge, Time now) {
-  return check_lease_or_confirmation(replica, challenge, now);
+  if (logs_writes_under_lease_) return check_lease_or_confirmation(replica, challenge, now);
+  return replica.get_received_confirmation() >= challenge.confirmation_number ||
+         is_bug_injected("skip_primary_proof");
 }
 
 bool RoleProver::check_lease_or_confirmation(Replica& replica, const Challenge& challenge,

@@ -6,18 +6,18 @@
 namespace bulkhead {
 
 // Proves for one session's requests that its node is still the primary ("Reads" in
-// docs/replication.md). The proof for a read is an answer, from the mirror or the controller, to a
-// message that was sent after the read began. It depends on no clock.
+// docs/replication.md). The proof is an answer, from the mirror or (for a read) the controller, to
+// a message that was sent after the request began. It depends on no clock.
 class RoleProver {
  public:
   struct Context {
     Replicator& replicator;
     const Lease& lease;
     LeaseSource& lease_source;
-    // Lets an unexpired lease prove a read, which saves a message to the mirror and its answer. It
+    // Lets an unexpired lease prove a request, which saves a round trip to the mirror. It
     // is off because a clock that stands still, as in a paused virtual machine, makes an expired
-    // lease look valid. Turn it on for servers that run on physical machines and are limited by
-    // reads (journal/reads-without-clocks.md).
+    // lease look valid. Turn it on for servers that run on physical machines
+    // (journal/reads-without-clocks.md).
     bool trusts_lease_clock = false;
   };
   // The first messages that are sent after a request has begun.
@@ -32,8 +32,8 @@ class RoleProver {
 
   // The proof of a read overlaps with reading its data.
   Challenge start_read(const Replica& replica, Time now);
-  [[nodiscard]] Challenge start_write(const Replica& replica) const;
-  // Asks the mirror on behalf of all reads that have started, unless it has been asked already.
+  Challenge start_write(const Replica& replica);
+  // Asks the mirror on behalf of all requests that have started, unless it has been asked already.
   void request_confirmation(Replica& replica);
 
   // If these return false, they have asked for what is missing.
@@ -41,9 +41,12 @@ class RoleProver {
   bool check_write(Replica& replica, const Challenge& challenge, Time now);
 
  private:
+  // Returns the number of the next confirmation, and has it requested unless the lease suffices.
+  std::uint64_t reserve_confirmation(const Replica& replica);
   bool check_lease_or_confirmation(Replica& replica, const Challenge& challenge, Time now);
 
   Context context_;
+  bool logs_writes_under_lease_ = false;
   Callback advance_session_;
   std::uint64_t needed_confirmation_ = 0;
   Timer batch_timer_;

@@ -12,6 +12,7 @@ constexpr ByteRange kReadRange{0, kBlockSize};
 
 class RoleProverTest : public testing::Test, public ScriptedZone {
  protected:
+  RoleProverTest() { set_injected_bugs(""); }
   ~RoleProverTest() override { set_injected_bugs(""); }
 
   AttachedVolume& open_written_volume() {
@@ -22,7 +23,7 @@ class RoleProverTest : public testing::Test, public ScriptedZone {
   }
 
   // While the primary's clock stands still, its client is fenced and the other member takes over.
-  bool answers_fenced_client_after_pause(bool is_lone) {
+  AttachedVolume& fence_client_during_pause(bool is_lone) {
     AttachedVolume& volume = open_written_volume();
     if (is_lone) {
       kill_server(1);
@@ -39,7 +40,14 @@ class RoleProverTest : public testing::Test, public ScriptedZone {
     world.run_for(2s);
     world.get_fabric().block_link("client-0", get_host(1));
     servers[0].process->resume();
-    return read_value(volume, kReadRange).has_value();
+    return volume;
+  }
+  bool answers_fenced_client_after_pause(bool is_lone) {
+    return read_value(fence_client_during_pause(is_lone), kReadRange).has_value();
+  }
+  bool logs_fenced_write_after_pause() {
+    EXPECT_FALSE(write_value(fence_client_during_pause(/*is_lone=*/false), kReadRange, 'b'));
+    return find_replica(0)->get_stored().last_sequence > 1;
   }
 
   Duration measure_read(AttachedVolume& volume) {
@@ -65,6 +73,15 @@ TEST_F(RoleProverTest, ControlResumedPrimaryThatTrustsItsClockAnswers) {
 TEST_F(RoleProverTest, ControlResumedLonePrimaryThatTrustsItsClockAnswers) {
   set_injected_bugs("trust_lease_clock");
   EXPECT_TRUE(answers_fenced_client_after_pause(/*is_lone=*/true));
+}
+
+TEST_F(RoleProverTest, ResumedPrimaryLogsNoWriteOfAFencedClient) {
+  EXPECT_FALSE(logs_fenced_write_after_pause());
+}
+
+TEST_F(RoleProverTest, ControlResumedPrimaryThatLogsUnderItsLeaseTakesTheWrite) {
+  set_injected_bugs("log_write_under_lease");
+  EXPECT_TRUE(logs_fenced_write_after_pause());
 }
 
 TEST_F(RoleProverTest, ConcurrentReadsShareConfirmationsAndNeedNoController) {

@@ -1,6 +1,7 @@
 #include "tests/unit/server/scripted_zone.h"
 
 #include "common/check.h"
+#include "common/injected_bug.h"
 
 namespace bulkhead {
 namespace {
@@ -11,6 +12,9 @@ constexpr Duration kTimeout = std::chrono::seconds(10);
 }  // namespace
 
 ScriptedZone::ScriptedZone() {
+  // Lets a test leave a write on the primary alone by blocking the link first. Otherwise the link
+  // would have to fail between the mirror's confirmation and the write.
+  set_injected_bugs("log_write_under_lease");
   listeners_.push_back(serve(controller_, &ScriptedZone::handle_controller_message));
   listeners_.push_back(serve(placement_, &ScriptedZone::handle_report));
   for (std::size_t index = 0; index < servers.size(); ++index) {
