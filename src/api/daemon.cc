@@ -95,6 +95,7 @@ Status run_api(const std::filesystem::path& config_path) {
   }
   const KeyReloader key_reloader(daemon->get_loop(), key_path, service);
   RequestScheduler scheduler(daemon->get_loop(), service.get_zones(),
+                             std::bind_front(&ApiService::resolve_tenant, &service),
                              std::bind_front(&ApiService::handle_request, &service));
   const HttpServerOptions server_options = {
       .address = address,

@@ -19,15 +19,17 @@ std::string guess_zone(std::string_view target) {
 
 }  // namespace
 
-RequestScheduler::RequestScheduler(EventLoop& loop, const ZoneClients& zones, HttpHandler handler)
-    : loop_(loop), handler_(std::move(handler)) {
+RequestScheduler::RequestScheduler(EventLoop& loop, const ZoneClients& zones,
+                                   TenantResolver resolve_tenant, HttpHandler handler)
+    : loop_(loop), resolve_tenant_(std::move(resolve_tenant)), handler_(std::move(handler)) {
   for (const auto& [name, client] : zones) queue_by_zone_.try_emplace(name);
 }
 
 void RequestScheduler::submit_request(HttpRequest request, HttpResponder responder) {
   const auto entry = queue_by_zone_.find(guess_zone(request.target));
-  Queue& queue = entry == queue_by_zone_.end() ? regional_queue_ : entry->second;
-  queue.emplace_back(std::move(request), std::move(responder));
+  FairQueue& queue = entry == queue_by_zone_.end() ? regional_queue_ : entry->second;
+  queue.push(++last_call_id_, resolve_tenant_(request), CallPriority::kNormal);
+  requests_.try_emplace(last_call_id_, std::move(request), std::move(responder));
   if (queue.size() > 1) return;
   turn_order_.push_back(&queue);
   if (turn_order_.size() == 1) schedule_turn();
@@ -35,11 +37,10 @@ void RequestScheduler::submit_request(HttpRequest request, HttpResponder respond
 
 void RequestScheduler::schedule_turn() {
   loop_.schedule_background([this] {
-    Queue& queue = *turn_order_.front();
+    FairQueue& queue = *turn_order_.front();
     turn_order_.pop_front();
-    auto [request, responder] = std::move(queue.front());
-    queue.pop_front();
-    if (!queue.empty()) turn_order_.push_back(&queue);
+    auto [request, responder] = std::move(requests_.extract(queue.pop_next()).mapped());
+    if (queue.size() > 0) turn_order_.push_back(&queue);
     if (!turn_order_.empty()) schedule_turn();
     handler_(std::move(request), std::move(responder));
   });

@@ -5,30 +5,36 @@
 #include <string>
 #include <utility>
 
+#include "api/fair_queue.h"
 #include "api/zone_client.h"
 #include "http/server.h"
 
 namespace bulkhead {
 
-// The bulkhead for processor time. Requests wait in one queue per zone, and the queues take turns
-// in the loop's background work, so even rejecting a flood for one zone delays no other. The
-// connection limit bounds the queues. It must not be destroyed while the loop can still run.
+// The bulkhead for processor time. The zones take turns in the loop's background work, and so do
+// the tenants of each zone, so even parsing or rejecting a flood delays nobody else. The connection
+// limit bounds the queues. It must not be destroyed while the loop can still run.
 class RequestScheduler {
  public:
-  RequestScheduler(EventLoop& loop, const ZoneClients& zones, HttpHandler handler);
+  // Returns an empty name for a request without a valid token. It must not read the body.
+  using TenantResolver = absl::AnyInvocable<std::string(const HttpRequest&)>;
+
+  RequestScheduler(EventLoop& loop, const ZoneClients& zones, TenantResolver resolve_tenant,
+                   HttpHandler handler);
 
   void submit_request(HttpRequest request, HttpResponder responder);
 
  private:
-  using Queue = std::deque<std::pair<HttpRequest, HttpResponder>>;
-
   void schedule_turn();
 
   EventLoop& loop_;
+  TenantResolver resolve_tenant_;
   HttpHandler handler_;
-  std::map<std::string, Queue, std::less<>> queue_by_zone_;
-  Queue regional_queue_;
-  std::deque<Queue*> turn_order_;  // The queues that are not empty.
+  CallId last_call_id_ = 0;
+  std::map<CallId, std::pair<HttpRequest, HttpResponder>> requests_;
+  std::map<std::string, FairQueue, std::less<>> queue_by_zone_;
+  FairQueue regional_queue_;
+  std::deque<FairQueue*> turn_order_;  // The queues that are not empty.
 };
 
 }  // namespace bulkhead

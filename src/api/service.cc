@@ -89,6 +89,11 @@ void ApiService::handle_request(HttpRequest request, HttpResponder responder) {
   if (const Status status = start_call(*match.route, call); !status.ok()) call->fail(status);
 }
 
+std::string ApiService::resolve_tenant(const HttpRequest& request) const {
+  const Result<TokenClaims> claims = authenticate_request(request);
+  return claims.ok() ? claims->tenant : "";
+}
+
 Status ApiService::start_call(const Route& route, const CallPointer& call) {
   if (route.access == Access::kPublic) return route.handle(call);
 

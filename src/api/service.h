@@ -28,6 +28,8 @@ class ApiService {
   ApiService(Runtime& runtime, Network& network, TokenKeys keys, ApiOptions options);
 
   void handle_request(HttpRequest request, HttpResponder responder);
+  // Empty if the request has no valid token.
+  [[nodiscard]] std::string resolve_tenant(const HttpRequest& request) const;
   void set_keys(TokenKeys keys) { context_.keys = std::move(keys); }
   RevocationList& get_revocations() { return *context_.revocations; }
 

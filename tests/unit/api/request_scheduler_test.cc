@@ -8,30 +8,53 @@
 namespace bulkhead {
 namespace {
 
-TEST(RequestSchedulerTest, FloodForOneZoneDelaysOthersByOneRequest) {
-  sim::World world;
-  sim::Process process(world, {Role::kApi, "", "api"});
-  ZoneClients zones;
-  for (const std::string name : {"a", "c"}) {
-    zones.try_emplace(name, process, process, ZoneAddresses{name, {"host:1"}, {"host:2"}}, nullptr);
+// A request's body is a letter for the order of service, and its peer address is its tenant.
+class RequestSchedulerTest : public testing::Test {
+ protected:
+  RequestSchedulerTest() {
+    for (const std::string name : {"a", "c"}) {
+      zones_.try_emplace(name, process_, process_, ZoneAddresses{name, {"host:1"}, {"host:2"}},
+                         nullptr);
+    }
+    scheduler_.emplace(*loop_, zones_, std::mem_fn(&HttpRequest::peer_address),
+                       [this](const HttpRequest& request, const HttpResponder&) {
+                         order_ += request.body;
+                         if (order_.size() == request_count_) loop_->stop();
+                       });
   }
-  const auto loop = *EventLoop::create();
-  std::string order;
-  RequestScheduler scheduler(*loop, zones, [&](const HttpRequest& request, const HttpResponder&) {
-    order += request.body;
-    if (order.size() == 102) loop->stop();
-  });
 
-  for (int index = 0; index < 50; ++index) {
-    scheduler.submit_request({.target = "/v1/zones/c/volumes", .body = "c"}, nullptr);
-    scheduler.submit_request(
-        {.target = "/v1/volumes/" + format_volume_id("c", VolumeId(1)) + "/attach", .body = "c"},
-        nullptr);
+  void submit_request(std::string target, std::string letter, std::string tenant = "") {
+    HttpRequest request{.target = std::move(target), .body = std::move(letter)};
+    request.peer_address = std::move(tenant);
+    ++request_count_;
+    scheduler_->submit_request(std::move(request), nullptr);
   }
-  scheduler.submit_request({.target = "/v1/zones/a/volumes/v", .body = "a"}, nullptr);
-  scheduler.submit_request({.target = "/healthz", .body = "r"}, nullptr);
-  loop->run();
-  EXPECT_EQ(order, "car" + std::string(99, 'c'));
+
+  sim::World world_;
+  sim::Process process_{world_, {Role::kApi, "", "api"}};
+  ZoneClients zones_;
+  std::unique_ptr<EventLoop> loop_ = *EventLoop::create();
+  std::optional<RequestScheduler> scheduler_;
+  std::size_t request_count_ = 0;
+  std::string order_;
+};
+
+TEST_F(RequestSchedulerTest, FloodForOneZoneDelaysOthersByOneRequest) {
+  for (int index = 0; index < 50; ++index) {
+    submit_request("/v1/zones/c/volumes", "c");
+    submit_request("/v1/volumes/" + format_volume_id("c", VolumeId(1)) + "/attach", "c");
+  }
+  submit_request("/v1/zones/a/volumes/v", "a");
+  submit_request("/healthz", "r");
+  loop_->run();
+  EXPECT_EQ(order_, "car" + std::string(99, 'c'));
+}
+
+TEST_F(RequestSchedulerTest, FloodOfOneTenantDelaysOthersInItsZoneByOneRequest) {
+  for (int index = 0; index < 100; ++index) submit_request("/v1/zones/a/volumes", "f", "flood");
+  submit_request("/v1/zones/a/volumes/v", "q", "quiet");
+  loop_->run();
+  EXPECT_EQ(order_, "fq" + std::string(99, 'f'));
 }
 
 }  // namespace
