@@ -401,7 +401,9 @@ components:
       pattern: "^vol-.+-[0-9]+-[0-9a-f]{16}$"
     Size: {type: integer, minimum: 4096, maximum: 17592186044416, multipleOf: 4096}
     Limits:
-      description: 0 or absent means no limit.
+      description: >-
+        0 means no limit. In a tenant's request, 0 or an absent field selects the ceiling if there is
+        one, and a value above the ceiling fails with 403. An operator's values become the ceilings.
       type: object
       additionalProperties: false
       properties:
@@ -434,7 +436,8 @@ components:
       type: object
       additionalProperties: false
       required: [id, name, zone, tenant, size_bytes, epoch, primary, mirror, health, health_reason,
-                 bad_block_count, attached_host, attached_agent_id, pending_operations, revision, limits, created_at]
+                 bad_block_count, attached_host, attached_agent_id, pending_operations, revision, limits,
+                 limit_ceilings, created_at]
       properties:
         id: {$ref: "#/components/schemas/VolumeId"}
         name: {type: string}
@@ -468,6 +471,7 @@ components:
           description: Changes with every applied call. Null while the controller is an earlier release
           type: [string, "null"]
         limits: {$ref: "#/components/schemas/Limits"}
+        limit_ceilings: {$ref: "#/components/schemas/Limits"}
         created_at: {type: string, format: date-time}
     VolumePage:
       type: object
@@ -693,12 +697,14 @@ components:
     Quota:
       description: >-
         The tenant's limits in each zone. 0 means no limit. The defaults are 5,000 volumes and 32 TiB,
-        and 0 for an operator.
+        and 0 for an operator. `iops` and `bytes_per_second` are the ceilings of each volume's limits.
       type: object
       additionalProperties: false
       properties:
         volume_count: *count
         size_bytes: *count
+        iops: *count
+        bytes_per_second: *count
     Claims:
       type: object
       additionalProperties: false

@@ -54,6 +54,9 @@ pb::ControllerRequest RoutedCall::make_controller_request() const {
   result.set_is_operator(claims.is_operator);
   result.mutable_quota()->set_volume_count(claims.quota_volume_count);
   result.mutable_quota()->set_size_bytes(claims.quota_size_bytes);
+  pb::IoLimits& ceilings = *result.mutable_quota()->mutable_limit_ceilings();
+  ceilings.set_iops(claims.quota_iops);
+  ceilings.set_bytes_per_second(claims.quota_bytes_per_second);
   if (request.method != "GET") {
     // The request is resent after a reconnection, so it needs a key in any case.
     result.set_idempotency_key(idempotency_key.empty()

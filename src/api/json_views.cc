@@ -81,6 +81,10 @@ JsonView render_operation(const pb::VolumeOperation& operation) {
   return {{"kind", operation.has_fence() ? "detach" : "unknown"}};
 }
 
+JsonView render_limits(const pb::IoLimits& limits) {
+  return {{"iops", limits.iops()}, {"bytes_per_second", limits.bytes_per_second()}};
+}
+
 }  // namespace
 
 JsonView render_error(const ApiError& error) {
@@ -106,9 +110,8 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
           {"pending_operations", render_array(config.operations(), render_operation)},
           {"revision", volume.revision() != 0 ? JsonView(fmt::format("{:016x}", volume.revision()))
                                               : JsonView()},
-          {"limits",
-           {{"iops", config.limits().iops()},
-            {"bytes_per_second", config.limits().bytes_per_second()}}},
+          {"limits", render_limits(config.limits())},
+          {"limit_ceilings", render_limits(config.limit_ceilings())},
           {"created_at",
            format_wall_time(WallTime(std::chrono::seconds(volume.created_unix_seconds())))}};
 }
@@ -249,7 +252,10 @@ JsonView render_claims(const TokenClaims& claims) {
           {"role", claims.is_operator ? "operator" : "tenant"},
           {"expires_at", format_wall_time(claims.expires_at)},
           {"quota",
-           {{"volume_count", claims.quota_volume_count}, {"size_bytes", claims.quota_size_bytes}}}};
+           {{"volume_count", claims.quota_volume_count},
+            {"size_bytes", claims.quota_size_bytes},
+            {"iops", claims.quota_iops},
+            {"bytes_per_second", claims.quota_bytes_per_second}}}};
 }
 
 std::string format_wall_time(WallTime time) {

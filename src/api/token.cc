@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "common/files.h"
@@ -23,22 +24,27 @@ std::string compute_signature(const std::string& key, std::string_view signed_te
 }
 
 std::string encode_claims(const TokenClaims& claims) {
-  const nlohmann::json fields = {claims.id,
-                                 claims.tenant,
-                                 claims.is_operator,
-                                 std::chrono::system_clock::to_time_t(claims.expires_at),
-                                 claims.quota_volume_count,
-                                 claims.quota_size_bytes};
+  nlohmann::json fields = {claims.id,
+                           claims.tenant,
+                           claims.is_operator,
+                           std::chrono::system_clock::to_time_t(claims.expires_at),
+                           claims.quota_volume_count,
+                           claims.quota_size_bytes};
+  // An API instance that cannot enforce these ceilings refuses the longer form.
+  if (claims.quota_iops != 0 || claims.quota_bytes_per_second != 0) {
+    fields.insert(fields.end(), {claims.quota_iops, claims.quota_bytes_per_second});
+  }
   return absl::WebSafeBase64Escape(fields.dump());
 }
 
 Result<TokenClaims> decode_claims(std::string_view encoded) {
   std::string text;
   absl::WebSafeBase64Unescape({encoded.data(), encoded.size()}, &text);
-  const auto fields = nlohmann::json::parse(text, nullptr, false);
-  if (!fields.is_array() || fields.size() != 6 || !fields[0].is_string() ||
-      !fields[1].is_string() || !fields[2].is_boolean() || !fields[3].is_number() ||
-      !fields[4].is_number() || !fields[5].is_number()) {
+  auto fields = nlohmann::json::parse(text, nullptr, false);
+  if (fields.is_array() && fields.size() == 6) fields.insert(fields.end(), {0, 0});
+  if (!fields.is_array() || fields.size() != 8 || !fields[0].is_string() ||
+      !fields[1].is_string() || !fields[2].is_boolean() ||
+      !std::all_of(fields.begin() + 3, fields.end(), std::mem_fn(&nlohmann::json::is_number))) {
     return absl::UnauthenticatedError("the token's claims are malformed");
   }
   return TokenClaims{.id = fields[0],
@@ -46,7 +52,9 @@ Result<TokenClaims> decode_claims(std::string_view encoded) {
                      .is_operator = fields[2],
                      .expires_at = std::chrono::system_clock::from_time_t(fields[3]),
                      .quota_volume_count = fields[4],
-                     .quota_size_bytes = fields[5]};
+                     .quota_size_bytes = fields[5],
+                     .quota_iops = fields[6],
+                     .quota_bytes_per_second = fields[7]};
 }
 
 }  // namespace

@@ -20,6 +20,9 @@ struct TokenClaims {
   // The tenant's limits in each zone. 0 means no limit.
   std::uint64_t quota_volume_count = 0;
   std::uint64_t quota_size_bytes = 0;
+  // The ceilings of the I/O limits that the bearer gives to each volume. 0 means none.
+  std::uint64_t quota_iops = 0;
+  std::uint64_t quota_bytes_per_second = 0;
 
   bool operator==(const TokenClaims&) const = default;
 };

@@ -30,6 +30,8 @@ Result<TokenClaims> read_claims(const RoutedCall& call) {
     JsonReader quota = body.get_object("quota");
     claims.quota_volume_count = quota.get_count("volume_count", claims.quota_volume_count);
     claims.quota_size_bytes = quota.get_count("size_bytes", claims.quota_size_bytes);
+    claims.quota_iops = quota.get_count("iops", 0);
+    claims.quota_bytes_per_second = quota.get_count("bytes_per_second", 0);
     body.record_error(quota.finish());
   }
   BULKHEAD_RETURN_IF_ERROR(body.finish());

@@ -17,12 +17,17 @@ std::string format_claims(const json& claims) {
   const json& quota = claims.at("quota");
   const auto volume_count = quota.value<std::uint64_t>("volume_count", 0);
   const auto size = quota.value<std::uint64_t>("size_bytes", 0);
+  const auto iops = quota.value<std::uint64_t>("iops", 0);
+  const bool has_bandwidth = quota.value<std::uint64_t>("bytes_per_second", 0) != 0;
   return format_table({{"Id", format_field(claims, "id")},
                        {"Tenant", format_field(claims, "tenant")},
                        {"Role", format_field(claims, "role")},
                        {"Expires", format_field(claims, "expires_at")},
                        {"Volumes per zone", volume_count == 0 ? "" : std::to_string(volume_count)},
-                       {"Size per zone", size == 0 ? "" : format_size(size)}});
+                       {"Size per zone", size == 0 ? "" : format_size(size)},
+                       {"IOPS per volume", iops == 0 ? "" : std::to_string(iops)},
+                       {"Bandwidth per volume",
+                        has_bandwidth ? format_rate_field(quota, "bytes_per_second") : ""}});
 }
 
 Status issue_token(const CliSession& session) {
@@ -34,6 +39,10 @@ Status issue_token(const CliSession& session) {
       arguments.parse_into("--max-volumes", make_integer_parser(0, std::numeric_limits<int>::max()),
                            quota["volume_count"]));
   BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--max-size", parse_size, quota["size_bytes"]));
+  BULKHEAD_RETURN_IF_ERROR(arguments.parse_into(
+      "--max-iops", make_integer_parser(0, std::numeric_limits<int>::max()), quota["iops"]));
+  BULKHEAD_RETURN_IF_ERROR(
+      arguments.parse_into("--max-bandwidth", parse_rate, quota["bytes_per_second"]));
   const json body{{"tenant", arguments.get_text("TENANT")},
                   {"role", arguments.has("--operator") ? "operator" : "tenant"},
                   {"lifetime_seconds", std::chrono::ceil<std::chrono::seconds>(lifetime).count()},
@@ -75,7 +84,11 @@ CommandList list_token_commands() {
              "Also manage zones and all tenants' volumes; no default quota"},
             {"--lifetime", kOptional, "DURATION", "Such as 12h (default: 30d)"},
             {"--max-volumes", kOptional, "COUNT", "In each zone; 0 for no limit (default: 5000)"},
-            {"--max-size", kOptional, "SIZE", "In each zone; 0 for no limit (default: 32TiB)"}}},
+            {"--max-size", kOptional, "SIZE", "In each zone; 0 for no limit (default: 32TiB)"},
+            {"--max-iops", kOptional, "COUNT",
+             "The ceiling of each volume's --iops (default: none)"},
+            {"--max-bandwidth", kOptional, "RATE",
+             "The ceiling of each volume's --bandwidth (default: none)"}}},
           issue_token),
       make_api_command({"token show", "Show the claims of the configured token", "token show"},
                        show_token),

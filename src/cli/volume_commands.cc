@@ -169,8 +169,10 @@ CommandList list_volume_commands() {
   const Parameter name = make_volume_parameter();
   const Parameter zone = make_zone_filter_parameter();
   const Parameter size{"--size", kRequired, "SIZE", "Size, such as 64MiB or 1.5 TiB"};
-  const Parameter iops{"--iops", kOptional, "COUNT", "Operations per second; 0 for no limit"};
-  const Parameter bandwidth{"--bandwidth", kOptional, "RATE", "Such as 50MiB/s; 0 for no limit"};
+  const Parameter iops{"--iops", kOptional, "COUNT",
+                       "Operations per second; 0 for the most allowed"};
+  const Parameter bandwidth{"--bandwidth", kOptional, "RATE",
+                            "Such as 50MiB/s; 0 for the most allowed"};
   return {
       {"volume", "Create, attach, inspect and delete volumes", "volume list"},
       make_api_command({"volume create",

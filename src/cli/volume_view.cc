@@ -100,18 +100,20 @@ std::string format_volume(const json& volume) {
   std::string health = format_field(volume, "health") + format_bad_blocks(volume);
   const std::string reason = format_field(volume, "health_reason");
   if (!reason.empty()) health += fmt::format(" ({})", reason);
-  return format_table({{"Name", get_qualified_name(volume)},
-                       {"Id", format_field(volume, "id")},
-                       {"Tenant", format_field(volume, "tenant")},
-                       {"Size", format_size_field(volume, "size_bytes")},
-                       {"Health", health},
-                       {"Primary", format_field(volume, "primary")},
-                       {"Mirror", format_field(volume, "mirror")},
-                       {"Epoch", format_field(volume, "epoch")},
-                       {"Attached to", format_field(volume, "attached_host")},
-                       {"Pending", format_operations(volume)},
-                       {"Limits", format_limits(volume.at("limits"))},
-                       {"Created", format_field(volume, "created_at")}});
+  return format_table(
+      {{"Name", get_qualified_name(volume)},
+       {"Id", format_field(volume, "id")},
+       {"Tenant", format_field(volume, "tenant")},
+       {"Size", format_size_field(volume, "size_bytes")},
+       {"Health", health},
+       {"Primary", format_field(volume, "primary")},
+       {"Mirror", format_field(volume, "mirror")},
+       {"Epoch", format_field(volume, "epoch")},
+       {"Attached to", format_field(volume, "attached_host")},
+       {"Pending", format_operations(volume)},
+       {"Limits", format_limits(volume.at("limits"))},
+       {"Limit ceilings", format_limits(volume.value("limit_ceilings", json::object()))},
+       {"Created", format_field(volume, "created_at")}});
 }
 
 std::string format_volume_list(const json& list) {

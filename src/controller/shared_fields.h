@@ -21,6 +21,8 @@ void copy_shared_fields(const Source& source, Target& target) {
   target.set_retained_node_id(source.retained_node_id());
   target.set_change_count(source.change_count());
   *target.mutable_operations() = source.operations();
+  target.clear_limit_ceilings();
+  if (source.has_limit_ceilings()) *target.mutable_limit_ceilings() = source.limit_ceilings();
 
   target.set_attachment_number(source.attachment_number());
   target.set_forced_detach_number(source.forced_detach_number());

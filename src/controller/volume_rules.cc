@@ -30,9 +30,34 @@ Status check_size(std::uint64_t size_bytes) {
                     size_bytes, kBlockSize, format_size(kMaxVolumeSize));
 }
 
-void set_limits(pb::VolumeRecord& record, const pb::IoLimits& limits) {
-  record.set_iops_limit(limits.iops());
-  record.set_bytes_per_second_limit(limits.bytes_per_second());
+// A `requested` value of 0 asks for the highest limit that is allowed.
+Result<std::uint64_t> bound_limit(const char* field, std::uint64_t requested,
+                                  std::uint64_t operator_ceiling, std::uint64_t quota_ceiling) {
+  const std::uint64_t ceiling = operator_ceiling != 0 ? operator_ceiling : quota_ceiling;
+  if (requested == 0) return ceiling;
+  if (ceiling == 0 || requested <= ceiling) return requested;
+  return make_error(
+      StatusCode::kPermissionDenied, "limits.{} is {}, above the ceiling of {} {}", field,
+      requested, ceiling,
+      operator_ceiling != 0 ? "that an operator set for the volume" : "in the token's quota");
+}
+
+Status set_limits(pb::VolumeRecord& record, const pb::ControllerRequest& request,
+                  const pb::IoLimits& limits) {
+  if (request.is_operator()) {
+    record.clear_limit_ceilings();
+    if (limits.ByteSizeLong() != 0) *record.mutable_limit_ceilings() = limits;
+  }
+  const pb::IoLimits& ceilings = record.limit_ceilings();
+  const pb::IoLimits& quota = request.quota().limit_ceilings();
+  BULKHEAD_ASSIGN_OR_RETURN(iops,
+                            bound_limit("iops", limits.iops(), ceilings.iops(), quota.iops()));
+  BULKHEAD_ASSIGN_OR_RETURN(bytes_per_second,
+                            bound_limit("bytes_per_second", limits.bytes_per_second(),
+                                        ceilings.bytes_per_second(), quota.bytes_per_second()));
+  record.set_iops_limit(iops);
+  record.set_bytes_per_second_limit(bytes_per_second);
+  return {};
 }
 
 bool is_attached(const pb::VolumeRecord& record) { return !record.attachment_secret().empty(); }
@@ -114,8 +139,9 @@ Status apply_detach(pb::VolumeRecord& record, const pb::DetachVolume& detach) {
   return {};
 }
 
-Status apply_update(pb::VolumeRecord& record, const pb::UpdateVolume& update) {
-  if (update.has_limits()) set_limits(record, update.limits());
+Status apply_update(pb::VolumeRecord& record, const pb::ControllerRequest& request) {
+  const pb::UpdateVolume& update = request.update_volume();
+  if (update.has_limits()) BULKHEAD_RETURN_IF_ERROR(set_limits(record, request, update.limits()));
   if (!update.has_size_bytes()) return {};
   BULKHEAD_RETURN_IF_ERROR(check_size(update.size_bytes()));
   if (update.size_bytes() < record.size_bytes()) {
@@ -154,7 +180,7 @@ Status apply_request(pb::VolumeRecord& record, const pb::ControllerRequest& requ
                      const std::string& new_secret) {
   if (request.has_attach_volume()) return apply_attach(record, request.attach_volume(), new_secret);
   if (request.has_detach_volume()) return apply_detach(record, request.detach_volume());
-  if (request.has_update_volume()) return apply_update(record, request.update_volume());
+  if (request.has_update_volume()) return apply_update(record, request);
   if (request.has_promote_copy()) return start_promotion(record);
   return apply_delete(record);
 }
@@ -247,7 +273,7 @@ Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request) {
   record.set_size_bytes(create.size_bytes());
   record.set_created_size_bytes(create.size_bytes());
   remember_request(record, request);
-  set_limits(record, create.limits());
+  BULKHEAD_RETURN_IF_ERROR(set_limits(record, request, create.limits()));
   return record;
 }
 

@@ -141,7 +141,8 @@ def test_token_is_issued_limited_and_revoked(shared_cluster, volume_name, tmp_pa
         r"token = .*", f'token = "{issued["token"]}"', shared_cluster.config_path.read_text()))
     tenant = Cli(path)
     assert tenant.run("token", "show") == issued["claims"]
-    assert issued["claims"]["quota"] == {"volume_count": 1, "size_bytes": 32 * 2**40}
+    assert issued["claims"]["quota"] == {
+        "volume_count": 1, "size_bytes": 32 * 2**40, "iops": 0, "bytes_per_second": 0}
     tenant.run("volume", "create", "first", "--zone", "a", "--size", "1M")
     assert "quota" in tenant.run_failing("volume", "create", "second", "--zone=a", "--size=1M")
     assert "operator" in tenant.run_failing("recovery", "pause", "--zone", "a")

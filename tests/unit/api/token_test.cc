@@ -19,6 +19,14 @@ TEST(TokenTest, IsValidUntilItExpires) {
   EXPECT_TRUE(absl::IsUnauthenticated(keys.verify_token(token, make_claims().expires_at).status()));
 }
 
+TEST(TokenTest, CarriesLimitCeilings) {
+  const TokenKeys keys = *TokenKeys::parse(kOldKey);
+  TokenClaims claims = make_claims();
+  claims.quota_iops = 500;
+  claims.quota_bytes_per_second = kMiB;
+  EXPECT_EQ(keys.verify_token(keys.issue_token(claims), kNow).value(), claims);
+}
+
 TEST(TokenTest, FirstKeySignsAndAllVerify) {
   const TokenKeys old_keys = *TokenKeys::parse(kOldKey);
   const TokenKeys both_keys = *TokenKeys::parse("# new\r\n " + kNewKey + " \r\n\r\n" + kOldKey);
