@@ -29,7 +29,7 @@ void RequestScheduler::submit_request(HttpRequest request, HttpResponder respond
   const auto entry = queue_by_zone_.find(guess_zone(request.target));
   FairQueue& queue = entry == queue_by_zone_.end() ? regional_queue_ : entry->second;
   queue.push(++last_call_id_, resolve_tenant_(request), CallPriority::kNormal);
-  requests_.try_emplace(last_call_id_, std::move(request), std::move(responder));
+  requests_[last_call_id_] = {std::move(request), std::move(responder)};
   if (queue.size() > 1) return;
   turn_order_.push_back(&queue);
   if (turn_order_.size() == 1) schedule_turn();
