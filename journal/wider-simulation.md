@@ -40,7 +40,7 @@ starts within 30 s. Its control therefore uses the script.
 - **An independent reason to keep a copy.** Asking the server whether it must keep a copy would excuse a
   server that never has proof. The operator discards one only if the simulator has seen a restart or a
   rollback that can have cost the proof.
-- **Small separate models.** The replication model already takes minutes at its bounds. Each new model
+- **Small separate models.** The replication model is at its practical size, about two million states. Each new model
   has about a million states at most and takes seconds. The price is that only the simulator combines
   their faults.
 

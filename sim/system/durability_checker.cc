@@ -53,6 +53,7 @@ void DurabilityChecker::audit_last_copies() {
     if (record.is_deleted()) continue;
     for (const ByteRange range : model.list_checked_ranges(record.size_bytes())) {
       std::vector<Buffer> copies;
+      copies.reserve(disks.size());
       for (RecoveredDisk& disk : disks) copies.push_back(disk.read(get_pair_id(id), range).data);
       for (std::uint64_t position = 0; position < range.length; position += kSectorSize) {
         const std::uint64_t offset = range.offset + position;
