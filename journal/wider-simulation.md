@@ -14,7 +14,7 @@ otherwise mixed seeds from 1 on. Later changes to the simulator have renumbered 
 
 | Fault of the old logic | What was missing | Check | Failed seeds | First seeds |
 |---|---|---|---|---|
-| A rebuild takes an outdated config, and the members delete their replicas | A server that misses two cutovers; a loss of etcd without a backup and with late servers | `deleted_last_copy` | OLD1 | OLD1S |
+| A rebuild takes an outdated config, and the members delete their replicas | A server that misses two cutovers; a loss of etcd without a backup and with late servers | `deleted_last_copy` | 0 of 30,000 | None |
 | The same, with `--faults late_servers,long_outage,drain` | | | 1 of 3,000 | 794 |
 | The same, as a script of three faults | | | 7 of 1,000 | 309, 347, 395 |
 | A damaged last batch makes the primary evict its good mirror | Rot spared the last batch | `lost_write` | 4 of 3,000 | 62, 334, 1374 |
@@ -26,7 +26,7 @@ otherwise mixed seeds from 1 on. Later changes to the simulator have renumbered 
 | A stale range read confirms a deposed leader | etcd was linearizable | `fenced_io` | 1 of 3,000 | 964 |
 | A lease outlives a frozen clock, with `--faults frozen_clock,split,blocked_link` | Clocks always counted a pause | `superseded_read` | 8 of 1,000 | 84, 85, 149 |
 
-The first fault remains rare, because it needs two cutovers, a loss of etcd and a particular order of
+Mixed seeds did not find the first fault, because it needs two cutovers, a loss of etcd and a particular order of
 starts within 30 s. Its control therefore uses the script.
 
 ## Decisions
