@@ -31,6 +31,10 @@ void NodeTable::load_record(pb::NodeRecord record) {
   node.stored_mark = record.mark();
   node.liveness = record.is_replaced() ? Liveness::kDown : Liveness::kUnknown;
   if (record.is_unreported()) unreported_node_ = &node;
+  if (!record.is_replaced()) {
+    ++loaded_counts_[{record.description().member().server_name(),
+                      record.description().shard_index()}];
+  }
   node.record = std::move(record);
 }
 
@@ -76,7 +80,9 @@ std::vector<NodeId> NodeTable::update_description(const pb::NodeDescription& des
   *node.record.mutable_description() = description;
   node.record.set_is_replaced(false);
   node.record.set_is_removed(false);
-  if (is_known) return {};
+  const int loaded_count =
+      std::exchange(loaded_counts_[{member.server_name(), description.shard_index()}], 0);
+  if (is_known && loaded_count < 2) return {};
   std::vector<NodeId> replaced_ids = list_server_nodes(member.server_name());
   std::erase_if(replaced_ids, [&](NodeId id) {
     if (const auto& ids = description.server_node_ids(); !ids.empty()) {

@@ -5,6 +5,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "controller/failure_detector.h"
@@ -76,6 +78,9 @@ class NodeTable {
   RecordWriter& writer_;
   std::map<NodeId, NodeState> nodes_;
   absl::flat_hash_map<NodeId, NodeState*> index_;
+  // How many nodes in service this term has loaded for each server name and shard index. There are
+  // two if the previous leader stored only half of a disk's replacement.
+  absl::flat_hash_map<std::pair<std::string, std::uint32_t>, int> loaded_counts_;
   const NodeState* unreported_node_ = nullptr;
   // For each node with a write in flight, the callbacks of the next one.
   std::map<NodeId, std::vector<Callback>> next_writes_;

@@ -1,3 +1,4 @@
+#include "controller/etcd_keys.h"
 #include "tests/unit/controller/test_zone.h"
 
 namespace bulkhead {
@@ -170,6 +171,23 @@ TEST_F(FailoverTest, NewDiskReplacesTheOldNodeAtOnce) {
   world_.run_for(1100ms);
   EXPECT_TRUE(mirror_.is_primary(id_));
   EXPECT_EQ(get_volume("v").health_reason(), "mirror server-1 has lost its disk or was removed");
+}
+
+TEST_F(FailoverTest, NewLeaderFinishesAHalfStoredDiskReplacement) {
+  const auto read_record = [this](NodeId id) {
+    pb::NodeRecord record;
+    EXPECT_TRUE(record.ParseFromString(etcd_.read_range({get_node_key(id)})->entries.at(0).value));
+    return record;
+  };
+  const NodeId old_id(9);
+  pb::NodeRecord old_disk = read_record(NodeId(1));
+  old_disk.mutable_description()->mutable_member()->set_node_id(old_id);
+  ASSERT_TRUE(
+      etcd_.commit({.operations = {{get_node_key(old_id), old_disk.SerializeAsString()}}}).ok());
+  replace_leader();
+  world_.run_for(5s);
+  EXPECT_TRUE(read_record(old_id).is_replaced());
+  EXPECT_FALSE(read_record(NodeId(1)).is_replaced());
 }
 
 TEST_F(FailoverTest, CutoverIsWithheldUntilTheOldPrimarysLeaseEnds) {
