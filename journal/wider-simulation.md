@@ -61,3 +61,5 @@ starts within 30 s. Its control therefore uses the script.
 | `io_error` | A block was declared lost on the answer of a former member that had never held it intact, or after its last holder had been overwritten by a copy |
 | `unhealthy_volume` | A promoted copy took its old peer's evidence of a lost write, and became suspect again |
 | None; seen in that trace | The list of kept copies put the stale members before the copy that held the lost write |
+| `leaked_space` | A member told a former member that it had every block while a repair was not durable yet. The last good copy was deleted, and a power loss undid the repair |
+| `stuck_tenant` | A leader stored a server's new disk, and died before it marked the old one as replaced. No later leader did, so a rebuild waited for the old disk for ever |

@@ -138,10 +138,8 @@ void DurabilityChecker::handle_record(const Zone::RecordHistory& history) {
 // Otherwise a restarted source could take writes that its candidate lacks, just before the commit.
 void DurabilityChecker::check_seal(const pb::VolumeRecord& record,
                                    const pb::VolumeRecord& previous) {
-  const bool is_cutover = record.mirror_node_id() != previous.mirror_node_id() &&
-                          record.mirror_node_id() != previous.primary_node_id();
   ServerHost& source = *zone_.get_members(record)[0];
-  if (!is_cutover || source.is_damaged()) return;
+  if (!is_cutover(previous, record) || source.is_damaged()) return;
   const auto stored = RecoveredDisk(world_, source).read_record(PairId(record.volume_id()));
   if (!stored || stored->sealed_epoch() != previous.epoch()) {
     verdict_.report("unsealed_cutover", "volume {}: the disk of {} has no seal of epoch {}",

@@ -214,6 +214,11 @@ void Zone::record_volume(pb::VolumeRecord record) {
   for (const auto& observer : record_observers_) observer(history);
 }
 
+bool is_cutover(const pb::VolumeRecord& previous, const pb::VolumeRecord& record) {
+  return record.mirror_node_id() != previous.mirror_node_id() &&
+         record.mirror_node_id() != previous.primary_node_id();
+}
+
 bool is_transient(const Status& status) {
   return absl::IsDeadlineExceeded(status) || absl::IsUnavailable(status) ||
          absl::IsResourceExhausted(status);

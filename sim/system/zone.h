@@ -114,6 +114,8 @@ class Zone {
   PlacementClient placement_client_;
 };
 
+// Whether `record` has a member that its predecessor lacks.
+bool is_cutover(const pb::VolumeRecord& previous, const pb::VolumeRecord& record);
 // Whether a call that failed with `status` should be repeated.
 bool is_transient(const Status& status);
 // Whether a frame is on a connection to a server's recovery port.

@@ -4,7 +4,19 @@
 
 namespace bulkhead::sim {
 
+namespace {
+
 using namespace std::chrono_literals;
+
+bool has_truncated_history(const Zone::RecordHistory& records) {
+  int cutover_count = 0;
+  for (std::size_t index = 1; index < records.size(); ++index) {
+    cutover_count += is_cutover(records[index - 1], records[index]) ? 1 : 0;
+  }
+  return cutover_count > PairHistory::kMaxCutoverCount;
+}
+
+}  // namespace
 
 ZoneOperator::ZoneOperator(Workload& workload, DiskDamager& damager)
     : workload_(workload), world_(workload.world), zone_(workload.zone), damager_(damager) {}
@@ -78,7 +90,9 @@ void ZoneOperator::discard_kept_copies() {
       const bool may_lack_proof = may_have_forked || workload_.durability.was_removed_without_proof(
                                                          get_volume_id(id), *server);
       if (!(disposal == Disposal::kKeepLaterWrites && may_lack_proof) &&
-          !(disposal == Disposal::kKeepOtherHistory && may_have_forked)) {
+          !(disposal == Disposal::kKeepOtherHistory &&
+            (may_have_forked ||
+             has_truncated_history(zone_.get_volumes().at(get_volume_id(id)))))) {
         continue;
       }
       // The members are still being repaired from it.
