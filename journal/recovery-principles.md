@@ -29,6 +29,11 @@ The guard against a volume that crashes its servers stayed, as one count and one
 | `link-flap` | Mean stall | 15.3 s | 15.0 s |
 | | Copied | 40.8 TB | 40.7 TB |
 | | Most copies of one volume | 2 | 3 |
+| `link-cut`, 6,000 servers, 1.4 million volumes | Scheduler cores, over the minute | 0.88 | 0.66 |
+
+The cores were measured on a busy machine, and the model now sends inventories four times as often, as
+real servers do. Spacing periodic work at 2 microseconds for each item gave 1.09 cores, because a
+planning pass misses the processor's caches; 8 gives the figure above.
 
 The exposed class's 10% and the larger server cap were not measured apart. The model has no relay, so
 its `link-flap` is the case in which every writer must be copied. The model leaves out the parsing of

@@ -73,8 +73,10 @@ class PlacementOutage(Scenario):
     def _race_recoveries(self, run: Run, placement: Process) -> None:
         """The driver takes placement's address, and grants each member a different copy."""
         run.record_event("recoveries race")
+        etcd_addresses = [str(member.address) for member in run.testbed.select_processes("etcd")]
         self.races = run_driver(
             placement.namespace, "race", "--tls-directory", placement.config_path.parent,
+            "--zone", "a", "--etcd", ",".join(etcd_addresses),
             "--address", placement.address, "--servers", len(run.testbed.servers),
             "--count", run.parameters.race_count,
             "--bytes-per-second", int(0.8 * run.parameters.copy_bytes_per_second))

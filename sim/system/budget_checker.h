@@ -18,7 +18,8 @@ class BudgetChecker {
     zone.add_frame_observer([this](const SentFrame& frame) {
       if (is_recovery_frame(frame)) {
         add_bytes(frame.frame.message.size() + frame.frame.payload.size());
-      } else if (frame.sender.role == Role::kServer && frame.receiver.role == Role::kPlacement) {
+      } else if (frame.sender.role == Role::kServer && (frame.receiver.role == Role::kPlacement ||
+                                                        frame.receiver.role == Role::kController)) {
         check_grants();
       }
     });

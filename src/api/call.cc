@@ -78,10 +78,11 @@ CallTicket RoutedCall::make_short_ticket() const {
 
 void send_recovery_request(const CallPointer& call, ZoneClient& zone,
                            pb::PlacementRequest request) {
-  const CallPriority priority =
-      request.has_get_recovery_status() ? CallPriority::kNormal : CallPriority::kHigh;
+  const CallTicket ticket = request.has_get_recovery_status()
+                                ? call->make_short_ticket()
+                                : call->make_ticket(CallPriority::kHigh);
   zone.call_placement(
-      std::move(request), call->make_ticket(priority),
+      std::move(request), ticket,
       forward_errors(call, [&zone](const CallPointer& call, const pb::PlacementReply& reply) {
         call->respond(render_recovery_status(zone.get_name(), reply.recovery_status()));
       }));

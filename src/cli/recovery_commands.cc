@@ -19,7 +19,11 @@ Status show_recovery_status(const CliSession& session) {
       session.arguments.parse_into("--entries", make_integer_parser(0, 1000), entry_limit));
   const std::string target =
       session.get_zone_target(fmt::format("/recovery?entry_limit={}", entry_limit));
-  BULKHEAD_ASSIGN_OR_RETURN(status, session.api.call({"GET", target}));
+  // Long enough for a standby to take over, and no longer: the operator is looking at an outage.
+  RetryLimits limits = session.api.get_limits();
+  limits.timeout = std::min<Duration>(limits.timeout, std::chrono::seconds(4));
+  BULKHEAD_ASSIGN_OR_RETURN(
+      status, std::move(session.api.call_in_parallel({{"GET", target}}, limits).front()));
   return print_result(session.arguments, status, format_recovery_status);
 }
 

@@ -1,4 +1,4 @@
 bulkhead_add_component(controller
-  DEPENDS bulkhead_coordination bulkhead_daemon bulkhead_etcd bulkhead_protocol
+  DEPENDS bulkhead_coordination bulkhead_daemon bulkhead_etcd bulkhead_placement bulkhead_protocol
           absl::node_hash_map OpenSSL::Crypto PkgConfig::isal
   TEST_DEPENDS bulkhead_sim)

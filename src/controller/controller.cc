@@ -24,8 +24,25 @@ Status Controller::start() {
       LeaderElection::Handlers{.on_elected = [this] { start_term(); },
                                .on_deposed = [this] { end_term(); }});
   feature_level_monitor_.emplace(runtime_, etcd_, kControllerSupportPrefix + options_.name,
-                                 std::bind_front(&LeaderElection::set_feature_level, &*election_));
+                                 [this](FeatureLevel level) {
+                                   feature_level_ = level;
+                                   election_->set_feature_level(level);
+                                 });
+  start_fallback_issuer();
   return {};
+}
+
+void Controller::start_fallback_issuer() {
+  // A placement service of level 1 would leave the controller in its place for ever.
+  fallback_issuer_.emplace(
+      runtime_, network_, etcd_, options_.name,
+      FallbackIssuer::Handlers{
+          .may_lead = [this] { return is_serving() && feature_level_ >= FeatureLevel::kLevel2; },
+          .list_node_ids = std::bind_front(&NodeListener::list_node_ids, &node_listener_),
+          .send_message = std::bind_front(&NodeListener::send_placement_message, &node_listener_)});
+  node_listener_.set_tunnel_handlers(
+      {.on_message = std::bind_front(&FallbackIssuer::handle_message, &*fallback_issuer_),
+       .on_closed = std::bind_front(&FallbackIssuer::close_tunnel, &*fallback_issuer_)});
 }
 
 void Controller::stop(Callback on_stopped) {

@@ -7,6 +7,7 @@
 #include "controller/leader_term.h"
 #include "coordination/feature_level_monitor.h"
 #include "coordination/fresh_etcd.h"
+#include "placement/fallback_issuer.h"
 
 namespace bulkhead {
 
@@ -40,6 +41,7 @@ class Controller {
   [[nodiscard]] std::uint64_t get_shed_count() const { return admin_server_.get_shed_count(); }
 
  private:
+  void start_fallback_issuer();
   void accept(std::unique_ptr<Connection> connection);
   void handle_call(const AdminCallPointer& call);
   void start_term();
@@ -53,6 +55,8 @@ class Controller {
   NodeListener node_listener_;
   std::unique_ptr<LeaderElection> election_;
   std::optional<FeatureLevelMonitor> feature_level_monitor_;
+  FeatureLevel feature_level_ = FeatureLevel::kLevel1;
+  std::optional<FallbackIssuer> fallback_issuer_;
   // A standby has a follower, and a leader a term.
   std::unique_ptr<VolumeFollower> follower_;
   std::unique_ptr<LeaderTerm> term_;

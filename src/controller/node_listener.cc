@@ -69,7 +69,27 @@ void NodeListener::handle_frame(std::uint64_t client_id, const Frame& frame) {
   if (message.has_registration()) {
     return handle_register(client_id, std::move(*message.mutable_registration()));
   }
-  if (client.node_id != 0 && handlers_) handlers_->on_message(client.node_id, message);
+  if (client.node_id == 0 || !handlers_) return;
+  if (message.has_placement_message() && tunnel_handlers_) {
+    return tunnel_handlers_->on_message(client.node_id, client.connection->get_peer(),
+                                        message.placement_message());
+  }
+  handlers_->on_message(client.node_id, message);
+}
+
+void NodeListener::send_placement_message(NodeId node_id, std::string placement_message) {
+  const auto client_id = client_ids_.find(node_id);
+  if (client_id == client_ids_.end()) return;
+  pb::ControllerToNode message;
+  message.set_placement_message(std::move(placement_message));
+  clients_.at(client_id->second).connection->send(message);
+}
+
+std::vector<NodeId> NodeListener::list_node_ids() const {
+  std::vector<NodeId> node_ids;
+  node_ids.reserve(client_ids_.size());
+  for (const auto& [node_id, client_id] : client_ids_) node_ids.push_back(node_id);
+  return node_ids;
 }
 
 void NodeListener::handle_register(std::uint64_t client_id, pb::Register registration) {
@@ -125,6 +145,7 @@ void NodeListener::start_idle_timer(std::uint64_t client_id) {
 void NodeListener::end_session(Client& client) {
   const NodeId node_id = std::exchange(client.node_id, {});
   client.held_registration.reset();
+  if (tunnel_handlers_) tunnel_handlers_->on_closed(node_id);
   if (client_ids_.erase(node_id) > 0 && handlers_) {
     handlers_->on_closed(node_id, client.connection->has_peer_exited());
   }

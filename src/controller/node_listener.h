@@ -26,8 +26,19 @@ class NodeListener {
     absl::AnyInvocable<void(NodeId, bool has_exited)> on_closed;
   };
 
+  // For the placement sessions inside the nodes' sessions.
+  struct TunnelHandlers {
+    absl::AnyInvocable<void(NodeId, const Identity&, std::string_view message)> on_message;
+    absl::AnyInvocable<void(NodeId)> on_closed;
+  };
+
   // It starts by refusing sessions.
   explicit NodeListener(Runtime& runtime) : runtime_(runtime) {}
+
+  void set_tunnel_handlers(TunnelHandlers handlers) { tunnel_handlers_ = std::move(handlers); }
+  // Drops the message if the node has no session.
+  void send_placement_message(NodeId node_id, std::string placement_message);
+  [[nodiscard]] std::vector<NodeId> list_node_ids() const;
 
   void accept(std::unique_ptr<Connection> connection);
 
@@ -62,6 +73,7 @@ class NodeListener {
   Runtime& runtime_;
   bool is_refusing_ = true;
   std::optional<Handlers> handlers_;
+  std::optional<TunnelHandlers> tunnel_handlers_;
   absl::node_hash_map<std::uint64_t, Client> clients_;
   std::map<NodeId, std::uint64_t> client_ids_;
   std::uint64_t last_client_id_ = 0;

@@ -21,6 +21,10 @@ constexpr Duration kActivityTimeout = std::chrono::seconds(2);
 constexpr Duration kConfirmationResendDelay = std::chrono::milliseconds(250);
 constexpr Duration kConfirmationRetryDelay = std::chrono::milliseconds(50);
 
+constexpr std::string_view kStandInPrefix = "stand-in:";
+constexpr Duration kStandInDelay =
+    LeaderElection::kTakeoverDelay + 3 * LeaderElection::kPollInterval;
+
 // The same code also means that a member lags in applying its log.
 bool is_out_of_space(const Status& status) {
   return absl::IsResourceExhausted(status) &&
@@ -45,7 +49,7 @@ LeaderElection::LeaderElection(Runtime& runtime, Etcd& etcd, std::string key_pre
       etcd_(etcd),
       key_prefix_(std::move(key_prefix)),
       leader_key_(key_prefix_ + "leader"),
-      name_(std::move(name)),
+      name_(handlers.may_stand_in ? std::string(kStandInPrefix) + name : std::move(name)),
       handlers_(std::move(handlers)),
       term_id_(draw_term_id(runtime, name_)),
       confirmation_timer_(runtime),
@@ -101,11 +105,20 @@ void LeaderElection::handle_poll(const Etcd::RangeReply& reply) {
     unchanged_duration_ = Duration::zero();
     is_etcd_full_ = false;
   }
-  const bool is_vacant = leader.mod_revision == 0 || leader.value == ended_term_id_ ||
-                         unchanged_duration_ >= kTakeoverDelay ||
-                         get_supported_level(leader.value) < feature_level_;
-  if (is_vacant && feature_level_ <= kNewestFeatureLevel) return campaign(leader);
+  if (should_campaign(leader)) return campaign(leader);
   schedule_poll();
+}
+
+bool LeaderElection::should_campaign(const Etcd::Entry& leader) {
+  const bool is_stand_in_leading = leader.value.starts_with(kStandInPrefix);
+  if (handlers_.may_stand_in) {
+    return (is_stand_in_leading || unchanged_duration_ >= kStandInDelay) &&
+           handlers_.may_stand_in();
+  }
+  const bool is_vacant = leader.mod_revision == 0 || leader.value == ended_term_id_ ||
+                         is_stand_in_leading || unchanged_duration_ >= kTakeoverDelay ||
+                         get_supported_level(leader.value) < feature_level_;
+  return is_vacant && feature_level_ <= kNewestFeatureLevel;
 }
 
 void LeaderElection::campaign(const Etcd::Entry& leader) {

@@ -27,6 +27,9 @@ class LeaderElection {
   struct Handlers {
     Callback on_elected;
     Callback on_deposed;
+    // Set for a stand-in, which campaigns only while this holds and after the other candidates have
+    // had their turn. Any candidate replaces a stand-in at once.
+    absl::AnyInvocable<bool()> may_stand_in;
   };
   using Confirmation = absl::AnyInvocable<void(bool is_confirmed)>;
 
@@ -62,6 +65,7 @@ class LeaderElection {
  private:
   void poll_leader();
   void handle_poll(const Etcd::RangeReply& reply);
+  [[nodiscard]] bool should_campaign(const Etcd::Entry& leader);
   void campaign(const Etcd::Entry& leader);
   void start_term(std::int64_t revision);
   void end_term();

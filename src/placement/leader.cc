@@ -20,7 +20,7 @@ constexpr std::size_t kMaxUnsentBytes = 16 * kMiB;
 }  // namespace
 
 Leader::Leader(Runtime& runtime, const Network& network, Etcd& etcd, LeaderElection& election,
-               const Policy& policy, std::string default_budget)
+               const Policy& policy, std::optional<std::string> default_budget)
     : runtime_(runtime),
       election_(election),
       default_budget_(std::move(default_budget)),
@@ -42,8 +42,19 @@ Leader::Leader(Runtime& runtime, const Network& network, Etcd& etcd, LeaderElect
 }
 
 Status Leader::apply_record(const pb::PlacementRecord& record) {
-  BULKHEAD_ASSIGN_OR_RETURN(settings, decode_settings(record, default_budget_));
-  budget_ = record.budget().empty() ? default_budget_ : record.budget();
+  const std::string default_budget = default_budget_.value_or(record.default_budget());
+  // A guessed budget could exceed the zone's, so this leader never becomes ready.
+  if (default_budget.empty() && record.budget().empty()) return {};
+  BULKHEAD_ASSIGN_OR_RETURN(settings, decode_settings(record, default_budget));
+  budget_ = record.budget().empty() ? default_budget : record.budget();
+  if (record.default_budget() != default_budget) {
+    store_.update_record(
+        [default_budget](pb::PlacementRecord& stored) {
+          stored.set_default_budget(default_budget);
+          return Status();
+        },
+        [](const Status&) {});
+  }
   saved_totals_ = {record.copied_bytes_total(), record.rejoin_bytes_total()};
   if (!std::exchange(has_settings_, true)) scheduler_.add_totals(saved_totals_);
   scheduler_.set_settings(settings, runtime_.get_time());

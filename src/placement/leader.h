@@ -16,8 +16,9 @@ namespace bulkhead::placement {
 // `api`. Nothing survives the term but the placement record.
 class Leader {
  public:
+  // Without `default_budget`, it uses the one that the last placement service has stored.
   Leader(Runtime& runtime, const Network& network, Etcd& etcd, LeaderElection& election,
-         const Policy& policy, std::string default_budget);
+         const Policy& policy, std::optional<std::string> default_budget);
 
   // Whether the settings and the node records are loaded. Until then, add no connection.
   [[nodiscard]] bool is_ready() const { return has_settings_ && has_nodes_; }
@@ -53,7 +54,7 @@ class Leader {
 
   Runtime& runtime_;
   LeaderElection& election_;
-  const std::string default_budget_;
+  const std::optional<std::string> default_budget_;
   const Time elected_at_;
   Scheduler scheduler_;
   StatusReporter reporter_{scheduler_};

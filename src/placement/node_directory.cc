@@ -43,8 +43,8 @@ void NodeDirectory::read_records() {
 }
 
 void NodeDirectory::schedule_read() {
-  // Reading a record from etcd costs as much as examining 256 items in memory.
-  const Duration refresh_interval = kCheckInterval + get_work_interval(256 * descriptions_.size());
+  // Reading a record from etcd costs as much as examining 64 items in memory.
+  const Duration refresh_interval = kCheckInterval + get_work_interval(64 * descriptions_.size());
   const Time time = read_at_ + (is_refresh_requested_ ? refresh_interval : kInventoryTimeout);
   timer_.start(std::max(time - runtime_.get_time(), Duration::zero()), [this] { read_records(); });
 }

@@ -25,7 +25,7 @@ Status PlacementService::start() {
         accept_connection(std::move(connection));
       }));
   listener_ = std::move(listener);
-  election_.emplace(runtime_, etcd_, "election/placement/", options_.name,
+  election_.emplace(runtime_, etcd_, kPlacementElectionPrefix, options_.name,
                     LeaderElection::Handlers{.on_elected = [this] { start_term(); },
                                              .on_deposed = [this] { end_term(); }});
   feature_level_monitor_.emplace(runtime_, etcd_, kPlacementSupportPrefix + options_.name,

@@ -161,7 +161,7 @@ Time Scheduler::advance(Time now, Duration receive_delay) {
 void Scheduler::check_nodes(Time now, Duration receive_delay) {
   std::size_t item_count = 0;
   for (const Node& node : zone_.get_nodes()) {
-    item_count += 1 + node.unreachable_nodes.size();
+    item_count += 1 + node.unreachable_nodes.size() / 8;  // A link is only a counter.
     // By then the node's grants have expired too.
     if (node.is_reporting && now - *node.reported_at > kGrantTerm + receive_delay) {
       forget_reports(zone_.get_node(node.index), now);

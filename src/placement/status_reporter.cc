@@ -90,7 +90,7 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
     summarize_servers();
     summarize_settings();
     summary_expires_at_ =
-        now + get_work_interval(2 * (queue.get_size() + scheduler_.get_zone().get_nodes().size()));
+        now + get_work_interval(queue.get_size() + scheduler_.get_zone().get_nodes().size());
   }
   pb::RecoveryStatus status = summary_;
   status.set_granted_bytes_per_second(scheduler_.get_ledger().get_granted_rate());

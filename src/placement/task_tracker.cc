@@ -336,12 +336,12 @@ void TaskTracker::update_task(Task& task, Time now) {
   has_changed_ = true;
 }
 
-// No single event ends a lack of space or of targets, so these tasks poll. Each poll examines the
-// task about eight times.
+// No single event ends a lack of space or of targets, so these tasks poll. Each poll updates the
+// task twice.
 void TaskTracker::defer_task(Task& task, WaitReason reason, Time now) {
   const Duration delay = task.exclusions.empty() ? kReportInterval : kCheckInterval;
   queue_.block_task(task, task.priority, reason,
-                    now + delay + get_work_interval(8 * queue_.get_size()));
+                    now + delay + get_work_interval(2 * queue_.get_size()));
 }
 
 void TaskTracker::wake_tasks(Time now) {

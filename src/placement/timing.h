@@ -17,7 +17,7 @@ inline constexpr Duration kInventoryTimeout = std::chrono::seconds(5);
 // Work over `item_count` tasks, nodes or replicas is repeated no sooner than this, so that it takes
 // a bounded share of the processor in a zone of any size.
 constexpr Duration get_work_interval(std::size_t item_count) {
-  constexpr Duration kIntervalPerItem = std::chrono::microseconds(2);
+  constexpr Duration kIntervalPerItem = std::chrono::microseconds(8);
   return kIntervalPerItem * static_cast<std::int64_t>(item_count);
 }
 

@@ -119,6 +119,17 @@ void ControllerSession::handle_frame(const Frame& frame) {
   if (message.has_registered()) handle_registered(message.registered());
   if (message.has_update()) handle_update(message.update());
   if (message.has_lease()) handle_lease(message.lease());
+  if (message.has_placement_message() && is_registered_) {
+    handlers_.on_placement_message(message.placement_message());
+  }
+}
+
+bool ControllerSession::send_placement_message(std::string placement_message) {
+  if (!is_registered_) return false;
+  pb::NodeToController message;
+  message.set_placement_message(std::move(placement_message));
+  link_.send(message);
+  return true;
 }
 
 void ControllerSession::handle_registered(const pb::Registered& registered) {

@@ -22,6 +22,7 @@ class ControllerSession final : public LeaseSource {
     Callback on_registered;
     Callback on_refused;  // The controller does not admit the node. It keeps asking.
     absl::AnyInvocable<bool()> is_resigning;
+    absl::AnyInvocable<void(const std::string&)> on_placement_message;
   };
 
   ControllerSession(Runtime& runtime, Network& network, LeaderOptions leader, Store& store,
@@ -47,6 +48,8 @@ class ControllerSession final : public LeaseSource {
   // Both drop the message unless the node is registered.
   void send_proposal(const pb::Proposal& proposal);
   void query_configs(const std::vector<PairId>& ids);
+  // Returns false unless the node is registered.
+  bool send_placement_message(std::string placement_message);
 
  private:
   void wait_for_witness(Duration remaining);

@@ -101,13 +101,19 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                  copies_.repeat_proposals();
                },
            .on_refused = [this] { placement_.stop(); },
-           .is_resigning = [this] { return check_resigning(); }}),
+           .is_resigning = [this] { return check_resigning(); },
+           .on_placement_message =
+               [this](const std::string& message) {
+                 placement_.handle_controller_message(message);
+               }}),
       placement_(
           runtime, network,
           {.addresses = options_.placements, .role = Role::kPlacement, .zone = options_.zone},
           store, replicas_, clients_, describe_node(),
           {.fill_report = std::bind_front(&Node::fill_report, this),
-           .on_grants = std::bind_front(&Node::apply_grants, this)}),
+           .on_grants = std::bind_front(&Node::apply_grants, this),
+           .send_to_controller =
+               std::bind_front(&ControllerSession::send_placement_message, &controller_)}),
       stop_timer_(runtime) {}
 
 Status Node::start() {

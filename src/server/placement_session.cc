@@ -27,17 +27,41 @@ PlacementSession::PlacementSession(Runtime& runtime, Network& network, LeaderOpt
       reports_(runtime, store.get_node_id(), kReportInterval, kReportStormRate,
                [this](std::uint64_t number) { send_report(number); }),
       link_(runtime, network, std::move(leader),
-            {.on_connecting =
-                 [this] {
-                   is_first_report_ = true;
-                   has_leader_answered_ = false;
-                   has_sent_inventory_ = false;
-                   has_leader_degraded_list_ = false;
-                   applied_grants_number_ = 0;
-                   reports_.start();
-                 },
+            {.on_connecting = [this] { begin_session(); },
              .on_frame = [this](const Frame& frame) { handle_frame(frame); },
              .on_disconnected = [this](const Status&) { reports_.stop(); }}) {}
+
+void PlacementSession::start() {
+  if (is_with_controller_) stop();
+  link_.start();
+}
+
+void PlacementSession::stop() {
+  is_with_controller_ = false;
+  link_.stop();
+  reports_.stop();
+}
+
+void PlacementSession::begin_session() {
+  is_first_report_ = true;
+  has_leader_answered_ = false;
+  has_sent_inventory_ = false;
+  has_leader_degraded_list_ = false;
+  applied_grants_number_ = 0;
+  reports_.start();
+}
+
+void PlacementSession::handle_controller_message(const std::string& serialized) {
+  pb::PlacementToNode message;
+  if (!message.ParseFromString(serialized)) return;
+  if (message.is_invitation()) {
+    stop();
+    is_with_controller_ = true;
+    begin_session();
+  } else if (is_with_controller_) {
+    message.has_grants() ? apply_grants(message.grants()) : start();
+  }
+}
 
 void PlacementSession::update_replica(PairId id) {
   has_replica_changed_ = true;
@@ -70,7 +94,8 @@ void PlacementSession::send_report(std::uint64_t number) {
   if (std::exchange(has_degraded_list_changed_, false) || !has_leader_degraded_list_) {
     for (const auto& [id, urgency] : degraded_replicas_) {
       const Replica* replica = replicas_.find_replica(id);
-      if (replica != nullptr && replicas_.is_trusted(*replica)) {
+      if (replica != nullptr && replicas_.is_trusted(*replica) &&
+          (urgency.has_waiting_writer || !is_with_controller_)) {
         *report.add_degraded_replicas() = describe_replica(*replica, now);
       }
     }
@@ -84,8 +109,12 @@ void PlacementSession::send_report(std::uint64_t number) {
   if (is_inventory_due(now)) add_inventory(report, now);
   if (std::exchange(is_first_report_, false)) *report.mutable_description() = description_;
   handlers_.fill_report(report);
-  link_.send(message);
-  link_.expect_frame();
+  if (!is_with_controller_) {
+    link_.send(message);
+    link_.expect_frame();
+  } else if (!handlers_.send_to_controller(message.SerializeAsString())) {
+    start();
+  }
 }
 
 std::vector<PlacementSession::InventoryKey> PlacementSession::list_inventory_keys() const {
@@ -99,6 +128,7 @@ std::vector<PlacementSession::InventoryKey> PlacementSession::list_inventory_key
 
 // During a takeover, every node tries the standby several times, and it need not parse them all.
 bool PlacementSession::is_inventory_due(Time now) const {
+  if (is_with_controller_) return false;
   if (!has_sent_inventory_) return has_leader_answered_;
   const Duration age = now - inventory_sent_at_;
   return (has_replica_changed_ && age >= kChangedInventoryInterval) ||
@@ -149,7 +179,10 @@ void PlacementSession::handle_frame(const Frame& frame) {
   if (!message.has_grants()) return;
   link_.reset_backoff();
   if (!std::exchange(has_leader_answered_, true)) link_.keep_spare_connections();
-  const pb::Grants& grants = message.grants();
+  apply_grants(message.grants());
+}
+
+void PlacementSession::apply_grants(const pb::Grants& grants) {
   const std::optional<Time> sent_at = reports_.find_sending_time(grants.report_number());
   handlers_.on_grants(grants, sent_at ? *sent_at + kGrantTerm : Time::min());
   applied_grants_number_ = grants.number();

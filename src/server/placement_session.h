@@ -19,17 +19,19 @@ class PlacementSession {
     // Adds what the node's other services know: copies, candidates, peers and counters.
     absl::AnyInvocable<void(pb::NodeReport&)> fill_report;
     absl::AnyInvocable<void(const pb::Grants&, Time expires_at)> on_grants;
+    // Sends a serialized NodeToPlacement, or returns false without a controller session.
+    absl::AnyInvocable<bool(std::string)> send_to_controller;
   };
 
   PlacementSession(Runtime& runtime, Network& network, LeaderOptions leader, Store& store,
                    ReplicaTable& replicas, const ClientService& clients,
                    pb::NodeDescription description, Handlers handlers);
 
-  void start() { link_.start(); }
-  void stop() {
-    link_.stop();
-    reports_.stop();
-  }
+  // Call after each registration with the controller too.
+  void start();
+  void stop();
+  // A serialized PlacementToNode from a controller that stands in for placement.
+  void handle_controller_message(const std::string& serialized);
   void update_replica(PairId id);
   void send_report_soon() { reports_.send_soon(); }
 
@@ -46,6 +48,7 @@ class PlacementSession {
   // What an inventory says of a replica besides its writes. The epoch determines the members.
   using InventoryKey = std::tuple<PairId, Epoch, std::uint64_t /*size*/>;
 
+  void begin_session();
   void report_degraded_list();
   void send_report(std::uint64_t number);
   [[nodiscard]] std::vector<InventoryKey> list_inventory_keys() const;
@@ -53,6 +56,7 @@ class PlacementSession {
   void add_inventory(pb::NodeReport& report, Time now);
   [[nodiscard]] pb::ReplicaReport describe_replica(const Replica& replica, Time now) const;
   void handle_frame(const Frame& frame);
+  void apply_grants(const pb::Grants& grants);
 
   Runtime& runtime_;
   Store& store_;
@@ -63,6 +67,8 @@ class PlacementSession {
   Time started_at_;
 
   std::map<PairId, Urgency> degraded_replicas_;
+  // The session is with the controller, which hears only of the replicas with a waiting writer.
+  bool is_with_controller_ = false;
   bool is_first_report_ = true;
   bool has_leader_answered_ = false;
   bool has_sent_inventory_ = false;  // To this leader.

@@ -10,6 +10,7 @@
 namespace bulkhead::placement_driver {
 
 // `tls_directory` holds a daemon's ca.pem, certificate.pem and key.pem.
+Result<std::shared_ptr<TlsContext>> load_tls(const std::filesystem::path& tls_directory);
 Result<std::unique_ptr<Network>> create_network(EventLoop& loop,
                                                 const std::filesystem::path& tls_directory);
 
@@ -27,6 +28,8 @@ struct BacklogOptions {
 Result<nlohmann::json> run_backlog(EventLoop& loop, const BacklogOptions& options);
 
 struct RaceOptions {
+  std::string zone;
+  std::vector<std::string> etcd_addresses;
   std::string address;
   std::filesystem::path tls_directory;  // A placement's.
   std::size_t server_count = 0;

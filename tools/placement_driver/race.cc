@@ -3,6 +3,9 @@
 #include <map>
 #include <set>
 
+#include "coordination/leader_election.h"
+#include "coordination/shared_keys.h"
+#include "etcd/etcd_client.h"
 #include "protocol/recovery.pb.h"
 #include "tools/placement_driver/driver.h"
 
@@ -276,6 +279,11 @@ class RaceDriver {
 }  // namespace
 
 Result<nlohmann::json> run_races(EventLoop& loop, const RaceOptions& options) {
+  BULKHEAD_ASSIGN_OR_RETURN(tls, load_tls(options.tls_directory));
+  EtcdClient etcd(loop, {.endpoints = options.etcd_addresses, .tls = tls, .zone = options.zone});
+  // Otherwise the controller would stand in for placement, and take the nodes away.
+  const LeaderElection election(loop, etcd, kPlacementElectionPrefix, "race-driver",
+                                {[] {}, [] {}});
   return RaceDriver(loop, options).run();
 }
 

@@ -37,6 +37,18 @@ void restart_process(FaultContext& context, Host& target) {
   target.restart(context.random.draw_duration(1ms, 2s));
 }
 
+// The controller stands in, and hands back while the target's grants are still in force.
+void begin_placement_outage(FaultContext& context, Host& target) {
+  const Duration outage = context.random.draw_duration(4s, 12s);
+  for (const auto& host : context.zone.get_control_hosts()) {
+    if (!host->get_name().starts_with("placement")) continue;
+    host->kill();
+    context.undo_after(outage, [&host = *host] { host.start(); });
+  }
+  target.kill();
+  context.undo_after(outage + context.random.draw_duration(1ms, 4s), [&target] { target.start(); });
+}
+
 }  // namespace
 
 std::vector<FaultKind> list_crash_faults() {
@@ -45,6 +57,7 @@ std::vector<FaultKind> list_crash_faults() {
           {"zone_power_loss", cut_zone_power},
           {"pair_crash", crash_both_members},
           {"long_outage", begin_long_outage, /*needs_server=*/true},
+          {"placement_outage", begin_placement_outage, /*needs_server=*/true},
           {"restart", restart_process}};
 }
 

@@ -15,7 +15,7 @@ class FeatureLevelTest : public ZoneTest {
   // Leaves a zone of level 1, whose controllers and nodes support level 2.
   std::vector<Etcd::Entry> start_at_level_1() {
     std::vector<Etcd::Entry> entries = read_all_keys();
-    std::ranges::find(entries, kFormatKey, &Etcd::Entry::key)->value = "1";
+    std::ranges::find(entries, kFormatKey, &Etcd::Entry::key)->value = std::string("1");
     for (FakeNode& node : nodes_) node.feature_level = 1;
     roll_back_etcd(entries);
     world_.run_for(10s);

@@ -46,6 +46,7 @@ TEST_F(OperationTest, DetachIsPendingUntilAMemberHasStoredIt) {
 
 TEST_F(OperationTest, ControlThatFencesByLeaseExpiryReportsAnUnstoredDetach) {
   set_injected_bugs("fence_by_lease_expiry");
+  world_.run_for(100ms);  // The attachment reaches both members.
   primary_.process.pause();
   mirror_.process.pause();
   call_for_volume(kForcedDetach);

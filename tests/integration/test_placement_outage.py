@@ -1,0 +1,34 @@
+"""Recovery on the controller's grants, while no placement service runs."""
+
+import time
+
+import pytest
+
+from harness import MIB, CliError, connect_nbd, generate_data, wait_until, write_range
+
+
+def test_writer_resumes_within_the_configured_budget_while_placement_is_down(start_cluster):
+    cluster = start_cluster(recovery_budget="8MiB/s")
+    volume = cluster.create_volume("volume", 32 * MIB)
+    handle = connect_nbd(cluster.attach_volume("volume"))
+    data = generate_data(32 * MIB)
+    write_range(handle, data)
+    names = [process.name for process in cluster.list_processes("placement")]
+
+    started_at = time.monotonic()
+    cluster.kill_processes(*names, volume["mirror"])
+    write_range(handle, data[:4096])
+    stall_seconds = time.monotonic() - started_at
+    print("write stall:", stall_seconds)
+    # Only placement's configuration names the budget, and no grant comes in the first 3 s.
+    assert stall_seconds > 3 + len(data) / (8 * MIB)
+    assert cluster.get_volume("volume")["mirror"] != volume["mirror"]
+    assert handle.pread(MIB, MIB) == data[MIB:2 * MIB]
+
+    with pytest.raises(CliError, match="placement"):
+        cluster.get_recovery_status()
+
+    cluster.start_processes(*names)
+    wait_until(lambda: cluster.get_recovery_status()["reporting_node_count"] == 3,
+               "the servers have returned to placement")
+    cluster.create_volume("second", MIB)
