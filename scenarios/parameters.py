@@ -73,6 +73,12 @@ SIZES = {
         server_bandwidth=10 * MEGABYTE, iops=300, load_thread_count=1, api_calls_per_second=25,
         time_scale=0.05, quiet_seconds=2, writer_fraction=0.5, writes_at_mark=True,
         caller_count=500, backlog_request_count=20_000, race_count=100, healthy_zone_niceness=-12),
+    # The stand-in's replicas and load for each server, with a sixteenth of its servers.
+    "medium": Parameters(
+        server_counts=(60, 3, 3), volume_counts=(2400, 3, 3), volume_size=64 * MIB,
+        fill_sizes=(512 * KIB, 64 * KIB, 64 * KIB), server_capacity=87 * 64 * MIB,
+        server_bandwidth=125 * MEGABYTE, iops=900, load_thread_count=2, api_calls_per_second=25,
+        time_scale=0.2, quiet_seconds=5, log_size_limit=6 * MIB, healthy_zone_niceness=-12),
     "full": Parameters(
         server_counts=(20, 3, 3), volume_counts=(200, 4, 4), volume_size=64 * MIB,
         fill_sizes=(64 * MIB, MIB, MIB), server_capacity=8 * GIB, server_bandwidth=125 * MEGABYTE,
