@@ -73,6 +73,14 @@ void MemberRoute::send_io(std::uint64_t request_id, IoQueue::Request io) {
   link_->send(message, std::move(io.payload));
 }
 
+void MemberRoute::accept_writer_number(std::uint64_t number) {
+  pb::ClientMessage message;
+  message.set_volume_id(volume_id_);
+  message.set_session_id(exchange_id_);
+  message.set_accepted_writer_number(number);
+  link_->send(message);
+}
+
 void MemberRoute::release() {
   if (std::exchange(state_, State::kIdle) == State::kIdle || !link_->is_ready()) return;
   pb::ClientMessage message;

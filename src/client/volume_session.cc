@@ -295,6 +295,9 @@ void VolumeSession::handle_control_message(MemberRoute& route, const pb::ServerM
     if (is_current && route.get_state() == State::kOpening) route.mark_open();
     add_controllers({message.opened().controllers().begin(), message.opened().controllers().end()});
     apply_config(message.opened().config());
+  } else if (message.has_offered_writer_number() && is_current) {
+    writer_number_ = message.offered_writer_number();
+    route.accept_writer_number(writer_number_);
   } else if (message.has_config_changed()) {
     const pb::VolumeConfig& config = message.config_changed().config();
     if (is_current && route.get_state() == State::kWatching) {
@@ -406,6 +409,7 @@ pb::Open VolumeSession::make_open() const {
   open.set_attachment_number(attachment_.config.attachment_number());
   open.set_attachment_secret(attachment_.config.attachment_secret());
   open.set_epoch(attachment_.config.epoch());
+  open.set_writer_number(writer_number_);
   open.set_acknowledged_sequence(acknowledged_sequence_);
   open.set_writer_id(writer_id_);
   open.set_is_settled(!queue_.has_sent_write());

@@ -70,6 +70,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   VolumeHandlers handlers_;
   IoQueue queue_;
   std::uint64_t writer_id_;
+  std::uint64_t writer_number_ = 0;
   Sequence acknowledged_sequence_;
   std::uint64_t settled_write_count_ = 0;  // The answered writes at the last report_settled().
 

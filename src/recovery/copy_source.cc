@@ -184,6 +184,7 @@ void CopySource::finish_copy(Replica& replica) {
   *finish.mutable_config() = replica.get_config();
   finish.set_last_sequence(replica.get_stored().last_sequence);
   *finish.mutable_cutover() = replica.get_record().pending_cutover();
+  finish.set_writer_number(replica.get_record().writer_number());
   finish.set_is_freshly_read(!is_reusing_data_);
   send_message(message);
   set_state(State::kFinishing);

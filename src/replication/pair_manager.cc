@@ -147,6 +147,7 @@ void PairManager::handle_member_report(Replica& replica, NodeId sender,
 // The peer's state may be old, so it can prove only that this replica has lost writes, not itself.
 // It is no older than this process, and no write has been acknowledged since without this replica.
 void PairManager::weigh_evidence(Replica& replica, const pb::SyncState& peer) {
+  replicas_.raise_writer_number(replica, peer.writer_number());
   replicas_.require_sequence(replica, Sequence(peer.required_sequence()));
   if (replica.get_position().covers_peer(read_position(peer))) replicas_.verify_replica(replica);
 }

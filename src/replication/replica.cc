@@ -280,6 +280,7 @@ void Replica::complete_copy(NodeId source_id, const pb::FinishCopy& finish) {
   record_.set_completed_epoch(get_epoch());
   record_.set_source_node_id(source_id);
   *record_.mutable_pending_cutover() = finish.cutover();
+  record_.set_writer_number(finish.writer_number());
   record_.clear_is_suspect();
   record_.clear_is_unverified();
   has_proof_ = finish.cutover().has_proof();

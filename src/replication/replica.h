@@ -55,7 +55,8 @@ struct StreamProgress {
   Sequence mirror_durable_sequence;
   Sequence announced_sequence;  // The committed sequence that the mirror has been sent.
   std::uint64_t announced_version = 0;
-  // The record's writer_id is on the mirror's disk with this confirmation, and on the primary's.
+  // The record's writer_id and this number are on the mirror's disk with `writer_confirmation`.
+  std::uint64_t writer_number = 0;
   std::uint64_t writer_confirmation = 0;
   bool is_writer_durable = false;
   bool has_mirror_light_neighbor = false;

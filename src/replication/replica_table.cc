@@ -245,6 +245,13 @@ void ReplicaTable::set_writer(Replica& replica, std::uint64_t writer_id) {
   save_record(replica);
 }
 
+void ReplicaTable::raise_writer_number(Replica& replica, std::uint64_t writer_number) {
+  BULKHEAD_CHECK(replica.is_member(), "pair {:016x}", replica.get_id());
+  if (writer_number <= replica.record_.writer_number()) return;
+  replica.record_.set_writer_number(writer_number);
+  save_record(replica);
+}
+
 void ReplicaTable::seal_replica(Replica& replica) {
   if (is_bug_injected("skip_seal")) return;
   replica.seal();

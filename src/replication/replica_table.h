@@ -63,6 +63,7 @@ class ReplicaTable {
   void pair_replica(Replica& replica, bool are_writers_announced);
   void unpair_replica(Replica& replica);
   void set_writer(Replica& replica, std::uint64_t writer_id);
+  void raise_writer_number(Replica& replica, std::uint64_t writer_number);
   void seal_replica(Replica& replica);
   void set_audit(Replica& replica, pb::BlockAudit audit);
   // Call before a bad block gets content that may lack an uncommitted write to it. That write must

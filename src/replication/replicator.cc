@@ -61,12 +61,15 @@ bool Replicator::record_writer(Replica& replica, std::uint64_t writer_id) {
     return false;
   }
   StreamProgress& progress = replica.get_progress();
-  if (replica.get_record().writer_id() == writer_id) {
+  const std::uint64_t writer_number = replica.get_record().writer_number();
+  if (replica.get_record().writer_id() == writer_id &&
+      (writer_id == 0 || progress.writer_number == writer_number)) {
     return progress.is_writer_durable &&
            replica.get_received_confirmation() >= progress.writer_confirmation;
   }
   if (replica.is_confirmation_pending()) return false;
   progress.writer_confirmation = replica.get_next_confirmation();
+  progress.writer_number = writer_number;
   progress.is_writer_durable = false;
   replicas_.set_writer(replica, writer_id);
   send_confirmation(replica, writer_id);
@@ -85,7 +88,10 @@ void Replicator::send_confirmation(Replica& replica, std::optional<std::uint64_t
   pb::Confirmation& confirmation = *message.mutable_confirm();
   confirmation.set_number(replica.begin_confirmation());
   confirmation.set_attachment_number(replica.get_config().attachment_number());
-  if (writer_id) confirmation.set_writer_id(*writer_id);
+  if (writer_id) {
+    confirmation.set_writer_id(*writer_id);
+    confirmation.set_writer_number(replica.get_record().writer_number());
+  }
   send_to_mirror(replica, message, {});
 }
 
@@ -102,6 +108,7 @@ void Replicator::handle_confirmation(NodeId sender, Replica& replica,
     inbound_.send(sender, reply);
   };
   if (confirmation.has_writer_id()) replicas_.set_writer(replica, confirmation.writer_id());
+  replicas_.raise_writer_number(replica, confirmation.writer_number());
   confirmation.writer_id() != 0 ? store_.flush(send_reply) : send_reply();
 }
 

@@ -10,6 +10,7 @@ pb::SyncState describe_replica(const Replica& replica) {
   state.set_committed_sequence(replica.get_stored().committed_sequence);
   state.set_cutover_epoch(record.cutover_epoch());
   state.set_announces_writers(true);
+  state.set_writer_number(record.writer_number());
   state.set_can_pair(replica.can_pair());
   state.set_is_suspect(record.is_suspect());
   state.set_is_unverified(record.is_unverified());

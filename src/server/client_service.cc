@@ -20,10 +20,6 @@ pb::ServerMessage make_reply(const pb::ClientMessage& request) {
   return reply;
 }
 
-std::uint64_t get_writer_id(const pb::Open& open) {
-  return open.writer_id() != 0 ? open.writer_id() : open.attachment_number();
-}
-
 }  // namespace
 
 void ClientService::add_connection(std::unique_ptr<Connection> connection) {
@@ -43,7 +39,8 @@ void ClientService::handle_frame(ClientId client_id, Frame frame) {
   }
   switch (request.body_case()) {
     case pb::ClientMessage::kIo:
-      return handle_io(client_id, request, std::move(frame.payload));
+    case pb::ClientMessage::kAcceptedWriterNumber:
+      return handle_session_message(client_id, request, std::move(frame.payload));
     case pb::ClientMessage::kOpen:
       return handle_open(client_id, request);
     case pb::ClientMessage::kWatch:
@@ -74,7 +71,9 @@ ClientService::Access ClientService::check_access(const Replica& replica, const 
       open.attachment_number() == config.attachment_number() &&
       !config.attachment_secret().empty() &&
       is_equal_in_constant_time(open.attachment_secret(), config.attachment_secret());
-  return is_current ? Access::kGranted : Access::kFenced;
+  if (!is_current) return Access::kFenced;
+  return WriterClaim::is_superseded(replica, open.writer_number()) ? Access::kSuperseded
+                                                                   : Access::kGranted;
 }
 
 // A degraded primary without a lease can prove nothing, so its clients should look elsewhere.
@@ -129,9 +128,8 @@ void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& req
     context_.replicas.commit_writes(*replica, Sequence(request.open().acknowledged_sequence()));
   }
   Connection& connection = *connections_.at(client_id);
-  sessions_[id] = {client_id,
-                   std::make_unique<Session>(context_, *replica, connection, request.request_id(),
-                                             get_writer_id(request.open()))};
+  sessions_[id] = {client_id, std::make_unique<Session>(context_, *replica, connection,
+                                                        request.request_id(), request.open())};
   if (const std::uint64_t wait_ms = request.open().writer_wait_ms(); wait_ms != 0) {
     sessions_[id].session->inherit_writer_wait(context_.runtime.get_time() - to_duration(wait_ms));
   }
@@ -150,6 +148,9 @@ void ClientService::refuse_request(ClientId client_id, const pb::ClientMessage& 
   if (access == Access::kFenced) {
     closed.set_reason(pb::Closed::FENCED);
     closed.set_message("the attachment has ended, or its secret is wrong");
+  } else if (access == Access::kSuperseded) {
+    closed.set_reason(pb::Closed::FENCED);
+    closed.set_message("another process has opened the same attachment and writes through it");
   } else {
     closed.set_message("this node does not serve the volume now");
   }
@@ -206,7 +207,7 @@ bool ClientService::try_answer_watch(const Watch& watch) {
   const pb::Open& open = watch.request.watch().open();
   Replica* replica = find_member(PairId(watch.request.volume_id()));
   const Access access = replica ? check_access(*replica, open) : Access::kNotYetKnown;
-  if (replica == nullptr || access == Access::kFenced) {
+  if (replica == nullptr || access == Access::kFenced || access == Access::kSuperseded) {
     refuse_request(watch.client_id, watch.request, replica, access);
     return true;
   }
@@ -241,13 +242,15 @@ Session* ClientService::find_session(ClientId client_id, const pb::ClientMessage
 }
 
 // The client of an ended session has been told so, or will be by update_replica().
-void ClientService::handle_io(ClientId client_id, const pb::ClientMessage& request,
-                              Buffer payload) {
+void ClientService::handle_session_message(ClientId client_id, const pb::ClientMessage& request,
+                                           Buffer payload) {
   Session* session = find_session(client_id, request);
   Replica* replica = session != nullptr ? session->find_replica() : nullptr;
   if (replica == nullptr) return;
   const Status status =
-      session->submit_request(*replica, request.request_id(), request.io(), std::move(payload));
+      request.has_io() ? session->submit_request(*replica, request.request_id(), request.io(),
+                                                 std::move(payload))
+                       : session->accept_writer_number(*replica, request.accepted_writer_number());
   if (!status.ok()) end_session(replica->get_id(), pb::Closed::INVALID, get_message(status));
 }
 

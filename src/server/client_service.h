@@ -43,7 +43,7 @@ class ClientService {
     pb::ClientMessage request;
     std::optional<Time> writer_arrived_at;
   };
-  enum class Access { kGranted, kNotYetKnown, kFenced };
+  enum class Access { kGranted, kNotYetKnown, kFenced, kSuperseded };
 
   static Access check_access(const Replica& replica, const pb::Open& open);
   [[nodiscard]] bool can_serve(const Replica& replica) const;
@@ -58,7 +58,7 @@ class ClientService {
   void handle_watch(ClientId client_id, const pb::ClientMessage& request);
   void propose_takeover(const Watch& watch);
   void repeat_takeover_proposals();
-  void handle_io(ClientId client_id, const pb::ClientMessage& request, Buffer payload);
+  void handle_session_message(ClientId client_id, const pb::ClientMessage& request, Buffer payload);
   Session* find_session(ClientId client_id, const pb::ClientMessage& request);
   // Returns whether the watch was answered.
   bool try_answer_watch(const Watch& watch);

@@ -27,11 +27,12 @@ void charge_limit(TokenBucket& bucket, std::uint64_t amount, Time now) {
 }  // namespace
 
 Session::Session(SessionContext& context, Replica& replica, Connection& connection,
-                 std::uint64_t session_id, std::uint64_t writer_id)
+                 std::uint64_t session_id, const pb::Open& open)
     : context_(context),
       connection_(connection),
       id_(session_id),
-      writer_id_(writer_id),
+      writer_id_(get_writer_id(open)),
+      claim_(replica, open),
       pair_id_(replica.get_id()),
       instance_(replica.get_instance()),
       generation_(replica.get_session_generation()),
@@ -52,6 +53,7 @@ Replica* Session::find_replica() const {
   const bool is_current = replica != nullptr && replica->get_instance() == instance_ &&
                           replica->get_session_generation() == generation_ &&
                           replica->is_primary() && context_.replicas.is_trusted(*replica) &&
+                          !claim_.is_superseded(*replica) &&
                           (replica->get_config().attachment_number() == attachment_number_ ||
                            is_bug_injected("keep_fenced_session"));
   return is_current ? replica : nullptr;
@@ -161,9 +163,9 @@ void Session::admit_requests(Replica& replica) {
       charge_limit(replica.get_load().operation_bucket, 1, now);
       charge_limit(replica.get_load().byte_bucket, next.get_transfer_size(), now);
     }
+    has_submitted_write_ |= next.is_write() || next.is_base_read;
     if (next.is_write()) {
       next.challenge = prover_.start_write(replica);
-      has_submitted_write_ = true;
       unsequenced_writes_.push_back(std::move(next));
     } else {
       start_read(replica, std::move(next));
@@ -197,13 +199,12 @@ void Session::start_requests(Replica& replica) {
   }
   if (replica.get_writable_size() < replica.get_config().size_bytes() || !oversized_writes_.empty())
     sort_oversized_writes(replica);
-  const bool is_writer_recorded =
-      context_.replicator.record_writer(replica, has_submitted_write_ ? writer_id_ : 0);
+  const bool is_writer_established = establish_writer(replica);
   if (unsequenced_writes_.empty()) return;
   const Time now = context_.runtime.get_time();
   // A write needs proof too: once it is logged, a rejoin applies it even if its client is fenced.
   // It follows the commit of earlier sessions' writes, so that those cannot pile up in memory.
-  while (!unsequenced_writes_.empty() && is_writer_recorded &&
+  while (!unsequenced_writes_.empty() && is_writer_established &&
          Replicator::can_submit_write(replica) &&
          replica.get_stored().committed_sequence >= inherited_sequence_ &&
          fits_window(replica, unsequenced_writes_.front(), now) &&
@@ -215,6 +216,27 @@ void Session::start_requests(Replica& replica) {
     write.sequence =
         context_.replicator.submit_write(replica, range, std::exchange(write.data, {}));
   }
+}
+
+bool Session::establish_writer(Replica& replica) {
+  if (has_submitted_write_) claim_.reserve_number(context_.replicas, replica);
+  if (!context_.replicator.record_writer(replica, has_submitted_write_ ? writer_id_ : 0)) {
+    return false;
+  }
+  if (const std::optional<std::uint64_t> number = claim_.take_offer()) {
+    pb::ServerMessage message = make_message(0);
+    message.set_offered_writer_number(*number);
+    connection_.send(message);
+  }
+  return claim_.is_accepted();
+}
+
+Status Session::accept_writer_number(Replica& replica, std::uint64_t number) {
+  if (!claim_.accept_offer(number)) {
+    return make_error(StatusCode::kInvalidArgument, "writer number {} is not on offer", number);
+  }
+  advance(replica);
+  return {};
 }
 
 // A write that a member has no space for waits until it has, and lets the others pass.
@@ -231,7 +253,7 @@ void Session::sort_oversized_writes(const Replica& replica) {
 bool Session::can_start_read(const Replica& replica, const Request& request) const {
   return replica.contains(request.range) &&
          (!replica.may_lack_writes_of_others(writer_id_) || is_bug_injected("read_unsettled")) &&
-         (!request.is_base_read || replica.has_every_write());
+         (!request.is_base_read || (replica.has_every_write() && claim_.is_accepted()));
 }
 
 void Session::start_read(Replica& replica, Request request) {

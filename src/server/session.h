@@ -10,6 +10,7 @@
 #include "replication/replicator.h"
 #include "server/request_statistics.h"
 #include "server/role_prover.h"
+#include "server/writer_claim.h"
 
 namespace bulkhead {
 
@@ -26,24 +27,31 @@ struct SessionContext {
   RequestStatistics writes;
 };
 
+// A client without an id counts as one writer for its whole attachment.
+inline std::uint64_t get_writer_id(const pb::Open& open) {
+  return open.writer_id() != 0 ? open.writer_id() : open.attachment_number();
+}
+
 // One client's I/O on one primary replica ("Writes" and "Reads" in docs/replication.md). Destroying
 // it drops every request that has no reply yet.
 class Session {
  public:
   Session(SessionContext& context, Replica& replica, Connection& connection,
-          std::uint64_t session_id, std::uint64_t writer_id);
+          std::uint64_t session_id, const pb::Open& open);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   // The change lets ClientService clear the replica's writer.
   ~Session() { context_.replicas.notify_change(pair_id_); }
 
-  // The replica, if it is still the primary and the attachment that opened the session is current.
+  // The replica, if it is still the primary, and the session's attachment and writer are current.
   [[nodiscard]] Replica* find_replica() const;
   // The client's writes have waited since `time`, in earlier sessions.
   void inherit_writer_wait(Time time) { inherited_wait_since_ = time; }
   // Fails if the request breaks the protocol.
   Status submit_request(Replica& replica, std::uint64_t request_id, const pb::IoRequest& request,
                         Buffer payload);
+  // Fails if `number` is not on offer.
+  Status accept_writer_number(Replica& replica, std::uint64_t number);
   // Does all that the replica's present state allows.
   void advance(Replica& replica);
   // Tells the client of a new config, and applies its limits.
@@ -84,6 +92,8 @@ class Session {
   void start_requests(Replica& replica);
   [[nodiscard]] std::optional<Time> find_oldest_arrival(const Replica& replica) const;
   void admit_requests(Replica& replica);
+  // Returns whether both members have recorded the client as the writer, and the client knows.
+  bool establish_writer(Replica& replica);
   [[nodiscard]] bool has_light_neighbor(const Replica& replica, const Request& request,
                                         Time now) const;
   [[nodiscard]] bool fits_window(const Replica& replica, const Request& request, Time now) const;
@@ -104,7 +114,8 @@ class Session {
   Connection& connection_;
   std::uint64_t id_;
   std::uint64_t writer_id_;
-  bool has_submitted_write_ = false;
+  WriterClaim claim_;
+  bool has_submitted_write_ = false;  // Or a base read.
   PairId pair_id_;
   std::uint64_t instance_;
   std::uint64_t generation_;
