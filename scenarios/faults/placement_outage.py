@@ -9,7 +9,8 @@ from typing import Any
 
 from harness import BINARY_DIRECTORY, MIB, Process
 from harness.api import ApiLoad
-from scenarios.faults.base import Scenario
+from scenarios.faults.base import Scenario, find_maximum
+from scenarios.faults.server_failure import Failure, fail_server
 from scenarios.operator_api import Listing
 from scenarios.parameters import MEGABYTE, Parameters
 from scenarios.run import Run
@@ -17,6 +18,8 @@ from scenarios.testbed import get_names
 
 DRIVER_TIMEOUT_SECONDS = 600
 MINIMUM_PLACED_DUPLICATE_COUNT = 100
+# The controller has succeeded placement by then, and has waited out its grants.
+TAKEOVER_SECONDS = 6
 
 
 def run_driver(namespace: str | None, *arguments: object) -> Any:
@@ -47,6 +50,7 @@ class PlacementOutage(Scenario):
         self._race_recoveries(run, placements[0])
         testbed.start_processes(placements)
         run.wait_for_redundancy()
+        self.failure = self._fail_server_in_outage(run, placements)
 
         run.record_event(f"{len(self.victims)} servers killed")
         testbed.kill_processes(self.victims)
@@ -66,6 +70,24 @@ class PlacementOutage(Scenario):
             time.sleep(run.scale_duration(10, minimum_seconds=4))
             run.result.measures["create_retries"] = callers.stop()
         self.final_names = [volume["name"] for volume in testbed.list_volumes().volumes.values()]
+
+    def _fail_server_in_outage(self, run: Run, placements: list[Process]) -> Failure:
+        testbed = run.testbed
+        run.record_event("placement killed")
+        testbed.kill_processes(placements)
+        time.sleep(TAKEOVER_SECONDS)
+        server = self.victims[0]
+        listing = testbed.list_volumes()
+        floor_seconds = run.compute_copy_floor(listing, server)
+        start = run.record_event(f"{server.name} killed")
+        with fail_server(testbed, server, "killed"):
+            mark_index = run.add_mark()
+            # Longer than the target, so that the server's return cannot meet it.
+            time.sleep(6 + 2 * floor_seconds)
+            run.record_write_gate(mark_index, [server])
+        testbed.start_processes(placements)
+        return Failure("killed", start, run.wait_for_redundancy(),
+                       listing.find_volumes_on([server.name]), floor_seconds)
 
     def _get_caller_count(self, run: Run) -> int:
         return run.parameters.caller_count // 50
@@ -132,6 +154,11 @@ class PlacementOutage(Scenario):
 
     def evaluate(self, run: Run) -> None:
         result = run.result
+        failure = self.failure
+        result.add_target(
+            "a server fails during the outage: write stall max, s",
+            find_maximum(run.list_stalls(failure.affected_ids, failure.start, failure.end)),
+            "<=", 3 + 1.25 * failure.copy_floor_seconds)
         result.measures["races"] = self.races
         result.add_check("races that overlapped", self.races["overlapped_count"], ">=",
                          run.parameters.race_count)
