@@ -197,6 +197,11 @@ def get_other_agent(volume: Volume) -> str:
     return AGENTS[1 - AGENTS.index(volume.agent)]
 
 
+def has_distinct_sockets(testbed: Testbed) -> bool:
+    """An agent of the previous release gives every attachment of a volume the same socket."""
+    return time.monotonic() > testbed.record.upgrade_end_time
+
+
 def move_attachment(testbed: Testbed, volume: Volume, generator: random.Random,
                     partition: contextlib.AbstractContextManager[None] | None = None) -> None:
     """Detaches by force and attaches again, while the former client sends and reconnects."""
@@ -204,9 +209,7 @@ def move_attachment(testbed: Testbed, volume: Volume, generator: random.Random,
     history = testbed.record.volumes[volume.id]
     former_client = volume.client
     assert former_client
-    # The previous release gave every attachment of a volume on one agent the same socket.
-    keeps_agent = (not partition and time.monotonic() > testbed.record.upgrade_end_time
-                   and generator.random() < 0.3)
+    keeps_agent = not partition and has_distinct_sockets(testbed) and generator.random() < 0.3
     with contextlib.ExitStack() as stack:
         if partition:
             stack.enter_context(partition)

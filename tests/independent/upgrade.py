@@ -14,6 +14,7 @@ from independent.faults import (
     run_crash_episode, run_empty_disk_episode, run_move_episode)
 from independent.record import Kind
 from independent.testbed import ZONE, Testbed
+from independent.writer_faults import run_pending_fence_episode
 
 # The order of docs/operations.md.
 ROLES = ("controller", "placement", "server", "api", "agent")
@@ -69,4 +70,7 @@ def list_upgrade_episodes(testbed: Testbed, program: Path,
         yield f"upgrade {name}", partial(upgrade_process, name, program)
         yield "replace_primary", replace_primary
         yield generator.choice(MIXED_EPISODES)
+        # Only the new controller waits until a member has stored a fence.
+        if name.startswith(f"{ZONE}-server") and not is_shuffled:
+            yield "pending_fence", run_pending_fence_episode
     yield "finish the upgrade", partial(finish_upgrade, program)

@@ -10,8 +10,8 @@ from independent.api_faults import call_until_final
 from independent.cluster import ApiConnection
 from independent.faults import (
     DEFAULT_BUDGET, GRANT_SECONDS, Episode, choose_flaps, choose_roles, get_other_agent,
-    interrupt_process, interrupt_roles, run_concurrently)
-from independent.record import Fence
+    has_distinct_sockets, interrupt_process, interrupt_roles, run_concurrently)
+from independent.record import Fence, Kind
 from independent.testbed import Testbed, log_event
 
 # A restarted server rejoins without a controller after 5 s.
@@ -66,7 +66,7 @@ def run_departed_writer_episode(testbed: Testbed, generator: random.Random) -> N
         time.sleep(3)
         if generator.random() < 0.5:
             testbed.set_budget(DEFAULT_BUDGET)
-            time.sleep(2)
+            testbed.expect_service(Kind.WRITE, "an outage of a primary, after its writer has left")
     testbed.set_budget(DEFAULT_BUDGET)
 
 
@@ -96,6 +96,8 @@ def run_pending_fence_episode(testbed: Testbed, generator: random.Random) -> Non
                                call_until_final(cluster, None, *request).status, 200)
         end = time.monotonic()
     history.fences.append(Fence(volume.attachment, start, end))
+    if not has_distinct_sockets(testbed):
+        volume.agent = get_other_agent(volume)
     testbed.attach_volume(volume)
     testbed.start_client(volume)
     time.sleep(1)
