@@ -196,3 +196,73 @@ A later review changed the product, where that was cheap, to see whether the new
 | A token's expiry | Stricter: it must not come early |
 | The hung zone's test is exclusive; waits for Prometheus and for a socket; private loopback addresses; the recovery plane on tmpfs | The same assertions |
 | The small scenarios give the healthy zones priority for the processor | Easier conditions for the same limit, and justified: zones share no processor. `shared_worker_pool` still fails P5. The independent check changes no priorities |
+
+## The check after invariants 5 to 12
+
+This check was made by a reader who wrote none of the fixes since 48ff492. Unlike the first, it also read the
+code, to choose what to reproduce.
+
+### What became stricter
+
+| Promise | Before | Now |
+|---|---|---|
+| A read changes only with a new write | An unanswered write could apply until the next overwrite | It applies before any later request, or never. A client that reconnects first reads the ranges of its unanswered writes. Episodes `client_exit` and `departed_writer` |
+| A reported fence holds | Under faults, only from the next attachment's first reply | From the call's success. `pending_fence` forces a detach while the members are down, and restarts them without a controller |
+| One writer | The next attachment was always on the other agent | It may be on the same one, while the fenced client reconnects. `second_agent` gives two agents one name |
+| No last copy is deleted | Only the loss of data showed it | `last_copy` compares exports of a former member before and after it has run alone |
+| No space leaks | Any surplus | The same, except a `later_writes` copy when another server has just restarted, or a copy on a disk image. The checker records and discards those. The scenarios allow the first case |
+| Success means effect | | Late calls, reused keys and a detach of another host must be refused |
+| P4 | The budget that the product reported | The configured budget or copy limit |
+| A rebuild | `accept-volume` for every volume | Only `rebuild accept`; the listing must then be exactly the live volumes |
+
+As controls, 48ff492 fails `linearizability` in 50 s of `departed_writer`, and `fencing` in 30 s of `pending_fence`.
+
+### Runs
+
+There were 24 runs on successive builds, the last at 50f6859, at a load average of 25 to 100 on 32 cores. They had 666
+episodes of every kind but `standby`, 3,188 faults and 2,435,020 NBD operations. The longest recovery took 6.2 s, and
+the healthy zone's p99 was 16 to 40 ms. Two runs reported a violation, each by a fault of the checker that is listed below.
+
+Nine of the runs were rolling upgrades from 48ff492, four in the documented order and five in a random one. Each
+restart was followed by a failover with a re-mirror and by further faults. The feature level rose by itself in all.
+No upgrade included bit rot or a loss of etcd while the programs were mixed.
+
+### Findings in the product
+
+All four came from reading where the rebuild meets another mechanism, and were then reproduced on real processes. No
+random run found them: its volumes are created before etcd is lost, and it promotes nothing.
+
+| Finding | Result |
+|---|---|
+| While a rebuild was unaccepted and a volume's servers were late, a create took its name. The name then stood for a blank volume, and the real one was renamed | A create waits for `rebuild accept`. Giving the name back later would be as wrong for the new volume's user |
+| In the same state, a listing omitted that volume and reported no doubt | The zone is named in `unreachable_zones` |
+| Two members that had missed a promotion returned first after a loss of etcd, and confirmed their config. They kept serving old data after the promoted pair was back | A former member with a later history makes them stale. Until it starts, nothing can know of the promotion; `docs/etcd-recovery.md` lists that |
+| `etcd backup` replaced any file, a running server's disk included | It replaces only a backup or an empty file |
+
+These suspicions were wrong. A session checks requests against the committed size, so space that is only reserved
+takes no I/O. A fence that one member has stored survives a restore, which now has a test. `disk erase`, `format` and
+`relabel` refuse a disk in use. A volume returns intact after both of its servers have run on substitute disks. By
+reading, an attach that etcd loses before a member has stored it cannot have written, and its secret differs from its
+successor's.
+
+### Faults of the checker
+
+- A last copy seemed to change. A volume of 1 MiB had been copied in the 60 ms between the kills of its two members,
+  and from there back to the former member; its server then held all four volumes. The budget is now 0 at that point.
+- A fence seemed to fail during an upgrade. The agent was still of 48ff492, whose socket path lets a fenced client
+  reach the next attachment. Until the upgrade is complete, the checker attaches on the other agent.
+- No run met a kept copy at first, so that check was idle. A restarted source is copied only after about 2 s, and the
+  episode had ended by then. It now waits for the copy, and met five kept copies in 21 episodes.
+
+### Review of the tests changed since 48ff492
+
+| Change | Verdict |
+|---|---|
+| The outage and maintenance tests wait for an empty queue at budget 0, instead of counting copied bytes | Weaker: a copy that is requested briefly passes. Both counts are back, in exclusive tests |
+| Either member may count a lost block | Slightly weaker. It must be the primary again unless the volume has failed over |
+| The checker's `etcd_loss` accepted every volume | Weaker. Removed |
+| The read that repairs a block is repeated; budget 0 is set earlier; a detach is seen to wait | As strict |
+| The error-marker tests, the connection that outlives its stream, and the tombstone of an absent node | Replaced by `InheritedBadBlockTest`, `VolumeServerTest` and `TombstoneTest`, which cover the same cases |
+| A rebuild's counters no longer follow the wall clock; a repeated detach is refused | They follow the new rules |
+| The simulator turns off most checks after an unwitnessed rollback | That fault is new and outside the fault model, and `deleted_last_copy` stays on. Such seeds count among the 4,000, so fewer of them check everything |
+| The simulator's `fenced_io` lost its exemption; the models and fuzzers | Stricter, or unchanged |
