@@ -125,7 +125,9 @@ void PairManager::refuse_sync(NodeId sender, const pb::PeerMessage& request,
   if (replica != nullptr) state = describe_replica_with_history(*replica);
   state.set_can_pair(false);
   state.set_is_paired(false);
-  inbound_.send(sender, reply);
+  if (!request.sync_request().has_former_member()) return inbound_.send(sender, reply);
+  // The former member may delete itself on this answer, so a crash must not undo what it states.
+  store_.flush([this, sender, reply = std::move(reply)] { inbound_.send(sender, reply); });
 }
 
 void PairManager::handle_former_member(Replica& replica, const pb::SyncState& former) {
