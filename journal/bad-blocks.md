@@ -50,6 +50,14 @@ members are kept until then. A fresh copy has just read every block, and needs n
   other member reports missing blocks, and, once it has supplied any, for 5 minutes of that member's silence.
   The wait is bounded because it may be the only possible target. A copy that keeps whatever its source lacks
   would need no wait.
+- Two marks and a write still did not prove that nobody had read the older content. A standby that held the block
+  intact served it and was lost, and the source copied its mark to a third node. A transient error, or an earlier
+  former member, let one member answer while the other kept its mark. Each ended with the unacknowledged write
+  replacing what a read had returned. Refusing every such block is simpler, but fails reads after damage to one
+  server. Asking each removed member fails when one is lost. So each cutover records whether it copied all marks, and
+  content that may compete with the removed member's is stored only by a write. That write needs no recorded
+  writer, because a member that lacks it still has the mark.
+- A complete copy whose cutover had not committed passed for the removed member, and declared the block lost.
 
 ## Limit
 

@@ -27,6 +27,8 @@ BlockOrigin mark_bad_block(Store& store, ReplicaTable& replicas, const Replica& 
                            std::uint64_t offset) {
   if (const auto origin = find_block_origin(store, member.get_id(), offset)) return *origin;
   const BlockOrigin origin = derive_block_origin(store, member, offset);
+  if (member.get_record().pending_cutover().has_copied_all_marks() && member.is_sealed())
+    return origin;
   store.mark_bad_blocks(member.get_id(), {&offset, 1}, origin);
   replicas.notify_change(member.get_id());
   return origin;
@@ -34,6 +36,26 @@ BlockOrigin mark_bad_block(Store& store, ReplicaTable& replicas, const Replica& 
 
 bool is_from_earlier_pair(const Replica& replica, const BlockOrigin& origin) {
   return origin.cutover_epoch < replica.get_record().cutover_epoch();
+}
+
+std::vector<std::uint64_t> list_inherited_blocks(const Store& store, const Replica& member,
+                                                 ByteRange range) {
+  std::vector<std::uint64_t> offsets;
+  if (member.get_stored().bad_block_counts.empty()) return offsets;
+  for (const BadBlock& block :
+       store.list_bad_blocks(member.get_id(), range, range.length / kBlockSize)) {
+    if (is_from_earlier_pair(member, block.origin)) offsets.push_back(block.offset);
+  }
+  return offsets;
+}
+
+// The last cutover's source and candidate are the members, which can be asked.
+bool may_have_been_read(const Replica& member, const BlockOrigin& origin) {
+  const PairHistory history = member.get_history();
+  return std::ranges::any_of(history.get_list().cutovers(), [&](const pb::Cutover& cutover) {
+    return cutover.epoch() > origin.cutover_epoch &&
+           cutover.epoch() < history.get_cutover_epoch() && !cutover.has_copied_all_marks();
+  });
 }
 
 BlockMatch match_block(const Replica& former, const PairHistory& history, std::uint64_t offset,

@@ -14,11 +14,17 @@ namespace bulkhead {
 std::optional<BlockOrigin> find_block_origin(const Store& store, PairId id, std::uint64_t offset);
 // What is known now of the last write to the block.
 BlockOrigin derive_block_origin(const Store& store, const Replica& member, std::uint64_t offset);
-// Keeps an existing mark, whose origin more former members satisfy. Returns the block's origin.
+// Keeps an existing mark, whose origin more former members satisfy. Returns the block's origin. A
+// source that has vouched for its marks in a cutover adds none until the next epoch.
 BlockOrigin mark_bad_block(Store& store, ReplicaTable& replicas, const Replica& member,
                            std::uint64_t offset);
 // Whether a cutover has carried the bad block into the replica's pair.
 bool is_from_earlier_pair(const Replica& replica, const BlockOrigin& origin);
+// The offsets in `range` that have such a mark. Their content is undecided, even if it can be read.
+std::vector<std::uint64_t> list_inherited_blocks(const Store& store, const Replica& member,
+                                                 ByteRange range);
+// Whether a member that has since been removed may have been able to read a block of `origin`.
+bool may_have_been_read(const Replica& member, const BlockOrigin& origin);
 
 enum class BlockMatch {
   kNone,

@@ -179,6 +179,10 @@ void CopySource::finish_copy(Replica& replica) {
       context_.replicas.disown_uncommitted_writes(replica, write.range);
     }
   }
+  if (const std::size_t marker_count = sender_->get_bad_blocks().size();
+      marker_count > 0 && marker_count == replica.get_bad_block_count()) {
+    context_.replicas.record_copied_marks(replica);
+  }
   pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
   pb::FinishCopy& finish = *message.mutable_finish_copy();
   *finish.mutable_config() = replica.get_config();

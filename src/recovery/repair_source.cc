@@ -36,6 +36,19 @@ BlockMatch match_request(ReplicaTable& replicas, NodeId sender, const pb::PeerMe
                       request.has_uncommitted_write()});
 }
 
+// Whether `former` is the member whose removal ended the pair in which the block was found bad.
+bool is_removed_member(const Store& store, const Replica& former, const pb::FetchBlock& request) {
+  return !former.get_record().is_unused_copy() &&
+         is_removed_from_pair(store.get_node_id(), Epoch(former.get_record().cutover_epoch()),
+                              request.history(), Epoch(request.epoch()));
+}
+
+bool needs_write(const Store& store, const Replica& replica, const pb::FetchBlock& request) {
+  return replica.is_former_member()
+             ? !is_removed_member(store, replica, request)
+             : !list_inherited_blocks(store, replica, {request.offset(), kBlockSize}).empty();
+}
+
 // Says whether a member of an earlier pair may hold the block that is bad on `replica`.
 void describe_bad_block(const Store& store, const Replica& replica, const pb::FetchBlock& request,
                         pb::FetchedBlock& block) {
@@ -44,9 +57,7 @@ void describe_bad_block(const Store& store, const Replica& replica, const pb::Fe
   if (replica.is_former_member()) {
     if (request.epoch() >= request.cutover_epoch()) {
       may_be_elsewhere = false;
-    } else if (!is_removed_from_pair(store.get_node_id(),
-                                     Epoch(replica.get_record().cutover_epoch()), request.history(),
-                                     Epoch(request.epoch()))) {
+    } else if (!is_removed_member(store, replica, request)) {
       may_be_elsewhere = true;
     } else {
       // Its peer had repaired the block and lost it again, and so forgot where it came from.
@@ -77,6 +88,7 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message)
       block.set_is_exact(match == BlockMatch::kExact);
       if (content.bad_blocks.empty()) {
         block.set_outcome(pb::FetchedBlock::FOUND);
+        block.set_needs_write(needs_write(store_, replica, get_block_request(message)));
         if (replica.is_former_member()) replicas_.record_supplied_block(replica);
       } else {
         describe_bad_block(store_, replica, get_block_request(message), block);

@@ -84,7 +84,10 @@ void Repairer::confirm_bad_block(const BlockAddress& address, ReadResult content
   Repair& repair = repairs_.at(address);
   Replica* replica = find_replica(address, repair);
   if (replica == nullptr) return finish_repair(address, true);
-  if (content.bad_blocks.empty()) {
+  if (content.bad_blocks.empty() &&
+      !list_inherited_blocks(store_, *replica, repair.range).empty()) {
+    repair.exact_block = std::move(content.data);
+  } else if (content.bad_blocks.empty()) {
     // The error was transient. Writing the block removes its mark, and has a copy send it again.
     if (!replica->is_sealed() && find_block_origin(store_, id, offset)) {
       replicas_.replace_bad_block(*replica, offset, std::move(content.data),
@@ -113,8 +116,9 @@ void Repairer::send_requests() {
     auto& [address, repair] = *entry;
     Replica* replica = find_replica(address, repair);
     if (replica != nullptr && !repair.is_confirmed) continue;
-    const Progress progress =
-        replica != nullptr ? request_from_holders(*replica, repair) : Progress::kFinished;
+    const Progress progress = replica != nullptr && !try_offered_blocks(*replica, repair)
+                                  ? request_from_holders(*replica, repair)
+                                  : Progress::kFinished;
     if (progress == Progress::kFinished) finished_addresses.push_back(address);
     is_blocked |= progress == Progress::kBlocked;
   }
@@ -163,6 +167,7 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
   request = {.link = request.link,
              .id = runtime_.get_random(),
              .sent_at = now,
+             .epoch = replica.get_epoch(),
              .is_for_peer = replica.has_peer(NodeId(holder.node_id())),
              .is_answered = request.is_answered};
   pb::PeerMessage message = make_peer_message(replica.get_id(), request.id);
@@ -203,44 +208,53 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   if (replica == nullptr) return finish_repair(address, true);
   if (request.is_for_peer != replica->has_peer(sender)) return;
   const bool is_found = block.outcome() == pb::FetchedBlock::FOUND && payload.size() == kBlockSize;
-  // A complete candidate would never receive the block. A sealed replica asks again in the next
-  // epoch.
-  if (is_found && (request.is_for_peer || block.is_exact()) && !replica->is_sealed()) {
-    return store_block(*replica, block.offset(), std::move(payload), block.is_exact());
+  if (is_found && (request.is_for_peer || block.is_exact())) {
+    // A complete candidate would never receive the block. A sealed replica asks again in the next
+    // epoch.
+    if (!block.needs_write() && !replica->is_sealed()) {
+      store_block(*replica, block.offset(), std::move(payload));
+      return finish_repair(address, true);
+    }
+    if (block.needs_write()) repair.exact_block = std::move(payload);
+  } else if (is_found && !block.needs_write()) {
+    repair.inexact_block = std::move(payload);
   }
   if (block.has_earlier_origin() && !request.is_for_peer) {
     const std::uint64_t offset = block.offset();
     store_.mark_bad_blocks(replica->get_id(), {&offset, 1}, decode_origin(block.earlier_origin()));
     replicas_.notify_change(replica->get_id());
   }
-  if (is_found && !request.is_for_peer) repair.inexact_block = std::move(payload);
-  if (request.is_for_peer)
-    repair.is_inherited_by_peer = block.outcome() == pb::FetchedBlock::INHERITED;
-  if (try_inexact_block(*replica, repair)) return;
+  if (request.is_for_peer && block.outcome() == pb::FetchedBlock::INHERITED) {
+    repair.peer_marked_epoch = request.epoch;
+  }
+  if (try_offered_blocks(*replica, repair)) return finish_repair(address, true);
   handle_missing_block(*replica, repair, request, block.outcome());
 }
 
-// If neither member has been able to read the block since the cutover, either content is valid. The
-// peer may still fetch the other one elsewhere, so a pair decides with a write.
-bool Repairer::try_inexact_block(Replica& replica, Repair& repair) {
+// An inherited block may have two valid contents, so a pair decides with a write. Until that is
+// committed, a member that lacks it still has its mark, and neither member answers a read.
+bool Repairer::try_offered_blocks(Replica& replica, Repair& repair) {
   const ByteRange range = repair.range;
-  if (repair.inexact_block.empty() || replica.is_sealed() ||
-      !is_from_earlier_pair(replica, mark_bad_block(store_, replicas_, replica, range.offset))) {
+  if ((repair.exact_block.empty() && repair.inexact_block.empty()) || replica.is_sealed()) {
     return false;
   }
-  if (replica.is_peer_unusable()) {
-    store_block(replica, range.offset, std::move(repair.inexact_block), /*is_exact=*/false);
-    return true;
+  const BlockOrigin origin = mark_bad_block(store_, replicas_, replica, range.offset);
+  const bool is_exact = !repair.exact_block.empty();
+  if (!is_from_earlier_pair(replica, origin)) {
+    if (is_exact) store_block(replica, range.offset, std::move(repair.exact_block));
+    return is_exact;
   }
-  if (!repair.is_inherited_by_peer || !replica.is_primary() ||
-      !Replicator::can_submit_write(replica) || range.get_end() > replica.get_writable_size()) {
+  const bool is_unread =
+      repair.peer_marked_epoch == replica.get_epoch() && !may_have_been_read(replica, origin);
+  if (!(is_exact || is_unread) || !replica.is_primary() || !Replicator::can_submit_write(replica) ||
+      range.get_end() > replica.get_writable_size()) {
     return false;
   }
   ++repaired_count_;
-  spdlog::warn("volume {}: rewrote the block at offset {} with a former member's",
+  spdlog::warn("volume {}: repaired the block at offset {} with a write",
                format_volume_id(replica.get_id()), range.offset);
-  replicator_.submit_write(replica, range, std::move(repair.inexact_block));
-  finish_repair({replica.get_id(), range.offset}, true);
+  replicator_.submit_write(replica, range,
+                           std::move(is_exact ? repair.exact_block : repair.inexact_block));
   return true;
 }
 
@@ -252,14 +266,12 @@ bool Repairer::awaits_former_member(const Replica& replica, const Repair& repair
   });
 }
 
-void Repairer::store_block(Replica& replica, std::uint64_t offset, Buffer data, bool is_exact) {
+void Repairer::store_block(Replica& replica, std::uint64_t offset, Buffer data) {
   const PairId id = replica.get_id();
   ++repaired_count_;
   spdlog::warn("volume {}: repaired the block at offset {}", format_volume_id(id), offset);
-  replicas_.replace_bad_block(
-      replica, offset, std::move(data),
-      is_exact ? store_.get_chunk_version(id, offset / kChunkSize) : kUnknownVersion);
-  finish_repair({id, offset}, true);
+  replicas_.replace_bad_block(replica, offset, std::move(data),
+                              store_.get_chunk_version(id, offset / kChunkSize));
 }
 
 void Repairer::handle_missing_block(Replica& replica, Repair& repair, const Request& request,

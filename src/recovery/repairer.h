@@ -43,6 +43,7 @@ class Repairer {
     std::shared_ptr<PeerLink> link;
     std::uint64_t id = 0;
     Time sent_at = Time::min();
+    Epoch epoch;
     bool is_for_peer = false;
     bool is_answered = false;  // This request or an earlier one.
   };
@@ -62,8 +63,11 @@ class Repairer {
     bool reports_loss = false;
     bool is_bad_on_former_member = false;
     bool is_missing_on_peer = false;
-    bool is_inherited_by_peer = false;
-    Buffer inexact_block;  // A former member's, which may differ by an unacknowledged write.
+    // The last epoch in which the peer reported an inherited mark on the block.
+    Epoch peer_marked_epoch;
+    // Content that only a write may store. The removed member's differs by an unacknowledged write.
+    Buffer exact_block;
+    Buffer inexact_block;
     Time started_at;
     std::map<NodeId, Request> requests;
     std::vector<Completion> completions;
@@ -79,9 +83,9 @@ class Repairer {
   Progress request_block(Replica& replica, Repair& repair, const pb::Member& holder);
   // Whether a former member that can be reached has yet to answer.
   static bool awaits_former_member(const Replica& replica, const Repair& repair);
-  // Returns whether it has finished the repair.
-  bool try_inexact_block(Replica& replica, Repair& repair);
-  void store_block(Replica& replica, std::uint64_t offset, Buffer data, bool is_exact);
+  // Returns whether it has stored the block.
+  bool try_offered_blocks(Replica& replica, Repair& repair);
+  void store_block(Replica& replica, std::uint64_t offset, Buffer data);
   void handle_missing_block(Replica& replica, Repair& repair, const Request& request,
                             pb::FetchedBlock::Outcome outcome);
   void finish_repair(const BlockAddress& address, bool is_readable);

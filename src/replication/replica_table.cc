@@ -197,6 +197,11 @@ void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
   if (had_bad_blocks) notify_change(replica.get_id());
 }
 
+void ReplicaTable::record_copied_marks(Replica& replica) {
+  replica.record_.mutable_pending_cutover()->set_has_copied_all_marks(true);
+  save_record(replica);
+}
+
 void ReplicaTable::set_audit(Replica& replica, pb::BlockAudit audit) {
   if (replica.get_record().audit() == audit) return;
   replica.record_.set_audit(audit);

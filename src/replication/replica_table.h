@@ -65,6 +65,8 @@ class ReplicaTable {
   void set_writer(Replica& replica, std::uint64_t writer_id);
   void raise_writer_number(Replica& replica, std::uint64_t writer_number);
   void seal_replica(Replica& replica);
+  // Call on a sealed source. See Cutover.has_copied_all_marks.
+  void record_copied_marks(Replica& replica);
   void set_audit(Replica& replica, pb::BlockAudit audit);
   // Call before a bad block gets content that may lack an uncommitted write to it. That write must
   // then not be acknowledged; the replica is unpaired.

@@ -2,6 +2,7 @@
 
 #include "common/injected_bug.h"
 #include "protocol/error.h"
+#include "recovery/bad_blocks.h"
 
 namespace bulkhead {
 namespace {
@@ -271,6 +272,10 @@ void Session::start_read(Replica& replica, Request request) {
         }));
   }
   const ByteRange range = request.range;
+  if (const auto offsets = list_inherited_blocks(context_.store, replica, range);
+      !offsets.empty()) {
+    return repair_and_reread(replica, std::move(request), offsets);
+  }
   replica.get_load().reading_bytes += range.length;
   ++reading_count_;
   auto on_content = scope_.wrap([this, request = std::move(request)](ReadResult content) mutable {

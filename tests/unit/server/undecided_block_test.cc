@@ -1,0 +1,156 @@
+// A bad block of which the removed member holds a write that was never acknowledged ("Bad blocks"
+// in docs/replication.md).
+
+#include <gtest/gtest.h>
+
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+class UndecidedBlockTest : public testing::Test, public ScriptedZone {
+ protected:
+  static constexpr ByteRange kRange{0, kBlockSize};
+
+  void SetUp() override {
+    ASSERT_TRUE(write_value(writer_, kRange, 'a'));
+    world.run_for(10s);
+  }
+
+  // Afterwards node 1 is away with 'b', and node 0 has 'a' and a new attachment.
+  void strand_write_on_mirror() {
+    servers[0].medium->get_options().is_hung = true;
+    start_write(writer_, kRange, 'b');
+    world.run_for(50ms);
+    kill_server(1);
+    kill_server(0);
+    servers[0].medium->get_options().is_hung = false;
+    start_server(0);
+    force_new_attachment({0});
+    world.run_for(2s);
+    ASSERT_EQ(find_replica(0)->get_stored().last_sequence, 1);
+  }
+
+  void remirror(std::size_t source, std::size_t target) {
+    grant_copy(source, target, pb::CopyGrant::REMIRROR, kGiB);
+    ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+    commit_epoch(source, target, {source, target});
+    servers.at(source).grants.clear_copies();
+  }
+
+  void replace_disk(std::size_t index) {
+    kill_server(index);
+    servers.at(index).medium->restore({});
+    start_server(index);
+    world.run_for(2s);
+  }
+
+  // A second call undoes it, as a transient error ends.
+  void toggle_damage() {
+    if (damaged_offsets_.empty()) {
+      for (const auto& [offset, block] : servers[0].medium->get_image()) {
+        if (block && std::ranges::count(*block, 'a') == kBlockSize) {
+          intact_blocks_.push_back(block);
+          damaged_offsets_.push_back(offset);
+        }
+      }
+      return corrupt_blocks(0, 'a');
+    }
+    for (std::size_t index = 0; index < damaged_offsets_.size(); ++index) {
+      servers[0].medium->write(damaged_offsets_[index], *intact_blocks_[index]);
+    }
+    damaged_offsets_.clear();
+  }
+
+  AttachedVolume& writer_ = open_client();
+  std::vector<std::uint64_t> damaged_offsets_;
+  std::vector<sim::Medium::BlockPointer> intact_blocks_;
+};
+
+TEST_F(UndecidedBlockTest, UnacknowledgedWriteIsTakenAfterTwoCutoversThatCopiedTheMark) {
+  strand_write_on_mirror();
+  toggle_damage();
+  remirror(0, 2);
+  world.run_for(1s);
+  replace_disk(2);
+  remirror(0, 2);
+  start_server(1);
+  EXPECT_EQ(read_value(open_client(), kRange), 'b');
+}
+
+TEST_F(UndecidedBlockTest, WhatALostMemberHasReturnedIsNeverReplaced) {
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(5s);
+  servers[0].grants.clear_copies();
+  world.run_for(2s);
+  strand_write_on_mirror();
+  toggle_damage();
+  const std::uint64_t offset = 0;
+  servers[0].shard->get_store()->mark_bad_blocks(kVolumeId, {&offset, 1},
+                                                 {.sequence = Sequence(1)});
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  servers[0].grants.clear_copies();
+  kill_server(0);
+  commit_epoch(0, 2, {2});
+  commit_epoch(2, 0, {2});
+  ASSERT_EQ(read_value(open_client(), kRange), 'a') << "the standby had the block intact";
+
+  replace_disk(2);
+  start_server(0);
+  world.run_for(2s);
+  remirror(0, 2);
+  start_server(1);
+  world.run_for(5s);
+  EXPECT_NE(read_value(open_client(), kRange), 'b');
+  EXPECT_NE(find_replica(1), nullptr);
+}
+
+TEST_F(UndecidedBlockTest, BlockThatIsReadableOnlyForAMomentDoesNotChange) {
+  strand_write_on_mirror();
+  toggle_damage();
+  remirror(0, 2);
+  world.run_for(1s);
+  kill_server(2);
+  world.run_for(60s);
+  toggle_damage();
+  AttachedVolume& reader = open_client();
+  const PendingRead read = start_read(reader, kRange);
+  world.run_for(100ms);
+  toggle_damage();
+  start_server(1);
+  start_server(2);
+  ASSERT_TRUE(world.run_until([&] { return read->has_value(); }, 10s));
+  world.run_for(20s);
+  EXPECT_EQ(read_value(reader, kRange), (**read)->as_string_view().front());
+}
+
+TEST_F(UndecidedBlockTest, CompleteCopyThatWasNeverAMemberCannotDeclareTheBlockLost) {
+  kill_server(1);
+  toggle_damage();
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  servers[0].grants.clear_copies();
+  world.run_for(2s);
+  commit_epoch(0, 1, {0, 2});
+  world.run_for(30s);
+  ASSERT_TRUE(find_replica(2)->is_former_member());
+
+  // Node 1 with a blank disk stands in for a fourth server.
+  servers[1].medium->restore({});
+  start_server(1);
+  world.run_for(2s);
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  servers[0].grants.clear_copies();
+  kill_server(1);
+  commit_epoch(0, 1, {0, 2});
+  world.run_for(30s);
+  ASSERT_EQ(find_replica(0)->get_former_members().size(), 1);
+  EXPECT_TRUE(find_replica(0)->needs_former_members());
+}
+
+}  // namespace
+}  // namespace bulkhead
