@@ -147,6 +147,10 @@ std::string format_explanation(const json& explanation) {
   if (volume.at("health") == "unavailable") {
     text += fmt::format("Reads wait too. There is no live copy to recover from. Start {} or {}.\n",
                         format_field(volume, "primary"), format_field(volume, "mirror"));
+  } else if (volume.at("health") == "degraded" && explanation.at("is_last_detach_forced")) {
+    text +=
+        "Its last detach was forced. If the missing member may hold a write of the fenced host,\n"
+        "reads wait too until it rejoins or the volume is copied.\n";
   } else if (volume.at("health") == "degraded" && volume.at("attached_host").is_string()) {
     text +=
         "If an agent was killed or a host was detached while a member was away, reads may wait "
