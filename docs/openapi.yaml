@@ -165,6 +165,24 @@ paths:
           description: The zone's recovery status
           content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryStatus"}}}
         default: *error
+  /v1/volumes/{volume_id}/move:
+    parameters: [*volume_id]
+    post: &move_volume
+      summary: Start to replace the volume's replica on a server (operators)
+      description: >
+        Repeat the call every few seconds until the volume no longer names the server. It does nothing
+        while the volume is degraded, or if it has no replica there. `entries` has the move's progress.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [from]
+              properties:
+                from: {type: string, description: The server's name}
+      responses: {"200": *recovery_status, default: *error}
   /v1/volumes/{volume_id}/kept-copies:
     parameters: [*volume_id]
     get: &list_kept_copies
@@ -224,6 +242,9 @@ paths:
   /v1/zones/{zone}/volumes/{name}/priority:
     parameters: [*zone, *name]
     put: *prioritize_volume
+  /v1/zones/{zone}/volumes/{name}/move:
+    parameters: [*zone, *name]
+    post: *move_volume
   /v1/zones/{zone}/volumes/{name}/kept-copies:
     parameters: [*zone, *name]
     get: *list_kept_copies
@@ -298,6 +319,11 @@ paths:
               required: [mode]
               properties:
                 mode: {$ref: "#/components/schemas/ServerMode"}
+                moves_written_volumes:
+                  type: boolean
+                  description: >
+                    In maintenance, move the volumes that were written in the last 30 minutes away, and
+                    back once the server is in service. `is_prepared` then says when it may be stopped.
       responses: {"200": *recovery_status, default: *error}
   /v1/zones/{zone}/rebuild:
     parameters: [*zone]
@@ -594,13 +620,15 @@ components:
       type: object
       additionalProperties: false
       required: [name, mode, is_reporting, is_slow, is_flapping, replica_count, primary_count,
-                 stored_bytes]
+                 written_replica_count, is_prepared, stored_bytes]
       properties:
         name: {type: string}
         mode: {$ref: "#/components/schemas/ServerMode"}
         is_reporting: {type: boolean}
         is_slow: {type: boolean}
         is_flapping: {type: boolean}
+        is_prepared: {type: boolean}
+        written_replica_count: *count
         replica_count: *count
         primary_count: *count
         stored_bytes: *count

@@ -80,6 +80,14 @@ void FluidZone::begin_copy(std::size_t source, PairId id) {
     const auto [candidate, is_new] = target.candidates.try_emplace(
         id, Candidate{static_cast<double>(get_volume(id).stored_bytes)});
     if (is_new) target.provisioned_bytes += size_bytes;
+    if (const auto cached = target.cached_copies.extract(id)) {
+      const double dirty_bytes =
+          static_cast<double>(get_sequence(id, now_) - get_sequence(id, cached.mapped())) *
+          kDirtyBytesPerWrite;
+      candidate->second.stored_bytes = candidate->second.missing_bytes;
+      candidate->second.missing_bytes = std::min(candidate->second.missing_bytes, dirty_bytes);
+      mark_inventory_changed(copy.target);
+    }
     candidate->second.abandoned_at.reset();
     candidate->second.is_standby = copy.purpose == pb::CopyGrant::STANDBY;
     copy.has_begun = true;
@@ -98,6 +106,11 @@ bool FluidZone::is_grant_void(std::size_t source, PairId id, const Copy& copy) c
   const FluidVolume& volume = get_volume(id);
   return std::minmax(volume.members[0], volume.members[1]) != std::minmax(source, copy.replaced) ||
          (copy.purpose == pb::CopyGrant::REMIRROR && !volume.degraded_at);
+}
+
+std::uint64_t FluidZone::get_sequence(PairId id, Time time) const {
+  return 1 + static_cast<std::uint64_t>(get_volume(id).writes_per_second *
+                                        to_seconds(time.time_since_epoch()));
 }
 
 double FluidZone::get_dirty_rate(PairId id) const {
@@ -163,6 +176,7 @@ void FluidZone::commit_cutover(std::size_t source, PairId id) {
   if (!is_winner || !servers_[copy.target].candidates.contains(id)) return update_pair(id);
 
   FluidVolume& volume = volumes_[id - 1];
+  servers_[copy.replaced].cached_copies[id] = now_;
   end_degradation(id);
   volume.members = {source, copy.target};
   ++volume.epoch;

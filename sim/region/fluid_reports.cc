@@ -89,6 +89,13 @@ void FluidZone::send_report(std::size_t server) {
       entry.set_write_count(static_cast<std::uint64_t>(
           std::ceil(get_volume(id).writes_per_second * to_seconds(inventory_age))));
     }
+    for (const auto& [id, removed_at] : state.cached_copies) {
+      pb::CachedCopyReport& entry = *inventory.add_cached_copies();
+      entry.set_volume_id(id);
+      entry.set_size_bytes(get_volume(id).size_bytes);
+      entry.set_stored_bytes(get_volume(id).stored_bytes);
+      entry.set_watermark(get_sequence(id, removed_at));
+    }
     state.is_inventory_outdated = false;
     state.inventory_at = now_;
   }
@@ -109,6 +116,7 @@ void FluidZone::describe_replica(std::size_t server, PairId id, pb::ReplicaRepor
   report.set_size_bytes(volume.size_bytes);
   report.set_stored_bytes(volume.stored_bytes);
   report.set_is_primary(is_primary);
+  report.set_last_sequence(get_sequence(id, now_));
   report.set_peer_node_id(volume.members[is_primary ? 1 : 0] + 1);
   if (volume.degraded_at) {
     const Time restarted_at = servers_[server].restarted_at.value_or(Time::min());

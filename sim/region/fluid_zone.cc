@@ -27,7 +27,8 @@ void FluidZone::add_server() {
   const std::size_t server = servers_.size();
   pb::NodeDescription& description = descriptions_.emplace_back();
   description.mutable_member()->set_node_id(server + 1);
-  description.mutable_member()->set_server_name(get_server_name(server));
+  description.mutable_member()->set_server_name(
+      get_server_name(server / options_.nodes_per_server));
   description.set_rack(fmt::format("rack-{}", server / options_.servers_per_rack));
   description.set_capacity_bytes(options_.server_capacity);
   description.set_bandwidth_bytes_per_second(options_.server_bandwidth);

@@ -23,6 +23,7 @@ struct ZoneOptions {
   std::uint64_t server_capacity = 64 * kGiB;
   std::uint64_t server_bandwidth = 1'250'000'000;
   std::uint64_t seed = 1;
+  std::size_t nodes_per_server = 1;  // `server_count` and the two figures above are then of nodes.
   // Whether the servers say that a relay may serve their writers. None ever does in this model.
   bool is_relay_possible = false;
   placement::Policy policy;
@@ -82,6 +83,8 @@ class FluidZone {
     absl::btree_set<PairId> degraded_volume_ids;
     std::map<PairId, Copy> copies;
     std::map<PairId, Candidate> candidates;
+    // Former members: since when each has missed the volume's writes. The model never evicts one.
+    std::map<PairId, Time> cached_copies;
 
     placement::NodeIndex index = 0;
     pb::NodeReport report;
@@ -176,6 +179,8 @@ class FluidZone {
   void schedule_copy_event(std::size_t source, PairId id, Duration delay,
                            void (FluidZone::*handler)(std::size_t, PairId));
   [[nodiscard]] bool is_grant_void(std::size_t source, PairId id, const Copy& copy) const;
+  // Counts the writes up to `time`, from 1.
+  [[nodiscard]] std::uint64_t get_sequence(PairId id, Time time) const;
   [[nodiscard]] double get_dirty_rate(PairId id) const;
 
   ZoneOptions options_;

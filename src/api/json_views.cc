@@ -59,6 +59,8 @@ JsonView render_server_condition(const pb::ServerCondition& server) {
           {"is_flapping", server.is_flapping()},
           {"replica_count", server.replica_count()},
           {"primary_count", server.primary_count()},
+          {"written_replica_count", server.written_replica_count()},
+          {"is_prepared", server.is_prepared()},
           {"stored_bytes", server.stored_bytes()}};
 }
 

@@ -267,6 +267,23 @@ Status prioritize_volume(const CallPointer& call) {
       });
 }
 
+Status move_volume(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  target.request.mutable_get_volume();
+  JsonReader body = JsonReader::parse(call->request.body);
+  const std::string server_name = body.get_string("from");
+  body.record_error(check_printable("from", server_name, kMaxHostLength));
+  BULKHEAD_RETURN_IF_ERROR(body.finish());
+  return send_volume_request(
+      call, std::move(target),
+      [server_name](const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
+        pb::PlacementRequest request;
+        request.mutable_move_volume()->set_volume_id(volume.config().volume_id());
+        request.mutable_move_volume()->set_server_name(server_name);
+        send_recovery_request(call, zone, std::move(request));
+      });
+}
+
 }  // namespace
 
 void add_volume_routes(Router& router) {
@@ -279,6 +296,7 @@ void add_volume_routes(Router& router) {
     router.add_route({"POST", path + "/detach", Access::kTenant, detach_volume, {"revision"}});
     router.add_route({"GET", path + "/explanation", Access::kTenant, explain_volume});
     router.add_route({"PUT", path + "/priority", Access::kOperator, prioritize_volume});
+    router.add_route({"POST", path + "/move", Access::kOperator, move_volume});
     router.add_route({"GET", path + "/kept-copies", Access::kOperator, list_kept_copies});
     router.add_route({"POST", path + "/promote", Access::kOperator, promote_copy, {"revision"}});
     router.add_route({"POST", path + "/discard-copy", Access::kOperator, discard_copy});

@@ -78,6 +78,8 @@ Status set_server_mode(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(server_name, get_server_name(*call));
   JsonReader body = JsonReader::parse(call->request.body);
   const std::string mode_name = body.get_string("mode");
+  const bool moves_written_volumes =
+      body.has_field("moves_written_volumes") && body.get_bool("moves_written_volumes");
   BULKHEAD_RETURN_IF_ERROR(body.finish());
   pb::SetServerMode::Mode mode{};
   if (!pb::SetServerMode::Mode_Parse(absl::AsciiStrToUpper(mode_name), &mode)) {
@@ -87,6 +89,7 @@ Status set_server_mode(const CallPointer& call) {
   pb::PlacementRequest request;
   request.mutable_set_server_mode()->set_server_name(server_name);
   request.mutable_set_server_mode()->set_mode(mode);
+  request.mutable_set_server_mode()->set_moves_written_volumes(moves_written_volumes);
   send_recovery_request(call, *zone, std::move(request));
   return {};
 }

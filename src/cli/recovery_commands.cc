@@ -1,9 +1,12 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 
+#include <thread>
+
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/recovery_view.h"
+#include "cli/server_calls.h"
 #include "cli/volume_resolver.h"
 #include "common/units.h"
 
@@ -124,6 +127,32 @@ Status prioritize_volume(const CliSession& session) {
                                      : "The volume has its normal priority.");
 }
 
+Status move_volume(const CliSession& session) {
+  const std::string server = session.arguments.get_text("--from");
+  BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kAccept));
+  std::string last_progress;
+  for (bool is_first = true;; is_first = false) {
+    BULKHEAD_ASSIGN_OR_RETURN(volume, session.api.call({"GET", target}));
+    const std::string members =
+        fmt::format("{} and {}", format_field(volume, "primary"), format_field(volume, "mirror"));
+    if (volume.at("primary") != server && volume.at("mirror") != server) {
+      if (!is_first)
+        return print_result(session.arguments, volume, "The volume is on " + members + ".");
+      return make_error(StatusCode::kFailedPrecondition,
+                        "the volume has no replica on {:?}\nIt is on {}.", server, members);
+    }
+    BULKHEAD_ASSIGN_OR_RETURN(status,
+                              session.api.call({"POST", target + "/move", {{"from", server}}}));
+    for (const json& entry : status.at("entries")) {
+      const std::string progress = entry.at("is_active")
+                                       ? format_size_field(entry, "remaining_bytes") + " left"
+                                       : format_field(entry, "explanation");
+      if (!is_first && std::exchange(last_progress, progress) != progress) print_note(progress);
+    }
+    std::this_thread::sleep_for(kServerPollInterval);
+  }
+}
+
 }  // namespace
 
 CommandList list_recovery_commands() {
@@ -152,6 +181,13 @@ CommandList list_recovery_commands() {
       make_api_command(
           {"recovery resume", "Continue after a pause", "recovery resume --zone a", {zone}},
           resume_recovery),
+      make_api_command({"volume move",
+                        "Replace a volume's replica on one server, within the recovery budget",
+                        "volume move a/db --from a-server-1",
+                        {make_volume_parameter(),
+                         make_zone_filter_parameter(),
+                         {"--from", kRequired, "SERVER", "Its primary or its mirror"}}},
+                       move_volume),
       make_api_command({"recovery prioritize",
                         "Recover one volume before all others",
                         "recovery prioritize a/db",

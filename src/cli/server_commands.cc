@@ -106,10 +106,46 @@ Status drain_server(const CliSession& session) {
                      "resume` or `bulkhead server remove`.");
 }
 
+Status wait_until_prepared(const CliSession& session, const std::string& name) {
+  for (std::string last_progress;; std::this_thread::sleep_for(kServerPollInterval)) {
+    BULKHEAD_ASSIGN_OR_RETURN(status,
+                              session.api.call({"GET", session.get_zone_target("/recovery")}));
+    const json* condition = find_by_name(status.at("servers"), name);
+    if (condition == nullptr || condition->at("mode") != "maintenance") {
+      return make_error(StatusCode::kAborted, "{} is no longer in maintenance", name);
+    }
+    if (condition->at("is_prepared")) return {};
+    const std::string progress =
+        fmt::format("{} left{}",
+                    format_count(condition->at("written_replica_count"), "recently written volume"),
+                    describe_queue(session));
+    if (std::exchange(last_progress, progress) != progress) print_note(progress);
+  }
+}
+
 Status start_maintenance(const CliSession& session) {
-  return change_mode(session, "maintenance",
-                     "is the primary of no volume. While it is stopped, writes to its mirrors "
-                     "wait for its return or for a copy.");
+  if (session.arguments.has("--restart-only")) {
+    return change_mode(session, "maintenance",
+                       "is the primary of no volume. While it is stopped, writes to its mirrors "
+                       "wait for its return or for a copy.");
+  }
+  const std::string name = session.arguments.get_text("SERVER");
+  BULKHEAD_ASSIGN_OR_RETURN(server, fetch_server(session, name));
+  const json body{{"mode", "maintenance"}, {"moves_written_volumes", true}};
+  BULKHEAD_RETURN_IF_ERROR(
+      session.api.call({"PUT", get_server_target(session, name) + "/mode", body}).status());
+  std::string outcome = "has the mode maintenance.";
+  if (!session.arguments.has("--no-wait")) {
+    BULKHEAD_RETURN_IF_ERROR(wait_until_prepared(session, name));
+    BULKHEAD_ASSIGN_OR_RETURN(evacuated, wait_for_evacuation(session, name, false));
+    server = evacuated;
+    outcome =
+        "holds no primary and no recently written volume, and may be stopped. Afterwards run "
+        "`bulkhead server resume`.";
+  }
+  server["mode"] = "maintenance";
+  return print_result(session.arguments, server,
+                      fmt::format("{} {}", format_field(server, "name"), outcome));
 }
 
 Status resume_server(const CliSession& session) {
@@ -152,11 +188,15 @@ CommandList list_server_commands() {
                         "server drain a-server-1 --zone a",
                         {server, zone, no_wait}},
                        drain_server),
-      make_api_command({"server maintenance",
-                        "Hand a server's primary roles to their mirrors, before a restart",
-                        "server maintenance a-server-1 --zone a",
-                        {server, zone, no_wait}},
-                       start_maintenance),
+      make_api_command(
+          {"server maintenance",
+           "Move a server's primary roles and written volumes away, before a reboot",
+           "server maintenance a-server-1 --zone a",
+           {server,
+            zone,
+            no_wait,
+            {"--restart-only", kFlag, "", "Move no volume: the server returns in seconds"}}},
+          start_maintenance),
       make_api_command({"server resume",
                         "Return a server to service after a drain or maintenance",
                         "server resume a-server-1 --zone a",

@@ -6,6 +6,7 @@
 #include "controller/rebuild_rules.h"
 #include "controller/volume_rules.h"
 #include "controller/zone_views.h"
+#include "protocol/timing.h"
 #include "protocol/volume_operation.h"
 
 namespace bulkhead {
@@ -247,6 +248,7 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
   } else if (request.update_volume().size_bytes() > zone_.volumes.find(id)->size_bytes()) {
     wait_for_operation(call, id, pb::VolumeOperation::kResize, std::move(send));
   } else if (request.has_delete_volume()) {
+    deleted_at_ = runtime_.get_time();
     // The deletion then outlives a loss of etcd. A volume on lost servers can still be deleted.
     const pb::VolumeRecord& record = *zone_.volumes.find(id);
     CompletionCounter members(std::move(send));
@@ -433,6 +435,7 @@ void AdminService::remove_reservation(const std::string& tenant, Reservation res
 
 void AdminService::call_placement(const AdminCall& call, pb::PlacementRequest request,
                                   absl::AnyInvocable<void(Result<pb::PlacementReply>)> completion) {
+  request.set_is_space_settled(runtime_.get_time() - deleted_at_ > 3 * kReportInterval);
   placement_.call(std::move(request), get_wait_timeout(call),
                   [completion = std::move(completion)](Result<pb::PlacementReply> reply) mutable {
                     if (absl::IsDeadlineExceeded(reply.status())) {

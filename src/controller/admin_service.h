@@ -71,6 +71,7 @@ class AdminService {
   // For each create under way, the later changes that address its name.
   std::map<VolumeName, std::vector<AdminCallPointer>> creates_;
   std::map<std::string, Reservation> reservations_;
+  Time deleted_at_ = runtime_.get_time();  // Of the last delete. An earlier leader's may be recent.
 };
 
 }  // namespace bulkhead

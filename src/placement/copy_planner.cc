@@ -49,6 +49,7 @@ std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, Time 
       get_minimum_copy_seconds(queue_.get_demand().backlog_bytes, limits.zone_peak_rate);
   outbound_loads_.assign(limits.node_caps.size(), {});
   inbound_loads_.assign(limits.node_caps.size(), {});
+  skip_reasons_.assign(limits.node_caps.size(), WaitReason::kBudget);
   expansions_.clear();
   pass_cost_ = 0;
   for (const Priority priority : {Priority::kPinned, Priority::kWriter, Priority::kExposed,
@@ -73,7 +74,7 @@ void CopyPlanner::plan_class(Priority priority, Time now) {
       changed_tasks.push_back(&task);
     }
     if (task.assignment || is_blocking(task.wait_reason)) return kContinue;
-    outbound_loads_[task.route.source].skip_reason = task.wait_reason;
+    skip_reasons_[task.route.source] = task.wait_reason;
     return kSkipSource;
   });
   pass_cost_ += examined_count;
@@ -98,8 +99,8 @@ void CopyPlanner::plan_class(Priority priority, Time now) {
 
 WaitReason CopyPlanner::get_wait_reason(const Task& task) const {
   if (task.blocked_until || task.visited_pass_number == pass_number_) return task.wait_reason;
-  return !task.assignment && task.route.source < outbound_loads_.size()
-             ? outbound_loads_[task.route.source].skip_reason
+  return !task.assignment && task.route.source < skip_reasons_.size()
+             ? skip_reasons_[task.route.source]
              : WaitReason::kBudget;
 }
 
@@ -110,8 +111,8 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   }
   Assignment& assignment = *task.assignment;
   assignment.purpose = get_purpose(task);
-  Load& outbound = outbound_loads_[assignment.source];
-  Load& inbound = inbound_loads_[assignment.target];
+  Load& outbound = get_outbound_load(assignment.source);
+  Load& inbound = get_inbound_load(assignment.target);
   if (!assignment.is_cutting_over) {
     if (is_saturated(assignment.source, outbound, task.priority)) return WaitReason::kSourceBusy;
     if (is_saturated(assignment.target, inbound, task.priority)) return WaitReason::kTargetBusy;
@@ -139,8 +140,8 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
 }
 
 void CopyPlanner::raise_grant(Grant& grant, std::uint64_t requested_rate, Priority priority) {
-  Load& outbound = outbound_loads_[grant.source];
-  Load& inbound = inbound_loads_[grant.target];
+  Load& outbound = get_outbound_load(grant.source);
+  Load& inbound = get_inbound_load(grant.target);
   const std::uint64_t old_peak_rate = get_peak_rate(grant.rate);
   const std::uint64_t rate =
       std::min({requested_rate, get_rate_within(get_spare_peak_rate(priority) + old_peak_rate),
@@ -172,7 +173,7 @@ std::uint64_t CopyPlanner::get_spare_rate(NodeIndex node, const Load& load,
   const std::uint64_t cap = limits_->node_caps[node];
   std::uint64_t limit = cap - scale_rate(cap, withheld_share_);
   if (priority > Priority::kWriter) {
-    limit = std::min(cap, scale_rate(zone_.get_node(node).get_bandwidth(), kUnhurriedShare));
+    limit = std::min(cap, scale_rate(zone_.get_node(node).server_bandwidth, kUnhurriedShare));
   }
   if (priority == Priority::kExposed) {
     limit = std::clamp(load.writer_rate + scale_rate(cap, kExposedShare), limit, cap);
@@ -250,14 +251,17 @@ std::optional<WaitReason> CopyPlanner::assign_task(Task& task, Time now) {
 }
 
 std::optional<WaitReason> CopyPlanner::assign_target(Task& task, const Route& route, Time now) {
-  const Load& outbound = outbound_loads_[route.source];
+  const Load& outbound = get_outbound_load(route.source);
   if (is_saturated(route.source, outbound, task.priority)) return WaitReason::kSourceBusy;
   if (outbound.has_probe && zone_.get_node(route.source).is_impaired) {
     return WaitReason::kUnreachable;
   }
   const Node* target = find_prepared_target(task, route, now);
-  if (target == nullptr) return select_target(task, route, now);
-  const std::uint64_t bytes = target->estimate_missing_bytes(task.pair_id, task.stored_bytes);
+  if (target == nullptr) {
+    return !task.is_degraded() && task.move->target ? WaitReason::kNoTarget
+                                                    : select_target(task, route, now);
+  }
+  const std::uint64_t bytes = task.estimate_missing_bytes(*target);
   tracker_.assign_copy(task, {route.source, target->index, route.replaced, bytes, bytes}, now);
   return std::nullopt;
 }
@@ -268,22 +272,46 @@ const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& rou
   const Node& source = zone_.get_node(route.source);
   const auto is_usable = [&](const Node& node) {
     return node.is_in_service() && !node.is_impaired && !node.is_slow && node.rack != source.rack &&
-           node.index != route.replaced && source.can_reach(node) &&
-           !task.is_excluded(route.source, node.index, now) &&
-           node.get_room_for(task.pair_id) >= task.size_bytes;
+           source.can_reach(node) && !task.is_excluded(route.source, node.index, now) &&
+           node.get_room_for(task.pair_id) >= task.size_bytes &&
+           is_target_allowed(task, route, node);
   };
   const Node* best = nullptr;
-  for (const NodeIndex index : zone_.find_candidate_holders(task.pair_id)) {
+  for (const NodeIndex index : zone_.find_copy_holders(task.pair_id)) {
     const Node& node = zone_.get_node(index);
-    if (node.find_candidate(task.pair_id)->is_complete || !is_usable(node)) continue;
-    if (best == nullptr || node.estimate_missing_bytes(task.pair_id, task.stored_bytes) <
-                               best->estimate_missing_bytes(task.pair_id, task.stored_bytes)) {
+    const Candidate* candidate = node.find_candidate(task.pair_id);
+    if (!is_usable(node) ||
+        (candidate != nullptr ? candidate->is_complete : is_space_reserved(task)))
+      continue;
+    if (best == nullptr || task.estimate_missing_bytes(node) < task.estimate_missing_bytes(*best)) {
       best = &node;
     }
   }
   if (best != nullptr || !task.cleared_target) return best;
   const Node& cleared = zone_.get_node(*task.cleared_target);
   return is_usable(cleared) ? &cleared : nullptr;
+}
+
+// The conditions of the task's kind.
+bool CopyPlanner::is_target_allowed(const Task& task, const Route& route, const Node& node) const {
+  if (node.index == route.replaced) return false;
+  if (task.is_degraded()) return true;
+  if (node.is_impaired || node.is_slow) return false;
+  const Node& replaced = zone_.get_node(route.replaced);
+  switch (task.move->reason) {
+    case MoveReason::kStandby:
+      // A standby serves whichever member survives, and never evicts another.
+      return node.rack != replaced.rack &&
+             (node.find_candidate(task.pair_id) != nullptr ||
+              node.space.get_free_bytes() >= task.size_bytes + node.space.get_standby_bytes());
+    case MoveReason::kRebalance:
+      return node.space.get_utilization() <=
+             replaced.space.get_utilization() - policy_.rebalance_gap;
+    case MoveReason::kRequested:
+      return node.server != replaced.server;
+    default:
+      return task.move->target.value_or(node.index) == node.index;
+  }
 }
 
 // The last free space, and what queued writers need, goes to no copy that can wait.
@@ -299,31 +327,18 @@ bool CopyPlanner::is_space_reserved(const Task& task) const {
 std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& route, Time now) {
   if (is_space_reserved(task)) return WaitReason::kSpaceReserved;
   const Node& source = zone_.get_node(route.source);
-  const Node& replaced = zone_.get_node(route.replaced);
-  const bool is_standby = task.is_standby();
-  const bool is_rebalancing = !task.is_degraded() && task.move->reason == MoveReason::kRebalance;
   bool has_excluded_node = false;
   const auto get_load = [&](const Node& node) -> std::optional<double> {
     ++pass_cost_;
-    if (node.index == route.replaced) return std::nullopt;
+    if (!is_target_allowed(task, route, node)) return std::nullopt;
     if (task.is_excluded(route.source, node.index, now)) {
       has_excluded_node = true;
       return std::nullopt;
     }
-    if (!task.is_degraded() && (node.is_impaired || node.is_slow)) return std::nullopt;
-    // A standby serves whichever member survives, and never evicts another.
-    if (is_standby &&
-        (node.rack == replaced.rack ||
-         node.space.get_free_bytes() < task.size_bytes + node.space.get_standby_bytes())) {
-      return std::nullopt;
-    }
-    if (is_rebalancing &&
-        node.space.get_utilization() > replaced.space.get_utilization() - policy_.rebalance_gap) {
-      return std::nullopt;
-    }
-    const Load& load = inbound_loads_[node.index];
+    const Load& load = get_inbound_load(node.index);
     if (is_saturated(node.index, load, task.priority)) return HUGE_VAL;
-    return static_cast<double>(std::max(load.rate, ledger_.get_inbound_rate(node.index))) /
+    return static_cast<double>(
+               std::max(load.rate, ledger_.get_inbound_rate(limits_->get_link(node.index)))) /
            static_cast<double>(limits_->node_caps[node.index]);
   };
   const std::optional<NodeIndex> target = selector_.select_node(task.size_bytes, &source, get_load);
@@ -332,8 +347,9 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
     return selector_.has_other_rack(source, route.replaced) ? WaitReason::kNoSpace
                                                             : WaitReason::kNoTarget;
   }
-  if (is_saturated(*target, inbound_loads_[*target], task.priority)) return WaitReason::kTargetBusy;
-  if (outbound_loads_[route.source].has_probe && zone_.get_node(*target).is_impaired) {
+  if (is_saturated(*target, get_inbound_load(*target), task.priority))
+    return WaitReason::kTargetBusy;
+  if (get_outbound_load(route.source).has_probe && zone_.get_node(*target).is_impaired) {
     return WaitReason::kUnreachable;
   }
   tracker_.assign_copy(

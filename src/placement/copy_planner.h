@@ -31,14 +31,12 @@ class CopyPlanner {
   [[nodiscard]] WaitReason get_wait_reason(const Task& task) const;
 
  private:
-  // One direction of one node, in the current pass.
+  // One direction of one server, in the current pass.
   struct Load {
     std::uint64_t rate = 0;
     std::uint64_t writer_rate = 0;  // The part of `rate` that writers wait for.
     std::uint32_t copy_count = 0;
     bool has_probe = false;
-    // Why the source's unstarted tasks were skipped.
-    WaitReason skip_reason = WaitReason::kBudget;
   };
   // A grant that may take bandwidth that is left over.
   struct Expansion {
@@ -47,6 +45,8 @@ class CopyPlanner {
     std::uint64_t useful_rate = 0;
   };
 
+  Load& get_outbound_load(NodeIndex node) { return outbound_loads_[limits_->get_link(node)]; }
+  Load& get_inbound_load(NodeIndex node) { return inbound_loads_[limits_->get_link(node)]; }
   void plan_class(Priority priority, Time now);
   // Each returns why it failed, or nothing.
   std::optional<WaitReason> plan_task(Task& task, Time now);
@@ -57,6 +57,8 @@ class CopyPlanner {
   [[nodiscard]] bool is_assignment_valid(const Task& task, Time now) const;
   [[nodiscard]] const Node* find_prepared_target(const Task& task, const Route& route,
                                                  Time now) const;
+  [[nodiscard]] bool is_target_allowed(const Task& task, const Route& route,
+                                       const Node& node) const;
   [[nodiscard]] bool is_space_reserved(const Task& task) const;
   [[nodiscard]] bool is_probe(const Assignment& assignment) const;
   [[nodiscard]] std::uint64_t get_requested_rate(const Task& task) const;
@@ -84,6 +86,7 @@ class CopyPlanner {
   double minimum_copy_seconds_ = 0;
   std::vector<Load> outbound_loads_;
   std::vector<Load> inbound_loads_;
+  std::vector<WaitReason> skip_reasons_;  // By source: why its unstarted tasks were skipped.
   std::vector<Grant> plan_;
   std::vector<Expansion> expansions_;
 };

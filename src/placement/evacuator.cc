@@ -32,10 +32,11 @@ void Evacuator::evacuate_nodes(Time now) {
         const ReportedReplica* other = zone_.get_node(replica.peer).find_replica(replica.pair_id);
         const bool is_written =
             replica.writes_per_second > 0 || (other != nullptr && other->writes_per_second > 0);
-        moves_.move_replica(node, replica, is_written ? Priority::kWriter : Priority::kMove,
-                            MoveReason::kSlowServer, now);
+        moves_.move_replica(
+            node, replica,
+            {is_written ? Priority::kWriter : Priority::kMove, MoveReason::kSlowServer}, now);
       } else if (node.mode == pb::SetServerMode::DRAINING) {
-        moves_.move_replica(node, replica, Priority::kMove, MoveReason::kDrain, now);
+        moves_.move_replica(node, replica, {Priority::kMove, MoveReason::kDrain}, now);
       }
     }
   }
@@ -55,7 +56,7 @@ void Evacuator::separate_racks(Time now) {
       const Node& peer = zone_.get_node(replica->peer);
       if (node.is_in_service() == peer.is_in_service() ? !replica->is_primary
                                                        : peer.is_in_service()) {
-        moves_.move_replica(node, *replica, Priority::kExposed, MoveReason::kSharedRack, now);
+        moves_.move_replica(node, *replica, {Priority::kExposed, MoveReason::kSharedRack}, now);
       }
     }
   }
@@ -137,8 +138,8 @@ bool Evacuator::continue_clearing(PairId pair_id, Clearing& clearing, std::uint6
   }
   for (const ReportedReplica* replica :
        select_replicas(node, subtract_saturating(missing_bytes, leaving_bytes))) {
-    moves_.move_replica(node, *replica, std::max(task->priority, Priority::kWriter),
-                        MoveReason::kMakeRoom, now);
+    moves_.move_replica(node, *replica,
+                        {std::max(task->priority, Priority::kWriter), MoveReason::kMakeRoom}, now);
   }
   // Time for a cancelled move's cooldown, its next attempt and the inventory that shows it.
   return now - clearing.progressed_at < 3 * kInventoryTimeout;

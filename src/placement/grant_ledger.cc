@@ -41,7 +41,8 @@ void GrantLedger::lower_rate(Entry& entry, std::uint64_t rate) {
   Grant& grant = entry.grant;
   BULKHEAD_CHECK(rate < grant.rate, "rate {} does not lower {}", rate, grant.rate);
   Account& account = accounts_[grant.source];
-  account.releases.push_back({.target = grant.target,
+  account.releases.push_back({.source_link = entry.source_link,
+                              .target_link = entry.target_link,
                               .is_for_rejoin = grant.is_for_rejoin,
                               .rate = grant.rate - rate,
                               .peak_rate = get_peak_rate(grant.rate) - get_peak_rate(rate),
@@ -65,9 +66,13 @@ void GrantLedger::raise_rates(const BandwidthLimits& limits) {
 }
 
 bool GrantLedger::raise_rate(const Grant& planned, const BandwidthLimits& limits) {
-  Account& source = accounts_[planned.source];
-  Account& target = accounts_[planned.target];
   Entry* entry = find_entry(planned);
+  const NodeIndex source_link =
+      entry != nullptr ? entry->source_link : limits.get_link(planned.source);
+  const NodeIndex target_link =
+      entry != nullptr ? entry->target_link : limits.get_link(planned.target);
+  Account& source = accounts_[source_link];
+  Account& target = accounts_[target_link];
   const std::uint64_t old_rate = entry == nullptr ? 0 : entry->grant.rate;
   if (old_rate >= planned.rate) return true;
   const std::uint64_t old_peak_rate = get_peak_rate(old_rate);
@@ -85,7 +90,9 @@ bool GrantLedger::raise_rate(const Grant& planned, const BandwidthLimits& limits
   if (rate < std::min(planned.rate, old_rate + kMinimumRate)) return false;
 
   if (entry == nullptr) {
-    entry = &source.entries.emplace_back(Entry{planned, source.issued_number + 1, plan_number_});
+    Account& account = accounts_[planned.source];
+    entry = &account.entries.emplace_back(
+        Entry{planned, account.issued_number + 1, plan_number_, source_link, target_link});
   }
   entry->grant.rate = rate;
   held_peak_rate_ += get_peak_rate(rate) - old_peak_rate;
@@ -117,8 +124,8 @@ void GrantLedger::free_releases(Account& account, Predicate is_over) {
     held_peak_rate_ -= release.peak_rate;
     if (!release.is_for_rejoin) {
       held_copy_peak_rate_ -= release.peak_rate;
-      account.outbound_rate -= release.rate;
-      accounts_[release.target].inbound_rate -= release.rate;
+      accounts_[release.source_link].outbound_rate -= release.rate;
+      accounts_[release.target_link].inbound_rate -= release.rate;
     }
     --release_count_;
     can_raise_ = true;

@@ -14,10 +14,17 @@
 namespace bulkhead::placement {
 
 struct BandwidthLimits {
-  std::uint64_t zone_peak_rate = 0;      // For the sum of the copies' peak rates.
-  std::vector<std::uint64_t> node_caps;  // By NodeIndex, for the copies in each direction.
+  std::uint64_t zone_peak_rate = 0;  // For the sum of the copies' peak rates.
+  // By NodeIndex, for the copies of all nodes of its server, in each direction.
+  std::vector<std::uint64_t> node_caps;
   // For the sum of the peak rates of copies and rejoins.
   std::uint64_t total_peak_rate = std::numeric_limits<std::uint64_t>::max();
+  // By NodeIndex: the first node of its server, which stands for the link that they share.
+  std::vector<NodeIndex> links;
+
+  [[nodiscard]] NodeIndex get_link(NodeIndex node) const {
+    return node < links.size() ? links[node] : node;
+  }
 };
 
 struct Grant {
@@ -42,6 +49,8 @@ class GrantLedger {
     Grant grant;
     std::uint64_t first_number = 0;  // Of the first message that has the grant.
     std::uint64_t plan_number = 0;   // Of the last plan that has it.
+    NodeIndex source_link = 0;
+    NodeIndex target_link = 0;
   };
 
   // Message numbers start after `number_base`, which must be far from those of other leaders.
@@ -68,14 +77,15 @@ class GrantLedger {
     return accounts_[entry.grant.source].applied_number >= entry.first_number;
   }
   [[nodiscard]] std::uint64_t get_granted_rate() const { return granted_rate_; }
-  [[nodiscard]] std::uint64_t get_inbound_rate(NodeIndex node) const {
-    return node < accounts_.size() ? accounts_[node].inbound_rate : 0;
+  [[nodiscard]] std::uint64_t get_inbound_rate(NodeIndex link) const {
+    return link < accounts_.size() ? accounts_[link].inbound_rate : 0;
   }
 
  private:
   // A lowering that the source may not have applied.
   struct Release {
-    NodeIndex target;
+    NodeIndex source_link;
+    NodeIndex target_link;
     bool is_for_rejoin;
     std::uint64_t rate;
     std::uint64_t peak_rate;
@@ -85,7 +95,7 @@ class GrantLedger {
   struct Account {
     std::vector<Entry> entries;
     std::vector<Release> releases;
-    // Both include releases.
+    // Of the link that the node stands for. Both include releases.
     std::uint64_t outbound_rate = 0;
     std::uint64_t inbound_rate = 0;
     std::uint64_t issued_number = 0;

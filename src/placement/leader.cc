@@ -145,8 +145,11 @@ bool Leader::serve_space_request(const ParkedRequest& parked, Time now) {
   } else {
     status = placed.status();
   }
-  if (!status.ok() && !absl::IsInvalidArgument(status) && can_wait) return false;
-  if (status.ok()) sessions_.request_run();  // For the evictions.
+  const bool is_final = absl::IsInvalidArgument(status) ||
+                        get_reason(status) == pb::Error::OPERATION_PENDING ||
+                        (absl::IsResourceExhausted(status) && request.is_space_settled());
+  if (!status.ok() && !is_final && can_wait) return false;
+  if (!absl::IsResourceExhausted(status)) sessions_.request_run();  // For evictions and moves.
   send_reply(parked.caller_id, request.request_id(), status, std::move(reply));
   return true;
 }
@@ -178,6 +181,15 @@ void Leader::serve_status_request(CallerId caller_id, const pb::PlacementRequest
 }
 
 void Leader::serve_operator_call(CallerId caller_id, const pb::PlacementRequest& request) {
+  if (request.has_move_volume()) {
+    scheduler_.move_volume(request.move_volume(), runtime_.get_time());
+    sessions_.request_run();
+    pb::GetRecoveryStatus status_request;
+    status_request.set_volume_id(request.move_volume().volume_id());
+    pb::PlacementReply reply;
+    *reply.mutable_recovery_status() = get_status(status_request);
+    return send_reply(caller_id, request.request_id(), {}, std::move(reply));
+  }
   const pb::SetServerMode& mode_call = request.set_server_mode();
   // The mode of a removed server can still be cleared.
   if (request.has_set_server_mode() && !scheduler_.get_zone().has_server(mode_call.server_name()) &&

@@ -12,16 +12,16 @@ const Node* MoveRegistry::find_paired_peer(const Node& node, const ReportedRepli
   return is_paired ? &peer : nullptr;
 }
 
-bool MoveRegistry::move_replica(const Node& node, const ReportedReplica& replica, Priority priority,
-                                MoveReason reason, Time now) {
+bool MoveRegistry::move_replica(const Node& node, const ReportedReplica& replica, Move move,
+                                Time now) {
   if (moved_at_.contains(replica.pair_id) || find_paired_peer(node, replica) == nullptr) {
     return false;
   }
   // A move that has ended since refresh_moves() starts its cooldown there.
   const Task* task = queue_.find_task(replica.pair_id);
   if (moves_.contains(replica.pair_id) && (task == nullptr || !task->move)) return false;
-  const Move move{
-      .priority = priority, .reason = reason, .source = replica.peer, .replaced = node.index};
+  move.source = replica.peer;
+  move.replaced = node.index;
   if (!tracker_.add_move(replica, move, now)) return false;
   moves_[replica.pair_id] = move;
   return true;
@@ -61,10 +61,7 @@ void MoveRegistry::refresh_moves(Time now) {
     if (task != nullptr && task->move) {
       if (const Node& source = zone_.get_node(move.source); source.is_reporting) {
         const ReportedReplica* replica = source.find_replica(pair_id);
-        if (replica != nullptr && !task->is_degraded()) {
-          task->size_bytes = replica->size_bytes;
-          task->stored_bytes = replica->stored_bytes;
-        }
+        if (replica != nullptr && !task->is_degraded()) task->follow_replica(*replica);
         return false;
       }
       // The candidate stays: the other member may resume it.

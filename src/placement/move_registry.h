@@ -17,9 +17,9 @@ class MoveRegistry {
   MoveRegistry(ZoneMap& zone, RecoveryQueue& queue, TaskTracker& tracker, Outbox& outbox)
       : zone_(zone), queue_(queue), tracker_(tracker), outbox_(outbox) {}
 
-  // Moves `replica` off `node`, with its peer as the source. Returns whether it did.
-  bool move_replica(const Node& node, const ReportedReplica& replica, Priority priority,
-                    MoveReason reason, Time now);
+  // Moves `replica` off `node`, with its peer as the source, and sets these two in `move`. Returns
+  // whether it did.
+  bool move_replica(const Node& node, const ReportedReplica& replica, Move move, Time now);
   // Swaps the roles if `replica` is the primary and its peer is fit. Returns whether it did.
   bool swap_roles(const Node& node, const ReportedReplica& replica, Time now);
   // Deletes the move's candidate too. A move that is cutting over continues.

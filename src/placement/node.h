@@ -24,15 +24,26 @@ struct ReportedReplica {
   std::uint32_t tenant = 0;
   float writes_per_second = 0;
   bool is_primary = false;
+  std::uint64_t last_sequence = 0;
+  std::optional<Time> written_at;  // When an inventory last showed a write.
 };
 
+// A copy that is no member: a candidate, or a cached copy.
 struct Candidate {
   PairId pair_id;
   std::uint64_t size_bytes = 0;
   std::uint64_t stored_bytes = 0;
+  std::uint64_t watermark = 0;
   bool is_complete = false;
   bool is_standby = false;
 };
+
+// `items` is sorted by pair id.
+template <typename Item>
+const Item* find_by_pair_id(const std::vector<Item>& items, PairId pair_id) {
+  const auto found = std::ranges::lower_bound(items, pair_id, {}, &Item::pair_id);
+  return found != items.end() && found->pair_id == pair_id ? &*found : nullptr;
+}
 
 // What placement knows of a node. Of one that is only named as a peer, it knows just the id.
 struct Node {
@@ -41,6 +52,7 @@ struct Node {
   pb::NodeDescription description;
   std::uint32_t rack = 0;
   std::uint32_t server = 0;
+  std::uint64_t server_bandwidth = 0;  // Of all registered nodes of its server.
   ServerMode mode = pb::SetServerMode::IN_SERVICE;
   bool is_registered = false;  // It has a current record in etcd.
 
@@ -54,6 +66,7 @@ struct Node {
   PairId cleared_for_volume_id;
   std::vector<ReportedReplica> replicas;  // By volume id.
   std::vector<Candidate> candidates;      // By volume id.
+  std::vector<Candidate> cached_copies;   // Likewise. They reserve no space.
   std::optional<Time> inventory_at;
   std::vector<NodeIndex> peers;  // Sorted, like the lists below.
   // Primaries minus mirrors, including those placed since the inventory.
@@ -96,12 +109,10 @@ struct Node {
            !std::ranges::binary_search(other.unreachable_nodes, index);
   }
   [[nodiscard]] const ReportedReplica* find_replica(PairId pair_id) const {
-    const auto found = std::ranges::lower_bound(replicas, pair_id, {}, &ReportedReplica::pair_id);
-    return found != replicas.end() && found->pair_id == pair_id ? &*found : nullptr;
+    return find_by_pair_id(replicas, pair_id);
   }
   [[nodiscard]] const Candidate* find_candidate(PairId pair_id) const {
-    const auto found = std::ranges::lower_bound(candidates, pair_id, {}, &Candidate::pair_id);
-    return found != candidates.end() && found->pair_id == pair_id ? &*found : nullptr;
+    return find_by_pair_id(candidates, pair_id);
   }
   // The size up to which a replica of the pair fits.
   [[nodiscard]] std::uint64_t get_room_for(PairId pair_id) const {
@@ -109,16 +120,23 @@ struct Node {
     return space.get_free_bytes() +
            (candidate == nullptr || candidate->is_standby ? 0 : candidate->size_bytes);
   }
-  // What a copy to this node would send, if the source has `stored_bytes`.
-  [[nodiscard]] std::uint64_t estimate_missing_bytes(PairId pair_id,
-                                                     std::uint64_t stored_bytes) const {
-    // Until the source has listed the changes, this part of a candidate is taken to be outdated.
-    // Rates follow the remaining bytes, and the list itself is paced (journal/write-stall.md).
+  // What a copy to this node would send, from a source with these figures.
+  [[nodiscard]] std::uint64_t estimate_missing_bytes(PairId pair_id, std::uint64_t stored_bytes,
+                                                     std::uint64_t last_sequence) const {
+    // Without a watermark, this part of a candidate is taken to be outdated. Rates follow the
+    // remaining bytes, and the comparison itself is paced (journal/write-stall.md).
     constexpr std::uint64_t kAssumedDeltaDivisor = 64;
-    const Candidate* candidate = find_candidate(pair_id);
-    if (candidate == nullptr) return stored_bytes;
-    return std::max(subtract_saturating(stored_bytes, candidate->stored_bytes),
-                    stored_bytes / kAssumedDeltaDivisor);
+    const Candidate* copy = find_candidate(pair_id);
+    if (copy == nullptr) copy = find_by_pair_id(cached_copies, pair_id);
+    if (copy == nullptr) return stored_bytes;
+    constexpr std::uint64_t kDirtyBytesPerWrite = 256 * kKiB;  // One of the store's chunks.
+    const std::uint64_t outdated_bytes =
+        copy->watermark == 0
+            ? stored_bytes / kAssumedDeltaDivisor
+            : kDirtyBytesPerWrite * std::min(subtract_saturating(last_sequence, copy->watermark),
+                                             stored_bytes / kDirtyBytesPerWrite);
+    return std::min(stored_bytes,
+                    subtract_saturating(stored_bytes, copy->stored_bytes) + outdated_bytes);
   }
 };
 

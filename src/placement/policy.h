@@ -23,9 +23,12 @@ struct Settings {
   bool is_paused = false;
   bool is_rebalancing_enabled = true;
   bool is_standby_enabled = true;
-  // The fraction of a node's bandwidth, in each direction, that copies may use.
-  double server_cap = 1;
+  // The fraction of a server's bandwidth, in each direction, that copies may use. The rest is
+  // for heartbeats and tenants.
+  double server_cap = 0.95;
   std::map<std::string, ServerMode> server_modes;
+  // The servers in maintenance whose recently written volumes move away.
+  std::set<std::string> rebooting_servers;
   std::set<PairId> prioritized_volume_ids;
 };
 

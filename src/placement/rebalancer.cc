@@ -60,7 +60,7 @@ void Rebalancer::balance_space(Time now) {
     for (const ReportedReplica* replica : replicas) {
       if (move_count == move_limit) break;
       if (replica->size_bytes <= excess_bytes &&
-          moves_.move_replica(*node, *replica, Priority::kBackground, MoveReason::kRebalance,
+          moves_.move_replica(*node, *replica, {Priority::kBackground, MoveReason::kRebalance},
                               now)) {
         excess_bytes -= replica->size_bytes;
         ++move_count;

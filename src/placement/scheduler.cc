@@ -4,6 +4,7 @@
 
 #include "common/injected_bug.h"
 #include "placement/saturating.h"
+#include "protocol/error.h"
 #include "protocol/timing.h"
 
 namespace bulkhead::placement {
@@ -126,10 +127,43 @@ Result<pb::Placed> Scheduler::place_volume(const pb::PlaceVolume& request, Time 
 }
 
 Status Scheduler::reserve_growth(const pb::ReserveGrowth& request, Time now) {
-  BULKHEAD_ASSIGN_OR_RETURN(pair,
-                            placer_.reserve_growth(request, queue_.get_demand().space_bytes, now));
-  for (const NodeIndex index : pair) standbys_.evict_standbys(zone_.get_node(index), now);
+  const auto pair = placer_.reserve_growth(request, queue_.get_demand().space_bytes, now);
+  if (absl::IsResourceExhausted(pair.status()) && move_for_growth(request, now)) {
+    return add_reason(
+        absl::UnavailableError("the volume is moving to servers with room for its new "
+                               "size; repeat the resize until it succeeds"),
+        pb::Error::OPERATION_PENDING);
+  }
+  BULKHEAD_RETURN_IF_ERROR(pair.status());
+  for (const NodeIndex index : *pair) standbys_.evict_standbys(zone_.get_node(index), now);
   return {};
+}
+
+// One member moves at a time, and none unless both will find room.
+bool Scheduler::move_for_growth(const pb::ReserveGrowth& request, Time now) {
+  const PairId pair_id(request.volume_id());
+  if (const Task* task = queue_.find_task(pair_id);
+      task != nullptr && task->assignment && !task->is_standby()) {
+    return task->size_bytes >= request.size_bytes();
+  }
+  const Node* member = placer_.find_member_to_move(request, queue_.get_demand().space_bytes);
+  const ReportedReplica* replica = member == nullptr ? nullptr : member->find_replica(pair_id);
+  if (replica == nullptr) return member != nullptr && member->inventory_at;
+  moves_.move_replica(*member, *replica,
+                      {.priority = Priority::kMove,
+                       .reason = MoveReason::kResize,
+                       .final_size_bytes = request.size_bytes()},
+                      now);
+  return true;
+}
+
+void Scheduler::move_volume(const pb::MoveVolume& request, Time now) {
+  for (const Node& node : zone_.get_nodes()) {
+    if (node.get_server_name() != request.server_name()) continue;
+    if (const ReportedReplica* replica = node.find_replica(PairId(request.volume_id()))) {
+      moves_.move_replica(node, *replica, {Priority::kMove, MoveReason::kRequested}, now);
+    }
+  }
 }
 
 Time Scheduler::advance(Time now, Duration receive_delay) {
@@ -197,8 +231,19 @@ void Scheduler::plan_moves(Time now) {
   next_moves_at_ = now + kReportInterval + get_work_interval(moves_.get_moves().size());
   moves_.refresh_moves(now);
   evacuator_.evacuate_nodes(now);
+  reboots_.plan_moves(now);
   evacuator_.separate_racks(now);
   evacuator_.make_room(now);
+  // The caller may have given up on these, and asks again if it has not.
+  for (const MoveReason reason : {MoveReason::kResize, MoveReason::kRequested}) {
+    for (const PairId pair_id : moves_.list_moves(reason)) {
+      const Task& task = moves_.get_task(pair_id);
+      if (task.blocked_until && !task.cleared_target &&
+          now - task.degraded_at > policy_.correlated_hold_down) {
+        moves_.cancel_move(pair_id, now);
+      }
+    }
+  }
   if (queue_.get_demand().degraded_count > 0) last_degraded_at_ = now;
   if (!settings_.is_rebalancing_enabled) rebalancer_.cancel_moves(now);
   if (!settings_.is_standby_enabled) standbys_.cancel_standbys(now);
@@ -233,10 +278,20 @@ void Scheduler::update_limits() {
     limits_.zone_peak_rate = settings_.is_paused ? 0 : std::min(limits_.zone_peak_rate, copy_limit);
   }
 
+  update_node_caps();
+}
+
+void Scheduler::update_node_caps() {
+  zone_.sum_server_bandwidths();
   limits_.node_caps.clear();
+  limits_.links.clear();
+  absl::flat_hash_map<std::uint32_t, NodeIndex> links_by_server;
   for (const Node& node : zone_.get_nodes()) {
-    limits_.node_caps.push_back(scale_rate(node.description.bandwidth_bytes_per_second(),
-                                           is_naive_ ? 1 : settings_.server_cap));
+    limits_.node_caps.push_back(
+        scale_rate(node.server_bandwidth, is_naive_ ? 1 : settings_.server_cap));
+    limits_.links.push_back(node.is_registered
+                                ? links_by_server.try_emplace(node.server, node.index).first->second
+                                : node.index);
   }
 }
 

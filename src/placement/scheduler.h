@@ -6,6 +6,7 @@
 #include "placement/copy_planner.h"
 #include "placement/evacuator.h"
 #include "placement/rebalancer.h"
+#include "placement/reboot_planner.h"
 #include "placement/rejoin_planner.h"
 #include "placement/standby_planner.h"
 #include "placement/volume_placer.h"
@@ -37,7 +38,10 @@ class Scheduler {
   void handle_disconnect(NodeIndex index, Time now);
 
   Result<pb::Placed> place_volume(const pb::PlaceVolume& request, Time now);
+  // Moves the volume first if a member lacks the space, and is pending until then.
   Status reserve_growth(const pb::ReserveGrowth& request, Time now);
+  // Does nothing if the server has no replica of the volume, or if that cannot move now.
+  void move_volume(const pb::MoveVolume& request, Time now);
 
   // Does the work that is due, and returns when more will be. See Network::get_receive_delay().
   Time advance(Time now, Duration receive_delay = {});
@@ -49,6 +53,7 @@ class Scheduler {
   [[nodiscard]] const RecoveryQueue& get_queue() const { return queue_; }
   [[nodiscard]] const GrantLedger& get_ledger() const { return ledger_; }
   [[nodiscard]] const CopyPlanner& get_planner() const { return planner_; }
+  [[nodiscard]] const RebootPlanner& get_reboots() const { return reboots_; }
   [[nodiscard]] const Settings& get_settings() const { return settings_; }
   [[nodiscard]] const Totals& get_totals() const { return totals_; }
   [[nodiscard]] const BandwidthLimits& get_limits() const { return limits_; }
@@ -60,7 +65,9 @@ class Scheduler {
 
  private:
   [[nodiscard]] std::uint64_t resolve_rate(const Budget& rate) const;
+  bool move_for_growth(const pb::ReserveGrowth& request, Time now);
   void update_limits();
+  void update_node_caps();
   void count_bytes(NodeIndex index, const pb::NodeReport& report);
   void forget_reports(Node& node, Time now);
   void check_nodes(Time now, Duration receive_delay);
@@ -82,6 +89,7 @@ class Scheduler {
   RejoinPlanner rejoins_{zone_};
   MoveRegistry moves_{zone_, queue_, tracker_, outbox_};
   Evacuator evacuator_{zone_, queue_, moves_, policy_};
+  RebootPlanner reboots_{zone_, moves_, settings_};
   Rebalancer rebalancer_{zone_, moves_, policy_};
   StandbyPlanner standbys_{zone_, queue_, moves_, outbox_, policy_};
 

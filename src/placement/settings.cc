@@ -82,6 +82,7 @@ Result<Settings> decode_settings(const pb::PlacementRecord& record,
   if (stored.has_server_cap()) settings.server_cap = stored.server_cap();
   for (const pb::SetServerMode& entry : record.server_modes()) {
     settings.server_modes[entry.server_name()] = entry.mode();
+    if (entry.moves_written_volumes()) settings.rebooting_servers.insert(entry.server_name());
   }
   settings.prioritized_volume_ids.insert(record.prioritized_volume_ids().begin(),
                                          record.prioritized_volume_ids().end());

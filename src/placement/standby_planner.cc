@@ -9,7 +9,6 @@ namespace {
 
 // The rest of the free space absorbs creates and recoveries without an eviction.
 constexpr double kFreeSpaceShare = 0.8;
-constexpr Duration kIdleTimeout = std::chrono::minutes(30);
 
 }  // namespace
 
@@ -24,29 +23,28 @@ void StandbyPlanner::plan_standbys(double server_cap, Time now) {
     if (!node.is_reporting || !is_recent(node.inventory_at, 2 * kInventoryTimeout, now)) {
       continue;
     }
-    const double minimum_bytes =
-        std::max(static_cast<double>(policy_.standby_minimum_bytes),
-                 server_cap * static_cast<double>(node.description.bandwidth_bytes_per_second()) *
-                     to_seconds(policy_.standby_minimum_copy_time));
+    const double minimum_bytes = std::max(static_cast<double>(policy_.standby_minimum_bytes),
+                                          server_cap * static_cast<double>(node.server_bandwidth) *
+                                              to_seconds(policy_.standby_minimum_copy_time));
     for (const ReportedReplica& replica : node.replicas) {
       const auto stored_bytes = static_cast<double>(replica.stored_bytes);
       if (!replica.is_primary || replica.writes_per_second <= 0 || stored_bytes < minimum_bytes) {
         continue;
       }
-      written_at_[replica.pair_id] = now;
       if (queue_.find_task(replica.pair_id) != nullptr) continue;
       options.push_back(
           {replica.writes_per_second * stored_bytes / static_cast<double>(replica.size_bytes),
            &replica});
     }
   }
-  absl::erase_if(written_at_, [&](const auto& entry) { return now - entry.second > kIdleTimeout; });
 
   auto allowance =
       static_cast<std::uint64_t>(kFreeSpaceShare * static_cast<double>(zone_.get_free_bytes()));
   for (const PairId pair_id : moves_.list_moves(MoveReason::kStandby)) {
     const Task& task = moves_.get_task(pair_id);
-    if (task.is_standby() && (task.blocked_until || !written_at_.contains(pair_id))) {
+    const ReportedReplica* replica = zone_.get_node(task.route.source).find_replica(pair_id);
+    if (task.is_standby() &&
+        (task.blocked_until || replica == nullptr || !zone_.is_recently_written(*replica, now))) {
       moves_.cancel_move(pair_id, now);
     } else {
       allowance = subtract_saturating(allowance, task.size_bytes);
@@ -70,7 +68,7 @@ void StandbyPlanner::plan_standbys(double server_cap, Time now) {
     const ReportedReplica* mirror = mirror_node.find_replica(primary->pair_id);
     if (primary->size_bytes <= allowance &&
         (primary->size_bytes <= largest_space || benefit == HUGE_VAL) && mirror != nullptr &&
-        moves_.move_replica(mirror_node, *mirror, Priority::kBackground, MoveReason::kStandby,
+        moves_.move_replica(mirror_node, *mirror, {Priority::kBackground, MoveReason::kStandby},
                             now)) {
       allowance -= primary->size_bytes;
     }

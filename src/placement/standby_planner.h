@@ -27,8 +27,6 @@ class StandbyPlanner {
   MoveRegistry& moves_;
   Outbox& outbox_;
   const Policy& policy_;
-  // For large volumes that were written recently.
-  absl::flat_hash_map<PairId, Time> written_at_;
 };
 
 }  // namespace bulkhead::placement

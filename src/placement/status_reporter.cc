@@ -66,6 +66,14 @@ const char* get_purpose_name(const Task& task) {
       return "make_room";
     case MoveReason::kSharedRack:
       return "shared_rack";
+    case MoveReason::kReboot:
+      return "maintenance";
+    case MoveReason::kResize:
+      return "resize";
+    case MoveReason::kRequested:
+      return "move";
+    case MoveReason::kReturn:
+      return "return";
     case MoveReason::kRebalance:
       return "rebalance";
     case MoveReason::kStandby:
@@ -87,7 +95,7 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
   if (!summary_expires_at_ || now >= *summary_expires_at_) {
     summary_.Clear();
     summarize_queue(now);
-    summarize_servers();
+    summarize_servers(now);
     summarize_settings();
     summary_expires_at_ =
         now + get_work_interval(queue.get_size() + scheduler_.get_zone().get_nodes().size());
@@ -157,7 +165,7 @@ void StatusReporter::summarize_task(const Task& task, Time now) {
   }
 }
 
-void StatusReporter::summarize_servers() {
+void StatusReporter::summarize_servers(Time now) {
   const ZoneMap& zone = scheduler_.get_zone();
   std::map<std::string, pb::ServerCondition> servers;
   for (const Node& node : zone.get_nodes()) {
@@ -176,6 +184,10 @@ void StatusReporter::summarize_servers() {
     server.set_server_name(node.get_server_name());
     server.set_mode(node.mode);
     server.set_is_reporting(node.is_reporting && (is_new || server.is_reporting()));
+    const RebootPlanner& reboots = scheduler_.get_reboots();
+    server.set_is_prepared(reboots.is_prepared(node, now) && (is_new || server.is_prepared()));
+    server.set_written_replica_count(server.written_replica_count() +
+                                     reboots.count_written_replicas(node, now));
     server.set_is_slow(server.is_slow() || node.is_slow);
     server.set_is_flapping(server.is_flapping() || node.is_flapping);
     if (!node.is_reporting) {

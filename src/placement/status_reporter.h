@@ -24,7 +24,7 @@ class StatusReporter {
  private:
   void summarize_queue(Time now);
   void summarize_task(const Task& task, Time now);
-  void summarize_servers();
+  void summarize_servers(Time now);
   void summarize_settings();
   void describe_task(const Task& task, pb::RecoveryEntry& entry, Time now) const;
   [[nodiscard]] std::uint64_t get_rate(const Task& task) const;

@@ -6,7 +6,7 @@
 #include <optional>
 #include <tuple>
 
-#include "placement/policy.h"
+#include "placement/node.h"
 #include "protocol/recovery.pb.h"
 
 namespace bulkhead::placement {
@@ -26,6 +26,10 @@ enum class MoveReason : std::uint8_t {
   kMakeRoom,
   kSharedRack,  // Both replicas are in one rack.
   kDrain,
+  kReboot,  // Off a server in maintenance.
+  kResize,
+  kRequested,  // By `volume move`.
+  kReturn,     // To the server that it left for a reboot.
   kRebalance,
   kStandby,
 };
@@ -67,6 +71,8 @@ struct Move {
   MoveReason reason = MoveReason::kDrain;
   NodeIndex source = 0;
   NodeIndex replaced = 0;
+  std::optional<NodeIndex> target;     // If only one node will do.
+  std::uint64_t final_size_bytes = 0;  // The target needs room for a resize to this size.
 };
 
 // The member that a copy reads from, and the one that its target replaces.
@@ -137,6 +143,7 @@ struct Task {
   std::uint32_t tenant = 0;
   std::uint64_t size_bytes = 0;
   std::uint64_t stored_bytes = 0;
+  std::uint64_t last_sequence = 0;
   Time degraded_at;  // Or when the move was requested.
   absl::InlinedVector<Survivor, 2> survivors;
   std::optional<Move> move;
@@ -165,6 +172,15 @@ struct Task {
   [[nodiscard]] bool is_degraded() const { return !survivors.empty(); }
   [[nodiscard]] bool is_standby() const {
     return !is_degraded() && move && move->reason == MoveReason::kStandby;
+  }
+  // Takes the figures of a healthy pair's move from a member's inventory.
+  void follow_replica(const ReportedReplica& replica) {
+    size_bytes = std::max(replica.size_bytes, move->final_size_bytes);
+    stored_bytes = replica.stored_bytes;
+    last_sequence = replica.last_sequence;
+  }
+  [[nodiscard]] std::uint64_t estimate_missing_bytes(const Node& target) const {
+    return target.estimate_missing_bytes(pair_id, stored_bytes, last_sequence);
   }
   [[nodiscard]] bool is_cutting_over() const { return assignment && assignment->is_cutting_over; }
   [[nodiscard]] bool is_assigned_to(NodeIndex source, NodeIndex target) const {

@@ -112,6 +112,7 @@ void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& re
   const bool is_removed = is_removed_member(task, {node.index, peer.index, Epoch(replica.epoch())});
   bool has_changed = std::exchange(task.size_bytes, replica.size_bytes()) != replica.size_bytes();
   task.stored_bytes = replica.stored_bytes();
+  task.last_sequence = replica.last_sequence();
 
   // Keep only the reports that agree on the members of the latest epoch.
   bool is_current = !is_removed;
@@ -275,10 +276,9 @@ bool TaskTracker::add_move(const ReportedReplica& replica, const Move& move, Tim
   }
   clear_assignment(task, now);
   task.tenant = replica.tenant;
-  task.size_bytes = replica.size_bytes;
-  task.stored_bytes = replica.stored_bytes;
   task.degraded_at = now;
   task.move = move;
+  task.follow_replica(replica);
   update_task(task, now);
   return true;
 }
@@ -326,11 +326,10 @@ void TaskTracker::update_task(Task& task, Time now) {
     has_changed_ |= task.links.rank.has_value();
     return queue_.block_task(task, priority, delay.reason, delay.until);
   }
-  for (const NodeIndex index : zone_.find_candidate_holders(task.pair_id)) {
+  for (const NodeIndex index : zone_.find_copy_holders(task.pair_id)) {
     const Node& holder = zone_.get_node(index);
     if (!holder.is_reporting) continue;
-    task.missing_bytes = std::min(task.missing_bytes,
-                                  holder.estimate_missing_bytes(task.pair_id, task.stored_bytes));
+    task.missing_bytes = std::min(task.missing_bytes, task.estimate_missing_bytes(holder));
   }
   queue_.make_ready(task, priority);
   has_changed_ = true;

@@ -94,6 +94,29 @@ Result<VolumePlacer::Pair> VolumePlacer::reserve_growth(const pb::ReserveGrowth&
   return Pair{nodes[0]->index, nodes[1]->index};
 }
 
+const Node* VolumePlacer::find_member_to_move(const pb::ReserveGrowth& request,
+                                              std::uint64_t needed_bytes) const {
+  if (request.size_bytes() == 0 || !check_reserve(request.added_bytes(), needed_bytes).ok())
+    return nullptr;
+  std::array<const Node*, 2> members{zone_.find_node(NodeId(request.primary_node_id())),
+                                     zone_.find_node(NodeId(request.mirror_node_id()))};
+  const std::array original_members = members;
+  const Node* first_moved = nullptr;
+  for (const std::size_t role : {1, 0}) {
+    if (members[role]->space.get_free_bytes() >= request.added_bytes()) continue;
+    const ZoneMap::FreeIndex& free_index = zone_.get_free_index();
+    const auto target = std::ranges::find_if(free_index, [&](const auto& entry) {
+      const Node& node = zone_.get_node(entry.second);
+      return node.rack != members[1 - role]->rack &&
+             std::ranges::count(original_members, &node) == 0;
+    });
+    if (target == free_index.end() || target->first < request.size_bytes()) return nullptr;
+    if (first_moved == nullptr) first_moved = members[role];
+    members[role] = &zone_.get_node(target->second);
+  }
+  return first_moved;
+}
+
 Status VolumePlacer::check_reserve(std::uint64_t size_bytes, std::uint64_t needed_bytes) const {
   if (zone_.has_room(2 * size_bytes + needed_bytes, policy_.recovery_reserve)) return {};
   const auto reserve_bytes = static_cast<std::uint64_t>(policy_.recovery_reserve *

@@ -22,6 +22,10 @@ class VolumePlacer {
   Result<Pair> place_volume(const pb::PlaceVolume& request, std::uint64_t needed_bytes, Time now);
   Result<Pair> reserve_growth(const pb::ReserveGrowth& request, std::uint64_t needed_bytes,
                               Time now);
+  // A member that lacks room for the growth, if there are other nodes for all that do. Otherwise
+  // null.
+  [[nodiscard]] const Node* find_member_to_move(const pb::ReserveGrowth& request,
+                                                std::uint64_t needed_bytes) const;
 
  private:
   [[nodiscard]] Status check_reserve(std::uint64_t size_bytes, std::uint64_t needed_bytes) const;

@@ -9,12 +9,43 @@ namespace bulkhead::placement {
 namespace {
 
 constexpr std::size_t kCorrelatedServerCount = 3;
+constexpr Duration kRecentWriteTime = std::chrono::minutes(30);
 // How long an outage counts against a node.
 constexpr Duration kOutageMemory = std::chrono::minutes(2);
 
 void sort_unique(std::vector<NodeIndex>& indexes) {
   std::ranges::sort(indexes);
   indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
+}
+
+Candidate to_candidate(const pb::CandidateReport& report) {
+  return {PairId(report.volume_id()), report.size_bytes(),  report.stored_bytes(),
+          report.watermark(),         report.is_complete(), report.is_standby()};
+}
+
+Candidate to_candidate(const pb::CachedCopyReport& report) {
+  // Without a watermark nothing of it can be reused.
+  return {PairId(report.volume_id()), report.size_bytes(),
+          report.watermark() == 0 ? 0 : report.stored_bytes(), report.watermark()};
+}
+
+template <typename Reports>
+void replace_copies(const Node& node, std::vector<Candidate>& copies, ZoneMap::HolderIndex& holders,
+                    const Reports& reports) {
+  for (const Candidate& copy : copies) holders.erase({copy.pair_id, node.index});
+  copies.clear();
+  for (const auto& report : reports) {
+    holders.emplace(copies.emplace_back(to_candidate(report)).pair_id, node.index);
+  }
+  std::ranges::sort(copies, {}, &Candidate::pair_id);
+}
+
+void append_holders(const ZoneMap::HolderIndex& index, PairId pair_id,
+                    std::vector<NodeIndex>& holders) {
+  for (auto holder = index.lower_bound({pair_id, 0});
+       holder != index.end() && holder->first == pair_id; ++holder) {
+    holders.push_back(holder->second);
+  }
 }
 
 }  // namespace
@@ -58,6 +89,16 @@ void ZoneMap::set_registered_nodes(std::span<const pb::NodeDescription> descript
   for (const Node& node : nodes_) index_space(node);
 }
 
+void ZoneMap::sum_server_bandwidths() {
+  std::vector<std::uint64_t> bandwidths(servers_.get_size());
+  for (const Node& node : nodes_) {
+    if (node.is_registered) bandwidths[node.server] += node.get_bandwidth();
+  }
+  for (Node& node : nodes_) {
+    node.server_bandwidth = node.is_registered ? bandwidths[node.server] : node.get_bandwidth();
+  }
+}
+
 void ZoneMap::set_server_modes(const std::map<std::string, ServerMode>& modes) {
   if (modes == server_modes_) return;
   server_modes_ = modes;
@@ -75,7 +116,7 @@ void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
   }
   node.space.apply_report(report, now);
   if (report.has_inventory()) apply_inventory(node, report.inventory(), now);
-  apply_candidates(node, report);
+  replace_copies(node, node.candidates, candidate_holders_, report.candidates());
   set_unreachable_nodes(node, intern_nodes(report.unreachable_node_ids()), now);
   node.slow_nodes = intern_nodes(report.slow_node_ids());
   slow_node_detector_.sample_load(node, report, now);
@@ -104,31 +145,25 @@ void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time n
                              .writes_per_second = static_cast<float>(
                                  static_cast<double>(replica.write_count()) / elapsed_seconds),
                              .is_primary = replica.is_primary()});
+    ReportedReplica& added = node.replicas.back();
+    added.last_sequence = replica.last_sequence();
+    if (replica.write_count() > 0) {
+      added.written_at = now;
+    } else if (const ReportedReplica* earlier = find_by_pair_id(previous, added.pair_id)) {
+      added.written_at = earlier->written_at;
+    }
     node.peers.push_back(peer);
     node.primary_excess += replica.is_primary() ? 1 : -1;
   }
   std::ranges::sort(node.replicas, {}, &ReportedReplica::pair_id);
   sort_unique(node.peers);
+  replace_copies(node, node.cached_copies, cache_holders_, inventory.cached_copies());
   const auto get_key = [](const ReportedReplica& item) {
     return std::pair(item.pair_id, item.epoch);
   };
   if (previous.empty() || !std::ranges::equal(previous, node.replicas, {}, get_key, get_key)) {
     changed_nodes_.insert(node.index);
   }
-}
-
-void ZoneMap::apply_candidates(Node& node, const pb::NodeReport& report) {
-  for (const Candidate& candidate : node.candidates) {
-    candidate_holders_.erase({candidate.pair_id, node.index});
-  }
-  node.candidates.clear();
-  for (const pb::CandidateReport& candidate : report.candidates()) {
-    node.candidates.push_back({PairId(candidate.volume_id()), candidate.size_bytes(),
-                               candidate.stored_bytes(), candidate.is_complete(),
-                               candidate.is_standby()});
-    candidate_holders_.emplace(candidate.volume_id(), node.index);
-  }
-  std::ranges::sort(node.candidates, {}, &Candidate::pair_id);
 }
 
 std::vector<NodeIndex> ZoneMap::intern_nodes(
@@ -279,11 +314,21 @@ std::vector<const ReportedReplica*> ZoneMap::list_replicas_in_shared_rack(const 
 
 std::vector<NodeIndex> ZoneMap::find_candidate_holders(PairId pair_id) const {
   std::vector<NodeIndex> holders;
-  for (auto holder = candidate_holders_.lower_bound({pair_id, 0});
-       holder != candidate_holders_.end() && holder->first == pair_id; ++holder) {
-    holders.push_back(holder->second);
-  }
+  append_holders(candidate_holders_, pair_id, holders);
   return holders;
+}
+
+std::vector<NodeIndex> ZoneMap::find_copy_holders(PairId pair_id) const {
+  std::vector<NodeIndex> holders = find_candidate_holders(pair_id);
+  append_holders(cache_holders_, pair_id, holders);
+  return holders;
+}
+
+// Only a primary is sure to count the writes, and the roles may have changed.
+bool ZoneMap::is_recently_written(const ReportedReplica& replica, Time now) const {
+  const ReportedReplica* other = nodes_[replica.peer].find_replica(replica.pair_id);
+  return is_recent(replica.written_at, kRecentWriteTime, now) ||
+         (other != nullptr && is_recent(other->written_at, kRecentWriteTime, now));
 }
 
 }  // namespace bulkhead::placement

@@ -36,12 +36,15 @@ class ZoneMap {
  public:
   // (free bytes, node), most free first.
   using FreeIndex = absl::btree_set<std::pair<std::uint64_t, NodeIndex>, std::greater<>>;
+  using HolderIndex = absl::btree_set<std::pair<PairId, NodeIndex>>;
 
   // Adds the node if it is unknown. References to nodes stay valid.
   Node& intern_node(NodeId id) { return nodes_[intern_index(id)]; }
   Node& describe_node(const pb::NodeDescription& description);
   // Nodes that are missing from `descriptions` were replaced or removed.
   void set_registered_nodes(std::span<const pb::NodeDescription> descriptions);
+  // Sets each node's server_bandwidth. Call after the two functions above.
+  void sum_server_bandwidths();
   void set_server_modes(const std::map<std::string, ServerMode>& modes);
 
   void apply_report(Node& node, const pb::NodeReport& report, Time now);
@@ -75,6 +78,10 @@ class ZoneMap {
       const Node& node) const;
   // The nodes that hold a candidate of the volume.
   [[nodiscard]] std::vector<NodeIndex> find_candidate_holders(PairId pair_id) const;
+  // Those, and the nodes that hold a cached copy of it.
+  [[nodiscard]] std::vector<NodeIndex> find_copy_holders(PairId pair_id) const;
+  // Whether the volume is in use, and so will probably be written again soon.
+  [[nodiscard]] bool is_recently_written(const ReportedReplica& replica, Time now) const;
 
   // These three cover the nodes that accept new replicas.
   [[nodiscard]] const FreeIndex& get_free_index() const { return free_index_; }
@@ -107,7 +114,6 @@ class ZoneMap {
 
   NodeIndex intern_index(NodeId id);
   void apply_inventory(Node& node, const pb::Inventory& inventory, Time now);
-  void apply_candidates(Node& node, const pb::NodeReport& report);
   void set_unreachable_nodes(Node& node, std::vector<NodeIndex> indexes, Time now);
   std::vector<NodeIndex> intern_nodes(const google::protobuf::RepeatedField<std::uint64_t>& ids);
   void derive_health(Node& node, Time now);
@@ -119,7 +125,8 @@ class ZoneMap {
   NameTable servers_;
   NameTable tenants_;
   std::map<std::string, ServerMode> server_modes_;
-  absl::btree_set<std::pair<PairId, NodeIndex>> candidate_holders_;
+  HolderIndex candidate_holders_;
+  HolderIndex cache_holders_;
   SlowNodeDetector slow_node_detector_;
 
   std::vector<IndexedSpace> indexed_spaces_;

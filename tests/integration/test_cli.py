@@ -191,7 +191,7 @@ def test_server_is_maintained_drained_and_removed(cluster):
         return {entry["name"]: entry["mode"] for entry in servers}
 
     assert "no server" in cli.run_failing("server", "drain", "absent", "--zone", "a")
-    cli.run("server", "maintenance", server, "--zone", "a")
+    cli.run("server", "maintenance", server, "--zone", "a", "--restart-only")
     assert cluster.get_volume("volume")["mirror"] == server
     assert get_modes()[server] == "maintenance"
     cli.run("server", "resume", server, "--zone", "a")

@@ -56,7 +56,7 @@ def wait_for_exit(cluster, server):
 def test_read_repairs_a_bad_block_instead_of_returning_it(start_cluster):
     cluster, volume, handle = start_cluster_with_data(start_cluster)
     # This moves the primary's role back to the damaged replica after any failover.
-    cluster.cli.run("server", "maintenance", volume["mirror"], "--zone", "a")
+    cluster.cli.run("server", "maintenance", volume["mirror"], "--zone", "a", "--restart-only")
     corrupt_block(cluster, volume["primary"])
 
     def read_and_count_repairs():

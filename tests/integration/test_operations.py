@@ -38,7 +38,8 @@ def test_added_server_takes_a_share_of_the_space(start_cluster):
 def test_resumed_server_gets_primaries_back(start_cluster):
     cluster = start_cluster(servers_per_zone=2, set=["placement.rebalance_delay=1s"])
     with start_load(cluster, attach_volumes(cluster, 12)) as load:
-        server = cluster.cli.run("server", "maintenance", "a-server-1", "--zone", "a")
+        server = cluster.cli.run(
+            "server", "maintenance", "a-server-1", "--zone", "a", "--restart-only")
         assert (server["primary_count"], server["mirror_count"]) == (0, 12)
         cluster.cli.run("server", "resume", "a-server-1", "--zone", "a")
         wait_until(lambda: 4 <= list_servers(cluster)["a-server-1"]["primary_count"] <= 8,

@@ -78,7 +78,7 @@ def test_maintenance_hands_over_primaries_without_copying(cluster, budget):
     volumes = create_attached_volumes(cluster, 12, 16 * MIB)
     server = get_members(cluster, 0)[0]
     with TenantLoad(cluster, volumes, iops=1000, prefill="1MiB") as load:
-        cluster.cli.run("server", "maintenance", server, "--zone", "a")
+        cluster.cli.run("server", "maintenance", server, "--zone", "a", "--restart-only")
         wait_until(
             lambda: all(get_members(cluster, index)[0] != server for index in range(len(volumes))),
             f"{server} is the primary of no volume")

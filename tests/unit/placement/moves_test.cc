@@ -88,6 +88,29 @@ TEST_F(MovesTest, MaintenanceHandsOverPrimariesAndDelaysIdleCopies) {
   EXPECT_GE(get_primary_count(0), 7);
 }
 
+TEST_F(MovesTest, RebootMovesOnlyWrittenVolumesAndTheyReturnByDelta) {
+  auto& zone = create_zone();
+  create_volumes(60, kGiB, 1);
+  const auto written_ids = zone.get_servers()[0].pair_ids;
+  create_volumes(120, kGiB);
+  const auto all_ids = zone.get_servers()[0].pair_ids;
+  options_.settings.rebooting_servers = {FluidZone::get_server_name(0)};
+  set_mode(0, pb::SetServerMode::MAINTENANCE);
+  ASSERT_TRUE(zone.run_until([&] { return get_status().servers(0).is_prepared(); }, seconds(60)));
+  EXPECT_EQ(get_replica_count(0), all_ids.size() - written_ids.size());
+  const double copied_bytes = get_copied_bytes();
+
+  zone.set_server_up(0, false);
+  zone.run_for(seconds(120));
+  zone.set_server_up(0, true);
+  options_.settings.rebooting_servers.clear();
+  set_mode(0, pb::SetServerMode::IN_SERVICE);
+  zone.run_for(seconds(30));
+  EXPECT_EQ(zone.get_servers()[0].pair_ids, all_ids);
+  EXPECT_LT(get_copied_bytes() - copied_bytes, copied_bytes / 50);
+  for (const auto& volume : zone.get_volumes()) EXPECT_FALSE(zone.get_longest_stall(volume));
+}
+
 TEST_F(MovesTest, OnlyTheSlowServerIsEvacuated) {
   auto& zone = create_zone();
   create_volumes(120, 64 * kMiB, 10);

@@ -246,6 +246,23 @@ TEST_F(PlacementServiceTest, GrowthIsRefusedPastTheMembersFreeSpace) {
   EXPECT_EQ(call(controller_, request).status().code(), StatusCode::kResourceExhausted);
 }
 
+TEST_F(PlacementServiceTest, FullZoneRefusesAtOnceUnlessADeleteMayHaveFreedSpace) {
+  start_zone();
+  for (FakeNode& node : nodes_) node.get_report().set_provisioned_bytes(16 * kGiB);
+  world_.run_for(seconds(1));
+  pb::PlacementRequest request;
+  request.mutable_place_volume()->set_volume_id(1);
+  request.mutable_place_volume()->set_size_bytes(kGiB);
+  request.set_is_space_settled(true);
+  const Duration started_at = world_.get_time();
+  EXPECT_EQ(call(controller_, request).status().code(), StatusCode::kResourceExhausted);
+  EXPECT_LT(world_.get_time() - started_at, milliseconds(50));
+
+  for (FakeNode& node : nodes_) node.get_report().set_provisioned_bytes(0);
+  request.set_is_space_settled(false);
+  EXPECT_TRUE(call(controller_, request).ok());
+}
+
 TEST_F(PlacementServiceTest, AuthorizesCallsByRole) {
   start_zone();
   EXPECT_EQ(set_budget(controller_, "0").status().code(), StatusCode::kPermissionDenied);

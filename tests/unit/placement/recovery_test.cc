@@ -34,15 +34,54 @@ class RecoveryTest : public ZoneFixture {
   }
 };
 
-TEST_F(RecoveryTest, WaitingWriterIsCopiedAtOnceOverTheWholeLink) {
+TEST_F(RecoveryTest, WaitingWriterIsCopiedAtOnceAtNearlyTheLinkRate) {
   auto& zone = create_zone();
   const PairId id = create_volumes(1, kGiB, kBusyRate);
   zone.set_server_up(get_primary(id), false);
   zone.run_for(FluidZone::kDetectionTime + milliseconds(2));
   const pb::RecoveryEntry entry = get_status(id).entries(0);
-  EXPECT_EQ(entry.bytes_per_second(), options_.server_bandwidth);
-  EXPECT_NEAR(entry.estimated_seconds(), 0.86, 0.01);
-  EXPECT_TRUE(wait_until_healthy(milliseconds(930)));
+  EXPECT_EQ(entry.bytes_per_second(), options_.server_bandwidth * 95 / 100);
+  EXPECT_NEAR(entry.estimated_seconds(), 0.90, 0.01);
+  EXPECT_TRUE(wait_until_healthy(milliseconds(980)));
+}
+
+TEST_F(RecoveryTest, NodesOfOneServerShareItsWholeLink) {
+  options_.server_count = 96;
+  options_.nodes_per_server = options_.servers_per_rack = 8;
+  options_.server_bandwidth = kGiB / 8;
+  auto& zone = create_zone();
+  const PairId id = create_volumes(1, kGiB, kBusyRate);
+  zone.set_server_up(get_mirror(id), false);
+  EXPECT_TRUE(wait_until_healthy(FluidZone::kDetectionTime + milliseconds(1170)));
+
+  options_.server_count = 16;
+  options_.settings.budget.value = 1;
+  create_zone();
+  create_volumes(16, kGiB, kBusyRate);
+  for (int node = 0; node < 8; ++node) zone.add_server();
+  for (std::size_t node = 0; node < 8; ++node) zone.set_server_up(node, false);
+  EXPECT_TRUE(wait_until_healthy(seconds(25)));
+  EXPECT_LE(zone.get_meter().get_peak_bytes_per_second(), 0.951 * kGiB);
+}
+
+TEST_F(RecoveryTest, FormerMemberWithTheSmallestDeltaIsTheTarget) {
+  options_.settings.is_standby_enabled = false;
+  auto& zone = create_zone();
+  const PairId id = create_volumes(1, 8 * kGiB, 10);
+  std::size_t former_member = 0;
+  for (int round = 0; round < 2; ++round) {
+    const std::size_t earlier_member = std::exchange(former_member, get_mirror(id));
+    zone.set_server_up(former_member, false);
+    zone.run_for(seconds(30));
+    if (round == 1) zone.set_server_up(earlier_member, true);
+  }
+  zone.set_server_up(former_member, true);
+  zone.run_for(seconds(5));
+  const double copied_bytes = get_copied_bytes();
+  zone.set_server_up(get_mirror(id), false);
+  EXPECT_TRUE(wait_until_healthy(FluidZone::kDetectionTime + milliseconds(100)));
+  EXPECT_EQ(get_mirror(id), former_member);
+  EXPECT_LT(get_copied_bytes() - copied_bytes, 32 * kMiB);
 }
 
 TEST_F(RecoveryTest, IdleVolumeWaitsOutTheHoldDown) {

@@ -318,6 +318,30 @@ TEST_F(SharedRackTest, MoveOfVolumeThatOutgrowsItsTargetWaitsForSpace) {
   }
 }
 
+TEST_F(SharedRackTest, ResizeMovesTheFullMemberOnlyIfAnotherServerHasRoom) {
+  reports_[1].set_provisioned_bytes(kTiB);
+  run_for(seconds(1));
+  pb::ReserveGrowth request;
+  request.set_volume_id(kVolumeId);
+  request.set_primary_node_id(1);
+  request.set_mirror_node_id(2);
+  request.set_added_bytes(599 * kGiB);
+  request.set_size_bytes(600 * kGiB);
+  reports_[2].set_provisioned_bytes(500 * kGiB);
+  run_for(seconds(1));
+  EXPECT_EQ(scheduler_.reserve_growth(request, now_).code(), StatusCode::kResourceExhausted);
+
+  reports_[2].set_provisioned_bytes(0);
+  run_for(seconds(1));
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_EQ(scheduler_.reserve_growth(request, now_).code(), StatusCode::kUnavailable);
+    run_for(milliseconds(100));
+  }
+  const pb::Grants grants = scheduler_.issue_grants(0, 1, now_);
+  ASSERT_EQ(grants.copies_size(), 1);
+  EXPECT_EQ(grants.copies(0).replaced_node_id(), 2);
+}
+
 TEST_F(SharedRackTest, CancelsMoveOnceTheRacksDifferAgain) {
   restart_mirror_in_rack("rack-0");
   const pb::RecoveryStatus status = restart_mirror_in_rack("rack-1");
