@@ -155,7 +155,8 @@ def check_disks(run: Run) -> None:
         volume_id = f"vol-{server.zone}-0-{replica['volume_id']:016x}"
         if volume_id in listing.volumes and server.name in listing.get_members(volume_id):
             digests[volume_id].append(replica["digest"])
-        else:
+        # A cached copy reserves no space. Its server learns of a delete only within 30 s.
+        elif not replica["is_cached"]:
             leaked_replicas.append(f"{volume_id} on {server.name}")
     run.result.add_check("replicas on disk that no volume names", len(leaked_replicas))
     run.result.measures["leaked_replicas"] = leaked_replicas[:10]

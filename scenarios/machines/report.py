@@ -143,7 +143,7 @@ def evaluate_fault(zone: Zone, fault: Fault, links: Sequence[Any]) -> Any:
 
 def check_disks(directory: Path, members: dict[str, list[str]]) -> dict[str, int]:
     digests = {(replica["volume_id"], replica["server"]): replica["digest"]
-               for replica in read_records(directory, "digest")}
+               for replica in read_records(directory, "digest") if not replica.get("is_cached")}
     numbers = {int(volume_id[-16:], 16): names for volume_id, names in members.items()}
     pairs = [[digests.pop((number, name), None) for name in names]
              for number, names in numbers.items()]

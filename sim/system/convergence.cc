@@ -28,7 +28,8 @@ std::optional<Violation> check_space(const Zone& zone, const ServerHost& server)
   for (const PairId id : store.list_replicas()) {
     const pb::VolumeRecord& record = zone.get_volumes().at(get_volume_id(id)).back();
     const Replica* replica = node->get_replicas().find_replica(id);
-    const bool is_needed = record.primary_node_id() == store.get_node_id() ||
+    const bool is_cached = replica != nullptr && replica->is_cached();
+    const bool is_needed = is_cached || record.primary_node_id() == store.get_node_id() ||
                            record.mirror_node_id() == store.get_node_id() ||
                            (replica != nullptr && replica->get_record().is_standby());
     // A rebuild writes no tombstone, so it leaves a former member's replica of a deleted volume.
@@ -37,12 +38,12 @@ std::optional<Violation> check_space(const Zone& zone, const ServerHost& server)
       return Violation{"leaked_space",
                        fmt::format("{} holds volume {}", server.get_name(), record.volume_id())};
     }
-    expected_bytes += round_up(store.find_replica(id)->size, kChunkSize);
+    if (!is_cached) expected_bytes += round_up(store.find_replica(id)->size, kChunkSize);
   }
-  if (store.get_provisioned_bytes() == expected_bytes) return std::nullopt;
-  return Violation{"leaked_space",
-                   fmt::format("{} has {} provisioned bytes; expected {}", server.get_name(),
-                               store.get_provisioned_bytes(), expected_bytes)};
+  const std::uint64_t reserved_bytes = node->get_replicas().compute_reserved_bytes();
+  if (reserved_bytes == expected_bytes) return std::nullopt;
+  return Violation{"leaked_space", fmt::format("{} has {} reserved bytes; expected {}",
+                                               server.get_name(), reserved_bytes, expected_bytes)};
 }
 
 }  // namespace

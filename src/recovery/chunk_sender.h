@@ -8,14 +8,14 @@
 #include <utility>
 
 #include "protocol/peer.pb.h"
-#include "recovery/dirty_blocks.h"
+#include "recovery/copy_schedule.h"
 #include "recovery/disk_queue.h"
 #include "replication/replica.h"
 
 namespace bulkhead {
 
-// Turns the differences between a replica and a candidate into CopyData messages, and follows the
-// writes that the replica receives meanwhile. The replica must exist whenever a method is called.
+// Reads the steps of a CopySchedule and turns them into CopyData messages. The replica must exist
+// whenever a method is called.
 class ChunkSender final : public WriteObserver {
  public:
   struct Piece {
@@ -30,20 +30,21 @@ class ChunkSender final : public WriteObserver {
   virtual ~ChunkSender() = default;
 
   void observe_write(ByteRange range) override;
-  // Marks the chunks from `first_index` to the end of `candidate` whose versions differ.
-  void compare_chunks(std::uint64_t first_index, const pb::ChunkList& candidate);
+  [[nodiscard]] CopySchedule& get_schedule() { return schedule_; }
 
   // Queues reads until about `byte_limit` bytes are waiting to be taken. `queue` outlives the
   // store's completions.
   void read_ahead(std::uint64_t byte_limit, DiskQueue& queue);
   // The next message, in the order in which the candidate must apply them.
   std::optional<Piece> take_piece(std::uint64_t size_limit);
+  // A message that only raises the watermark, if everything is sent and it trails the commits.
+  std::optional<Piece> take_progress();
 
-  // Whether the next piece holds a write that is not committed, and so would carry no version.
-  [[nodiscard]] bool is_next_piece_uncommitted() const;
-  [[nodiscard]] bool is_finished() const { return dirty_.is_empty() && reads_.empty(); }
+  [[nodiscard]] bool is_finished() const { return schedule_.is_finished() && reads_.empty(); }
+  // Of the whole volume, once the candidate has all pieces so far.
+  [[nodiscard]] Sequence get_sent_watermark() const { return sent_watermark_; }
   [[nodiscard]] std::uint64_t get_remaining_bytes() const {
-    return dirty_.get_byte_count() + read_ahead_bytes_;
+    return schedule_.estimate_remaining_bytes() + read_ahead_bytes_;
   }
   // The bytes of the writes since the previous call.
   std::uint64_t take_written_bytes() { return std::exchange(written_bytes_, 0); }
@@ -52,27 +53,29 @@ class ChunkSender final : public WriteObserver {
 
  private:
   struct ChunkRead {
-    std::uint64_t index = 0;
+    CopySchedule::Step step;
     DirtyBlocks::Mask mask = 0;  // What is still to be sent.
     bool clears_chunk = false;
-    Sequence version;  // When the read began.
+    Sequence version;  // When the read began. 0 if the chunk held no data.
     ByteRange range;
     std::optional<ReadResult> content;
   };
 
-  void visit_chunks(std::uint64_t first_index, std::uint64_t end_index,
-                    absl::AnyInvocable<void(const ChunkVersion&)> visit) const;
   bool start_read(const std::shared_ptr<ChunkRead>& read, DiskQueue& queue);
   static void skip_zero_blocks(ChunkRead& read);
-  [[nodiscard]] bool is_version_reliable(const ChunkRead& read) const;
+  void add_payload(ChunkRead& read, std::uint64_t size_limit, Piece& piece);
+  void set_progress(Watermarks::Span progress, Piece& piece);
+  [[nodiscard]] Sequence find_max_sequence(const ChunkRead& read) const;
+  [[nodiscard]] bool is_version_exact(const ChunkRead& read) const;
 
   Store& store_;
   PairId pair_id_;
   Callback on_readable_;
-  DirtyBlocks dirty_;
+  CopySchedule schedule_;
   std::deque<std::shared_ptr<ChunkRead>> reads_;
   std::uint64_t read_ahead_bytes_ = 0;
   std::uint64_t written_bytes_ = 0;
+  Sequence sent_watermark_;
   absl::btree_set<std::uint64_t> bad_blocks_;
 };
 

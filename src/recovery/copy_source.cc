@@ -17,6 +17,9 @@ constexpr std::uint64_t kMaxWindowSize = 16 * kMiB;
 constexpr Duration kMoveWindowDuration = milliseconds(5);
 constexpr std::uint64_t kMinMoveWindowSize = 2 * kChunkSize;
 constexpr std::uint64_t kMaxReadAheadSize = 4 * kMiB;
+// What one turn of the event loop sends.
+constexpr std::uint64_t kMaxTurnSize = kMiB;
+constexpr std::uint64_t kMaxTurnPieceCount = 128;
 // A volume that is being written is sealed when the rest takes no longer than this.
 constexpr Duration kFinalPassDuration = milliseconds(10);
 // A writer that outruns the grant is sealed anyway, after this many times the stored bytes.
@@ -24,7 +27,6 @@ constexpr std::uint64_t kMaxPassCount = 4;
 constexpr Duration kRepairTimeout = std::chrono::seconds(3);
 constexpr Duration kRetryDelay = milliseconds(200);
 constexpr Duration kPollInterval = milliseconds(100);
-constexpr Duration kCommitPollInterval = milliseconds(2);
 constexpr Duration kWriteRateInterval = milliseconds(900);
 
 }  // namespace
@@ -84,6 +86,10 @@ Pacer* CopySource::find_remirror_pacer() {
 
 bool CopySource::has_sent_everything() const { return !next_piece_ && sender_->is_finished(); }
 
+bool CopySource::is_reusing_data() const {
+  return is_begun_as_standby_ || sender_->get_schedule().is_reusing_data();
+}
+
 bool CopySource::is_obsolete() const {
   const Replica* replica = find_replica();
   if (replica == nullptr || !replica->has_peer(NodeId(grant_.replaced_node_id())) ||
@@ -135,7 +141,11 @@ pb::CopyReport CopySource::get_report() const {
   return report;
 }
 
+// The earliest request wins.
 void CopySource::schedule_step(Duration delay) {
+  const Time due_at = context_.runtime.get_time() + delay;
+  if (step_timer_.is_pending() && step_due_at_ <= due_at) return;
+  step_due_at_ = due_at;
   step_timer_.start(delay, [this] { run_step(); });
 }
 
@@ -153,12 +163,12 @@ void CopySource::run_step() {
     }
   }
   // A target with a slow disk answers pings, which must not stop the failure detector for good.
-  if (state_ == State::kListing || state_ == State::kFinishing || unacknowledged_bytes_ > 0) {
+  if (is_list_requested_ || state_ == State::kFinishing || unacknowledged_bytes_ > 0) {
     link_->expect_reply();
     schedule_step(kPollInterval);
   }
   if (state_ == State::kIdle) begin_copy(replica);
-  if (state_ >= State::kListing && state_ <= State::kSealed) send_data();
+  if (state_ >= State::kCopying && state_ <= State::kSealed) send_data();
   if (state_ == State::kCopying && should_seal(replica) && !wait_for_repairs(replica)) {
     seal_epoch(replica);
   }
@@ -189,7 +199,7 @@ void CopySource::finish_copy(Replica& replica) {
   finish.set_last_sequence(replica.get_stored().last_sequence);
   *finish.mutable_cutover() = replica.get_record().pending_cutover();
   finish.set_writer_number(replica.get_record().writer_number());
-  finish.set_is_freshly_read(!is_reusing_data_);
+  finish.set_is_freshly_read(!is_reusing_data());
   send_message(message);
   set_state(State::kFinishing);
 }
@@ -202,14 +212,18 @@ void CopySource::begin_copy(Replica& replica) {
   copy_id_ = context_.runtime.get_random();
   begun_size_ = replica.get_stored().size;
   is_begun_as_standby_ = grant_.purpose() == pb::CopyGrant::STANDBY;
-  is_reusing_data_ = is_begun_as_standby_;
   sender_ = std::make_unique<ChunkSender>(context_.store, pair_id_, [this] { schedule_step(); });
   replica.add_write_observer(sender_.get());
   pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
-  *message.mutable_begin_copy()->mutable_config() = replica.get_config();
-  message.mutable_begin_copy()->set_is_standby(is_begun_as_standby_);
-  *message.mutable_begin_copy()->mutable_history() = replica.get_history().get_list();
+  pb::BeginCopy& begin = *message.mutable_begin_copy();
+  *begin.mutable_config() = replica.get_config();
+  begin.set_is_standby(is_begun_as_standby_);
+  *begin.mutable_history() = replica.get_history().get_list();
+  begin.set_last_sequence(replica.get_stored().last_sequence);
+  begin.set_committed_sequence(replica.get_stored().committed_sequence);
+  begin.set_oldest_listable_sequence(replica.get_stored().oldest_listable_sequence);
   send_message(message);
+  is_list_requested_ = true;
   state_ = State::kListing;
 }
 
@@ -226,31 +240,25 @@ void CopySource::send_data() {
   const std::uint64_t window_size = compute_window_size();
   const bool is_background =
       grant_.purpose() != pb::CopyGrant::REMIRROR && state_ < State::kSealing;
-  while (has_grant() && unacknowledged_bytes_ < window_size) {
+  sender_->get_schedule().list_changes();
+  request_dirty_list();
+  const std::uint64_t turn_end = sent_bytes_ + kMaxTurnSize;
+  for (std::uint64_t count = 0; has_grant() && unacknowledged_bytes_ < window_size; ++count) {
+    if (count == kMaxTurnPieceCount || sent_bytes_ >= turn_end) return schedule_step();
     const Time now = context_.runtime.get_time();
-    // Data waits for the whole list, which must describe the candidate as the copy found it.
-    if (state_ != State::kListing) {
-      sender_->read_ahead(std::min(window_size, kMaxReadAheadSize),
-                          context_.read_queues.select_queue(is_background));
-    }
+    sender_->read_ahead(std::min(window_size, kMaxReadAheadSize),
+                        context_.read_queues.select_queue(is_background));
     if (!next_piece_) {
-      if (should_wait_for_commit()) return schedule_step(kCommitPollInterval);
-      next_piece_ = sender_->take_piece(pacer_.get_piece_size());
-      if (next_piece_) {
-        add_origins(next_piece_->header);
-        pacer_.charge_message(next_piece_->get_size(), now);
-      }
+      next_piece_ = take_piece();
+      if (!next_piece_) return;
+      add_origins(next_piece_->header);
+      pacer_.charge_message(next_piece_->get_size(), now);
     }
-    if (!next_piece_ && !needs_chunk_list_) return;
     if (const Duration delay = pacer_.get_delay(now);
         delay > Duration::zero() && !is_bug_injected("ignore_grant_rate")) {
       return schedule_step(std::min(delay, kPollInterval));
     }
     pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
-    if (std::exchange(needs_chunk_list_, false)) {
-      message.set_list_chunks_from(listed_end_index_);
-      return send_message(message);
-    }
     ChunkSender::Piece piece = *std::exchange(next_piece_, std::nullopt);
     unacknowledged_bytes_ += unacknowledged_sizes_.emplace_back(piece.get_size());
     sent_bytes_ += piece.payload.size();
@@ -268,10 +276,31 @@ void CopySource::add_origins(pb::CopyData& data) {
   }
 }
 
-// The other member would have to copy every chunk that a standby holds without a version.
-bool CopySource::should_wait_for_commit() const {
-  return grant_.purpose() == pb::CopyGrant::STANDBY && find_replica()->is_paired() &&
-         sender_->is_next_piece_uncommitted();
+void CopySource::request_dirty_list() {
+  const std::optional<std::uint64_t> index = sender_->get_schedule().find_needed_list();
+  if (!index || is_list_requested_ || !has_grant()) return;
+  if (const Duration delay = pacer_.get_delay(context_.runtime.get_time());
+      delay > Duration::zero()) {
+    return schedule_step(std::min(delay, kPollInterval));
+  }
+  pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
+  message.set_list_chunks_from(*index);
+  send_message(message);
+  is_list_requested_ = true;
+}
+
+std::optional<ChunkSender::Piece> CopySource::take_piece() {
+  auto piece = sender_->take_piece(pacer_.get_piece_size());
+  if (piece || grant_.purpose() != pb::CopyGrant::STANDBY || !sender_->is_finished() ||
+      sender_->get_sent_watermark() >= find_replica()->get_stored().last_sequence) {
+    return piece;
+  }
+  // The last writes of an idle volume are committed after they have been sent.
+  schedule_step(kPollInterval);
+  const Time now = context_.runtime.get_time();
+  if (now < next_progress_at_) return std::nullopt;
+  next_progress_at_ = now + kPollInterval;
+  return sender_->take_progress();
 }
 
 bool CopySource::should_seal(const Replica& replica) {
@@ -286,7 +315,10 @@ bool CopySource::should_seal(const Replica& replica) {
     return replica.is_degraded() && has_sent_everything();
   }
   if (sent_bytes_ > kMaxPassCount * context_.store.get_stored_bytes(pair_id_)) return true;
-  if (sender_->get_remaining_bytes() > pacer_.get_bytes_per(kFinalPassDuration)) return false;
+  if (!sender_->get_schedule().is_listed() ||
+      sender_->get_remaining_bytes() > pacer_.get_bytes_per(kFinalPassDuration)) {
+    return false;
+  }
   // The writers would also wait for the candidate's backlog, which may be a whole window.
   if (!first_pass_count_) first_pass_count_ = acknowledged_count_ + unacknowledged_sizes_.size();
   return acknowledged_count_ >= *first_pass_count_;
@@ -308,7 +340,7 @@ bool CopySource::wait_for_repairs(const Replica& replica) {
 void CopySource::seal_epoch(Replica& replica) {
   BULKHEAD_CHECK(state_ == State::kCopying && context_.replicas.is_trusted(replica), "pair {:016x}",
                  pair_id_);
-  if (is_reusing_data_ && !is_bug_injected("skip_audit"))
+  if (is_reusing_data() && !is_bug_injected("skip_audit"))
     context_.replicas.set_audit(replica, pb::AUDIT_READING);
   sealed_epoch_ = replica.get_epoch();
   context_.replicas.seal_replica(replica);
@@ -337,9 +369,9 @@ void CopySource::handle_message(const pb::PeerMessage& message) {
     failure_ = message.copy_failure();
     return restart_copy(kRetryDelay);
   }
-  if (message.has_chunk_list() && state_ == State::kListing) {
-    handle_chunk_list(message.chunk_list());
-  } else if (message.has_copy_completed() && state_ == State::kFinishing) {
+  if (message.has_chunk_list() && is_list_requested_)
+    return handle_chunk_list(message.chunk_list());
+  if (message.has_copy_completed() && state_ == State::kFinishing) {
     complete_copy();
   }
   for (; acknowledged_count_ < message.copied_count() && !unacknowledged_sizes_.empty();
@@ -352,11 +384,11 @@ void CopySource::handle_message(const pb::PeerMessage& message) {
 
 void CopySource::handle_chunk_list(const pb::ChunkList& list) {
   failure_.reset();
-  is_reusing_data_ |= list.indexes_size() > 0;
+  is_list_requested_ = false;
   pacer_.charge_message(list.ByteSizeLong(), context_.runtime.get_time());
-  sender_->compare_chunks(std::exchange(listed_end_index_, list.end_index()), list);
-  needs_chunk_list_ = listed_end_index_ < round_up(begun_size_, kChunkSize) / kChunkSize;
-  if (!needs_chunk_list_) set_state(State::kCopying);
+  if (!sender_->get_schedule().add_candidate_list(list)) return restart_copy(kRetryDelay);
+  if (state_ == State::kListing) set_state(State::kCopying);
+  schedule_step();
 }
 
 void CopySource::handle_link_change(const PeerLink& link) {
@@ -373,8 +405,7 @@ void CopySource::restart_copy(Duration delay) {
   attempt_scope_.cancel();
   sender_.reset();
   next_piece_.reset();
-  listed_end_index_ = 0;
-  needs_chunk_list_ = false;
+  is_list_requested_ = false;
   unacknowledged_sizes_.clear();
   unacknowledged_bytes_ = 0;
   acknowledged_count_ = 0;

@@ -27,7 +27,7 @@ struct CopyContext {
 };
 
 // Copies one replica to one candidate at the granted rate, seals the epoch, and has the candidate
-// completed ("Copy and cutover" in docs/replication.md).
+// completed (docs/copies.md).
 class CopySource {
  public:
   CopySource(CopyContext& context, const Replica& replica, const pb::CopyGrant& grant);
@@ -60,20 +60,23 @@ class CopySource {
   [[nodiscard]] Replica* find_replica() const;
   [[nodiscard]] bool has_grant() const;
   [[nodiscard]] bool has_sent_everything() const;
+  // Whether the candidate keeps data that this attempt does not read and send shortly before.
+  [[nodiscard]] bool is_reusing_data() const;
   void sample_write_rate();
   void run_step();
   void begin_copy(Replica& replica);
   [[nodiscard]] std::uint64_t compute_window_size() const;
   void send_data();
   void add_origins(pb::CopyData& data);
-  [[nodiscard]] bool should_wait_for_commit() const;
+  void request_dirty_list();
+  std::optional<ChunkSender::Piece> take_piece();
   [[nodiscard]] bool should_seal(const Replica& replica);
   bool wait_for_repairs(const Replica& replica);
   void seal_epoch(Replica& replica);
   void finish_copy(Replica& replica);
   void complete_copy();
   void handle_chunk_list(const pb::ChunkList& list);
-  // Forgets the progress, which the next attempt recovers from the candidate's chunk versions.
+  // Forgets the progress, which the next attempt recovers from the candidate's watermarks.
   void restart_copy(Duration delay);
   void set_state(State state);
   void send_message(const pb::PeerMessage& message, Buffer payload = {});
@@ -96,8 +99,8 @@ class CopySource {
   std::unique_ptr<ChunkSender> sender_;
   CallbackScope attempt_scope_;
   std::optional<ChunkSender::Piece> next_piece_;
-  std::uint64_t listed_end_index_ = 0;
-  bool needs_chunk_list_ = false;
+  bool is_list_requested_ = false;
+  Time next_progress_at_ = Time::min();
   std::deque<std::uint64_t> unacknowledged_sizes_;
   std::uint64_t unacknowledged_bytes_ = 0;
   std::uint64_t acknowledged_count_ = 0;
@@ -105,9 +108,8 @@ class CopySource {
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t written_bytes_per_second_ = 0;
   Time write_rate_sampled_at_;
-  // Whether the candidate keeps data that this attempt does not read and send shortly before.
-  bool is_reusing_data_ = false;
   std::optional<Time> repair_deadline_;
+  Time step_due_at_;
   Timer step_timer_;
 };
 

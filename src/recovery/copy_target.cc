@@ -12,10 +12,12 @@
 namespace bulkhead {
 namespace {
 
-constexpr std::size_t kChunkListSize = 1024;
 constexpr Duration kReclaimInterval = std::chrono::seconds(2);
-// Long enough for a copy to resume after a failover or a change of the placement leader.
-constexpr Duration kCandidateLifetime = std::chrono::seconds(15);
+// A stopped copy keeps its reservation through a failover or a change of the placement leader.
+constexpr Duration kReservationLifetime = std::chrono::seconds(15);
+// The controller tells only members of a tombstone, and a rebuild of etcd may lose it.
+constexpr Duration kCacheQueryInterval = std::chrono::seconds(30);
+constexpr Duration kCacheLifetime = std::chrono::hours(24);
 constexpr Duration kProbeInterval = std::chrono::seconds(10);
 
 }  // namespace
@@ -49,7 +51,7 @@ void CopyTarget::apply_message(CopyInbox::Entry& entry) {
   bool is_accepted = replica != nullptr;
   if (is_accepted) candidates_.at(replica->get_id()).idle_since = runtime_.get_time();
   if (is_accepted && message.has_list_chunks_from()) {
-    send_chunk_list(*replica, message.list_chunks_from());
+    start_chunk_list(*replica, message.list_chunks_from());
   } else if (is_accepted && message.has_copy_data()) {
     is_accepted = install_data(*replica, entry);
   } else if (is_accepted) {
@@ -75,11 +77,13 @@ void CopyTarget::begin_copy(NodeId sender, const pb::PeerMessage& message) {
     const bool is_full = absl::IsResourceExhausted(replica.status());
     return send_failure(sender, message, is_full ? pb::COPY_NO_SPACE : pb::COPY_REFUSED);
   }
-  candidates_[PairId(config.volume_id())] = {.instance = (*replica)->get_instance(),
-                                             .source = sender,
-                                             .copy_id = message.exchange_id(),
-                                             .idle_since = runtime_.get_time()};
-  send_chunk_list(**replica, 0);
+  candidates_[PairId(config.volume_id())] = {
+      .instance = (*replica)->get_instance(),
+      .source = sender,
+      .copy_id = message.exchange_id(),
+      .is_source_of_level1 = !message.begin_copy().has_last_sequence(),
+      .idle_since = runtime_.get_time()};
+  start_chunk_list(**replica, 0);
 }
 
 Replica* CopyTarget::find_copy_replica(PairId id, NodeId source, std::uint64_t copy_id) {
@@ -92,24 +96,40 @@ Replica* CopyTarget::find_copy_replica(PairId id, NodeId source, std::uint64_t c
   return is_owner ? replica : nullptr;
 }
 
-void CopyTarget::send_chunk_list(const Replica& replica, std::uint64_t first_index) {
-  const Candidate& candidate = candidates_.at(replica.get_id());
-  pb::PeerMessage message = make_peer_message(replica.get_id(), candidate.copy_id);
-  pb::ChunkList& list = *message.mutable_chunk_list();
-  const auto chunks = store_.list_chunks(replica.get_id(), first_index, kChunkListSize);
-  for (const ChunkVersion& chunk : chunks) {
-    list.add_indexes(chunk.index);
-    const bool has_bad_block =
-        !store_.list_bad_blocks(replica.get_id(), {chunk.index * kChunkSize, kChunkSize}, 1)
-             .empty();
-    list.add_versions(has_bad_block ? kUnknownVersion : chunk.version);
+void CopyTarget::start_chunk_list(const Replica& replica, std::uint64_t first_index) {
+  candidates_.at(replica.get_id()).lister = std::make_shared<DirtyChunkLister>(
+      store_, replica.get_id(), replica.get_watermarks(), first_index);
+  continue_chunk_list(replica.get_id(), first_index == 0);
+}
+
+void CopyTarget::continue_chunk_list(PairId id, bool is_first_list) {
+  Candidate& candidate = candidates_.at(id);
+  const Replica* replica = find_copy_replica(id, candidate.source, candidate.copy_id);
+  if (replica == nullptr) return;
+  if (!candidate.lister->is_ready()) {
+    return candidate.lister->list_page(
+        [this, id, is_first_list] { continue_chunk_list(id, is_first_list); });
   }
-  list.set_end_index(chunks.size() == kChunkListSize ? chunks.back().index + 1
-                                                     : kMaxVolumeSize / kChunkSize);
+  pb::PeerMessage message = make_peer_message(id, candidate.copy_id);
+  pb::ChunkList& list = *message.mutable_chunk_list() = candidate.lister->take_list();
+  if (is_first_list) *list.mutable_watermarks() = replica->get_watermarks().encode();
+  if (candidate.is_source_of_level1) {
+    list.mutable_versions()->Resize(list.indexes_size(), kUnknownVersion);
+  }
   inbound_.send(candidate.source, message);
 }
 
-bool CopyTarget::install_data(const Replica& replica, CopyInbox::Entry& entry) {
+// A chunk's version is what makes it dirty, so it may fall only with the last of its dirty blocks.
+Sequence CopyTarget::choose_version(PairId id, const pb::CopyData& data) const {
+  if (!data.has_max_sequence())
+    return data.has_version() ? Sequence(data.version()) : kUnknownVersion;
+  const Sequence version(data.max_sequence());
+  if (!data.is_chunk_continued() || is_bug_injected("first_piece_cleans_chunk")) return version;
+  const Sequence own_version = store_.get_chunk_version(id, data.offset() / kChunkSize);
+  return data.clears_chunk() || own_version == 0 ? kUnknownVersion : std::max(own_version, version);
+}
+
+bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
   BULKHEAD_CHECK(replica.get_record().is_candidate() && replica.get_record().completed_epoch() == 0,
                  "pair {:016x}", replica.get_id());
   const pb::CopyData& data = entry.message.copy_data();
@@ -122,10 +142,12 @@ bool CopyTarget::install_data(const Replica& replica, CopyInbox::Entry& entry) {
     return false;
   }
   const std::uint64_t index = range.offset / kChunkSize;
-  if (data.clears_chunk() && store_.get_chunk_version(replica.get_id(), index) != 0) {
-    store_.install_blocks(replica.get_id(), index * kChunkSize, {}, Sequence());
+  const Sequence version = choose_version(replica.get_id(), data);
+  if (data.clears_chunk() && payload.size() < kChunkSize) {
+    // A crash may keep the cleared chunk without the payload.
+    store_.install_blocks(replica.get_id(), index * kChunkSize, {},
+                          payload.empty() ? version : kUnknownVersion);
   }
-  const Sequence version = data.has_version() ? Sequence(data.version()) : kUnknownVersion;
   if (const auto chunk = std::exchange(entry.staged_chunk, std::nullopt)) {
     store_.install_chunk(replica.get_id(), index, *chunk, version);
   } else if (!payload.empty()) {
@@ -137,6 +159,10 @@ bool CopyTarget::install_data(const Replica& replica, CopyInbox::Entry& entry) {
     const std::uint64_t offset = data.bad_blocks(i);
     store_.mark_bad_blocks(replica.get_id(), {&offset, 1}, decode_origin(data.origins(i)));
   }
+  if (data.has_progress()) {
+    replicas_.raise_watermarks(replica,
+                               {data.progress().end_index(), Sequence(data.progress().sequence())});
+  }
   ++candidates_.at(replica.get_id()).received_count;
   acknowledge_data(replica.get_id());
   return true;
@@ -146,20 +172,22 @@ bool CopyTarget::install_data(const Replica& replica, CopyInbox::Entry& entry) {
 void CopyTarget::acknowledge_data(PairId id) {
   Candidate& candidate = candidates_.at(id);
   if (std::exchange(candidate.is_flush_pending, true)) return;
-  store_.flush([this, id, flushed = candidate] {
-    if (find_copy_replica(id, flushed.source, flushed.copy_id) == nullptr) return;
-    pb::PeerMessage message = make_peer_message(id, flushed.copy_id);
-    message.set_copied_count(flushed.received_count);
-    inbound_.send(flushed.source, message);
+  store_.flush([this, id, source = candidate.source, copy_id = candidate.copy_id,
+                count = candidate.received_count] {
+    if (find_copy_replica(id, source, copy_id) == nullptr) return;
+    pb::PeerMessage message = make_peer_message(id, copy_id);
+    message.set_copied_count(count);
+    inbound_.send(source, message);
     Candidate& current = candidates_.at(id);
     current.is_flush_pending = false;
-    if (current.received_count > flushed.received_count) acknowledge_data(id);
+    if (current.received_count > count) acknowledge_data(id);
   });
 }
 
 bool CopyTarget::finish_copy(Replica& replica, const pb::FinishCopy& finish) {
   const PairId id = replica.get_id();
-  const Candidate owner = candidates_.at(id);
+  const NodeId source = candidates_.at(id).source;
+  const std::uint64_t copy_id = candidates_.at(id).copy_id;
   if (finish.config().volume_id() != id || finish.config().is_deleted()) return false;
   replicas_.apply_config(finish.config(), ReplicaTable::ConfigSource::kPeer);
   if (replica.get_role() != ReplicaRole::kCandidate ||
@@ -169,17 +197,17 @@ bool CopyTarget::finish_copy(Replica& replica, const pb::FinishCopy& finish) {
   import_marker_list(store_, id, finish.markers());
   const bool needs_audit = !finish.is_freshly_read() && !is_bug_injected("skip_audit");
   replicas_.set_audit(replica, needs_audit ? pb::AUDIT_READING : pb::AUDIT_DONE);
-  replicas_.complete_candidate(replica, owner.source, finish);
+  replicas_.complete_candidate(replica, source, finish);
   abandon_candidate(candidates_.at(id));
-  store_.flush([this, id, owner] {
-    pb::PeerMessage message = make_peer_message(id, owner.copy_id);
+  store_.flush([this, id, source, copy_id] {
+    pb::PeerMessage message = make_peer_message(id, copy_id);
     message.set_copy_completed(true);
-    inbound_.send(owner.source, message);
+    inbound_.send(source, message);
   });
   return true;
 }
 
-// A chunk with a mark is listed without a version, and no copy completes without a new listing.
+// A marked block is dirty, and no copy completes without a new listing.
 void CopyTarget::invalidate_blocks(const Replica& replica,
                                    const std::vector<std::uint64_t>& offsets) {
   const PairId id = replica.get_id();
@@ -210,6 +238,7 @@ void CopyTarget::send_failure(NodeId source, const pb::PeerMessage& request,
 
 void CopyTarget::abandon_candidate(Candidate& candidate) {
   candidate.source = NodeId();
+  candidate.lister.reset();
   candidate.idle_since = runtime_.get_time();
 }
 
@@ -240,7 +269,7 @@ void CopyTarget::update_replica(PairId id) {
 void CopyTarget::release_candidate(PairId id) {
   const Replica* replica = replicas_.find_replica(id);
   if (replica == nullptr || replica->get_role() != ReplicaRole::kCandidate) return;
-  if (replica->get_record().completed_epoch() == 0) return replicas_.evict_candidate(id);
+  if (replica->get_record().completed_epoch() == 0) return replicas_.cache_candidate(id);
   pb::Proposal proposal;
   proposal.set_kind(pb::Proposal::UNSEAL);
   proposal.set_volume_id(id);
@@ -261,14 +290,19 @@ void CopyTarget::probe_source(PairId id, Candidate& candidate) {
 
 void CopyTarget::reclaim_candidates() {
   const Time now = runtime_.get_time();
+  const bool queries_caches = now >= next_cache_query_at_;
+  if (queries_caches) next_cache_query_at_ = now + kCacheQueryInterval;
   std::vector<PairId> abandoned_ids;
   for (auto& [id, candidate] : candidates_) {
     if (candidate.source != 0) {
       probe_source(id, candidate);
       continue;
     }
-    abandoned_ids.push_back(id);
-    if (now - candidate.idle_since >= kCandidateLifetime) release_candidate(id);
+    const bool is_cached = replicas_.get_cached_ids().contains(id);
+    if (!is_cached || queries_caches) abandoned_ids.push_back(id);
+    const Duration idle_time = now - candidate.idle_since;
+    if (is_cached && idle_time >= kCacheLifetime) replicas_.evict_candidate(id);
+    if (!is_cached && idle_time >= kReservationLifetime) release_candidate(id);
   }
   if (!abandoned_ids.empty()) query_configs_(abandoned_ids);
   if (!candidates_.empty()) {
@@ -279,13 +313,16 @@ void CopyTarget::reclaim_candidates() {
 void CopyTarget::fill_report(pb::NodeReport& report) const {
   for (const auto& [id, candidate] : candidates_) {
     const Replica* replica = replicas_.find_replica(id);
-    if (replica == nullptr || replica->get_role() != ReplicaRole::kCandidate) continue;
+    if (replica == nullptr || replica->get_role() != ReplicaRole::kCandidate ||
+        replica->is_cached())
+      continue;
     pb::CandidateReport& entry = *report.add_candidates();
     entry.set_volume_id(id);
     entry.set_size_bytes(replica->get_stored().size);
     entry.set_stored_bytes(store_.get_stored_bytes(id));
     entry.set_is_complete(replica->get_record().completed_epoch() != 0);
     entry.set_is_standby(replica->get_record().is_standby());
+    entry.set_watermark(replica->get_watermarks().get_highest());
   }
 }
 

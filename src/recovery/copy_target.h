@@ -1,17 +1,19 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "protocol/membership.pb.h"
 #include "protocol/recovery.pb.h"
 #include "recovery/copy_inbox.h"
+#include "recovery/dirty_chunk_lister.h"
 #include "replication/replica_table.h"
 #include "transport/inbound_peers.h"
 
 namespace bulkhead {
 
-// Receives copies into candidates, and reclaims the candidates that nobody completes.
+// Receives copies into candidates, and turns those that nobody continues into caches.
 class CopyTarget {
  public:
   // `query_configs` asks the controller for the present configs of volumes.
@@ -36,6 +38,8 @@ class CopyTarget {
     std::uint64_t copy_id = 0;
     std::uint64_t received_count = 0;
     bool is_flush_pending = false;
+    bool is_source_of_level1 = false;
+    std::shared_ptr<DirtyChunkLister> lister;  // Of the latest list.
     Time idle_since;  // The last message or probe of a running copy, or its end.
   };
 
@@ -43,8 +47,10 @@ class CopyTarget {
   void begin_copy(NodeId sender, const pb::PeerMessage& message);
   // Null unless the copy owns a candidate that is incomplete.
   Replica* find_copy_replica(PairId id, NodeId source, std::uint64_t copy_id);
-  void send_chunk_list(const Replica& replica, std::uint64_t first_index);
-  bool install_data(const Replica& replica, CopyInbox::Entry& entry);
+  void start_chunk_list(const Replica& replica, std::uint64_t first_index);
+  void continue_chunk_list(PairId id, bool is_first_list);
+  bool install_data(Replica& replica, CopyInbox::Entry& entry);
+  [[nodiscard]] Sequence choose_version(PairId id, const pb::CopyData& data) const;
   void acknowledge_data(PairId id);
   bool finish_copy(Replica& replica, const pb::FinishCopy& finish);
   void send_failure(NodeId source, const pb::PeerMessage& request, pb::CopyFailure failure);
@@ -61,6 +67,7 @@ class CopyTarget {
   absl::AnyInvocable<void(const pb::Proposal&)> send_proposal_;
   std::map<PairId, Candidate> candidates_;
   CopyInbox inbox_;
+  Time next_cache_query_at_ = Time::min();
   Timer reclaim_timer_;
 };
 

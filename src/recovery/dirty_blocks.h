@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <limits>
+#include <optional>
 
 #include "storage/store.h"
 
@@ -15,36 +16,58 @@ class DirtyBlocks {
   using Mask = std::uint64_t;
   static_assert(kChunkSize / kBlockSize == std::numeric_limits<Mask>::digits);
   static constexpr Mask kWholeChunk = ~Mask{0};
+  // About what a message without data costs on the wire.
+  static constexpr std::uint64_t kZeroChunkCost = 512;
 
   struct Chunk {
-    std::uint64_t index = 0;
     Mask mask = 0;
+    Sequence version;  // The latest of the changes.
+    bool is_zero = false;
+
+    [[nodiscard]] std::uint64_t get_cost() const {
+      return is_zero ? kZeroChunkCost : std::popcount(mask) * kBlockSize;
+    }
   };
 
-  void add_blocks(std::uint64_t index, Mask mask) {
-    Mask& current = masks_[index];
-    block_count_ += std::popcount(mask & ~current);
-    current |= mask;
+  void add_blocks(std::uint64_t index, Chunk added) {
+    const auto [entry, is_new] = chunks_.try_emplace(index, added);
+    Chunk& chunk = entry->second;
+    if (!is_new) {
+      byte_count_ -= chunk.get_cost();
+      chunk = {chunk.mask | added.mask, std::max(chunk.version, added.version),
+               chunk.is_zero && added.is_zero};
+    }
+    byte_count_ += chunk.get_cost();
   }
 
-  // Goes round the volume, so that a hot chunk cannot starve the others. Requires !is_empty().
-  Chunk take_next_chunk() {
-    auto next = masks_.lower_bound(cursor_);
-    if (next == masks_.end()) next = masks_.begin();
-    const Chunk chunk{next->first, next->second};
-    masks_.erase(next);
-    block_count_ -= std::popcount(chunk.mask);
-    cursor_ = chunk.index + 1;
+  void add_change(const Change& change) {
+    for (std::uint64_t index = change.range.offset / kChunkSize;
+         index * kChunkSize < change.range.get_end(); ++index) {
+      add_blocks(index, {compute_block_mask(index, change.range), change.version, change.is_zero});
+    }
+  }
+
+  // The first dirty chunk from `first_index` on and before `end_index`.
+  [[nodiscard]] std::optional<std::uint64_t> find_chunk(std::uint64_t first_index,
+                                                        std::uint64_t end_index) const {
+    const auto found = chunks_.lower_bound(first_index);
+    if (found == chunks_.end() || found->first >= end_index) return std::nullopt;
+    return found->first;
+  }
+
+  // Requires that the chunk is dirty.
+  Chunk take_chunk(std::uint64_t index) {
+    const Chunk chunk = chunks_.extract(index).mapped();
+    byte_count_ -= chunk.get_cost();
     return chunk;
   }
 
-  [[nodiscard]] bool is_empty() const { return masks_.empty(); }
-  [[nodiscard]] std::uint64_t get_byte_count() const { return block_count_ * kBlockSize; }
+  [[nodiscard]] std::size_t get_chunk_count() const { return chunks_.size(); }
+  [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }
 
  private:
-  absl::btree_map<std::uint64_t, Mask> masks_;
-  std::uint64_t block_count_ = 0;
-  std::uint64_t cursor_ = 0;
+  absl::btree_map<std::uint64_t, Chunk> chunks_;
+  std::uint64_t byte_count_ = 0;
 };
 
 }  // namespace bulkhead

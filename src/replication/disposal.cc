@@ -31,6 +31,7 @@ Disposal check_member(const DisposalFacts& facts, const std::optional<MemberRepo
   if (facts.is_unused_copy) {
     if (member->position.history.get_id() != facts.position.history.get_id())
       return Disposal::kKeepOtherHistory;
+    if (member->has_missing_blocks) return Disposal::kKeepMissingBlocks;
   } else if (!facts.is_partial && facts.position.last_sequence > 0) {
     const Disposal disposal = compare_writes(facts, member->position);
     // An unusable member is about to be replaced, so its history is not the pair's.

@@ -154,6 +154,8 @@ void Replica::promote_candidate(const pb::VolumeConfig& config) {
   }
   record_.set_is_candidate(false);
   record_.set_is_standby(false);
+  record_.clear_is_cached();
+  record_.clear_copy_progress();
   record_.clear_is_unused_copy();
 }
 
@@ -167,6 +169,7 @@ void Replica::keep_unused_copy() {
 // An operator has declared that this replica's data is the volume's.
 void Replica::promote_kept_copy(const pb::VolumeConfig& config) {
   set_history(PairHistory::create_promoted(config.history_id(), node_id_, stored_.last_sequence));
+  record_.clear_copy_progress();
   record_.clear_is_unused_copy();
   record_.clear_is_stale();
   record_.clear_is_suspect();

@@ -9,13 +9,14 @@
 #include "common/token_bucket.h"
 #include "protocol/node_state.pb.h"
 #include "replication/disposal.h"
+#include "replication/watermarks.h"
 #include "storage/store.h"
 #include "transport/peer_link.h"
 
 namespace bulkhead {
 
-// kCandidate -> kPrimary <-> kMirror -> kFormerMember. Only a promotion leads back to a usable
-// member.
+// kCandidate -> kPrimary <-> kMirror -> kFormerMember -> kCandidate. Only a promotion leads from a
+// former member straight back to a usable member.
 enum class ReplicaRole { kPrimary, kMirror, kCandidate, kFormerMember };
 // What is known of a replica's acknowledged writes ("Restarts and old disks" in
 // docs/replication.md). Only kProven and kPresumed may serve or be copied alone.
@@ -136,6 +137,14 @@ class Replica {
   // On a former member: why it is kept.
   [[nodiscard]] Disposal decide_release() const;
   [[nodiscard]] DisposalFacts collect_disposal_facts(DisposalFacts::Cause cause) const;
+
+  // Copies.
+  [[nodiscard]] bool is_cached() const {
+    return role_ == ReplicaRole::kCandidate && record_.is_cached();
+  }
+  [[nodiscard]] Watermarks get_watermarks() const {
+    return Watermarks(record_.copy_progress().watermarks());
+  }
 
   // A member without space for the config's size serves the range that it has.
   [[nodiscard]] bool is_undersized() const { return stored_.size < get_config().size_bytes(); }

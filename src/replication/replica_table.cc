@@ -6,6 +6,7 @@
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
 #include "protocol/volume_operation.h"
+#include "replication/copy_progress.h"
 #include "replication/error_markers.h"
 
 namespace bulkhead {
@@ -13,6 +14,9 @@ namespace {
 
 // How long a former member that has supplied blocks refuses a copy while one member is silent.
 constexpr Duration kSilentMemberTimeout = std::chrono::minutes(5);
+
+// A crash of a copy's target loses the progress of this long.
+constexpr Duration kProgressSaveDelay = std::chrono::milliseconds(200);
 
 using Cause = DisposalFacts::Cause;
 
@@ -29,7 +33,8 @@ ReplicaTable::ReplicaTable(Runtime& runtime, Store& store,
       node_id_(store.get_node_id()),
       on_change_(std::move(on_change)),
       change_timer_(runtime),
-      allocation_timer_(runtime) {}
+      allocation_timer_(runtime),
+      progress_timer_(runtime) {}
 
 Status ReplicaTable::load_replicas() {
   const std::optional<LogDamage> damage = store_.get_log_damage();
@@ -163,12 +168,13 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
   const bool was_undersized = replica.is_undersized();
   const std::uint64_t history_id = replica.get_record().history().history_id();
   replica.adopt_config(config);
+  if (!replica.is_cached()) cached_ids_.erase(replica.get_id());
   // A promoted copy has no peer that could commit its last writes.
   if (replica.get_record().history().history_id() > history_id) {
     commit_writes(replica, replica.get_stored().last_sequence);
   }
   save_record(replica);
-  resize_replica(replica, replica.is_member() ? Eviction::kAllCandidates : Eviction::kNone);
+  resize_replica(replica, replica.is_member() ? Eviction::kAllCandidates : Eviction::kCaches);
 
   if (is_new_epoch || !replica.is_intact() || was_undersized || replica.is_undersized()) {
     unpair_replica(replica);
@@ -362,33 +368,18 @@ void ReplicaTable::discard_former_member(PairId id) {
   }
 }
 
-// A copy skips the chunks whose versions are equal, so they must name the same writes on both.
-void ReplicaTable::delete_outdated_copy(Replica& replica, NodeId source_id,
-                                        const pb::BeginCopy& begin) {
-  const pb::VolumeConfig& config = replica.get_config();
-  if (replica.is_former_member()) {
-    if (!names_member(config, source_id)) return;
-    try_delete_replica(replica, config.primary().node_id() == source_id ? Cause::kCopyFromPrimary
-                                                                        : Cause::kCopyFromMirror);
-    return;
-  }
-  replica.record_.clear_is_unused_copy();
-  if (begin.has_history()) {
-    const auto descent = PairHistory(begin.history()).find_descent(replica.get_history());
-    if (!descent || !descent->has_proof_throughout) try_delete_replica(replica, Cause::kEviction);
-  }
-}
-
 Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::BeginCopy& begin) {
   const pb::VolumeConfig& config = begin.config();
   const PairId id(config.volume_id());
   const bool is_standby = begin.is_standby();
   apply_config(config, ConfigSource::kPeer);
-  const Eviction eviction = is_standby ? Eviction::kNone : Eviction::kStandbys;
-  if (Replica* held = find_replica(id); held != nullptr && !is_named_by(config) &&
-                                        // A standby is not worth the last copy but one.
-                                        !(is_standby && held->is_former_member())) {
-    delete_outdated_copy(*held, source_id, begin);
+  const Eviction eviction = is_standby ? Eviction::kCaches : Eviction::kStandbys;
+  // A standby is not worth the last copy but one.
+  if (Replica* held = find_replica(id); held != nullptr && held->is_former_member() &&
+                                        !is_standby && !is_named_by(config) &&
+                                        names_member(held->get_config(), source_id)) {
+    const bool is_primary = held->get_config().primary().node_id() == source_id;
+    try_delete_replica(*held, is_primary ? Cause::kCopyFromPrimary : Cause::kCopyFromMirror);
   }
   Replica* replica = find_replica(id);
   if (is_named_by(config) || missing_replicas_.contains(id) ||
@@ -403,9 +394,7 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
     BULKHEAD_ASSIGN_OR_RETURN(created, create_replica(record, eviction));
     replica = created;
   }
-  replica->record_.set_is_standby(is_standby);
-  if (begin.has_history()) replica->set_history(PairHistory(begin.history()));
-  save_record(*replica);
+  BULKHEAD_RETURN_IF_ERROR(resume_candidate(*replica, begin));
   resize_replica(*replica, eviction);
   if (replica->get_stored().size < get_reserved_size(config)) {
     return make_error(StatusCode::kResourceExhausted, "no space to grow volume {}",
@@ -414,12 +403,75 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
   return replica;
 }
 
+Status ReplicaTable::resume_candidate(Replica& replica, const pb::BeginCopy& begin) {
+  std::optional<pb::CopyProgress> progress = derive_resumed_progress(replica, begin);
+  if (!progress) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "this copy of volume {} has committed writes after last_sequence={}",
+                      format_volume_id(replica.get_id()), begin.last_sequence());
+  }
+  pb::ReplicaRecord& record = replica.record_;
+  *record.mutable_copy_progress() = *std::move(progress);
+  record.set_is_standby(begin.is_standby());
+  record.clear_is_cached();
+  record.clear_is_unused_copy();
+  // These have voided the watermarks.
+  record.clear_is_suspect();
+  record.clear_is_unverified();
+  if (begin.has_history()) replica.set_history(PairHistory(begin.history()));
+  cached_ids_.erase(replica.get_id());
+  save_record(replica);
+  clear_sequence(replica.get_id());
+  return {};
+}
+
+// Only the watermarks say what an incomplete candidate holds.
+void ReplicaTable::clear_sequence(PairId id) {
+  if (store_.find_replica(id)->last_sequence != 0)
+    store_.reset_sequence(id, Sequence(), Sequence());
+}
+
 void ReplicaTable::complete_candidate(Replica& replica, NodeId source_id,
                                       const pb::FinishCopy& finish) {
-  store_.reset_sequence(replica.get_id(), Sequence(finish.last_sequence()),
-                        Sequence(finish.last_sequence()));
+  const Sequence sequence(finish.last_sequence());
+  const Sequence oldest_sequence(replica.get_record().copy_progress().oldest_listable_sequence());
+  store_.reset_sequence(replica.get_id(), sequence, std::min(sequence, oldest_sequence));
   replica.complete_copy(source_id, finish);
   save_record(replica);
+}
+
+void ReplicaTable::raise_watermarks(Replica& replica, Watermarks::Span span) {
+  BULKHEAD_CHECK(is_incomplete_candidate(replica), "pair {:016x}", replica.get_id());
+  Watermarks watermarks = replica.get_watermarks();
+  watermarks.raise(span);
+  *replica.record_.mutable_copy_progress()->mutable_watermarks() = watermarks.encode();
+  unsaved_progress_ids_.insert(replica.get_id());
+  if (progress_timer_.is_pending()) return;
+  progress_timer_.start(kProgressSaveDelay, [this] {
+    for (const PairId id : std::exchange(unsaved_progress_ids_, {})) {
+      if (const Replica* unsaved = find_replica(id)) {
+        store_.set_replica_metadata(id, unsaved->get_record().SerializeAsString());
+      }
+    }
+  });
+}
+
+void ReplicaTable::cache_candidate(PairId id) {
+  Replica* replica = find_replica(id);
+  if (replica == nullptr || !is_incomplete_candidate(*replica)) return;
+  if (replica->get_record().is_unused_copy() || replica->get_watermarks().get_highest() == 0) {
+    return evict_candidate(id);
+  }
+  replica->record_.set_is_cached(true);
+  replica->record_.set_is_standby(false);
+  cached_ids_.insert(id);
+  save_record(*replica);
+}
+
+std::uint64_t ReplicaTable::compute_reserved_bytes() const {
+  std::uint64_t bytes = store_.get_provisioned_bytes();
+  for (const PairId id : cached_ids_) bytes -= round_up(store_.find_replica(id)->size, kChunkSize);
+  return bytes;
 }
 
 void ReplicaTable::evict_candidate(PairId id) {
@@ -450,6 +502,7 @@ Replica& ReplicaTable::index_replica(const pb::ReplicaRecord& record) {
   BULKHEAD_CHECK(is_new, "pair {:016x} has a replica already", id);
   Replica& replica = entry->second;
   replica_index_[id] = &replica;
+  if (replica.is_cached()) cached_ids_.insert(id);
   notify_change(id);
   return replica;
 }
@@ -470,7 +523,7 @@ Result<Replica*> ReplicaTable::create_replica(const pb::ReplicaRecord& record, E
 void ReplicaTable::resize_replica(Replica& replica, Eviction eviction) {
   undersized_ids_.erase(replica.get_id());
   const std::uint64_t size = get_reserved_size(replica.get_config());
-  if (replica.is_former_member()) return;
+  if (replica.is_former_member() || replica.is_cached()) return;
   if (replica.get_stored().size >= size) {
     // Releases the reservation of a resize that has failed.
     const std::uint64_t old_size = replica.get_stored().size;
@@ -489,6 +542,10 @@ void ReplicaTable::resize_replica(Replica& replica, Eviction eviction) {
 
 bool ReplicaTable::evict_one_candidate(Eviction eviction) {
   if (eviction == Eviction::kNone) return false;
+  if (!cached_ids_.empty()) {
+    return try_delete_replica(*find_replica(*cached_ids_.begin()), Cause::kEviction);
+  }
+  if (eviction == Eviction::kCaches) return false;
   Replica* victim = nullptr;
   for (auto& [id, replica] : replicas_) {
     if (!is_incomplete_candidate(replica) || replica.get_record().is_unused_copy()) continue;
@@ -510,14 +567,42 @@ bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
         now - overwrite_requested_at_.try_emplace(id, now).first->second < kSilentMemberTimeout;
   }
   if (decide_disposal(facts) != Disposal::kDelete) return false;
-  overwrite_requested_at_.erase(id);
-  undersized_ids_.erase(id);
-  replica_index_.erase(id);
-  replicas_.erase(id);
-  store_.delete_replica(id);
+  pb::CopyProgress progress;
+  if (replica.is_former_member() && cause != Cause::kTombstone &&
+      cause != Cause::kOperatorDiscard && !is_bug_injected("delete_on_removal")) {
+    progress = derive_former_progress(replica);
+  }
+  if (progress.watermarks().empty()) {
+    erase_replica(id);
+    store_.delete_replica(id);
+  } else {
+    cache_former_member(replica, std::move(progress));
+  }
   notify_change(id);
   schedule_allocations();
   return true;
+}
+
+void ReplicaTable::erase_replica(PairId id) {
+  overwrite_requested_at_.erase(id);
+  undersized_ids_.erase(id);
+  cached_ids_.erase(id);
+  replica_index_.erase(id);
+  replicas_.erase(id);
+}
+
+void ReplicaTable::cache_former_member(const Replica& replica, pb::CopyProgress progress) {
+  const PairId id = replica.get_id();
+  pb::ReplicaRecord record;
+  *record.mutable_config() = replica.get_config();
+  *record.mutable_history() = replica.get_history().get_list();
+  record.set_cutover_epoch(replica.get_record().cutover_epoch());
+  record.set_is_candidate(true);
+  record.set_is_cached(true);
+  *record.mutable_copy_progress() = std::move(progress);
+  erase_replica(id);
+  save_record(index_replica(record));
+  clear_sequence(id);
 }
 
 void ReplicaTable::schedule_allocations() {

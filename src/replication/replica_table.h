@@ -81,7 +81,7 @@ class ReplicaTable {
   void note_verifying_client(Replica& replica);
 
   void add_former_member(Replica& replica, const pb::Member& former_member);
-  // Deletes the former member `replica` if both members have now shown that they hold its data.
+  // Releases the former member `replica` if both members have now shown that they hold its data.
   void record_member_report(Replica& replica, NodeId member_id, MemberReport report);
   void record_supplied_block(Replica& replica);
   void forget_member_report(PairId id, NodeId member_id);
@@ -92,14 +92,21 @@ class ReplicaTable {
   // kFailedPrecondition if the node holds another replica of the volume that it must keep.
   Result<Replica*> prepare_candidate(NodeId source_id, const pb::BeginCopy& begin);
   void complete_candidate(Replica& replica, NodeId source_id, const pb::FinishCopy& finish);
-  // Does nothing unless the volume's replica is an incomplete candidate. One that was complete may
-  // be the last copy, and is kept like a former member.
+  // Call after the data is installed. It is saved a moment later.
+  void raise_watermarks(Replica& replica, Watermarks::Span span);
+  // Both do nothing unless the volume's replica is an incomplete candidate. One that was complete
+  // may be the last copy, and is kept like a former member.
   void evict_candidate(PairId id);
+  void cache_candidate(PairId id);
+  [[nodiscard]] const absl::btree_set<PairId>& get_cached_ids() const { return cached_ids_; }
+  // The store's provisioned bytes, without those of the cached copies.
+  [[nodiscard]] std::uint64_t compute_reserved_bytes() const;
 
   void notify_change(PairId id);
 
  private:
-  enum class Eviction { kNone, kStandbys, kAllCandidates };
+  // Each includes the earlier ones.
+  enum class Eviction { kNone, kCaches, kStandbys, kAllCandidates };
 
   Replica& index_replica(const pb::ReplicaRecord& record);
   Result<Replica*> create_replica(const pb::ReplicaRecord& record, Eviction eviction);
@@ -108,9 +115,13 @@ class ReplicaTable {
   void update_config(Replica& replica, const pb::VolumeConfig& config);
   void resize_replica(Replica& replica, Eviction eviction);
   bool evict_one_candidate(Eviction eviction);
-  // Returns whether decide_disposal() has permitted the deletion, which invalidates `replica`.
+  // Returns whether decide_disposal() has permitted the deletion, which invalidates `replica`. The
+  // data of a released former member stays, as a cached copy.
   bool try_delete_replica(Replica& replica, DisposalFacts::Cause cause);
-  void delete_outdated_copy(Replica& replica, NodeId source_id, const pb::BeginCopy& begin);
+  void erase_replica(PairId id);
+  void cache_former_member(const Replica& replica, pb::CopyProgress progress);
+  Status resume_candidate(Replica& replica, const pb::BeginCopy& begin);
+  void clear_sequence(PairId id);
   void verify_if_detached(PairId id);
 
   void schedule_allocations();
@@ -127,6 +138,8 @@ class ReplicaTable {
   std::map<PairId, pb::VolumeConfig> missing_replicas_;
   absl::btree_set<PairId> undersized_ids_;
   absl::btree_set<PairId> changed_ids_;
+  absl::btree_set<PairId> cached_ids_;
+  absl::btree_set<PairId> unsaved_progress_ids_;
   // For former members that have supplied blocks: when a copy first asked to overwrite them.
   std::map<PairId, Time> overwrite_requested_at_;
   std::uint64_t last_instance_ = 0;
@@ -134,6 +147,7 @@ class ReplicaTable {
   bool was_rolled_back_ = false;
   Timer change_timer_;
   Timer allocation_timer_;
+  Timer progress_timer_;
 };
 
 }  // namespace bulkhead

@@ -11,6 +11,7 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
   Time first_degraded_at = now;
   Time first_writer_arrival = now;
   for (const auto& [id, replica] : node.get_replicas().get_replicas()) {
+    if (replica.is_cached()) continue;
     ++counts_by_role.at(static_cast<std::size_t>(replica.get_role()));
     if (replica.is_former_member()) ++kept_counts[replica.decide_release()];
     if (replica.is_member()) bad_block_count += replica.get_bad_block_count();
@@ -35,6 +36,9 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
                       "Former members that may hold data that the members lack.",
                       kept_counts[disposal], {{"reason", name}});
   }
+  metrics.add_gauge("server_cached_copies",
+                    "Outdated copies in free space, which a later copy can continue.",
+                    node.get_replicas().get_cached_ids().size());
   metrics.add_gauge("server_bad_blocks", "Blocks of members that are known to be bad.",
                     bad_block_count);
   metrics.add_gauge("server_degraded_replicas", "Replicas that are out of sync with their peer.",
@@ -80,8 +84,9 @@ void collect_shard_metrics(Shard& shard, Time now, MetricSet& metrics) {
 
   metrics.add_gauge("server_capacity_bytes", "Space for replicas.",
                     shard.get_store()->get_capacity());
-  metrics.add_gauge("server_provisioned_bytes", "The sum of the sizes of all replicas.",
-                    shard.get_store()->get_provisioned_bytes());
+  metrics.add_gauge("server_provisioned_bytes",
+                    "The sum of the sizes of all replicas but cached copies.",
+                    node->get_replicas().compute_reserved_bytes());
   collect_replica_metrics(*node, now, metrics);
   collect_request_metrics(node->get_clients().get_read_statistics(), "read", metrics);
   collect_request_metrics(node->get_clients().get_write_statistics(), "write", metrics);

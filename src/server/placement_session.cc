@@ -87,7 +87,7 @@ void PlacementSession::send_report(std::uint64_t number) {
   pb::NodeToPlacement message;
   pb::NodeReport& report = *message.mutable_report();
   report.set_number(number);
-  report.set_provisioned_bytes(store_.get_provisioned_bytes());
+  report.set_provisioned_bytes(replicas_.compute_reserved_bytes());
   report.set_pending_write_bytes(store_.get_pending_bytes());
   report.set_applied_grants_number(applied_grants_number_);
   report.set_uptime_ms(to_milliseconds(now - started_at_));
@@ -122,6 +122,7 @@ std::vector<PlacementSession::InventoryKey> PlacementSession::list_inventory_key
   for (const auto& [id, replica] : replicas_.get_replicas()) {
     if (replicas_.is_trusted(replica))
       keys.emplace_back(id, replica.get_epoch(), replica.get_stored().size);
+    if (replica.is_cached()) keys.emplace_back(id, Epoch(), 0);
   }
   return keys;
 }
@@ -142,6 +143,14 @@ void PlacementSession::add_inventory(pb::NodeReport& report, Time now) {
     *inventory.add_replicas() = describe_replica(replica, now);
     replica.get_load().write_count = 0;
   }
+  for (const PairId id : replicas_.get_cached_ids()) {
+    const Replica& replica = *replicas_.find_replica(id);
+    pb::CachedCopyReport& copy = *inventory.add_cached_copies();
+    copy.set_volume_id(id);
+    copy.set_size_bytes(replica.get_stored().size);
+    copy.set_stored_bytes(store_.get_stored_bytes(id));
+    copy.set_watermark(replica.get_watermarks().get_highest());
+  }
   has_sent_inventory_ = true;
   has_replica_changed_ = false;
   inventory_keys_ = list_inventory_keys();
@@ -156,6 +165,7 @@ pb::ReplicaReport PlacementSession::describe_replica(const Replica& replica, Tim
   report.set_tenant(replica.get_config().tenant());
   report.set_size_bytes(replica.get_stored().size);
   report.set_stored_bytes(store_.get_stored_bytes(replica.get_id()));
+  report.set_last_sequence(replica.get_stored().last_sequence);
   report.set_is_primary(replica.is_primary());
   report.set_peer_node_id(replica.get_peer().node_id());
   report.set_write_count(replica.get_load().write_count);

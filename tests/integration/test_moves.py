@@ -13,7 +13,7 @@ def get_members(cluster, name):
     return {volume["primary"], volume["mirror"]}
 
 
-def test_reboot_moves_only_the_written_volume(cluster):
+def test_reboot_moves_only_the_written_volume_and_it_returns_by_delta(cluster):
     server = cluster.create_volume("written", 64 * MIB)["primary"]
     idle_names = [f"idle-{index}" for index in range(6)]
     for name in idle_names:
@@ -27,9 +27,14 @@ def test_reboot_moves_only_the_written_volume(cluster):
     assert server not in get_members(cluster, "written")
     cluster.stop_processes(server)
     write_range(handle, data[MIB:2 * MIB])
+    copied_bytes = wait_until(lambda: cluster.get_recovery_status()["copied_bytes_total"],
+                              "the move is counted")
     cluster.start_processes(server)
     cluster.cli.run("server", "resume", server, "--zone", "a")
+
+    wait_until(lambda: server in get_members(cluster, "written"), "the volume has returned", 60)
     cluster.wait_for_empty_queue()
+    assert cluster.get_recovery_status()["copied_bytes_total"] - copied_bytes < 8 * MIB
     assert [get_members(cluster, name) for name in idle_names] == idle_members
     assert handle.pread(2 * MIB, 0) == 2 * data[MIB:2 * MIB]
 

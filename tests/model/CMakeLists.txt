@@ -42,6 +42,12 @@ add_model_controls(history BUGS TRUST_DAMAGED_LOG)
 add_model_controls(history MACROS HAS_OLD_DISK=1 BUGS
                    IGNORE_CLIENT_EVIDENCE DELETE_ON_REMOVAL ASSUME_PROOF)
 
+add_model_test(copy interruptions holds)
+add_model_test(copy lost_write holds HAS_LOST_WRITE=1 MAX_CUTOVER_COUNT=2)
+add_model_controls(copy BUGS IGNORE_DIRTY_CHUNKS FORMER_WATERMARK_IS_LAST WATERMARK_AT_PASS_END
+                   OMIT_TRIM_VERSIONS FIRST_PIECE_CLEANS_CHUNK)
+add_model_controls(copy MACROS HAS_LOST_WRITE=1 BUGS KEEP_WATERMARK_WITHOUT_PROOF)
+
 add_model_test(rebuild late_servers holds HAS_EARLY_ACCEPT=1)
 add_model_controls(rebuild BUGS TRUST_ABSENCE IGNORE_SEALS)
 add_model_controls(rebuild MACROS HAS_EARLY_ACCEPT=1 BUGS DELETE_ON_REMOVAL)

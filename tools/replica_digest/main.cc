@@ -6,12 +6,13 @@
 #include <atomic>
 #include <future>
 #include <iostream>
-#include <limits>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <syncstream>
 #include <thread>
 
 #include "io/wait_for_value.h"
+#include "protocol/node_state.pb.h"
 #include "security/crypto.h"
 #include "storage/device/disk_label.h"
 #include "storage/engine/format.h"
@@ -19,12 +20,27 @@
 namespace bulkhead {
 namespace {
 
+std::set<std::uint64_t> list_chunk_offsets(EventLoop& loop, Store& store, PairId pair_id) {
+  const std::uint64_t size = store.find_replica(pair_id)->size;
+  std::set<std::uint64_t> offsets;
+  for (ChangePage page; page.end_offset < size;) {
+    page = wait_for_value<ChangePage>(loop, [&](auto on_done) {
+      store.list_changes(pair_id, Sequence(), {page.end_offset, size - page.end_offset}, on_done);
+    });
+    for (const Change& change : page.changes) {
+      for (std::uint64_t offset = round_down(change.range.offset, kChunkSize);
+           !change.is_zero && offset < change.range.get_end(); offset += kChunkSize) {
+        offsets.insert(offset);
+      }
+    }
+  }
+  return offsets;
+}
+
 std::string compute_digest(EventLoop& loop, Store& store, PairId pair_id) {
   const std::uint64_t size = store.find_replica(pair_id)->size;
   std::string summary = std::to_string(size);
-  for (const ChunkVersion& chunk :
-       store.list_chunks(pair_id, 0, std::numeric_limits<std::size_t>::max())) {
-    const std::uint64_t offset = chunk.index * kChunkSize;
+  for (const std::uint64_t offset : list_chunk_offsets(loop, store, pair_id)) {
     const auto content = wait_for_value<ReadResult>(loop, [&](auto on_done) {
       store.read(pair_id, {offset, std::min(kChunkSize, size - offset)}, on_done);
     });
@@ -49,8 +65,11 @@ Status print_digests(const std::string& path) {
     BULKHEAD_RETURN_IF_ERROR(store.status());
     std::osyncstream output(std::cout);
     for (const PairId pair_id : (*store)->list_replicas()) {
+      pb::ReplicaRecord record;
+      record.ParseFromString((*store)->find_replica(pair_id)->metadata);
       output << nlohmann::json{{"path", path},
                                {"volume_id", std::uint64_t{pair_id}},
+                               {"is_cached", record.is_cached()},
                                {"digest", compute_digest(*loop, **store, pair_id)}}
              << '\n';
     }

@@ -32,6 +32,14 @@ DisposalFacts make_facts(const PairHistory& members_history) {
           .mirror = report};
 }
 
+TEST(DisposalTest, UnusedCopyIsKeptWhileAMemberLacksBlocks) {
+  DisposalFacts facts = make_facts(PairHistory());
+  facts.is_unused_copy = true;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kDelete);
+  facts.mirror->has_missing_blocks = true;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepMissingBlocks);
+}
+
 TEST(DisposalTest, UncommittedWritesNeedProof) {
   EXPECT_EQ(decide_disposal(make_facts(add_cutover({}, 2, 10, true))), Disposal::kDelete);
   EXPECT_EQ(decide_disposal(make_facts(add_cutover({}, 2, 12, false))), Disposal::kDelete);

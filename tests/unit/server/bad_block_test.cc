@@ -43,11 +43,7 @@ class BadBlockTest : public testing::Test, public ScriptedZone {
   }
 
   bool wait_for_release(std::size_t index) {
-    return world.run_until(
-        [&] {
-          return servers.at(index).shard->get_node() != nullptr && find_replica(index) == nullptr;
-        },
-        30s);
+    return world.run_until([&] { return is_released(index); }, 30s);
   }
 
   Store& get_store(std::size_t index) { return *servers.at(index).shard->get_store(); }
@@ -89,7 +85,7 @@ TEST_F(InheritedBadBlockTest, FormerMemberIsKeptWhileAMemberWithMarksIsAway) {
   start_server(1);
   world.run_for(100s);
   EXPECT_EQ(find_replica(0)->get_bad_block_count(), 0);
-  EXPECT_NE(find_replica(1), nullptr);
+  EXPECT_FALSE(is_released(1));
   start_server(2);
   ASSERT_TRUE(wait_for_release(1));
   EXPECT_EQ(find_replica(2)->get_bad_block_count(), 0);

@@ -29,10 +29,10 @@ TEST_F(DurableReleaseTest, FormerMemberIsKeptUntilTheRepairsFromItAreDurable) {
     return find_replica(0)->get_bad_block_count() + find_replica(2)->get_bad_block_count() == 0;
   }));
   world.run_for(15s);
-  EXPECT_NE(find_replica(1), nullptr);
+  EXPECT_FALSE(is_released(1));
 
   servers[2].medium->get_options().is_hung = false;
-  EXPECT_TRUE(world.run_until([&] { return find_replica(1) == nullptr; }));
+  EXPECT_TRUE(world.run_until([&] { return is_released(1); }));
 }
 
 }  // namespace

@@ -71,7 +71,7 @@ TEST_F(FormerMemberTest, IsKeptUntilBothMembersHaveAnswered) {
   start_server(1);
   expect_kept(1, Disposal::kKeepUnconfirmed);
   start_server(2);
-  EXPECT_TRUE(world.run_until([&] { return find_replica(1) == nullptr; }, 15s));
+  EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 15s));
 }
 
 TEST_F(FormerMemberTest, TakesTheCopyOfALoneMemberThatHasItsWrites) {
@@ -195,7 +195,7 @@ TEST_F(FormerMemberTest, ItsCommittedWriteStopsTheMembersThatLackIt) {
   start_server(1);
   world.run_for(1s);
   EXPECT_EQ(read_value(open_client(), kWrittenBlock), std::nullopt);
-  ASSERT_NE(find_replica(1), nullptr);
+  ASSERT_FALSE(is_released(1));
   EXPECT_GT(get_reported_age(1), get_reported_age(0));
   promote_copy(1, 0);
   EXPECT_EQ(read_value(open_client(), kWrittenBlock), 'b');
@@ -212,7 +212,7 @@ TEST_F(FormerMemberTest, UnacknowledgedWriteIsDroppedIfTheSourceHasNotRestarted)
   replace_peer(1, 2);
   start_server(0);
   world.run_for(1s);
-  EXPECT_EQ(find_replica(0), nullptr);
+  EXPECT_TRUE(is_released(0));
 }
 
 TEST_F(FormerMemberTest, ClientsLaterWriteMakesAnOldDiskSuspectForGood) {
@@ -246,7 +246,7 @@ TEST_F(FormerMemberTest, PromotionVoidsThePeersEvidenceOfALostWrite) {
 }
 
 // The standby has write 2 in the version of a chunk, and the new pair reuses that number.
-TEST_F(FormerMemberTest, CutoverWithoutProofEmptiesAStandby) {
+TEST_F(FormerMemberTest, CutoverWithoutProofVoidsTheWatermarkOfAStandby) {
   const auto old_disk = servers[0].medium->get_image();
   ASSERT_TRUE(write_value(volume_, kWrittenBlock, 'b'));
   grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);

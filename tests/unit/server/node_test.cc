@@ -209,7 +209,7 @@ TEST_F(NodeTest, RemirrorKeepsItsRateAndCutsOver) {
   EXPECT_EQ(read_value(volume_, {kBlockSize, kVolumeSize - kBlockSize}), 'a');
   start_server(1);
   world.run_for(1s);
-  EXPECT_EQ(find_replica(1), nullptr);
+  EXPECT_TRUE(is_released(1));
 }
 
 TEST_F(NodeTest, SealSurvivesRestartAndBlocksRejoinUntilTheNextEpoch) {
@@ -225,10 +225,10 @@ TEST_F(NodeTest, SealSurvivesRestartAndBlocksRejoinUntilTheNextEpoch) {
   world.run_for(60s);
   EXPECT_FALSE(write->has_value());
   EXPECT_TRUE(has_proposal(pb::Proposal::UNSEAL));
-  EXPECT_NE(find_replica(2), nullptr) << "the cutover may still commit";
+  EXPECT_FALSE(is_released(2)) << "the cutover may still commit";
 
   commit_epoch(0, 1, {0, 1, 2});
-  EXPECT_TRUE(world.run_until([&] { return write->has_value() && !find_replica(2); }, 30s));
+  EXPECT_TRUE(world.run_until([&] { return write->has_value() && is_released(2); }, 30s));
 }
 
 TEST_F(NodeTest, StandbyLeavesOnlyTheDeltaForTheOtherMember) {
@@ -449,10 +449,10 @@ TEST_F(NodeTest, CandidateThatAPeerPromotesLearnsOfAnEarlierDeletion) {
 TEST_F(NodeTest, CandidateOfAnIdleCopyStaysUntilItsSourceHasVanished) {
   grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
   world.run_for(2s);
-  ASSERT_NE(find_replica(2), nullptr);
+  ASSERT_FALSE(is_released(2));
   const std::uint64_t instance = find_replica(2)->get_instance();
   world.run_for(60s);
-  ASSERT_NE(find_replica(2), nullptr);
+  ASSERT_FALSE(is_released(2));
   EXPECT_EQ(find_replica(2)->get_instance(), instance);
 
   // A power loss leaves the target's connection half open.
@@ -460,7 +460,7 @@ TEST_F(NodeTest, CandidateOfAnIdleCopyStaysUntilItsSourceHasVanished) {
   kill_server(0);
   world.get_fabric().set_powered(world.get_fabric().get_host(get_host(0)), true);
   world.run_for(30s);
-  EXPECT_EQ(find_replica(2), nullptr);
+  EXPECT_TRUE(is_released(2));
 }
 
 TEST_F(NodeTest, ReadRepairsACorruptBlock) {
@@ -600,7 +600,7 @@ TEST_F(NodeTest, RetainedReplicaRepairsAnErrorMarker) {
   ASSERT_TRUE(wait_for_proposal(pb::Proposal::RELEASE_RETAINED));
   config.clear_retained_node_id();
   commit_epoch(2, 0, {0, 1, 2});
-  ASSERT_TRUE(world.run_until([&] { return find_replica(1) == nullptr; }, 30s));
+  ASSERT_TRUE(world.run_until([&] { return is_released(1); }, 30s));
   kill_server(0);
   EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
 }

@@ -115,6 +115,11 @@ Replica* ScriptedZone::find_replica(std::size_t index) {
   return node != nullptr ? node->get_replicas().find_replica(kVolumeId) : nullptr;
 }
 
+bool ScriptedZone::is_released(std::size_t index) {
+  const Replica* replica = find_replica(index);
+  return replica != nullptr ? replica->is_cached() : servers.at(index).shard->get_node() != nullptr;
+}
+
 void ScriptedZone::commit_epoch(std::size_t primary, std::size_t mirror,
                                 std::initializer_list<std::size_t> recipients) {
   config.set_epoch(config.epoch() + 1);

@@ -105,7 +105,7 @@ TEST_F(UndecidedBlockTest, WhatALostMemberHasReturnedIsNeverReplaced) {
   start_server(1);
   world.run_for(5s);
   EXPECT_NE(read_value(open_client(), kRange), 'b');
-  EXPECT_NE(find_replica(1), nullptr);
+  EXPECT_FALSE(is_released(1));
 }
 
 TEST_F(UndecidedBlockTest, BlockThatIsReadableOnlyForAMomentDoesNotChange) {

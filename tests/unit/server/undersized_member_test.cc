@@ -71,8 +71,7 @@ TEST_F(UndersizedMemberTest, IsReplacedWhileThePairServes) {
   grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
   ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
   commit_epoch(0, 2, {0, 1, 2});
-  EXPECT_TRUE(
-      world.run_until([&] { return write->has_value() && find_replica(1) == nullptr; }, 1s));
+  EXPECT_TRUE(world.run_until([&] { return write->has_value() && is_released(1); }, 1s));
 }
 
 TEST_F(UndersizedMemberTest, FailedReservationIsOnlyReported) {

@@ -1,0 +1,121 @@
+#include "recovery/copy_schedule.h"
+
+#include "common/injected_bug.h"
+
+namespace bulkhead {
+namespace {
+
+// Bounds the memory of a copy. A delta of up to 16 GiB is known exactly before it is sent.
+constexpr std::size_t kMaxListedChunkCount = 65536;
+constexpr std::uint64_t kPageChunkCount = 4096;
+
+}  // namespace
+
+CopySchedule::CopySchedule(Store& store, PairId pair_id, Callback on_listed)
+    : store_(store), pair_id_(pair_id), on_listed_(std::move(on_listed)) {}
+
+void CopySchedule::add_write(ByteRange range) {
+  const Sequence last_sequence = store_.find_replica(pair_id_)->last_sequence;
+  if (range.length <= kMaxIoSize) return dirty_.add_change({range, last_sequence + 1});
+  last_long_trim_ = last_sequence + 1;
+  if (!unlisted_trims_) unlisted_trims_ = {.base = last_sequence};
+  unlisted_trims_->first_index = std::min(unlisted_trims_->first_index, range.offset / kChunkSize);
+}
+
+bool CopySchedule::add_candidate_list(const pb::ChunkList& list) {
+  if (list.end_index() <= candidate_end_index_) return false;
+  if (!lister_) {
+    const StoredReplica& stored = *store_.find_replica(pair_id_);
+    watermarks_ = Watermarks(list.watermarks());
+    Watermarks listable = watermarks_;
+    listable.restrict_to(stored.oldest_listable_sequence, stored.last_sequence);
+    if (listable != watermarks_) return false;
+    lister_.emplace(store_, pair_id_, watermarks_, 0, dirty_);
+  }
+  candidate_end_index_ = std::min(list.end_index(), kMaxChunkCount);
+  for (int i = 0; i < list.indexes_size(); ++i) {
+    const std::uint64_t index = list.indexes(i);
+    const DirtyBlocks::Mask mask = ~(i < list.clean_masks_size() ? list.clean_masks(i) : 0);
+    if (index >= candidate_end_index_ || mask == 0) return false;
+    // Unless this replica lists the chunk too, it has not changed it since the watermark.
+    dirty_.add_blocks(index, {mask, watermarks_.find_span(index).sequence});
+  }
+  return true;
+}
+
+std::uint64_t CopySchedule::get_listed_end_index() const {
+  return lister_ ? std::min(lister_->get_end_index(), candidate_end_index_) : 0;
+}
+
+bool CopySchedule::is_listed() const {
+  return get_listed_end_index() == kMaxChunkCount && !unlisted_trims_;
+}
+
+bool CopySchedule::should_list_from(std::uint64_t index) const {
+  return index < kMaxChunkCount &&
+         (dirty_.get_chunk_count() < kMaxListedChunkCount ||
+          (index == get_listed_end_index() && !dirty_.find_chunk(next_index_, index)));
+}
+
+std::optional<std::uint64_t> CopySchedule::find_needed_list() const {
+  if (!lister_ || !should_list_from(candidate_end_index_)) return std::nullopt;
+  return candidate_end_index_;
+}
+
+void CopySchedule::list_changes() {
+  if (!lister_) return;
+  if (!pass_sequence_ && unlisted_trims_ && lister_->is_finished()) begin_pass();
+  if (lister_->can_list() && should_list_from(lister_->get_end_index())) {
+    lister_->list_page(kPageChunkCount, [this] { on_listed_(); });
+  }
+}
+
+// Every write so far is dirty or will be listed in this pass.
+void CopySchedule::begin_pass() {
+  const StoredReplica& stored = *store_.find_replica(pair_id_);
+  pass_sequence_ = is_bug_injected("watermark_is_last_sequence") ? stored.last_sequence
+                                                                 : stored.committed_sequence;
+  if (!unlisted_trims_) return;
+  if (!lister_->is_finished()) {
+    // The first pass may have listed their chunks already, so it cannot vouch for them.
+    pass_sequence_ = std::min(*pass_sequence_, unlisted_trims_->base);
+    return;
+  }
+  lister_.emplace(store_, pair_id_, Watermarks({.sequence = unlisted_trims_->base}),
+                  unlisted_trims_->first_index, dirty_);
+  unlisted_trims_.reset();
+}
+
+std::optional<CopySchedule::Step> CopySchedule::take_step() {
+  if (!lister_ || (!pass_sequence_ && is_finished())) return std::nullopt;
+  if (!pass_sequence_) begin_pass();
+  const std::uint64_t end_index = get_listed_end_index();
+  std::optional<Step> step;
+  if (const auto index = dirty_.find_chunk(next_index_, end_index)) {
+    next_index_ = *index + 1;
+    step = {*index, dirty_.take_chunk(*index), {next_index_, *pass_sequence_}};
+    step->chunk.version = std::max(step->chunk.version, last_long_trim_);
+  }
+  if (end_index < kMaxChunkCount || dirty_.find_chunk(next_index_, end_index)) return step;
+  if (step) step->progress.end_index = kMaxChunkCount;
+  if (step && is_bug_injected("watermark_at_pass_end")) {
+    step->progress.sequence = store_.find_replica(pair_id_)->committed_sequence;
+  }
+  pass_sequence_.reset();
+  next_index_ = 0;
+  if (!is_finished()) on_listed_();
+  return step;
+}
+
+std::uint64_t CopySchedule::estimate_remaining_bytes() const {
+  const auto chunk_count =
+      static_cast<double>(round_up(store_.find_replica(pair_id_)->size, kChunkSize) / kChunkSize);
+  const auto first_index = static_cast<double>(
+      std::max(watermarks_.get_end_index(), lister_ ? lister_->get_end_index() : 0));
+  const double fraction = std::max(0.0, 1 - first_index / chunk_count);
+  return dirty_.get_byte_count() +
+         static_cast<std::uint64_t>(fraction *
+                                    static_cast<double>(store_.get_stored_bytes(pair_id_)));
+}
+
+}  // namespace bulkhead

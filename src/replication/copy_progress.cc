@@ -1,0 +1,55 @@
+#include "replication/copy_progress.h"
+
+#include "common/injected_bug.h"
+
+namespace bulkhead {
+namespace {
+
+// Whether each sequence number up to the candidate's watermarks names the same write on the source.
+bool is_history_continued(const Replica& candidate, const pb::BeginCopy& begin) {
+  if (is_bug_injected("keep_watermark_without_proof")) return true;
+  const auto descent = PairHistory(begin.history()).find_descent(candidate.get_history());
+  const Sequence watermark = candidate.get_watermarks().get_highest();
+  return descent && descent->is_recorded && descent->has_proof_throughout &&
+         descent->shared_sequence.value_or(watermark) >= watermark;
+}
+
+}  // namespace
+
+pb::CopyProgress derive_former_progress(const Replica& former_member) {
+  const pb::ReplicaRecord& record = former_member.get_record();
+  if (record.is_partial() || former_member.get_integrity() > Integrity::kPresumed) return {};
+  // Its completion has counted the source's uncommitted writes as committed.
+  if (record.is_unused_copy()) return record.copy_progress();
+  const StoredReplica& stored = former_member.get_stored();
+  Watermarks watermarks({.sequence = stored.committed_sequence});
+  watermarks.restrict_to(stored.oldest_listable_sequence, stored.last_sequence);
+  pb::CopyProgress progress;
+  *progress.mutable_watermarks() = watermarks.encode();
+  progress.set_oldest_listable_sequence(stored.oldest_listable_sequence);
+  return progress;
+}
+
+std::optional<pb::CopyProgress> derive_resumed_progress(const Replica& candidate,
+                                                        const pb::BeginCopy& begin) {
+  pb::CopyProgress progress;
+  // A source of feature level 1 sends no trims.
+  progress.set_oldest_listable_sequence(begin.has_last_sequence() ? begin.oldest_listable_sequence()
+                                                                  : std::uint64_t{kUnknownVersion});
+  if (!begin.has_last_sequence() || candidate.get_integrity() > Integrity::kPresumed ||
+      !is_history_continued(candidate, begin)) {
+    return progress;
+  }
+  Watermarks watermarks = candidate.get_watermarks();
+  if (watermarks.get_highest() > begin.last_sequence()) return std::nullopt;
+  watermarks.restrict_to(Sequence(begin.oldest_listable_sequence()),
+                         Sequence(begin.committed_sequence()));
+  if (watermarks.get_highest() == 0) return progress;
+  *progress.mutable_watermarks() = watermarks.encode();
+  progress.set_oldest_listable_sequence(
+      std::max(begin.oldest_listable_sequence(),
+               candidate.get_record().copy_progress().oldest_listable_sequence()));
+  return progress;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/peer.pb.h"
+#include "replication/replica.h"
+
+namespace bulkhead {
+
+// The rules that decide which of a copy's data can be reused ("Watermarks" in docs/copies.md).
+
+// What a released former member holds, as a copy.
+pb::CopyProgress derive_former_progress(const Replica& former_member);
+
+// What the incomplete `candidate` holds for the source that has sent `begin`. Empty if that source
+// lacks a write that the candidate knows to be committed.
+std::optional<pb::CopyProgress> derive_resumed_progress(const Replica& candidate,
+                                                        const pb::BeginCopy& begin);
+
+}  // namespace bulkhead

@@ -1,0 +1,279 @@
+#include <gtest/gtest.h>
+
+#include "common/injected_bug.h"
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ByteRange kAllBlocks{0, ScriptedZone::kVolumeSize};
+
+class CopyZone : public ScriptedZone {
+ public:
+  CopyZone() {
+    BULKHEAD_CHECK(write_value(*volume, kAllBlocks, 'a'));
+    world.run_for(1s);
+  }
+
+  Store& get_store(std::size_t index) { return *servers.at(index).shard->get_store(); }
+  std::uint64_t get_recovery_bytes(std::size_t target) {
+    return world.get_fabric().get_byte_count(servers.at(target).member.recovery_address());
+  }
+  void clear_grants() {
+    for (Server& server : servers) server.grants.clear_copies();
+  }
+  void trim_range(ByteRange range) {
+    bool is_done = false;
+    volume->write_zeros(range, [&](const Status&) { is_done = true; });
+    BULKHEAD_CHECK(world.run_until([&] { return is_done; }, 10s));
+  }
+  std::string read_replica(std::size_t index) {
+    std::string content;
+    while (content.size() < kVolumeSize) {
+      const std::size_t offset = content.size();
+      get_store(index).read(kVolumeId, {offset, kMaxIoSize}, [&](const ReadResult& result) {
+        content += result.data.as_string_view();
+      });
+      BULKHEAD_CHECK(world.run_until([&] { return content.size() > offset; }, 10s));
+    }
+    return content;
+  }
+  // Returns whether the granted copy completes, and then equals its source.
+  bool finish_copy(std::size_t source, std::size_t target) {
+    if (!wait_for_proposal(pb::Proposal::CUTOVER) || read_replica(source) != read_replica(target))
+      return false;
+    clear_grants();
+    commit_epoch(source, target, {0, 1, 2});
+    world.get_fabric().heal();
+    world.run_for(3s);
+    return true;
+  }
+  // Returns the bytes that the copy has taken.
+  std::uint64_t replace_peer(std::size_t source, std::size_t target) {
+    const std::uint64_t bytes_before = get_recovery_bytes(target);
+    grant_copy(source, target, pb::CopyGrant::MOVE, kGiB);
+    EXPECT_TRUE(finish_copy(source, target));
+    return get_recovery_bytes(target) - bytes_before;
+  }
+
+  AttachedVolume* volume = &open_client();
+};
+
+class DeltaCopyTest : public testing::Test, public CopyZone {
+ protected:
+  void copy_most_of_the_volume() {
+    kill_server(1);
+    world.run_for(2s);
+    grant_copy(0, 2, pb::CopyGrant::REMIRROR, kMiB);
+    ASSERT_TRUE(
+        world.run_until([&] { return get_recovery_bytes(2) > kVolumeSize * 85 / 100; }, 10s));
+  }
+};
+
+TEST_F(DeltaCopyTest, ReturnedMirrorReceivesOnlyWhatWasWrittenSince) {
+  kill_server(1);
+  EXPECT_GT(replace_peer(0, 2), kVolumeSize);
+  ASSERT_TRUE(write_value(*volume, {kMiB, kBlockSize}, 'b'));
+  start_server(1);
+  world.run_for(10min);
+  EXPECT_TRUE(find_replica(1)->is_cached());
+  EXPECT_EQ(servers[1].report.provisioned_bytes(), 0);
+  kill_server(2);
+  EXPECT_LT(replace_peer(0, 1), kChunkSize + 4 * kKiB);
+}
+
+TEST_F(DeltaCopyTest, MemberThatWasMadeByACopySendsTheTrimsFromBeforeIt) {
+  replace_peer(0, 2);
+  trim_range({kMiB, 2 * kMiB});
+  replace_peer(0, 1);
+  kill_server(0);
+  EXPECT_LT(replace_peer(1, 2), 8 * kKiB);
+}
+
+TEST_F(DeltaCopyTest, ResumesAfterItsSourceWasAwayForLong) {
+  copy_most_of_the_volume();
+  kill_server(0);
+  world.run_for(10min);
+  start_server(0);
+  EXPECT_TRUE(finish_copy(0, 2));
+  EXPECT_LT(get_recovery_bytes(2), kVolumeSize + 2 * kChunkSize);
+}
+
+TEST_F(DeltaCopyTest, ResumesAfterARestartOfItsTarget) {
+  copy_most_of_the_volume();
+  kill_server(2);
+  world.run_for(1s);
+  start_server(2);
+  EXPECT_TRUE(finish_copy(0, 2));
+  EXPECT_LT(get_recovery_bytes(2), kVolumeSize + 3 * kChunkSize);
+}
+
+TEST_F(DeltaCopyTest, UsesTheUpTimeOfAFlappingLink) {
+  kill_server(1);
+  world.run_for(2s);
+  // It needs 11 s, which is less than four periods.
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, 400 * kKiB);
+  for (int period = 0; period < 6; ++period) {
+    world.run_for(3s);
+    world.get_fabric().block_link(get_host(0), get_host(2));
+    world.run_for(2s);
+    world.get_fabric().heal();
+    if (has_proposal(pb::Proposal::CUTOVER)) break;
+  }
+  EXPECT_TRUE(has_proposal(pb::Proposal::CUTOVER));
+  EXPECT_LT(get_recovery_bytes(2), kVolumeSize * 5 / 4);
+}
+
+TEST_F(DeltaCopyTest, RefusesASourceThatHasLostACommittedWrite) {
+  const auto old_disk = servers[0].medium->get_image();
+  ASSERT_TRUE(write_value(*volume, {0, kBlockSize}, 'b'));
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(2s);
+  clear_grants();
+  kill_server(0);
+  kill_server(1);
+  servers[0].medium->restore(old_disk);
+  force_new_attachment({});
+  start_server(0);
+  world.run_for(3s);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  EXPECT_FALSE(wait_for_proposal(pb::Proposal::CUTOVER));
+  EXPECT_EQ(servers[0].report.copies().at(0).state(), pb::CopyReport::TARGET_REFUSED);
+  EXPECT_EQ(read_replica(2).front(), 'b');
+}
+
+TEST_F(DeltaCopyTest, CacheYieldsItsSpaceToAMember) {
+  replace_peer(0, 2);
+  ASSERT_TRUE(find_replica(1)->is_cached());
+  pb::VolumeConfig other = config;
+  other.set_volume_id(kVolumeId + 1);
+  other.set_size_bytes(get_store(1).get_capacity());
+  *other.mutable_mirror() = servers[1].member;
+  ReplicaTable& replicas = servers[1].shard->get_node()->get_replicas();
+  replicas.apply_config(other, ReplicaTable::ConfigSource::kController);
+  EXPECT_EQ(get_store(1).list_replicas(), std::vector{PairId(other.volume_id())});
+}
+
+TEST_F(DeltaCopyTest, CacheIsDeletedWithItsVolume) {
+  replace_peer(0, 2);
+  config.set_is_deleted(true);
+  commit_epoch(0, 2, {0, 2});
+  EXPECT_TRUE(world.run_until([&] { return find_replica(1) == nullptr; }, 35s));
+}
+
+// Writes, trims, interrupted copies from either member, and cutovers that drop a write.
+class RandomCopies : public CopyZone {
+ public:
+  explicit RandomCopies(std::uint64_t seed) : random_(seed) {}
+
+  bool run_round() {
+    for (int count = 0; count < 8; ++count) run_operation();
+    if (random_.draw_chance(0.6)) abandon_write();
+    const std::size_t source = random_.draw_chance(0.5) ? primary_ : mirror_;
+    const std::size_t target = get_spare();
+    clear_grants();
+    world.run_for(1s);
+    grant_copy(source, target, pb::CopyGrant::MOVE, kGiB);
+    if (!finish_copy(source, target)) return false;
+    primary_ = source;
+    mirror_ = target;
+    return true;
+  }
+
+ private:
+  [[nodiscard]] std::size_t get_spare() const { return 3 - primary_ - mirror_; }
+
+  ByteRange draw_range(std::uint64_t max_length) {
+    const std::uint64_t offset = random_.draw_below(kVolumeSize / kBlockSize) * kBlockSize;
+    const std::uint64_t length = random_.draw_between(1, max_length / kBlockSize) * kBlockSize;
+    return {offset, std::min(length, kVolumeSize - offset)};
+  }
+
+  // The copy is slow, and is cut off at a random byte, so most passes and many chunks are partial.
+  void copy_part(std::size_t source, bool has_writes) {
+    const std::size_t target = get_spare();
+    grant_copy(source, target, pb::CopyGrant::STANDBY, 2 * kMiB);
+    const std::uint64_t end = get_recovery_bytes(target) + random_.draw_below(kMiB);
+    for (int count = 0; count < 100 && get_recovery_bytes(target) < end; ++count) {
+      if (has_writes && random_.draw_chance(0.05)) change_data();
+      world.run_for(15ms);
+    }
+    clear_grants();
+    world.get_fabric().block_link(get_host(source), get_host(target));
+    world.run_for(std::chrono::milliseconds(random_.draw_below(400)));
+    kill_server(target);
+    world.get_fabric().unblock_link(get_host(source), get_host(target));
+    start_server(target);
+    world.run_for(1s);
+  }
+
+  void change_data() {
+    if (random_.draw_chance(0.25)) return trim_range(draw_range(2 * kMiB));
+    BULKHEAD_CHECK(write_value(*volume, draw_range(64 * kKiB), draw_value()));
+  }
+
+  char draw_value() { return static_cast<char>(random_.draw_between(1, 127)); }
+
+  void run_operation() {
+    if (random_.draw_chance(0.7)) return change_data();
+    copy_part(random_.draw_chance(0.5) ? primary_ : mirror_, /*has_writes=*/true);
+  }
+
+  // Only the primary gets the write, and its client is fenced.
+  void abandon_write() {
+    change_data();
+    world.get_fabric().block_link(get_host(primary_), get_host(mirror_));
+    world.get_fabric().block_link(get_host(mirror_), get_host(primary_));
+    if (random_.draw_chance(0.25)) {
+      volume->write_zeros(draw_range(2 * kMiB), [](const Status&) {});
+    } else {
+      start_write(*volume, draw_range(kChunkSize), draw_value());
+    }
+    world.run_for(10ms);
+    force_new_attachment({0, 1, 2});
+    volume = &open_client();
+    if (random_.draw_chance(0.5)) copy_part(primary_, /*has_writes=*/false);
+  }
+
+  sim::Random random_;
+  std::size_t primary_ = 0;
+  std::size_t mirror_ = 1;
+};
+
+constexpr std::uint64_t kSeedCount = 60;
+
+std::optional<std::uint64_t> find_failing_seed(std::uint64_t seed_count, const std::string& bug) {
+  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+    RandomCopies copies(seed);
+    set_injected_bugs(bug);
+    for (int round = 0; round < 6; ++round) {
+      if (!copies.run_round()) return seed;
+    }
+  }
+  return std::nullopt;
+}
+
+TEST(RandomCopiesTest, CandidateEqualsItsSourceAtEveryCutover) {
+  EXPECT_EQ(find_failing_seed(kSeedCount, ""), std::nullopt);
+}
+
+class RandomCopiesControlTest : public testing::TestWithParam<const char*> {
+ protected:
+  void TearDown() override { set_injected_bugs(""); }
+};
+
+TEST_P(RandomCopiesControlTest, FindsTheBug) {
+  EXPECT_NE(find_failing_seed(10 * kSeedCount, GetParam()), std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(Bugs, RandomCopiesControlTest,
+                         testing::Values("copy_ignores_dirty_chunks", "copy_omits_trim_versions",
+                                         "first_piece_cleans_chunk",
+
+                                         "watermark_at_pass_end", "watermark_is_last_sequence"),
+                         [](const auto& parameter) { return parameter.param; });
+
+}  // namespace
+}  // namespace bulkhead
