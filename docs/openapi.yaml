@@ -463,7 +463,7 @@ components:
       additionalProperties: false
       required: [id, name, zone, tenant, size_bytes, epoch, primary, mirror, health, health_reason,
                  bad_block_count, attached_host, attached_agent_id, pending_operations, revision, limits,
-                 limit_ceilings, created_at]
+                 limit_ceilings, is_relayed, created_at]
       properties:
         id: {$ref: "#/components/schemas/VolumeId"}
         name: {type: string}
@@ -478,6 +478,9 @@ components:
           description: How long a request has waited, as the client reports it. 0 unless it is stalled.
           type: number
         health_reason: {type: string, description: Why the volume is not writable; empty if it is}
+        is_relayed:
+          type: boolean
+          description: The members cannot reach each other, and replicate through the volume's client
         bad_block_count:
           type: integer
           description: Blocks that a member cannot read and has not yet repaired. Reads of them may wait or fail

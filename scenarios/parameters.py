@@ -8,6 +8,8 @@ MEGABYTE = 1_000_000
 # The part of a server's bandwidth that the budget sets aside for rejoin: kRejoinShare in
 # src/protocol/timing.h, and 4% more for bursts.
 REJOIN_SHARE = 0.0052
+# What both hops of a zone's whole peak load take of it: 5.3% of the default budget.
+RELAY_SHARE = 0.0106
 ZONES = ("a", "b", "c")
 
 

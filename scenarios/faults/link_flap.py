@@ -8,7 +8,7 @@ from dataclasses import replace
 from harness import KIB, Process
 from scenarios.faults.base import Scenario, limit_copy_rate
 from scenarios.measures import compute_counter_increase, summarize_stalls
-from scenarios.parameters import Parameters
+from scenarios.parameters import RELAY_SHARE, Parameters
 from scenarios.run import Run
 from scenarios.testbed import get_names
 
@@ -28,7 +28,7 @@ def move_volumes_to_one_zone(parameters: Parameters, size: str) -> Parameters:
 class LinkFlap(Scenario):
     """Each victim has its own schedule. All are down at the start and just before the heal.
 
-    Clients and the control plane reach every server.
+    Clients and the control plane reach every server, so the writers' pairs are relayed.
     """
 
     are_victims_unreadable = False
@@ -37,7 +37,10 @@ class LinkFlap(Scenario):
 
     @classmethod
     def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
-        return limit_copy_rate(parameters, size)
+        parameters = limit_copy_rate(parameters, size)
+        if parameters.copy_fraction is None:
+            return parameters
+        return replace(parameters, budget_fraction=parameters.budget_fraction + RELAY_SHARE)
 
     def inject_faults(self, run: Run) -> None:
         self.started_at = time.monotonic()
@@ -57,7 +60,7 @@ class LinkFlap(Scenario):
         self._observe_cut(run, mark_index)
 
     def _observe_cut(self, run: Run, mark_index: int) -> None:
-        self.last_listing = run.record_write_gate(mark_index, self.victims)
+        self.last_listing = run.testbed.list_volumes()
 
     def _flap_links(self, run: Run, seconds: float) -> None:
         shortest, longest = PERIOD_SECONDS[0], run.scale_duration(PERIOD_SECONDS[1], 4)
@@ -95,11 +98,13 @@ class LinkFlap(Scenario):
             result.add_target(f"write stall over the whole fault: {name}, s",
                               stalls[f"{name}_seconds"], "<=", limit)
         direct_bytes, relay_bytes = self._count_bytes(run, self.started_at)
-        result.add_target("bytes copied or rejoined, % of the affected stored bytes",
-                          100 * direct_bytes / run.sum_stored_bytes(affected_ids), "<=", 1)
+        result.add_check("bytes copied or rejoined, % of the affected stored bytes",
+                         100 * direct_bytes / run.sum_stored_bytes(affected_ids), "<=", 1)
+        relayed_count = sum(volume["is_relayed"] for volume in self.last_listing.volumes.values())
+        result.add_check("volumes relayed before the heal", relayed_count, ">=", 1)
         result.measures["fault"] = {
             "write_stall": stalls, "direct_recovery_bytes": direct_bytes,
-            "relay_bytes": relay_bytes}
+            "relay_bytes": relay_bytes, "relayed_volume_count": relayed_count}
 
     def _count_bytes(self, run: Run, start: float) -> tuple[int, int]:
         """Returns the recovery bytes between servers, and those between servers and clients."""
@@ -169,6 +174,9 @@ class IsolationFlap(LinkFlap):
 
     def _set_down(self, run: Run, servers: Iterable[Process]) -> None:
         run.testbed.firewall.set_isolated(servers)
+
+    def _observe_cut(self, run: Run, mark_index: int) -> None:
+        self.last_listing = run.record_write_gate(mark_index, self.victims)
 
     def _evaluate_fault(self, run: Run, affected_ids: set[str]) -> None:
         monitor = run.monitor

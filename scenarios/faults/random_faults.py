@@ -51,6 +51,7 @@ class RandomFaults(Scenario):
 
     @contextmanager
     def _fail_servers(self, run: Run) -> Iterator[list[Process]]:
+        """Yields the servers whose replicas are lost meanwhile."""
         testbed = run.testbed
         kind = run.random.choice((*FAILURE_KINDS, "partitioned", "killed together"))
         count = 1 if kind in FAILURE_KINDS else round(STORM_FRACTION * len(testbed.servers))
@@ -60,7 +61,7 @@ class RandomFaults(Scenario):
         run.record_event(f"{servers[0].name if len(servers) == 1 else len(servers)} {kind}")
         if kind == "partitioned":
             testbed.firewall.set_partitioned(servers)
-            yield servers
+            yield []  # Their replicas stay live, through the clients.
             testbed.firewall.set_partitioned([])
         elif kind == "killed together":
             testbed.kill_processes(servers)

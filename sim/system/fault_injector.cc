@@ -18,9 +18,9 @@ const std::vector<FaultKind>& list_kinds() {
     std::vector<FaultKind> kinds;
     for (const auto list_faults :
          {list_crash_faults, list_pause_faults, list_clock_faults, list_partition_faults,
-          list_connection_faults, list_etcd_request_faults, list_etcd_loss_faults,
-          list_disk_io_faults, list_disk_damage_faults, list_disk_replacement_faults,
-          list_operator_faults}) {
+          list_relay_faults, list_connection_faults, list_etcd_request_faults,
+          list_etcd_loss_faults, list_disk_io_faults, list_disk_damage_faults,
+          list_disk_replacement_faults, list_operator_faults}) {
       std::ranges::copy(list_faults(), std::back_inserter(kinds));
     }
     return kinds;

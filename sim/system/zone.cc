@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "controller/etcd_keys.h"
 #include "placement/placement_service.h"
+#include "sim/null_cipher.h"
 
 namespace bulkhead::sim {
 namespace {
@@ -62,7 +63,8 @@ NodeOptions make_node_options(const ZoneOptions& zone, std::size_t index) {
       .trusts_lease_clock = zone.trusts_lease_clock,
       .controllers = Zone::list_controller_addresses(),
       .placements = list_placement_addresses(),
-      .scrub = zone.scrub};
+      .scrub = zone.scrub,
+      .create_relay_cipher = NullCipher::create};
 }
 
 }  // namespace

@@ -105,6 +105,7 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
           {"mirror", config.mirror().server_name()},
           {"health", absl::AsciiStrToLower(pb::Volume::Health_Name(volume.health()))},
           {"health_reason", volume.health_reason()},
+          {"is_relayed", volume.is_relayed()},
           {"bad_block_count", volume.bad_block_count()},
           {"client_wait_seconds", volume.client_wait_seconds()},
           {"attached_host", volume.is_attached() ? JsonView(volume.attached_host()) : JsonView()},

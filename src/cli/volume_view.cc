@@ -37,8 +37,11 @@ std::string format_bad_blocks(const json& volume) {
 std::string format_health(const json& volume) {
   const std::string name = get_qualified_name(volume);
   if (volume.at("health") == "healthy") {
-    return fmt::format("{} is healthy and writable, on {} and {}.\n", name,
-                       format_field(volume, "primary"), format_field(volume, "mirror"));
+    return fmt::format("{} is healthy and writable, on {} and {}.\n{}", name,
+                       format_field(volume, "primary"), format_field(volume, "mirror"),
+                       volume.value("is_relayed", false)
+                           ? "Their link has failed, so they replicate through the client.\n"
+                           : "");
   }
   return fmt::format("{} is {} and not writable: {}.\n", name, format_field(volume, "health"),
                      format_field(volume, "health_reason"));
@@ -100,6 +103,7 @@ std::string format_volume(const json& volume) {
   std::string health = format_field(volume, "health") + format_bad_blocks(volume);
   const std::string reason = format_field(volume, "health_reason");
   if (!reason.empty()) health += fmt::format(" ({})", reason);
+  if (volume.value("is_relayed", false)) health += " (relayed through its client)";
   return format_table(
       {{"Name", get_qualified_name(volume)},
        {"Id", format_field(volume, "id")},

@@ -3,8 +3,8 @@
 namespace bulkhead {
 
 std::shared_ptr<NodeLink> ClientContext::get_link(const std::string& zone,
-                                                  const std::string& address) {
-  std::weak_ptr<NodeLink>& entry = links[{zone, address}];
+                                                  const std::string& address, LinkPurpose purpose) {
+  std::weak_ptr<NodeLink>& entry = links[{zone, address, purpose}];
   std::shared_ptr<NodeLink> link = entry.lock();
   if (link == nullptr) {
     link = std::make_shared<NodeLink>(runtime, network, zone, address);

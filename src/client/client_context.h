@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -17,7 +18,11 @@ class VolumeSession;
 struct ClientContext {
   ClientContext(Runtime& runtime, Network& network) : runtime(runtime), network(network) {}
 
-  std::shared_ptr<NodeLink> get_link(const std::string& zone, const std::string& address);
+  // A relay never shares a link with requests, even if a node's two ports have been exchanged.
+  enum class LinkPurpose { kRequests, kRelay };
+
+  std::shared_ptr<NodeLink> get_link(const std::string& zone, const std::string& address,
+                                     LinkPurpose purpose);
   VolumeLocator& get_locator(const std::string& zone, const std::vector<std::string>& controllers);
 
   Runtime& runtime;
@@ -26,7 +31,7 @@ struct ClientContext {
   std::uint64_t last_request_id = 0;
   pb::ClientMessage io_message;  // Reused, to save an allocation for each request.
   std::map<std::pair<std::string, VolumeId>, VolumeSession*> sessions;
-  std::map<std::pair<std::string, std::string>, std::weak_ptr<NodeLink>> links;
+  std::map<std::tuple<std::string, std::string, LinkPurpose>, std::weak_ptr<NodeLink>> links;
   std::map<std::pair<std::string, std::vector<std::string>>, VolumeLocator> locators;
 };
 

@@ -43,6 +43,8 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   // Whether the connection has failed, or a ping is overdue.
   [[nodiscard]] bool is_suspect() const { return is_suspect_; }
+  // Whether the last connection has failed while somebody waits for the next.
+  [[nodiscard]] bool is_down() const { return failure_count_ > 0 && waiter_count_ > 0; }
   // Why the link is suspect or not ready.
   [[nodiscard]] std::string describe_failure() const {
     return failure_count_ > 0 ? get_message(last_failure_) : "no reply to a ping";

@@ -264,6 +264,8 @@ void VolumeSession::handle_message(NodeLink& link, const pb::ServerMessage& mess
                                    const Buffer& payload) {
   if (message.has_io()) {
     if (primary_ != nullptr && &primary_->get_link() == &link) handle_io_reply(message, payload);
+  } else if (message.has_relay_request()) {
+    if (&get_route(link) == primary_.get()) handle_relay_request();
   } else {
     handle_control_message(get_route(link), message);
   }
@@ -330,6 +332,16 @@ void VolumeSession::handle_control_message(MemberRoute& route, const pb::ServerM
   }
 }
 
+// The primary repeats the request, so an unreachable mirror need not be tried on a second port.
+void VolumeSession::handle_relay_request() {
+  if (mirror_ != nullptr && mirror_->get_link().is_down()) return;
+  if (relay_ == nullptr) {
+    relay_ = std::make_unique<RelayForwarder>(context_, attachment_.zone,
+                                              VolumeId(attachment_.config.volume_id()));
+  }
+  relay_->handle_request(attachment_.config);
+}
+
 void VolumeSession::handle_refusal(MemberRoute& route) {
   if (&route == primary_.get()) {
     queue_.requeue_in_flight();
@@ -383,6 +395,7 @@ void VolumeSession::end_attachment(Status status) {
   context_.sessions.erase({attachment_.zone, VolumeId(attachment_.config.volume_id())});
   primary_.reset();
   mirror_.reset();
+  relay_.reset();
   query_.reset();
   progress_timer_.stop();
   advance();
@@ -412,6 +425,7 @@ pb::Open VolumeSession::make_open() const {
   open.set_writer_number(writer_number_);
   open.set_acknowledged_sequence(acknowledged_sequence_);
   open.set_writer_id(writer_id_);
+  open.set_supports_relay(true);
   open.set_is_settled(!queue_.has_sent_write());
   if (const std::optional<Time> since = progress_.get_write_waiting_since()) {
     open.set_writer_wait_ms(to_milliseconds(context_.runtime.get_time() - *since));

@@ -7,6 +7,7 @@
 #include "client/io_queue.h"
 #include "client/member_route.h"
 #include "client/progress_tracker.h"
+#include "client/relay_forwarder.h"
 #include "client/takeover_schedule.h"
 
 namespace bulkhead {
@@ -40,6 +41,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   void handle_link_change(NodeLink& link) override;
   void handle_io_reply(const pb::ServerMessage& message, const Buffer& payload);
   void handle_control_message(MemberRoute& route, const pb::ServerMessage& message);
+  void handle_relay_request();
   void handle_refusal(MemberRoute& route);
   void apply_config(const pb::VolumeConfig& config, bool is_from_controller = false);
   void end_attachment(Status status);
@@ -77,6 +79,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   // Created on first use.
   std::unique_ptr<MemberRoute> primary_;
   std::unique_ptr<MemberRoute> mirror_;
+  std::unique_ptr<RelayForwarder> relay_;
   // The primary refused the last Open, so it is watched until it can serve.
   bool is_primary_refusing_ = false;
 

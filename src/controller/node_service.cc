@@ -220,6 +220,7 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   if (is_first) {
     node.conditions.clear();
     node.bad_block_counts.clear();
+    node.relayed_ids.clear();
     session.has_direct_connection =
         !heartbeat.client_address().empty() &&
         heartbeat.client_address() == session.channel.get_client_address();
@@ -260,6 +261,8 @@ std::vector<VolumeId> NodeService::update_conditions(NodeState& node,
     }
     node.bad_block_counts.erase(id);
     if (condition.bad_block_count() > 0) node.bad_block_counts[id] = condition.bad_block_count();
+    node.relayed_ids.erase(id);
+    if (condition.is_relayed()) node.relayed_ids.insert(id);
     if (is_paired) {
       node.conditions.erase(id);
     } else if (is_current(condition)) {

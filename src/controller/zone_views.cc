@@ -101,6 +101,8 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
     volume.set_health_reason(get_message(make_unconfirmed_error(zone, record)));
   }
   describe_stall(zone, record, volume);
+  volume.set_is_relayed(volume.health() == pb::Volume::HEALTHY &&
+                        primary.relayed_ids.contains(VolumeId(record.volume_id())));
   for (const NodeState* member : {&primary, &mirror}) {
     const auto count = member->bad_block_counts.find(VolumeId(record.volume_id()));
     if (count == member->bad_block_counts.end()) continue;

@@ -28,15 +28,18 @@ bool RejoinPlanner::apply_report(const Node& node, const pb::NodeReport& report)
   if (node.index >= reported_rates_.size()) reported_rates_.resize(node.index + 1);
   std::uint64_t rate = get_whole_share(node);
   if (report.has_standing_rejoin_rate()) rate = std::min(rate, report.standing_rejoin_rate());
-  const bool has_demand_changed = report.is_rejoin_waiting()
-                                      ? waiting_nodes_.insert(node.index).second
-                                      : waiting_nodes_.erase(node.index) != 0;
+  const Demand demand{.is_rejoin_waiting = report.is_rejoin_waiting(),
+                      .relay_rate = std::min(report.needed_relay_rate(),
+                                             node.description.bandwidth_bytes_per_second())};
+  const bool has_demand_changed = demand == Demand()
+                                      ? demands_.erase(node.index) != 0
+                                      : std::exchange(demands_[node.index], demand) != demand;
   return std::exchange(reported_rates_[node.index], rate) != rate || has_demand_changed;
 }
 
 void RejoinPlanner::remove_reports(const Node& node) {
   if (node.index < reported_rates_.size()) reported_rates_[node.index] = 0;
-  waiting_nodes_.erase(node.index);
+  demands_.erase(node.index);
 }
 
 std::uint64_t RejoinPlanner::get_standing_rate(const Node& node) const {
@@ -68,14 +71,20 @@ std::uint64_t RejoinPlanner::sum_standing_peak_rates() const {
 }
 
 std::vector<Grant> RejoinPlanner::plan_grants(std::uint64_t peak_rate) const {
-  std::vector<Grant> plan;
-  std::size_t remaining_count = waiting_nodes_.size();
-  for (const NodeIndex index : waiting_nodes_) {
+  std::vector<std::pair<std::uint64_t, NodeIndex>> needed_rates;
+  for (const auto& [index, demand] : demands_) {
     const Node& node = zone_.get_node(index);
+    const std::uint64_t rejoin_rate =
+        demand.is_rejoin_waiting ? get_whole_share(node) - get_standing_rate(node) : 0;
+    needed_rates.emplace_back(rejoin_rate + demand.relay_rate, index);
+  }
+  std::ranges::sort(needed_rates);
+  std::vector<Grant> plan;
+  std::size_t remaining_count = needed_rates.size();
+  for (const auto& [needed_rate, index] : needed_rates) {
     const std::uint64_t equal_rate =
         std::max(kMinimumRate, get_rate_within(peak_rate / remaining_count--));
-    const std::uint64_t rate = std::min(
-        {get_whole_share(node) - get_standing_rate(node), equal_rate, get_rate_within(peak_rate)});
+    const std::uint64_t rate = std::min({needed_rate, equal_rate, get_rate_within(peak_rate)});
     if (rate == 0) continue;
     plan.push_back({.source = index, .target = index, .rate = rate, .is_for_rejoin = true});
     peak_rate -= get_peak_rate(rate);

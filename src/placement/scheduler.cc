@@ -325,6 +325,7 @@ pb::Grants Scheduler::issue_grants(NodeIndex index, std::uint64_t report_number,
   grants.set_number(ledger_.issue_grants(index, received_at + add_clock_drift(kGrantTerm)));
   grants.set_report_number(report_number);
   grants.set_has_degraded_list(tracker_.has_degraded_list(index));
+  grants.set_is_relay_stopped(get_budget() == 0);
   grants.set_standing_rejoin_rate(rejoins_.get_standing_rate(zone_.get_node(index)));
   for (const GrantLedger::Entry& entry : ledger_.get_entries(index)) {
     if (entry.grant.is_for_rejoin) {

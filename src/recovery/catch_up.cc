@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kCongestionDelay = std::chrono::milliseconds(5);
 // A copy sends as soon as its pacer allows, so a catch-up goes first by sending this much earlier.
 constexpr Duration kLeadOverCopy = std::chrono::milliseconds(1);
+constexpr std::uint64_t kRelayedPieceSize = 64 * kKiB;
+constexpr std::uint64_t kMaxRelayBacklog = 4 * kRelayedPieceSize;
 
 }  // namespace
 
@@ -39,9 +41,12 @@ void CatchUp::start_sending(Replica& replica, Sequence peer_sequence) {
   Job& job = jobs_[replica.get_id()];
   job.epoch = replica.get_epoch();
   job.next_sequence = peer_sequence + 1;
-  job.link = links_.acquire_link(peer);
-  // The peer has just answered on its other port, so a backoff from the outage is obsolete.
-  links_.retry_peer(NodeId(peer.node_id()));
+  job.link = replica.get_relay();
+  if (!job.link) {
+    job.link = links_.acquire_link(peer);
+    // The peer has just answered on its other port, so a backoff from the outage is obsolete.
+    links_.retry_peer(NodeId(peer.node_id()));
+  }
   schedule_sending(Duration::zero());
 }
 
@@ -63,7 +68,8 @@ void CatchUp::update_replica(PairId id) {
 const UncommittedWrite* CatchUp::find_next_write(PairId id, const Job& job) {
   const Replica* replica = replicas_.find_replica(id);
   if (replica == nullptr || replica->get_epoch() != job.epoch || replica->is_paired() ||
-      !replica->can_pair() || job.next_sequence <= replica->get_stored().committed_sequence ||
+      replica->get_relay() != (job.link->is_relay() ? job.link : nullptr) || !replica->can_pair() ||
+      job.next_sequence <= replica->get_stored().committed_sequence ||
       job.next_sequence > replica->get_stored().last_sequence) {
     return nullptr;
   }
@@ -72,7 +78,27 @@ const UncommittedWrite* CatchUp::find_next_write(PairId id, const Job& job) {
 }
 
 void CatchUp::schedule_sending(Duration delay) {
-  send_timer_.start(delay, [this] { send_pieces(); });
+  send_timer_.start(delay, [this] {
+    send_relayed_pieces();
+    send_pieces();
+  });
+}
+
+void CatchUp::send_relayed_pieces() {
+  for (auto& [id, job] : jobs_) {
+    while (job.link->is_relay() && find_next_write(id, job) != nullptr && !job.is_reading) {
+      const UncommittedWrite& write = *find_next_write(id, job);
+      if (job.link->get_unsent_bytes() > kMaxRelayBacklog) {
+        relay_timer_.start(kCongestionDelay, [this] { send_relayed_pieces(); });
+        break;
+      }
+      if (job.content) {
+        send_piece(id, job, write, kRelayedPieceSize);
+      } else {
+        read_content(id, job, write.range);
+      }
+    }
+  }
 }
 
 // Sends from the job with the smallest write first, which shortens the mean stall, and charges the
@@ -88,7 +114,7 @@ void CatchUp::send_pieces() {
     std::pair<const PairId, Job>* next = nullptr;
     for (auto& entry : jobs_) {
       auto& [id, job] = entry;
-      if (job.link->get_state() != PeerLink::State::kUp) continue;
+      if (job.link->is_relay() || job.link->get_state() != PeerLink::State::kUp) continue;
       if (Pacer* granted = find_granted_pacer_(id)) {
         const Duration granted_delay = granted->get_delay(now) - kLeadOverCopy;
         if (granted_delay < delay) {
@@ -108,7 +134,9 @@ void CatchUp::send_pieces() {
       next->second.link->expect_reply();
       return schedule_sending(kCongestionDelay);
     }
-    send_piece(next->first, next->second, *find_next_write(next->first, next->second), *pacer);
+    auto& [id, job] = *next;
+    pacer->charge_message(send_piece(id, job, *find_next_write(id, job), pacer->get_piece_size()),
+                          now);
   }
 }
 
@@ -142,12 +170,12 @@ void CatchUp::handle_content(PairId id, ReadResult content) {
   schedule_sending(Duration::zero());
 }
 
-void CatchUp::send_piece(PairId id, Job& job, const UncommittedWrite& write, Pacer& pacer) {
+std::uint64_t CatchUp::send_piece(PairId id, Job& job, const UncommittedWrite& write,
+                                  std::uint64_t max_size) {
   BULKHEAD_CHECK(job.content && write.sequence == job.next_sequence, "pair {:016x}: sequence={}",
                  id, write.sequence);
   const ReadResult& content = *job.content;
-  const std::uint64_t size =
-      std::min(pacer.get_piece_size(), content.data.size() - job.piece_offset);
+  const std::uint64_t size = std::min(max_size, content.data.size() - job.piece_offset);
   pb::PeerMessage message = make_peer_message(id, 0);
   pb::CatchUpWrite& piece = *message.mutable_catch_up();
   piece.set_epoch(job.epoch);
@@ -159,13 +187,13 @@ void CatchUp::send_piece(PairId id, Job& job, const UncommittedWrite& write, Pac
   piece.set_is_last_write(write.sequence == store_.find_replica(id)->last_sequence);
   job.link->send(message, content.data.slice(job.piece_offset, size));
   job.link->expect_reply();
-  pacer.charge_message(size, runtime_.get_time());
   sent_bytes_ += size;
   job.piece_offset += size;
-  if (job.piece_offset < content.data.size()) return;
+  if (job.piece_offset < content.data.size()) return size;
   ++job.next_sequence;
   job.piece_offset = 0;
   job.content.reset();
+  return size;
 }
 
 void CatchUp::handle_write(NodeId sender, const pb::PeerMessage& message, const Buffer& payload) {

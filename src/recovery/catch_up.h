@@ -12,7 +12,7 @@ namespace bulkhead {
 // Sends a peer the writes that it lacks, and applies those that a peer sends. A write is sent as
 // the present content of its range: what later writes put there is durable on the sender, and they
 // follow. The rate is the node's rejoin share plus the grants for re-mirroring these volumes, since
-// the missing writes restore a pair sooner than a copy does.
+// the missing writes restore a pair sooner than a copy does. A relay paces its own bytes.
 class CatchUp {
  public:
   // Returns null unless the node has a grant to re-mirror the volume.
@@ -33,7 +33,7 @@ class CatchUp {
   struct Job {
     Epoch epoch;
     Sequence next_sequence;
-    std::shared_ptr<PeerLink> link;
+    std::shared_ptr<PeerChannel> link;
     bool is_reading = false;
     bool is_repair_failed = false;
     std::optional<ReadResult> content;  // Of next_sequence.
@@ -49,9 +49,12 @@ class CatchUp {
   // The write that the job sends next, or null if the job is finished or obsolete.
   const UncommittedWrite* find_next_write(PairId id, const Job& job);
   void send_pieces();
+  void send_relayed_pieces();
   void read_content(PairId id, Job& job, ByteRange range);
   void handle_content(PairId id, ReadResult content);
-  void send_piece(PairId id, Job& job, const UncommittedWrite& write, Pacer& pacer);
+  // Returns the size of the piece.
+  std::uint64_t send_piece(PairId id, Job& job, const UncommittedWrite& write,
+                           std::uint64_t max_size);
   void schedule_sending(Duration delay);
   // Adds a piece, and returns the data if the write is now whole.
   std::optional<Buffer> assemble_write(PairId id, const pb::CatchUpWrite& write,
@@ -69,6 +72,7 @@ class CatchUp {
 
   std::uint64_t sent_bytes_ = 0;
   Timer send_timer_;
+  Timer relay_timer_{runtime_};
 };
 
 }  // namespace bulkhead

@@ -38,11 +38,15 @@ class Pacer {
   }
 
   void charge_message(std::uint64_t size, Time now) {
+    bucket_.consume(static_cast<double>(compute_wire_size(size)), now);
+  }
+
+  [[nodiscard]] std::uint64_t compute_wire_size(std::uint64_t size) const {
     const std::uint64_t stream_bytes = size + kFramingSize + size / kTlsOverheadDivisor;
     const std::uint64_t segment_count = (stream_bytes + segment_size_ - 1) / segment_size_;
     // TCP acknowledges every second segment, and the reply and its acknowledgement are two more.
     const std::uint64_t packet_count = segment_count + (segment_count + 1) / 2 + 2;
-    bucket_.consume(static_cast<double>(stream_bytes + packet_count * kPacketHeaderSize), now);
+    return stream_bytes + packet_count * kPacketHeaderSize;
   }
 
  private:

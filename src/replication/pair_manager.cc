@@ -88,13 +88,15 @@ void PairManager::start_sync(Replica& replica) {
     if (flushed == nullptr) return;
     pb::PeerMessage message = make_peer_message(id, pairing_id);
     *message.mutable_sync_request() = describe_replica(*flushed);
+    message.set_previous_sync_id(std::exchange(flushed->get_last_sync().pairing_id, pairing_id));
     flushed->get_progress().announced_version = flushed->get_config().version();
     flushed->get_link()->send(message);
     flushed->get_link()->expect_reply();
   });
 }
 
-void PairManager::handle_message(NodeId sender, const pb::PeerMessage& message) {
+void PairManager::handle_message(NodeId sender, const pb::PeerMessage& message,
+                                 const std::shared_ptr<PeerChannel>& relay) {
   const pb::SyncState& peer = get_sync_state(message);
   const pb::VolumeConfig& config = message.has_config() ? message.config() : peer.config();
   if (config.volume_id() == message.volume_id()) {
@@ -109,25 +111,37 @@ void PairManager::handle_message(NodeId sender, const pb::PeerMessage& message) 
   }
   if (replica == nullptr || !replica->has_peer(sender) ||
       (message.has_sync_request() && config.epoch() != replica->get_epoch())) {
-    if (message.has_sync_request()) refuse_sync(sender, message, replica);
+    if (message.has_sync_request()) refuse_sync(sender, message, replica, relay.get());
     return;
   }
-  if (message.has_sync_request()) handle_sync_request(*replica, message);
+  if (message.has_sync_request()) handle_sync_request(*replica, message, relay);
+  if (message.has_expected_sync_id()) handle_misordered_sync(*replica, message);
   if (message.has_sync_reply()) handle_sync_reply(*replica, message);
   if (message.has_unpaired()) handle_unpaired(*replica, peer);
 }
 
 // A refusal still tells the sender of a later config, and a former member what this one holds.
-void PairManager::refuse_sync(NodeId sender, const pb::PeerMessage& request,
-                              const Replica* replica) {
+void PairManager::refuse_sync(NodeId sender, const pb::PeerMessage& request, const Replica* replica,
+                              PeerChannel* relay) {
   pb::PeerMessage reply = make_peer_message(PairId(request.volume_id()), request.exchange_id());
   pb::SyncState& state = *reply.mutable_sync_reply();
   if (replica != nullptr) state = describe_replica_with_history(*replica);
   state.set_can_pair(false);
   state.set_is_paired(false);
-  if (!request.sync_request().has_former_member()) return inbound_.send(sender, reply);
+  if (!request.sync_request().has_former_member()) return send_reply(sender, relay, reply);
   // The former member may delete itself on this answer, so a crash must not undo what it states.
   store_.flush([this, sender, reply = std::move(reply)] { inbound_.send(sender, reply); });
+}
+
+void PairManager::send_reply(NodeId sender, PeerChannel* relay, const pb::PeerMessage& reply) {
+  relay != nullptr ? relay->send(reply) : inbound_.send(sender, reply);
+}
+
+void PairManager::select_relay(Replica& replica, std::shared_ptr<PeerChannel> relay) {
+  replicas_.unpair_replica(replica);
+  replica.set_relay(std::move(relay));
+  if (!replica.get_link()->is_failing()) replica.record_reconnection(runtime_.get_time());
+  replicas_.notify_change(replica.get_id());
 }
 
 void PairManager::handle_former_member(Replica& replica, const pb::SyncState& former) {
@@ -154,8 +168,21 @@ void PairManager::weigh_evidence(Replica& replica, const pb::SyncState& peer) {
   if (replica.get_position().covers_peer(read_position(peer))) replicas_.verify_replica(replica);
 }
 
-void PairManager::handle_sync_request(Replica& replica, const pb::PeerMessage& message) {
+// Each channel keeps its requests in order. One that a channel has delayed past another channel's
+// would end the later pairing unnoticed, and describe a primary that has since taken writes.
+void PairManager::handle_sync_request(Replica& replica, const pb::PeerMessage& message,
+                                      const std::shared_ptr<PeerChannel>& relay) {
   if (replica.is_primary()) return;
+  const std::uint64_t channel_id = relay ? relay->get_id() : PeerChannel::kDirectId;
+  LastSync& last_sync = replica.get_last_sync();
+  if (channel_id != last_sync.channel_id && message.previous_sync_id() != last_sync.pairing_id &&
+      !is_bug_injected("accept_delayed_sync")) {
+    pb::PeerMessage reply = make_peer_message(replica.get_id(), message.exchange_id());
+    reply.set_expected_sync_id(last_sync.pairing_id);
+    return send_reply(NodeId(replica.get_peer().node_id()), relay.get(), reply);
+  }
+  last_sync = {.pairing_id = message.exchange_id(), .channel_id = channel_id};
+  if (relay != replica.get_relay()) select_relay(replica, relay);
   replicas_.unpair_replica(replica);
   replica.record_sync_attempt(runtime_.get_time());
   replica.begin_sync(message.exchange_id());
@@ -171,6 +198,15 @@ void PairManager::handle_sync_request(Replica& replica, const pb::PeerMessage& m
     *reply.mutable_sync_reply() = describe_replica(*flushed);
     send_to_peer(*flushed, reply);
   });
+}
+
+void PairManager::handle_misordered_sync(Replica& replica, const pb::PeerMessage& message) {
+  if (!replica.is_primary() || replica.get_pair_state() != PairState::kSyncing ||
+      replica.get_pairing_id() != message.exchange_id()) {
+    return;
+  }
+  replica.get_last_sync().pairing_id = message.expected_sync_id();
+  replicas_.unpair_replica(replica);
 }
 
 void PairManager::handle_sync_reply(Replica& replica, const pb::PeerMessage& message) {
@@ -241,7 +277,8 @@ void PairManager::handle_link_change(const PeerLink& link) {
 
 void PairManager::handle_inbound_closed(NodeId node_id) {
   for (auto& [id, replica] : replicas_.get_replicas()) {
-    if (!replica.is_primary() && replica.has_peer(node_id)) replicas_.unpair_replica(replica);
+    if (!replica.is_primary() && !replica.is_relayed() && replica.has_peer(node_id))
+      replicas_.unpair_replica(replica);
   }
 }
 
@@ -249,7 +286,7 @@ void PairManager::send_to_peer(const Replica& replica, const pb::PeerMessage& me
   if (replica.is_primary()) {
     replica.get_link()->send(message);
   } else {
-    inbound_.send(NodeId(replica.get_peer().node_id()), message);
+    send_reply(NodeId(replica.get_peer().node_id()), replica.get_relay().get(), message);
   }
 }
 

@@ -9,7 +9,8 @@
 namespace bulkhead {
 
 // Forms pairs ("Rejoin" in docs/replication.md) and decides when a replica counts as degraded.
-// All messages of a pair use the primary's connection, so they stay in order.
+// All messages of a pairing use one channel, the primary's connection or a relay, so they stay in
+// order.
 class PairManager {
  public:
   // Sends the peer the replica's writes after the given sequence number.
@@ -19,8 +20,12 @@ class PairManager {
               InboundPeers& inbound, CatchUpRequest request_catch_up);
 
   void update_replica(PairId id);
-  // Handles sync_request, sync_reply, unpaired and config.
-  void handle_message(NodeId sender, const pb::PeerMessage& message);
+  // Handles sync_request, sync_reply, expected_sync_id, unpaired and config. `relay` has carried
+  // the message, unless it is null.
+  void handle_message(NodeId sender, const pb::PeerMessage& message,
+                      const std::shared_ptr<PeerChannel>& relay = nullptr);
+  // Ends the pairing, and moves the member to `relay` or, if that is null, to the direct link.
+  void select_relay(Replica& replica, std::shared_ptr<PeerChannel> relay);
   void handle_link_change(const PeerLink& link);
   void handle_inbound_closed(NodeId node_id);
   // Call when the lease is regained: what an unpaired replica may do depends on it.
@@ -28,11 +33,15 @@ class PairManager {
 
  private:
   void start_sync(Replica& replica);
-  void refuse_sync(NodeId sender, const pb::PeerMessage& request, const Replica* replica);
+  void refuse_sync(NodeId sender, const pb::PeerMessage& request, const Replica* replica,
+                   PeerChannel* relay);
+  void send_reply(NodeId sender, PeerChannel* relay, const pb::PeerMessage& reply);
   void handle_former_member(Replica& replica, const pb::SyncState& former);
   void handle_member_report(Replica& replica, NodeId sender, const pb::SyncState& member);
   void weigh_evidence(Replica& replica, const pb::SyncState& peer);
-  void handle_sync_request(Replica& replica, const pb::PeerMessage& message);
+  void handle_sync_request(Replica& replica, const pb::PeerMessage& message,
+                           const std::shared_ptr<PeerChannel>& relay);
+  void handle_misordered_sync(Replica& replica, const pb::PeerMessage& message);
   void handle_sync_reply(Replica& replica, const pb::PeerMessage& message);
   void handle_unpaired(Replica& replica, const pb::SyncState& peer);
   // Acts on the peer's state, and returns whether the two hold the same writes and may pair.

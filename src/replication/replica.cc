@@ -206,13 +206,21 @@ void Replica::set_link(std::shared_ptr<PeerLink> link, Time now) {
     outage_.reset();
   }
   link_ = std::move(link);
+  if (relay_ && !has_peer(relay_->get_node_id())) relay_.reset();
+}
+
+void Replica::set_relay(std::shared_ptr<PeerChannel> relay) {
+  BULKHEAD_CHECK(
+      pairing_.state == PairState::kUnpaired && (!relay || has_peer(relay->get_node_id())),
+      "pair {:016x}", id_);
+  relay_ = std::move(relay);
 }
 
 void Replica::update_degradation(Time now) {
   const bool is_rejoin_failing =
       !is_paired() && (is_peer_unusable_ || now - unpaired_at_ >= kRejoinGracePeriod);
   // A peer without space for the volume is replaced like a lost one, while the pair serves.
-  const bool is_degraded = link_->is_failing() || is_rejoin_failing || peer_size_limit_;
+  const bool is_degraded = get_link()->is_failing() || is_rejoin_failing || peer_size_limit_;
   if (is_degraded && !outage_) outage_ = {.started_at = now};
   if (!is_degraded && is_paired()) outage_.reset();
   if (outage_) outage_->is_degraded = is_degraded;

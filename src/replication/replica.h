@@ -66,6 +66,12 @@ struct StreamProgress {
   Time sampled_at;
 };
 
+// The last sync request that the mirror has accepted, as far as this member knows.
+struct LastSync {
+  std::uint64_t pairing_id = 0;
+  std::uint64_t channel_id = PeerChannel::kDirectId;  // Known only to the mirror.
+};
+
 // Scheduling and statistics, on which safety does not depend. They outlast a session, so that a
 // client gains nothing by opening another.
 struct ReplicaLoad {
@@ -161,7 +167,11 @@ class Replica {
     return is_member() && get_peer().node_id() == node_id;
   }
   // Null unless this is a member.
-  [[nodiscard]] PeerLink* get_link() const { return link_.get(); }
+  [[nodiscard]] PeerLink* get_direct_link() const { return link_.get(); }
+  // The channel that the pair uses: the relay if there is one, and otherwise the direct link.
+  [[nodiscard]] PeerChannel* get_link() const { return relay_ ? relay_.get() : link_.get(); }
+  [[nodiscard]] const std::shared_ptr<PeerChannel>& get_relay() const { return relay_; }
+  [[nodiscard]] bool is_relayed() const { return relay_ != nullptr; }
   [[nodiscard]] bool is_peer_unusable() const { return is_peer_unusable_; }
   // An outage lasts until the pair is in sync on a working link, whatever reconnects meanwhile.
   [[nodiscard]] bool is_in_outage() const { return outage_.has_value(); }
@@ -172,6 +182,8 @@ class Replica {
     return is_degraded() ? std::optional(outage_->started_at) : std::nullopt;
   }
   void set_link(std::shared_ptr<PeerLink> link, Time now);
+  // A pairing belongs to one channel, so the replica must be unpaired.
+  void set_relay(std::shared_ptr<PeerChannel> relay);
   void set_peer_unusable(bool is_unusable) { is_peer_unusable_ = is_unusable; }
   void set_peer_size_limit(std::optional<std::uint64_t> size) { peer_size_limit_ = size; }
   // The link works again. The first time in an outage, a rejoin gets a head start on copies.
@@ -198,6 +210,7 @@ class Replica {
   // Postpones the next sync until there is news or the retry interval has passed.
   void record_sync_attempt(Time now);
   void cancel_prompt_sync() { needs_sync_ = false; }
+  [[nodiscard]] LastSync& get_last_sync() { return last_sync_; }
   void begin_sync(std::uint64_t pairing_id);
   void abandon_sync();
 
@@ -281,7 +294,9 @@ class Replica {
   std::map<NodeId, MemberReport> member_reports_;
 
   std::shared_ptr<PeerLink> link_;
+  std::shared_ptr<PeerChannel> relay_;
   Pairing pairing_;
+  LastSync last_sync_;
   bool needs_sync_ = true;
   WitnessWait witness_wait_ = WitnessWait::kAnswered;
   bool has_paired_ = false;

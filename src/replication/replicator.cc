@@ -95,17 +95,17 @@ void Replicator::send_confirmation(Replica& replica, std::optional<std::uint64_t
   send_to_mirror(replica, message, {});
 }
 
-void Replicator::handle_confirmation(NodeId sender, Replica& replica,
-                                     const pb::Confirmation& confirmation) {
+void Replicator::handle_confirmation(Replica& replica, const pb::Confirmation& confirmation) {
   if (!is_attachment_current(replica, confirmation.attachment_number())) {
     return replicas_.unpair_replica(replica);
   }
-  auto send_reply = [this, sender, id = replica.get_id(), pairing_id = replica.get_pairing_id(),
+  auto send_reply = [this, id = replica.get_id(), pairing_id = replica.get_pairing_id(),
                      number = confirmation.number()] {
-    if (replicas_.find_pairing(id, pairing_id) == nullptr) return;
+    const Replica* current = replicas_.find_pairing(id, pairing_id);
+    if (current == nullptr) return;
     pb::PeerMessage reply = make_peer_message(id, pairing_id);
     reply.set_confirmed_number(number);
-    inbound_.send(sender, reply);
+    send_to_primary(*current, reply);
   };
   if (confirmation.has_writer_id()) replicas_.set_writer(replica, confirmation.writer_id());
   replicas_.raise_writer_number(replica, confirmation.writer_number());
@@ -129,8 +129,12 @@ void Replicator::send_to_mirror(Replica& replica, const pb::PeerMessage& message
   }
 }
 
-void Replicator::handle_primary_message(NodeId sender, const pb::PeerMessage& message,
-                                        Buffer payload) {
+void Replicator::send_to_primary(const Replica& replica, const pb::PeerMessage& message) {
+  if (replica.is_relayed()) return replica.get_relay()->send(message);
+  inbound_.send(NodeId(replica.get_peer().node_id()), message);
+}
+
+void Replicator::handle_primary_message(const pb::PeerMessage& message, Buffer payload) {
   // Leaving a pairing tells the primary, so a message of an earlier one needs no answer.
   Replica* replica = replicas_.find_pairing(PairId(message.volume_id()), message.exchange_id());
   if (replica == nullptr || !replica->is_paired() || replica->is_primary()) return;
@@ -147,7 +151,7 @@ void Replicator::handle_primary_message(NodeId sender, const pb::PeerMessage& me
     }
     add_to_flush_batch(*replica);
   } else if (message.has_confirm()) {
-    handle_confirmation(sender, *replica, message.confirm());
+    handle_confirmation(*replica, message.confirm());
   } else {
     replicas_.commit_writes(*replica, Sequence(message.committed_sequence()));
   }
@@ -213,7 +217,7 @@ void Replicator::handle_durable(Replica& replica, Sequence sequence) {
   message.set_durable_sequence(sequence);
   message.set_has_light_neighbor(
       neighbor_guard_.has_light_neighbor(replica.get_id(), runtime_.get_time()));
-  inbound_.send(NodeId(replica.get_peer().node_id()), message);
+  send_to_primary(replica, message);
 }
 
 void Replicator::advance_commit(Replica& replica) {

@@ -31,13 +31,14 @@ class Replicator {
 
   [[nodiscard]] NeighborGuard& get_neighbor_guard() { return neighbor_guard_; }
 
-  void handle_primary_message(NodeId sender, const pb::PeerMessage& message, Buffer payload);
+  void handle_primary_message(const pb::PeerMessage& message, Buffer payload);
   void handle_mirror_message(const pb::PeerMessage& message);
 
  private:
   void send_confirmation(Replica& replica, std::optional<std::uint64_t> writer_id);
-  void handle_confirmation(NodeId sender, Replica& replica, const pb::Confirmation& confirmation);
+  void handle_confirmation(Replica& replica, const pb::Confirmation& confirmation);
   void send_to_mirror(Replica& replica, const pb::PeerMessage& message, Buffer payload);
+  void send_to_primary(const Replica& replica, const pb::PeerMessage& message);
   static bool is_next_write(const Replica& replica, const pb::ReplicatedWrite& write,
                             const Buffer& payload);
   void add_to_flush_batch(Replica& replica);

@@ -54,6 +54,7 @@ void ClientService::handle_frame(ClientId client_id, Frame frame) {
       reply.mutable_pong();
       return connection.send(reply);
     }
+    case pb::ClientMessage::kRelay:
     case pb::ClientMessage::BODY_NOT_SET:
       return close_connection(client_id);
   }
@@ -128,8 +129,10 @@ void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& req
     context_.replicas.commit_writes(*replica, Sequence(request.open().acknowledged_sequence()));
   }
   Connection& connection = *connections_.at(client_id);
-  sessions_[id] = {client_id, std::make_unique<Session>(context_, *replica, connection,
-                                                        request.request_id(), request.open())};
+  sessions_[id] = {client_id,
+                   std::make_unique<Session>(context_, *replica, connection, request.request_id(),
+                                             request.open()),
+                   request.open().supports_relay()};
   if (const std::uint64_t wait_ms = request.open().writer_wait_ms(); wait_ms != 0) {
     sessions_[id].session->inherit_writer_wait(context_.runtime.get_time() - to_duration(wait_ms));
   }
@@ -306,6 +309,20 @@ void ClientService::end_session(PairId id, pb::Closed::Reason reason, const std:
     }
   }
   session.get_connection().send(notice);
+}
+
+std::vector<Connection*> ClientService::list_relay_clients(PairId id) const {
+  std::vector<Connection*> clients;
+  if (const auto found = sessions_.find(id);
+      found != sessions_.end() && found->second.supports_relay) {
+    clients.push_back(connections_.at(found->second.client_id).get());
+  }
+  for (auto [watch, end] = watches_.equal_range(id); watch != end; ++watch) {
+    if (watch->second.writer_arrived_at && watch->second.request.watch().open().supports_relay()) {
+      clients.push_back(connections_.at(watch->second.client_id).get());
+    }
+  }
+  return clients;
 }
 
 void ClientService::close_connection(ClientId client_id) {

@@ -25,6 +25,13 @@ class ClientService {
   // Call when the lease is regained.
   void advance_all_sessions();
   void close_connections();
+  // The clients that support relaying and have a session, or a watch with a waiting write.
+  [[nodiscard]] std::vector<Connection*> list_relay_clients(PairId id) const;
+
+  // Whether `open` has the number and the secret of the current attachment.
+  static bool has_access(const Replica& replica, const pb::Open& open) {
+    return check_access(replica, open) == Access::kGranted;
+  }
 
   // Since when the client has waited for the volume to have two replicas, if it does.
   [[nodiscard]] std::optional<Time> get_writer_arrival(const Replica& replica) const;
@@ -37,6 +44,7 @@ class ClientService {
   struct ActiveSession {
     ClientId client_id = 0;
     std::unique_ptr<Session> session;
+    bool supports_relay = false;
   };
   struct Watch {
     ClientId client_id = 0;

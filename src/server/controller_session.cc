@@ -214,6 +214,11 @@ void ControllerSession::save_standing_rejoin_rate(std::uint64_t rate) {
   save_state();
 }
 
+void ControllerSession::save_relay_stopped(bool is_stopped) {
+  state_.set_is_relay_stopped(is_stopped);
+  save_state();
+}
+
 void ControllerSession::save_state() {
   store_.set_node_metadata(state_.SerializeAsString());
   store_.flush([this, state = state_] { durable_state_ = state; });
@@ -297,6 +302,7 @@ pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
   } else if (replica != nullptr) {
     condition.set_epoch(replica->get_epoch());
     if (replica->is_member()) condition.set_bad_block_count(replica->get_bad_block_count());
+    condition.set_is_relayed(replica->is_paired() && replica->is_relayed());
     // Only a failover lets such a client verify the replica.
     const bool is_usable = replicas_.is_trusted(*replica) || replica->awaits_verifying_client();
     if (replica->is_member() && !is_usable) {
@@ -312,11 +318,13 @@ pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
 void ControllerSession::update_replica(PairId id) {
   if (kept_copies_.update_replica(id)) heartbeats_.send_soon();
   const pb::ReplicaCondition condition = derive_condition(id);
-  if (condition.state() == pb::ReplicaCondition::PAIRED && condition.bad_block_count() == 0) {
+  if (condition.state() == pb::ReplicaCondition::PAIRED && condition.bad_block_count() == 0 &&
+      !condition.is_relayed()) {
     if (conditions_.erase(id) == 0) return;
   } else {
     const pb::ReplicaCondition old = std::exchange(conditions_[id], condition);
-    if (old.state() == condition.state() && old.epoch() == condition.epoch()) {
+    if (old.state() == condition.state() && old.epoch() == condition.epoch() &&
+        old.is_relayed() == condition.is_relayed()) {
       // A new count waits for the next regular heartbeat.
       if (old.bad_block_count() != condition.bad_block_count()) unreported_ids_.insert(id);
       return;

@@ -44,6 +44,7 @@ class ControllerSession final : public LeaseSource {
   // has failed.
   void announce_stop();
   void save_standing_rejoin_rate(std::uint64_t rate);
+  void save_relay_stopped(bool is_stopped);
 
   // Both drop the message unless the node is registered.
   void send_proposal(const pb::Proposal& proposal);

@@ -116,6 +116,7 @@ Status run_server(const std::filesystem::path& config_path) {
   ServerOptions options = read_server_options(config);
   BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kServer, options.node.zone));
   options.node.server_name = daemon->get_name();
+  options.node.create_relay_cipher = create_tls_cipher_factory(daemon->get_tls());
   options.disk.zone = daemon->get_zone_identity();
   BULKHEAD_ASSIGN_OR_RETURN(disk, open_server_disk(options.disk));
   warn_of_ignored_capacity(disk, options.disk);

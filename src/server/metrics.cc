@@ -7,6 +7,7 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
   std::array<std::size_t, 4> counts_by_role{};
   std::map<Disposal, std::size_t> kept_counts;
   std::size_t degraded_count = 0;
+  std::size_t relayed_count = 0;
   std::uint64_t bad_block_count = 0;
   Time first_degraded_at = now;
   Time first_writer_arrival = now;
@@ -15,6 +16,7 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
     ++counts_by_role.at(static_cast<std::size_t>(replica.get_role()));
     if (replica.is_former_member()) ++kept_counts[replica.decide_release()];
     if (replica.is_member()) bad_block_count += replica.get_bad_block_count();
+    if (replica.is_relayed()) ++relayed_count;
     if (!replica.is_degraded()) continue;
     ++degraded_count;
     first_degraded_at = std::min(first_degraded_at, *replica.get_degraded_at());
@@ -43,6 +45,10 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
                     bad_block_count);
   metrics.add_gauge("server_degraded_replicas", "Replicas that are out of sync with their peer.",
                     degraded_count);
+  metrics.add_gauge("server_relayed_replicas", "Replicas that reach their peer through a client.",
+                    relayed_count);
+  metrics.add_counter("server_relayed_bytes_total", "Bytes sent through clients, on both hops.",
+                      node.get_relays().get_relayed_bytes());
   metrics.raise_gauge("server_longest_exposure_seconds",
                       "The longest time for which a replica has been out of sync with its peer.",
                       to_seconds(now - first_degraded_at));

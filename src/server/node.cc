@@ -85,6 +85,14 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                 {replicator_, lease_, controller_, options_.trusts_lease_clock},
                 options_.controllers},
                [this](const auto& proposal) { controller_.send_proposal(proposal); }),
+      relays_({runtime, store, replicas_, pairs_, clients_, rejoin_allowance_, write_gate_,
+               options_.address, options_.create_relay_cipher},
+              {.is_supported_by_zone =
+                   [this] { return controller_.get_feature_level() >= FeatureLevel::kLevel2; },
+               .on_message = std::bind_front(&Node::handle_relayed_message, this),
+               .request_report = [this] { placement_.send_report_soon(); },
+               .save_stopped =
+                   [this](bool is_stopped) { controller_.save_relay_stopped(is_stopped); }}),
       controller_(
           runtime, network,
           {.addresses = options_.controllers, .role = Role::kController, .zone = options_.zone},
@@ -113,7 +121,8 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
           {.fill_report = std::bind_front(&Node::fill_report, this),
            .on_grants = std::bind_front(&Node::apply_grants, this),
            .send_to_controller =
-               std::bind_front(&ControllerSession::send_placement_message, &controller_)}),
+               std::bind_front(&ControllerSession::send_placement_message, &controller_),
+           .is_relay_possible = [this](PairId id) { return relays_.is_relay_possible(id); }}),
       stop_timer_(runtime) {}
 
 Status Node::start() {
@@ -124,6 +133,8 @@ Status Node::start() {
       network_.listen(options_.recovery_address, [this](std::unique_ptr<Connection> connection) {
         if (connection->get_peer().role == Role::kServer) {
           inbound_recovery_.add_connection(std::move(connection));
+        } else if (connection->get_peer().role == Role::kAgent) {
+          relays_.add_connection(std::move(connection));
         }
       }));
   listener_ = std::move(listener);
@@ -165,12 +176,13 @@ void Node::update_replica(PairId id) {
   copies_.update_replica(id);
   copy_target_.update_replica(id);
   clients_.update_replica(id);
+  relays_.update_replica(id);
   controller_.update_replica(id);
   placement_.update_replica(id);
   const Replica* replica = replicas_.find_replica(id);
-  if (replica != nullptr && replica->get_link() != nullptr &&
+  if (replica != nullptr && replica->get_link() != nullptr && !replica->is_relayed() &&
       clients_.get_writer_arrival(*replica)) {
-    replica->get_link()->mark_awaited();
+    replica->get_direct_link()->mark_awaited();
   }
 }
 
@@ -188,7 +200,7 @@ void Node::accept_connection(std::unique_ptr<Connection> connection) {
 void Node::handle_primary_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   mirrored_bytes_ += payload.size();
   if (message.has_write() || message.has_committed_sequence() || message.has_confirm()) {
-    replicator_.handle_primary_message(sender, message, std::move(payload));
+    replicator_.handle_primary_message(message, std::move(payload));
   } else if (message.has_sync_request() || message.has_unpaired() || message.has_config()) {
     pairs_.handle_message(sender, message);
   }
@@ -197,9 +209,20 @@ void Node::handle_primary_message(NodeId sender, const pb::PeerMessage& message,
 void Node::handle_mirror_message(NodeId sender, const pb::PeerMessage& message) {
   if (message.has_durable_sequence() || message.has_confirmed_number()) {
     replicator_.handle_mirror_message(message);
-  } else if (message.has_sync_reply() || message.has_unpaired()) {
+  } else if (message.has_sync_reply() || message.has_unpaired() || message.has_expected_sync_id()) {
     pairs_.handle_message(sender, message);
   }
+}
+
+// A relay carries both directions of the replication port, and catch-up.
+void Node::handle_relayed_message(const std::shared_ptr<PeerChannel>& relay,
+                                  const pb::PeerMessage& message, Buffer payload) {
+  const NodeId sender = relay->get_node_id();
+  if (message.has_catch_up()) return catch_up_.handle_write(sender, message, payload);
+  if (message.has_sync_request()) return pairs_.handle_message(sender, message, relay);
+  if (message.has_unpaired()) return pairs_.handle_message(sender, message);
+  handle_primary_message(sender, message, std::move(payload));
+  handle_mirror_message(sender, message);
 }
 
 void Node::handle_recovery_request(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
@@ -221,6 +244,7 @@ void Node::fill_report(pb::NodeReport& report) {
   copies_.fill_report(report);
   copy_target_.fill_report(report);
   rejoin_allowance_.fill_report(report);
+  relays_.fill_report(report);
   absl::btree_set<NodeId> unreachable_ids;
   for (const PeerLinks* links : {&peer_links_, &recovery_links_}) {
     for (const NodeId id : links->list_failing_peers()) unreachable_ids.insert(id);
@@ -236,6 +260,7 @@ void Node::fill_report(pb::NodeReport& report) {
 void Node::apply_grants(const pb::Grants& grants, Time expires_at) {
   copies_.apply_grants(grants, expires_at);
   rejoin_allowance_.apply_grants(grants, expires_at);
+  relays_.apply_grants(grants);
   for (const NodeId id : convert_integers<NodeId>(grants.suspected_node_ids()))
     peer_links_.suspect_peer(id);
   for (const PairId id : convert_integers<PairId>(grants.evicted_volume_ids()))
@@ -271,6 +296,7 @@ void Node::stop_serving() {
   listener_.reset();
   recovery_listener_.reset();
   clients_.close_connections();
+  relays_.close_connections();
 }
 
 void Node::wait_for_role_swaps(Time deadline) {

@@ -18,6 +18,7 @@
 #include "server/controller_session.h"
 #include "server/placement_session.h"
 #include "server/rejoin_allowance.h"
+#include "server/relay_manager.h"
 #include "server/write_gate.h"
 
 namespace bulkhead {
@@ -38,6 +39,7 @@ struct NodeOptions {
   std::vector<std::string> controllers;
   std::vector<std::string> placements;
   Scrubber::Options scrub;
+  CipherFactory create_relay_cipher;  // Without one, the node never relays.
 };
 
 // One shard of a server: connects its services to each other and to its two ports. To destroy it,
@@ -58,6 +60,7 @@ class Node {
   [[nodiscard]] ReplicaTable& get_replicas() { return replicas_; }
   [[nodiscard]] const Lease& get_lease() const { return lease_; }
   [[nodiscard]] const ClientService& get_clients() const { return clients_; }
+  [[nodiscard]] const RelayManager& get_relays() const { return relays_; }
   [[nodiscard]] const Repairer& get_repairer() const { return repairer_; }
   [[nodiscard]] const CopyManager& get_copies() const { return copies_; }
 
@@ -68,6 +71,8 @@ class Node {
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_primary_message(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void handle_mirror_message(NodeId sender, const pb::PeerMessage& message);
+  void handle_relayed_message(const std::shared_ptr<PeerChannel>& relay,
+                              const pb::PeerMessage& message, Buffer payload);
   void handle_recovery_request(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void handle_recovery_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void fill_report(pb::NodeReport& report);
@@ -102,6 +107,7 @@ class Node {
   CopyManager copies_;
   CopyTarget copy_target_;
   ClientService clients_;
+  RelayManager relays_;
   ControllerSession controller_;
   PlacementSession placement_;
 

@@ -73,6 +73,7 @@ void PlacementSession::update_replica(PairId id) {
   const Urgency urgency{.epoch = replica->get_epoch(),
                         .has_waiting_writer = clients_.get_writer_arrival(*replica).has_value(),
                         .is_peer_unusable = replica->is_peer_unusable(),
+                        .is_relay_possible = handlers_.is_relay_possible(id),
                         .size_bytes = replica->get_stored().size};
   if (std::exchange(degraded_replicas_[id], urgency) != urgency) report_degraded_list();
 }
@@ -175,6 +176,7 @@ pb::ReplicaReport PlacementSession::describe_replica(const Replica& replica, Tim
   report.set_is_unpaired_since_start(!replica.has_paired_since_start());
   if (const std::optional<Time> arrival = clients_.get_writer_arrival(replica)) {
     report.set_has_waiting_writer(true);
+    report.set_is_relay_possible(handlers_.is_relay_possible(replica.get_id()));
     report.set_writer_wait_ms(to_milliseconds(now - *arrival));
     // For the tenant, the outage has lasted as long as its wait, also across a failover.
     report.set_degraded_ms(std::max(report.degraded_ms(), report.writer_wait_ms()));

@@ -21,6 +21,7 @@ class PlacementSession {
     absl::AnyInvocable<void(const pb::Grants&, Time expires_at)> on_grants;
     // Sends a serialized NodeToPlacement, or returns false without a controller session.
     absl::AnyInvocable<bool(std::string)> send_to_controller;
+    absl::AnyInvocable<bool(PairId) const> is_relay_possible;
   };
 
   PlacementSession(Runtime& runtime, Network& network, LeaderOptions leader, Store& store,
@@ -41,6 +42,7 @@ class PlacementSession {
     Epoch epoch;
     bool has_waiting_writer = false;
     bool is_peer_unusable = false;
+    bool is_relay_possible = false;
     std::uint64_t size_bytes = 0;
     bool operator==(const Urgency&) const = default;
   };

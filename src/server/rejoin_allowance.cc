@@ -28,8 +28,7 @@ void RejoinAllowance::apply_grants(const pb::Grants& grants, Time expires_at) {
                                           ? std::min(whole_share_, grants.standing_rejoin_rate())
                                           : whole_share_;
   const Time now = runtime_.get_time();
-  const std::uint64_t granted_rate =
-      now < expires_at ? std::min(whole_share_ - standing_rate, grants.granted_rejoin_rate()) : 0;
+  const std::uint64_t granted_rate = now < expires_at ? grants.granted_rejoin_rate() : 0;
   // Placement reuses a rate that it has taken back only once the node confirms.
   if (standing_rate < standing_rate_ || granted_rate < granted_rate_) handlers_.request_report();
   if (std::exchange(standing_rate_, standing_rate) != standing_rate) {

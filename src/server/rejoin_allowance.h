@@ -9,8 +9,8 @@
 
 namespace bulkhead {
 
-// The node's bandwidth for rejoins and repairs: a standing rate, which outlasts placement and this
-// process, plus what placement grants while they wait. See placement/rejoin_planner.h.
+// The node's bandwidth for rejoins, repairs and relays: a standing rate, which outlasts placement
+// and this process, plus what placement grants while they wait. See placement/rejoin_planner.h.
 class RejoinAllowance {
  public:
   struct Handlers {
@@ -22,6 +22,7 @@ class RejoinAllowance {
                   std::uint64_t mtu, Handlers handlers);
 
   [[nodiscard]] Pacer& get_pacer() { return pacer_; }
+  [[nodiscard]] std::uint64_t get_standing_rate() const { return standing_rate_; }
   void apply_grants(const pb::Grants& grants, Time expires_at);
   void fill_report(pb::NodeReport& report) const;
 

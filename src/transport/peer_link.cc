@@ -27,12 +27,13 @@ constexpr std::size_t kProbeCountPerSweep = 8;
 // late reply it therefore sends pings the size of a write, until this many in a row are prompt.
 constexpr int kPromptSampleCount = 10;
 constexpr Duration kSampleGap = milliseconds(20);
+constexpr std::size_t kLargeProbeSize = 10 * kKiB;  // More than a jumbo frame.
 
 }  // namespace
 
 PeerLink::PeerLink(PeerLinks& owner, const pb::Member& peer)
-    : owner_(owner),
-      node_id_(NodeId(peer.node_id())),
+    : PeerChannel(NodeId(peer.node_id()), kDirectId),
+      owner_(owner),
       backoff_(milliseconds(20), milliseconds(500)),
       retry_timer_(owner.runtime_),
       silence_timer_(owner.runtime_),
@@ -64,8 +65,14 @@ void PeerLink::expect_reply() {
   }
 }
 
+void PeerLink::send_large_probe() {
+  if (!is_connected()) return;
+  send_ping(Buffer::allocate_zeroed(kLargeProbeSize));
+  expect_reply();
+}
+
 void PeerLink::mark_awaited() {
-  if (state_ == State::kUp || std::exchange(is_awaited_, true)) return;
+  if (get_state() == State::kUp || std::exchange(is_awaited_, true)) return;
   if (is_kept_open_) disconnect();
   if (!connection_) connect();
 }
@@ -81,7 +88,7 @@ void PeerLink::connect() {
                              .on_closed = [this](const Status&) { disconnect(); }});
   pb::PeerMessage message;
   message.mutable_hello()->set_from_node_id(owner_.node_id_);
-  message.mutable_hello()->set_to_node_id(node_id_);
+  message.mutable_hello()->set_to_node_id(get_node_id());
   message.mutable_hello()->set_is_for_recovery_port(owner_.port_ == PeerPort::kRecovery);
   connection_->send(message);
   unanswered_ping_count_ = 1;
@@ -127,7 +134,7 @@ void PeerLink::handle_frame(Frame frame) {
   pb::PeerMessage message;
   if (!frame.parse_into(message)) return disconnect();
   silent_since_.reset();
-  if (state_ != State::kUp) {
+  if (get_state() != State::kUp) {
     // The end of an outage says nothing about the link's speed.
     const bool was_late = is_connected() && !is_kept_open_;
     if ((std::exchange(is_sampling_interrupted_, false) || was_late) && owner_.can_sample(*this)) {
@@ -140,14 +147,14 @@ void PeerLink::handle_frame(Frame frame) {
     set_state(State::kUp);
   }
   if (message.has_pong()) return handle_pong();
-  owner_.handlers_.on_message(node_id_, message, std::move(frame.payload));
+  owner_.handlers_.on_message(get_node_id(), message, std::move(frame.payload));
 }
 
 void PeerLink::handle_pong() {
   if (--unanswered_ping_count_ > 0) return;
   if (const std::optional<Time> sent_at = std::exchange(sample_sent_at_, std::nullopt)) {
     const Time now = owner_.runtime_.get_time();
-    slowness_.record_wait(*sent_at, now);
+    get_slowness().record_wait(*sent_at, now);
     if (now - *sent_at < kOverdueTimeout) --remaining_sample_count_;
   }
   if (remaining_sample_count_ == 0) return;
@@ -165,10 +172,10 @@ void PeerLink::check_silence() {
     silence_timer_.start(delay, [this] { check_silence(); });
   };
   // On a lossy link, the longest waits end with the connection and not with a reply.
-  if (sample_sent_at_) slowness_.record_wait(*sample_sent_at_, owner_.runtime_.get_time());
+  if (sample_sent_at_) get_slowness().record_wait(*sample_sent_at_, owner_.runtime_.get_time());
   // Each step waits its full time after the previous one, so that a pause of this process cannot
   // condemn a peer that was never pinged.
-  switch (state_) {
+  switch (get_state()) {
     case State::kUp:
       if (silence < kOverdueTimeout) return check_again(kOverdueTimeout - silence);
       send_ping();
@@ -203,7 +210,7 @@ void PeerLink::send_ping(Buffer padding) {
 }
 
 void PeerLink::set_state(State state) {
-  if (std::exchange(state_, state) != state) owner_.handlers_.on_state_change(*this);
+  if (change_state(state)) owner_.handlers_.on_state_change(*this);
 }
 
 PeerLinks::PeerLinks(Runtime& runtime, Network& network, NodeId node_id, std::string zone,
@@ -238,7 +245,7 @@ void PeerLinks::suspect_peer(NodeId node_id) {
   PeerLink& link = *found->second;
   if (!link.is_connected() || link.is_failing()) return;
   // Unless a reply is late already, a peer that has lost only the controller gets time to answer.
-  const bool is_overdue = link.state_ == PeerLink::State::kOverdue;
+  const bool is_overdue = link.get_state() == PeerLink::State::kOverdue;
   link.send_ping();
   link.expect_reply();
   link.silence_timer_.start(is_overdue ? Duration::zero() : kOverdueTimeout,
@@ -294,7 +301,7 @@ std::vector<NodeId> PeerLinks::list_slow_peers() const {
   const Time now = runtime_.get_time();
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, link] : links_) {
-    if (link->slowness_.is_slow(now)) node_ids.push_back(node_id);
+    if (link->get_slowness().is_slow(now)) node_ids.push_back(node_id);
   }
   return node_ids;
 }
@@ -317,7 +324,7 @@ void PeerLinks::probe_links(std::size_t probe_count) {
     if (next == links_.end()) next = links_.begin();
     last_probed_id_ = next->first;
     PeerLink& link = *next->second;
-    if (link.state_ != PeerLink::State::kUp) continue;
+    if (link.get_state() != PeerLink::State::kUp) continue;
     link.send_ping();
     link.expect_reply();
   }

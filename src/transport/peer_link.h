@@ -10,7 +10,7 @@
 #include "io/runtime.h"
 #include "protocol/backoff.h"
 #include "protocol/peer.pb.h"
-#include "transport/slowness_detector.h"
+#include "transport/peer_channel.h"
 
 namespace bulkhead {
 
@@ -28,35 +28,20 @@ enum class PeerPort { kReplication, kRecovery };
 
 class PeerLinks;
 
-// An outgoing connection to one node, which reconnects by itself, and its failure detector. Safety
-// never depends on the detector.
-class PeerLink {
+// An outgoing connection to one node, which reconnects by itself.
+class PeerLink final : public PeerChannel {
  public:
-  enum class State {
-    kConnecting,  // The first attempt, which has not failed yet.
-    kUp,
-    kOverdue,    // A reply is late.
-    kSuspected,  // A reply is so late, or the controller so sure, that recovery should start.
-    kDown,       // Whatever was sent before may be lost.
-  };
-
   PeerLink(PeerLinks& owner, const pb::Member& peer);
 
-  [[nodiscard]] State get_state() const { return state_; }
-  [[nodiscard]] bool is_connected() const {
-    return state_ != State::kConnecting && state_ != State::kDown;
+  [[nodiscard]] std::size_t get_unsent_bytes() const override;
+  using PeerChannel::send;
+  void send(const pb::PeerMessage& message, Buffer payload) override;
+  void expect_reply() override;
+  // Pings the peer with more than any MTU, since a link may lose only large packets.
+  void send_large_probe();
+  [[nodiscard]] bool has_answered_pings() const {
+    return get_state() == State::kUp && unanswered_ping_count_ <= 0;
   }
-  [[nodiscard]] bool is_failing() const {
-    return state_ == State::kSuspected || state_ == State::kDown;
-  }
-  [[nodiscard]] NodeId get_node_id() const { return node_id_; }
-  [[nodiscard]] std::size_t get_unsent_bytes() const;
-  SlownessDetector& get_slowness() { return slowness_; }
-
-  // Drops the message unless the link is connected.
-  void send(const pb::PeerMessage& message, Buffer payload = {});
-  // Starts the failure detector, which pings the peer if nothing arrives soon.
-  void expect_reply();
   // A writer waits for this link, which therefore reconnects promptly until it is up.
   void mark_awaited();
 
@@ -76,17 +61,14 @@ class PeerLink {
   void set_state(State state);
 
   PeerLinks& owner_;
-  NodeId node_id_;
   std::string address_;
   std::string session_key_;
-  State state_ = State::kConnecting;
   bool is_awaited_ = false;
   // The link is suspected, and leaves its recovery to TCP's retransmission.
   bool is_kept_open_ = false;
   std::unique_ptr<Connection> connection_;
   Time attempted_at_;
   std::optional<Time> silent_since_;
-  SlownessDetector slowness_;
   int unanswered_ping_count_ = 0;
   int remaining_sample_count_ = 0;
   bool is_sampling_interrupted_ = false;  // By the loss of the connection.

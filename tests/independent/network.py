@@ -13,7 +13,6 @@ from independent.testbed import ZONE
 
 CHAIN = "chain forward { type filter hook forward priority 0;"
 MAX_SHARD_COUNT = 64
-ZONE_SERVERS = "10.1.1.0/24"
 ETHERNET_HEADER_SIZE = 14
 VERDICTS = {
     "drop": "drop",
@@ -54,8 +53,7 @@ def make_recovery_matches(config_path: Path) -> list[str]:
     """Reads the server's ports from its configuration, because `change_address` exchanges them."""
     host, port = tomllib.loads(config_path.read_text())["recovery_address"].split(":")
     ports = f"{port}-{int(port) + MAX_SHARD_COUNT - 1}"
-    return [f"ip saddr {ZONE_SERVERS} ip daddr {host} tcp dport {ports}",
-            f"ip daddr {ZONE_SERVERS} ip saddr {host} tcp sport {ports}"]
+    return [f"ip daddr {host} tcp dport {ports}", f"ip saddr {host} tcp sport {ports}"]
 
 
 class RecoveryMeter(contextlib.ExitStack):

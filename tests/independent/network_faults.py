@@ -32,14 +32,15 @@ def cut_links(testbed: Testbed, senders: list[str], receivers: list[str], verdic
 
 
 def isolate_server(testbed: Testbed, name: str, generator: random.Random) -> None:
-    """A server that no other one reaches can store no update, so it counts as down for P3."""
-    others = (get_other_names(testbed, [name]) if generator.random() < 0.5
-              else [other for other in get_names(testbed, "server") if other != name])
+    """A server that no server or agent reaches can store no update, so it is down for P3."""
+    roles = generator.choice((ROLES, ("server", "agent"), ("server",)))
+    others = [other for role in roles for other in get_names(testbed, role) if other != name]
     with cut_links(testbed, others, [name], generator.choice(("drop", "reset")),
                    generator.random() < 0.7):
         start = time.monotonic()
         time.sleep(generator.choice(HOLD_SECONDS))
-        testbed.record.downtimes.append(Interval(name, start, time.monotonic()))
+        if "agent" in roles:
+            testbed.record.downtimes.append(Interval(name, start, time.monotonic()))
 
 
 def flap_random_links(testbed: Testbed, generator: random.Random) -> None:

@@ -54,7 +54,8 @@ def test_scenario_violates_no_promise(data_directory, name):
 
 
 @pytest.mark.parametrize("name, bugs, expected_prefixes", [
-    ("link-flap", "naive_recovery", ["P4", "recovery traffic after the heal"]),
+    ("isolation-flap", "naive_recovery", ["P4", "recovery traffic after the heal"]),
+    ("link-flap", "naive_recovery", ["bytes copied or rejoined"]),
     ("mass-loss", "ignore_grant_rate", ["P4"]),
     ("sick-zone", "shared_worker_pool", ["P5"]),
     ("server-failure", "acknowledge_without_mirror", ["P3"]),

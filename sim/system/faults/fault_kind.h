@@ -33,6 +33,7 @@ std::vector<FaultKind> list_etcd_loss_faults();
 std::vector<FaultKind> list_etcd_request_faults();
 std::vector<FaultKind> list_operator_faults();
 std::vector<FaultKind> list_partition_faults();
+std::vector<FaultKind> list_relay_faults();
 std::vector<FaultKind> list_pause_faults();
 
 }  // namespace bulkhead::sim

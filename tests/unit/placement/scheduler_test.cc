@@ -233,6 +233,20 @@ TEST_F(BudgetTest, WaitingRejoinTakesBandwidthFromCopiesAndReturnsIt) {
   EXPECT_EQ(exchange_grants().copy, idle_rates.copy);
 }
 
+TEST_F(BudgetTest, RelaysComeBeforeCopiesAndShareWhatOneDoesNotNeed) {
+  set_budget(kBudget);
+  degrade_volume(true);
+  const PeakRates idle_rates = exchange_grants();
+  reports_[1].set_needed_relay_rate(kBudget / 10);
+  EXPECT_GE(exchange_grants().rejoin, idle_rates.rejoin + kBudget / 10);
+  reports_[0].set_needed_relay_rate(kBudget);
+  const PeakRates busy_rates = exchange_grants();
+  EXPECT_GE(busy_rates.rejoin, 0.7 * kBudget);
+  EXPECT_LE(busy_rates.copy, 0.25 * kBudget);
+  for (auto& [index, report] : reports_) report.set_needed_relay_rate(0);
+  EXPECT_EQ(exchange_grants().copy, idle_rates.copy);
+}
+
 TEST_F(BudgetTest, StandingRateCountsUntilTheNodeConfirmsTheLowerOne) {
   set_budget(kBudget);
   degrade_volume(true);

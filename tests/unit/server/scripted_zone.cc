@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/injected_bug.h"
+#include "sim/null_cipher.h"
 
 namespace bulkhead {
 namespace {
@@ -11,7 +12,7 @@ constexpr Duration kTimeout = std::chrono::seconds(10);
 
 }  // namespace
 
-ScriptedZone::ScriptedZone() {
+ScriptedZone::ScriptedZone(const Options& options) : options_(options) {
   // Lets a test leave a write on the primary alone by blocking the link first. Otherwise the link
   // would have to fail between the mirror's confirmation and the write.
   set_injected_bugs("log_write_under_lease");
@@ -58,6 +59,7 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
     server.member = message.registration().description().member();
     server.controller_connection = &connection;
     reply.mutable_registered()->set_incarnation(++last_number_);
+    reply.mutable_registered()->set_feature_level(to_number(options_.feature_level));
     reply.mutable_registered()->set_is_rolled_back(std::exchange(server.is_rolled_back, false));
     if (config.epoch() != 0) *reply.mutable_registered()->add_configs() = config;
   } else if (message.has_heartbeat()) {
@@ -88,18 +90,20 @@ void ScriptedZone::start_server(std::size_t index) {
   const std::string host = get_host(index);
   server.process = std::make_unique<sim::Process>(world, Identity{Role::kServer, "a", host});
   server.disk = std::make_unique<sim::SimDisk>(*server.process, *server.medium);
-  server.shard =
-      std::make_unique<Shard>(*server.process, *server.process, *server.disk, kCapacity,
-                              NodeOptions{.zone = "a",
-                                          .server_name = host,
-                                          .rack = host,
-                                          .address = host + ":1",
-                                          .recovery_address = host + ":2",
-                                          .bandwidth_bytes_per_second = kGiB,
-                                          .controllers = {"controller:1"},
-                                          .placements = {"placement:1"},
-                                          .scrub = scrub_options},
-                              [&server](const Status& status) { server.on_failure(status); });
+  server.shard = std::make_unique<Shard>(
+      *server.process, *server.process, *server.disk, kCapacity,
+      NodeOptions{
+          .zone = "a",
+          .server_name = host,
+          .rack = host,
+          .address = host + ":1",
+          .recovery_address = host + ":2",
+          .bandwidth_bytes_per_second = kGiB,
+          .controllers = {"controller:1"},
+          .placements = {"placement:1"},
+          .scrub = scrub_options,
+          .create_relay_cipher = options_.can_relay ? sim::NullCipher::create : CipherFactory()},
+      [&server](const Status& status) { server.on_failure(status); });
 }
 
 void ScriptedZone::kill_server(std::size_t index) {

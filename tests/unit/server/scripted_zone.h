@@ -41,7 +41,13 @@ class ScriptedZone {
   using PendingRead = std::shared_ptr<std::optional<Result<Buffer>>>;
   using PendingWrite = std::shared_ptr<std::optional<Status>>;
 
-  ScriptedZone();
+  struct Options {
+    FeatureLevel feature_level = FeatureLevel::kLevel1;
+    bool can_relay = false;  // Otherwise a cut link degrades the pair, as with an older client.
+  };
+
+  ScriptedZone() : ScriptedZone(Options()) {}
+  explicit ScriptedZone(const Options& options);
 
   void start_server(std::size_t index);
   void kill_server(std::size_t index);
@@ -65,6 +71,9 @@ class ScriptedZone {
 
   // Opens the present attachment in a new client.
   AttachedVolume& open_client();
+  sim::Process& get_client_process(int index) {
+    return std::next(clients_.begin(), index)->process;
+  }
   static PendingWrite start_write(AttachedVolume& volume, ByteRange range, char value);
   static PendingRead start_read(AttachedVolume& volume, ByteRange range);
   // Both run the world for at most 10 s. read_value() is empty unless all bytes are equal.
@@ -95,6 +104,7 @@ class ScriptedZone {
   void handle_report(Server& server, Connection& connection, const pb::NodeToPlacement& message);
   void publish_config(std::initializer_list<std::size_t> recipients);
 
+  Options options_;
   sim::Process controller_{world, {Role::kController, "a", "controller"}};
   sim::Process placement_{world, {Role::kPlacement, "a", "placement"}};
   std::vector<std::unique_ptr<Listener>> listeners_;

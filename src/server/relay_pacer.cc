@@ -1,0 +1,64 @@
+#include "server/relay_pacer.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/injected_bug.h"
+
+namespace bulkhead {
+namespace {
+
+// From the sender to the client, and from the client to the receiver.
+constexpr std::uint64_t kHopCount = 2;
+constexpr std::uint64_t kSamplesPerSecond = 10;
+constexpr Duration kDemandSampleInterval = Duration(std::chrono::seconds(1)) / kSamplesPerSecond;
+// Streams take turns, so this bounds a small write's wait behind another stream's large ones.
+constexpr std::uint64_t kMaxRelayPieceSize = 128 * kKiB;
+
+}  // namespace
+
+void RelayPacer::request_turn(Turn turn) {
+  turns_.push_back(std::move(turn));
+  if (!turn_timer_.is_pending()) turn_timer_.start(Duration::zero(), [this] { run_turns(); });
+  if (!sample_timer_.is_pending()) {
+    sample_timer_.start(kDemandSampleInterval, [this] { sample_demand(); });
+  }
+}
+
+// A turn that is requested meanwhile starts the timer, so one call does bounded work.
+void RelayPacer::run_turns() {
+  for (std::size_t count = turns_.size(); count > 0; --count) {
+    const Duration delay = pacer_.get_delay(runtime_.get_time());
+    if (delay > Duration::zero() && !is_bug_injected("relay_ignores_budget")) {
+      return turn_timer_.start(std::min(delay, kDemandSampleInterval), [this] { run_turns(); });
+    }
+    Turn turn = std::move(turns_.front());
+    turns_.pop_front();
+    turn(std::min(kMaxRelayPieceSize, pacer_.get_piece_size() / kHopCount));
+  }
+}
+
+void RelayPacer::charge_message(std::size_t size) {
+  const Time now = runtime_.get_time();
+  for (std::uint64_t hop = 0; hop < kHopCount; ++hop) pacer_.charge_message(size, now);
+  relayed_bytes_ += kHopCount * size;
+  sampled_wire_bytes_ += kHopCount * pacer_.compute_wire_size(size);
+}
+
+std::uint64_t RelayPacer::get_demand() const { return std::ranges::max(samples_); }
+
+// A writer that the pacer limits shows no more demand than its rate. Asking for half as much again,
+// rounded up, doubles that rate with each sample.
+void RelayPacer::sample_demand() {
+  const std::uint64_t bytes =
+      std::exchange(sampled_wire_bytes_, 0) * 3 / 2 + kHopCount * handlers_.get_backlog();
+  const std::uint64_t previous_demand = get_demand();
+  sample_index_ = (sample_index_ + 1) % samples_.size();
+  samples_.at(sample_index_) = bytes == 0 ? 0 : std::bit_ceil(bytes * kSamplesPerSecond);
+  if (get_demand() > previous_demand) handlers_.on_demand_raised();
+  if (get_demand() > 0 || !turns_.empty()) {
+    sample_timer_.start(kDemandSampleInterval, [this] { sample_demand(); });
+  }
+}
+
+}  // namespace bulkhead
