@@ -60,9 +60,9 @@ void describe_bad_block(const Store& store, const Replica& replica, const pb::Fe
     } else if (!is_removed_member(store, replica, request)) {
       may_be_elsewhere = true;
     } else {
-      // Its peer had repaired the block and lost it again, and so forgot where it came from.
-      may_be_elsewhere =
-          may_be_elsewhere && block.is_exact() && origin->cutover_epoch < request.epoch();
+      // Its peer had repaired the block and lost it again, and so forgot where it came from. Or the
+      // peer has lost a write to it that was never acknowledged.
+      may_be_elsewhere = may_be_elsewhere && origin->cutover_epoch < request.epoch();
       if (may_be_elsewhere) *block.mutable_earlier_origin() = encode_origin(*origin);
     }
   }

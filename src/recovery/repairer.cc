@@ -132,7 +132,8 @@ void Repairer::send_requests() {
 // The holder that has waited longest goes first, or a slow pacer would admit only the first one.
 Repairer::Progress Repairer::request_from_holders(Replica& replica, Repair& repair) {
   std::vector<const pb::Member*> holders{&replica.get_peer()};
-  if (replica.needs_former_members() || repair.is_missing_on_peer) {
+  if (replica.needs_former_members() || repair.is_missing_on_peer ||
+      (replica.get_link() != nullptr && replica.get_link()->is_failing())) {
     for (const pb::Member& member : replica.get_former_members()) holders.push_back(&member);
   }
   const auto get_sending_time = [&](const pb::Member* holder) {
@@ -169,6 +170,7 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
              .sent_at = now,
              .epoch = replica.get_epoch(),
              .is_for_peer = replica.has_peer(NodeId(holder.node_id())),
+             .uses_acknowledged_origin = repair.acknowledged_origin.has_value(),
              .is_answered = request.is_answered};
   pb::PeerMessage message = make_peer_message(replica.get_id(), request.id);
   if (request.is_for_peer) {
@@ -178,7 +180,8 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
     fetch.set_committed_sequence(replica.get_stored().committed_sequence);
     fetch.set_last_sequence(replica.get_stored().last_sequence);
   } else {
-    const BlockOrigin origin = mark_bad_block(store_, replicas_, replica, repair.range.offset);
+    const BlockOrigin origin = repair.acknowledged_origin.value_or(
+        mark_bad_block(store_, replicas_, replica, repair.range.offset));
     pb::FetchBlock& fetch = *message.mutable_fetch_former_block();
     fetch.set_offset(repair.range.offset);
     fetch.set_epoch(origin.cutover_epoch);
@@ -208,7 +211,8 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   if (replica == nullptr) return finish_repair(address, true);
   if (request.is_for_peer != replica->has_peer(sender)) return;
   const bool is_found = block.outcome() == pb::FetchedBlock::FOUND && payload.size() == kBlockSize;
-  if (is_found && (request.is_for_peer || block.is_exact())) {
+  const bool is_exact = block.is_exact() && !request.uses_acknowledged_origin;
+  if (is_found && (request.is_for_peer || is_exact)) {
     // A complete candidate would never receive the block. A sealed replica asks again in the next
     // epoch.
     if (!block.needs_write() && !replica->is_sealed()) {
@@ -216,19 +220,34 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
       return finish_repair(address, true);
     }
     if (block.needs_write()) repair.exact_block = std::move(payload);
-  } else if (is_found && !block.needs_write()) {
+  } else if (is_found && (block.is_exact() || !block.needs_write())) {
     repair.inexact_block = std::move(payload);
   }
   if (block.has_earlier_origin() && !request.is_for_peer) {
-    const std::uint64_t offset = block.offset();
-    store_.mark_bad_blocks(replica->get_id(), {&offset, 1}, decode_origin(block.earlier_origin()));
-    replicas_.notify_change(replica->get_id());
+    follow_earlier_origin(*replica, repair, decode_origin(block.earlier_origin()), is_exact);
   }
   if (request.is_for_peer && block.outcome() == pb::FetchedBlock::INHERITED) {
     repair.peer_marked_epoch = request.epoch;
   }
   if (try_offered_blocks(*replica, repair)) return finish_repair(address, true);
   handle_missing_block(*replica, repair, request, block.outcome());
+}
+
+// Blocks of an origin that is not exact may be stored only like any inexact block, so the mark
+// stays.
+void Repairer::follow_earlier_origin(Replica& replica, Repair& repair, const BlockOrigin& origin,
+                                     bool is_exact) {
+  if (is_exact) {
+    store_.mark_bad_blocks(replica.get_id(), {&repair.range.offset, 1}, origin);
+    return replicas_.notify_change(replica.get_id());
+  }
+  if (repair.acknowledged_origin &&
+      repair.acknowledged_origin->cutover_epoch <= origin.cutover_epoch)
+    return;
+  repair.acknowledged_origin = origin;
+  for (auto& [node_id, request] : repair.requests) {
+    if (!request.is_for_peer) request = {.link = request.link};
+  }
 }
 
 // An inherited block may have two valid contents, so a pair decides with a write. Until that is
@@ -244,8 +263,8 @@ bool Repairer::try_offered_blocks(Replica& replica, Repair& repair) {
     if (is_exact) store_block(replica, range.offset, std::move(repair.exact_block));
     return is_exact;
   }
-  const bool is_unread =
-      repair.peer_marked_epoch == replica.get_epoch() && !may_have_been_read(replica, origin);
+  const bool is_unread = repair.peer_marked_epoch == replica.get_epoch() &&
+                         !may_have_been_read(replica, repair.acknowledged_origin.value_or(origin));
   if (!(is_exact || is_unread) || !replica.is_primary() || !Replicator::can_submit_write(replica) ||
       range.get_end() > replica.get_writable_size()) {
     return false;

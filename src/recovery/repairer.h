@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -45,6 +46,7 @@ class Repairer {
     Time sent_at = Time::min();
     Epoch epoch;
     bool is_for_peer = false;
+    bool uses_acknowledged_origin = false;
     bool is_answered = false;  // This request or an earlier one.
   };
   // In the order of increasing urgency.
@@ -68,6 +70,8 @@ class Repairer {
     // Content that only a write may store. The removed member's differs by an unacknowledged write.
     Buffer exact_block;
     Buffer inexact_block;
+    // Of the last acknowledged content, if the marked one is a lost, unacknowledged write.
+    std::optional<BlockOrigin> acknowledged_origin;
     Time started_at;
     std::map<NodeId, Request> requests;
     std::vector<Completion> completions;
@@ -81,6 +85,8 @@ class Repairer {
   void send_requests();
   Progress request_from_holders(Replica& replica, Repair& repair);
   Progress request_block(Replica& replica, Repair& repair, const pb::Member& holder);
+  void follow_earlier_origin(Replica& replica, Repair& repair, const BlockOrigin& origin,
+                             bool is_exact);
   // Whether a former member that can be reached has yet to answer.
   static bool awaits_former_member(const Replica& replica, const Repair& repair);
   // Returns whether it has stored the block.

@@ -20,6 +20,14 @@ pb::ServerMessage make_reply(const pb::ClientMessage& request) {
   return reply;
 }
 
+// Whether the replica may have lost acknowledged writes of a client other than that of `open`. A
+// client that has only read has superseded nobody. A writer is recorded before its writes are
+// logged, so a damaged log batch cannot hide both.
+bool may_have_other_writer(const Replica& replica, const pb::Open& open) {
+  const std::uint64_t writer_id = replica.get_record().writer_id();
+  return open.writer_number() == 0 && writer_id != 0 && writer_id != get_writer_id(open);
+}
+
 }  // namespace
 
 void ClientService::add_connection(std::unique_ptr<Connection> connection) {
@@ -94,6 +102,7 @@ void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
   // The client of a later epoch may count the writes of a pair that this node has left.
   if (open.epoch() > replica.get_epoch() || open.acknowledged_sequence() == 0) return;
   context_.replicas.require_sequence(replica, Sequence(open.acknowledged_sequence()));
+  if (may_have_other_writer(replica, open)) return;
   // The client is the only writer. While it takes another node for the primary, it may yet receive
   // an acknowledgement from that node.
   if (!replica.is_primary()) {

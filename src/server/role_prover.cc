@@ -1,5 +1,6 @@
 #include "server/role_prover.h"
 
+#include "common/check.h"
 #include "common/injected_bug.h"
 
 namespace bulkhead {
@@ -7,6 +8,13 @@ namespace {
 
 // A read that has waited this long for the mirror asks the controller too.
 constexpr Duration kMirrorTimeout = std::chrono::milliseconds(50);
+
+// Any confirmation would satisfy a challenge that was never started.
+void check_challenge(const Replica& replica, const RoleProver::Challenge& challenge) {
+  BULKHEAD_CHECK(replica.is_primary() && challenge.confirmation_number != 0,
+                 "pair {:016x}: confirmation_number={}", replica.get_id(),
+                 challenge.confirmation_number);
+}
 
 }  // namespace
 
@@ -46,6 +54,7 @@ void RoleProver::request_confirmation(Replica& replica) {
 }
 
 bool RoleProver::check_read(Replica& replica, const Challenge& challenge, Time now) {
+  check_challenge(replica, challenge);
   if (context_.trusts_lease_clock) return check_lease_or_confirmation(replica, challenge, now);
   if (replica.get_received_confirmation() >= challenge.confirmation_number ||
       (context_.lease.heartbeat_number >= challenge.heartbeat_number &&
@@ -65,6 +74,7 @@ bool RoleProver::check_read(Replica& replica, const Challenge& challenge, Time n
 
 // The mirror would refuse a fenced client's write, but once it is in this log a rejoin applies it.
 bool RoleProver::check_write(Replica& replica, const Challenge& challenge, Time now) {
+  check_challenge(replica, challenge);
   if (logs_writes_under_lease_) return check_lease_or_confirmation(replica, challenge, now);
   return replica.get_received_confirmation() >= challenge.confirmation_number ||
          is_bug_injected("skip_primary_proof");

@@ -1,5 +1,6 @@
 #include "server/session.h"
 
+#include "common/check.h"
 #include "common/injected_bug.h"
 #include "protocol/error.h"
 #include "recovery/bad_blocks.h"
@@ -45,6 +46,11 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
                 if (Replica* current = find_replica()) advance(*current);
               }),
       throttle_timer_(context.runtime) {
+  BULKHEAD_CHECK(find_replica() == &replica && replica.is_epoch_durable() &&
+                     open.attachment_number() == attachment_number_ &&
+                     open.acknowledged_sequence() <= inherited_sequence_,
+                 "pair {:016x}: attachment_number={} acknowledged_sequence={}", pair_id_,
+                 open.attachment_number(), open.acknowledged_sequence());
   ++replica.get_load().session_count;
   update_config(replica);
 }
@@ -184,6 +190,9 @@ void Session::advance(Replica& replica) {
 }
 
 void Session::start_requests(Replica& replica) {
+  BULKHEAD_CHECK(replica.is_primary() && replica.get_instance() == instance_ &&
+                     replica.get_session_generation() == generation_,
+                 "pair {:016x}: session {} has ended", pair_id_, id_);
   admit_requests(replica);
   deferred_reads_.remove_if([&](Request& read) {
     if (!can_start_read(replica, read)) return false;
@@ -210,6 +219,9 @@ void Session::start_requests(Replica& replica) {
          replica.get_stored().committed_sequence >= inherited_sequence_ &&
          fits_window(replica, unsequenced_writes_.front(), now) &&
          prover_.check_write(replica, unsequenced_writes_.front().challenge, now)) {
+    BULKHEAD_CHECK(replica.get_record().writer_id() == writer_id_ && replica.has_every_write() &&
+                       !claim_.is_superseded(replica),
+                   "pair {:016x}: writer {:016x} is not the recorded one", pair_id_, writer_id_);
     Request& write = sequenced_writes_.emplace_back(take_next_write(replica, now));
     sequenced_bytes_ += write.data.size();
     const ByteRange range{write.range.offset + write.split_length,
@@ -364,6 +376,9 @@ bool Session::try_reply_to_read(Replica& replica, Request& request, Time now) {
 }
 
 void Session::send_reply(Request& request) {
+  BULKHEAD_CHECK(
+      request.reply && outstanding_count_ > 0 && outstanding_bytes_ >= request.get_transfer_size(),
+      "pair {:016x}: request {} is not outstanding", pair_id_, request.id);
   (request.is_write() ? context_.writes : context_.reads)
       .record_reply(context_.runtime, request.arrived_at, request.get_transfer_size());
   --outstanding_count_;

@@ -14,7 +14,7 @@
 
 namespace bulkhead {
 
-// Three real nodes, one volume and a real client, around a control plane that does only what the
+// Four real nodes, one volume and a real client, around a control plane that does only what the
 // test tells it to. Node 0 starts as the primary, and node 1 as the mirror.
 class ScriptedZone {
  public:
@@ -81,7 +81,7 @@ class ScriptedZone {
   std::optional<char> read_value(AttachedVolume& volume, ByteRange range);
 
   sim::World world;
-  std::array<Server, 3> servers;
+  std::array<Server, 4> servers;
   Scrubber::Options scrub_options{.interval = std::chrono::seconds(60)};  // For later starts.
   pb::VolumeConfig config;
   std::vector<pb::Proposal> proposals;

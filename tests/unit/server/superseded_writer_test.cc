@@ -90,6 +90,21 @@ TEST_F(SupersededWriterTest, ReaderSupersedesNobody) {
   EXPECT_EQ(read_value(second_, kFirstHalf), 'b');
 }
 
+TEST_F(SupersededWriterTest, ReaderDoesNotVerifyAReplicaThatLostAnotherClientsWrite) {
+  ASSERT_TRUE(write_value(second_, kWholeBlock, 'a'));
+  ASSERT_EQ(read_value(first_, kWholeBlock), 'a');
+  ASSERT_TRUE(write_value(second_, kWholeBlock, 'b'));
+  kill_server(0);
+  kill_server(1);
+  corrupt_blocks(0, 'b');
+  start_server(0);
+  world.run_for(1s);
+  ASSERT_EQ(find_replica(0)->get_integrity(), Integrity::kUnverified);
+  EXPECT_EQ(read_value(first_, kWholeBlock), std::nullopt);
+  start_server(1);
+  EXPECT_EQ(read_value(first_, kWholeBlock), 'b');
+}
+
 TEST_F(SupersededWriterTest, InterruptedClaimOfAPredecessorDoesNotEndItsSuccessor) {
   ASSERT_EQ(read_value(first_, kWholeBlock), 0);
   world.get_fabric().block_link(get_host(0), get_host(1));

@@ -40,13 +40,6 @@ class UndecidedBlockTest : public testing::Test, public ScriptedZone {
     servers.at(source).grants.clear_copies();
   }
 
-  void replace_disk(std::size_t index) {
-    kill_server(index);
-    servers.at(index).medium->restore({});
-    start_server(index);
-    world.run_for(2s);
-  }
-
   // A second call undoes it, as a transient error ends.
   void toggle_damage() {
     if (damaged_offsets_.empty()) {
@@ -74,8 +67,9 @@ TEST_F(UndecidedBlockTest, UnacknowledgedWriteIsTakenAfterTwoCutoversThatCopiedT
   toggle_damage();
   remirror(0, 2);
   world.run_for(1s);
-  replace_disk(2);
-  remirror(0, 2);
+  kill_server(2);
+  world.run_for(2s);
+  remirror(0, 3);
   start_server(1);
   EXPECT_EQ(read_value(open_client(), kRange), 'b');
 }
@@ -98,10 +92,10 @@ TEST_F(UndecidedBlockTest, WhatALostMemberHasReturnedIsNeverReplaced) {
   commit_epoch(2, 0, {2});
   ASSERT_EQ(read_value(open_client(), kRange), 'a') << "the standby had the block intact";
 
-  replace_disk(2);
+  kill_server(2);
   start_server(0);
   world.run_for(2s);
-  remirror(0, 2);
+  remirror(0, 3);
   start_server(1);
   world.run_for(5s);
   EXPECT_NE(read_value(open_client(), kRange), 'b');
@@ -127,6 +121,39 @@ TEST_F(UndecidedBlockTest, BlockThatIsReadableOnlyForAMomentDoesNotChange) {
   EXPECT_EQ(read_value(reader, kRange), (**read)->as_string_view().front());
 }
 
+TEST_F(UndecidedBlockTest, LostUnacknowledgedWriteLeadsBackToTheAcknowledgedBlock) {
+  kill_server(1);
+  toggle_damage();
+  remirror(0, 2);
+  world.run_for(1s);
+  ASSERT_TRUE(write_value(writer_, {kChunkSize, kBlockSize}, 'c'));
+  start_write(writer_, kRange, 'b');
+  ASSERT_TRUE(
+      world.run_until([&] { return find_replica(0)->find_uncommitted_write(kRange) != 0; }));
+  kill_server(2);
+  force_new_attachment({0});
+  world.run_for(10s);
+  corrupt_blocks(0, 'b');
+
+  remirror(0, 3);
+  start_server(2);
+  world.run_for(10s);
+  start_server(1);
+  EXPECT_EQ(read_value(open_client(), kRange), 'a');
+}
+
+TEST_F(UndecidedBlockTest, LoneMemberAsksAFormerMemberForABlockThatWentBadLater) {
+  kill_server(1);
+  world.run_for(2s);
+  remirror(0, 2);
+  world.run_for(1s);
+  kill_server(2);
+  start_server(1);
+  toggle_damage();
+  world.run_for(2s);
+  EXPECT_EQ(read_value(writer_, kRange), 'a');
+}
+
 TEST_F(UndecidedBlockTest, CompleteCopyThatWasNeverAMemberCannotDeclareTheBlockLost) {
   kill_server(1);
   toggle_damage();
@@ -138,15 +165,11 @@ TEST_F(UndecidedBlockTest, CompleteCopyThatWasNeverAMemberCannotDeclareTheBlockL
   world.run_for(30s);
   ASSERT_TRUE(find_replica(2)->is_former_member());
 
-  // Node 1 with a blank disk stands in for a fourth server.
-  servers[1].medium->restore({});
-  start_server(1);
-  world.run_for(2s);
-  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  grant_copy(0, 3, pb::CopyGrant::REMIRROR, kGiB);
   ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
   servers[0].grants.clear_copies();
-  kill_server(1);
-  commit_epoch(0, 1, {0, 2});
+  kill_server(3);
+  commit_epoch(0, 3, {0, 2});
   world.run_for(30s);
   ASSERT_EQ(find_replica(0)->get_former_members().size(), 1);
   EXPECT_TRUE(find_replica(0)->needs_former_members());
