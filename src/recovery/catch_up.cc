@@ -196,7 +196,8 @@ std::uint64_t CatchUp::send_piece(PairId id, Job& job, const UncommittedWrite& w
   return size;
 }
 
-void CatchUp::handle_write(NodeId sender, const pb::PeerMessage& message, const Buffer& payload) {
+void CatchUp::handle_write(NodeId sender, const PeerChannel* relay, const pb::PeerMessage& message,
+                           const Buffer& payload) {
   const pb::CatchUpWrite& write = message.catch_up();
   const ByteRange range{write.offset(), write.length()};
   Replica* replica = replicas_.find_replica(PairId(message.volume_id()));
@@ -206,6 +207,9 @@ void CatchUp::handle_write(NodeId sender, const pb::PeerMessage& message, const 
       !are_blocks_in_range(write.bad_blocks(), range)) {
     return;
   }
+  // A channel that the pair has left may deliver a write of the peer's previous process, whose
+  // sequence number has since been used again.
+  if (relay != replica->get_relay().get()) return;
   std::optional<Buffer> data = assemble_write(replica->get_id(), write, payload);
   if (!data) return;
   if (is_bug_injected("catch_up_without_data")) data = Buffer();

@@ -24,7 +24,9 @@ class CatchUp {
   // The replica is unpaired and durable, and `peer_sequence` is at least its committed sequence.
   void start_sending(Replica& replica, Sequence peer_sequence);
   void handle_link_change(const PeerLink& link);
-  void handle_write(NodeId sender, const pb::PeerMessage& message, const Buffer& payload);
+  // `relay` has carried the message, unless it is null.
+  void handle_write(NodeId sender, const PeerChannel* relay, const pb::PeerMessage& message,
+                    const Buffer& payload);
   void update_replica(PairId id);
 
   [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }

@@ -218,7 +218,7 @@ void Node::handle_mirror_message(NodeId sender, const pb::PeerMessage& message) 
 void Node::handle_relayed_message(const std::shared_ptr<PeerChannel>& relay,
                                   const pb::PeerMessage& message, Buffer payload) {
   const NodeId sender = relay->get_node_id();
-  if (message.has_catch_up()) return catch_up_.handle_write(sender, message, payload);
+  if (message.has_catch_up()) return catch_up_.handle_write(sender, relay.get(), message, payload);
   if (message.has_sync_request()) return pairs_.handle_message(sender, message, relay);
   if (message.has_unpaired()) return pairs_.handle_message(sender, message);
   handle_primary_message(sender, message, std::move(payload));
@@ -226,7 +226,7 @@ void Node::handle_relayed_message(const std::shared_ptr<PeerChannel>& relay,
 }
 
 void Node::handle_recovery_request(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
-  if (message.has_catch_up()) return catch_up_.handle_write(sender, message, payload);
+  if (message.has_catch_up()) return catch_up_.handle_write(sender, nullptr, message, payload);
   if (message.has_fetch_block() || message.has_fetch_former_block()) {
     return repair_source_.handle_request(sender, message);
   }

@@ -146,6 +146,10 @@ void RelayManager::choose_channel(Replica& replica, Entry& entry) {
   using State = PeerChannel::State;
   const auto select_relay = [&](std::shared_ptr<PeerChannel> relay) {
     entry.direct_up_since = entry.probed_at = entry.draining_since = std::nullopt;
+    // Its other end may be a process that has exited, so the pair never returns to it.
+    for (const Stream& stream : entry.streams) {
+      if (stream.link == replica.get_relay()) stream.link->close();
+    }
     context_.pairs.select_relay(replica, std::move(relay));
   };
   if (replica.is_relayed() && replica.get_link()->get_state() == State::kDown) {

@@ -28,7 +28,6 @@ void RelayPort::handle_frame(ClientId client_id, Frame frame) {
   if (message.has_ping()) {
     pb::ServerMessage reply;
     reply.mutable_pong();
-    scheduler_.charge_message(0);
     return connection.send(reply);
   }
   const StreamKey key(client_id, PairId(message.volume_id()));
@@ -72,7 +71,6 @@ void RelayPort::send_close(StreamKey key, std::uint64_t stream_id) {
   if (!connections_.contains(key.first)) return;
   pb::Relay relay;
   relay.set_close(true);
-  scheduler_.charge_message(0);
   send_message(key, stream_id, std::move(relay), {});
 }
 

@@ -9,7 +9,8 @@
 namespace bulkhead {
 
 // The clients' connections to a node's recovery port. Each carries at most one stream of a pair.
-// The streams must not outlive the port.
+// The streams must not outlive the port. Pongs and closes are not charged, like a direct link's
+// pings: any agent could otherwise put the node's rejoins into debt.
 class RelayPort {
  public:
   struct Handlers {

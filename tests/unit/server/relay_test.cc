@@ -200,6 +200,51 @@ TEST_F(RelayTest, ControlOutdatedSyncRequestEndsThePairing) {
   EXPECT_FALSE(find_replica(1)->is_relayed());
 }
 
+TEST_F(RelayTest, CatchUpFromAnotherChannelIsIgnored) {
+  start_relay();
+  get_client_process(0).pause();
+  Replica& mirror = *find_replica(1);
+  servers[1].shard->get_node()->get_replicas().unpair_replica(mirror);
+  const Sequence sequence = mirror.get_stored().last_sequence;
+  world.get_fabric().heal();
+
+  const std::unique_ptr<Connection> connection =
+      servers[0].process->connect({.address = get_host(1) + ":2", .zone = "a"});
+  connection->set_handlers({.on_frame = [](const Frame&) {}, .on_closed = [](const Status&) {}});
+  pb::PeerMessage message = make_peer_message(kVolumeId, 0);
+  message.mutable_hello()->set_from_node_id(servers[0].member.node_id());
+  message.mutable_hello()->set_to_node_id(servers[1].member.node_id());
+  message.mutable_hello()->set_is_for_recovery_port(true);
+  connection->send(message);
+  message.mutable_catch_up()->set_epoch(config.epoch());
+  message.mutable_catch_up()->set_sequence(sequence + 1);
+  message.mutable_catch_up()->set_length(kBlockSize);
+  connection->send(message);
+  world.run_for(100ms);
+  EXPECT_EQ(mirror.get_stored().last_sequence, sequence);
+
+  mirror.set_relay(nullptr);
+  connection->send(message);
+  world.run_for(10ms);
+  EXPECT_EQ(mirror.get_stored().last_sequence, sequence + 1);
+}
+
+TEST_F(RelayTest, PingsAndRefusedStreamsCostTheAllowanceNothing) {
+  start_relay();
+  const std::unique_ptr<Connection> connection =
+      get_client_process(0).connect({.address = get_host(0) + ":2", .zone = "a"});
+  connection->set_handlers({.on_frame = [](const Frame&) {}, .on_closed = [](const Status&) {}});
+  pb::ClientMessage request;
+  for (int count = 0; count < 2000; ++count) {
+    request.mutable_ping();
+    connection->send(request);
+    request.mutable_relay()->mutable_open();
+    connection->send(request);
+  }
+  world.run_for(20ms);
+  EXPECT_TRUE(is_written_within(20ms));
+}
+
 TEST_F(RelayTest, BothHopsStayWithinTheStandingRateAndThenTheGrant) {
   constexpr std::uint64_t kStandingRate = kMiB;
   servers[0].grants.set_standing_rejoin_rate(kStandingRate);
