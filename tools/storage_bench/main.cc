@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "common/check.h"
+#include "counting_disk.h"
 #include "io/file_disk.h"
 #include "storage/store.h"
 
@@ -29,15 +30,18 @@ struct Job {
   Pattern pattern = Pattern::kUniform;
   std::uint64_t io_size = kBlockSize;
   double write_share = 1;
-  int queue_depth = 1;  // For each store. At depth 1, only the first store runs.
+  int queue_depth = 1;         // For each store. At depth 1, only the first store runs.
+  bool covers_volume = false;  // It ends after the volume's size instead of after --seconds.
 };
 
 const std::map<std::string, Job> kJobs = {
+    {"age", {Pattern::kUniform, kBlockSize, 1, 128, true}},
     {"write-qd1", {Pattern::kUniform, kBlockSize, 1, 1}},
     {"read-qd1", {Pattern::kUniform, kBlockSize, 0, 1}},
     {"write", {Pattern::kUniform, kBlockSize, 1, 128}},
     {"write-zipf", {Pattern::kZipf, kBlockSize, 1, 128}},
     {"mixed-zipf", {Pattern::kZipf, 2 * kBlockSize, 0.75, 64}},
+    {"write-16k", {Pattern::kUniform, 16 * kKiB, 1, 128}},
     {"write-64k", {Pattern::kUniform, 64 * kKiB, 1, 16}},
     {"read", {Pattern::kUniform, kBlockSize, 0, 64}},
     {"read-1m", {Pattern::kSequential, kMiB, 0, 4}},
@@ -46,10 +50,11 @@ const std::map<std::string, Job> kJobs = {
 
 struct Options {
   std::filesystem::path directory;
-  std::vector<std::string> jobs = {"write-qd1",  "read-qd1", "write",   "write-zipf",
-                                   "mixed-zipf", "read",     "read-1m", "write-1m"};
+  std::vector<std::string> jobs = {"age",       "write",    "write-zipf", "mixed-zipf", "write-16k",
+                                   "write-qd1", "read-qd1", "read",       "read-1m",    "write-1m"};
   int store_count = 4;
   std::uint64_t volume_mib = 2048;
+  std::uint64_t fill_percent = 67;
   double seconds = 5;
 };
 
@@ -58,6 +63,7 @@ struct Measurement {
   Duration elapsed{};
   Duration user_time{};
   Duration system_time{};
+  DiskCounters counters;
 };
 
 std::pair<Duration, Duration> get_thread_times() {
@@ -69,39 +75,40 @@ std::pair<Duration, Duration> get_thread_times() {
   return {convert(usage.ru_utime), convert(usage.ru_stime)};
 }
 
-// A closed-loop client of one store that is 92% full. Every block starts with its own offset.
+// A closed-loop client of one store. Every block starts with its own offset.
 class Client {
  public:
   Client(const Options& options, int index)
       : size_(options.volume_mib * kMiB),
-        capacity_(size_ * 100 / 92),
+        capacity_(size_ * 100 / options.fill_percent),
         random_(index),
         content_(Buffer::allocate(kMaxIoSize)),
         loop_(EventLoop::create().value()) {
     std::ranges::generate(content_.as_span(), std::ref(random_));
     const auto path = options.directory / fmt::format("storage-bench-{}-{}", ::getpid(), index);
-    disk_ = open_file_disk(*loop_, {path, Store::compute_disk_size(capacity_)}).value();
+    disk_ = std::make_unique<CountingDisk>(
+        open_file_disk(*loop_, {path, Store::compute_disk_size(capacity_)}).value());
     std::filesystem::remove(path);
     overwrite_disk();
     open_store();
     BULKHEAD_CHECK(store_->create_replica(kVolume, size_, "").ok());
-    run_job(kJobs.at("write-1m"), std::chrono::hours(1), size_ / kMiB);
+    run_job({Pattern::kSequential, kMiB, 1, 8, true}, {});
   }
 
-  Measurement run_job(const Job& job, Duration duration, std::uint64_t max_count = ~0ULL) {
+  Measurement run_job(const Job& job, Duration duration) {
     job_ = job;
-    remaining_count_ = max_count;
+    remaining_count_ = job.covers_volume ? size_ / job.io_size : ~0ULL;
+    disk_->take_counters();
     const Time start = loop_->get_time();
-    deadline_ = start + duration;
+    deadline_ = start + (job.covers_volume ? Duration(std::chrono::hours(24)) : duration);
     const auto [user_time, system_time] = get_thread_times();
     for (active_count_ = 0; active_count_ < job.queue_depth; ++active_count_) start_request(start);
     loop_->run();
     const auto [user_end, system_end] = get_thread_times();
     return {std::exchange(latencies_, {}), loop_->get_time() - start, user_end - user_time,
-            system_end - system_time};
+            system_end - system_time, disk_->take_counters()};
   }
 
-  // Lets background work finish, so that it does not disturb the next job.
   void pause(Duration duration) {
     loop_->schedule(duration, [this] { loop_->stop(); });
     loop_->run();
@@ -184,7 +191,7 @@ class Client {
   std::mt19937_64 random_;
   Buffer content_;
   std::unique_ptr<EventLoop> loop_;
-  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<CountingDisk> disk_;
   std::unique_ptr<Store> store_;
   Job job_;
   Time deadline_;
@@ -201,6 +208,7 @@ void print_row(const std::string& name, const std::vector<Measurement>& measurem
     total.elapsed = std::max(total.elapsed, measurement.elapsed);
     total.user_time += measurement.user_time;
     total.system_time += measurement.system_time;
+    total.counters.add_counters(measurement.counters);
   }
   std::ranges::sort(total.latencies);
   const auto count = static_cast<double>(total.latencies.size());
@@ -208,21 +216,28 @@ void print_row(const std::string& name, const std::vector<Measurement>& measurem
     return to_seconds(total.latencies[static_cast<std::size_t>(share * count)]) * 1e6;
   };
   const double rate = count / to_seconds(total.elapsed);
-  fmt::print("{:<11}{:>9.0f}{:>8.0f}{:>9.0f}{:>9.0f}{:>9.0f}{:>9.1f}{:>9.1f}\n", name, rate,
+  fmt::print("{:<11}{:>9.0f}{:>8.0f}{:>9.0f}{:>9.0f}{:>9.0f}{:>9.1f}{:>9.1f}", name, rate,
              rate * static_cast<double>(kJobs.at(name).io_size) / kMiB, get_percentile(0.5),
              get_percentile(0.99), get_percentile(0.999), to_seconds(total.user_time) * 1e6 / count,
              to_seconds(total.system_time) * 1e6 / count);
+  const DiskCounters& counters = total.counters;
+  for (const std::uint64_t value : {counters.written_bytes / kBlockSize, counters.write_count,
+                                    counters.read_bytes / kBlockSize, counters.read_count}) {
+    fmt::print("{:>10.2f}", static_cast<double>(value) / count);
+  }
+  fmt::print("\n");
+  std::fflush(stdout);
 }
 
 void run_benchmark(const Options& options) {
-  fmt::print("{:<11}{:>9}{:>8}{:>9}{:>9}{:>9}{:>9}{:>9}\n", "job", "IOPS", "MiB/s", "p50 us",
-             "p99 us", "p99.9 us", "user us", "sys us");
+  fmt::print("{:<11}{:>9}{:>8}{:>9}{:>9}{:>9}{:>9}{:>9}{:>10}{:>10}{:>10}{:>10}\n", "job", "IOPS",
+             "MiB/s", "p50 us", "p99 us", "p99.9 us", "user us", "sys us", "w blocks", "writes",
+             "r blocks", "reads");
   std::vector<Measurement> measurements(options.store_count);
   std::barrier barrier(options.store_count);
   const auto run_store = [&](int index) {
     Client client(options, index);
     for (const std::string& name : options.jobs) {
-      client.pause(std::chrono::milliseconds(500));
       barrier.arrive_and_wait();
       const Job& job = kJobs.at(name);
       measurements[index] = job.queue_depth > 1 || index == 0
@@ -252,7 +267,9 @@ int main(int argc, char** argv) try {
   app.add_option("--jobs", options.jobs)->delimiter(',')->check(CLI::IsMember(bulkhead::kJobs));
   app.add_option("--stores", options.store_count)->check(CLI::Range(1, 64));
   app.add_option("--volume-mib", options.volume_mib)->check(CLI::Range(16, 1 << 24));
+  app.add_option("--fill-percent", options.fill_percent)->check(CLI::Range(1, 100));
   app.add_option("--seconds", options.seconds, "For each job")->check(CLI::PositiveNumber);
+  app.footer("The last four columns are the disk's blocks and requests for each job request.");
   CLI11_PARSE(app, argc, argv);
   bulkhead::run_benchmark(options);
   return 0;
