@@ -21,6 +21,8 @@ class Disk {
   virtual ~Disk() = default;
 
   [[nodiscard]] virtual std::uint64_t get_size() const = 0;
+  // Whether the processor copies the bytes, so that they cost more than the requests do.
+  [[nodiscard]] virtual bool is_in_memory() const { return false; }
   // Fills `buffer`, which shares its bytes with the caller's copy.
   virtual void read(std::uint64_t offset, Buffer buffer, Completion completion) = 0;
   // Writes `buffers` contiguously. kDurable (O_DSYNC) covers this write only.

@@ -120,6 +120,7 @@ class FileDisk final : public Disk {
   ~FileDisk() override { state_->is_destroyed = true; }
 
   [[nodiscard]] std::uint64_t get_size() const override { return range_.length; }
+  [[nodiscard]] bool is_in_memory() const override { return state_->file->is_in_memory; }
 
   void read(std::uint64_t offset, Buffer buffer, Completion completion) override {
     start_transfer(Operation::Kind::kRead, 0, offset, {std::move(buffer)}, std::move(completion));

@@ -22,6 +22,7 @@ class MonitoredDisk final : public Disk {
   [[nodiscard]] const DurationHistogram& get_durations() const { return durations_; }
 
   [[nodiscard]] std::uint64_t get_size() const override { return disk_.get_size(); }
+  [[nodiscard]] bool is_in_memory() const override { return disk_.is_in_memory(); }
   void read(std::uint64_t offset, Buffer buffer, Completion completion) override;
   void write(std::uint64_t offset, std::vector<Buffer> buffers, Durability durability,
              Completion completion) override;

@@ -1,5 +1,6 @@
 bulkhead_add_component(storage
   SUBDIRECTORIES device engine
   DEPENDS bulkhead_common bulkhead_io absl::btree absl::flat_hash_map absl::inlined_vector
+          absl::node_hash_map
           PkgConfig::isal
   TEST_DEPENDS bulkhead_sim)

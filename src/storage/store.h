@@ -130,6 +130,11 @@ struct StoreOptions {
   bool is_read_only = false;
   // The limit of the checksum cache, which covers 1,024 times as much data.
   std::uint64_t checksum_cache_size = 32 * kMiB;
+  // Bounds the overlay's memory and a restart's work, in changed blocks. 0 disables the overlay.
+  std::uint64_t overlay_entry_limit = std::uint64_t{1} << 22U;
+  // Sorted runs trade requests for bytes. Without them, and on a disk that is in memory, the
+  // overlay holds only metadata (journal/overlay.md).
+  bool writes_runs = true;
   // Used only when formatting. A smaller log saves space and costs more checkpoints.
   std::uint64_t log_size_limit = kMaxLogSize;
   // Used only when formatting. Fills the log with zeros, because the first durable write to a

@@ -31,6 +31,7 @@ class CountingDisk final : public Disk {
   DiskCounters take_counters() { return std::exchange(counters_, {}); }
 
   [[nodiscard]] std::uint64_t get_size() const override { return disk_->get_size(); }
+  [[nodiscard]] bool is_in_memory() const override { return disk_->is_in_memory(); }
 
   void read(std::uint64_t offset, Buffer buffer, Completion completion) override {
     ++counters_.read_count;

@@ -56,6 +56,7 @@ struct Options {
   std::uint64_t volume_mib = 2048;
   std::uint64_t fill_percent = 67;
   double seconds = 5;
+  bool writes_runs = true;
 };
 
 struct Measurement {
@@ -81,6 +82,7 @@ class Client {
   Client(const Options& options, int index)
       : size_(options.volume_mib * kMiB),
         capacity_(size_ * 100 / options.fill_percent),
+        writes_runs_(options.writes_runs),
         random_(index),
         content_(Buffer::allocate(kMaxIoSize)),
         loop_(EventLoop::create().value()) {
@@ -127,10 +129,12 @@ class Client {
     const auto on_failure = [](const Status& status) {
       BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
     };
-    Store::open(*loop_, *disk_, {.capacity = capacity_, .on_failure = on_failure}, [&](auto store) {
-      store_ = std::move(store).value();
-      loop_->stop();
-    });
+    Store::open(*loop_, *disk_,
+                {.capacity = capacity_, .on_failure = on_failure, .writes_runs = writes_runs_},
+                [&](auto store) {
+                  store_ = std::move(store).value();
+                  loop_->stop();
+                });
     loop_->run();
   }
 
@@ -188,6 +192,7 @@ class Client {
 
   std::uint64_t size_;
   std::uint64_t capacity_;
+  bool writes_runs_;
   std::mt19937_64 random_;
   Buffer content_;
   std::unique_ptr<EventLoop> loop_;
@@ -269,6 +274,7 @@ int main(int argc, char** argv) try {
   app.add_option("--volume-mib", options.volume_mib)->check(CLI::Range(16, 1 << 24));
   app.add_option("--fill-percent", options.fill_percent)->check(CLI::Range(1, 100));
   app.add_option("--seconds", options.seconds, "For each job")->check(CLI::PositiveNumber);
+  app.add_flag("!--in-place", options.writes_runs, "Write no sorted runs");
   app.footer("The last four columns are the disk's blocks and requests for each job request.");
   CLI11_PARSE(app, argc, argv);
   bulkhead::run_benchmark(options);

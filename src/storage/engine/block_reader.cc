@@ -25,6 +25,7 @@ void BlockReader::read(const CatalogEntry& replica, ByteRange range, Completion 
   operation->completion = std::move(completion);
   operation->generation = &state_.table.get_open_generation();
   ++operation->generation->active_read_count;
+  operation->overlay_epoch = state_.overlay.begin_read();
 
   for (const ChunkSpan& span : split_into_chunks(range)) {
     const auto entry = replica.rows.find(span.chunk_index);
@@ -49,6 +50,7 @@ void BlockReader::read(const CatalogEntry& replica, ByteRange range, Completion 
 void BlockReader::resolve_span(const OperationPointer& operation, RowIndex row,
                                const ChunkSpan& span) {
   const std::uint64_t written_mask = state_.table.get_row(row).written_mask;
+  const RowEntries* entries = state_.overlay.find_row(row);
   std::uint64_t checkpointed_mask = 0;
   for (std::uint32_t i = 0; i < span.block_count; ++i) {
     const std::uint32_t index = span.first_block + i;
@@ -57,7 +59,16 @@ void BlockReader::resolve_span(const OperationPointer& operation, RowIndex row,
     const auto [dirty_block, extent] = state_.table.locate_block(row, index);
     const std::uint8_t* content = nullptr;
     if (dirty_block == nullptr) {
-      checkpointed_mask |= 1ULL << i;
+      const OverlayEntry* entry = entries == nullptr ? nullptr : entries->find_entry(index);
+      if (entry == nullptr) {
+        checkpointed_mask |= 1ULL << i;
+      } else {
+        block.checksum = entry->checksum;
+        if (entry->location != OverlayEntry::kInPlace) {
+          block.disk_offset = state_.overlay.get_disk_offset(*entry);
+          continue;
+        }
+      }
     } else {
       block.checksum = dirty_block->checksum;
       if (block.checksum == kErrorMarker) continue;
@@ -129,10 +140,9 @@ void BlockReader::complete_operation(Operation& operation) {
       std::memset(result.data.data() + i * kBlockSize, 0, kBlockSize);
     }
   }
-  if (--operation.generation->active_read_count == 0 &&
-      operation.generation != &state_.table.get_open_generation()) {
-    on_drained_();
-  }
+  const bool is_generation_drained = --operation.generation->active_read_count == 0 &&
+                                     operation.generation != &state_.table.get_open_generation();
+  if (state_.overlay.end_read(operation.overlay_epoch) || is_generation_drained) on_drained_();
   operation.completion(std::move(result));
 }
 

@@ -40,6 +40,7 @@ class BlockReader {
     absl::InlinedVector<Block, 4> blocks;
     Completion completion;
     Generation* generation = nullptr;
+    std::size_t overlay_epoch = 0;
     std::uint32_t pending_count = 0;
   };
   using OperationPointer = std::shared_ptr<Operation>;

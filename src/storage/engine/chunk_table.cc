@@ -1,7 +1,6 @@
 #include "storage/engine/chunk_table.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 namespace bulkhead::storage {
@@ -11,19 +10,21 @@ namespace {
 template <typename Function>
 void visit_changed_rows(const Generation& generation, const Function& function) {
   for (const auto& [page_index, page] : generation.table_pages) {
-    for (std::uint32_t word = 0; word < page.row_mask.size(); ++word) {
-      for (std::uint64_t mask = page.row_mask[word]; mask != 0; mask &= mask - 1) {
-        const std::uint32_t offset = word * 64 + std::countr_zero(mask);
-        function(page_index * kRowsPerTablePage + offset, (*page.content)[offset]);
-      }
-    }
+    const TablePage& rows = *page.content;
+    page.visit_rows(page_index,
+                    [&](RowIndex index) { function(index, rows[index % kRowsPerTablePage]); });
   }
 }
+
+// A mutation is at most kMaxIoSize long, and may be unaligned.
+constexpr std::uint64_t kMaxRowsPerMutation = kMaxIoSize / kChunkSize + 1;
 
 }  // namespace
 
 ChunkTable::ChunkTable(const Geometry& geometry, std::uint64_t first_generation)
     : spare_extent_count_(geometry.spare_extent_count),
+      filled_row_limit_(std::max(geometry.get_row_count() / 64,
+                                 std::clamp<std::uint64_t>(geometry.get_row_count() / 4, 4, 64))),
       rows_(geometry.get_row_count()),
       extents_(geometry.get_extent_count()) {
   generations_.emplace_back().number = first_generation;
@@ -54,6 +55,7 @@ bool ChunkTable::load_page(const TablePage& page) {
             : rows_.claim(index) &&
                   (row.extent == kNoExtent ? row.written_mask == 0 : extents_.claim(row.extent));
     if (!is_valid) return false;
+    if (row.extent != kNoExtent) ++row_extent_count_;
     ++index;
   }
   return true;
@@ -85,10 +87,11 @@ void ChunkTable::clear_blocks(RowIndex index, std::uint32_t first_block,
 }
 
 void ChunkTable::set_block(RowIndex index, DirtyBlock block) {
-  modify_row(index).written_mask |= 1ULL << block.index;
   auto& blocks = get_open_generation().chunks[index].blocks;
   auto* position = std::ranges::lower_bound(blocks, block.index, {}, &DirtyBlock::index);
-  if (position != blocks.end() && position->index == block.index) {
+  const bool is_dirty = position != blocks.end() && position->index == block.index;
+  fill_row(index, is_dirty ? 0 : 1).written_mask |= 1ULL << block.index;
+  if (is_dirty) {
     block.first_batch = std::min(block.first_batch, position->first_batch);
     *position = std::move(block);
   } else {
@@ -98,7 +101,7 @@ void ChunkTable::set_block(RowIndex index, DirtyBlock block) {
 
 void ChunkTable::set_extent(RowIndex index, ExtentIndex extent,
                             std::span<const Checksum> checksums) {
-  Row& row = modify_row(index);
+  Row& row = fill_row(index, kBlocksPerChunk);
   row.written_mask = 0;
   DirtyChunk& chunk = relocate_chunk(index, extent);
   chunk.blocks.reserve(checksums.size());
@@ -113,6 +116,11 @@ bool ChunkTable::has_free_spare_extent() const {
   std::uint64_t held_count = reserved_extent_count_;
   for (const Generation& generation : generations_) held_count += generation.direct_extent_count;
   return held_count < spare_extent_count_ && !extents_.is_full();
+}
+
+std::uint64_t ChunkTable::compute_reserved_extent_count() const {
+  // A log of format 2 may exceed the limit.
+  return std::max(generations_[1].filled_row_count, filled_row_limit_ + kMaxRowsPerMutation);
 }
 
 ExtentIndex ChunkTable::allocate_direct_extent() {
@@ -168,17 +176,20 @@ void ChunkTable::release_extents() {
 
 void ChunkTable::assign_extents() {
   visit_changed_rows(get_oldest_generation(), [this](RowIndex index, const Row& sealed_row) {
-    ExtentIndex& extent = access_row(index).extent;
-    if (sealed_row.written_mask != 0 && extent == kNoExtent) extent = extents_.allocate();
+    Row& row = access_row(index);
+    if (sealed_row.written_mask != 0 && row.extent == kNoExtent) {
+      replace_extent(row, extents_.allocate());
+    }
   });
 }
 
-bool ChunkTable::is_block_superseded(RowIndex index, std::uint32_t block,
-                                     std::uint64_t end_batch) const {
-  return std::any_of(generations_.begin() + 1, generations_.end(), [&](const Generation& later) {
+bool ChunkTable::needs_write(RowIndex index, const DirtyBlock& block,
+                             std::uint64_t end_batch) const {
+  if (block.data.empty()) return false;
+  return std::none_of(generations_.begin() + 1, generations_.end(), [&](const Generation& later) {
     const auto entry = later.chunks.find(index);
     const DirtyBlock* found =
-        entry == later.chunks.end() ? nullptr : entry->second.find_block(block);
+        entry == later.chunks.end() ? nullptr : entry->second.find_block(block.index);
     return found != nullptr && found->first_batch < end_batch;
   });
 }
@@ -192,6 +203,15 @@ Row& ChunkTable::modify_row(RowIndex index) {
   return access_row(index);
 }
 
+Row& ChunkTable::fill_row(RowIndex index, std::uint32_t block_count) {
+  Row& row = modify_row(index);
+  Generation& generation = get_open_generation();
+  if (row.written_mask == 0) ++generation.filled_row_count;
+  generation.stored_block_count += block_count;
+  generation.table_pages[index / kRowsPerTablePage].stored_block_count += block_count;
+  return row;
+}
+
 DirtyChunk& ChunkTable::relocate_chunk(RowIndex index, ExtentIndex extent) {
   Generation& generation = get_open_generation();
   DirtyChunk& chunk = generation.chunks[index];
@@ -201,7 +221,11 @@ DirtyChunk& ChunkTable::relocate_chunk(RowIndex index, ExtentIndex extent) {
 }
 
 void ChunkTable::replace_extent(Row& row, ExtentIndex extent) {
-  if (row.extent != kNoExtent) extents_.release(row.extent);
+  if (row.extent != kNoExtent) {
+    extents_.release(row.extent);
+    --row_extent_count_;
+  }
+  if (extent != kNoExtent) ++row_extent_count_;
   row.extent = extent;
 }
 

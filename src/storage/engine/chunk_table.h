@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -46,6 +47,20 @@ struct ChangedPage {
   // Set by sealing, and shared with the table until that changes the page again. Only the table
   // knows the extents.
   std::shared_ptr<const TablePage> content;
+  std::uint32_t stored_block_count = 0;  // At least the number of dirty blocks.
+
+  [[nodiscard]] bool has_row(std::uint32_t offset) const {
+    return (row_mask[offset / 64] >> offset % 64 & 1U) != 0;
+  }
+  // Calls `function(row_index)` for each changed row, in order. `page` is this page's index.
+  template <typename Function>
+  void visit_rows(std::uint32_t page, const Function& function) const {
+    for (std::uint32_t word = 0; word < row_mask.size(); ++word) {
+      for (std::uint64_t mask = row_mask[word]; mask != 0; mask &= mask - 1) {
+        function(page * kRowsPerTablePage + word * 64 + std::countr_zero(mask));
+      }
+    }
+  }
 };
 
 // The catalog's two parts of a manifest. The page directories lie between them, and end the
@@ -64,6 +79,8 @@ struct Generation {
   absl::btree_map<std::uint32_t, ChangedPage> table_pages;
   std::vector<ExtentIndex> superseded_extents;
   std::uint64_t direct_extent_count = 0;
+  std::uint64_t stored_block_count = 0;  // At least the number of dirty blocks.
+  std::uint64_t filled_row_count = 0;    // How often an empty row received data.
   // The reads that began in this generation. They may use the blocks that it overwrites or frees.
   std::uint64_t active_read_count = 0;
 
@@ -83,7 +100,8 @@ struct BlockLocation {
 // A row's `extent` is the one as of the current checkpoint, and its other fields are up to date.
 // Only checkpoints release extents and allocate them for logged blocks, so a mutation never waits
 // for space. A checkpoint always finds enough: it needs at most one extent for each row, and later
-// generations and reservations hold at most the spare extents.
+// generations and reservations hold at most the spare extents. The overlay borrows extents that no
+// row uses, and each checkpoint leaves compute_reserved_extent_count() of those to the next.
 class ChunkTable {
  public:
   ChunkTable(const Geometry& geometry, std::uint64_t first_generation);
@@ -118,6 +136,19 @@ class ChunkTable {
   [[nodiscard]] bool claim_direct_extent(ExtentIndex extent);
   [[nodiscard]] bool has_free_spare_extent() const;
 
+  // The extents that rows have as of the current checkpoint.
+  [[nodiscard]] std::uint64_t get_row_extent_count() const { return row_extent_count_; }
+  // A generation must end once it has filled this many rows.
+  [[nodiscard]] std::uint64_t get_filled_row_limit() const { return filled_row_limit_; }
+  // An upper bound on the extents that the checkpoint after the current one adds to rows.
+  [[nodiscard]] std::uint64_t compute_reserved_extent_count() const;
+  ExtentIndex allocate_overlay_extent() { return extents_.allocate(); }
+  [[nodiscard]] bool claim_overlay_extent(ExtentIndex extent) { return extents_.claim(extent); }
+  void release_overlay_extent(ExtentIndex extent) { extents_.release(extent); }
+  [[nodiscard]] std::shared_ptr<const TablePage> share_page(std::uint32_t page) const {
+    return pages_[page];
+  }
+
   [[nodiscard]] Generation& get_open_generation() { return generations_.back(); }
   [[nodiscard]] Generation& get_oldest_generation() { return generations_.front(); }
   [[nodiscard]] std::size_t get_sealed_generation_count() const { return generations_.size() - 1; }
@@ -127,11 +158,11 @@ class ChunkTable {
   // log. The first is idempotent.
   void release_extents();
   void assign_extents();
-  // Whether a later generation logs the block in a batch before `end_batch`.
-  [[nodiscard]] bool is_block_superseded(RowIndex index, std::uint32_t block,
-                                         std::uint64_t end_batch) const;
-  [[nodiscard]] Row get_checkpoint_row(const ChangedPage& page, RowIndex index) const {
-    Row row = (*page.content)[index % kRowsPerTablePage];
+  // Whether `block` has data, and no later generation logs it in a batch before `end_batch`.
+  [[nodiscard]] bool needs_write(RowIndex index, const DirtyBlock& block,
+                                 std::uint64_t end_batch) const;
+  [[nodiscard]] Row get_checkpoint_row(const TablePage& page, RowIndex index) const {
+    Row row = page[index % kRowsPerTablePage];
     row.extent = get_row(index).extent;
     return row;
   }
@@ -142,11 +173,15 @@ class ChunkTable {
     return (*pages_[index / kRowsPerTablePage])[index % kRowsPerTablePage];
   }
   Row& modify_row(RowIndex index);
+  // Like modify_row(), before blocks are stored in the row.
+  Row& fill_row(RowIndex index, std::uint32_t block_count);
   DirtyChunk& relocate_chunk(RowIndex index, ExtentIndex extent);
   void replace_extent(Row& row, ExtentIndex extent);
 
   std::uint64_t spare_extent_count_;
+  std::uint64_t filled_row_limit_;
   std::uint64_t reserved_extent_count_ = 0;
+  std::uint64_t row_extent_count_ = 0;
   std::vector<std::shared_ptr<TablePage>> pages_;
   IndexAllocator rows_;
   IndexAllocator extents_;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "storage/engine/log_replayer.h"
+#include "storage/engine/summary.h"
 
 namespace bulkhead::storage {
 namespace {
@@ -115,11 +116,69 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     Decoder decoder(manifest);
     if (compute_checksum(manifest) != state_->superblock.manifest_checksum ||
         !state_->catalog.decode_head(decoder) || !state_->table_directory.decode(decoder) ||
-        !state_->checksum_directory.decode(decoder) || !state_->catalog.decode_tail(decoder)) {
+        !state_->checksum_directory.decode(decoder) || !state_->catalog.decode_tail(decoder) ||
+        !state_->overlay.decode(decoder)) {
       return make_error(StatusCode::kDataLoss, "the manifest of checkpoint {} is corrupt",
                         state_->superblock.generation);
     }
+    summary_replayer_.emplace(state_->overlay);
+    next_summary_ = state_->overlay.get_summaries().begin();
+    return read_next_summary();
+  }
+
+  Status read_next_summary() {
+    if (next_summary_ != state_->overlay.get_summaries().end()) {
+      buffer_ = Buffer::allocate(round_up(next_summary_->second.size, kBlockSize));
+      summary_offset_ = 0;
+      return read_summary_part();
+    }
+    const auto& pages = state_->overlay.get_pages();
+    if (!state_->overlay.claim_extents() ||
+        (!pages.empty() && !state_->table_directory.contains(pages.rbegin()->first))) {
+      return make_error(StatusCode::kDataLoss, "the overlay of checkpoint {} is inconsistent",
+                        state_->superblock.generation);
+    }
     return read_first_table_slots();
+  }
+
+  // Reads the first copy, and the second if that is unreadable or corrupt.
+  Status read_summary_part() {
+    const auto& [generation, summary] = *next_summary_;
+    if (summary_offset_ == 2 * buffer_.size()) {
+      return make_error(StatusCode::kDataLoss,
+                        "both copies of the summary of checkpoint {} are unreadable or corrupt",
+                        generation);
+    }
+    const std::uint64_t offset = summary_offset_ % buffer_.size();
+    const std::uint64_t size =
+        std::min(buffer_.size() - offset, kChunkSize - summary_offset_ % kChunkSize);
+    disk_.read(
+        state_->get_geometry().get_extent_offset(summary.extents[summary_offset_ / kChunkSize]) +
+            summary_offset_ % kChunkSize,
+        buffer_.slice(offset, size),
+        [this, size,
+         next = continue_with(&Recovery::load_summary_part)](const Status& status) mutable {
+          summary_offset_ =
+              status.ok() ? summary_offset_ + size : round_up(summary_offset_ + 1, buffer_.size());
+          is_summary_readable_ = status.ok();
+          next(Status());
+        });
+    return {};
+  }
+
+  Status load_summary_part() {
+    const auto& [generation, summary] = *next_summary_;
+    const std::string_view content = buffer_.as_string_view().substr(0, summary.size);
+    if (!is_summary_readable_ || summary_offset_ % buffer_.size() != 0 ||
+        compute_checksum(content) != summary.checksum) {
+      return read_summary_part();
+    }
+    if (!summary_replayer_->replay_summary(generation, content)) {
+      return make_error(StatusCode::kDataLoss, "the summary of checkpoint {} is malformed",
+                        generation);
+    }
+    ++next_summary_;
+    return read_next_summary();
   }
 
   // The pages in use are scattered over both slots, and two large reads beat many small ones.
@@ -151,9 +210,14 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   bool load_table_page(std::uint32_t page, std::string_view content) {
     TablePage rows;
-    if (!state_->table_directory.verify_page(page, content) || !Decoder(content).read_value(rows) ||
-        !state_->table.load_page(rows)) {
+    if (!state_->table_directory.verify_page(page, content) || !Decoder(content).read_value(rows)) {
       return false;
+    }
+    summary_replayer_->patch_table_page(page, rows);
+    if (!state_->table.load_page(rows)) return false;
+    if (const OverlayPage* overlay_page = state_->overlay.find_page(page)) {
+      state_->overlay.update_page(page, overlay_page->first_generation,
+                                  state_->table.share_page(page));
     }
     RowIndex index = page * kRowsPerTablePage;
     for (const Row& row : rows) {
@@ -208,6 +272,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   RecoveryCompletion completion_;
   std::unique_ptr<StoreState> state_;
   std::optional<LogReplayer> replayer_;
+  std::optional<SummaryReplayer> summary_replayer_;
+  std::map<std::uint64_t, SummaryLocation>::const_iterator next_summary_;
+  std::uint64_t summary_offset_ = 0;  // In the two copies.
+  bool is_summary_readable_ = false;
   Buffer buffer_;  // What the last read returned.
   Buffer first_slots_;
   std::uint32_t next_table_page_ = 0;

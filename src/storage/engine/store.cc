@@ -20,6 +20,9 @@ namespace {
 
 // Bounds the memory, and the touched part of the log, of a lightly loaded store.
 constexpr Duration kMaxGenerationAge = std::chrono::seconds(3);
+// A store that receives at most this many reads, and as many blocks, in this interval is idle.
+constexpr Duration kDrainInterval = std::chrono::milliseconds(20);
+constexpr std::uint64_t kMaxIdleRequestCount = 8;
 // A whole chunk with fewer nonzero blocks goes through the log, which keeps it sparse.
 constexpr std::int64_t kMinDirectBlockCount = kBlocksPerChunk / 2;
 
@@ -54,15 +57,15 @@ class DiskStore final : public Store {
         disk_(disk, std::move(options.on_failure)),
         checksums_(runtime, disk_, state_->checksum_directory, options.checksum_cache_size),
         log_(runtime, disk_, *state_, [this] { try_checkpoint(); }),
-        checkpointer_(disk_, *state_, checksums_,
-                      [this] {
-                        log_.schedule_write();
-                        try_checkpoint();
-                      }),
+        checkpointer_(
+            runtime, disk_, *state_, checksums_,
+            {options.overlay_entry_limit, options.writes_runs && !disk.is_in_memory()},
+            [this] { log_.schedule_write(); }, [this] { finish_checkpoint(); }),
         reader_(runtime, disk_, *state_, checksums_, direct_writes_, [this] { try_checkpoint(); }),
-        generation_timer_(runtime) {
+        generation_timer_(runtime),
+        drain_timer_(runtime) {
     if (is_read_only_) return;
-    if (state_->log_end.log_area_offset > 0) start_generation_timer();
+    if (state_->log_end.log_area_offset > 0 || has_overlay()) start_generation_timer();
     try_checkpoint();
   }
 
@@ -187,7 +190,7 @@ class DiskStore final : public Store {
   // To the log, this is a direct write that has completed at once.
   void install_chunk(PairId id, std::uint64_t index, const StagedChunk& chunk,
                      Sequence version) override {
-    if (!log_.has_room_for(0, kBlocksPerChunk)) end_generation();
+    make_room_for_blocks(kBlocksPerChunk);
     table_.adopt_reserved_extent();
     append_record({.type = RecordType::kInstallBlocks,
                    .pair_id = id,
@@ -235,6 +238,7 @@ class DiskStore final : public Store {
   }
 
   void read(PairId id, ByteRange range, absl::AnyInvocable<void(ReadResult)> completion) override {
+    ++read_count_;
     reader_.read(catalog_.get_replica(id), range, std::move(completion));
   }
 
@@ -322,7 +326,7 @@ class DiskStore final : public Store {
     }
 
     // This comes first because an extent belongs to the generation that allocates it.
-    if (!log_.has_room_for(0, record.checksums.size())) end_generation();
+    make_room_for_blocks(record.checksums.size());
     std::vector<DirectChunk> direct_chunks;
     for (const ChunkSpan& span : split_into_chunks(record.range)) {
       const auto checksums =
@@ -346,6 +350,15 @@ class DiskStore final : public Store {
     if (direct_chunks.empty()) return;
     write_directly(batch_number, direct_chunks);
     reclaim_spare_extents();
+  }
+
+  void make_room_for_blocks(std::size_t block_count) {
+    // Without an overlay, or an earlier checkpoint that may create one, all free extents are there
+    // for new rows.
+    const bool is_at_row_limit =
+        table_.get_open_generation().filled_row_count >= table_.get_filled_row_limit() &&
+        (has_overlay() || table_.get_sealed_generation_count() > 0);
+    if (is_at_row_limit || !log_.has_room_for(0, block_count)) end_generation();
   }
 
   // Checkpoints return the spare extents, so one must start well before they run out.
@@ -385,9 +398,30 @@ class DiskStore final : public Store {
 
   void end_generation() {
     generation_timer_.stop();
+    was_generation_light_ =
+        is_generation_light(table_.get_open_generation(), state_->get_geometry());
     arena_ = {};
     const std::uint64_t batch_number = log_.append_record({.type = RecordType::kEndGeneration});
     table_.seal_generation(catalog_.encode(), batch_number);
+  }
+
+  [[nodiscard]] bool has_overlay() const { return !state_->overlay.get_pages().empty(); }
+
+  // The checkpoint of a light generation merges part of the overlay, so an idle store ends one
+  // generation after another until the overlay is empty.
+  void finish_checkpoint() {
+    log_.schedule_write();
+    try_checkpoint();
+    if (!has_overlay() || table_.get_sealed_generation_count() > 0) return;
+    if (!generation_timer_.is_pending()) start_generation_timer();
+    if (!was_generation_light_) return;
+    drain_timer_.start(kDrainInterval, [this, earlier_read_count = read_count_] {
+      if (read_count_ - earlier_read_count <= kMaxIdleRequestCount &&
+          table_.get_sealed_generation_count() == 0 &&
+          table_.get_open_generation().stored_block_count <= kMaxIdleRequestCount) {
+        end_generation();
+      }
+    });
   }
 
   void try_checkpoint() { checkpointer_.try_start(log_.get_durable_batch()); }
@@ -405,6 +439,9 @@ class DiskStore final : public Store {
   Checkpointer checkpointer_;
   BlockReader reader_;
   Timer generation_timer_;
+  Timer drain_timer_;
+  std::uint64_t read_count_ = 0;
+  bool was_generation_light_ = false;  // The last one that ended.
   CallbackScope callbacks_;
 };
 

@@ -6,6 +6,7 @@
 #include "storage/engine/chunk_table.h"
 #include "storage/engine/format.h"
 #include "storage/engine/log_sectors.h"
+#include "storage/engine/overlay.h"
 #include "storage/engine/page_directory.h"
 
 namespace bulkhead::storage {
@@ -18,6 +19,7 @@ struct StoreState {
         checksum_directory(get_geometry().get_checksum_offset(),
                            get_geometry().get_checksum_page_count()),
         table(get_geometry(), checkpoint.generation + 1),
+        overlay(get_geometry(), table),
         catalog(get_geometry().capacity, table),
         log_sectors(checkpoint),
         log_end{checkpoint.last_batch + 1, checkpoint.generation + 1, 0} {}
@@ -28,10 +30,11 @@ struct StoreState {
   PageDirectory table_directory;
   PageDirectory checksum_directory;
   ChunkTable table;
+  Overlay overlay;
   Catalog catalog;
   LogSectors log_sectors;
   LogPosition log_end;  // Where the next batch goes.
-  // The share of its chunks that the running checkpoint has written; 0 between checkpoints.
+  // The share of its work that the running checkpoint has done; 0 between checkpoints.
   double checkpoint_progress = 0;
 };
 

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "storage/engine/background_queue.h"
+#include "storage/engine/store_state.h"
+#include "storage/engine/summary.h"
+
+namespace bulkhead::storage {
+
+struct PageMerge {
+  std::uint32_t page = 0;  // Of the table.
+  std::uint64_t block_count = 0;
+};
+
+struct OverlayOptions {
+  std::uint64_t entry_limit = 0;
+  bool writes_runs = false;
+};
+
+struct CheckpointPlan {
+  std::vector<PageMerge> merges;  // Sorted.
+  Cost write_cost = 0;            // Of the writes that the planner has queued.
+};
+
+// Divides the table pages into those that a checkpoint merges and those whose changes it adds to
+// the overlay, and queues the writes for the latter. Merging needs no space, so it is the fallback
+// whenever the overlay has no room.
+class CheckpointPlanner {
+ public:
+  CheckpointPlanner(StoreState& state, BackgroundQueue& queue, OverlayOptions options);
+
+  // Call it after ChunkTable::assign_extents(). Recovery is certain to replay the batches before
+  // `end_batch`.
+  CheckpointPlan plan_checkpoint(Generation& generation, std::uint64_t end_batch);
+
+ private:
+  struct PageChange {
+    std::uint64_t row_count = 0;
+    std::uint64_t block_count = 0;
+  };
+  struct Limits {
+    std::uint64_t free_extent_count = 0;    // What this checkpoint can allocate.
+    std::uint64_t max_extent_count = 0;     // What the overlay may hold after this checkpoint.
+    std::uint64_t target_extent_count = 0;  // What runs may fill it to.
+    std::uint64_t target_entry_count = 0;
+  };
+
+  void count_changes();
+  [[nodiscard]] Limits compute_limits() const;
+  [[nodiscard]] double compute_merge_quota(const Limits& limits) const;
+  [[nodiscard]] bool is_overlay_sparse(const Limits& limits) const;
+  [[nodiscard]] std::uint64_t compute_summary_extent_count() const;
+  [[nodiscard]] std::uint64_t compute_summary_entry_count() const;
+  [[nodiscard]] bool exceeds_limits(const Limits& limits) const;
+  void merge_page(std::uint32_t page);
+  // Returns false if all of the overlay's pages are merging already.
+  bool merge_next_page();
+  void write_changes();
+  void write_row(RowIndex index, const Row& row);
+  std::uint32_t add_to_run(const Buffer& block);
+  void write_summary();
+  void queue_write(std::uint64_t offset, const Buffer& data);
+
+  StoreState& state_;
+  Overlay& overlay_;
+  BackgroundQueue& queue_;
+  OverlayOptions options_;
+  std::uint32_t cursor_ = 0;  // The next page to merge.
+  double merge_credit_ = 0;   // In blocks.
+
+  // The state of one call.
+  struct Step {
+    Generation* generation = nullptr;
+    std::uint64_t end_batch = 0;
+    CheckpointPlan plan;
+    absl::btree_map<std::uint32_t, PageChange> changes;  // Of the pages that are not merged.
+    PageChange total;                                    // Of `changes`.
+    std::size_t merged_overlay_page_count = 0;
+    std::uint64_t run_block_limit = 0;
+    bool adds_only_rewritten_blocks = false;
+    std::vector<Buffer> run_blocks;
+    std::vector<ExtentIndex> run_extents;
+    std::uint32_t run_location = 0;  // Of the last extent.
+    std::uint64_t last_write_end = 0;
+    SummaryEncoder summary;
+  };
+  Step step_;
+};
+
+// Whether so few blocks changed that a run or a summary would save nothing.
+bool is_generation_light(const Generation& generation, const Geometry& geometry);
+
+}  // namespace bulkhead::storage

@@ -1,0 +1,195 @@
+#include "storage/engine/overlay.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/injected_bug.h"
+
+namespace bulkhead::storage {
+
+const OverlayPage* Overlay::find_page(std::uint32_t page) const {
+  const auto found = pages_.find(page);
+  return found == pages_.end() ? nullptr : &found->second;
+}
+
+const RowEntries* Overlay::find_row(RowIndex index) const {
+  const OverlayPage* page = find_page(index / kRowsPerTablePage);
+  return page == nullptr ? nullptr : &(*page->rows)[index % kRowsPerTablePage];
+}
+
+std::uint64_t Overlay::get_disk_offset(const OverlayEntry& entry) const {
+  return geometry_.get_extent_offset(slots_[entry.location / kBlocksPerChunk].extent) +
+         entry.location % kBlocksPerChunk * kBlockSize;
+}
+
+std::size_t Overlay::begin_read() {
+  ++read_counts_[read_epoch_];
+  return read_epoch_;
+}
+
+bool Overlay::end_read(std::size_t epoch) {
+  return --read_counts_[epoch] == 0 && epoch != read_epoch_;
+}
+
+bool Overlay::try_release_extents() {
+  if (read_counts_[1 - read_epoch_] > 0 && !is_bug_injected("release_run_during_read")) {
+    return false;
+  }
+  for (const ExtentIndex extent : std::exchange(retired_extents_, {})) {
+    table_.release_overlay_extent(extent);
+  }
+  std::ranges::copy(std::exchange(retired_slots_, {}), std::back_inserter(free_slots_));
+  return true;
+}
+
+void Overlay::start_merge(std::uint32_t page) {
+  OverlayPage& merged = pages_.at(page);
+  BULKHEAD_CHECK(!merged.is_merging, "page={}", page);
+  merged.is_merging = true;
+  merging_pages_.push_back(page);
+  for (const RowEntries& row : *merged.rows) {
+    for (const OverlayEntry& entry : row.entries) release_location(entry.location);
+  }
+  if (--page_counts_.at(merged.first_generation) == 0) page_counts_.erase(merged.first_generation);
+  while (!summaries_.empty() &&
+         (page_counts_.empty() || summaries_.begin()->first < page_counts_.begin()->first)) {
+    const SummaryLocation& summary = summaries_.begin()->second;
+    for (const ExtentIndex extent : summary.extents) retire_extent(extent);
+    summary_entry_count_ -= summary.entry_count;
+    summaries_.erase(summaries_.begin());
+  }
+}
+
+void Overlay::update_page(std::uint32_t page, std::uint64_t generation,
+                          std::shared_ptr<const TablePage> content) {
+  const auto [entry, is_new] = pages_.try_emplace(page);
+  entry->second.content = std::move(content);
+  if (!is_new) return;
+  entry->second.first_generation = generation;
+  ++page_counts_[generation];
+}
+
+std::uint32_t Overlay::add_run_extent(ExtentIndex extent) {
+  if (free_slots_.empty()) {
+    free_slots_.push_back(static_cast<std::uint32_t>(slots_.size()));
+    slots_.emplace_back();
+  }
+  const std::uint32_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  slots_[slot] = {.extent = extent};
+  ++extent_count_;
+  return slot * kBlocksPerChunk;
+}
+
+void Overlay::set_entry(RowIndex index, std::uint32_t block, OverlayEntry entry) {
+  OverlayPage& page = pages_.at(index / kRowsPerTablePage);
+  RowEntries& row = (*page.rows)[index % kRowsPerTablePage];
+  if (entry.location != OverlayEntry::kInPlace) {
+    ++slots_[entry.location / kBlocksPerChunk].reference_count;
+  }
+  auto* position = row.entries.begin() + row.get_rank(block);
+  if (row.find_entry(block) != nullptr) {
+    return release_location(std::exchange(*position, entry).location);
+  }
+  row.entries.insert(position, entry);
+  row.mask |= 1ULL << block;
+  ++page.entry_count;
+}
+
+void Overlay::add_summary(std::uint64_t generation, SummaryLocation summary) {
+  extent_count_ += summary.extents.size();
+  summary_entry_count_ += summary.entry_count;
+  summaries_[generation] = std::move(summary);
+}
+
+void Overlay::finish_checkpoint() {
+  for (const std::uint32_t page : std::exchange(merging_pages_, {})) pages_.erase(page);
+  read_epoch_ = 1 - read_epoch_;
+  if (!pages_.empty()) return;
+  slots_ = std::vector<Slot>();
+  free_slots_ = std::vector<std::uint32_t>();
+  retired_slots_ = std::vector<std::uint32_t>();
+}
+
+void Overlay::release_location(std::uint32_t location) {
+  if (location == OverlayEntry::kInPlace) return;
+  Slot& slot = slots_[location / kBlocksPerChunk];
+  if (--slot.reference_count > 0) return;
+  retire_extent(slot.extent);
+  retired_slots_.push_back(location / kBlocksPerChunk);
+}
+
+void Overlay::retire_extent(ExtentIndex extent) {
+  --extent_count_;
+  if (is_bug_injected("release_run_early")) return table_.release_overlay_extent(extent);
+  retired_extents_.push_back(extent);
+}
+
+void Overlay::encode(std::string& output) const {
+  append_value(output, static_cast<std::uint32_t>(pages_.size() - merging_pages_.size()));
+  for (const auto& [index, page] : pages_) {
+    if (page.is_merging) continue;
+    append_value(output, index);
+    append_value(output, page.first_generation);
+  }
+  append_value(output, static_cast<std::uint32_t>(summaries_.size()));
+  for (const auto& [generation, summary] : summaries_) {
+    append_value(output, generation);
+    append_value(output, summary.size);
+    append_value(output, summary.checksum);
+    append_value(output, summary.entry_count);
+    append_array(output, summary.extents);
+  }
+}
+
+bool Overlay::decode(Decoder& decoder) {
+  if (decoder.is_at_end()) return true;  // Format 2 has no overlay.
+  std::uint32_t count = 0;
+  if (!decoder.read_value(count)) return false;
+  for (; count > 0; --count) {
+    std::uint32_t page = 0;
+    std::uint64_t generation = 0;
+    if (!decoder.read_value(page) || !decoder.read_value(generation) ||
+        page >= geometry_.get_table_page_count()) {
+      return false;
+    }
+    update_page(page, generation, nullptr);
+  }
+  if (!decoder.read_value(count)) return false;
+  for (; count > 0; --count) {
+    std::uint64_t generation = 0;
+    SummaryLocation summary;
+    if (!decoder.read_value(generation) || !decoder.read_value(summary.size) ||
+        !decoder.read_value(summary.checksum) || !decoder.read_value(summary.entry_count) ||
+        !decoder.read_array(summary.extents) || summary.size == 0 ||
+        summary.extents.size() != SummaryLocation::compute_extent_count(summary.size) ||
+        std::ranges::max(summary.extents) >= geometry_.get_extent_count()) {
+      return false;
+    }
+    add_summary(generation, std::move(summary));
+  }
+  return true;
+}
+
+// The summaries also name extents that were released and may have other uses by now.
+bool Overlay::claim_extents() {
+  retired_extents_.clear();
+  retired_slots_.clear();
+  extent_count_ = 0;
+  const auto claim_extent = [this](ExtentIndex extent) {
+    ++extent_count_;
+    return table_.claim_overlay_extent(extent);
+  };
+  for (std::uint32_t index = 0; index < slots_.size(); ++index) {
+    if (slots_[index].reference_count == 0) {
+      free_slots_.push_back(index);
+    } else if (!claim_extent(slots_[index].extent)) {
+      return false;
+    }
+  }
+  return std::ranges::all_of(summaries_, [&](const auto& entry) {
+    return std::ranges::all_of(entry.second.extents, claim_extent);
+  });
+}
+
+}  // namespace bulkhead::storage

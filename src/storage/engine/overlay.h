@@ -1,0 +1,139 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "storage/engine/chunk_table.h"
+#include "storage/engine/encoding.h"
+
+namespace bulkhead::storage {
+
+// A block that has changed since its checksum page was written.
+struct OverlayEntry {
+  static constexpr std::uint32_t kInPlace = ~std::uint32_t{0};
+
+  Checksum checksum = 0;
+  // kBlocksPerChunk * (the slot of a run's extent) + (the index in that extent). Slots keep this at
+  // 32 bits on a disk of any size.
+  std::uint32_t location = kInPlace;
+};
+
+// An entry counts only while its block's bit is set in the row's written_mask.
+struct RowEntries {
+  std::uint64_t mask = 0;
+  absl::InlinedVector<OverlayEntry, 2> entries;  // One for each bit of `mask`, in order.
+
+  [[nodiscard]] std::size_t get_rank(std::uint32_t block) const {
+    return std::popcount(mask & ((1ULL << block) - 1));
+  }
+  [[nodiscard]] const OverlayEntry* find_entry(std::uint32_t block) const {
+    return (mask >> block & 1U) == 0 ? nullptr : &entries[get_rank(block)];
+  }
+};
+
+// A table page whose rows and checksums on the disk are older than the last checkpoint.
+struct OverlayPage {
+  using Rows = std::array<RowEntries, kRowsPerTablePage>;
+
+  std::uint64_t first_generation = 0;  // Of the oldest summary that the disk's pages lack.
+  std::uint32_t entry_count = 0;
+  bool is_merging = false;                   // The running checkpoint merges it.
+  std::shared_ptr<const TablePage> content;  // As of the checkpoint that last changed it.
+  std::unique_ptr<Rows> rows = std::make_unique<Rows>();
+};
+
+// Where the changes of one checkpoint are. The extents hold two copies, each padded to blocks.
+struct SummaryLocation {
+  std::uint32_t size = 0;
+  Checksum checksum = 0;
+  std::uint32_t entry_count = 0;
+  std::vector<ExtentIndex> extents;
+
+  static std::uint64_t compute_extent_count(std::uint64_t size) {
+    return round_up(2 * round_up(size, kBlockSize), kChunkSize) / kChunkSize;
+  }
+};
+
+// The index of what checkpoints have written to summaries and sorted runs instead of the table
+// pages, the checksum pages and the rows' extents ("The overlay" in docs/disk-format.md).
+//
+// An extent that a checkpoint stops using is retired. It is released once that checkpoint is
+// durable and the reads that began earlier have finished.
+class Overlay {
+ public:
+  using Pages = absl::btree_map<std::uint32_t, OverlayPage>;
+
+  Overlay(const Geometry& geometry, ChunkTable& table) : geometry_(geometry), table_(table) {}
+
+  [[nodiscard]] const Pages& get_pages() const { return pages_; }
+  [[nodiscard]] const OverlayPage* find_page(std::uint32_t page) const;
+  // Null or empty if the row has no entry.
+  [[nodiscard]] const RowEntries* find_row(RowIndex index) const;
+  // Requires that `entry` is not in place.
+  [[nodiscard]] std::uint64_t get_disk_offset(const OverlayEntry& entry) const;
+  // Without the retired extents.
+  [[nodiscard]] std::uint64_t get_extent_count() const { return extent_count_; }
+  [[nodiscard]] std::uint64_t get_retired_extent_count() const { return retired_extents_.size(); }
+  // The entries of all summaries that a restart would read.
+  [[nodiscard]] std::uint64_t get_summary_entry_count() const { return summary_entry_count_; }
+  [[nodiscard]] const std::map<std::uint64_t, SummaryLocation>& get_summaries() const {
+    return summaries_;
+  }
+
+  // A read passes the result of the first to the second, which returns whether the next checkpoint
+  // was waiting for it.
+  std::size_t begin_read();
+  bool end_read(std::size_t epoch);
+
+  // The steps of a checkpoint, in order. A merging page serves reads until finish_checkpoint().
+  [[nodiscard]] bool try_release_extents();
+  void start_merge(std::uint32_t page);
+  void update_page(std::uint32_t page, std::uint64_t generation,
+                   std::shared_ptr<const TablePage> content);
+  // Returns the location of the extent's first block.
+  std::uint32_t add_run_extent(ExtentIndex extent);
+  void set_entry(RowIndex index, std::uint32_t block, OverlayEntry entry);
+  void add_summary(std::uint64_t generation, SummaryLocation summary);
+  void encode(std::string& output) const;
+  void finish_checkpoint();
+
+  // For recovery, which calls add_run_extent() and set_entry() between these two, and then
+  // update_page(). They return false if the checkpoint is inconsistent.
+  [[nodiscard]] bool decode(Decoder& decoder);
+  [[nodiscard]] bool claim_extents();
+
+ private:
+  struct Slot {
+    ExtentIndex extent = kNoExtent;
+    std::uint32_t reference_count = 0;
+  };
+
+  void release_location(std::uint32_t location);
+  void retire_extent(ExtentIndex extent);
+
+  Geometry geometry_;
+  ChunkTable& table_;
+  Pages pages_;
+  std::vector<std::uint32_t> merging_pages_;
+  std::map<std::uint64_t, SummaryLocation> summaries_;  // By generation.
+  // How many pages that are not merging have each first_generation.
+  std::map<std::uint64_t, std::uint32_t> page_counts_;
+  std::vector<Slot> slots_;
+  std::vector<std::uint32_t> free_slots_;
+  std::vector<std::uint32_t> retired_slots_;
+  std::vector<ExtentIndex> retired_extents_;
+  std::uint64_t extent_count_ = 0;
+  std::uint64_t summary_entry_count_ = 0;
+  std::array<std::uint64_t, 2> read_counts_{};  // By epoch, which each checkpoint switches.
+  std::size_t read_epoch_ = 0;
+};
+
+}  // namespace bulkhead::storage
