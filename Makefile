@@ -61,6 +61,7 @@ test-delayed: build-all
 # The last benchmark needs root.
 bench: build-all
 	PYTHONPATH=tests $(PYTHON) -m bench $(BENCH_OPTIONS)
+	PYTHONPATH=tests $(PYTHON) -m bench --fill-percent 92 --interfaces nbd $(BENCH_OPTIONS)
 	PYTHONPATH=tests $(PYTHON) -m bench --directory /dev/shm --interfaces nbd $(BENCH_OPTIONS)
 	PYTHONPATH=tests $(PYTHON) -m bench --encrypt --interfaces nbd $(BENCH_OPTIONS)
 	for shards in 1 4; do PYTHONPATH=tests $(PYTHON) -m bench --directory /dev/shm --interfaces nbd \

@@ -15,6 +15,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--interfaces", nargs="+", default=["file", "nbd", "library"],
                         choices=["file", "nbd", "library"])
     parser.add_argument("--encrypt", action="store_true", help="encrypt on loopback too")
+    parser.add_argument("--volume-mib", type=int, default=1536, help="of each of the 8 volumes")
+    parser.add_argument("--fill-percent", type=int, default=67, help="of each server")
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--set", action="append", default=[], metavar="ROLE.KEY=VALUE")

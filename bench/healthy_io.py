@@ -11,38 +11,43 @@ from pathlib import Path
 from typing import Any
 
 from bench.measurement import (
-    Job, Sample, format_range, get_cpu_seconds, get_resident_mib, print_header, print_row, run_fio)
+    Job, Sample, format_range, get_cpu_seconds, get_resident_mib, get_written_bytes, print_header,
+    print_row, run_fio)
 from harness import KIB, MIB, Cluster, TenantLoad
 from harness.api import Api
+from harness.metrics import read_metrics
 
 VOLUME_COUNT = 8
-VOLUME_SIZE = 512 * MIB
-FILL_FRACTION = 0.92
+# The deep write jobs come first, because a server that is idle after aging drains its overlay.
 JOBS = [
+    Job("write-8x32", "randwrite", 4 * KIB, 8, 32),
+    Job("write-8x32-zipf", "randwrite", 4 * KIB, 8, 32, is_skewed=True),
+    Job("write-16k-8x32", "randwrite", 16 * KIB, 8, 32),
+    # Its rates and latencies are those of the writes, which average 16 KiB.
+    Job("mixed-8x32-zipf", "randrw", 16 * KIB, 8, 32, is_skewed=True, fio_options=(
+        "--rwmixwrite=75", "--bssplit=4k/45:8k/15:16k/20:32k/10:64k/10", "--blockalign=4k")),
+    Job("read-8x32", "randread", 4 * KIB, 8, 32),
+    Job("read-1m", "read", MIB, 1, 16),
     Job("write-qd1", "randwrite", 4 * KIB, 1, 1),
     # The control for p99.9: its checkpoints have almost nothing to write.
     Job("write-qd1-64k-range", "randwrite", 4 * KIB, 1, 1, range_size=64 * KIB),
     Job("read-qd1", "randread", 4 * KIB, 1, 1),
-    Job("write-8x32", "randwrite", 4 * KIB, 8, 32),
-    Job("write-8x32-zipf", "randwrite", 4 * KIB, 8, 32, is_skewed=True),
-    Job("read-8x32", "randread", 4 * KIB, 8, 32),
     Job("write-1m", "write", MIB, 1, 16),
 ]
 EXTRA_JOBS = [
     Job("write-512-qd1", "randwrite", 512, 1, 1),
     Job("write-512-sequential", "write", 512, 1, 32),
     Job("write-unaligned", "write", 5000, 1, 32),
-    Job("write-16k-8x32", "randwrite", 16 * KIB, 8, 32),
     Job("write-64k-8x8", "randwrite", 64 * KIB, 8, 8),
     Job("write-32m", "write", 32 * MIB, 1, 2),
-    Job("read-1m", "read", MIB, 1, 16),
 ]
 
 
 def print_samples(
     job: Job, interface: str, samples: list[Sample], roofline_iops: float | None = None
 ) -> None:
-    cpu_times = [sample.server_cpu_us for sample in samples if sample.server_cpu_us is not None]
+    costs = [[cost for sample in samples if (cost := getattr(sample, name))]
+             for name in ("server_cpu_us", "written_block_count", "disk_request_count")]
     print_row(
         job.name, interface, format_range([sample.iops for sample in samples]),
         format_range([roofline_iops]) if roofline_iops else "",
@@ -50,7 +55,7 @@ def print_samples(
         format_range([sample.mean_us for sample in samples]),
         format_range([sample.p99_us for sample in samples]),
         format_range([sample.p999_us for sample in samples]),
-        format_range(cpu_times) if cpu_times else "")
+        *(format_range(values) if values else "" for values in costs))
 
 
 def measure_roofline(jobs: list[Job], options: argparse.Namespace) -> dict[Job, float]:
@@ -63,7 +68,7 @@ def measure_roofline(jobs: list[Job], options: argparse.Namespace) -> dict[Job, 
     directory.mkdir()
     paths = [directory / str(index) for index in range(VOLUME_COUNT)]
     for path in paths:
-        subprocess.run(["dd", "if=/dev/zero", f"of={path}", "bs=1M", f"count={VOLUME_SIZE // MIB}",
+        subprocess.run(["dd", "if=/dev/zero", f"of={path}", "bs=1M", f"count={options.volume_mib}",
                         "oflag=direct", "conv=fsync", "status=none"], check=True)
     targets = [f"--filename={path}" for path in paths]
     for job in jobs:
@@ -93,7 +98,7 @@ def run_library_job(
         duration=f"{options.seconds}s", queue_depth=job.queue_depth, request_size=job.request_size,
         write_fraction=int(job.is_write), sequential=not job.pattern.startswith("rand"),
         block_skew=0.99 if job.is_skewed else 0, always_encrypt=options.encrypt,
-        prefill=VOLUME_SIZE, prefilled=True,
+        prefill=options.volume_mib * MIB, prefilled=True,
     ) as load:
         report = load.wait_for_report()
     if not report["is_passed"]:
@@ -103,16 +108,44 @@ def run_library_job(
                   *(latency[f"{name}_seconds"] * 1e6 for name in ("mean", "p99", "p999")))
 
 
-def measure_with_cpu(run_job: Callable[[], Sample], pids: list[int], seconds: float) -> Sample:
-    start_seconds = get_cpu_seconds(pids)
+def read_server_costs(cluster: Cluster) -> tuple[float, float, float]:
+    """The microseconds of CPU, written blocks and disk requests of all servers so far."""
+    servers = cluster.list_processes("server")
+    pids = [server.pid for server in servers if server.pid]
+    request_count = sum(
+        value for server in servers for name, value in read_metrics(cluster, server.name).items()
+        if name.startswith("server_disk_duration_seconds_count"))
+    return get_cpu_seconds(pids) * 1e6, get_written_bytes(pids) / (4 * KIB), request_count
+
+
+def measure_with_costs(
+    cluster: Cluster, job: Job, run_job: Callable[[], Sample], seconds: float
+) -> Sample:
+    start_costs = read_server_costs(cluster)
     sample = run_job()
-    cpu_us = (get_cpu_seconds(pids) - start_seconds) * 1e6 / (sample.iops * seconds)
-    return dataclasses.replace(sample, server_cpu_us=cpu_us)
+    cpu_us, block_count, request_count = (
+        (end - start) / (sample.iops * seconds)
+        for start, end in zip(start_costs, read_server_costs(cluster)))
+    replica_count = 2 if job.is_write else 1
+    return dataclasses.replace(
+        sample, server_cpu_us=cpu_us, written_block_count=block_count / replica_count,
+        disk_request_count=request_count / replica_count)
 
 
-def prefill_volumes(cluster: Cluster, volumes: list[Any]) -> None:
-    with TenantLoad(cluster, volumes, prefill=VOLUME_SIZE, iops=0, duration="1ms") as prefill:
+def prefill_volumes(cluster: Cluster, volumes: list[Any], options: argparse.Namespace) -> None:
+    with TenantLoad(
+        cluster, volumes, prefill=options.volume_mib * MIB, iops=0, duration="1ms"
+    ) as prefill:
         prefill.wait_for_report()
+
+
+def age_volumes(uris: list[str]) -> None:
+    """Overwrites each block once, in random order."""
+    command = ["fio", "--thread", "--ioengine=nbd", "--rw=randwrite", "--bs=4k", "--iodepth=32",
+               "--random_generator=lfsr"]
+    for index, uri in enumerate(uris):
+        command += [f"--name=job{index}", f"--uri={uri}"]
+    subprocess.run(command, check=True, capture_output=True)
 
 
 def measure_cluster(
@@ -120,17 +153,18 @@ def measure_cluster(
 ) -> None:
     names = [f"volume-{index}" for index in range(VOLUME_COUNT)]
     for name in names:
-        cluster.create_volume(name, VOLUME_SIZE)
+        cluster.create_volume(name, options.volume_mib * MIB)
     uris = [cluster.attach_volume(name) for name in names]
     pids = [process.pid for process in cluster.list_processes("server") if process.pid]
     if "nbd" in options.interfaces:
-        prefill_volumes(cluster, [{"nbd_uri": uri} for uri in uris])
+        prefill_volumes(cluster, [{"nbd_uri": uri} for uri in uris], options)
+        age_volumes(uris)
 
     resident_mib = 0.0
     for job in jobs if "nbd" in options.interfaces else []:
         run_job = partial(run_fio, job, [f"--uri={uri}" for uri in uris], options.seconds,
                           "--ioengine=nbd")
-        samples = [measure_with_cpu(run_job, pids, options.seconds)
+        samples = [measure_with_costs(cluster, job, run_job, options.seconds)
                    for _ in range(options.repeat_count)]
         print_samples(job, "NBD", samples, roofline.get(job))
         resident_mib = max(resident_mib, *map(get_resident_mib, pids))
@@ -141,7 +175,11 @@ def measure_cluster(
                    for name in names]
     if "library" in options.interfaces:
         # The load generator verifies every block, and accepts only those that it has written.
-        prefill_volumes(cluster, attachments)
+        prefill_volumes(cluster, attachments, options)
+        remaining_count: float = VOLUME_COUNT * options.volume_mib * MIB / JOBS[0].request_size
+        while remaining_count > 0:
+            sample = run_library_job(cluster, attachments, JOBS[0], options)
+            remaining_count -= sample.iops * options.seconds
     for job in jobs if "library" in options.interfaces else []:
         if job.is_portable:
             samples = [run_library_job(cluster, attachments, job, options)
@@ -154,14 +192,16 @@ def measure_cluster(
 def measure_healthy_io(options: argparse.Namespace) -> None:
     jobs = [job for job in JOBS + EXTRA_JOBS if job.name in options.jobs]
     print(f"\nIn {options.directory}: servers={options.servers}, shards={options.shards}, "
+          f"{VOLUME_COUNT} aged volumes of {options.volume_mib} MiB, {options.fill_percent}% full, "
           f"{'with' if options.encrypt else 'without'} wire encryption\n")
     print_header("Job", "Through", "IOPS", "Roofline", "MiB/s", "Mean, us", "p99, us",
-                 "p99.9, us", "Server CPU, us")
+                 "p99.9, us", "Server CPU, us", "Written blocks", "Disk requests")
     roofline = measure_roofline(jobs, options) if "file" in options.interfaces else {}
-    capacity = round(2 * VOLUME_COUNT * VOLUME_SIZE / options.servers / FILL_FRACTION / MIB) * MIB
+    stored_mib = 2 * VOLUME_COUNT * options.volume_mib / options.servers
+    capacity = round(stored_mib * 100 / options.fill_percent) * MIB
     with Cluster(
         options.directory / "cluster", zones=1, servers_per_zone=options.servers,
-        server_capacity=capacity, shards=options.shards,
+        server_capacity=capacity, shards=options.shards, metrics=True,
         set=["server.preallocate=true", *options.set],
         encryption="always" if options.encrypt else "between-machines",
     ) as cluster:

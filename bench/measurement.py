@@ -18,15 +18,16 @@ class Job:
     queue_depth: int
     is_skewed: bool = False
     range_size: int | None = None  # Confines the job to the start of each volume.
+    fio_options: tuple[str, ...] = ()
 
     @property
     def is_write(self) -> bool:
-        return "write" in self.pattern
+        return "write" in self.pattern or self.pattern == "randrw"
 
     @property
     def is_portable(self) -> bool:
         """Whether O_DIRECT files and the load generator can run it too."""
-        return self.request_size % (4 * KIB) == 0 and self.range_size is None
+        return self.request_size % (4 * KIB) == 0 and self.range_size is None and not self.fio_options
 
 
 @dataclass(frozen=True)
@@ -36,6 +37,9 @@ class Sample:
     p99_us: float
     p999_us: float
     server_cpu_us: float | None = None  # For each request, over all servers.
+    # For each request, and for a write also for each replica.
+    written_block_count: float | None = None
+    disk_request_count: float | None = None
 
 
 def run_fio(job: Job, targets: Sequence[str], seconds: float, *options: str) -> Sample:
@@ -43,7 +47,8 @@ def run_fio(job: Job, targets: Sequence[str], seconds: float, *options: str) -> 
     command = [
         "fio", "--output-format=json", "--thread", "--group_reporting", "--lat_percentiles=1",
         "--randrepeat=0", "--norandommap", "--time_based", f"--runtime={round(seconds * 1000)}ms",
-        f"--rw={job.pattern}", f"--bs={job.request_size}", f"--iodepth={job.queue_depth}", *options]
+        f"--rw={job.pattern}", f"--bs={job.request_size}", f"--iodepth={job.queue_depth}",
+        *job.fio_options, *options]
     if job.is_skewed:
         command.append("--random_distribution=zipf:0.99")
     if job.range_size:
@@ -61,6 +66,12 @@ def get_cpu_seconds(pids: Iterable[int]) -> float:
     """Includes the io_uring worker threads."""
     stats = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
     return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
+
+
+def get_written_bytes(pids: Iterable[int]) -> int:
+    """Counts what reaches a block device, and so nothing on tmpfs."""
+    lines = [line for pid in pids for line in Path(f"/proc/{pid}/io").read_text().splitlines()]
+    return sum(int(line.split()[1]) for line in lines if line.startswith("write_bytes:"))
 
 
 def get_resident_mib(pid: int) -> float:
