@@ -99,7 +99,11 @@ std::uint64_t VolumeModel::get_word(const Write& write, std::uint64_t offset) co
 std::optional<std::uint32_t> VolumeModel::hash_block_address(std::span<const std::uint8_t> block) {
   for (std::size_t position = 0; position < block.size(); position += kSectorSize) {
     const std::uint64_t word = load_word(block, position);
-    if (word != 0) return static_cast<std::uint32_t>(word - position) / kBlockSize;
+    if (word == 0) continue;
+    const auto sector = block.subspan(position, kSectorSize);
+    if (!std::ranges::equal(sector.first(kSectorSize - kWordSize), sector.subspan(kWordSize)))
+      break;
+    return static_cast<std::uint32_t>(word - position) / kBlockSize;
   }
   return std::nullopt;
 }

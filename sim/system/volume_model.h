@@ -51,7 +51,8 @@ class VolumeModel {
   [[nodiscard]] Buffer make_data(const Write& write) const;
   [[nodiscard]] std::uint64_t get_word(const Write& write, std::uint64_t offset) const;
 
-  // Equal for all contents that one block of one volume can have. Empty for zeros.
+  // Equal for all contents that one block of one volume can have. Empty for zeros, and for the
+  // store's metadata.
   static std::optional<std::uint32_t> hash_block_address(std::span<const std::uint8_t> block);
 
   // Whether `is_stored` accepts the word of `write` at `offset`, or of a later write of its

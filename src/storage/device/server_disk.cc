@@ -68,10 +68,15 @@ Result<std::shared_ptr<const DiskFile>> open_existing_file(const DiskSpec& spec)
   return open_disk_file({.path = spec.path});
 }
 
+// One readable copy is enough.
 Result<storage::Superblock> read_superblock(const DiskFile& file, std::uint64_t region_offset) {
-  BULKHEAD_ASSIGN_OR_RETURN(area,
-                            read_disk_range(file, {region_offset, storage::kSuperblockAreaSize}));
-  return storage::decode_superblock(area.as_string_view());
+  Result<Buffer> area = read_disk_range(file, {region_offset, storage::kSuperblockAreaSize});
+  for (std::uint64_t offset = 0; !area.ok() && offset < storage::kSuperblockAreaSize;
+       offset += kBlockSize) {
+    area = read_disk_range(file, {region_offset + offset, kBlockSize});
+  }
+  BULKHEAD_RETURN_IF_ERROR(area.status());
+  return storage::decode_superblock(area->as_string_view());
 }
 
 Result<std::vector<NodeId>> read_node_ids(const DiskFile& file, const DiskLabel& label) {

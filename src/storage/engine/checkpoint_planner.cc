@@ -266,12 +266,15 @@ void CheckpointPlanner::write_summary() {
                            .entry_count = static_cast<std::uint32_t>(
                                std::max(compute_summary_entry_count(), kMinSummaryEntryCount))};
   const Buffer copy = pad_to_blocks(encoded);
-  for (std::uint64_t offset = 0; offset < 2 * copy.size(); offset += kBlockSize) {
-    if (offset % kChunkSize == 0)
-      location.extents.push_back(state_.table.allocate_overlay_extent());
-    queue_write(
-        state_.get_geometry().get_extent_offset(location.extents.back()) + offset % kChunkSize,
-        copy.slice(offset % copy.size(), kBlockSize));
+  for (int copy_index = 0; copy_index < 2; ++copy_index) {
+    for (std::uint64_t offset = 0; offset < copy.size(); offset += kBlockSize) {
+      if (offset % kChunkSize == 0) {
+        location.extents.push_back(state_.table.allocate_overlay_extent());
+      }
+      queue_write(
+          state_.get_geometry().get_extent_offset(location.extents.back()) + offset % kChunkSize,
+          copy.slice(offset, kBlockSize));
+    }
   }
   overlay_.add_summary(step_.generation->number, std::move(location));
 }

@@ -67,7 +67,9 @@ Status make_batch_error(std::uint64_t batch_number, std::string_view cause) {
 
 }  // namespace
 
-Status LogReplayer::replay_log_area(std::uint64_t generation, std::string_view log_area) {
+Status LogReplayer::replay_log_area(std::uint64_t generation, std::string_view log_area,
+                                    std::span<const std::uint64_t> unreadable_offsets) {
+  has_unreadable_block_ |= !unreadable_offsets.empty();
   state_.log_sectors.load_sectors({.generation = generation}, log_area);
   const LogPosition& end = state_.log_end;
   while (end.generation == generation) {
@@ -81,7 +83,10 @@ Status LogReplayer::replay_log_area(std::uint64_t generation, std::string_view l
         *std::move(records), compute_batch_size(header->records_size, header->block_count)));
   }
   if (end.generation > generation) return {};
-  if (end.generation == generation) examine_tail(log_area.substr(end.log_area_offset));
+  if (end.generation == generation) {
+    is_tail_unreadable_ = std::ranges::binary_search(unreadable_offsets, end.log_area_offset);
+    examine_tail(log_area.substr(end.log_area_offset));
+  }
   if (is_bug_injected("treat_corruption_as_torn_tail")) return {};
   return check_for_later_batches(generation, log_area);
 }
@@ -147,6 +152,7 @@ void LogReplayer::examine_tail(std::string_view tail) {
 
 // The tail does not begin with the next batch's header. It must then be as the last batch found it.
 bool LogReplayer::is_tail_header_damaged() const {
+  if (is_tail_unreadable_) return true;
   const std::uint64_t salt = state_.superblock.log_salt;
   const std::string_view sector = tail_block_.as_string_view().substr(0, kSectorSize);
   const auto header = decode_batch_header(sector, salt);
@@ -163,7 +169,8 @@ bool LogReplayer::is_tail_header_damaged() const {
 // An invalid batch must not stay, or a second torn write of the same data could complete it.
 Result<std::optional<LogPatch>> LogReplayer::finish_replay() {
   if (tail_block_.empty()) return std::nullopt;
-  if (!is_tail_torn_ && !tail_damage_ && is_tail_header_damaged()) {
+  // An unreadable block may be the header of a batch that followed the damaged one.
+  if (!is_tail_torn_ && (tail_damage_ ? has_unreadable_block_ : is_tail_header_damaged())) {
     tail_damage_ = {.affects_all_replicas = true};
   }
   if (!is_tail_torn_ && !tail_damage_) return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -23,7 +24,8 @@ class LogReplayer {
   explicit LogReplayer(StoreState& state) : state_(state) {}
 
   // Call it for each of the kLogAreaCount generations after the checkpoint, in order.
-  Status replay_log_area(std::uint64_t generation, std::string_view log_area);
+  Status replay_log_area(std::uint64_t generation, std::string_view log_area,
+                         std::span<const std::uint64_t> unreadable_offsets = {});
   // Call it last. The state then assumes that the patch, if there is one, is written.
   Result<std::optional<LogPatch>> finish_replay();
 
@@ -39,6 +41,8 @@ class LogReplayer {
   std::optional<Checksum> next_sector_checksum_;
   Buffer tail_block_;  // The block after the last valid batch. Empty if the log is full.
   bool is_tail_torn_ = false;
+  bool is_tail_unreadable_ = false;
+  bool has_unreadable_block_ = false;
   std::optional<LogDamage> tail_damage_;
 };
 

@@ -50,7 +50,7 @@ struct OverlayPage {
   std::unique_ptr<Rows> rows = std::make_unique<Rows>();
 };
 
-// Where the changes of one checkpoint are. The extents hold two copies, each padded to blocks.
+// Where the changes of one checkpoint are. Each half of the extents holds one copy.
 struct SummaryLocation {
   std::uint32_t size = 0;
   Checksum checksum = 0;
@@ -58,7 +58,7 @@ struct SummaryLocation {
   std::vector<ExtentIndex> extents;
 
   static std::uint64_t compute_extent_count(std::uint64_t size) {
-    return round_up(2 * round_up(size, kBlockSize), kChunkSize) / kChunkSize;
+    return 2 * round_up(size, kChunkSize) / kChunkSize;
   }
 };
 

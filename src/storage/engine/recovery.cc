@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "storage/engine/log_replayer.h"
+#include "storage/engine/salvaging_read.h"
 #include "storage/engine/summary.h"
 
 namespace bulkhead::storage {
@@ -53,7 +54,15 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   Status read_then(std::uint64_t offset, std::uint64_t size, Step step) {
     if (buffer_.size() != size) buffer_ = Buffer::allocate(size);
-    disk_.read(offset, buffer_, continue_with(step));
+    return read_into(offset, buffer_, step);
+  }
+
+  Status read_into(std::uint64_t offset, Buffer buffer, Step step) {
+    read_and_salvage(runtime_, disk_, offset, std::move(buffer),
+                     [this, next = continue_with(step)](auto offsets) mutable {
+                       if (offsets.ok()) unreadable_offsets_ = *offsets;
+                       next(offsets.status());
+                     });
     return {};
   }
 
@@ -129,7 +138,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Status read_next_summary() {
     if (next_summary_ != state_->overlay.get_summaries().end()) {
       buffer_ = Buffer::allocate(round_up(next_summary_->second.size, kBlockSize));
-      summary_offset_ = 0;
+      summary_part_ = 0;
       return read_summary_part();
     }
     const auto& pages = state_->overlay.get_pages();
@@ -144,32 +153,21 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   // Reads the first copy, and the second if that is unreadable or corrupt.
   Status read_summary_part() {
     const auto& [generation, summary] = *next_summary_;
-    if (summary_offset_ == 2 * buffer_.size()) {
+    if (summary_part_ == summary.extents.size()) {
       return make_error(StatusCode::kDataLoss,
                         "both copies of the summary of checkpoint {} are unreadable or corrupt",
                         generation);
     }
-    const std::uint64_t offset = summary_offset_ % buffer_.size();
-    const std::uint64_t size =
-        std::min(buffer_.size() - offset, kChunkSize - summary_offset_ % kChunkSize);
-    disk_.read(
-        state_->get_geometry().get_extent_offset(summary.extents[summary_offset_ / kChunkSize]) +
-            summary_offset_ % kChunkSize,
-        buffer_.slice(offset, size),
-        [this, size,
-         next = continue_with(&Recovery::load_summary_part)](const Status& status) mutable {
-          summary_offset_ =
-              status.ok() ? summary_offset_ + size : round_up(summary_offset_ + 1, buffer_.size());
-          is_summary_readable_ = status.ok();
-          next(Status());
-        });
-    return {};
+    const std::uint64_t offset = summary_part_ % (summary.extents.size() / 2) * kChunkSize;
+    return read_into(state_->get_geometry().get_extent_offset(summary.extents[summary_part_++]),
+                     buffer_.slice(offset, std::min(buffer_.size() - offset, kChunkSize)),
+                     &Recovery::load_summary_part);
   }
 
   Status load_summary_part() {
     const auto& [generation, summary] = *next_summary_;
     const std::string_view content = buffer_.as_string_view().substr(0, summary.size);
-    if (!is_summary_readable_ || summary_offset_ % buffer_.size() != 0 ||
+    if (summary_part_ % (summary.extents.size() / 2) != 0 ||
         compute_checksum(content) != summary.checksum) {
       return read_summary_part();
     }
@@ -239,8 +237,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   Status replay_log_area() {
-    BULKHEAD_RETURN_IF_ERROR(
-        replayer_->replay_log_area(get_replayed_generation(), buffer_.as_string_view()));
+    BULKHEAD_RETURN_IF_ERROR(replayer_->replay_log_area(
+        get_replayed_generation(), buffer_.as_string_view(), unreadable_offsets_));
     return read_next_log_area();
   }
 
@@ -274,9 +272,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   std::optional<LogReplayer> replayer_;
   std::optional<SummaryReplayer> summary_replayer_;
   std::map<std::uint64_t, SummaryLocation>::const_iterator next_summary_;
-  std::uint64_t summary_offset_ = 0;  // In the two copies.
-  bool is_summary_readable_ = false;
-  Buffer buffer_;  // What the last read returned.
+  std::uint64_t summary_part_ = 0;                 // In the two copies.
+  Buffer buffer_;                                  // What the last read returned.
+  std::vector<std::uint64_t> unreadable_offsets_;  // In that.
   Buffer first_slots_;
   std::uint32_t next_table_page_ = 0;
   std::uint64_t log_area_count_ = 0;

@@ -130,6 +130,38 @@ TEST_F(LogDamageTest, DamageSurvivesAPowerLossAtAnyMomentUntilItIsCleared) {
   EXPECT_FALSE(store_->get_log_damage());
 }
 
+TEST_F(LogDamageTest, UnreadableBlockCostsNothingOutsideTheLastBatch) {
+  write_last_batch(make_content(0, {kTag}).data);
+  for (std::uint64_t offset = 0; offset < Geometry::compute(4 * kMiB).get_manifest_offset(0);
+       offset += kBlockSize) {
+    // Each start reads the whole log, so only the surroundings of the batch are tested densely.
+    const bool is_near =
+        offset + 4 * kBlockSize > batch_offset_ && offset < batch_offset_ + 8 * kBlockSize;
+    if (!is_near && offset > 4 * kBlockSize && offset % (64 * kBlockSize) != 0) continue;
+    modify_batch([](auto) {});
+    store_.medium.make_unreadable(offset);
+    ASSERT_TRUE(store_.open().ok()) << offset;
+    const bool is_in_batch = offset >= batch_offset_ && offset < batch_offset_ + 2 * kBlockSize;
+    EXPECT_EQ(has_write(), !is_in_batch) << offset;
+    // The block after the batch may have held another.
+    const auto& damage = store_->get_log_damage();
+    EXPECT_EQ(damage && damage->affects_all_replicas,
+              is_in_batch || offset == batch_offset_ + 2 * kBlockSize)
+        << offset;
+    EXPECT_EQ(store_.read(kIdlePair, 0, 1), Tags{kLogAreaCount}) << offset;
+  }
+}
+
+TEST(UnreadableDiskTest, IsNeverFormatted) {
+  SimulatedStore store(4 * kMiB);
+  store.medium.make_unreadable(0);
+  EXPECT_FALSE(store.open().ok());
+  store.kill();
+  store.medium.get_options().read_error_probability = 1;
+  EXPECT_FALSE(store.open().ok());
+  EXPECT_EQ(store.medium.get_counters().write_count, 0);
+}
+
 TEST_F(LogDamageTest, ReadOnlyStoreReportsDamageAndKeepsTheBatch) {
   write_last_batch(make_content(0, {kTag}).data);
   flip_bit(8 * kBlockSize);
