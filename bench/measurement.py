@@ -27,7 +27,7 @@ class Job:
     @property
     def is_portable(self) -> bool:
         """Whether O_DIRECT files and the load generator can run it too."""
-        return self.request_size % (4 * KIB) == 0 and self.range_size is None and not self.fio_options
+        return self.request_size % (4 * KIB) == 0 and not (self.range_size or self.fio_options)
 
 
 @dataclass(frozen=True)

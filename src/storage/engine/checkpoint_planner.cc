@@ -49,10 +49,6 @@ std::uint64_t find_long_spans(std::uint64_t mask) {
 
 }  // namespace
 
-bool is_generation_light(const Generation& generation, const Geometry& geometry) {
-  return generation.stored_block_count < geometry.log_area_size / kBlockSize / 16;
-}
-
 CheckpointPlanner::CheckpointPlanner(StoreState& state, BackgroundQueue& queue,
                                      OverlayOptions options)
     : state_(state), overlay_(state.overlay), queue_(queue), options_(options) {
@@ -68,8 +64,7 @@ CheckpointPlan CheckpointPlanner::plan_checkpoint(Generation& generation, std::u
   step_.end_batch = end_batch;
   count_changes();
   const Limits limits = compute_limits();
-  const bool is_light = is_generation_light(generation, state_.get_geometry());
-  merge_credit_ += is_light ? kIdleMergeBlockCount : compute_merge_quota(limits);
+  merge_credit_ += generation.is_light ? kIdleMergeBlockCount : compute_merge_quota(limits);
   while (merge_credit_ > 0 && merge_next_page()) {
   }
   while (exceeds_limits(limits) && merge_next_page()) {
@@ -83,7 +78,7 @@ CheckpointPlan CheckpointPlanner::plan_checkpoint(Generation& generation, std::u
     const std::uint64_t room =
         std::min(subtract_or_zero(limits.target_extent_count, overlay_.get_extent_count()),
                  limits.free_extent_count);
-    if (options_.writes_runs && !is_light) {
+    if (options_.writes_runs && !generation.is_light) {
       step_.run_block_limit =
           subtract_or_zero(room, compute_summary_extent_count()) * kBlocksPerChunk;
     }
@@ -97,7 +92,6 @@ CheckpointPlan CheckpointPlanner::plan_checkpoint(Generation& generation, std::u
 
 void CheckpointPlanner::count_changes() {
   const Generation& generation = *step_.generation;
-  const bool is_light = is_generation_light(generation, state_.get_geometry());
   for (const auto& [page, changed] : generation.table_pages) {
     PageChange& change = step_.changes[page];
     for (const std::uint64_t mask : changed.row_mask) change.row_count += std::popcount(mask);
@@ -107,7 +101,7 @@ void CheckpointPlanner::count_changes() {
     const OverlayPage* overlay_page = overlay_.find_page(page);
     const bool is_dense = change.block_count >= kDensePageBlockCount;
     // Recovery applies summaries to pages that are on the disk, so a new page is always written.
-    if (overlay_page == nullptr ? is_dense || is_light || change.block_count == 0 ||
+    if (overlay_page == nullptr ? is_dense || generation.is_light || change.block_count == 0 ||
                                       !state_.table_directory.contains(page)
                                 : is_dense && change.block_count >= overlay_page->entry_count) {
       merge_page(page);

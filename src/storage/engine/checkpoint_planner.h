@@ -91,7 +91,4 @@ class CheckpointPlanner {
   Step step_;
 };
 
-// Whether so few blocks changed that a run or a summary would save nothing.
-bool is_generation_light(const Generation& generation, const Geometry& geometry);
-
 }  // namespace bulkhead::storage

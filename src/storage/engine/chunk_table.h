@@ -84,6 +84,9 @@ struct Generation {
   // The reads that began in this generation. They may use the blocks that it overwrites or frees.
   std::uint64_t active_read_count = 0;
 
+  // It ended for its age and has few blocks, so the disk has time for writing in place and merging.
+  bool is_light = false;
+
   // Set by sealing.
   EncodedCatalog catalog;
   std::uint64_t last_batch = 0;

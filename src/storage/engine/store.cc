@@ -20,9 +20,9 @@ namespace {
 
 // Bounds the memory, and the touched part of the log, of a lightly loaded store.
 constexpr Duration kMaxGenerationAge = std::chrono::seconds(3);
-// A store that receives at most this many reads, and as many blocks, in this interval is idle.
+// A store that receives at most this many reads and writes in this interval is idle.
 constexpr Duration kDrainInterval = std::chrono::milliseconds(20);
-constexpr std::uint64_t kMaxIdleRequestCount = 8;
+constexpr std::uint64_t kMaxIdleRequestCount = 4;
 // A whole chunk with fewer nonzero blocks goes through the log, which keeps it sparse.
 constexpr std::int64_t kMinDirectBlockCount = kBlocksPerChunk / 2;
 
@@ -238,7 +238,7 @@ class DiskStore final : public Store {
   }
 
   void read(PairId id, ByteRange range, absl::AnyInvocable<void(ReadResult)> completion) override {
-    ++read_count_;
+    ++request_count_;
     reader_.read(catalog_.get_replica(id), range, std::move(completion));
   }
 
@@ -320,6 +320,7 @@ class DiskStore final : public Store {
   // Completes `record` with `data`. Whole chunks go straight to fresh extents, the rest to the log.
   void submit_blocks(Record record, const Buffer& data, std::span<const std::uint64_t> bad_blocks) {
     BULKHEAD_CHECK(data.size() <= kMaxIoSize, "size={}", data.size());
+    ++request_count_;
     record.checksums = compute_block_checksums<decltype(record.checksums)>(data);
     for (const std::uint64_t offset : bad_blocks) {
       record.checksums.at((offset - record.range.offset) / kBlockSize) = kErrorMarker;
@@ -393,13 +394,21 @@ class DiskStore final : public Store {
   }
 
   void start_generation_timer() {
-    generation_timer_.start(kMaxGenerationAge, [this] { end_generation(); });
+    generation_timer_.start(kMaxGenerationAge, [this] { end_old_generation(); });
+  }
+
+  void end_old_generation() {
+    // From 16 blocks for the smallest log to about 1,300, or 430 a second, for the largest.
+    const std::uint64_t light_block_count =
+        15 + (state_->get_geometry().log_area_size - kMaxIoSize) / kBlockSize / 3;
+    Generation& generation = table_.get_open_generation();
+    generation.is_light = generation.stored_block_count < light_block_count;
+    end_generation();
   }
 
   void end_generation() {
     generation_timer_.stop();
-    was_generation_light_ =
-        is_generation_light(table_.get_open_generation(), state_->get_geometry());
+    was_generation_light_ = table_.get_open_generation().is_light;
     arena_ = {};
     const std::uint64_t batch_number = log_.append_record({.type = RecordType::kEndGeneration});
     table_.seal_generation(catalog_.encode(), batch_number);
@@ -415,11 +424,10 @@ class DiskStore final : public Store {
     if (!has_overlay() || table_.get_sealed_generation_count() > 0) return;
     if (!generation_timer_.is_pending()) start_generation_timer();
     if (!was_generation_light_) return;
-    drain_timer_.start(kDrainInterval, [this, earlier_read_count = read_count_] {
-      if (read_count_ - earlier_read_count <= kMaxIdleRequestCount &&
-          table_.get_sealed_generation_count() == 0 &&
-          table_.get_open_generation().stored_block_count <= kMaxIdleRequestCount) {
-        end_generation();
+    drain_timer_.start(kDrainInterval, [this, earlier_count = request_count_] {
+      if (request_count_ - earlier_count <= kMaxIdleRequestCount &&
+          table_.get_sealed_generation_count() == 0) {
+        end_old_generation();
       }
     });
   }
@@ -440,7 +448,7 @@ class DiskStore final : public Store {
   BlockReader reader_;
   Timer generation_timer_;
   Timer drain_timer_;
-  std::uint64_t read_count_ = 0;
+  std::uint64_t request_count_ = 0;    // Reads and writes of blocks.
   bool was_generation_light_ = false;  // The last one that ended.
   CallbackScope callbacks_;
 };

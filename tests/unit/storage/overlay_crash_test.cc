@@ -31,9 +31,9 @@ struct Mutation {
   Tag first_tag = 0;
 };
 
-using Model = std::map<PairId, Tags>;
+using ReplicaTags = std::map<PairId, Tags>;
 
-void apply_mutation(Model& model, const Mutation& mutation) {
+void apply_mutation(ReplicaTags& model, const Mutation& mutation) {
   if (mutation.kind == Mutation::Kind::kDelete) return static_cast<void>(model.erase(mutation.id));
   Tags& tags = model[mutation.id];
   if (mutation.kind == Mutation::Kind::kCreate)
@@ -106,7 +106,7 @@ class ScatteredWorkload {
     const Status status = store_.open();
     if (!require(status.ok(), get_message(status))) return violation_;
     for (int pass = 0; pass < 2; ++pass) {
-      Model actual = read_model();
+      ReplicaTags actual = read_model();
       int bad_count = 0;
       for (auto& [id, tags] : actual) {
         for (std::size_t i = 0; i < tags.size(); ++i) {
@@ -149,8 +149,8 @@ class ScatteredWorkload {
     return require(model_ == recovered_model_, "the recovered state is no prefix");
   }
 
-  Model read_model() {
-    Model model;
+  ReplicaTags read_model() {
+    ReplicaTags model;
     for (const PairId id : store_->list_replicas()) {
       for (std::uint64_t offset = 0; offset < store_->find_replica(id)->size;
            offset += kChunkSize) {
@@ -241,19 +241,20 @@ class ScatteredWorkload {
   std::uint64_t chunk_count_;
   std::uint64_t first_chunk_count_;
   double hot_probability_;
-  Model recovered_model_;
+  ReplicaTags recovered_model_;
   std::vector<Mutation> mutations_;  // Since the last recovery.
-  Model model_;
+  ReplicaTags model_;
   std::size_t flushed_count_ = 0;
   Tag next_tag_ = 1;
   std::string violation_;
   SimulatedStore store_;
 };
 
-using Scenario = std::string (ScatteredWorkload::*)();
+using ScatteredScenario = std::string (ScatteredWorkload::*)();
 
 // Returns the first violation among the seeds, or an empty string.
-std::string find_violation(Scenario scenario, std::uint64_t default_seed_count = 20) {
+std::string find_scattered_violation(ScatteredScenario scenario,
+                                     std::uint64_t default_seed_count = 20) {
   spdlog::set_level(spdlog::level::err);
   const char* value = std::getenv("BULKHEAD_STORAGE_SEED_COUNT");
   const std::uint64_t seed_count = value != nullptr ? std::stoull(value) : default_seed_count;
@@ -265,26 +266,26 @@ std::string find_violation(Scenario scenario, std::uint64_t default_seed_count =
 }
 
 TEST(OverlayCrashTest, RecoversAPrefixThatIncludesTheLastFlush) {
-  EXPECT_EQ(find_violation(&ScatteredWorkload::run_with_crashes), "");
+  EXPECT_EQ(find_scattered_violation(&ScatteredWorkload::run_with_crashes), "");
 }
 
 TEST(OverlayCrashTest, MergesLoseNothingToTransientReadErrors) {
-  EXPECT_EQ(find_violation(&ScatteredWorkload::run_with_read_errors), "");
+  EXPECT_EQ(find_scattered_violation(&ScatteredWorkload::run_with_read_errors), "");
 }
 
 TEST(OverlayCrashTest, DamagedRunOrSummaryCostsAtMostOneBlock) {
-  EXPECT_EQ(find_violation(&ScatteredWorkload::run_with_damage), "");
+  EXPECT_EQ(find_scattered_violation(&ScatteredWorkload::run_with_damage), "");
 }
 
 TEST(OverlayCrashTest, CatchesEveryInjectedBug) {
-  const std::map<std::string, Scenario> scenarios = {
+  const std::map<std::string, ScatteredScenario> scenarios = {
       {"release_run_early", &ScatteredWorkload::run_with_crashes},
       {"replay_merged_entries", &ScatteredWorkload::run_with_crashes},
       {"rewrite_unverified_span", &ScatteredWorkload::run_with_read_errors},
   };
   for (const auto& [bug, scenario] : scenarios) {
     set_injected_bugs(bug);
-    EXPECT_NE(find_violation(scenario, 200), "") << bug;
+    EXPECT_NE(find_scattered_violation(scenario, 200), "") << bug;
   }
   set_injected_bugs("");
 }

@@ -9,8 +9,8 @@
 namespace bulkhead::storage {
 namespace {
 
-constexpr PairId kPair(7);
-constexpr std::uint64_t kSize = 128 * kMiB;
+constexpr PairId kOverlaidPair(7);
+constexpr std::uint64_t kOverlaidSize = 128 * kMiB;
 
 // A written replica whose blocks are then overwritten at random.
 class OverlayTest : public testing::Test {
@@ -18,10 +18,10 @@ class OverlayTest : public testing::Test {
   void fill_store(std::uint64_t capacity, StoreOptions options = {}) {
     store_.emplace(capacity);
     ASSERT_TRUE(store_->open(std::move(options)).ok());
-    ASSERT_TRUE((*store_)->create_replica(kPair, kSize, "").ok());
+    ASSERT_TRUE((*store_)->create_replica(kOverlaidPair, kOverlaidSize, "").ok());
     std::iota(tags_.begin(), tags_.end(), Tag{1});
-    for (std::uint64_t offset = 0; offset < kSize; offset += kChunkSize) {
-      store_->write(kPair, offset, get_chunk_tags(offset));
+    for (std::uint64_t offset = 0; offset < kOverlaidSize; offset += kChunkSize) {
+      store_->write(kOverlaidPair, offset, get_chunk_tags(offset));
       ASSERT_TRUE(store_->flush());
     }
     store_->run_until_idle();
@@ -31,8 +31,8 @@ class OverlayTest : public testing::Test {
   void overwrite_blocks(std::uint64_t count) {
     for (std::uint64_t i = 1; i <= count; ++i) {
       const std::uint64_t block = random_.draw_below(tags_.size());
-      store_->write(kPair, block * kBlockSize, {tags_[block] += tags_.size()});
-      (*store_)->commit(kPair, (*store_)->find_replica(kPair)->last_sequence);
+      store_->write(kOverlaidPair, block * kBlockSize, {tags_[block] += tags_.size()});
+      (*store_)->commit(kOverlaidPair, (*store_)->find_replica(kOverlaidPair)->last_sequence);
       ASSERT_TRUE(i % 32 != 0 || store_->flush());
     }
   }
@@ -43,32 +43,32 @@ class OverlayTest : public testing::Test {
   }
 
   void verify_content() {
-    for (std::uint64_t offset = 0; offset < kSize; offset += kChunkSize) {
-      ASSERT_EQ(store_->read(kPair, offset, kBlocksPerChunk), get_chunk_tags(offset));
+    for (std::uint64_t offset = 0; offset < kOverlaidSize; offset += kChunkSize) {
+      ASSERT_EQ(store_->read(kOverlaidPair, offset, kBlocksPerChunk), get_chunk_tags(offset));
     }
   }
 
   sim::Medium::Counters take_counters() { return std::exchange(store_->medium.get_counters(), {}); }
 
   sim::Random random_{1};
-  Tags tags_ = Tags(kSize / kBlockSize);
+  Tags tags_ = Tags(kOverlaidSize / kBlockSize);
   std::optional<SimulatedStore> store_;
 };
 
 TEST_F(OverlayTest, FullOverlayNeedsFewRequestsForEachWrite) {
-  fill_store(kSize * 3 / 2);
+  fill_store(kOverlaidSize * 3 / 2);
   overwrite_blocks(tags_.size());
   take_counters();
   overwrite_blocks(tags_.size());
   const auto counters = take_counters();
   EXPECT_LT(counters.write_count + counters.read_count, tags_.size() / 2);
-  EXPECT_LT(counters.written_bytes, 4 * kSize);
+  EXPECT_LT(counters.written_bytes, 4 * kOverlaidSize);
   verify_content();
 }
 
 TEST_F(OverlayTest, IdleStoreDrainsTheOverlayAlsoAfterARestart) {
   for (const bool restarts : {false, true}) {
-    fill_store(kSize * 3 / 2);
+    fill_store(kOverlaidSize * 3 / 2);
     overwrite_blocks(4096);
     ASSERT_TRUE(!restarts || store_->restart().ok());
     take_counters();
@@ -77,7 +77,7 @@ TEST_F(OverlayTest, IdleStoreDrainsTheOverlayAlsoAfterARestart) {
     store_->run_until_idle();
     take_counters();
     verify_content();
-    const std::uint64_t chunk_count = kSize / kChunkSize;
+    const std::uint64_t chunk_count = kOverlaidSize / kChunkSize;
     EXPECT_EQ(take_counters().read_count, chunk_count + chunk_count / kRowsPerChecksumPage);
     store_->run_until_idle();
     const std::uint64_t event_count = store_->world.get_event_count();
@@ -88,16 +88,16 @@ TEST_F(OverlayTest, IdleStoreDrainsTheOverlayAlsoAfterARestart) {
 
 TEST_F(OverlayTest, NewReplicaTakesAllTheSpaceThatTheOverlayBorrowed) {
   constexpr PairId kOther(8);
-  fill_store(kSize * 3 / 2);
+  fill_store(kOverlaidSize * 3 / 2);
   overwrite_blocks(tags_.size());
-  ASSERT_TRUE((*store_)->create_replica(kOther, kSize / 2, "").ok());
-  for (std::uint64_t offset = 0; offset < kSize / 2; offset += kChunkSize) {
+  ASSERT_TRUE((*store_)->create_replica(kOther, kOverlaidSize / 2, "").ok());
+  for (std::uint64_t offset = 0; offset < kOverlaidSize / 2; offset += kChunkSize) {
     store_->write(kOther, offset, {offset + 1});
   }
   overwrite_blocks(4096);
   ASSERT_TRUE(store_->restart().ok());
   verify_content();
-  for (std::uint64_t offset = 0; offset < kSize / 2; offset += kChunkSize) {
+  for (std::uint64_t offset = 0; offset < kOverlaidSize / 2; offset += kChunkSize) {
     ASSERT_EQ(store_->read(kOther, offset, 1), Tags{offset + 1});
   }
 }
@@ -105,7 +105,7 @@ TEST_F(OverlayTest, NewReplicaTakesAllTheSpaceThatTheOverlayBorrowed) {
 TEST_F(OverlayTest, EntryLimitBoundsWhatARestartReads) {
   std::vector<std::uint64_t> read_counts;
   for (const std::uint64_t limit : {0, 8192}) {
-    fill_store(kSize * 3 / 2, {.overlay_entry_limit = limit});
+    fill_store(kOverlaidSize * 3 / 2, {.overlay_entry_limit = limit});
     overwrite_blocks(tags_.size());
     take_counters();
     ASSERT_TRUE(store_->restart().ok());
@@ -118,7 +118,7 @@ TEST_F(OverlayTest, EntryLimitBoundsWhatARestartReads) {
 TEST_F(OverlayTest, RunOutlivesAReadThatBeganBeforeItsMerge) {
   for (const bool has_bug : {false, true}) {
     set_injected_bugs(has_bug ? "release_run_during_read" : "");
-    fill_store(kSize * 3 / 2);
+    fill_store(kOverlaidSize * 3 / 2);
     const Tags old_tags = tags_;
     overwrite_blocks(512);
     const std::uint64_t block = std::ranges::mismatch(tags_, old_tags).in1 - tags_.begin();
@@ -131,14 +131,15 @@ TEST_F(OverlayTest, RunOutlivesAReadThatBeganBeforeItsMerge) {
     const auto usual_latency =
         std::exchange(latency, {std::chrono::seconds(2), std::chrono::seconds(2)});
     Tags result;
-    (*store_)->read(kPair, {block * kBlockSize, kBlockSize}, [&](const ReadResult& content) {
-      result = extract_tags(block * kBlockSize, content);
-    });
+    (*store_)->read(
+        kOverlaidPair, {block * kBlockSize, kBlockSize},
+        [&](const ReadResult& content) { result = extract_tags(block * kBlockSize, content); });
     latency = usual_latency;
     store_->world.run_for(std::chrono::milliseconds(500));
     // Direct writes take the lowest free extents.
     for (std::uint64_t offset = 0; offset < 16 * kChunkSize; offset += kChunkSize) {
-      store_->write(kPair, kSize / 2 + offset, get_chunk_tags(kSize / 2 + offset));
+      store_->write(kOverlaidPair, kOverlaidSize / 2 + offset,
+                    get_chunk_tags(kOverlaidSize / 2 + offset));
     }
     store_->run_until_idle();
     EXPECT_EQ(result == Tags{tags_[block]}, !has_bug);
