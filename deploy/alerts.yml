@@ -47,11 +47,23 @@ groups:
       - alert: BulkheadRecoveryBlocked
         expr: >-
           max by (zone, reason) (bulkhead_recovery_queued_volumes{
-            reason=~"paused|zero_budget|no_space|space_reserved|no_target"}) > 0
+            reason=~"paused|zero_budget|no_space|space_reserved|no_target|unreachable"}) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: Copies in zone {{ $labels.zone }} cannot start ({{ $labels.reason }}).
+      - alert: BulkheadVolumesWithoutTarget
+        expr: max by (zone) (bulkhead_zone_volumes_without_target) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: In zone {{ $labels.zone }}, {{ $value }} volumes would fit on no other server after a failure.
+      - alert: BulkheadLongStallExpected
+        expr: max by (zone) (bulkhead_zone_long_stall_volumes) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: In zone {{ $labels.zone }}, {{ $value }} volumes would stall over 30 s after a failure.
       - alert: BulkheadRecoveryBudgetExhausted
         expr: >-
           max by (zone) (bulkhead_recovery_queued_volumes{reason="budget"}) > 0

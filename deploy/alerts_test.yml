@@ -72,6 +72,20 @@ tests:
           - {labels: '{alertname="BulkheadReplicasShareRack",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadSpareSpaceLow",zone="a"}', value: 1}
 
+  - name: forecasts
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_zone_volumes_without_target{zone="a"}', values: 2x70}
+      - {series: 'bulkhead_zone_volumes_without_target{zone="b"}', values: 0x50 2x20}
+      - {series: 'bulkhead_zone_long_stall_volumes{zone="a"}', values: 0x70}
+      - {series: 'bulkhead_zone_long_stall_volumes{zone="b"}', values: 1x70}
+    promql_expr_test:
+      - expr: count by (alertname, zone) (ALERTS{alertstate="firing",zone!=""})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="BulkheadVolumesWithoutTarget",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadLongStallExpected",zone="b"}', value: 1}
+
   - name: processes
     interval: 1m
     input_series:

@@ -597,6 +597,9 @@ components:
         waiting_writer_count: *count
         longest_writer_wait_seconds: {type: number}
         is_failure_correlated: {type: boolean}
+        no_target_count: *count
+        long_stall_count: *count
+        long_stall_volume_ids: {type: array, items: {type: string}, description: At most 1000}
         reporting_node_count: *count
         remaining_bytes: *count
         settings: {$ref: "#/components/schemas/RecoverySettings"}
@@ -655,6 +658,11 @@ components:
       required: [volume, is_last_detach_forced, kept_copies, recovery, recovery_error]
       properties:
         volume: {$ref: "#/components/schemas/Volume"}
+        expected_stall_seconds:
+          type: [number, "null"]
+          description: >
+            The write stall if one of the volume's servers failed now. Null if the volume is degraded,
+            has no target, may not be copied, or if placement does not answer.
         is_last_detach_forced:
           type: boolean
           description: If so, and the volume has been degraded since, its reads may wait too

@@ -51,6 +51,7 @@ int run_program(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber)
       ->excludes("--budget");
   app.add_option("--server-cap", settings.server_cap)->check(fraction);
+  app.add_option("--failures", options.failure_count, "Of server-failures, one after another");
   app.add_option("--standby", settings.is_standby_enabled);
   app.add_option("--relay-possible", options.zone.is_relay_possible);
   app.add_option("--shortest-first", policy.is_shortest_first);

@@ -21,6 +21,8 @@ constexpr std::uint32_t kTenantCount = 2000;
 constexpr double kMaxWritesPerSecond = 2000;
 constexpr double kFailedFraction = 0.3;
 constexpr double kGuestTimeoutSeconds = 30;
+constexpr Duration kPooledOutageLimit = seconds(60);
+constexpr Duration kPooledFailureGap = seconds(20);
 constexpr Duration kFlapStep = milliseconds(100);
 // From a placement leader's failure until its standby leads.
 constexpr Duration kTakeoverTime = seconds(2);
@@ -67,6 +69,7 @@ class Scenario {
   static const std::map<std::string, Definition>& get_definitions() {
     static const std::map<std::string, Definition> kDefinitions{
         {"server-failure", {0, seconds(1800), &Scenario::lose_servers}},
+        {"server-failures", {0, seconds(1800), &Scenario::lose_servers_in_turn}},
         {"link-flap", {kFailedFraction, seconds(300), &Scenario::flap_links}},
         {"link-cut", {1, seconds(60), &Scenario::cut_links}},
         {"mass-loss", {kFailedFraction, seconds(600), &Scenario::lose_servers}},
@@ -190,6 +193,25 @@ class Scenario {
     result_.figures["writers_queued_at_return"] =
         static_cast<double>(get_status().waiting_writer_count());
     set_victims_up(true);
+  }
+
+  // Pools the stalls of many failures. Each server returns once no writer waits for it.
+  void lose_servers_in_turn() {
+    for (std::size_t count = 0; count < options_.failure_count; ++count) {
+      const std::size_t server = random_() % options_.zone.server_count;
+      std::vector<PairId> written_ids;
+      for (const PairId id : zone_->get_servers()[server].pair_ids) {
+        if (zone_->get_volume(id).writes_per_second > 0) written_ids.push_back(id);
+      }
+      zone_->set_server_up(server, false);
+      const auto is_degraded = [&](PairId id) {
+        return zone_->get_volume(id).degraded_at.has_value();
+      };
+      zone_->run_until([&] { return std::ranges::none_of(written_ids, is_degraded); },
+                       kPooledOutageLimit);
+      zone_->set_server_up(server, true);
+      zone_->run_for(kPooledFailureGap);
+    }
   }
 
   void lose_placement() {

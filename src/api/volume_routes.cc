@@ -189,21 +189,25 @@ void respond_with_explanation(const CallPointer& call, ZoneClient& zone, const p
   pb::PlacementRequest request;
   request.mutable_get_recovery_status()->set_volume_id(volume.config().volume_id());
   request.mutable_get_recovery_status()->set_entry_limit(1);
-  zone.call_placement(std::move(request), call->make_short_ticket(),
-                      [call, &zone, volume](const Result<pb::PlacementReply>& reply) {
-                        JsonView body = {{"volume", render_volume(zone.get_name(), volume)},
-                                         {"is_last_detach_forced", is_last_detach_forced(volume)},
-                                         {"kept_copies", render_kept_copies(volume)},
-                                         {"recovery", nullptr},
-                                         {"recovery_error", nullptr}};
-                        if (!reply.ok()) {
-                          body["recovery_error"] = render_error(to_api_error(reply.status()));
-                        } else if (const auto& entries = reply->recovery_status().entries();
-                                   !entries.empty()) {
-                          body["recovery"] = render_recovery_entry(zone.get_name(), entries[0]);
-                        }
-                        call->respond(body);
-                      });
+  zone.call_placement(
+      std::move(request), call->make_short_ticket(),
+      [call, &zone, volume](const Result<pb::PlacementReply>& reply) {
+        JsonView body = {{"volume", render_volume(zone.get_name(), volume)},
+                         {"is_last_detach_forced", is_last_detach_forced(volume)},
+                         {"kept_copies", render_kept_copies(volume)},
+                         {"expected_stall_seconds", nullptr},
+                         {"recovery", nullptr},
+                         {"recovery_error", nullptr}};
+        if (!reply.ok()) {
+          body["recovery_error"] = render_error(to_api_error(reply.status()));
+        } else if (const auto& entries = reply->recovery_status().entries(); !entries.empty()) {
+          body["recovery"] = render_recovery_entry(zone.get_name(), entries[0]);
+        }
+        if (reply.ok() && reply->recovery_status().has_expected_stall_seconds()) {
+          body["expected_stall_seconds"] = reply->recovery_status().expected_stall_seconds();
+        }
+        call->respond(body);
+      });
 }
 
 Status explain_volume(const CallPointer& call) {

@@ -44,9 +44,14 @@ std::string format_recovery_status(const json& status) {
   for (const auto& [reason, count] : status.at("queued_count_by_reason").items()) {
     if (count != 0) rows.push_back({"  " + reason, count.dump()});
   }
+  rows.push_back({"Degraded volumes", format_field(status, "degraded_count")});
   rows.push_back({"Waiting writers", format_field(status, "waiting_writer_count")});
   if (status.value("shared_rack_count", 0) != 0) {
     rows.push_back({"Both replicas in one rack", format_field(status, "shared_rack_count")});
+  }
+  for (const auto& [label, field] : {std::pair("Would fit on no other server", "no_target_count"),
+                                     std::pair("Would stall over 30 s", "long_stall_count")}) {
+    if (status.value(field, 0) != 0) rows.push_back({label, format_field(status, field)});
   }
   rows.push_back({"Time left", format_seconds_field(status, "estimated_seconds")});
   rows.push_back({"Copied so far", format_size_field(status, "copied_bytes_total")});

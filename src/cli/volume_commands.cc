@@ -87,6 +87,12 @@ Status list_volumes(const CliSession& session) {
 
 Status show_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kAccept));
+  // The forecast comes from placement, on which the API's own reply must not depend.
+  const auto explanation = session.api.probe(
+      {"GET", "/v1/volumes/" + volume.at("id").get<std::string>() + "/explanation"});
+  volume["expected_stall_seconds"] =
+      explanation.ok() ? explanation->value("expected_stall_seconds", nlohmann::json())
+                       : nlohmann::json();
   return print_result(session.arguments, volume, format_volume);
 }
 

@@ -113,6 +113,9 @@ std::string format_volume(const json& volume) {
        {"Primary", format_field(volume, "primary")},
        {"Mirror", format_field(volume, "mirror")},
        {"Epoch", format_field(volume, "epoch")},
+       {"Stall on failure", volume.contains("expected_stall_seconds")
+                                ? format_seconds_field(volume, "expected_stall_seconds")
+                                : ""},
        {"Attached to", format_field(volume, "attached_host")},
        {"Pending", format_operations(volume)},
        {"Limits", format_limits(volume.at("limits"))},

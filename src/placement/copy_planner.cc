@@ -266,7 +266,7 @@ std::optional<WaitReason> CopyPlanner::assign_target(Task& task, const Route& ro
   return std::nullopt;
 }
 
-// The node whose copy of the volume lacks the least, or one that has been cleared for the volume.
+// The node that the move names, whose copy of the volume lacks the least, or that has been cleared.
 const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& route,
                                               Time now) const {
   const Node& source = zone_.get_node(route.source);
@@ -276,6 +276,10 @@ const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& rou
            node.get_room_for(task.pair_id) >= task.size_bytes &&
            is_target_allowed(task, route, node);
   };
+  if (!task.is_degraded() && task.move->target) {
+    const Node& node = zone_.get_node(*task.move->target);
+    return is_usable(node) ? &node : nullptr;
+  }
   const Node* best = nullptr;
   for (const NodeIndex index : zone_.find_copy_holders(task.pair_id)) {
     const Node& node = zone_.get_node(index);
@@ -304,13 +308,16 @@ bool CopyPlanner::is_target_allowed(const Task& task, const Route& route, const 
       return node.rack != replaced.rack &&
              (node.find_candidate(task.pair_id) != nullptr ||
               node.space.get_free_bytes() >= task.size_bytes + node.space.get_standby_bytes());
+    case MoveReason::kGatherSpare:
+      return node.kept_free_bytes == 0;
     case MoveReason::kRebalance:
-      return node.space.get_utilization() <=
-             replaced.space.get_utilization() - policy_.rebalance_gap;
+      return node.kept_free_bytes == 0 &&
+             node.space.get_utilization() <=
+                 replaced.space.get_utilization() - policy_.rebalance_gap;
     case MoveReason::kRequested:
       return node.server != replaced.server;
     default:
-      return task.move->target.value_or(node.index) == node.index;
+      return true;
   }
 }
 

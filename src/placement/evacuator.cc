@@ -62,6 +62,30 @@ void Evacuator::separate_racks(Time now) {
   }
 }
 
+void Evacuator::move_relayed_pairs(Time now) {
+  const auto is_overdue = [&](const ReportedReplica* replica) {
+    return replica != nullptr && replica->relayed_since &&
+           now - *replica->relayed_since >= policy_.long_hold_down;
+  };
+  for (const PairId pair_id : moves_.list_moves(MoveReason::kRelayed)) {
+    const Move& move = moves_.get_moves().at(pair_id);
+    if (!is_overdue(zone_.get_node(move.replaced).find_replica(pair_id)))
+      moves_.cancel_move(pair_id, now);
+  }
+  for (const Node& node : zone_.get_nodes()) {
+    if (node.failed_link_count == 0) continue;
+    for (const ReportedReplica& replica : node.replicas) {
+      const Node& peer = zone_.get_node(replica.peer);
+      // The member with more failed links leaves, or else the mirror.
+      if (is_overdue(&replica) && !peer.is_impaired &&
+          std::pair(node.failed_link_count, !replica.is_primary) >
+              std::pair(peer.failed_link_count, false)) {
+        moves_.move_replica(node, replica, {Priority::kMove, MoveReason::kRelayed}, now);
+      }
+    }
+  }
+}
+
 void Evacuator::make_room(Time now) {
   std::map<NodeIndex, std::uint64_t> leaving_bytes;
   for (const PairId pair_id : moves_.list_moves(MoveReason::kMakeRoom)) {
@@ -99,6 +123,46 @@ void Evacuator::make_room(Time now) {
   for (Task* task : tasks) {
     if (clearings_.size() > zone_.get_free_index().size() / kNodesPerClearing) break;
     start_clearing(*task, cleared_bytes, now);
+  }
+}
+
+void Evacuator::gather_spare(Time now) {
+  std::map<NodeIndex, std::uint64_t> leaving_bytes;
+  for (const PairId pair_id : moves_.list_moves(MoveReason::kGatherSpare)) {
+    const Task& task = moves_.get_task(pair_id);
+    if (task.blocked_until) {
+      moves_.cancel_move(pair_id, now);
+    } else {
+      leaving_bytes[task.move->replaced] += task.size_bytes;
+    }
+  }
+  const std::vector<NodeIndex> spare_nodes = zone_.list_spare_nodes();
+  // Half of the free space stays spread out, for all the other volumes of a failed server.
+  const std::uint64_t size_limit = zone_.get_free_bytes() / 2 / std::max(spare_nodes.size(), 1UL);
+  std::uint64_t size_bytes = 0;
+  for (NodeIndex index = 0; index < zone_.get_nodes().size(); ++index) {
+    Node& node = zone_.get_node(index);
+    node.kept_free_bytes = 0;
+    if (!node.is_reporting) continue;
+    for (const ReportedReplica& replica : node.replicas) {
+      if (replica.size_bytes <= size_limit) size_bytes = std::max(size_bytes, replica.size_bytes);
+    }
+  }
+  for (const NodeIndex index : spare_nodes) {
+    if (size_bytes <= zone_.get_free_bytes() / zone_.get_free_index().size()) return;
+    Node& node = zone_.get_node(index);
+    node.kept_free_bytes = size_bytes;
+    const std::uint64_t missing_bytes =
+        subtract_saturating(size_bytes, node.space.get_free_bytes() + leaving_bytes[index]);
+    for (const ReportedReplica* replica : select_replicas(node, missing_bytes)) {
+      moves_.move_replica(node, *replica, {Priority::kBackground, MoveReason::kGatherSpare}, now);
+    }
+  }
+}
+
+void Evacuator::cancel_gathering(Time now) {
+  for (const PairId pair_id : moves_.list_moves(MoveReason::kGatherSpare)) {
+    moves_.cancel_move(pair_id, now);
   }
 }
 

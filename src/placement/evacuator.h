@@ -16,7 +16,13 @@ class Evacuator {
 
   void evacuate_nodes(Time now);
   void separate_racks(Time now);
+  // Gives a direct link to the pairs that have been relayed for the long hold-down.
+  void move_relayed_pairs(Time now);
   void make_room(Time now);
+  // Keeps enough free space together on a few nodes that the largest volumes have a target before
+  // they need one. Scans every inventory.
+  void gather_spare(Time now);
+  void cancel_gathering(Time now);
 
  private:
   struct Clearing {

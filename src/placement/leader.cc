@@ -11,8 +11,6 @@ namespace bulkhead::placement {
 namespace {
 
 constexpr std::size_t kMaxParkedRequestCount = 4096;
-// Until most nodes have found a new leader, new volumes would concentrate on the first few.
-constexpr Duration kWarmUpTime = std::chrono::seconds(1);
 // A status call costs one token, and one more for every ten entries and servers.
 constexpr double kStatusTokensPerSecond = 10000;
 constexpr std::size_t kMaxUnsentBytes = 16 * kMiB;
@@ -121,7 +119,7 @@ void Leader::handle_request(CallerId caller_id, const Frame& frame) {
   const Duration timeout = to_duration(request.timeout_ms());
   const bool can_park = parked_requests_.size() < kMaxParkedRequestCount;
   // Space that a delete has freed shows in the next report.
-  const Time parked_until = std::max(now + kReportTimeout, elected_at_ + kWarmUpTime);
+  const Time parked_until = std::max(now + kReportTimeout, elected_at_ + kGrantTerm);
   ParkedRequest parked{caller_id, std::move(request),
                        can_park ? std::min(parked_until, now + timeout / 2) : now, now + timeout};
   if (!serve_space_request(parked, now)) park_request(std::move(parked));
@@ -129,7 +127,8 @@ void Leader::handle_request(CallerId caller_id, const Frame& frame) {
 
 bool Leader::serve_space_request(const ParkedRequest& parked, Time now) {
   const bool can_wait = now < parked.refuse_at;
-  is_warm_ = is_warm_ || now >= elected_at_ + kWarmUpTime ||
+  // Until most nodes have found a new leader, new volumes would concentrate on the first few.
+  is_warm_ = is_warm_ || now >= elected_at_ + kGrantTerm ||
              scheduler_.get_zone().are_all_nodes_reporting();
   if (!is_warm_ && can_wait) return false;
 

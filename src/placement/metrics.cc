@@ -18,6 +18,8 @@ void collect_queue_metrics(const pb::RecoveryStatus& status, MetricSet& metrics)
                     status.remaining_bytes());
   metrics.add_gauge("recovery_stalled_volumes", "Degraded volumes with a waiting writer.",
                     status.waiting_writer_count());
+  metrics.add_counter("recovery_exposure_seconds_total",
+                      "The time that volumes have been degraded.", status.exposure_seconds_total());
   metrics.add_gauge("recovery_longest_write_stall_seconds", "The wait of the oldest such writer.",
                     status.longest_writer_wait_seconds());
 }
@@ -42,6 +44,12 @@ void collect_server_metrics(const pb::RecoveryStatus& status, MetricSet& metrics
       status.capacity_bytes() - std::min(status.capacity_bytes(), status.provisioned_bytes()));
   metrics.add_gauge("zone_shared_rack_volumes", "Volumes with both replicas in one rack.",
                     status.shared_rack_count());
+  metrics.add_gauge("zone_volumes_without_target",
+                    "Volumes that would fit on no other server if one of theirs failed.",
+                    status.no_target_count());
+  metrics.add_gauge("zone_long_stall_volumes",
+                    "Written volumes that would stall over 30 s if one of their servers failed.",
+                    status.long_stall_count());
   const auto count_servers = [&](const char* condition, auto has_condition) {
     metrics.add_gauge("zone_server_conditions", "Servers that are not plainly in service.",
                       std::ranges::count_if(status.servers(), has_condition),

@@ -26,6 +26,7 @@ struct ReportedReplica {
   bool is_primary = false;
   std::uint64_t last_sequence = 0;
   std::optional<Time> written_at;  // When an inventory last showed a write.
+  std::optional<Time> relayed_since;
 };
 
 // A copy that is no member: a candidate, or a cached copy.
@@ -64,6 +65,8 @@ struct Node {
   SpaceAccount space;
   // No other volume is placed here while small ones move away to make room for this one.
   PairId cleared_for_volume_id;
+  // The free space that is kept together here, as a target for the zone's largest volumes.
+  std::uint64_t kept_free_bytes = 0;
   std::vector<ReportedReplica> replicas;  // By volume id.
   std::vector<Candidate> candidates;      // By volume id.
   std::vector<Candidate> cached_copies;   // Likewise. They reserve no space.

@@ -68,13 +68,14 @@ std::optional<NodeIndex> NodeSelector::select_node(std::uint64_t size_bytes, con
 NodeSelector::Score NodeSelector::score_node(const Node& node, double load,
                                              std::uint64_t size_bytes, const Node* partner) {
   const double noise = kNewPeerBonus * std::ldexp(static_cast<double>(random_()), -66);
-  // A node with failed links, or with a recent outage, ranks like a full one.
+  // Failed links, a recent outage, and space that is kept free each make a node rank as full.
   Score score{
       .is_unhealthy = !node.is_healthy(),
       .is_saturated = std::isinf(load),
       .usage =
           node.space.get_utilization(size_bytes) + load + noise + (node.impaired_at ? 1 : 0) +
           static_cast<double>(node.failed_link_count) / static_cast<double>(node.peers.size() + 1)};
+  if (node.space.get_free_bytes() < size_bytes + node.kept_free_bytes) score.usage += 1;
   if (partner == nullptr) return score;
   // Not ruled out: the report may be old, and a failed attempt costs less than a stalled writer.
   score.is_unreachable = !partner->can_reach(node);

@@ -28,7 +28,8 @@ void Rebalancer::balance_space(Time now) {
 
   std::vector<const Node*> nodes;
   for (const Node& node : zone_.get_nodes()) {
-    if (node.is_in_service() && node.is_healthy()) nodes.push_back(&node);
+    if (node.is_in_service() && node.is_healthy() && node.kept_free_bytes == 0)
+      nodes.push_back(&node);
   }
   std::ranges::stable_sort(nodes, std::greater(),
                            [](const Node* node) { return node->space.get_utilization(); });

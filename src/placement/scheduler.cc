@@ -28,6 +28,7 @@ Scheduler::Scheduler(const Policy& policy, std::uint64_t seed, Time elected_at)
       policy_(is_naive_ ? make_naive(policy) : policy),
       ledger_(std::mt19937_64(seed)() >> 1),
       selector_(zone_, policy_, seed),
+      advanced_at_(elected_at),
       last_degraded_at_(elected_at),
       next_check_at_(elected_at),
       next_moves_at_(elected_at),
@@ -167,6 +168,8 @@ void Scheduler::move_volume(const pb::MoveVolume& request, Time now) {
 }
 
 Time Scheduler::advance(Time now, Duration receive_delay) {
+  exposure_seconds_ += static_cast<double>(queue_.get_demand().degraded_count) *
+                       to_seconds(now - std::exchange(advanced_at_, now));
   if (now >= next_check_at_) check_nodes(now, receive_delay);
   if (grants_start_at_ && now >= *grants_start_at_) {
     grants_start_at_.reset();
@@ -245,7 +248,10 @@ void Scheduler::plan_moves(Time now) {
     }
   }
   if (queue_.get_demand().degraded_count > 0) last_degraded_at_ = now;
-  if (!settings_.is_rebalancing_enabled) rebalancer_.cancel_moves(now);
+  if (!settings_.is_rebalancing_enabled) {
+    rebalancer_.cancel_moves(now);
+    evacuator_.cancel_gathering(now);
+  }
   if (!settings_.is_standby_enabled) standbys_.cancel_standbys(now);
   if (now >= next_background_moves_at_) plan_background_moves(now);
 }
@@ -253,8 +259,10 @@ void Scheduler::plan_moves(Time now) {
 void Scheduler::plan_background_moves(Time now) {
   next_background_moves_at_ = now + kInventoryTimeout;
   if (limits_.zone_peak_rate == 0) return;
+  evacuator_.move_relayed_pairs(now);
   if (settings_.is_standby_enabled) standbys_.plan_standbys(settings_.server_cap, now);
   if (settings_.is_rebalancing_enabled && now - last_degraded_at_ >= policy_.rebalance_delay) {
+    evacuator_.gather_spare(now);
     rebalancer_.balance_space(now);
     rebalancer_.balance_primaries(now);
   }

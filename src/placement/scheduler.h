@@ -55,6 +55,8 @@ class Scheduler {
   [[nodiscard]] const CopyPlanner& get_planner() const { return planner_; }
   [[nodiscard]] const RebootPlanner& get_reboots() const { return reboots_; }
   [[nodiscard]] const Settings& get_settings() const { return settings_; }
+  // The degraded volumes, integrated over this leader's term.
+  [[nodiscard]] double get_exposure_seconds() const { return exposure_seconds_; }
   [[nodiscard]] const Totals& get_totals() const { return totals_; }
   [[nodiscard]] const BandwidthLimits& get_limits() const { return limits_; }
   // These three are in bytes per second. Rejoins and repairs use their share without a grant.
@@ -102,6 +104,8 @@ class Scheduler {
   std::vector<std::optional<Totals>> node_totals_;  // By NodeIndex, as last reported.
 
   std::optional<Time> grants_start_at_;
+  double exposure_seconds_ = 0;
+  Time advanced_at_;
   Time last_degraded_at_;
   Time next_check_at_;
   Time next_moves_at_;

@@ -22,6 +22,17 @@ class StandbyPlanner {
   void evict_standbys(const Node& node, Time now);
 
  private:
+  struct Option {
+    double benefit = 0;
+    const ReportedReplica* replica = nullptr;  // The primary's.
+    const Node* primary = nullptr;
+    std::optional<NodeIndex> holder;  // Of the standby, if there is one.
+  };
+
+  // The most useful first.
+  [[nodiscard]] std::vector<Option> list_options(double server_cap, Time now) const;
+  [[nodiscard]] std::optional<NodeIndex> find_holder(PairId pair_id) const;
+
   ZoneMap& zone_;
   RecoveryQueue& queue_;
   MoveRegistry& moves_;

@@ -3,8 +3,13 @@
 #include <algorithm>
 #include <map>
 
+#include "placement/rates.h"
+#include "placement/stall_forecast.h"
+
 namespace bulkhead::placement {
 namespace {
+
+constexpr double kGuestTimeoutSeconds = 30;
 
 struct Explanation {
   const char* reason;
@@ -63,11 +68,14 @@ const char* get_purpose_name(const Task& task) {
     case MoveReason::kSlowServer:
       return "slow_server";
     case MoveReason::kMakeRoom:
+    case MoveReason::kGatherSpare:
       return "make_room";
     case MoveReason::kSharedRack:
       return "shared_rack";
     case MoveReason::kReboot:
       return "maintenance";
+    case MoveReason::kRelayed:
+      return "relayed";
     case MoveReason::kResize:
       return "resize";
     case MoveReason::kRequested:
@@ -101,11 +109,18 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
         now + get_work_interval(queue.get_size() + scheduler_.get_zone().get_nodes().size());
   }
   pb::RecoveryStatus status = summary_;
+  if (now >= forecasts_expire_at_) forecast_stalls(now);
+  status.MergeFrom(forecasts_);
+  status.set_exposure_seconds_total(scheduler_.get_exposure_seconds());
   status.set_granted_bytes_per_second(scheduler_.get_ledger().get_granted_rate());
   status.set_copied_bytes_total(scheduler_.get_totals().copied_bytes);
   status.set_rejoin_bytes_total(scheduler_.get_totals().rejoin_bytes);
 
   const PairId requested_id(request.volume_id());
+  if (requested_id != 0) {
+    if (const auto seconds = find_expected_stall(requested_id))
+      status.set_expected_stall_seconds(*seconds);
+  }
   const std::span<const PairId> pair_ids =
       requested_id != 0
           ? std::span(&requested_id, 1)
@@ -203,6 +218,51 @@ void StatusReporter::summarize_servers(Time now) {
   }
   for (auto& [name, server] : servers) *summary_.add_servers() = std::move(server);
   summary_.set_is_failure_correlated(zone.is_failure_correlated());
+}
+
+std::optional<double> StatusReporter::find_expected_stall(PairId pair_id) const {
+  const Task* task = scheduler_.get_queue().find_task(pair_id);
+  if (task != nullptr && task->is_degraded()) return std::nullopt;
+  for (const Node& node : scheduler_.get_zone().get_nodes()) {
+    const ReportedReplica* replica = node.is_reporting ? node.find_replica(pair_id) : nullptr;
+    if (replica != nullptr && replica->is_primary)
+      return forecast_stall(scheduler_, node, *replica).stall_seconds;
+  }
+  return std::nullopt;
+}
+
+void StatusReporter::forecast_stalls(Time now) {
+  const ZoneMap& zone = scheduler_.get_zone();
+  forecasts_.Clear();
+  // Nearly all volumes are small enough to need no lookup.
+  const std::vector<NodeIndex> spare_nodes = zone.list_spare_nodes();
+  const std::uint64_t placeable_size =
+      spare_nodes.empty() ? 0 : zone.get_node(spare_nodes.back()).space.get_free_bytes();
+  std::uint64_t slowest_rate = get_rate_within(scheduler_.get_limits().zone_peak_rate);
+  for (const std::uint64_t cap : scheduler_.get_limits().node_caps) {
+    if (cap > 0) slowest_rate = std::min(slowest_rate, cap);
+  }
+  const std::uint64_t harmless_bytes =
+      scale_rate(slowest_rate, kGuestTimeoutSeconds - to_seconds(kLeaseTerm));
+
+  std::size_t replica_count = 0;
+  for (const Node& node : zone.get_nodes()) {
+    if (!node.is_reporting) continue;
+    replica_count += node.replicas.size();
+    for (const ReportedReplica& replica : node.replicas) {
+      if (!replica.is_primary ||
+          (replica.size_bytes <= placeable_size && replica.stored_bytes <= harmless_bytes))
+        continue;
+      const StallForecast forecast = forecast_stall(scheduler_, node, replica);
+      if (!forecast.has_target) forecasts_.set_no_target_count(forecasts_.no_target_count() + 1);
+      if (forecast.stall_seconds > kGuestTimeoutSeconds && zone.is_recently_written(replica, now)) {
+        forecasts_.set_long_stall_count(forecasts_.long_stall_count() + 1);
+        if (forecasts_.long_stall_count() <= kMaxEntryCount)
+          forecasts_.add_long_stall_volume_ids(replica.pair_id);
+      }
+    }
+  }
+  forecasts_expire_at_ = now + get_work_interval(replica_count);
 }
 
 void StatusReporter::summarize_settings() {

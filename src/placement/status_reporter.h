@@ -26,12 +26,16 @@ class StatusReporter {
   void summarize_task(const Task& task, Time now);
   void summarize_servers(Time now);
   void summarize_settings();
+  void forecast_stalls(Time now);
+  [[nodiscard]] std::optional<double> find_expected_stall(PairId pair_id) const;
   void describe_task(const Task& task, pb::RecoveryEntry& entry, Time now) const;
   [[nodiscard]] std::uint64_t get_rate(const Task& task) const;
 
   const Scheduler& scheduler_;
   std::optional<Time> summary_expires_at_;
   pb::RecoveryStatus summary_;
+  pb::RecoveryStatus forecasts_;
+  Time forecasts_expire_at_;
   std::vector<PairId> first_volume_ids_;
   absl::flat_hash_map<PairId, double> estimated_seconds_;
 };

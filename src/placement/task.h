@@ -26,10 +26,12 @@ enum class MoveReason : std::uint8_t {
   kMakeRoom,
   kSharedRack,  // Both replicas are in one rack.
   kDrain,
-  kReboot,  // Off a server in maintenance.
+  kReboot,   // Off a server in maintenance.
+  kRelayed,  // The members' link has been down for long.
   kResize,
   kRequested,  // By `volume move`.
   kReturn,     // To the server that it left for a reboot.
+  kGatherSpare,
   kRebalance,
   kStandby,
 };

@@ -147,10 +147,11 @@ void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time n
                              .is_primary = replica.is_primary()});
     ReportedReplica& added = node.replicas.back();
     added.last_sequence = replica.last_sequence();
-    if (replica.write_count() > 0) {
-      added.written_at = now;
-    } else if (const ReportedReplica* earlier = find_by_pair_id(previous, added.pair_id)) {
-      added.written_at = earlier->written_at;
+    const ReportedReplica* earlier = find_by_pair_id(previous, added.pair_id);
+    if (earlier != nullptr) added.written_at = earlier->written_at;
+    if (replica.write_count() > 0) added.written_at = now;
+    if (replica.is_relayed()) {
+      added.relayed_since = earlier != nullptr ? earlier->relayed_since.value_or(now) : now;
     }
     node.peers.push_back(peer);
     node.primary_excess += replica.is_primary() ? 1 : -1;
@@ -289,6 +290,17 @@ void ZoneMap::index_space(const Node& node) {
   }
   if (previous.is_indexed) free_index_.erase({previous.free_bytes, node.index});
   if (current.is_indexed) free_index_.emplace(current.free_bytes, node.index);
+}
+
+std::vector<NodeIndex> ZoneMap::list_spare_nodes() const {
+  constexpr std::size_t kRackCount = 3;  // The members are in two at most.
+  std::vector<NodeIndex> spare_nodes;
+  std::set<std::uint32_t> racks;
+  for (const auto& [free_bytes, index] : free_index_) {
+    if (racks.insert(nodes_[index].rack).second) spare_nodes.push_back(index);
+    if (spare_nodes.size() == kRackCount) return spare_nodes;
+  }
+  return {};
 }
 
 bool ZoneMap::has_server(const std::string& server_name) const {

@@ -83,6 +83,10 @@ class ZoneMap {
   // Whether the volume is in use, and so will probably be written again soon.
   [[nodiscard]] bool is_recently_written(const ReportedReplica& replica, Time now) const;
 
+  // The emptiest nodes of so many racks that any pair has a target among them, the emptiest first.
+  // Empty if the zone has too few racks.
+  [[nodiscard]] std::vector<NodeIndex> list_spare_nodes() const;
+
   // These three cover the nodes that accept new replicas.
   [[nodiscard]] const FreeIndex& get_free_index() const { return free_index_; }
   [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }

@@ -51,6 +51,14 @@ def test_volume_move_replaces_the_named_member(cluster):
         cluster.cli.run("volume", "move", "a/volume", "--from", volume["primary"])
 
 
+def test_forecast_follows_the_stored_bytes_and_the_budget(start_cluster):
+    cluster = start_cluster(recovery_budget="16MiB/s")
+    cluster.create_volume("volume", GIB)
+    write_range(connect_nbd(cluster.attach_volume("volume")), generate_data(64 * MIB))
+    wait_until(lambda: 5 < (cluster.get_volume("volume")["expected_stall_seconds"] or 0) < 6,
+               "the forecast is 1 s plus 64 MiB at the budget")
+
+
 def test_resize_moves_a_volume_whose_servers_are_full(start_cluster):
     cluster = start_cluster(server_capacity="1GiB")
     names = ["volume", "first", "second", "third"]

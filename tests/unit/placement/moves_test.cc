@@ -160,6 +160,32 @@ TEST_F(MovesTest, SmallVolumesMoveToMakeRoomForLargeOne) {
   EXPECT_TRUE(wait_until_healthy(seconds(120)));
 }
 
+TEST_F(MovesTest, SpareIsGatheredSoThatALargeVolumeIsCopiedAtOnce) {
+  options_.server_count = 24;
+  options_.settings.is_standby_enabled = false;
+  auto& zone = create_zone();
+  const PairId id = create_volumes(1, 30 * kGiB, kBusyRate);
+  create_volumes(1160, 512 * kMiB);
+  EXPECT_EQ(get_status().no_target_count(), 1);
+  zone.run_for(seconds(200));
+  create_volumes(20, 512 * kMiB);
+  const double copied_bytes = get_copied_bytes();
+  zone.run_for(seconds(200));
+  EXPECT_EQ(get_copied_bytes(), copied_bytes);
+  EXPECT_EQ(get_status().no_target_count(), 0);
+
+  const auto replica_count = static_cast<double>(get_replica_count(get_mirror(id)));
+  zone.set_server_up(get_mirror(id), false);
+  const double floor_seconds =
+      30.0 * kGiB / (0.85 * static_cast<double>(options_.server_bandwidth));
+  EXPECT_TRUE(zone.run_until([&] { return zone.get_volume(id).cutover_count == 1; },
+                             from_seconds(1.5 + 1.25 * floor_seconds)));
+  // Placement misses the time until detection.
+  EXPECT_NEAR(get_status().exposure_seconds_total(),
+              zone.get_exposure_seconds() - replica_count * to_seconds(FluidZone::kDetectionTime),
+              1);
+}
+
 TEST_F(MovesTest, StandbyCutsTheStallWhicheverMemberFails) {
   for (const int member : {0, 1}) {
     auto& zone = create_zone();
@@ -179,6 +205,46 @@ TEST_F(MovesTest, StandbyIsNotPromotedWhileARelayMayServeTheWriter) {
   zone.run_for(seconds(10));
   EXPECT_EQ(zone.get_volume(id).cutover_count, 0);
   EXPECT_EQ(get_status().standby_count(), 1);
+}
+
+TEST_F(MovesTest, LargerVolumeDisplacesTheStandbysOfBusierSmallOnes) {
+  options_.server_capacity = 128 * kGiB;
+  auto& zone = create_zone();
+  const PairId large_id = create_volumes(1, 24 * kGiB, 1);
+  zone.set_stored_bytes(large_id, kMiB);
+  create_volumes(138, 4 * kGiB, 20);
+  zone.run_for(seconds(600));
+  ASSERT_GT(get_status().standby_count(), 50);
+  zone.set_stored_bytes(large_id, 24 * kGiB);
+  zone.run_for(seconds(300));
+  zone.set_server_up(get_mirror(large_id), false);
+  zone.run_for(seconds(3));
+  EXPECT_EQ(zone.get_volume(large_id).cutover_count, 1);
+}
+
+TEST_F(MovesTest, ForecastMatchesTheStallWithAndWithoutAStandby) {
+  options_.server_capacity = 256 * kGiB;
+  for (const bool has_standby : {false, true}) {
+    options_.settings.is_standby_enabled = has_standby;
+    auto& zone = create_zone();
+    const PairId id = create_volumes(1, 40 * kGiB, 100);
+    zone.run_for(seconds(300));
+    const pb::RecoveryStatus status = get_status(id);
+    EXPECT_EQ(status.long_stall_count(), has_standby ? 0 : 1);
+    zone.set_server_up(get_primary(id), false);
+    ASSERT_TRUE(wait_until_healthy(seconds(60)));
+    const double seconds = to_seconds(*zone.get_volume(id).longest_stall);
+    EXPECT_NEAR(status.expected_stall_seconds(), seconds, seconds / 10);
+  }
+}
+
+TEST_F(MovesTest, VolumeThatFitsOnNoOtherServerIsCounted) {
+  create_zone();
+  const PairId id = create_volumes(1, 40 * kGiB);
+  EXPECT_EQ(get_status().no_target_count(), 0);
+  create_volumes(150, 2 * kGiB);
+  EXPECT_EQ(get_status().no_target_count(), 1);
+  EXPECT_FALSE(get_status(id).has_expected_stall_seconds());
 }
 
 TEST_F(MovesTest, StandbySurvivesLeaderChange) {

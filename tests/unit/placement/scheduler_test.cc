@@ -356,6 +356,30 @@ TEST_F(SharedRackTest, ResizeMovesTheFullMemberOnlyIfAnotherServerHasRoom) {
   EXPECT_EQ(grants.copies(0).replaced_node_id(), 2);
 }
 
+TEST_F(SharedRackTest, RelayedPairMovesOnlyAfterTheLongHoldDown) {
+  for (const NodeIndex index : {0, 1}) {
+    reports_[index].mutable_inventory()->mutable_replicas(0)->set_is_relayed(true);
+    reports_[index].add_unreachable_node_ids(2 - index);
+  }
+  run_for(Policy().long_hold_down - seconds(1));
+  EXPECT_EQ(get_granted_rate(), 0);
+  run_for(seconds(10));
+  const pb::Grants grants = scheduler_.issue_grants(0, 1, now_);
+  ASSERT_EQ(grants.copies_size(), 1);
+  EXPECT_EQ(grants.copies(0).replaced_node_id(), 2);
+}
+
+TEST_F(SharedRackTest, PairWithTwoReportedPrimariesGetsOneStandby) {
+  for (const NodeIndex index : {0, 1}) {
+    pb::ReplicaReport& replica = *reports_[index].mutable_inventory()->mutable_replicas(0);
+    replica.set_is_primary(true);
+    replica.set_write_count(1);
+  }
+  run_for(seconds(4));
+  EXPECT_GT(get_granted_rate(), 0);
+  EXPECT_EQ(scheduler_.issue_grants(1, 1, now_).copies_size(), 0);
+}
+
 TEST_F(SharedRackTest, CancelsMoveOnceTheRacksDifferAgain) {
   restart_mirror_in_rack("rack-0");
   const pb::RecoveryStatus status = restart_mirror_in_rack("rack-1");

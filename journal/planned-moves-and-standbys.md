@@ -1,0 +1,39 @@
+# Planned moves, standbys and spare space
+
+## A reboot
+
+The runbook drained the server and rebalancing copied everything back. Maintenance now moves only the
+volumes that were written in the last 30 minutes, and brings them back to the copies that they left.
+
+`server restart-all` keeps the old, light mode: a process restart takes about a second, and moving a
+fifth of each server's bytes for it would make an upgrade take days.
+
+The list of volumes to bring back lives only in the leader's memory. Deriving it from cached copies
+would survive a change of leader, but would also undo every rebalancing and every `volume move`. The
+return names its target, because the substitute's own cached copy soon becomes the closer one.
+
+## A full zone
+
+A create waited for the next reports before it was refused, in case a delete had just freed space.
+Those waits filled the API's lane, so most of a burst got a 503. Remembering the last refusal in
+placement would have refused a create that follows a delete. The controller knows of deletes, so it
+now says when there has been none, and placement then refuses at once.
+
+## Which volumes get a standby
+
+The stall that a standby saves is proportional to the bytes that it takes, so that ratio ranks all full
+volumes alike. The tail matters, so the benefit is the square of the stall for each reserved byte: the
+largest first. The planner chooses the node too. When the copy planner did, shortest first, small
+standbys could take the room that a large one needed.
+
+The first version crashed in 3 of 2,000 simulator seeds: after a change of roles, two inventories can
+each name a primary, and the pair was listed twice.
+
+Standbys still reserve their whole size, so they cannot use space that is provisioned but unwritten.
+
+## Spare space
+
+Evenly filled servers leave the largest volumes without a target. Three nodes in different racks now
+keep room for the largest volume, which costs no capacity: the space still counts as free, and is only
+chosen last. A volume larger than a sixth of the zone's free space is not provided for, and is counted
+in `no_target_count`.
