@@ -10,8 +10,9 @@ constexpr std::size_t kMaxReadCount = 256;
 
 }  // namespace
 
-ChunkSender::ChunkSender(Store& store, PairId pair_id, Callback on_readable)
-    : store_(store),
+ChunkSender::ChunkSender(Runtime& runtime, Store& store, PairId pair_id, Callback on_readable)
+    : runtime_(runtime),
+      store_(store),
       pair_id_(pair_id),
       on_readable_(std::move(on_readable)),
       schedule_(store, pair_id, [this] { on_readable_(); }) {}
@@ -23,7 +24,7 @@ void ChunkSender::observe_write(ByteRange range) {
   on_readable_();
 }
 
-void ChunkSender::read_ahead(std::uint64_t byte_limit, DiskQueue& queue) {
+void ChunkSender::read_ahead(std::uint64_t byte_limit, CopyQueue& queue) {
   const std::uint64_t size = store_.find_replica(pair_id_)->size;
   while (read_ahead_bytes_ < byte_limit && reads_.size() < kMaxReadCount) {
     const std::optional<CopySchedule::Step> step = schedule_.take_step();
@@ -45,27 +46,28 @@ void ChunkSender::read_ahead(std::uint64_t byte_limit, DiskQueue& queue) {
                    (std::bit_width(read->mask) - first_block) * kBlockSize};
     read_ahead_bytes_ += read->range.length;
     // `reads_` is the only owner, so the pointer expires with this object.
-    queue.submit_operation(read->range.length, [this, weak_read = std::weak_ptr(read), &queue] {
-      return !weak_read.expired() && start_read(weak_read.lock(), queue);
-    });
+    queue.submit_operation(read->range.length, runtime_.get_time(),
+                           [this, weak_read = std::weak_ptr(read)](IoTicket ticket) {
+                             if (!weak_read.expired())
+                               start_read(weak_read.lock(), std::move(ticket));
+                           });
   }
 }
 
-bool ChunkSender::start_read(const std::shared_ptr<ChunkRead>& read, DiskQueue& queue) {
+void ChunkSender::start_read(const std::shared_ptr<ChunkRead>& read, IoTicket ticket) {
   // The replica may have been deleted while the read was queued, which is about to end the copy.
   const StoredReplica* stored = store_.find_replica(pair_id_);
-  if (stored == nullptr || stored->size < read->range.get_end()) return false;
+  if (stored == nullptr || stored->size < read->range.get_end()) return;
   store_.read(pair_id_, read->range,
-              [this, weak_read = std::weak_ptr(read), size = read->range.length,
-               &queue](ReadResult content) {
-                queue.finish_operation(size);
+              [this, weak_read = std::weak_ptr(read),
+               ticket = std::move(ticket)](ReadResult content) mutable {
                 const auto completed = weak_read.lock();
                 if (!completed) return;
+                ticket.finish(runtime_.get_time());
                 completed->content = std::move(content);
                 if (completed->clears_chunk) skip_zero_blocks(*completed);
                 on_readable_();
               });
-  return true;
 }
 
 void ChunkSender::skip_zero_blocks(ChunkRead& read) {

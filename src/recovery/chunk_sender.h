@@ -7,10 +7,11 @@
 #include <optional>
 #include <utility>
 
+#include "io/runtime.h"
 #include "protocol/peer.pb.h"
 #include "recovery/copy_schedule.h"
-#include "recovery/disk_queue.h"
 #include "replication/replica.h"
+#include "scheduling/copy_queue.h"
 
 namespace bulkhead {
 
@@ -26,15 +27,14 @@ class ChunkSender final : public WriteObserver {
   };
 
   // `on_readable` runs when take_piece() may have something new.
-  ChunkSender(Store& store, PairId pair_id, Callback on_readable);
+  ChunkSender(Runtime& runtime, Store& store, PairId pair_id, Callback on_readable);
   virtual ~ChunkSender() = default;
 
   void observe_write(ByteRange range) override;
   [[nodiscard]] CopySchedule& get_schedule() { return schedule_; }
 
-  // Queues reads until about `byte_limit` bytes are waiting to be taken. `queue` outlives the
-  // store's completions.
-  void read_ahead(std::uint64_t byte_limit, DiskQueue& queue);
+  // Queues reads until about `byte_limit` bytes are waiting to be taken.
+  void read_ahead(std::uint64_t byte_limit, CopyQueue& queue);
   // The next message, in the order in which the candidate must apply them.
   std::optional<Piece> take_piece(std::uint64_t size_limit);
   // A message that only raises the watermark, if everything is sent and it trails the commits.
@@ -61,13 +61,14 @@ class ChunkSender final : public WriteObserver {
     std::optional<ReadResult> content;
   };
 
-  bool start_read(const std::shared_ptr<ChunkRead>& read, DiskQueue& queue);
+  void start_read(const std::shared_ptr<ChunkRead>& read, IoTicket ticket);
   static void skip_zero_blocks(ChunkRead& read);
   void add_payload(ChunkRead& read, std::uint64_t size_limit, Piece& piece);
   void set_progress(Watermarks::Span progress, Piece& piece);
   [[nodiscard]] Sequence find_max_sequence(const ChunkRead& read) const;
   [[nodiscard]] bool is_version_exact(const ChunkRead& read) const;
 
+  Runtime& runtime_;
   Store& store_;
   PairId pair_id_;
   Callback on_readable_;

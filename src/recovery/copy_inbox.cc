@@ -7,8 +7,9 @@ void CopyInbox::add_message(NodeId sender, const pb::PeerMessage& message, Buffe
   Slot& slot = queues_[PairId(message.volume_id())].emplace_back(
       Slot{.entry = {sender, message, std::move(payload)}, .is_ready = !is_chunk});
   if (!is_chunk) return deliver_messages(PairId(message.volume_id()));
-  DiskQueue& queue = write_queues_.select_queue(message.copy_data().is_background());
-  queue.submit_operation(kChunkSize, [this, &slot, &queue] { return stage_chunk(slot, queue); });
+  CopyQueue& queue = write_queues_.select_queue(message.copy_data().is_background());
+  queue.submit_operation(kChunkSize, runtime_.get_time(),
+                         [this, &slot](IoTicket ticket) { stage_chunk(slot, std::move(ticket)); });
 }
 
 void CopyInbox::drop_messages(NodeId sender) {
@@ -17,19 +18,19 @@ void CopyInbox::drop_messages(NodeId sender) {
   }
 }
 
-bool CopyInbox::stage_chunk(Slot& slot, DiskQueue& queue) {
+void CopyInbox::stage_chunk(Slot& slot, IoTicket ticket) {
   const auto finish_slot = [this, &slot] {
     slot.is_ready = true;
     deliver_messages(PairId(slot.entry.message.volume_id()));
   };
-  const auto handle_staged = [&slot, &queue, finish_slot](StagedChunk chunk) {
+  auto handle_staged = [this, &slot, finish_slot,
+                        ticket = std::move(ticket)](StagedChunk chunk) mutable {
+    ticket.finish(runtime_.get_time());
     slot.entry.staged_chunk = std::move(chunk);
     finish_slot();
-    queue.finish_operation(kChunkSize);
   };
-  const bool is_staging = !slot.is_dropped && store_.stage_chunk(slot.entry.payload, handle_staged);
-  if (!is_staging) finish_slot();
-  return is_staging;
+  if (slot.is_dropped || !store_.stage_chunk(slot.entry.payload, std::move(handle_staged)))
+    finish_slot();
 }
 
 void CopyInbox::deliver_messages(PairId id) {

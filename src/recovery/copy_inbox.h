@@ -5,7 +5,8 @@
 #include <optional>
 
 #include "protocol/peer.pb.h"
-#include "recovery/disk_queue.h"
+#include "scheduling/copy_queue.h"
+#include "storage/store.h"
 
 namespace bulkhead {
 
@@ -22,8 +23,12 @@ class CopyInbox {
     std::optional<StagedChunk> staged_chunk;
   };
 
-  CopyInbox(Store& store, absl::AnyInvocable<void(Entry&)> handle_entry)
-      : store_(store), handle_entry_(std::move(handle_entry)) {}
+  CopyInbox(Runtime& runtime, Store& store, IoScheduler& scheduler,
+            absl::AnyInvocable<void(Entry&)> handle_entry)
+      : runtime_(runtime),
+        store_(store),
+        handle_entry_(std::move(handle_entry)),
+        write_queues_(scheduler, IoKind::kWrite) {}
 
   void add_message(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   // As if they had been lost with the sender's connection.
@@ -36,14 +41,15 @@ class CopyInbox {
     bool is_dropped = false;
   };
 
-  bool stage_chunk(Slot& slot, DiskQueue& queue);
+  void stage_chunk(Slot& slot, IoTicket ticket);
   void deliver_messages(PairId id);
 
+  Runtime& runtime_;
   Store& store_;
   absl::AnyInvocable<void(Entry&)> handle_entry_;
   // Bounded by the sources' windows. A deque does not move its elements.
   std::map<PairId, std::deque<Slot>> queues_;
-  DiskQueues write_queues_{.urgent = DiskQueue(8)};
+  CopyQueues write_queues_;
 };
 
 }  // namespace bulkhead

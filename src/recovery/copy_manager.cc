@@ -12,7 +12,8 @@ constexpr Duration kCutoverTimeout = std::chrono::seconds(10);
 }  // namespace
 
 CopyManager::CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-                         const Lease& lease, std::uint64_t mtu, Handlers handlers)
+                         const Lease& lease, IoScheduler& scheduler, std::uint64_t mtu,
+                         Handlers handlers)
     : context_{.runtime = runtime,
                .store = store,
                .replicas = replicas,
@@ -23,7 +24,8 @@ CopyManager::CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas,
                    [this](PairId id) {
                      context_.replicas.notify_change(id);
                      handlers_.on_report_change();
-                   }},
+                   },
+               .read_queues = {scheduler, IoKind::kRead}},
       handlers_(std::move(handlers)),
       proposal_timer_(runtime) {}
 

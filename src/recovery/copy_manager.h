@@ -16,7 +16,7 @@ class CopyManager {
   };
 
   CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-              const Lease& lease, std::uint64_t mtu, Handlers handlers);
+              const Lease& lease, IoScheduler& scheduler, std::uint64_t mtu, Handlers handlers);
 
   void apply_grants(const pb::Grants& grants, Time expires_at);
   void update_replica(PairId id);

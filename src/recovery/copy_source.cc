@@ -212,7 +212,8 @@ void CopySource::begin_copy(Replica& replica) {
   copy_id_ = context_.runtime.get_random();
   begun_size_ = replica.get_stored().size;
   is_begun_as_standby_ = grant_.purpose() == pb::CopyGrant::STANDBY;
-  sender_ = std::make_unique<ChunkSender>(context_.store, pair_id_, [this] { schedule_step(); });
+  sender_ = std::make_unique<ChunkSender>(context_.runtime, context_.store, pair_id_,
+                                          [this] { schedule_step(); });
   replica.add_write_observer(sender_.get());
   pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
   pb::BeginCopy& begin = *message.mutable_begin_copy();

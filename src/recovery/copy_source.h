@@ -23,7 +23,7 @@ struct CopyContext {
   // A copy has reached a state that placement or the controller should hear of.
   absl::AnyInvocable<void(PairId)> on_state_change;
   std::uint64_t copied_bytes = 0;
-  DiskQueues read_queues{.urgent = DiskQueue(16)};
+  CopyQueues read_queues;
 };
 
 // Copies one replica to one candidate at the granted rate, seals the epoch, and has the candidate

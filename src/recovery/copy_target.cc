@@ -23,7 +23,7 @@ constexpr Duration kProbeInterval = std::chrono::seconds(10);
 }  // namespace
 
 CopyTarget::CopyTarget(Runtime& runtime, Store& store, ReplicaTable& replicas,
-                       InboundPeers& inbound,
+                       InboundPeers& inbound, IoScheduler& scheduler,
                        absl::AnyInvocable<void(const std::vector<PairId>&)> query_configs,
                        absl::AnyInvocable<void(const pb::Proposal&)> send_proposal)
     : runtime_(runtime),
@@ -32,7 +32,7 @@ CopyTarget::CopyTarget(Runtime& runtime, Store& store, ReplicaTable& replicas,
       inbound_(inbound),
       query_configs_(std::move(query_configs)),
       send_proposal_(std::move(send_proposal)),
-      inbox_(store, [this](CopyInbox::Entry& entry) { apply_message(entry); }),
+      inbox_(runtime, store, scheduler, [this](CopyInbox::Entry& entry) { apply_message(entry); }),
       reclaim_timer_(runtime) {}
 
 void CopyTarget::handle_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {

@@ -18,6 +18,7 @@ class CopyTarget {
  public:
   // `query_configs` asks the controller for the present configs of volumes.
   CopyTarget(Runtime& runtime, Store& store, ReplicaTable& replicas, InboundPeers& inbound,
+             IoScheduler& scheduler,
              absl::AnyInvocable<void(const std::vector<PairId>&)> query_configs,
              absl::AnyInvocable<void(const pb::Proposal&)> send_proposal);
 

@@ -29,14 +29,16 @@ bool needs_audit(const Replica* replica) {
 }  // namespace
 
 Scrubber::Scrubber(Runtime& runtime, Store& store, ReplicaTable& replicas, Repairer& repairer,
-                   Options options, CandidateHandler on_bad_candidate)
+                   IoScheduler& scheduler, Options options, CandidateHandler on_bad_candidate)
     : runtime_(runtime),
       store_(store),
       replicas_(replicas),
       repairer_(repairer),
+      flow_(scheduler.open_flow(IoClass::kScrub)),
       options_(options),
       on_bad_candidate_(std::move(on_bad_candidate)),
       timer_(runtime) {
+  flow_->set_ready_handler(scope_.wrap([this](Time) { run_step(); }));
   // By then the node has loaded its replicas.
   timer_.start(Duration::zero(), [this] {
     load_state();
@@ -92,6 +94,7 @@ void Scrubber::schedule_step(Duration delay) {
 }
 
 void Scrubber::run_step() {
+  is_idle_ = false;
   const Time now = runtime_.get_time();
   if ((pass_ || audit_) && now - saved_at_ >= kSaveInterval) save_state();
   if (advance_audit()) return;
@@ -158,21 +161,28 @@ bool Scrubber::advance_walk(Walk& walk, const Replica& replica, std::uint64_t by
   }
   ByteRange& next = walk.ranges.front();
   const ByteRange range{next.offset, std::min(next.length, kChunkSize)};
+  const Time now = runtime_.get_time();
+  IoTicket ticket = flow_->try_start(IoKind::kRead, range.length, now);
+  if (!ticket) return true;
+  flow_->set_limits(0, bytes_per_second, Duration::zero(), now);
+  if (const Duration delay = flow_->charge_limits(range.length, now); delay > Duration::zero()) {
+    schedule_step(delay);
+    return true;
+  }
   next = {range.get_end(), next.length - range.length};
   if (next.length == 0) walk.ranges.pop_front();
   walk.offset = range.get_end();
-  const Duration delay =
-      from_seconds(static_cast<double>(range.length) / static_cast<double>(bytes_per_second));
-  store_.read(
-      id, range,
-      scope_.wrap([this, id, delay, instance = replica.get_instance()](const ReadResult& content) {
-        Replica* scrubbed = replicas_.find_replica(id);
-        if (scrubbed != nullptr && scrubbed->get_instance() == instance && is_scrubbed(*scrubbed) &&
-            !content.bad_blocks.empty()) {
-          handle_bad_blocks(*scrubbed, content.bad_blocks);
-        }
-        schedule_step(delay);
-      }));
+  store_.read(id, range,
+              scope_.wrap([this, id, ticket = std::move(ticket),
+                           instance = replica.get_instance()](const ReadResult& content) mutable {
+                ticket.finish(runtime_.get_time());
+                Replica* scrubbed = replicas_.find_replica(id);
+                if (scrubbed != nullptr && scrubbed->get_instance() == instance &&
+                    is_scrubbed(*scrubbed) && !content.bad_blocks.empty()) {
+                  handle_bad_blocks(*scrubbed, content.bad_blocks);
+                }
+                schedule_step(Duration::zero());
+              }));
   return true;
 }
 

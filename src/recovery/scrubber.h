@@ -22,7 +22,7 @@ class Scrubber {
 
   // `on_bad_candidate` receives the offsets of an incomplete candidate's bad blocks.
   Scrubber(Runtime& runtime, Store& store, ReplicaTable& replicas, Repairer& repairer,
-           Options options, CandidateHandler on_bad_candidate);
+           IoScheduler& scheduler, Options options, CandidateHandler on_bad_candidate);
 
   void update_replica(PairId id);
 
@@ -50,6 +50,7 @@ class Scrubber {
   Store& store_;
   ReplicaTable& replicas_;
   Repairer& repairer_;
+  std::shared_ptr<IoFlow> flow_;
   Options options_;
   CandidateHandler on_bad_candidate_;
 

@@ -1,2 +1,2 @@
-bulkhead_add_component(replication DEPENDS bulkhead_storage bulkhead_transport
+bulkhead_add_component(replication DEPENDS bulkhead_scheduling bulkhead_storage bulkhead_transport
                        TEST_DEPENDS bulkhead_sim)

@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "common/callback_scope.h"
-#include "common/token_bucket.h"
 #include "protocol/node_state.pb.h"
 #include "replication/disposal.h"
 #include "replication/watermarks.h"
+#include "scheduling/io_scheduler.h"
 #include "storage/store.h"
 #include "transport/peer_link.h"
 
@@ -60,7 +60,6 @@ struct StreamProgress {
   std::uint64_t writer_number = 0;
   std::uint64_t writer_confirmation = 0;
   bool is_writer_durable = false;
-  bool has_mirror_light_neighbor = false;
   // One write that the mirror has not acknowledged, sampled to measure its speed.
   Sequence sampled_sequence;
   Time sampled_at;
@@ -78,9 +77,7 @@ struct ReplicaLoad {
   std::uint64_t reading_bytes = 0;  // Of the sessions' reads that the store has not completed.
   std::uint64_t session_count = 0;
   std::uint64_t write_count = 0;
-  TokenBucket operation_bucket;
-  TokenBucket byte_bucket;
-  Time hot_until;  // See NeighborGuard.
+  std::shared_ptr<IoFlow> flow;  // Null until Replicator::get_flow().
   bool is_in_flush_batch = false;
   bool is_replicating = false;
 };

@@ -16,14 +16,22 @@ bool is_attachment_current(const Replica& replica, std::uint64_t attachment_numb
 }  // namespace
 
 Replicator::Replicator(Runtime& runtime, Store& store, ReplicaTable& replicas,
-                       InboundPeers& inbound, absl::AnyInvocable<void(Replica&)> on_progress)
+                       InboundPeers& inbound, IoScheduler& scheduler,
+                       absl::AnyInvocable<void(Replica&)> on_progress)
     : runtime_(runtime),
       store_(store),
       replicas_(replicas),
       inbound_(inbound),
+      scheduler_(scheduler),
       on_progress_(std::move(on_progress)),
       flush_timer_(runtime),
       activity_timer_(runtime) {}
+
+const std::shared_ptr<IoFlow>& Replicator::get_flow(Replica& replica) {
+  std::shared_ptr<IoFlow>& flow = replica.get_load().flow;
+  if (!flow) flow = scheduler_.open_flow(IoClass::kTenant, replica.get_config().tenant());
+  return flow;
+}
 
 bool Replicator::can_submit_write(const Replica& replica) {
   return replica.is_paired() && replica.get_link()->get_state() == PeerLink::State::kUp &&
@@ -41,6 +49,7 @@ Sequence Replicator::submit_write(Replica& replica, ByteRange range, Buffer data
   write.set_length(range.length);
   write.set_committed_sequence(replica.get_stored().committed_sequence);
   write.set_attachment_number(replica.get_config().attachment_number());
+  write.set_is_hot(!get_flow(replica)->is_light(runtime_.get_time()));
   replica.get_progress().announced_sequence = Sequence(write.committed_sequence());
   send_to_mirror(replica, message, data);
   replicas_.append_write(replica, range, std::move(data));
@@ -142,9 +151,8 @@ void Replicator::handle_primary_message(const pb::PeerMessage& message, Buffer p
     const pb::ReplicatedWrite& write = message.write();
     if (!is_next_write(*replica, write, payload)) return replicas_.unpair_replica(*replica);
     replicas_.commit_writes(*replica, Sequence(write.committed_sequence()));
-    const std::size_t write_count = replica->get_stored().uncommitted_writes.size() + 1;
-    neighbor_guard_.record_request(replica->get_id(), {write_count, write_count * payload.size()},
-                                   replica->get_load().hot_until, runtime_.get_time());
+    unflushed_tickets_.push_back(get_flow(*replica)->start_mirrored_write(
+        payload.size(), write.is_hot(), runtime_.get_time()));
     replicas_.append_write(*replica, {write.offset(), write.length()}, std::move(payload));
     if (is_bug_injected("acknowledge_before_mirror_flush")) {
       return handle_durable(*replica, Sequence(write.sequence()));
@@ -173,7 +181,7 @@ void Replicator::handle_mirror_message(const pb::PeerMessage& message) {
     on_progress_(*replica);
   } else {
     replica->get_progress().mirror_durable_sequence = Sequence(message.durable_sequence());
-    replica->get_progress().has_mirror_light_neighbor = message.has_light_neighbor();
+    if (message.constrains_tenant()) get_flow(*replica)->constrain_tenant(runtime_.get_time());
     advance_commit(*replica);
   }
 }
@@ -200,12 +208,13 @@ void Replicator::flush_batch() {
     entries.push_back({id, replica->get_pairing_id(), replica->get_stored().last_sequence});
   }
   unflushed_ids_.clear();
-  store_.flush([this, entries = std::move(entries)] {
-    for (const Entry& entry : entries) {
-      Replica* replica = replicas_.find_pairing(entry.id, entry.pairing_id);
-      if (replica != nullptr && replica->is_paired()) handle_durable(*replica, entry.sequence);
-    }
-  });
+  store_.flush(
+      [this, entries = std::move(entries), tickets = std::exchange(unflushed_tickets_, {})] {
+        for (const Entry& entry : entries) {
+          Replica* replica = replicas_.find_pairing(entry.id, entry.pairing_id);
+          if (replica != nullptr && replica->is_paired()) handle_durable(*replica, entry.sequence);
+        }
+      });
 }
 
 void Replicator::handle_durable(Replica& replica, Sequence sequence) {
@@ -215,8 +224,7 @@ void Replicator::handle_durable(Replica& replica, Sequence sequence) {
   }
   pb::PeerMessage message = make_peer_message(replica.get_id(), replica.get_pairing_id());
   message.set_durable_sequence(sequence);
-  message.set_has_light_neighbor(
-      neighbor_guard_.has_light_neighbor(replica.get_id(), runtime_.get_time()));
+  message.set_constrains_tenant(get_flow(replica)->should_constrain_primary(runtime_.get_time()));
   send_to_primary(replica, message);
 }
 

@@ -3,7 +3,6 @@
 #include <optional>
 #include <vector>
 
-#include "replication/neighbor_guard.h"
 #include "replication/replica_table.h"
 #include "transport/inbound_peers.h"
 
@@ -16,7 +15,7 @@ class Replicator {
   // `on_progress` runs when a primary's committed sequence or received confirmation has advanced,
   // or its writer has been recorded.
   Replicator(Runtime& runtime, Store& store, ReplicaTable& replicas, InboundPeers& inbound,
-             absl::AnyInvocable<void(Replica&)> on_progress);
+             IoScheduler& scheduler, absl::AnyInvocable<void(Replica&)> on_progress);
 
   // False also while the mirror is late: what is not logged meanwhile needs no catch-up.
   [[nodiscard]] static bool can_submit_write(const Replica& replica);
@@ -29,7 +28,7 @@ class Replicator {
   // disk, which must precede that writer's writes. Call it again after `on_progress`.
   bool record_writer(Replica& replica, std::uint64_t writer_id);
 
-  [[nodiscard]] NeighborGuard& get_neighbor_guard() { return neighbor_guard_; }
+  const std::shared_ptr<IoFlow>& get_flow(Replica& replica);
 
   void handle_primary_message(const pb::PeerMessage& message, Buffer payload);
   void handle_mirror_message(const pb::PeerMessage& message);
@@ -51,8 +50,9 @@ class Replicator {
   Store& store_;
   ReplicaTable& replicas_;
   InboundPeers& inbound_;
+  IoScheduler& scheduler_;
   absl::AnyInvocable<void(Replica&)> on_progress_;
-  NeighborGuard neighbor_guard_;
+  std::vector<IoTicket> unflushed_tickets_;  // Of mirrored writes.
   std::vector<PairId> unflushed_ids_;
   std::vector<PairId> active_ids_;
   Timer flush_timer_;

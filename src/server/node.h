@@ -16,6 +16,7 @@
 #include "replication/replicator.h"
 #include "server/client_service.h"
 #include "server/controller_session.h"
+#include "server/io_dispatcher.h"
 #include "server/placement_session.h"
 #include "server/rejoin_allowance.h"
 #include "server/relay_manager.h"
@@ -88,6 +89,7 @@ class Node {
   Lease lease_;
   RejoinAllowance rejoin_allowance_;
   WriteGate write_gate_;
+  IoDispatcher io_dispatcher_{runtime_};
 
   PeerLinks peer_links_;
   PeerLinks recovery_links_;

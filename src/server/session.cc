@@ -12,19 +12,7 @@ namespace {
 constexpr std::size_t kMaxOutstandingCount = 1024;
 constexpr std::uint64_t kMaxOutstandingBytes = 32 * kMiB;
 // An idle volume saves up this much of its I/O limits.
-constexpr double kBurstSeconds = 1;
-
-void set_limit(TokenBucket& bucket, std::uint64_t limit, Time now) {
-  bucket.set_rate(static_cast<double>(limit), static_cast<double>(limit) * kBurstSeconds, now);
-}
-
-Duration get_limit_delay(const TokenBucket& bucket, Time now) {
-  return bucket.get_rate() > 0 ? bucket.get_delay(now) : Duration::zero();
-}
-
-void charge_limit(TokenBucket& bucket, std::uint64_t amount, Time now) {
-  if (bucket.get_rate() > 0) bucket.consume(static_cast<double>(amount), now);
-}
+constexpr Duration kLimitBurst = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -41,6 +29,7 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
       attachment_number_(replica.get_config().attachment_number()),
       config_version_(replica.get_config().version()),
       inherited_sequence_(replica.get_stored().last_sequence),
+      flow_(context.replicator.get_flow(replica)),
       prover_(context.runtime, context.proofs,
               [this] {
                 if (Replica* current = find_replica()) advance(*current);
@@ -52,7 +41,16 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
                  "pair {:016x}: attachment_number={} acknowledged_sequence={}", pair_id_,
                  open.attachment_number(), open.acknowledged_sequence());
   ++replica.get_load().session_count;
+  flow_->set_ready_handler(scope_.wrap([this](Time) {
+    if (Replica* current = find_replica()) advance(*current);
+  }));
   update_config(replica);
+}
+
+Session::~Session() {
+  flow_->set_demand(0, 0, context_.runtime.get_time());
+  // The change lets ClientService clear the replica's writer.
+  context_.replicas.notify_change(pair_id_);
 }
 
 Replica* Session::find_replica() const {
@@ -68,9 +66,8 @@ Replica* Session::find_replica() const {
 
 void Session::update_config(Replica& replica) {
   const pb::VolumeConfig& config = replica.get_config();
-  const Time now = context_.runtime.get_time();
-  set_limit(replica.get_load().operation_bucket, config.limits().iops(), now);
-  set_limit(replica.get_load().byte_bucket, config.limits().bytes_per_second(), now);
+  flow_->set_limits(config.limits().iops(), config.limits().bytes_per_second(), kLimitBurst,
+                    context_.runtime.get_time());
   if (std::exchange(config_version_, config.version()) == config.version()) return;
   pb::ServerMessage message = make_message(0);
   *message.mutable_config_changed()->mutable_config() = config;
@@ -100,134 +97,125 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
                       "more than {} requests or {} bytes are outstanding", kMaxOutstandingCount,
                       kMaxOutstandingBytes);
   }
-  context_.replicator.get_neighbor_guard().record_request(
-      pair_id_, {outstanding_count_, outstanding_bytes_}, replica.get_load().hot_until,
-      request.arrived_at);
+  const Time now = request.arrived_at;
+  outstanding_work_size_ += request.get_work_size();
+  flow_->set_demand(outstanding_count_, outstanding_work_size_, now);
   // Placement serves the volumes with a waiting writer first.
   if (replica.is_degraded() && request.is_write() && !get_writer_arrival(replica)) {
     context_.replicas.notify_change(pair_id_);
   }
   throttled_requests_.push_back(std::move(request));
-  start_requests(replica);
+  start_requests(replica, now);
   return {};
 }
 
-bool Session::has_light_neighbor(const Replica& replica, const Request& request, Time now) const {
-  return context_.replicator.get_neighbor_guard().has_light_neighbor(pair_id_, now) ||
-         (request.is_write() && replica.get_progress().has_mirror_light_neighbor);
-}
-
-bool Session::fits_window(const Replica& replica, const Request& request, Time now) const {
-  const auto started = request.is_write()
-                           ? NeighborGuard::Load{sequenced_writes_.size(), sequenced_bytes_}
-                           : NeighborGuard::Load{reading_count_, replica.get_load().reading_bytes};
-  return !has_light_neighbor(replica, request, now) ||
-         NeighborGuard::fits_window(started, request.arrived_at, now);
-}
-
-// A neighbor's write waits for all that precedes it in the log, so beside a light neighbor a large
-// write enters the log one chunk at a time.
-Session::Request Session::take_next_write(const Replica& replica, Time now) {
-  Request& next = unsequenced_writes_.front();
-  if (next.data.size() <= kChunkSize || !has_light_neighbor(replica, next, now)) {
-    Request write = std::move(next);
-    unsequenced_writes_.pop_front();
-    return write;
-  }
-  const std::uint64_t offset = next.range.offset + next.split_length;
-  const std::uint64_t length = kChunkSize - offset % kChunkSize;
-  Request piece{.kind = next.kind,
-                .range = {offset, length},
-                .data = next.data.slice(0, length),
-                .arrived_at = next.arrived_at,
-                .is_piece = true};
-  next.data.remove_prefix(length);
-  next.split_length += length;
-  return piece;
-}
-
-void Session::admit_requests(Replica& replica) {
+void Session::admit_requests(Replica& replica, Time now) {
   while (!throttled_requests_.empty()) {
     Request& next = throttled_requests_.front();
-    // Only the reads of ended sessions can cause this.
-    if (!next.is_write() &&
-        replica.get_load().reading_bytes + next.get_transfer_size() > kMaxOutstandingBytes)
-      return;
-    if (!next.is_write() && reading_count_ > 0 &&
-        !fits_window(replica, next, context_.runtime.get_time())) {
-      return;
-    }
-    if (replica.get_load().operation_bucket.get_rate() > 0 ||
-        replica.get_load().byte_bucket.get_rate() > 0) {
-      const Time now = context_.runtime.get_time();
-      const Duration delay = std::max(get_limit_delay(replica.get_load().operation_bucket, now),
-                                      get_limit_delay(replica.get_load().byte_bucket, now));
-      if (delay > Duration::zero()) {
-        return throttle_timer_.start(delay, [this] {
-          if (Replica* current = find_replica()) advance(*current);
-        });
-      }
-      charge_limit(replica.get_load().operation_bucket, 1, now);
-      charge_limit(replica.get_load().byte_bucket, next.get_transfer_size(), now);
+    if (const Duration delay = flow_->charge_limits(next.get_transfer_size(), now);
+        delay > Duration::zero()) {
+      return throttle_timer_.start(delay, [this] {
+        if (Replica* current = find_replica()) advance(*current);
+      });
     }
     has_submitted_write_ |= next.is_write() || next.is_base_read;
     if (next.is_write()) {
       next.challenge = prover_.start_write(replica);
       unsequenced_writes_.push_back(std::move(next));
     } else {
-      start_read(replica, std::move(next));
+      unstarted_reads_.push_back(std::move(next));
     }
     throttled_requests_.pop_front();
   }
 }
 
+void Session::start_admitted_reads(Replica& replica, Time now) {
+  for (; !unstarted_reads_.empty(); unstarted_reads_.pop_front()) {
+    Request& next = unstarted_reads_.front();
+    if (!can_start_read(replica, next)) {
+      deferred_reads_.push_back(std::move(next));
+      context_.replicas.notify_change(pair_id_);
+      continue;
+    }
+    // Only the reads of ended sessions can cause this.
+    if (replica.get_load().reading_bytes + next.get_transfer_size() > kMaxOutstandingBytes) return;
+    IoTicket ticket = flow_->try_start(IoKind::kRead, next.get_work_size(), now);
+    if (!ticket) return;
+    start_read(replica, std::move(next), std::move(ticket));
+  }
+}
+
+// A neighbor's write waits for all that precedes it in the log, so a constrained volume's large
+// write enters the log one chunk at a time.
+bool Session::try_sequence_write(Replica& replica, Time now) {
+  Request& next = unsequenced_writes_.front();
+  const bool is_split = next.data.size() > kChunkSize && flow_->is_constrained(now);
+  const std::uint64_t offset = next.range.offset + next.split_length;
+  const ByteRange range{
+      offset, is_split ? kChunkSize - offset % kChunkSize : next.range.length - next.split_length};
+  IoTicket ticket = flow_->try_start(IoKind::kWrite,
+                                     next.data.empty() ? next.get_work_size() : range.length, now);
+  if (!ticket) return false;
+  if (is_split) {
+    sequenced_writes_.push_back({.kind = next.kind,
+                                 .range = range,
+                                 .data = next.data.slice(0, range.length),
+                                 .arrived_at = next.arrived_at,
+                                 .is_piece = true});
+    next.data.remove_prefix(range.length);
+    next.split_length += range.length;
+  } else {
+    sequenced_writes_.push_back(std::move(next));
+    unsequenced_writes_.pop_front();
+  }
+  Request& write = sequenced_writes_.back();
+  write.ticket = std::move(ticket);
+  write.sequence = context_.replicator.submit_write(replica, range, std::exchange(write.data, {}));
+  return true;
+}
+
 void Session::advance(Replica& replica) {
-  start_requests(replica);
+  start_requests(replica, context_.runtime.get_time());
   prover_.request_confirmation(replica);
   if (unproven_reads_.empty()) return;
   const Time now = context_.runtime.get_time();
   unproven_reads_.remove_if([&](Request& read) { return try_reply_to_read(replica, read, now); });
 }
 
-void Session::start_requests(Replica& replica) {
+void Session::start_requests(Replica& replica, Time now) {
   BULKHEAD_CHECK(replica.is_primary() && replica.get_instance() == instance_ &&
                      replica.get_session_generation() == generation_,
                  "pair {:016x}: session {} has ended", pair_id_, id_);
-  admit_requests(replica);
+  admit_requests(replica, now);
   deferred_reads_.remove_if([&](Request& read) {
     if (!can_start_read(replica, read)) return false;
-    start_read(replica, std::move(read));
+    unstarted_reads_.push_back(std::move(read));
     return true;
   });
+  start_admitted_reads(replica, now);
   while (!sequenced_writes_.empty() &&
          sequenced_writes_.front().sequence <= replica.get_stored().committed_sequence) {
     Request& write = sequenced_writes_.front();
-    sequenced_bytes_ -= write.get_transfer_size() - write.split_length;
+    write.ticket.finish(now);
     write.reply.emplace().set_sequence(write.sequence);
-    if (!write.is_piece) send_reply(write);
+    if (!write.is_piece) send_reply(write, now);
     sequenced_writes_.pop_front();
   }
   if (replica.get_writable_size() < replica.get_config().size_bytes() || !oversized_writes_.empty())
     sort_oversized_writes(replica);
   const bool is_writer_established = establish_writer(replica);
   if (unsequenced_writes_.empty()) return;
-  const Time now = context_.runtime.get_time();
+  now = context_.runtime.get_time();  // A lease must be checked against the present.
   // A write needs proof too: once it is logged, a rejoin applies it even if its client is fenced.
   // It follows the commit of earlier sessions' writes, so that those cannot pile up in memory.
   while (!unsequenced_writes_.empty() && is_writer_established &&
          Replicator::can_submit_write(replica) &&
          replica.get_stored().committed_sequence >= inherited_sequence_ &&
-         fits_window(replica, unsequenced_writes_.front(), now) &&
          prover_.check_write(replica, unsequenced_writes_.front().challenge, now)) {
     BULKHEAD_CHECK(replica.get_record().writer_id() == writer_id_ && replica.has_every_write() &&
                        !claim_.is_superseded(replica),
                    "pair {:016x}: writer {:016x} is not the recorded one", pair_id_, writer_id_);
-    Request& write = sequenced_writes_.emplace_back(take_next_write(replica, now));
-    sequenced_bytes_ += write.data.size();
-    const ByteRange range{write.range.offset + write.split_length,
-                          write.range.length - write.split_length};
-    write.sequence =
-        context_.replicator.submit_write(replica, range, std::exchange(write.data, {}));
+    if (!try_sequence_write(replica, now)) return;
   }
 }
 
@@ -269,17 +257,15 @@ bool Session::can_start_read(const Replica& replica, const Request& request) con
          (!request.is_base_read || (replica.has_every_write() && claim_.is_accepted()));
 }
 
-void Session::start_read(Replica& replica, Request request) {
-  if (!can_start_read(replica, request)) {
-    deferred_reads_.push_back(std::move(request));
-    return context_.replicas.notify_change(pair_id_);
-  }
+void Session::start_read(Replica& replica, Request request, IoTicket ticket) {
   request.challenge = prover_.start_read(replica, context_.runtime.get_time());
   if (request.kind == pb::IoRequest::BLOCK_STATUS) {
     const ByteRange range = request.range;
     return context_.store.list_changes(
         pair_id_, Sequence(), range,
-        scope_.wrap([this, request = std::move(request)](const ChangePage& page) mutable {
+        scope_.wrap([this, request = std::move(request),
+                     ticket = std::move(ticket)](const ChangePage& page) mutable {
+          ticket.finish(context_.runtime.get_time());
           describe_blocks(std::move(request), page);
         }));
   }
@@ -289,28 +275,27 @@ void Session::start_read(Replica& replica, Request request) {
     return repair_and_reread(replica, std::move(request), offsets);
   }
   replica.get_load().reading_bytes += range.length;
-  ++reading_count_;
   auto on_content = scope_.wrap([this, request = std::move(request)](ReadResult content) mutable {
     handle_content(std::move(request), std::move(content));
   });
   context_.store.read(
       pair_id_, range,
-      replica.get_scope().wrap([&replicas = context_.replicas, &replica, range,
+      replica.get_scope().wrap([&context = context_, &replica, range, ticket = std::move(ticket),
                                 session_number = replica.get_load().session_count,
                                 on_content = std::move(on_content)](ReadResult content) mutable {
+        ticket.finish(context.runtime.get_time());
         replica.get_load().reading_bytes -= range.length;
         // A later session may be waiting for these bytes.
         if (session_number != replica.get_load().session_count)
-          replicas.notify_change(replica.get_id());
+          context.replicas.notify_change(replica.get_id());
         on_content(std::move(content));
       }));
 }
 
 void Session::handle_content(Request request, ReadResult content) {
-  --reading_count_;
   Replica* replica = find_replica();
   if (replica == nullptr) return;
-  if (!throttled_requests_.empty()) start_requests(*replica);
+  if (!unstarted_reads_.empty()) start_admitted_reads(*replica, context_.runtime.get_time());
   if (!content.bad_blocks.empty()) {
     return repair_and_reread(*replica, std::move(request), content.bad_blocks);
   }
@@ -327,7 +312,10 @@ void Session::repair_and_reread(Replica& replica, Request request,
       scope_.wrap([this, offset, request = std::move(request)](bool is_readable) mutable {
         Replica* current = find_replica();
         if (current == nullptr) return;
-        if (is_readable) return start_read(*current, std::move(request));
+        if (is_readable) {
+          unstarted_reads_.push_back(std::move(request));
+          return start_admitted_reads(*current, context_.runtime.get_time());
+        }
         *request.reply.emplace().mutable_error() = to_wire_error(make_error(
             StatusCode::kDataLoss, "the block at offset {} is bad on both replicas", offset));
         finish_read(*current, std::move(request));
@@ -371,11 +359,11 @@ bool Session::try_reply_to_read(Replica& replica, Request& request, Time now) {
   if (replica.is_paired() && committed_sequence >= inherited_sequence_) {
     request.reply->set_sequence(committed_sequence);
   }
-  send_reply(request);
+  send_reply(request, now);
   return true;
 }
 
-void Session::send_reply(Request& request) {
+void Session::send_reply(Request& request, Time now) {
   BULKHEAD_CHECK(
       request.reply && outstanding_count_ > 0 && outstanding_bytes_ >= request.get_transfer_size(),
       "pair {:016x}: request {} is not outstanding", pair_id_, request.id);
@@ -384,6 +372,8 @@ void Session::send_reply(Request& request) {
   --outstanding_count_;
   if (request.is_write()) inherited_wait_since_.reset();
   outstanding_bytes_ -= request.get_transfer_size();
+  outstanding_work_size_ -= request.get_work_size();
+  flow_->set_demand(outstanding_count_, outstanding_work_size_, now);
   pb::ServerMessage message = make_message(request.id);
   *message.mutable_io() = std::move(*request.reply);
   connection_.send(message, std::move(request.data));

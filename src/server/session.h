@@ -40,8 +40,7 @@ class Session {
           std::uint64_t session_id, const pb::Open& open);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
-  // The change lets ClientService clear the replica's writer.
-  ~Session() { context_.replicas.notify_change(pair_id_); }
+  ~Session();
 
   // The replica, if it is still the primary, and the session's attachment and writer are current.
   [[nodiscard]] Replica* find_replica() const;
@@ -79,6 +78,7 @@ class Session {
     Sequence sequence;
     RoleProver::Challenge challenge;
     std::optional<pb::IoReply> reply;
+    IoTicket ticket;  // Of a write, from its sequencing to its commit.
 
     [[nodiscard]] bool is_write() const {
       return kind == pb::IoRequest::WRITE || kind == pb::IoRequest::WRITE_ZEROS;
@@ -86,28 +86,30 @@ class Session {
     [[nodiscard]] std::uint64_t get_transfer_size() const {
       return kind == pb::IoRequest::READ || kind == pb::IoRequest::WRITE ? range.length : 0;
     }
+    // The transfer that would take as long. Listing or zeroing visits each chunk of the range.
+    [[nodiscard]] std::uint64_t get_work_size() const {
+      return std::max(get_transfer_size(), std::min(range.length / kChunkSize * kKiB, kMaxIoSize));
+    }
   };
 
   // The part of advance() that a new request or a finished read can affect.
-  void start_requests(Replica& replica);
+  void start_requests(Replica& replica, Time now);
   [[nodiscard]] std::optional<Time> find_oldest_arrival(const Replica& replica) const;
-  void admit_requests(Replica& replica);
+  void admit_requests(Replica& replica, Time now);
   // Returns whether both members have recorded the client as the writer, and the client knows.
   bool establish_writer(Replica& replica);
-  [[nodiscard]] bool has_light_neighbor(const Replica& replica, const Request& request,
-                                        Time now) const;
-  [[nodiscard]] bool fits_window(const Replica& replica, const Request& request, Time now) const;
-  Request take_next_write(const Replica& replica, Time now);
+  void start_admitted_reads(Replica& replica, Time now);
+  bool try_sequence_write(Replica& replica, Time now);
   void sort_oversized_writes(const Replica& replica);
   [[nodiscard]] bool can_start_read(const Replica& replica, const Request& request) const;
-  void start_read(Replica& replica, Request request);
+  void start_read(Replica& replica, Request request, IoTicket ticket);
   void handle_content(Request request, ReadResult content);
   void repair_and_reread(Replica& replica, Request request,
                          const std::vector<std::uint64_t>& bad_blocks);
   void describe_blocks(Request request, const ChangePage& page);
   void finish_read(Replica& replica, Request request);
   bool try_reply_to_read(Replica& replica, Request& request, Time now);
-  void send_reply(Request& request);
+  void send_reply(Request& request, Time now);
   [[nodiscard]] pb::ServerMessage make_message(std::uint64_t request_id) const;
 
   SessionContext& context_;
@@ -124,6 +126,7 @@ class Session {
   Sequence inherited_sequence_;  // The last write of the earlier sessions.
 
   std::deque<Request> throttled_requests_;
+  std::deque<Request> unstarted_reads_;
   std::deque<Request> unsequenced_writes_;
   std::deque<Request> oversized_writes_;
   std::deque<Request> sequenced_writes_;
@@ -131,8 +134,8 @@ class Session {
   std::list<Request> deferred_reads_;
   std::size_t outstanding_count_ = 0;
   std::uint64_t outstanding_bytes_ = 0;
-  std::uint64_t sequenced_bytes_ = 0;
-  std::size_t reading_count_ = 0;
+  std::uint64_t outstanding_work_size_ = 0;
+  std::shared_ptr<IoFlow> flow_;
 
   std::optional<Time> inherited_wait_since_;  // Until a write is acknowledged.
   RoleProver prover_;

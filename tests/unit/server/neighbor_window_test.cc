@@ -20,11 +20,26 @@ class NeighborWindowTest : public testing::Test, public ScriptedZone {
     ASSERT_EQ(read_value(hot_volume_, {0, kBlockSize}), 'a');  // Caches the checksum page.
   }
 
-  void write_to_neighbor(std::size_t primary) {
-    config.set_volume_id(kVolumeId + 1);
-    commit_epoch(primary, 2, {primary, 2});
+  AttachedVolume& add_volume(std::size_t primary, std::size_t mirror) {
+    config.set_volume_id(config.volume_id() + 1);
+    config.set_size_bytes(kBurstCount * kBlockSize);
+    commit_epoch(primary, mirror, {primary, mirror});
     world.run_for(100ms);
-    ASSERT_TRUE(write_value(open_client(), {0, kBlockSize}, 'n'));
+    AttachedVolume& volume = open_client();
+    EXPECT_TRUE(write_value(volume, {0, kBlockSize}, 'n'));
+    return volume;
+  }
+
+  static PendingWrite start_burst(AttachedVolume& volume) {
+    PendingWrite last_write;
+    for (std::size_t index = 0; index < kBurstCount; ++index) {
+      last_write = start_write(volume, {index * kBlockSize, kBlockSize}, 'b');
+    }
+    return last_write;
+  }
+
+  void write_to_neighbor(std::size_t primary) {
+    add_volume(primary, 2);
     // The mirror's acknowledgement tells the primary of its neighbor.
     ASSERT_TRUE(write_value(hot_volume_, {0, kBlockSize}, 'a'));
     world.run_for(10ms);
@@ -33,10 +48,7 @@ class NeighborWindowTest : public testing::Test, public ScriptedZone {
   // Returns how many writes of a burst reach the log while the disk completes none.
   std::size_t count_logged_writes() {
     servers[0].medium->get_options().is_hung = true;
-    PendingWrite last_write;
-    for (std::size_t index = 0; index < kBurstCount; ++index) {
-      last_write = start_write(hot_volume_, {index * kBlockSize, kBlockSize}, 'b');
-    }
+    const PendingWrite last_write = start_burst(hot_volume_);
     world.run_for(10ms);
     const std::size_t count = find_replica(0)->get_stored().uncommitted_writes.size();
     servers[0].medium->get_options().is_hung = false;
@@ -59,6 +71,37 @@ TEST_F(NeighborWindowTest, LimitsWritesForANeighborOfThePrimary) {
 TEST_F(NeighborWindowTest, LimitsWritesForANeighborOfTheMirror) {
   write_to_neighbor(1);
   EXPECT_EQ(count_logged_writes(), kWindowCount);
+}
+
+TEST_F(NeighborWindowTest, ATenantsVolumesShareOneWindow) {
+  std::array<AttachedVolume*, 16> volumes{};
+  for (AttachedVolume*& volume : volumes) volume = &add_volume(0, 1);
+  config.set_tenant("neighbor");
+  write_to_neighbor(0);
+  servers[0].medium->get_options().is_hung = true;
+  for (AttachedVolume* volume : volumes) start_burst(*volume);
+  world.run_for(10ms);
+  std::size_t logged_count = 0;
+  for (const auto& [id, replica] : servers[0].shard->get_node()->get_replicas().get_replicas()) {
+    logged_count += replica.get_stored().uncommitted_writes.size();
+  }
+  // Until its fifth request, a volume counts as light.
+  EXPECT_LE(logged_count, 4 * volumes.size() + kWindowCount);
+}
+
+TEST_F(NeighborWindowTest, AVolumeWithAHungMirrorDoesNotKeepTheWindow) {
+  AttachedVolume& neighbor = add_volume(0, 1);
+  AttachedVolume& stalled_volume = add_volume(0, 2);
+  servers[2].medium->get_options().is_hung = true;
+  const PendingWrite stalled_write = start_burst(stalled_volume);
+  world.run_for(1ms);
+  const PendingWrite last_write = start_burst(hot_volume_);
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(write_value(neighbor, {0, kBlockSize}, 'n'));
+    world.run_for(10ms);
+  }
+  EXPECT_TRUE(last_write->has_value());
+  EXPECT_FALSE(stalled_write->has_value());
 }
 
 TEST_F(NeighborWindowTest, SplitsALargeWriteAtChunksAndRepliesAfterTheLast) {

@@ -1,0 +1,1 @@
+bulkhead_add_component(scheduling DEPENDS bulkhead_common)
