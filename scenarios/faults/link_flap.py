@@ -104,7 +104,13 @@ class LinkFlap(Scenario):
         result.add_check("volumes relayed before the heal", relayed_count, ">=", 1)
         result.measures["fault"] = {
             "write_stall": stalls, "direct_recovery_bytes": direct_bytes,
-            "relay_bytes": relay_bytes, "relayed_volume_count": relayed_count}
+            "relay_bytes": relay_bytes, "relayed_volume_count": relayed_count,
+            "longest_stalls": [
+                {"id": volume_id, "start_seconds": start - run.started_at, "seconds": seconds}
+                for seconds, start, volume_id in sorted(
+                    ((end - start, start, volume_id) for volume_id in affected_ids & run.writer_ids
+                     for start, end in run.volume_reports[volume_id]["write_stall"]["intervals"]),
+                    reverse=True)[:30]]}
 
     def _count_bytes(self, run: Run, start: float) -> tuple[int, int]:
         """Returns the recovery bytes between servers, and those between servers and clients."""

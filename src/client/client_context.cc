@@ -2,12 +2,14 @@
 
 namespace bulkhead {
 
-std::shared_ptr<NodeLink> ClientContext::get_link(const std::string& zone,
-                                                  const std::string& address, LinkPurpose purpose) {
+std::shared_ptr<NodeLink> ClientContext::get_link(const std::string& zone, const pb::Member& member,
+                                                  LinkPurpose purpose) {
+  const std::string& address =
+      purpose == LinkPurpose::kRelay ? member.recovery_address() : member.address();
   std::weak_ptr<NodeLink>& entry = links[{zone, address, purpose}];
   std::shared_ptr<NodeLink> link = entry.lock();
   if (link == nullptr) {
-    link = std::make_shared<NodeLink>(runtime, network, zone, address);
+    link = std::make_shared<NodeLink>(runtime, network, zone, address, member.address());
     entry = link;
   }
   return link;

@@ -21,7 +21,7 @@ struct ClientContext {
   // A relay never shares a link with requests, even if a node's two ports have been exchanged.
   enum class LinkPurpose { kRequests, kRelay };
 
-  std::shared_ptr<NodeLink> get_link(const std::string& zone, const std::string& address,
+  std::shared_ptr<NodeLink> get_link(const std::string& zone, const pb::Member& member,
                                      LinkPurpose purpose);
   VolumeLocator& get_locator(const std::string& zone, const std::vector<std::string>& controllers);
 

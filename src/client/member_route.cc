@@ -10,7 +10,7 @@ constexpr std::size_t kTakeoverPaddingSize = 10 * kKiB;  // More than a jumbo fr
 MemberRoute::MemberRoute(ClientContext& context, const std::string& zone, const pb::Member& member,
                          VolumeId volume_id, NodeLink::Subscriber& subscriber)
     : context_(context),
-      link_(context.get_link(zone, member.address(), ClientContext::LinkPurpose::kRequests)),
+      link_(context.get_link(zone, member, ClientContext::LinkPurpose::kRequests)),
       node_id_(NodeId(member.node_id())),
       server_name_(member.server_name()),
       address_(member.address()),

@@ -29,11 +29,13 @@ constexpr std::uint64_t kLongAttemptInterval = 16;
 
 }  // namespace
 
-NodeLink::NodeLink(Runtime& runtime, Network& network, std::string zone, std::string address)
+NodeLink::NodeLink(Runtime& runtime, Network& network, std::string zone, std::string address,
+                   std::string session_key)
     : runtime_(runtime),
       network_(network),
       zone_(std::move(zone)),
       address_(std::move(address)),
+      session_key_(std::move(session_key)),
       silence_timer_(runtime),
       silence_timeout_(kSilenceTimeout),
       backoff_(milliseconds(10), milliseconds(200)),
@@ -65,7 +67,8 @@ void NodeLink::connect() {
       network_.connect({.address = address_,
                         .role = Role::kServer,
                         .zone = zone_,
-                        .timeout = is_long_attempt ? kLongConnectTimeout : kConnectTimeout});
+                        .timeout = is_long_attempt ? kLongConnectTimeout : kConnectTimeout,
+                        .session_key = session_key_});
   connection_->set_handlers(
       {.on_frame = [this](const Frame& frame) { handle_frame(frame); },
        .on_closed = [this](const Status& status) { handle_failure(status); }});

@@ -27,7 +27,9 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
     ~Subscriber() = default;
   };
 
-  NodeLink(Runtime& runtime, Network& network, std::string zone, std::string address);
+  // See ConnectOptions for `session_key`.
+  NodeLink(Runtime& runtime, Network& network, std::string zone, std::string address,
+           std::string session_key);
 
   void subscribe(VolumeId volume_id, Subscriber& subscriber);
   void unsubscribe(VolumeId volume_id) { subscribers_.erase(volume_id); }
@@ -65,6 +67,7 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   Network& network_;
   std::string zone_;
   std::string address_;
+  std::string session_key_;
   std::map<VolumeId, Subscriber*> subscribers_;
   std::size_t waiter_count_ = 0;
 

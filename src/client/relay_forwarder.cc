@@ -19,10 +19,11 @@ void RelayForwarder::handle_request(const pb::VolumeConfig& config) {
   const std::string& primary_address = config.primary().recovery_address();
   const std::string& mirror_address = config.mirror().recovery_address();
   if (primary_address == mirror_address) return;
-  if (initiator_.address != primary_address || acceptor_.address != mirror_address) {
+  if (initiator_.member.recovery_address() != primary_address ||
+      acceptor_.member.recovery_address() != mirror_address) {
     release_links();
-    initiator_.address = primary_address;
-    acceptor_.address = mirror_address;
+    initiator_.member = config.primary();
+    acceptor_.member = config.mirror();
   }
   credentials_.set_attachment_number(config.attachment_number());
   credentials_.set_attachment_secret(config.attachment_secret());
@@ -58,7 +59,7 @@ void RelayForwarder::advance() {
 
 void RelayForwarder::connect_end(End& end) {
   if (end.link != nullptr) return;
-  end.link = context_.get_link(zone_, end.address, ClientContext::LinkPurpose::kRelay);
+  end.link = context_.get_link(zone_, end.member, ClientContext::LinkPurpose::kRelay);
   end.link->subscribe(volume_id_, *this);
   set_waiting(end, true);
 }

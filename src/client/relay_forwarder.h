@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <memory>
 
 #include "client/client_context.h"
@@ -22,7 +21,7 @@ class RelayForwarder final : private NodeLink::Subscriber {
 
  private:
   struct End {
-    std::string address;
+    pb::Member member;
     std::shared_ptr<NodeLink> link;
     bool is_waiting = false;  // For data from it, which shows that its link works.
   };

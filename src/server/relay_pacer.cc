@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "common/injected_bug.h"
 
@@ -45,18 +46,19 @@ void RelayPacer::charge_message(std::size_t size) {
   sampled_wire_bytes_ += kHopCount * pacer_.compute_wire_size(size);
 }
 
-std::uint64_t RelayPacer::get_demand() const { return std::ranges::max(samples_); }
-
 // A writer that the pacer limits shows no more demand than its rate. Asking for half as much again,
-// rounded up, doubles that rate with each sample.
+// rounded up, doubles that rate with each sample. A burst counts in full only while it waits: if
+// every node kept its peak, a tight budget would give the next burst only an equal share.
 void RelayPacer::sample_demand() {
-  const std::uint64_t bytes =
-      std::exchange(sampled_wire_bytes_, 0) * 3 / 2 + kHopCount * handlers_.get_backlog();
-  const std::uint64_t previous_demand = get_demand();
   sample_index_ = (sample_index_ + 1) % samples_.size();
-  samples_.at(sample_index_) = bytes == 0 ? 0 : std::bit_ceil(bytes * kSamplesPerSecond);
-  if (get_demand() > previous_demand) handlers_.on_demand_raised();
-  if (get_demand() > 0 || !turns_.empty()) {
+  const std::uint64_t latest = samples_.at(sample_index_) = std::exchange(sampled_wire_bytes_, 0);
+  const std::uint64_t mean = std::reduce(samples_.begin(), samples_.end()) / samples_.size();
+  const std::uint64_t backlog = handlers_.get_backlog();
+  const std::uint64_t bytes =
+      std::max(mean, backlog > 0 ? latest : 0) * 3 / 2 + kHopCount * backlog;
+  const std::uint64_t demand = bytes == 0 ? 0 : std::bit_ceil(bytes * kSamplesPerSecond);
+  if (std::exchange(demand_, demand) < demand) handlers_.on_demand_raised();
+  if (demand_ > 0 || !turns_.empty()) {
     sample_timer_.start(kDemandSampleInterval, [this] { sample_demand(); });
   }
 }

@@ -29,7 +29,7 @@ class RelayPacer final : public RelayScheduler {
 
   // In bytes per second on the wire, with room to grow. It is 0 or a power of two, so that it
   // seldom changes.
-  [[nodiscard]] std::uint64_t get_demand() const;
+  [[nodiscard]] std::uint64_t get_demand() const { return demand_; }
   // Payload bytes of both hops, since the start.
   [[nodiscard]] std::uint64_t get_relayed_bytes() const { return relayed_bytes_; }
 
@@ -43,8 +43,9 @@ class RelayPacer final : public RelayScheduler {
   std::deque<Turn> turns_;
   std::uint64_t relayed_bytes_ = 0;
   std::uint64_t sampled_wire_bytes_ = 0;  // Since the last sample.
-  std::array<std::uint64_t, 20> samples_{};
+  std::array<std::uint64_t, 5> samples_{};
   std::size_t sample_index_ = 0;
+  std::uint64_t demand_ = 0;
   Timer turn_timer_;
   Timer sample_timer_;
 };

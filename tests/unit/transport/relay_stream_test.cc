@@ -1,7 +1,7 @@
 #include "transport/relay_stream.h"
 
 #include <gtest/gtest.h>
-#include <rapidcheck/gtest.h>
+#include <rapidcheck.h>
 
 #include "sim/process.h"
 #include "tests/unit/security/test_pki.h"
@@ -94,17 +94,19 @@ class RelayStreamTest : public testing::Test, public TestPki {
   std::shared_ptr<TlsContext> mirror_ = create_context({Role::kServer, "a", "a-2"});
 };
 
-RC_GTEST_FIXTURE_PROP(RelayStreamTest, DeliversFramesOfAnySizeInPiecesOfAnySize, ()) {
-  StreamPair pair(primary_, mirror_);
-  pair.scheduler.piece_size = *rc::gen::inRange<std::size_t>(100, 40'000);
-  std::vector<std::string> payloads;
-  for (char value = 'a'; value < 'e'; ++value) {
-    pair.send_payload(payloads.emplace_back(*rc::gen::inRange<std::size_t>(0, 70'000), value));
-  }
-  pair.forward_messages();
-  RC_ASSERT(pair.acceptor.payloads == payloads);
-  RC_ASSERT(pair.scheduler.charged_bytes == pair.forwarded_bytes.size());
-  RC_ASSERT(pair.forwarded_bytes.find(std::string(16, 'a')) == std::string::npos);
+TEST_F(RelayStreamTest, DeliversFramesOfAnySizeInPiecesOfAnySize) {
+  EXPECT_TRUE(rc::check([this] {
+    StreamPair pair(primary_, mirror_);
+    pair.scheduler.piece_size = *rc::gen::inRange<std::size_t>(100, 40'000);
+    std::vector<std::string> payloads;
+    for (char value = 'a'; value < 'e'; ++value) {
+      pair.send_payload(payloads.emplace_back(*rc::gen::inRange<std::size_t>(0, 70'000), value));
+    }
+    pair.forward_messages();
+    RC_ASSERT(pair.acceptor.payloads == payloads);
+    RC_ASSERT(pair.scheduler.charged_bytes == pair.forwarded_bytes.size());
+    RC_ASSERT(pair.forwarded_bytes.find(std::string(16, 'a')) == std::string::npos);
+  }));
 }
 
 TEST_F(RelayStreamTest, AlteredDroppedRepeatedOrReorderedPieceClosesTheStream) {
