@@ -175,7 +175,7 @@ void Leader::serve_status_request(CallerId caller_id, const pb::PlacementRequest
   }
   pb::PlacementReply reply;
   const auto& status = *reply.mutable_recovery_status() = get_status(request.get_recovery_status());
-  status_bucket_.consume(1 + (status.entries_size() + status.servers_size()) / 10, now);
+  status_bucket_.consume(1 + (status.entries_size() + status.servers_size()) / 10.0, now);
   send_reply(caller_id, request.request_id(), {}, std::move(reply));
 }
 
