@@ -6,7 +6,7 @@
 function(bulkhead_add_fuzzer name run_count)
   add_executable(fuzz_${name} ${name}.cc)
   target_include_directories(fuzz_${name} PRIVATE ${PROJECT_SOURCE_DIR})
-  target_link_libraries(fuzz_${name} PRIVATE ${ARGN} bulkhead_bugs_disabled)
+  target_link_libraries(fuzz_${name} PRIVATE ${ARGN} bulkhead_bugs_enabled)
   if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
     target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
   else()
