@@ -85,3 +85,18 @@ client that verifies it as the writer. That assumed that a client knows a sequen
 own writes. Then read replies began to carry the committed sequence, and a simulated seed had a new
 client vouch for its predecessor's uncommitted write. A read now carries the sequence only once the
 earlier sessions' writes are committed.
+
+A second live client broke the same assumption: a reader verified a replica that had lost the other's
+acknowledged write. A client that has not written now counts only if no other writer is recorded.
+
+## Two live writers
+
+Two clients of one attachment took the session from each other, and one's read-modify-write undid the other's
+acknowledged write. These options were compared by reasoning, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| End on `REPLACED` | The message can be lost, and the delayed `Open` of a dead predecessor would end its successor |
+| A list of superseded ids | It is bounded, so a client that is paused for long enough passes for a new one |
+| The client assumes the next number | A predecessor's claim that reached one member only would end its successor |
+| **A number that both members store, and the client accepts before its first write** | One more round trip for each client, once |

@@ -55,6 +55,16 @@ Two limits were closed. A replica that knows that it lost records no longer rejo
 And each replica records the pairing that sequenced its latest writes, at the cost of one record for each
 pairing that has a write, so two different writes with one number no longer pair.
 
+## A proof after the cutover
+
+A writer that was cut off while an unproven source was copied left a `later_writes` copy, although it knew
+that nothing acknowledged was lost. A cutover now records its writer number, and that writer's next `Open`
+proves it. A successor cannot, because it gets its number from the new pair.
+
+If the writer has crashed too, the copy stays. The disks are then byte for byte those of a source that has dropped
+one acknowledged write. Applying the write to the members would change what reads have returned, and a
+timeout would delete on no evidence.
+
 ## Wrong guesses that the simulator found
 
 - A read's reply carries the committed sequence, so that a reader is a witness. But a witness also vouches

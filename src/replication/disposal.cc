@@ -10,6 +10,13 @@ namespace {
 using Cause = DisposalFacts::Cause;
 using Kind = DisposalFacts::Kind;
 
+// Only the primary learns of a proof that follows the cutover.
+bool has_later_proof(const DisposalFacts& facts, const std::optional<MemberReport>& member) {
+  if (!member || !member->is_usable) return false;
+  const auto descent = member->position.history.find_descent(facts.position.history);
+  return descent && descent->cutover_count > 0 && descent->is_recorded && descent->has_proof;
+}
+
 // Returns kDelete if the member holds every acknowledged write of the former member.
 Disposal compare_writes(const DisposalFacts& facts, const ReplicaPosition& member) {
   const ReplicaPosition& former = facts.position;
@@ -20,7 +27,9 @@ Disposal compare_writes(const DisposalFacts& facts, const ReplicaPosition& membe
   const Sequence shared_sequence =
       std::min(member.last_sequence, descent->shared_sequence.value_or(member.last_sequence));
   // A mirror's committed sequence trails the acknowledgements, and so does any after a crash.
-  const Sequence needed_sequence = descent->has_proof || facts.is_commit_exact
+  const Sequence needed_sequence = descent->has_proof || facts.is_commit_exact ||
+                                           has_later_proof(facts, facts.primary) ||
+                                           has_later_proof(facts, facts.mirror)
                                        ? former.committed_sequence
                                        : former.last_sequence;
   return needed_sequence <= shared_sequence ? Disposal::kDelete : Disposal::kKeepLaterWrites;

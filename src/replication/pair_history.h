@@ -27,6 +27,14 @@ class PairHistory {
     bool is_recorded = true;
   };
 
+  // What a client has stated in opening a session on the node `node_id`.
+  struct Witness {
+    NodeId node_id;
+    Epoch epoch;
+    std::uint64_t writer_number = 0;
+    Sequence acknowledged_sequence;
+  };
+
   // The history of a new volume.
   PairHistory() = default;
   explicit PairHistory(pb::CutoverList list) : list_(std::move(list)) {}
@@ -36,6 +44,8 @@ class PairHistory {
   static PairHistory create_promoted(std::uint64_t history_id, NodeId node_id, Sequence sequence);
 
   void append_cutover(const pb::Cutover& cutover);
+  // Proves the cutovers during which the client was the writer. Returns whether any lacked proof.
+  bool prove_cutovers(const Witness& witness);
 
   [[nodiscard]] const pb::CutoverList& get_list() const { return list_; }
   [[nodiscard]] std::uint64_t get_id() const { return list_.history_id(); }

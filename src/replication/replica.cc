@@ -282,6 +282,7 @@ void Replica::seal() {
   cutover.set_epoch(get_epoch());
   cutover.set_source_node_id(node_id_);
   cutover.set_last_sequence(stored_.last_sequence);
+  cutover.set_writer_number(record_.writer_number());
   cutover.set_has_proof(get_integrity() == Integrity::kProven);
 }
 

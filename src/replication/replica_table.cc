@@ -315,6 +315,13 @@ void ReplicaTable::verify_if_detached(PairId id) {
   }
 }
 
+void ReplicaTable::prove_cutovers(Replica& replica, const PairHistory::Witness& witness) {
+  PairHistory history = replica.get_history();
+  if (!history.prove_cutovers(witness)) return;
+  replica.set_history(history);
+  save_record(replica);
+}
+
 void ReplicaTable::note_verifying_client(Replica& replica) {
   const std::uint64_t number = replica.get_config().attachment_number();
   if (std::exchange(replica.verifying_attachment_number_, number) != number)

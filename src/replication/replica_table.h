@@ -78,6 +78,8 @@ class ReplicaTable {
   void require_sequence(Replica& replica, Sequence sequence);
   // No acknowledged write follows its last one. Does not clear a suspicion.
   void verify_replica(Replica& replica);
+  // See PairHistory::prove_cutovers().
+  void prove_cutovers(Replica& replica, const PairHistory::Witness& witness);
   void note_verifying_client(Replica& replica);
 
   void add_former_member(Replica& replica, const pb::Member& former_member);

@@ -133,6 +133,9 @@ void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& req
     return refuse_request(client_id, request, replica, access);
   }
   end_session(id, pb::Closed::REPLACED, "a later session has opened the volume");
+  context_.replicas.prove_cutovers(
+      *replica, {context_.replicas.get_node_id(), Epoch(request.open().epoch()),
+                 request.open().writer_number(), Sequence(request.open().acknowledged_sequence())});
   // In a pair, every acknowledged write is committed already.
   if (!replica->is_paired()) {
     context_.replicas.commit_writes(*replica, Sequence(request.open().acknowledged_sequence()));

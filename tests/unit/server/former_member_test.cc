@@ -46,6 +46,21 @@ class FormerMemberTest : public testing::Test, public ScriptedZone {
     start_server(0);
     world.run_for(1s);
   }
+  // Both members die during the write 'b', which only node 1 has. Node 0 is copied without proof.
+  void copy_before_client_returns() {
+    servers[0].medium->get_options().is_hung = true;
+    start_write(volume_, kWrittenBlock, 'b');
+    world.run_for(50ms);
+    world.get_fabric().set_isolated("client-0", true);
+    kill_server(0);
+    kill_server(1);
+    servers[0].medium->get_options().is_hung = false;
+    start_server(0);
+    world.run_for(1s);
+    replace_peer(0, 2);
+    start_server(1);
+    expect_kept(1, Disposal::kKeepLaterWrites);
+  }
   std::pair<std::uint64_t, std::uint64_t> get_reported_age(std::size_t index) {
     KeptCopyReporter reporter(servers.at(index).shard->get_node()->get_replicas());
     reporter.update_replica(find_replica(index)->get_id());
@@ -187,6 +202,23 @@ TEST_F(FormerMemberTest, IsKeptIfItsUncommittedWriteMayHaveBeenAcknowledged) {
   start_server(1);
   expect_kept(1, Disposal::kKeepLaterWrites);
   EXPECT_TRUE(find_replica(0)->is_paired());
+}
+
+TEST_F(FormerMemberTest, IsReleasedWhenTheWriterReturnsAfterTheCutover) {
+  copy_before_client_returns();
+  world.get_fabric().heal();
+  EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 30s));
+}
+
+TEST_F(FormerMemberTest, IsNotReleasedByTheWritersSuccessor) {
+  copy_before_client_returns();
+  AttachedVolume& successor = open_client();
+  ASSERT_EQ(read_value(successor, kWrittenBlock), 'a');
+  world.get_fabric().reset_connections("client-1");
+  ASSERT_TRUE(write_value(successor, {kChunkSize, kBlockSize}, 'c'));
+  world.get_fabric().reset_connections("client-1");
+  ASSERT_EQ(read_value(successor, kWrittenBlock), 'a');
+  expect_kept(1, Disposal::kKeepLaterWrites);
 }
 
 TEST_F(FormerMemberTest, ItsCommittedWriteStopsTheMembersThatLackIt) {
