@@ -71,14 +71,16 @@ void describe_bad_block(const Store& store, const Replica& replica, const pb::Fe
 
 }  // namespace
 
-void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message) {
+void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
+                                  std::shared_ptr<PeerChannel> relay) {
   const std::uint64_t offset = get_block_request(message).offset();
   Reply reply{.receiver = sender,
+              .relay = std::move(relay),
               .requested_at = runtime_.get_time(),
               .message = make_peer_message(PairId(message.volume_id()), message.exchange_id())};
   reply.message.mutable_fetched_block()->set_offset(offset);
   if (match_request(replicas_, sender, message) == BlockMatch::kNone) {
-    return inbound_.send(sender, reply.message);
+    return reply.relay ? reply.relay->send(reply.message) : inbound_.send(sender, reply.message);
   }
   auto queue_block = [this, message, reply = std::move(reply)](ReadResult content) mutable {
     pb::FetchedBlock& block = *reply.message.mutable_fetched_block();
@@ -96,6 +98,7 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message)
     }
     if (block.outcome() == pb::FetchedBlock::FOUND) reply.payload = std::move(content.data);
     store_.flush([this, reply = std::move(reply)]() mutable {
+      if (reply.relay) return reply.relay->send(reply.message, std::move(reply.payload));
       replies_.push_back(std::move(reply));
       send_replies();
     });

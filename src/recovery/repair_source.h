@@ -21,11 +21,14 @@ class RepairSource {
         pacer_(pacer),
         reply_timer_(runtime) {}
 
-  void handle_request(NodeId sender, const pb::PeerMessage& message);
+  // The reply takes the same `relay`, which paces its own bytes.
+  void handle_request(NodeId sender, const pb::PeerMessage& message,
+                      std::shared_ptr<PeerChannel> relay = nullptr);
 
  private:
   struct Reply {
     NodeId receiver;
+    std::shared_ptr<PeerChannel> relay;
     Time requested_at;
     pb::PeerMessage message;
     Buffer payload;

@@ -157,7 +157,9 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
                                                                            : Progress::kWaiting;
   }
   if (now < request.sent_at + kRetryInterval) return Progress::kWaiting;
-  request.link = links_.acquire_link(holder);
+  const bool is_for_peer = replica.has_peer(NodeId(holder.node_id()));
+  request.link =
+      is_for_peer && replica.is_relayed() ? replica.get_relay() : links_.acquire_link(holder);
   if (request.link->is_failing()) return Progress::kFinished;
   // In a pair, an uncommitted write is about to reach both members.
   if (!request.link->is_connected() || pacer_.get_delay(now) > Duration::zero() ||
@@ -169,7 +171,7 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
              .id = runtime_.get_random(),
              .sent_at = now,
              .epoch = replica.get_epoch(),
-             .is_for_peer = replica.has_peer(NodeId(holder.node_id())),
+             .is_for_peer = is_for_peer,
              .uses_acknowledged_origin = repair.acknowledged_origin.has_value(),
              .is_answered = request.is_answered};
   pb::PeerMessage message = make_peer_message(replica.get_id(), request.id);

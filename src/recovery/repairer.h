@@ -41,7 +41,7 @@ class Repairer {
 
   // The latest request to one node.
   struct Request {
-    std::shared_ptr<PeerLink> link;
+    std::shared_ptr<PeerChannel> link;
     std::uint64_t id = 0;
     Time sent_at = Time::min();
     Epoch epoch;

@@ -215,11 +215,14 @@ void Node::handle_mirror_message(NodeId sender, const pb::PeerMessage& message) 
   }
 }
 
-// A relay carries both directions of the replication port, and catch-up.
+// A relay carries both directions of the replication port, catch-up and repairs.
 void Node::handle_relayed_message(const std::shared_ptr<PeerChannel>& relay,
                                   const pb::PeerMessage& message, Buffer payload) {
   const NodeId sender = relay->get_node_id();
   if (message.has_catch_up()) return catch_up_.handle_write(sender, relay.get(), message, payload);
+  if (message.has_fetch_block()) return repair_source_.handle_request(sender, message, relay);
+  if (message.has_fetched_block())
+    return repairer_.handle_reply(sender, message, std::move(payload));
   if (message.has_sync_request()) return pairs_.handle_message(sender, message, relay);
   if (message.has_unpaired()) return pairs_.handle_message(sender, message);
   handle_primary_message(sender, message, std::move(payload));

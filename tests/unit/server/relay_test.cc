@@ -76,6 +76,16 @@ class RelayTest : public testing::Test, public ScriptedZone {
   char value_ = 'a';
 };
 
+TEST_F(RelayTest, BadBlockIsRepairedThroughTheRelay) {
+  constexpr ByteRange kColdRange{kChunkSize, kBlockSize};
+  ASSERT_TRUE(write_value(volume_, kColdRange, 'z'));
+  world.run_for(10s);
+  start_relay();
+  corrupt_blocks(0, 'z');
+  EXPECT_EQ(read_value(volume_, kColdRange), 'z');
+  EXPECT_EQ(servers[0].shard->get_node()->get_repairer().get_repaired_count(), 1);
+}
+
 TEST_F(RelayTest, CutLinkStallsWritesOnlyUntilItIsSuspected) {
   start_relay();
   EXPECT_LT(write_for(20s), 20ms);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/injected_bug.h"
 #include "tests/unit/server/scripted_zone.h"
 
 namespace bulkhead {
@@ -16,6 +17,8 @@ constexpr ByteRange kSecondHalf{kHalfSize, kHalfSize};
 
 class SupersededWriterTest : public testing::Test, public ScriptedZone {
  protected:
+  SupersededWriterTest() { set_injected_bugs(""); }
+
   void isolate_first_client() { world.get_fabric().set_isolated("client-0", true); }
 
   void supersede_unnoticed() {
@@ -43,6 +46,7 @@ TEST(TwoWritersTest, InterruptedPartialWriteNeverUndoesAnAcknowledgedOne) {
   for (Duration delay = 0us; !was_acknowledged; delay += 50us) {
     SCOPED_TRACE(testing::Message() << "delay=" << delay.count());
     ScriptedZone zone;
+    set_injected_bugs("");
     AttachedVolume& first = zone.open_client();
     AttachedVolume& second = zone.open_client();
     ASSERT_EQ(zone.read_value(first, kWholeBlock), 0);
