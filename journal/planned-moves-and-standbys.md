@@ -27,6 +27,17 @@ volumes alike. The tail matters, so the benefit is the square of the stall for e
 largest first. The planner chooses the node too. When the copy planner did, shortest first, small
 standbys could take the room that a large one needed.
 
+`bulkhead-region server-failures`, fully written, 20% of the volumes with a writer. A failed server
+returns after 60 s at the latest, which cuts off longer stalls. Both runs predate the spare space below.
+
+| Standbys | Failures | Writers | Stall p50 | p99 | Over 30 s |
+|---|---|---|---|---|---|
+| Off | 100 | 8,500 | 2.4 s | 58.7 s | 3.5% |
+| 5,818, after 1,200 s of warm-up (seed 3) | 20 | 1,817 | 1.5 s | 10.5 s | 0.28% |
+
+Twenty failures are too few for a reliable p99: a run of 100 with standbys did not end in 15 minutes.
+Standbys still used 46% of the budget at the end of the warm-up. The earlier order was not run this way.
+
 The first version crashed in 3 of 2,000 simulator seeds: after a change of roles, two inventories can
 each name a primary, and the pair was listed twice.
 
