@@ -110,6 +110,24 @@ def test_copy_of_a_state_directory_is_refused(start_cluster):
     assert "is a copy" in cluster.cli.run_failing("agent", "--config", clone.config_path)
 
 
+def test_second_user_of_an_attachment_supersedes_the_first(start_cluster):
+    cluster = start_cluster(agents=2)
+    rename_agent(cluster, "agent-2", "agent-1")
+    volume_id = cluster.create_volume("data")["id"]
+    # A reply that names no agent id works on both, as any reply does on a cloned host.
+    reply = Api.load(cluster.config_path).call(
+        "POST", f"/v1/volumes/{volume_id}/attach", {"host": "agent-1"})
+    first, second = (
+        connect_nbd(
+            call_agent(cluster, name, "POST", "/v1/attachments", reply)[1]["attachment"]["nbd_uri"])
+        for name in ("agent-1", "agent-2"))
+    write_range(first, b"old")
+    write_range(second, b"new")
+    with pytest.raises(nbd.Error):
+        write_range(first, b"bad")
+    assert read_range(second, 3) == b"new"
+
+
 def test_renamed_agent_keeps_and_detaches_its_volume(cluster):
     cluster.create_volume("data")
     uri = cluster.attach_volume("data")
