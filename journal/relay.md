@@ -31,3 +31,39 @@ round trip only if the primary's guess is wrong.
 
 `spec/relay.pml` holds with two relays, five requests and two writes (4.0 million states). It fails if the
 mirror ignores the name, and also if the name changes only with the channel, which looks sufficient.
+
+## Results
+
+All on one 32-core machine that others loaded (load average 35 to 75), with data on tmpfs. One run each,
+unless a count is given.
+
+| Case | Without the relay | With it |
+|---|---|---|
+| `link-flap`, `medium`: write stall p50 / p99 / maximum | 3.6 / 10.8 / 16.0 s | 0.59 / 0.91 / 1.04 s |
+| ... recovery bytes between servers, of the affected bytes | 29% | 0 |
+| `link-cut`, `medium`, 600 writers: p99 / maximum | The whole cut | 0.72 / 1.03 s |
+| One cut link, 512 MiB, 4 KiB writes (`bench.link_cut`, three runs) | Not measured here | 0.51 to 0.52 s |
+| ... 16 MiB writes, one at a time | Not measured here | 0.87 to 1.09 s, then 89 to 143 MiB/s |
+
+Of the stall, 0.5 s is the failure detector's. The relayed flap put 570 MB on the wire, against 189 MB for
+the copies that it replaced, because every write crosses twice and a pair stays relayed for 5 s after its link
+returns. `link-cut` peaked at 22% of a budget of 1.6% of the bandwidth. The write p99 of unaffected volumes
+rose 1.7-fold in the flap and more in the cut. They share the load generator's threads with the relays,
+but scenarios without relays missed that target on this machine too, so the cause is not established.
+
+Exposure falls, since a relayed pair has two live copies. A stream's memory was not measured; it is two TLS
+sessions and up to 2 MiB in each direction.
+
+## What went wrong
+
+- **Demand was held too long.** A node first asked for its peak rate of the last 2 s. Under a tight budget
+  that presumably left every node an equal share: single writes waited up to 1.2 s long after the cut had begun,
+  and the p99 of `link-cut` was 1.09 and 1.02 s in two runs. Counting a burst only while it waits gave 0.72 s.
+- **Catch-up was taken from any stream.** A review found that a client could hold a write of a peer's previous
+  process until its sequence number had been reused. The model has no restarts, so it could not show that.
+- **Pongs and refusals were charged,** so any agent could have put a node's rejoins into debt.
+- **A control stopped failing.** `link-cut` with `catch_up_without_data` passed, probably because a write now waits for the
+  mirror's confirmation before it is logged, so that a cut seldom finds one in flight. At the `small` size, the
+  scenario now loses every writer's write first.
+- **The simulator does not catch `accept_delayed_sync`** in 1,000 seeds, presumably because the pair syncs again.
+  The model and a scripted test do.

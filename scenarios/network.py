@@ -24,12 +24,14 @@ table ip scenario {{
   set partitioned {{ type ipv4_addr; }}
   set isolated {{ type ipv4_addr; }}
   set lossy {{ type ipv4_addr; }}
+  set size_limited {{ type ipv4_addr; }}
   counter recovery {{ }}
   counter relay {{ }}
   counter placement {{ }}
   chain between_servers {{
     ip saddr @partitioned drop
     ip daddr @partitioned drop
+    ip saddr @size_limited meta length > 1000 drop
     ip saddr @lossy numgen random mod 100 < {loss_percent} drop
     ip daddr @lossy numgen random mod 100 < {loss_percent} drop
   }}
@@ -101,6 +103,10 @@ class Firewall:
 
     def set_isolated(self, processes: Iterable[Process]) -> None:
         self._replace_set("isolated", processes)
+
+    def set_size_limited(self, servers: Iterable[Process]) -> None:
+        """Drops their packets to other servers that are large enough to carry a write."""
+        self._replace_set("size_limited", servers)
 
     def set_lossy(self, servers: Iterable[Process]) -> None:
         self._replace_set("lossy", servers)

@@ -161,8 +161,18 @@ class LinkCut(LinkFlap):
 
     def inject_faults(self, run: Run) -> None:
         self.started_at = time.monotonic()
+        if run.parameters.writes_at_mark:
+            self._lose_writes_in_flight(run)
         self._cut_links(run, run.scale_duration(60, minimum_seconds=6))
         self._heal_links(run)
+
+    def _lose_writes_in_flight(self, run: Run) -> None:
+        """With few volumes, chance would decide whether the cut leaves any write to catch up."""
+        run.testbed.firewall.set_size_limited(self.victims)
+        run.add_mark()
+        time.sleep(0.2)
+        self._set_down(run, self.victims)
+        run.testbed.firewall.set_size_limited([])
 
     def evaluate(self, run: Run) -> None:
         super().evaluate(run)
