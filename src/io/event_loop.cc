@@ -20,6 +20,7 @@
 namespace bulkhead {
 namespace {
 
+constexpr Duration kTurnWindow = std::chrono::minutes(1);
 // A chain of zero-delay timers yields to I/O after this many links.
 constexpr int kMaxImmediateRounds = 8;
 constexpr Duration kMinBackgroundBudget = std::chrono::microseconds(500);
@@ -96,6 +97,14 @@ struct EventLoop::State {
     ring->submit_and_wait(found_event ? Duration::zero() : now + timeout - read_clock());
   }
 
+  void record_turn(Time start, Time end) {
+    if (end >= next_turn_window) {
+      longest_turns = {Duration::zero(), longest_turns[0]};
+      next_turn_window = end + kTurnWindow;
+    }
+    longest_turns[0] = std::max(longest_turns[0], end - start);
+  }
+
   // Returns the memory of a past burst to the system.
   void trim_memory(Time now) {
     next_trim = now + kTrimInterval;
@@ -119,6 +128,8 @@ struct EventLoop::State {
   int disk_operation_count = 0;
   std::ptrdiff_t remote_request_count = 0;
   Time next_trim;
+  Time next_turn_window;
+  std::array<Duration, 2> longest_turns{};  // Of the present window and the one before.
   std::size_t peak_pooled_bytes = 0;
   std::array<std::uint64_t, 32> random_values{};
   std::size_t random_count = 0;
@@ -149,20 +160,26 @@ EventLoop::~EventLoop() {
 void EventLoop::run() {
   State& state = *state_;
   state.run_deferred_work();
+  Time turn_start = read_clock();
   while (!state.mailbox->take_stop_request()) {
     // Only timers that expired before the sockets were polled may fire. One that expires during
     // the wait fires in the next iteration, which does not block.
     const Time cutoff = read_clock();
+    state.record_turn(turn_start, cutoff);
     if (cutoff >= state.next_trim) state.trim_memory(cutoff);
     const bool had_background_work = !state.background.empty();  // Then the wait does not block.
     state.wait_for_events(cutoff);
+    turn_start = read_clock();
     state.ring->dispatch_completions();
     state.timers.run_expired(cutoff);
     state.run_background_work(had_background_work ? cutoff : Time::max());
     state.run_deferred_work();
   }
+  state.record_turn(turn_start, read_clock());
   state.ring->submit_and_wait(Duration::zero());
 }
+
+Duration EventLoop::get_longest_turn() const { return std::ranges::max(state_->longest_turns); }
 
 void EventLoop::stop() { state_->mailbox->request_stop(); }
 

@@ -30,6 +30,10 @@ class EventLoop final : public Runtime {
   // Runs `callback` on the loop's thread, in posting order. Thread-safe.
   void post(Callback callback);
 
+  // The longest time for which one iteration has kept events waiting, in the last one to two
+  // minutes.
+  [[nodiscard]] Duration get_longest_turn() const;
+
   Time get_time() override;
   WallTime get_wall_time() override;
   std::uint64_t get_random() override;

@@ -59,6 +59,9 @@ void MetricsEndpoint::visit_next_source(Scrape scrape) {
   Source& source = sources_[scrape.next_source_index++];
   source.loop.post([this, &source, scrape = std::move(scrape)]() mutable {
     source.collect(scrape.metrics);
+    scrape.metrics.raise_gauge("longest_loop_turn_seconds",
+                               "The longest turn of any event loop in the last one to two minutes.",
+                               to_seconds(source.loop.get_longest_turn()));
     loop_.post(
         [this, scrape = std::move(scrape)]() mutable { visit_next_source(std::move(scrape)); });
   });

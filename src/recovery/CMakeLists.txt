@@ -1,1 +1,1 @@
-bulkhead_add_component(recovery DEPENDS bulkhead_replication)
+bulkhead_add_component(recovery DEPENDS bulkhead_replication bulkhead_scheduling)

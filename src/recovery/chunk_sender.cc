@@ -97,6 +97,7 @@ std::optional<ChunkSender::Piece> ChunkSender::take_piece(std::uint64_t size_lim
   if (read.mask == 0) {
     if (is_version_exact(read)) piece.header.set_version(read.version);
     set_progress(read.step.progress, piece);
+    cleaned_bytes_ += read.step.chunk.get_cost();
     read_ahead_bytes_ -= read.range.length;
     reads_.pop_front();
   }

@@ -46,8 +46,9 @@ class ChunkSender final : public WriteObserver {
   [[nodiscard]] std::uint64_t get_remaining_bytes() const {
     return schedule_.estimate_remaining_bytes() + read_ahead_bytes_;
   }
-  // The bytes of the writes since the previous call.
-  std::uint64_t take_written_bytes() { return std::exchange(written_bytes_, 0); }
+  // The bytes of the writes so far, and the dirty bytes whose last piece has been taken.
+  [[nodiscard]] std::uint64_t get_written_bytes() const { return written_bytes_; }
+  [[nodiscard]] std::uint64_t get_cleaned_bytes() const { return cleaned_bytes_; }
   // The offsets at which the candidate holds error markers.
   [[nodiscard]] const absl::btree_set<std::uint64_t>& get_bad_blocks() const { return bad_blocks_; }
 
@@ -76,6 +77,7 @@ class ChunkSender final : public WriteObserver {
   std::deque<std::shared_ptr<ChunkRead>> reads_;
   std::uint64_t read_ahead_bytes_ = 0;
   std::uint64_t written_bytes_ = 0;
+  std::uint64_t cleaned_bytes_ = 0;
   Sequence sent_watermark_;
   absl::btree_set<std::uint64_t> bad_blocks_;
 };

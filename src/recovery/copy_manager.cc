@@ -12,14 +12,17 @@ constexpr Duration kCutoverTimeout = std::chrono::seconds(10);
 }  // namespace
 
 CopyManager::CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-                         const Lease& lease, IoScheduler& scheduler, std::uint64_t mtu,
-                         Handlers handlers)
+                         const Lease& lease, IoScheduler& scheduler, BandwidthAccount& account, DelayProber& prober,
+                         std::uint64_t mtu, Handlers handlers)
     : context_{.runtime = runtime,
                .store = store,
                .replicas = replicas,
                .links = links,
                .lease = lease,
+               .account = account,
+               .prober = prober,
                .mtu = mtu,
+               .limit_writes = std::move(handlers.limit_writes),
                .on_state_change =
                    [this](PairId id) {
                      context_.replicas.notify_change(id);

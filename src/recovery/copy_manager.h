@@ -13,10 +13,12 @@ class CopyManager {
   struct Handlers {
     absl::AnyInvocable<void(const pb::Proposal&)> send_proposal;
     Callback on_report_change;
+    absl::AnyInvocable<void(Replica&, std::uint64_t)> limit_writes;  // See CopyContext.
   };
 
   CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-              const Lease& lease, IoScheduler& scheduler, std::uint64_t mtu, Handlers handlers);
+              const Lease& lease, IoScheduler& scheduler, BandwidthAccount& account, DelayProber& prober, std::uint64_t mtu,
+              Handlers handlers);
 
   void apply_grants(const pb::Grants& grants, Time expires_at);
   void update_replica(PairId id);

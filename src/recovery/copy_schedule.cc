@@ -102,6 +102,7 @@ std::optional<CopySchedule::Step> CopySchedule::take_step() {
     step->progress.sequence = store_.find_replica(pair_id_)->committed_sequence;
   }
   pass_sequence_.reset();
+  has_finished_pass_ = true;
   next_index_ = 0;
   if (!is_finished()) on_listed_();
   return step;

@@ -33,6 +33,7 @@ class CopySchedule {
   // Whether the dirty blocks are all that remains.
   [[nodiscard]] bool is_listed() const;
   [[nodiscard]] bool is_finished() const { return is_listed() && dirty_.get_chunk_count() == 0; }
+  [[nodiscard]] bool has_finished_pass() const { return has_finished_pass_; }
   // Whether the candidate keeps anything that it held before.
   [[nodiscard]] bool is_reusing_data() const { return watermarks_.get_highest() != 0; }
   // Of the part that is not listed yet, only what has no watermark is estimated.
@@ -60,6 +61,7 @@ class CopySchedule {
   // The committed sequence at the start of the running pass.
   std::optional<Sequence> pass_sequence_;
   std::uint64_t next_index_ = 0;
+  bool has_finished_pass_ = false;
   std::optional<UnlistedTrims> unlisted_trims_;
   Sequence last_long_trim_;
 };

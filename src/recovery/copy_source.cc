@@ -20,10 +20,9 @@ constexpr std::uint64_t kMaxReadAheadSize = 4 * kMiB;
 // What one turn of the event loop sends.
 constexpr std::uint64_t kMaxTurnSize = kMiB;
 constexpr std::uint64_t kMaxTurnPieceCount = 128;
+constexpr Duration kNextTurnDelay(1);  // A timer without a delay may run in the same turn.
 // A volume that is being written is sealed when the rest takes no longer than this.
 constexpr Duration kFinalPassDuration = milliseconds(10);
-// A writer that outruns the grant is sealed anyway, after this many times the stored bytes.
-constexpr std::uint64_t kMaxPassCount = 4;
 constexpr Duration kRepairTimeout = std::chrono::seconds(3);
 constexpr Duration kRetryDelay = milliseconds(200);
 constexpr Duration kPollInterval = milliseconds(100);
@@ -62,7 +61,8 @@ void CopySource::sample_write_rate() {
   const Time now = context_.runtime.get_time();
   if (now - write_rate_sampled_at_ < kWriteRateInterval) return;
   const double seconds = to_seconds(now - std::exchange(write_rate_sampled_at_, now));
-  const auto bytes = static_cast<double>(sender_ ? sender_->take_written_bytes() : 0);
+  const std::uint64_t total = sender_ ? sender_->get_written_bytes() : 0;
+  const auto bytes = static_cast<double>(total - std::exchange(sampled_written_bytes_, total));
   written_bytes_per_second_ = static_cast<std::uint64_t>(bytes / seconds);
 }
 
@@ -169,6 +169,7 @@ void CopySource::run_step() {
   }
   if (state_ == State::kIdle) begin_copy(replica);
   if (state_ >= State::kCopying && state_ <= State::kSealed) send_data();
+  if (state_ == State::kCopying) throttle_writer(replica);
   if (state_ == State::kCopying && should_seal(replica) && !wait_for_repairs(replica)) {
     seal_epoch(replica);
   }
@@ -223,6 +224,7 @@ void CopySource::begin_copy(Replica& replica) {
   begin.set_last_sequence(replica.get_stored().last_sequence);
   begin.set_committed_sequence(replica.get_stored().committed_sequence);
   begin.set_oldest_listable_sequence(replica.get_stored().oldest_listable_sequence);
+  begin.set_has_proof(replica.get_integrity() == Integrity::kProven);
   send_message(message);
   is_list_requested_ = true;
   state_ = State::kListing;
@@ -243,9 +245,10 @@ void CopySource::send_data() {
       grant_.purpose() != pb::CopyGrant::REMIRROR && state_ < State::kSealing;
   sender_->get_schedule().list_changes();
   request_dirty_list();
-  const std::uint64_t turn_end = sent_bytes_ + kMaxTurnSize;
+  std::uint64_t turn_bytes = 0;
   for (std::uint64_t count = 0; has_grant() && unacknowledged_bytes_ < window_size; ++count) {
-    if (count == kMaxTurnPieceCount || sent_bytes_ >= turn_end) return schedule_step();
+    if (count == kMaxTurnPieceCount || turn_bytes >= kMaxTurnSize)
+      return schedule_step(kNextTurnDelay);
     const Time now = context_.runtime.get_time();
     sender_->read_ahead(std::min(window_size, kMaxReadAheadSize),
                         context_.read_queues.select_queue(is_background));
@@ -254,15 +257,20 @@ void CopySource::send_data() {
       if (!next_piece_) return;
       add_origins(next_piece_->header);
       pacer_.charge_message(next_piece_->get_size(), now);
+      next_piece_due_at_ =
+          context_.account.reserve_bytes(pacer_.compute_wire_size(next_piece_->get_size()), now);
     }
-    if (const Duration delay = pacer_.get_delay(now);
+    if (const Duration delay = std::max(pacer_.get_delay(now), next_piece_due_at_ - now);
         delay > Duration::zero() && !is_bug_injected("ignore_grant_rate")) {
       return schedule_step(std::min(delay, kPollInterval));
     }
     pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
     ChunkSender::Piece piece = *std::exchange(next_piece_, std::nullopt);
     unacknowledged_bytes_ += unacknowledged_sizes_.emplace_back(piece.get_size());
-    sent_bytes_ += piece.payload.size();
+    turn_bytes += piece.payload.size();
+    if (unacknowledged_bytes_ >= kChunkSize) {
+      context_.prober.note_traffic(grant_.target(), grant_.bytes_per_second());
+    }
     context_.copied_bytes += piece.payload.size();
     *message.mutable_copy_data() = std::move(piece.header);
     message.mutable_copy_data()->set_is_background(is_background);
@@ -304,22 +312,39 @@ std::optional<ChunkSender::Piece> CopySource::take_piece() {
   return sender_->take_progress();
 }
 
-bool CopySource::should_seal(const Replica& replica) {
-  // Only the controller lifts a seal, so without it a seal would block a rejoin.
-  if (grant_.purpose() == pb::CopyGrant::STANDBY || !has_grant() || replica.is_sealed() ||
-      !context_.lease.covers_volume(replica.get_id(), context_.runtime.get_time()) ||
-      link_->get_state() != PeerLink::State::kUp) {
-    return false;
+// Only the controller lifts a seal, so without it a seal would block a rejoin.
+bool CopySource::can_seal(const Replica& replica) const {
+  return grant_.purpose() != pb::CopyGrant::STANDBY && has_grant() && !replica.is_sealed() &&
+         context_.lease.covers_volume(replica.get_id(), context_.runtime.get_time()) &&
+         link_->get_state() == PeerLink::State::kUp;
+}
+
+bool CopySource::is_final_pass_short() const {
+  return sender_->get_schedule().is_listed() &&
+         sender_->get_remaining_bytes() <= pacer_.get_bytes_per(kFinalPassDuration);
+}
+
+// What is written during the first pass costs at most one more, however fast the writer is.
+void CopySource::throttle_writer(Replica& replica) {
+  if (grant_.purpose() != pb::CopyGrant::MOVE || !sender_->get_schedule().has_finished_pass() ||
+      !can_seal(replica) || sender_->is_finished() || is_bug_injected("unthrottled_move")) {
+    throttle_ = {};
+    return;
   }
+  if (const auto limit = throttle_.update_limit({.time = context_.runtime.get_time(),
+                                                 .copied_bytes = sender_->get_cleaned_bytes(),
+                                                 .written_bytes = sender_->get_written_bytes()})) {
+    context_.limit_writes(replica, *limit);
+  }
+}
+
+bool CopySource::should_seal(const Replica& replica) {
+  if (!can_seal(replica)) return false;
   // A frozen volume gains nothing from an early seal, and its peer may still rejoin.
   if (grant_.purpose() == pb::CopyGrant::REMIRROR) {
     return replica.is_degraded() && has_sent_everything();
   }
-  if (sent_bytes_ > kMaxPassCount * context_.store.get_stored_bytes(pair_id_)) return true;
-  if (!sender_->get_schedule().is_listed() ||
-      sender_->get_remaining_bytes() > pacer_.get_bytes_per(kFinalPassDuration)) {
-    return false;
-  }
+  if (!is_final_pass_short()) return false;
   // The writers would also wait for the candidate's backlog, which may be a whole window.
   if (!first_pass_count_) first_pass_count_ = acknowledged_count_ + unacknowledged_sizes_.size();
   return acknowledged_count_ >= *first_pass_count_;
@@ -411,6 +436,8 @@ void CopySource::restart_copy(Duration delay) {
   unacknowledged_bytes_ = 0;
   acknowledged_count_ = 0;
   first_pass_count_.reset();
+  throttle_ = {};
+  sampled_written_bytes_ = 0;
   repair_deadline_.reset();
   retry_at_ = context_.runtime.get_time() + delay;
   set_state(State::kIdle);

@@ -6,7 +6,9 @@
 #include "protocol/membership.pb.h"
 #include "protocol/recovery.pb.h"
 #include "recovery/chunk_sender.h"
+#include "recovery/delay_prober.h"
 #include "recovery/pacer.h"
+#include "recovery/write_throttle.h"
 #include "replication/lease.h"
 #include "replication/replica_table.h"
 
@@ -19,7 +21,11 @@ struct CopyContext {
   ReplicaTable& replicas;
   PeerLinks& links;
   const Lease& lease;
+  BandwidthAccount& account;
+  DelayProber& prober;
   std::uint64_t mtu = 0;
+  // Has the pair's primary hold the volume's writer to a rate, in bytes per second.
+  absl::AnyInvocable<void(Replica&, std::uint64_t)> limit_writes;
   // A copy has reached a state that placement or the controller should hear of.
   absl::AnyInvocable<void(PairId)> on_state_change;
   std::uint64_t copied_bytes = 0;
@@ -71,6 +77,9 @@ class CopySource {
   void request_dirty_list();
   std::optional<ChunkSender::Piece> take_piece();
   [[nodiscard]] bool should_seal(const Replica& replica);
+  [[nodiscard]] bool can_seal(const Replica& replica) const;
+  [[nodiscard]] bool is_final_pass_short() const;
+  void throttle_writer(Replica& replica);
   bool wait_for_repairs(const Replica& replica);
   void seal_epoch(Replica& replica);
   void finish_copy(Replica& replica);
@@ -99,13 +108,15 @@ class CopySource {
   std::unique_ptr<ChunkSender> sender_;
   CallbackScope attempt_scope_;
   std::optional<ChunkSender::Piece> next_piece_;
+  Time next_piece_due_at_;
   bool is_list_requested_ = false;
   Time next_progress_at_ = Time::min();
   std::deque<std::uint64_t> unacknowledged_sizes_;
   std::uint64_t unacknowledged_bytes_ = 0;
   std::uint64_t acknowledged_count_ = 0;
   std::optional<std::uint64_t> first_pass_count_;  // The pieces sent until little was left.
-  std::uint64_t sent_bytes_ = 0;
+  WriteThrottle throttle_;
+  std::uint64_t sampled_written_bytes_ = 0;
   std::uint64_t written_bytes_per_second_ = 0;
   Time write_rate_sampled_at_;
   std::optional<Time> repair_deadline_;

@@ -43,7 +43,9 @@ pb::ChunkList DirtyChunkLister::take_list() {
   list.set_end_index(end_index);
   while (const auto index = dirty_.find_chunk(0, end_index)) {
     list.add_indexes(*index);
-    list.add_clean_masks(~dirty_.take_chunk(*index).mask);
+    // A copy that stopped inside a chunk may have cleared blocks that nobody lists.
+    const DirtyBlocks::Chunk chunk = dirty_.take_chunk(*index);
+    list.add_clean_masks(chunk.version == kUnknownVersion ? 0 : ~chunk.mask);
   }
   return list;
 }

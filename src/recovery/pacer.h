@@ -5,6 +5,7 @@
 
 #include "common/token_bucket.h"
 #include "common/types.h"
+#include "scheduling/bandwidth_account.h"
 
 namespace bulkhead {
 
@@ -14,6 +15,9 @@ class Pacer {
   // `on_wait` is for a rate that rises on demand. It runs whenever a message has to wait.
   explicit Pacer(std::uint64_t mtu, std::function<void()> on_wait = {})
       : segment_size_(mtu - kIpAndTcpHeaderSize), on_wait_(std::move(on_wait)) {}
+
+  // Messages are then also charged to `account`, and do not wait for it.
+  void set_account(BandwidthAccount& account) { account_ = &account; }
 
   void set_rate(std::uint64_t bytes_per_second, Time now) {
     const auto rate = static_cast<double>(bytes_per_second);
@@ -39,6 +43,7 @@ class Pacer {
 
   void charge_message(std::uint64_t size, Time now) {
     bucket_.consume(static_cast<double>(compute_wire_size(size)), now);
+    if (account_ != nullptr) account_->reserve_bytes(compute_wire_size(size), now);
   }
 
   [[nodiscard]] std::uint64_t compute_wire_size(std::uint64_t size) const {
@@ -60,6 +65,7 @@ class Pacer {
   std::uint64_t segment_size_;
   std::function<void()> on_wait_;
   TokenBucket bucket_;
+  BandwidthAccount* account_ = nullptr;
 };
 
 }  // namespace bulkhead

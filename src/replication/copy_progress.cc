@@ -41,7 +41,10 @@ std::optional<pb::CopyProgress> derive_resumed_progress(const Replica& candidate
     return progress;
   }
   Watermarks watermarks = candidate.get_watermarks();
-  if (watermarks.get_highest() > begin.last_sequence()) return std::nullopt;
+  if (watermarks.get_highest() > begin.last_sequence()) {
+    // A committed write need not have been acknowledged.
+    return begin.has_proof() ? std::optional(progress) : std::nullopt;
+  }
   watermarks.restrict_to(Sequence(begin.oldest_listable_sequence()),
                          Sequence(begin.committed_sequence()));
   if (watermarks.get_highest() == 0) return progress;

@@ -13,7 +13,7 @@ namespace bulkhead {
 pb::CopyProgress derive_former_progress(const Replica& former_member);
 
 // What the incomplete `candidate` holds for the source that has sent `begin`. Empty if that source
-// lacks a write that the candidate knows to be committed.
+// lacks a write that the candidate knows to be committed, and that may have been acknowledged.
 std::optional<pb::CopyProgress> derive_resumed_progress(const Replica& candidate,
                                                         const pb::BeginCopy& begin);
 

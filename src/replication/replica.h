@@ -9,6 +9,7 @@
 #include "protocol/node_state.pb.h"
 #include "replication/disposal.h"
 #include "replication/watermarks.h"
+#include "replication/write_limit.h"
 #include "scheduling/io_scheduler.h"
 #include "storage/store.h"
 #include "transport/peer_link.h"
@@ -80,6 +81,7 @@ struct ReplicaLoad {
   std::shared_ptr<IoFlow> flow;  // Null until Replicator::get_flow().
   bool is_in_flush_batch = false;
   bool is_replicating = false;
+  WriteLimit write_limit;
 };
 
 // One pair's copy on one node. Transitions that must be saved or announced are private, and

@@ -188,6 +188,12 @@ void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
   if (replica.update_write_origin()) save_record(replica);
   replica.announce_write(range);
   ++replica.get_load().write_count;
+  if (const auto delay = replica.get_load().write_limit.charge_write(range.length, runtime_)) {
+    runtime_.schedule(*delay, replica.get_scope().wrap([this, &replica] {
+      replica.get_load().write_limit.unblock();
+      notify_change(replica.get_id());
+    }));
+  }
   // A primary sequences a write only once the one that many before it is committed. The receiver of
   // a catch-up may not have been told.
   if (replica.get_stored().uncommitted_writes.size() >= kMaxUncommittedWriteCount) {

@@ -35,7 +35,8 @@ const std::shared_ptr<IoFlow>& Replicator::get_flow(Replica& replica) {
 
 bool Replicator::can_submit_write(const Replica& replica) {
   return replica.is_paired() && replica.get_link()->get_state() == PeerLink::State::kUp &&
-         replica.get_stored().uncommitted_writes.size() < kMaxUncommittedWriteCount;
+         replica.get_stored().uncommitted_writes.size() < kMaxUncommittedWriteCount &&
+         !replica.get_load().write_limit.is_blocked();
 }
 
 Sequence Replicator::submit_write(Replica& replica, ByteRange range, Buffer data) {

@@ -36,6 +36,7 @@ Result<NodeOptions> derive_node_options(const ServerOptions& server, std::uint32
   node.address = address;
   node.recovery_address = recovery_address;
   node.shard_index = shard_index;
+  // Placement adds up the shards, and lets one copy use the sum.
   node.bandwidth_bytes_per_second /= server.disk.shard_count;
   return node;
 }
@@ -120,6 +121,8 @@ Status run_server(const std::filesystem::path& config_path) {
   options.disk.zone = daemon->get_zone_identity();
   BULKHEAD_ASSIGN_OR_RETURN(disk, open_server_disk(options.disk));
   warn_of_ignored_capacity(disk, options.disk);
+  options.node.bandwidth_account =
+      std::make_shared<BandwidthAccount>(options.node.bandwidth_bytes_per_second);
   options.node.server_node_ids = disk.label.node_ids;
   const std::vector<ByteRange> regions = disk.label.list_regions();
 

@@ -67,13 +67,18 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       former_members_(runtime, replicas_, peer_links_, describe_node().member(),
                       [this](PairId id) { controller_.query_configs({id}); }),
       repair_scheduler_(runtime, store, replicas_, repairer_),
-      scrubber_(runtime, store, replicas_, repairer_, io_dispatcher_.get_scheduler(),
-                options_.scrub, std::bind_front(&CopyTarget::invalidate_blocks, &copy_target_)),
+      scrubber_(runtime, store, replicas_, repairer_, io_dispatcher_.get_scheduler(), options_.scrub,
+                std::bind_front(&CopyTarget::invalidate_blocks, &copy_target_)),
+      bandwidth_account_(options_.bandwidth_account ? options_.bandwidth_account
+                                                    : std::make_shared<BandwidthAccount>(
+                                                          options_.bandwidth_bytes_per_second)),
+      delay_prober_(runtime, peer_links_, *bandwidth_account_),
       copies_(
-          runtime, store, replicas_, recovery_links_, lease_, io_dispatcher_.get_scheduler(),
+          runtime, store, replicas_, recovery_links_, lease_, io_dispatcher_.get_scheduler(), *bandwidth_account_, delay_prober_,
           options_.mtu,
           {.send_proposal = [this](const auto& proposal) { controller_.send_proposal(proposal); },
-           .on_report_change = [this] { placement_.send_report_soon(); }}),
+           .on_report_change = [this] { placement_.send_report_soon(); },
+           .limit_writes = std::bind_front(&Node::limit_writes, this)}),
       copy_target_(
           runtime, store, replicas_, inbound_recovery_, io_dispatcher_.get_scheduler(),
           [this](const std::vector<PairId>& ids) { controller_.query_configs(ids); },
@@ -127,6 +132,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       stop_timer_(runtime) {}
 
 Status Node::start() {
+  rejoin_allowance_.get_pacer().set_account(*bandwidth_account_);
   BULKHEAD_ASSIGN_OR_RETURN(
       listener, network_.listen(options_.address, std::bind_front(&Node::accept_connection, this)));
   BULKHEAD_ASSIGN_OR_RETURN(
@@ -204,6 +210,8 @@ void Node::handle_primary_message(NodeId sender, const pb::PeerMessage& message,
     replicator_.handle_primary_message(message, std::move(payload));
   } else if (message.has_sync_request() || message.has_unpaired() || message.has_config()) {
     pairs_.handle_message(sender, message);
+  } else if (message.has_delay_probe_ns()) {
+    inbound_peers_.send(sender, message);
   }
 }
 
@@ -212,6 +220,12 @@ void Node::handle_mirror_message(NodeId sender, const pb::PeerMessage& message) 
     replicator_.handle_mirror_message(message);
   } else if (message.has_sync_reply() || message.has_unpaired() || message.has_expected_sync_id()) {
     pairs_.handle_message(sender, message);
+  } else if (message.has_delay_probe_ns()) {
+    delay_prober_.handle_echo(sender, message.delay_probe_ns());
+  } else if (message.has_write_limit_bytes_per_second()) {
+    Replica* replica = replicas_.find_pairing(PairId(message.volume_id()), message.exchange_id());
+    if (replica != nullptr && replica->is_primary())
+      limit_writes(*replica, message.write_limit_bytes_per_second());
   }
 }
 
@@ -242,6 +256,15 @@ void Node::handle_recovery_reply(NodeId sender, const pb::PeerMessage& message, 
     return repairer_.handle_reply(sender, message, std::move(payload));
   }
   copies_.handle_message(sender, message);
+}
+
+void Node::limit_writes(Replica& replica, std::uint64_t bytes_per_second) {
+  if (replica.is_primary()) {
+    return replica.get_load().write_limit.renew(bytes_per_second, runtime_.get_time());
+  }
+  pb::PeerMessage message = make_peer_message(replica.get_id(), replica.get_pairing_id());
+  message.set_write_limit_bytes_per_second(bytes_per_second);
+  inbound_peers_.send(NodeId(replica.get_peer().node_id()), message);
 }
 
 void Node::fill_report(pb::NodeReport& report) {

@@ -33,6 +33,8 @@ struct NodeOptions {
   std::string address;
   std::string recovery_address;
   std::uint64_t bandwidth_bytes_per_second = 0;
+  // Shared by the server's shards. If null, the node is the only one.
+  std::shared_ptr<BandwidthAccount> bandwidth_account;
   std::uint64_t mtu = 1500;
   std::uint64_t log_size_limit = kMaxLogSize;     // Used only if the disk is blank.
   std::uint64_t pending_write_limit = 64 * kMiB;  // See WriteGate.
@@ -76,6 +78,7 @@ class Node {
                               const pb::PeerMessage& message, Buffer payload);
   void handle_recovery_request(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void handle_recovery_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload);
+  void limit_writes(Replica& replica, std::uint64_t bytes_per_second);
   void fill_report(pb::NodeReport& report);
   void apply_grants(const pb::Grants& grants, Time expires_at);
   void stop_serving();
@@ -106,6 +109,8 @@ class Node {
 
   RepairScheduler repair_scheduler_;
   Scrubber scrubber_;
+  std::shared_ptr<BandwidthAccount> bandwidth_account_;
+  DelayProber delay_prober_;
   CopyManager copies_;
   CopyTarget copy_target_;
   ClientService clients_;

@@ -24,6 +24,14 @@ TEST_F(EventLoopTest, RunsTimersInOrderAndNeverEarly) {
   EXPECT_THAT(order, testing::ElementsAre(0, 1));
 }
 
+TEST_F(EventLoopTest, LongestTurnCountsWorkAndNotWaiting) {
+  run_for(3s);
+  EXPECT_LT(loop_->get_longest_turn(), 2500ms);
+  loop_->schedule(1ms, [] { std::this_thread::sleep_for(50ms); });
+  run_for(500ms);
+  EXPECT_GE(loop_->get_longest_turn(), 50ms);
+}
+
 TEST_F(EventLoopTest, EndlessZeroDelayChainStarvesNothing) {
   Timer timer(*loop_);
   int run_count = 0;

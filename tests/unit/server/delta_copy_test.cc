@@ -163,6 +163,55 @@ TEST_F(DeltaCopyTest, CacheIsDeletedWithItsVolume) {
   EXPECT_TRUE(world.run_until([&] { return find_replica(1) == nullptr; }, 35s));
 }
 
+// The parameter is the source: the primary or the mirror.
+class FastWriterTest : public testing::TestWithParam<std::size_t>, public CopyZone {
+ protected:
+  static constexpr std::uint64_t kCopyRate = 8 * kMiB;
+  static constexpr std::uint64_t kWriteSize = 64 * kKiB;
+
+  void TearDown() override { set_injected_bugs(""); }
+
+  // Writes as fast as it may, and commits the cutover. Returns the longest wait of a write.
+  std::optional<Duration> write_until_moved() {
+    grant_copy(GetParam(), 2, pb::CopyGrant::MOVE, kCopyRate);
+    const Duration deadline = world.get_time() + 5s;
+    Duration longest_wait{};
+    for (std::uint64_t count = 0; world.get_time() < deadline; ++count) {
+      const Duration start = world.get_time();
+      const PendingWrite write =
+          start_write(*volume, {count * kWriteSize % kVolumeSize, kWriteSize},
+                      static_cast<char>(count % 99 + 1));
+      const auto is_sealed = [&] { return has_proposal(pb::Proposal::CUTOVER); };
+      BULKHEAD_CHECK(world.run_until([&] { return write->has_value() || is_sealed(); }, 10s));
+      longest_wait = std::max(longest_wait, world.get_time() - start);
+      if (is_sealed()) return longest_wait;
+    }
+    return std::nullopt;
+  }
+};
+
+TEST_P(FastWriterTest, IsSlowedUntilTheMoveConverges) {
+  const std::optional<Duration> longest_wait = write_until_moved();
+  ASSERT_TRUE(longest_wait);
+  EXPECT_LT(*longest_wait, 100ms);
+  EXPECT_TRUE(finish_copy(GetParam(), 2));
+}
+
+TEST_P(FastWriterTest, OutrunsAnUnthrottledMove) {
+  set_injected_bugs("unthrottled_move");
+  EXPECT_FALSE(write_until_moved());
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, FastWriterTest, testing::Values(0, 1));
+
+TEST_F(DeltaCopyTest, WriteLimitEndsWithoutRenewal) {
+  find_replica(0)->get_load().write_limit.renew(1, servers[0].process->get_time());
+  ASSERT_TRUE(write_value(*volume, {0, kBlockSize}, 'b'));
+  const PendingWrite write = start_write(*volume, {0, kBlockSize}, 'c');
+  EXPECT_FALSE(world.run_until([&] { return write->has_value(); }, 900ms));
+  EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, 200ms));
+}
+
 // Writes, trims, interrupted copies from either member, and cutovers that drop a write.
 class RandomCopies : public CopyZone {
  public:
