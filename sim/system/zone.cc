@@ -61,6 +61,7 @@ NodeOptions make_node_options(const ZoneOptions& zone, std::size_t index) {
       .log_size_limit = kLogSizeLimit,
       .pending_write_limit = zone.pending_write_limit,
       .trusts_lease_clock = zone.trusts_lease_clock,
+      .compresses_copies = index % 3 == 2,
       .controllers = Zone::list_controller_addresses(),
       .placements = list_placement_addresses(),
       .scrub = zone.scrub,

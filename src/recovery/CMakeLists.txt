@@ -1,1 +1,1 @@
-bulkhead_add_component(recovery DEPENDS bulkhead_replication bulkhead_scheduling)
+bulkhead_add_component(recovery DEPENDS bulkhead_replication bulkhead_scheduling PkgConfig::zstd)

@@ -12,8 +12,8 @@ constexpr Duration kCutoverTimeout = std::chrono::seconds(10);
 }  // namespace
 
 CopyManager::CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-                         const Lease& lease, IoScheduler& scheduler, BandwidthAccount& account, DelayProber& prober,
-                         std::uint64_t mtu, Handlers handlers)
+                         const Lease& lease, IoScheduler& scheduler, BandwidthAccount& account,
+                         DelayProber& prober, std::uint64_t mtu, Handlers handlers)
     : context_{.runtime = runtime,
                .store = store,
                .replicas = replicas,

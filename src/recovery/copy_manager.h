@@ -17,9 +17,10 @@ class CopyManager {
   };
 
   CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-              const Lease& lease, IoScheduler& scheduler, BandwidthAccount& account, DelayProber& prober, std::uint64_t mtu,
-              Handlers handlers);
+              const Lease& lease, IoScheduler& scheduler, BandwidthAccount& account,
+              DelayProber& prober, std::uint64_t mtu, Handlers handlers);
 
+  void set_compression(bool is_enabled) { context_.compresses_pieces = is_enabled; }
   void apply_grants(const pb::Grants& grants, Time expires_at);
   void update_replica(PairId id);
   void handle_message(NodeId sender, const pb::PeerMessage& message);

@@ -256,18 +256,21 @@ void CopySource::send_data() {
       next_piece_ = take_piece();
       if (!next_piece_) return;
       add_origins(next_piece_->header);
+      compress_piece(*next_piece_);
       pacer_.charge_message(next_piece_->get_size(), now);
       next_piece_due_at_ =
           context_.account.reserve_bytes(pacer_.compute_wire_size(next_piece_->get_size()), now);
     }
     if (const Duration delay = std::max(pacer_.get_delay(now), next_piece_due_at_ - now);
         delay > Duration::zero() && !is_bug_injected("ignore_grant_rate")) {
+      if (compressor_) compressor_->note_bandwidth_wait();
       return schedule_step(std::min(delay, kPollInterval));
     }
     pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
     ChunkSender::Piece piece = *std::exchange(next_piece_, std::nullopt);
-    unacknowledged_bytes_ += unacknowledged_sizes_.emplace_back(piece.get_size());
-    turn_bytes += piece.payload.size();
+    const std::uint64_t size = std::max(piece.get_size(), piece.header.uncompressed_size());
+    unacknowledged_bytes_ += unacknowledged_sizes_.emplace_back(size);
+    turn_bytes += size;
     if (unacknowledged_bytes_ >= kChunkSize) {
       context_.prober.note_traffic(grant_.target(), grant_.bytes_per_second());
     }
@@ -276,6 +279,14 @@ void CopySource::send_data() {
     message.mutable_copy_data()->set_is_background(is_background);
     send_message(message, std::move(piece.payload));
   }
+}
+
+void CopySource::compress_piece(ChunkSender::Piece& piece) {
+  std::optional<Buffer> compressed =
+      compressor_ ? compressor_->try_compress(piece.payload) : std::nullopt;
+  if (!compressed) return;
+  piece.header.set_uncompressed_size(piece.payload.size());
+  piece.payload = *std::move(compressed);
 }
 
 void CopySource::add_origins(pb::CopyData& data) {
@@ -413,7 +424,10 @@ void CopySource::handle_chunk_list(const pb::ChunkList& list) {
   is_list_requested_ = false;
   pacer_.charge_message(list.ByteSizeLong(), context_.runtime.get_time());
   if (!sender_->get_schedule().add_candidate_list(list)) return restart_copy(kRetryDelay);
-  if (state_ == State::kListing) set_state(State::kCopying);
+  if (state_ == State::kListing) {
+    if (list.accepts_compression() && context_.compresses_pieces) compressor_.emplace();
+    set_state(State::kCopying);
+  }
   schedule_step();
 }
 
@@ -436,6 +450,7 @@ void CopySource::restart_copy(Duration delay) {
   unacknowledged_bytes_ = 0;
   acknowledged_count_ = 0;
   first_pass_count_.reset();
+  compressor_.reset();
   throttle_ = {};
   sampled_written_bytes_ = 0;
   repair_deadline_.reset();

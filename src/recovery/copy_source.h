@@ -8,6 +8,7 @@
 #include "recovery/chunk_sender.h"
 #include "recovery/delay_prober.h"
 #include "recovery/pacer.h"
+#include "recovery/piece_compressor.h"
 #include "recovery/write_throttle.h"
 #include "replication/lease.h"
 #include "replication/replica_table.h"
@@ -28,7 +29,8 @@ struct CopyContext {
   absl::AnyInvocable<void(Replica&, std::uint64_t)> limit_writes;
   // A copy has reached a state that placement or the controller should hear of.
   absl::AnyInvocable<void(PairId)> on_state_change;
-  std::uint64_t copied_bytes = 0;
+  bool compresses_pieces = true;
+  std::uint64_t copied_bytes = 0;  // As sent, so after compression.
   CopyQueues read_queues;
 };
 
@@ -73,6 +75,7 @@ class CopySource {
   void begin_copy(Replica& replica);
   [[nodiscard]] std::uint64_t compute_window_size() const;
   void send_data();
+  void compress_piece(ChunkSender::Piece& piece);
   void add_origins(pb::CopyData& data);
   void request_dirty_list();
   std::optional<ChunkSender::Piece> take_piece();
@@ -116,6 +119,7 @@ class CopySource {
   std::uint64_t acknowledged_count_ = 0;
   std::optional<std::uint64_t> first_pass_count_;  // The pieces sent until little was left.
   WriteThrottle throttle_;
+  std::optional<PieceCompressor> compressor_;  // If the target accepts compression.
   std::uint64_t sampled_written_bytes_ = 0;
   std::uint64_t written_bytes_per_second_ = 0;
   Time write_rate_sampled_at_;

@@ -7,6 +7,7 @@
 #include "common/volume_id.h"
 #include "recovery/bad_blocks.h"
 #include "recovery/blocks.h"
+#include "recovery/piece_compressor.h"
 #include "replication/error_markers.h"
 
 namespace bulkhead {
@@ -36,6 +37,10 @@ CopyTarget::CopyTarget(Runtime& runtime, Store& store, ReplicaTable& replicas,
       reclaim_timer_(runtime) {}
 
 void CopyTarget::handle_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
+  if (const std::uint64_t size = message.copy_data().uncompressed_size(); size != 0) {
+    // A payload that is not whole blocks ends the copy, in its turn.
+    payload = decompress_piece(payload, size).value_or(Buffer::allocate_zeroed(1));
+  }
   inbox_.add_message(sender, message, std::move(payload));
 }
 
@@ -113,6 +118,7 @@ void CopyTarget::continue_chunk_list(PairId id, bool is_first_list) {
   pb::PeerMessage message = make_peer_message(id, candidate.copy_id);
   pb::ChunkList& list = *message.mutable_chunk_list() = candidate.lister->take_list();
   if (is_first_list) *list.mutable_watermarks() = replica->get_watermarks().encode();
+  list.set_accepts_compression(true);
   if (candidate.is_source_of_level1) {
     list.mutable_versions()->Resize(list.indexes_size(), kUnknownVersion);
   }

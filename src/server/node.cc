@@ -67,15 +67,15 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       former_members_(runtime, replicas_, peer_links_, describe_node().member(),
                       [this](PairId id) { controller_.query_configs({id}); }),
       repair_scheduler_(runtime, store, replicas_, repairer_),
-      scrubber_(runtime, store, replicas_, repairer_, io_dispatcher_.get_scheduler(), options_.scrub,
-                std::bind_front(&CopyTarget::invalidate_blocks, &copy_target_)),
+      scrubber_(runtime, store, replicas_, repairer_, io_dispatcher_.get_scheduler(),
+                options_.scrub, std::bind_front(&CopyTarget::invalidate_blocks, &copy_target_)),
       bandwidth_account_(options_.bandwidth_account ? options_.bandwidth_account
                                                     : std::make_shared<BandwidthAccount>(
                                                           options_.bandwidth_bytes_per_second)),
       delay_prober_(runtime, peer_links_, *bandwidth_account_),
       copies_(
-          runtime, store, replicas_, recovery_links_, lease_, io_dispatcher_.get_scheduler(), *bandwidth_account_, delay_prober_,
-          options_.mtu,
+          runtime, store, replicas_, recovery_links_, lease_, io_dispatcher_.get_scheduler(),
+          *bandwidth_account_, delay_prober_, options_.mtu,
           {.send_proposal = [this](const auto& proposal) { controller_.send_proposal(proposal); },
            .on_report_change = [this] { placement_.send_report_soon(); },
            .limit_writes = std::bind_front(&Node::limit_writes, this)}),
@@ -132,6 +132,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       stop_timer_(runtime) {}
 
 Status Node::start() {
+  copies_.set_compression(options_.compresses_copies);
   rejoin_allowance_.get_pacer().set_account(*bandwidth_account_);
   BULKHEAD_ASSIGN_OR_RETURN(
       listener, network_.listen(options_.address, std::bind_front(&Node::accept_connection, this)));

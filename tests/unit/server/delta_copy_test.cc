@@ -144,6 +144,16 @@ TEST_F(DeltaCopyTest, RefusesASourceThatHasLostACommittedWrite) {
   EXPECT_EQ(read_replica(2).front(), 'b');
 }
 
+TEST_F(DeltaCopyTest, IsCompressedWhileItWaitsForBandwidth) {
+  compresses_copies = true;
+  kill_server(0);
+  start_server(0);
+  world.run_for(2s);
+  grant_copy(0, 2, pb::CopyGrant::MOVE, 64 * kKiB);
+  EXPECT_TRUE(finish_copy(0, 2));
+  EXPECT_LT(get_recovery_bytes(2), kVolumeSize / 4);
+}
+
 TEST_F(DeltaCopyTest, CacheYieldsItsSpaceToAMember) {
   replace_peer(0, 2);
   ASSERT_TRUE(find_replica(1)->is_cached());

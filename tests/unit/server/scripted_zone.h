@@ -83,6 +83,7 @@ class ScriptedZone {
   sim::World world;
   std::array<Server, 4> servers;
   Scrubber::Options scrub_options{.interval = std::chrono::seconds(60)};  // For later starts.
+  bool compresses_copies = false;                                         // Likewise.
   pb::VolumeConfig config;
   std::vector<pb::Proposal> proposals;
 
