@@ -54,6 +54,11 @@ but scenarios without relays missed that target on this machine too, so the caus
 Exposure falls, since a relayed pair has two live copies. A stream's memory was not measured; it is two TLS
 sessions and up to 2 MiB in each direction.
 
+`isolation-flap` leaves no relay. At the `medium` size its write stall was 3.7 s at the median and 8.4 s at p99,
+against 40 and 77 s for the naive policy within the same budget. It copied 122% of one copy for each target,
+above the target of 110%. That measure samples the copies every 3 s and ignores the tenants' new writes, so it is
+not known how much was really sent twice.
+
 ## What went wrong
 
 - **Demand was held too long.** A node first asked for its peak rate of the last 2 s. Under a tight budget

@@ -24,8 +24,8 @@ Policy make_naive(Policy policy) {
 }  // namespace
 
 Scheduler::Scheduler(const Policy& policy, std::uint64_t seed, Time elected_at)
-    : is_naive_(is_bug_injected("naive_recovery")),
-      policy_(is_naive_ ? make_naive(policy) : policy),
+    : is_naive_(is_bug_injected("naive_recovery") && !is_bug_injected("keep_budget")),
+      policy_(is_bug_injected("naive_recovery") ? make_naive(policy) : policy),
       ledger_(std::mt19937_64(seed)() >> 1),
       selector_(zone_, policy_, seed),
       advanced_at_(elected_at),
