@@ -27,6 +27,7 @@ struct SentFrame {
   const std::string& listen_address;
   bool is_from_listener;
   Frame frame;
+  std::uint64_t connection_id;  // The same in both directions.
 };
 
 // The network between all hosts. A host is named by the Identity::name of its processes.

@@ -126,6 +126,7 @@ void Socket::accept(const ConnectOptions& options, Scheduler::EventId timeout_id
   peer_->peer_host_ = host_;
   peer_->peer_identity_ = process_->get_identity();
   peer_->peer_ = shared_from_this();
+  peer_->connection_id_ = connection_id_;
   peer_->sender_ = peer_->peer_;
   schedule_flush();
   (*on_accept)(std::make_unique<SimConnection>(peer_));
@@ -215,7 +216,7 @@ void Socket::flush() {
     fabric_.scheduler_.add_to_digest(packet.get_size());
     if (fabric_.observer_) {
       fabric_.observer_({process_->get_identity(), peer_identity_, listen_address_, is_accepted_,
-                         packet.get_frame()});
+                         packet.get_frame(), connection_id_});
     }
     peer_->enqueue_incoming(std::move(packet));
   }
@@ -289,7 +290,7 @@ void Socket::dispatch() {
     if (packet.is_end_of_stream) return fail(absl::UnavailableError("connection closed by peer"));
     if (fabric_.delivery_observer_) {
       fabric_.delivery_observer_({peer_identity_, process_->get_identity(), listen_address_,
-                                  !is_accepted_, packet.get_frame()},
+                                  !is_accepted_, packet.get_frame(), connection_id_},
                                  fabric_.scheduler_.get_time() - packet.sending_time);
     }
     packet.payload = copy_payload(packet.payload, fabric_.random_);

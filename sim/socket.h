@@ -64,6 +64,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   Fabric& fabric_;
   Process* process_;  // Null once closed.
   std::uint64_t id_;
+  std::uint64_t connection_id_ = id_;  // The id_ of the end that has connected.
   HostId host_;
   HostId peer_host_ = 0;
   std::string listen_address_;

@@ -32,7 +32,7 @@ void PrimaryChecker::handle_request(const SentFrame& frame) {
   pb::ClientMessage request;
   if (!frame.frame.parse_into(request) || !request.has_io()) return;
   check_leases(VolumeId(request.volume_id()));
-  const RequestKey key{frame.receiver.name, request.volume_id(), request.session_id(),
+  const RequestKey key{frame.connection_id, request.volume_id(), request.session_id(),
                        request.request_id()};
   const auto primaries = list_primaries(VolumeId(request.volume_id()));
   if (request.io().kind() == pb::IoRequest::READ && !primaries.empty() &&
@@ -46,7 +46,7 @@ void PrimaryChecker::handle_reply(const SentFrame& frame) {
   if (!frame.frame.parse_into(reply)) return;
   if (reply.has_opened()) check_leases(VolumeId(reply.volume_id()));
   const auto read = superseded_reads_.extract(
-      {frame.sender.name, VolumeId(reply.volume_id()), reply.session_id(), reply.request_id()});
+      {frame.connection_id, VolumeId(reply.volume_id()), reply.session_id(), reply.request_id()});
   if (!read || !reply.has_io()) return;
   // The role may have returned to this server since.
   for (const auto& [epoch, server] : list_primaries(VolumeId(reply.volume_id()))) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <string>
 #include <tuple>
 
 #include "sim/system/zone.h"
@@ -15,8 +14,9 @@ class PrimaryChecker {
   PrimaryChecker(Verdict& verdict, Zone& zone);
 
  private:
-  // The server's name, the volume, the session and the request.
-  using RequestKey = std::tuple<std::string, VolumeId, std::uint64_t, std::uint64_t>;
+  // The connection, the volume, the session and the request. Each client numbers the last two
+  // from 1, so they repeat on other connections.
+  using RequestKey = std::tuple<std::uint64_t, VolumeId, std::uint64_t, std::uint64_t>;
   // The running servers that take themselves for a volume's primary, by epoch.
   [[nodiscard]] std::map<Epoch, ServerHost*> list_primaries(VolumeId id) const;
 
