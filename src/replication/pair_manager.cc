@@ -30,7 +30,11 @@ std::optional<Sequence> find_disputed_sequence(const pb::SyncState& left,
 bool is_stale(const pb::SyncState& member, const pb::SyncState& witness) {
   if (const auto disputed = find_disputed_sequence(member, witness)) {
     // Only the write that the pair has kept can be committed, or be on a disk that was never away.
-    return member.committed_sequence() < *disputed && !member.has_paired_since_start();
+    // Without such proof, a dispute is explained by the one disk that is known to be old.
+    const bool is_witness_outdated =
+        witness.is_suspect() && !member.is_suspect() && witness.committed_sequence() < *disputed;
+    return member.committed_sequence() < *disputed && !member.has_paired_since_start() &&
+           !is_witness_outdated;
   }
   // The sequence numbers of an old disk's uncommitted writes may have been reused since.
   const bool may_have_diverged = member.is_suspect() && !witness.is_suspect() &&

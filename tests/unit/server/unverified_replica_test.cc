@@ -137,6 +137,40 @@ TEST_F(UnverifiedReplicaTest, ImageWithALostWriteDoesNotPairAtItsReusedSequence)
   EXPECT_EQ(find_replica(1)->get_integrity(), Integrity::kProven);
 }
 
+TEST_F(UnverifiedReplicaTest, SuspectImageWithALostWriteDoesNotMakeItsRestartedPeerStale) {
+  const auto earlier_image = servers[0].medium->get_image();
+  world.get_fabric().block_link(get_host(0), get_host(1));
+  start_write(volume_, kDamagedBlock, 'b');
+  world.run_for(20ms);
+  kill_server(0);
+  const auto later_image = servers[0].medium->get_image();
+  force_new_attachment({1});
+  world.get_fabric().reset_connections(get_host(1));
+  world.get_fabric().heal();
+  servers[0].medium->restore(earlier_image);
+  start_server(0);
+  AttachedVolume& successor = open_client();
+  const PendingWrite write = start_write(successor, kDamagedBlock, 'c');
+  for (int count = 0; count < 100'000 && !write->has_value(); ++count) world.run_for(100us);
+  ASSERT_TRUE(write->has_value());
+
+  // The mirror restarts before it learns that the write is committed.
+  get_client_process(1).pause();
+  kill_server(0);
+  kill_server(1);
+  servers[0].medium->restore(later_image);
+  servers[0].is_rolled_back = true;
+  start_server(0);
+  world.run_for(1s);
+  start_server(1);
+  world.run_for(20s);
+  EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kStale);
+  ASSERT_NE(find_replica(1)->get_integrity(), Integrity::kStale);
+  get_client_process(1).resume();
+  commit_epoch(1, 0, {0, 1});
+  EXPECT_EQ(read_value(successor, kDamagedBlock), 'c');
+}
+
 TEST_F(UnverifiedReplicaTest, ClientVerifiesAMirrorOnlyAfterTheFailover) {
   world.get_fabric().block_link(get_host(1), get_host(0));
   start_write(volume_, kDamagedBlock, 'b');
