@@ -212,3 +212,21 @@ over 100. The profile is flat; its largest entry was 10%, for copying blocks out
 | 1 to 60,000 | 3 | After those fixes. Two leaked candidates and one wrong alarm, which now pass |
 | 60,001 to 100,000 | 0 | 1.5 M faults, 88,478 failovers, 123,501 cutovers, 424,551 disk audits |
 | 1 to 600 | 0 | With AddressSanitizer and UndefinedBehaviorSanitizer |
+
+## Late relay pieces, and a dispute with a suspect disk
+
+Six of 240,000 mixed seeds had these three causes.
+
+| Check | Cause | Fix |
+|---|---|---|
+| `budget_exceeded`, 4 seeds | A relay's two hops were charged when a piece was sent. A cut or paused client held up to 2 MiB, which then crossed the wire in a second whose allowance was used again. The excess looked like 0.5% only because a run ends at its first violation | The node subtracts from its rate the most that was unacknowledged in the last second. Pieces are acknowledged within 10 ms, and a stream's window is a quarter of a second |
+| `stuck_tenant` | Both members had restarted with different uncommitted writes of one number, so both became stale, although one disk was known to be old | A suspect member without proof of a commit does not make a trusted peer stale |
+| `superseded_read` | A wrong alarm. A read that was dropped in epoch 2 had the session and request numbers of a read on another connection 11 s later | The check identifies a request by its connection |
+
+A second's relayed bytes are at most those charged in it plus those in flight at its start, which is
+why the subtraction suffices. Pacing in the client was rejected: the client is not trusted, and does not
+know the sender's other streams. Charging the second hop on acknowledgement lets both hops use the
+whole rate while acknowledgements are late.
+
+Pieces are no longer covered once their stream has been closed for a second, or their grant has been
+taken back. That leaves about a fifth of a second of the node's former rate for each stalled stream.

@@ -45,7 +45,17 @@ void RejoinAllowance::fill_report(pb::NodeReport& report) const {
 
 void RejoinAllowance::set_granted_rate(std::uint64_t rate) {
   granted_rate_ = rate;
-  pacer_.set_rate(standing_rate_ + granted_rate_, runtime_.get_time());
+  update_pacer();
+}
+
+void RejoinAllowance::set_reserved_rate(std::uint64_t rate) {
+  reserved_rate_ = rate;
+  update_pacer();
+}
+
+void RejoinAllowance::update_pacer() {
+  const std::uint64_t rate = standing_rate_ + granted_rate_;
+  pacer_.set_rate(rate - std::min(rate, reserved_rate_), runtime_.get_time());
 }
 
 void RejoinAllowance::record_wait() {

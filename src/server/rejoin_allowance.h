@@ -24,10 +24,13 @@ class RejoinAllowance {
   [[nodiscard]] Pacer& get_pacer() { return pacer_; }
   [[nodiscard]] std::uint64_t get_standing_rate() const { return standing_rate_; }
   void apply_grants(const pb::Grants& grants, Time expires_at);
+  // Withholds `rate` from the pacer, for bytes that were charged earlier and may be sent late.
+  void set_reserved_rate(std::uint64_t rate);
   void fill_report(pb::NodeReport& report) const;
 
  private:
   void set_granted_rate(std::uint64_t rate);
+  void update_pacer();
   void record_wait();
   [[nodiscard]] bool is_waiting() const;
 
@@ -36,6 +39,7 @@ class RejoinAllowance {
   const std::uint64_t whole_share_;
   std::uint64_t standing_rate_;
   std::uint64_t granted_rate_ = 0;
+  std::uint64_t reserved_rate_ = 0;
   std::optional<Time> waited_at_;
   Pacer pacer_;
   Timer expiry_timer_;

@@ -28,7 +28,9 @@ RelayManager::RelayManager(Context context, Handlers handlers)
               .on_demand_raised =
                   [this] {
                     if (get_needed_rate() > 0) handlers_.request_report();
-                  }}),
+                  },
+              .set_reserved_rate =
+                  std::bind_front(&RejoinAllowance::set_reserved_rate, &context_.allowance)}),
       port_(context_.runtime, pacer_, context_.create_cipher,
             {.authorize_stream = std::bind_front(&RelayManager::authorize_stream, this),
              .on_stream = std::bind_front(&RelayManager::add_stream, this)}),

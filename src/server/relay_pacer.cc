@@ -15,6 +15,9 @@ constexpr std::uint64_t kSamplesPerSecond = 10;
 constexpr Duration kDemandSampleInterval = Duration(std::chrono::seconds(1)) / kSamplesPerSecond;
 // Streams take turns, so this bounds a small write's wait behind another stream's large ones.
 constexpr std::uint64_t kMaxRelayPieceSize = 128 * kKiB;
+// A stream's window lasts this long at the unreserved rate, so a stalled stream reserves only a
+// fifth of the allowance.
+constexpr Duration kWindowDuration = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -39,6 +42,26 @@ void RelayPacer::run_turns() {
   }
 }
 
+void RelayPacer::begin_piece(std::size_t size) {
+  charge_message(size);
+  in_flight_wire_bytes_ += kHopCount * pacer_.compute_wire_size(size);
+  in_flight_peaks_.front() = std::max(in_flight_peaks_.front(), in_flight_wire_bytes_);
+  update_reserved_rate();
+}
+
+void RelayPacer::end_piece(std::size_t size) {
+  in_flight_wire_bytes_ -= kHopCount * pacer_.compute_wire_size(size);
+}
+
+std::uint64_t RelayPacer::get_window_size() const {
+  return pacer_.get_bytes_per(kWindowDuration) / kHopCount;
+}
+
+void RelayPacer::update_reserved_rate() {
+  const std::uint64_t rate = std::ranges::max(in_flight_peaks_);
+  if (std::exchange(reserved_rate_, rate) != rate) handlers_.set_reserved_rate(rate);
+}
+
 void RelayPacer::charge_message(std::size_t size) {
   const Time now = runtime_.get_time();
   for (std::uint64_t hop = 0; hop < kHopCount; ++hop) pacer_.charge_message(size, now);
@@ -50,13 +73,17 @@ void RelayPacer::charge_message(std::size_t size) {
 // rounded up, doubles that rate with each sample. A burst counts in full only while it waits: if
 // every node kept its peak, a tight budget would give the next burst only an equal share.
 void RelayPacer::sample_demand() {
+  std::shift_right(in_flight_peaks_.begin(), in_flight_peaks_.end(), 1);
+  in_flight_peaks_.front() = in_flight_wire_bytes_;
+  update_reserved_rate();
   sample_index_ = (sample_index_ + 1) % samples_.size();
   const std::uint64_t latest = samples_.at(sample_index_) = std::exchange(sampled_wire_bytes_, 0);
   const std::uint64_t mean = std::reduce(samples_.begin(), samples_.end()) / samples_.size();
   const std::uint64_t backlog = handlers_.get_backlog();
   const std::uint64_t bytes =
       std::max(mean, backlog > 0 ? latest : 0) * 3 / 2 + kHopCount * backlog;
-  const std::uint64_t demand = bytes == 0 ? 0 : std::bit_ceil(bytes * kSamplesPerSecond);
+  const std::uint64_t rate = bytes * kSamplesPerSecond + reserved_rate_;
+  const std::uint64_t demand = rate == 0 ? 0 : std::bit_ceil(rate);
   if (std::exchange(demand_, demand) < demand) handlers_.on_demand_raised();
   if (demand_ > 0 || !turns_.empty()) {
     sample_timer_.start(kDemandSampleInterval, [this] { sample_demand(); });

@@ -10,11 +10,14 @@
 namespace bulkhead {
 
 // Charges relayed bytes to the node's allowance, twice, and estimates the rate that they need.
+// A stalled link or client delivers its pieces late and all at once, in a second for which they
+// were not charged. So the allowance is reduced by the most that was in flight in the last second.
 class RelayPacer final : public RelayScheduler {
  public:
   struct Handlers {
     absl::AnyInvocable<std::uint64_t()> get_backlog;  // In bytes.
     Callback on_demand_raised;
+    absl::AnyInvocable<void(std::uint64_t)> set_reserved_rate;  // See RejoinAllowance.
   };
 
   RelayPacer(Runtime& runtime, Pacer& pacer, Handlers handlers)
@@ -25,7 +28,11 @@ class RelayPacer final : public RelayScheduler {
         sample_timer_(runtime) {}
 
   void request_turn(Turn turn) override;
-  void charge_message(std::size_t size) override;
+  void begin_piece(std::size_t size) override;
+  void end_piece(std::size_t size) override;
+  [[nodiscard]] std::uint64_t get_window_size() const override;
+  // Charges one message with a payload of `size` bytes, on both hops.
+  void charge_message(std::size_t size);
 
   // In bytes per second on the wire, with room to grow. It is 0 or a power of two, so that it
   // seldom changes.
@@ -36,6 +43,7 @@ class RelayPacer final : public RelayScheduler {
  private:
   void run_turns();
   void sample_demand();
+  void update_reserved_rate();
 
   Runtime& runtime_;
   Pacer& pacer_;
@@ -46,6 +54,11 @@ class RelayPacer final : public RelayScheduler {
   std::array<std::uint64_t, 5> samples_{};
   std::size_t sample_index_ = 0;
   std::uint64_t demand_ = 0;
+  std::uint64_t in_flight_wire_bytes_ = 0;
+  // The maximum of in_flight_wire_bytes_ in each sample interval, newest first. The complete
+  // intervals cover more than one second, also on a fast clock.
+  std::array<std::uint64_t, 12> in_flight_peaks_{};
+  std::uint64_t reserved_rate_ = 0;
   Timer turn_timer_;
   Timer sample_timer_;
 };

@@ -5,6 +5,12 @@
 #include "common/check.h"
 
 namespace bulkhead {
+namespace {
+
+// Short, because the sender reserves bandwidth for unacknowledged bytes.
+constexpr Duration kAcknowledgementDelay = std::chrono::milliseconds(10);
+
+}  // namespace
 
 RelayStream::RelayStream(Runtime& runtime, RelayScheduler& scheduler,
                          const CipherFactory& create_cipher, Options options)
@@ -14,7 +20,8 @@ RelayStream::RelayStream(Runtime& runtime, RelayScheduler& scheduler,
           create_cipher({.is_initiator = options_.is_initiator,
                          .address = options_.address,
                          .on_ciphertext = std::bind_front(&SendQueue::append_copy, &ciphertext_)})),
-      input_timer_(runtime) {
+      input_timer_(runtime),
+      acknowledgement_timer_(runtime) {
   schedule_input();  // Starts the handshake.
 }
 
@@ -23,6 +30,8 @@ RelayStream::~RelayStream() { end_stream(); }
 void RelayStream::end_stream() {
   scope_.cancel();
   input_timer_.stop();
+  acknowledgement_timer_.stop();
+  acknowledge_pieces(sent_bytes_);
   if (Callback on_ended = std::exchange(options_.on_ended, nullptr)) on_ended();
 }
 
@@ -38,7 +47,7 @@ void RelayStream::set_handlers(ConnectionHandlers handlers) {
 
 void RelayStream::handle_message(const pb::Relay& message, Buffer payload) {
   if (message.has_consumed_bytes()) {
-    acknowledged_bytes_ = std::clamp(message.consumed_bytes(), acknowledged_bytes_, sent_bytes_);
+    acknowledge_pieces(message.consumed_bytes());
     return request_turn();
   }
   if (!message.has_data()) return fail(absl::UnavailableError("the client closed the stream"));
@@ -76,7 +85,7 @@ void RelayStream::process_input() {
     check_open();
     if (!is_open) return;
   }
-  report_consumed_bytes();
+  schedule_acknowledgement();
   request_turn();
 }
 
@@ -110,13 +119,28 @@ Result<bool> RelayStream::decrypt_input(Buffer& input) {
   return size > 0;
 }
 
-void RelayStream::report_consumed_bytes() {
-  if (consumed_bytes_ - reported_bytes_ < kWindowSize / 4) return;
+void RelayStream::schedule_acknowledgement() {
+  if (consumed_bytes_ - reported_bytes_ >= kWindowSize / 4) return send_acknowledgement();
+  if (consumed_bytes_ > reported_bytes_ && !acknowledgement_timer_.is_pending()) {
+    acknowledgement_timer_.start(kAcknowledgementDelay, [this] { send_acknowledgement(); });
+  }
+}
+
+// The peer has charged this message together with its piece.
+void RelayStream::send_acknowledgement() {
+  acknowledgement_timer_.stop();
   reported_bytes_ = consumed_bytes_;
   pb::Relay message;
   message.set_consumed_bytes(consumed_bytes_);
-  scheduler_.charge_message(0);
   options_.send_to_client(std::move(message), {});
+}
+
+void RelayStream::acknowledge_pieces(std::uint64_t byte_count) {
+  std::deque<std::size_t>& sizes = unacknowledged_piece_sizes_;
+  for (; !sizes.empty() && acknowledged_bytes_ + sizes.front() <= byte_count; sizes.pop_front()) {
+    acknowledged_bytes_ += sizes.front();
+    scheduler_.end_piece(sizes.front());
+  }
 }
 
 void RelayStream::send(const google::protobuf::MessageLite& message, Buffer payload) {
@@ -134,7 +158,7 @@ void RelayStream::send(const google::protobuf::MessageLite& message, Buffer payl
 void RelayStream::request_turn() {
   const bool has_output = !ciphertext_.empty() || (is_authenticated_ && !plaintext_.empty());
   if (!options_.on_ended || is_awaiting_turn_ || !has_output ||
-      sent_bytes_ - acknowledged_bytes_ == kWindowSize) {
+      sent_bytes_ - acknowledged_bytes_ > std::min(kWindowSize - 1, scheduler_.get_window_size())) {
     return;
   }
   is_awaiting_turn_ = true;
@@ -160,7 +184,8 @@ void RelayStream::send_piece(std::size_t max_size) {
     offset += size;
   }
   sent_bytes_ += piece.size();
-  scheduler_.charge_message(piece.size());
+  unacknowledged_piece_sizes_.push_back(piece.size());
+  scheduler_.begin_piece(piece.size());
   pb::Relay message;
   message.set_data(true);
   options_.send_to_client(std::move(message), std::move(piece));

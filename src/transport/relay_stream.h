@@ -56,7 +56,10 @@ class RelayStream final : public Connection {
   Result<std::optional<DecodedFrame>> read_frame();
   // Returns whether it has made progress.
   Result<bool> decrypt_input(Buffer& input);
-  void report_consumed_bytes();
+  void schedule_acknowledgement();
+  void send_acknowledgement();
+  // Ends the pieces within the first `byte_count` bytes of ciphertext.
+  void acknowledge_pieces(std::uint64_t byte_count);
   void request_turn();
   void send_piece(std::size_t max_size);
   void end_stream();
@@ -83,8 +86,10 @@ class RelayStream final : public Connection {
   std::uint64_t received_bytes_ = 0;
   std::uint64_t consumed_bytes_ = 0;
   std::uint64_t reported_bytes_ = 0;
+  std::deque<std::size_t> unacknowledged_piece_sizes_;
 
   Timer input_timer_;
+  Timer acknowledgement_timer_;
   CallbackScope scope_;  // Ends with the stream.
 };
 

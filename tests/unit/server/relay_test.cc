@@ -277,6 +277,22 @@ TEST_F(RelayTest, BothHopsStayWithinTheStandingRateAndThenTheGrant) {
   EXPECT_GT(measure_relay_rate(), 2 * kStandingRate);
 }
 
+TEST_F(RelayTest, PiecesThatAPausedClientForwardsLateStayWithinTheRate) {
+  constexpr std::uint64_t kStandingRate = kMiB;
+  servers[0].grants.set_standing_rejoin_rate(kStandingRate);
+  start_relay();
+  world.run_for(2s);
+  const PendingWrite write = start_write(volume_, {0, 2 * kMiB}, 'p');
+  world.run_for(100ms);
+  get_client_process(0).pause();
+  world.run_for(800ms);
+  const std::uint64_t initial_bytes = count_recovery_bytes();
+  get_client_process(0).resume();
+  world.run_for(1s);
+  EXPECT_LE(count_recovery_bytes() - initial_bytes, kStandingRate);
+  EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, 10s));
+}
+
 TEST_F(RelayTest, IdleRelayAsksForNoGrant) {
   start_relay();
   measure_relay_rate();

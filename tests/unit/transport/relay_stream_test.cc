@@ -18,10 +18,13 @@ class UnlimitedScheduler final : public RelayScheduler {
   void request_turn(Turn turn) override {
     runtime_.schedule({}, [this, turn = std::move(turn)]() mutable { turn(piece_size); });
   }
-  void charge_message(std::size_t size) override { charged_bytes += size; }
+  void begin_piece(std::size_t size) override { charged_bytes += size; }
+  void end_piece(std::size_t size) override { ended_bytes += size; }
+  [[nodiscard]] std::uint64_t get_window_size() const override { return RelayStream::kWindowSize; }
 
   std::size_t piece_size = 10'000;
   std::size_t charged_bytes = 0;
+  std::size_t ended_bytes = 0;
 
  private:
   Runtime& runtime_;
@@ -165,6 +168,19 @@ TEST_F(RelayStreamTest, PausedReceiverHoldsTheSenderToOneWindow) {
   pair.acceptor.stream->resume_reading();
   pair.forward_messages();
   EXPECT_EQ(pair.acceptor.payloads.size(), 8);
+}
+
+TEST_F(RelayStreamTest, PieceEndsWhenItIsAcknowledgedOrItsStreamEnds) {
+  StreamPair pair(primary_, mirror_);
+  pair.forward_messages();
+  pair.world.run_for(20ms);
+  pair.forward_messages();
+  EXPECT_EQ(pair.scheduler.ended_bytes, pair.scheduler.charged_bytes);
+  pair.send_payload("data");
+  pair.world.run_for(1s);
+  EXPECT_LT(pair.scheduler.ended_bytes, pair.scheduler.charged_bytes);
+  pair.initiator.stream.reset();
+  EXPECT_EQ(pair.scheduler.ended_bytes, pair.scheduler.charged_bytes);
 }
 
 TEST_F(RelayStreamTest, DataBeyondTheWindowClosesTheStream) {
