@@ -2,14 +2,15 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "common/types.h"
 
 namespace bulkhead {
 
 // The cost of the requests that a path takes at once without building a queue. The window grows
-// while their latency stays near that at the minimum, as on a long link or a parallel disk, and
-// shrinks when it does not.
+// while their latency stays near the lowest at the minimum, as on a long link or a parallel disk,
+// and shrinks when it does not.
 class LatencyWindow {
  public:
   LatencyWindow(std::uint64_t minimum, std::uint64_t maximum)
@@ -31,21 +32,16 @@ class LatencyWindow {
 
   void record_finish(std::uint64_t number, std::uint64_t cost, Duration latency, Time now) {
     if (number >= running_deep_number_) running_deep_number_ = 0;
-    if (number <= last_delayed_number_) {
-      round_.has_delayed_request = true;
-    } else if (base_latency_ == Duration::zero()) {
-      base_latency_ = latency;
-    } else {
-      // An outlier must not license a queue.
-      base_latency_ += (std::min(latency, 2 * base_latency_) - base_latency_) / 8;
-    }
+    round_.has_delayed_request |= number <= last_delayed_number_;
     round_.cost += cost;
     round_.total_latency += latency;
     if (++round_.request_count >= kMinRoundLength && round_.cost >= size_) finish_round(now);
   }
 
  private:
-  static constexpr double kLatencyTolerance = 1.25;
+  static constexpr double kLatencyTolerance = 1.75;
+  static constexpr double kMaxGrowth = 1.25;
+  static constexpr Duration kBasePeriod = std::chrono::seconds(10);
   static constexpr std::int64_t kMinRoundLength = 16;
   // The base latency can be measured only at the minimum, so the window returns there this often.
   static constexpr Duration kProbeInterval = std::chrono::seconds(2);
@@ -60,15 +56,24 @@ class LatencyWindow {
 
   void finish_round(Time now) {
     const Duration latency = std::max(Duration(1), round_.total_latency / round_.request_count);
+    if (!round_.has_delayed_request) update_base_latency(latency, now);
     const double ratio = kLatencyTolerance * to_seconds(base_latency_) / to_seconds(latency);
-    // It leaves the minimum only with a fresh base latency.
-    const bool may_grow = round_.has_waited && (size_ > minimum_ || !round_.has_delayed_request);
-    const double factor = std::clamp(ratio, 0.5, may_grow ? kLatencyTolerance : 1.0);
+    const double factor = std::clamp(ratio, 0.5, round_.has_waited ? kMaxGrowth : 1.0);
     size_ = std::clamp(static_cast<std::uint64_t>(static_cast<double>(size_) * factor), minimum_,
                        maximum_);
     if (now - minimum_at_ >= kProbeInterval) size_ = minimum_;
     if (size_ == minimum_) minimum_at_ = now;
     round_ = {};
+  }
+
+  // A minimum, because a mean includes the queues of other shards that use the same mirror. Two
+  // shards would then raise each other's windows without end.
+  void update_base_latency(Duration latency, Time now) {
+    period_latency_ = std::min(period_latency_, latency);
+    base_latency_ = std::min(base_latency_, latency);
+    if (base_latency_ != Duration::zero() && now - period_started_at_ < kBasePeriod) return;
+    base_latency_ = std::exchange(period_latency_, latency);
+    period_started_at_ = now;
   }
 
   std::uint64_t minimum_;
@@ -79,6 +84,8 @@ class LatencyWindow {
       0;  // Of the last deep request, until it or a later one ends.
   std::uint64_t last_delayed_number_ = 0;  // The requests up to this one may have met a deep one.
   Duration base_latency_{};
+  Duration period_latency_ = Duration::max();  // The lowest since `period_started_at_`.
+  Time period_started_at_;
   Time minimum_at_;
   Round round_;
 };

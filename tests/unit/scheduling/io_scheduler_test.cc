@@ -167,6 +167,18 @@ TEST_F(IoSchedulerTest, TheWindowGrowsToFillALongPath) {
   EXPECT_LT(neighbor.max_latency, 2 * delay);
 }
 
+TEST_F(IoSchedulerTest, TheWindowDoesNotFollowAQueueThatOthersBuild) {
+  const auto flood = add_flood(1, kBlockSize, 1024);
+  add_client("neighbor", kBlockSize, 1);
+  run_for(1s);
+  delay = 5ms;
+  run_for(6s);
+  EXPECT_LE(flood[0]->running_count, 8);
+  // After two periods it is the path's own latency.
+  run_for(30s);
+  EXPECT_GT(flood[0]->completed_count / 15, 10 * 8 * (1s / delay));
+}
+
 TEST_F(IoSchedulerTest, AHungVolumeDoesNotKeepItsTenantsWindow) {
   add_client("neighbor", kBlockSize, 1);
   Client& hung = add_client("flood", kPieceSize, 128);

@@ -120,6 +120,22 @@ TEST_F(NeighborWindowTest, SplitsALargeWriteAtChunksAndRepliesAfterTheLast) {
   EXPECT_EQ(read_value(hot_volume_, {range.get_end(), kBlockSize}), 'a');
 }
 
+TEST_F(NeighborWindowTest, ChargesBlockStatus) {
+  write_to_neighbor(0);
+  servers[0].medium->get_options().is_hung = true;
+  for (std::size_t index = 1; index <= kWindowCount; ++index) {
+    start_read(hot_volume_, {index * kBlockSize, kBlockSize});
+  }
+  std::size_t reply_count = 0;
+  for (std::size_t index = 0; index < kBurstCount; ++index) {
+    hot_volume_.get_block_status({0, kVolumeSize}, [&](const auto&) { ++reply_count; });
+  }
+  world.run_for(10ms);
+  EXPECT_EQ(reply_count, 0);
+  servers[0].medium->get_options().is_hung = false;
+  EXPECT_TRUE(world.run_until([&] { return reply_count == kBurstCount; }, 100ms));
+}
+
 TEST_F(NeighborWindowTest, LimitsReads) {
   write_to_neighbor(0);
   servers[0].medium->get_options().is_hung = true;
