@@ -139,9 +139,9 @@ void Session::start_admitted_reads(Replica& replica, Time now) {
     }
     // Only the reads of ended sessions can cause this.
     if (replica.get_load().reading_bytes + next.get_transfer_size() > kMaxOutstandingBytes) return;
-    IoTicket ticket = flow_->try_start(IoKind::kRead, next.get_work_size(), now);
-    if (!ticket) return;
-    start_read(replica, std::move(next), std::move(ticket));
+    next.ticket = flow_->try_start(IoKind::kRead, next.get_work_size(), now);
+    if (!next.ticket) return;
+    start_read(replica, std::move(next));
   }
 }
 
@@ -257,15 +257,13 @@ bool Session::can_start_read(const Replica& replica, const Request& request) con
          (!request.is_base_read || (replica.has_every_write() && claim_.is_accepted()));
 }
 
-void Session::start_read(Replica& replica, Request request, IoTicket ticket) {
+void Session::start_read(Replica& replica, Request request) {
   request.challenge = prover_.start_read(replica, context_.runtime.get_time());
   if (request.kind == pb::IoRequest::BLOCK_STATUS) {
     const ByteRange range = request.range;
     return context_.store.list_changes(
         pair_id_, Sequence(), range,
-        scope_.wrap([this, request = std::move(request),
-                     ticket = std::move(ticket)](const ChangePage& page) mutable {
-          ticket.finish(context_.runtime.get_time());
+        scope_.wrap([this, request = std::move(request)](const ChangePage& page) mutable {
           describe_blocks(std::move(request), page);
         }));
   }
@@ -280,14 +278,13 @@ void Session::start_read(Replica& replica, Request request, IoTicket ticket) {
   });
   context_.store.read(
       pair_id_, range,
-      replica.get_scope().wrap([&context = context_, &replica, range, ticket = std::move(ticket),
+      replica.get_scope().wrap([&replicas = context_.replicas, &replica, range,
                                 session_number = replica.get_load().session_count,
                                 on_content = std::move(on_content)](ReadResult content) mutable {
-        ticket.finish(context.runtime.get_time());
         replica.get_load().reading_bytes -= range.length;
         // A later session may be waiting for these bytes.
         if (session_number != replica.get_load().session_count)
-          context.replicas.notify_change(replica.get_id());
+          replicas.notify_change(replica.get_id());
         on_content(std::move(content));
       }));
 }
@@ -307,6 +304,7 @@ void Session::handle_content(Request request, ReadResult content) {
 void Session::repair_and_reread(Replica& replica, Request request,
                                 const std::vector<std::uint64_t>& bad_blocks) {
   const std::uint64_t offset = bad_blocks.back();
+  request.ticket = {};
   context_.repairer.repair_blocks(
       replica, bad_blocks,
       scope_.wrap([this, offset, request = std::move(request)](bool is_readable) mutable {
@@ -344,6 +342,10 @@ void Session::finish_read(Replica& replica, Request request) {
     request.sequence = replica.find_uncommitted_write(request.range);
   }
   if (try_reply_to_read(replica, request, context_.runtime.get_time())) return;
+  // A read stays charged until the mirror's confirmation, or each would release a burst of replies.
+  // Any other wait may be long.
+  if (!replica.is_paired() || request.sequence > replica.get_stored().committed_sequence)
+    request.ticket = {};
   unproven_reads_.push_back(std::move(request));
   if (replica.is_degraded()) context_.replicas.notify_change(pair_id_);
 }
@@ -359,6 +361,7 @@ bool Session::try_reply_to_read(Replica& replica, Request& request, Time now) {
   if (replica.is_paired() && committed_sequence >= inherited_sequence_) {
     request.reply->set_sequence(committed_sequence);
   }
+  request.ticket.finish(now);
   send_reply(request, now);
   return true;
 }

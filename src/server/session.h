@@ -78,7 +78,7 @@ class Session {
     Sequence sequence;
     RoleProver::Challenge challenge;
     std::optional<pb::IoReply> reply;
-    IoTicket ticket;  // Of a write, from its sequencing to its commit.
+    IoTicket ticket;
 
     [[nodiscard]] bool is_write() const {
       return kind == pb::IoRequest::WRITE || kind == pb::IoRequest::WRITE_ZEROS;
@@ -102,7 +102,7 @@ class Session {
   bool try_sequence_write(Replica& replica, Time now);
   void sort_oversized_writes(const Replica& replica);
   [[nodiscard]] bool can_start_read(const Replica& replica, const Request& request) const;
-  void start_read(Replica& replica, Request request, IoTicket ticket);
+  void start_read(Replica& replica, Request request);
   void handle_content(Request request, ReadResult content);
   void repair_and_reread(Replica& replica, Request request,
                          const std::vector<std::uint64_t>& bad_blocks);

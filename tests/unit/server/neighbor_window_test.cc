@@ -136,6 +136,18 @@ TEST_F(NeighborWindowTest, ChargesBlockStatus) {
   EXPECT_TRUE(world.run_until([&] { return reply_count == kBurstCount; }, 100ms));
 }
 
+TEST_F(NeighborWindowTest, AReadStaysChargedUntilItsReply) {
+  write_to_neighbor(0);
+  const sim::Medium::Counters& counters = servers[0].medium->get_counters();
+  const std::uint64_t first_count = counters.read_count;
+  servers[1].process->pause();
+  for (std::size_t index = 1; index <= kBurstCount; ++index) {
+    start_read(hot_volume_, {index * kBlockSize, kBlockSize});
+  }
+  world.run_for(10ms);
+  EXPECT_EQ(counters.read_count - first_count, kWindowCount);
+}
+
 TEST_F(NeighborWindowTest, LimitsReads) {
   write_to_neighbor(0);
   servers[0].medium->get_options().is_hung = true;
