@@ -256,6 +256,9 @@ std::optional<WaitReason> CopyPlanner::assign_target(Task& task, const Route& ro
   if (outbound.has_probe && zone_.get_node(route.source).is_impaired) {
     return WaitReason::kUnreachable;
   }
+  std::erase_if(task.exclusions, [&](const Exclusion& item) {
+    return item.is_link_down && zone_.get_node(item.source).can_reach(zone_.get_node(item.target));
+  });
   const Node* target = find_prepared_target(task, route, now);
   if (target == nullptr) {
     return !task.is_degraded() && task.move->target ? WaitReason::kNoTarget

@@ -101,6 +101,7 @@ struct Exclusion {
   NodeIndex source = 0;
   NodeIndex target = 0;
   Time expires_at;
+  bool is_link_down = false;  // It then ends as soon as neither node reports that any more.
 };
 
 // What tasks need.

@@ -240,7 +240,10 @@ void TaskTracker::handle_copy_failure(Task& task, pb::CopyReport::State state, T
   const Assignment assignment = *task.assignment;
   const Time retry_at = now + get_backoff(++task.failure_count);
   std::erase_if(task.exclusions, [&](const Exclusion& item) { return item.expires_at <= now; });
-  task.exclusions.push_back({assignment.source, assignment.target, retry_at});
+  const bool is_link_down =
+      state == pb::CopyReport::TARGET_UNREACHABLE &&
+      !zone_.get_node(assignment.source).can_reach(zone_.get_node(assignment.target));
+  task.exclusions.push_back({assignment.source, assignment.target, retry_at, is_link_down});
   task.retry_reason =
       state == pb::CopyReport::TARGET_FULL ? WaitReason::kNoSpace : WaitReason::kRetryDelay;
   if (state == pb::CopyReport::TARGET_UNREACHABLE) {

@@ -268,7 +268,9 @@ void CopySource::send_data() {
     }
     pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
     ChunkSender::Piece piece = *std::exchange(next_piece_, std::nullopt);
-    const std::uint64_t size = std::max(piece.get_size(), piece.header.uncompressed_size());
+    // A window full of empty pieces would give the target too many for one turn.
+    const std::uint64_t size =
+        std::max({piece.get_size(), piece.header.uncompressed_size(), kBlockSize});
     unacknowledged_bytes_ += unacknowledged_sizes_.emplace_back(size);
     turn_bytes += size;
     if (unacknowledged_bytes_ >= kChunkSize) {

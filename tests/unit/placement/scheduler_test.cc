@@ -108,6 +108,27 @@ TEST_F(SchedulerTest, IdleVolumeStopsWaitingForPeerInMaintenanceOnceItIsReplaced
   EXPECT_GT(get_granted_rate(), 0);
 }
 
+TEST_F(SchedulerTest, CopyResumesAsSoonAsItsFlappingLinkIsUp) {
+  stop_node(1);
+  degrade_volume(true);
+  run_for(seconds(1));
+  for (int outage_count = 0; outage_count < 10; ++outage_count) {
+    ASSERT_GT(get_granted_rate(), 0) << "after " << outage_count << " outages";
+    reports_[0].set_applied_grants_number(scheduler_.issue_grants(0, 1, now_).number());
+    reports_[0].add_unreachable_node_ids(3);
+    pb::CopyReport& copy = *reports_[0].add_copies();
+    copy.set_volume_id(kVolumeId);
+    copy.set_target_node_id(3);
+    copy.set_state(pb::CopyReport::TARGET_UNREACHABLE);
+    run_for(milliseconds(100));
+    reports_[0].set_applied_grants_number(scheduler_.issue_grants(0, 1, now_).number());
+    reports_[0].clear_copies();
+    run_for(milliseconds(100));
+    reports_[0].clear_unreachable_node_ids();
+    run_for(milliseconds(400));
+  }
+}
+
 TEST_F(SchedulerTest, ProbingCopyGetsFullRateOnceItsTargetAnswers) {
   // Most of the target's links have failed.
   reports_[2].add_unreachable_node_ids(2);
