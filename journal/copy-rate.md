@@ -1,0 +1,51 @@
+# The rate of a copy
+
+All figures are from single runs on a shared machine with a load average of 40 to 100.
+
+## One link for all shards
+
+Each shard stated its part of the server's bandwidth, and placement capped each part. Placement now caps their sum,
+and the shards share one `BandwidthAccount`. For a waiting writer, random data and 1 Gbit/s:
+
+| | Data rate over the whole stall, of the link |
+|---|---|
+| Before, eight shards, 128 MiB | 6% |
+| Eight shards, 1 GiB | 83% (10.4 s, with the detection of the failure) |
+| One shard, 1 GiB | 82% (10.5 s) |
+
+The account hands out sending times. With a test for tokens instead, the copy whose timer fires first could take
+every turn.
+
+## Yielding
+
+The copy's own acknowledgements include the target's disk and the copy's window, so they cannot tell a full link
+from a slow disk. A probe on the replication port waits where a tenant's write does. Only the *shortest* round trip
+of an interval counts, so a preempted thread slows nothing.
+
+On links that carried 500 Mbit/s of the configured 1,000, the neighbors on the target wrote with a median of 3.1 to
+3.6 ms, against 4.6 to 8.5 ms with the previous release at the same cap. Their p99 did not improve (12 to 17 ms against 9
+to 16), and the copy took 9.7 s against 9.2. The gain is small there because TCP had kept the queue short already.
+
+## Moves under a fast writer
+
+A move used to seal after four times the stored bytes, and the writer then waited for the whole rest. Now the writer is
+slowed to half of the *achieved* copy rate. Half of the grant would not converge on a slow disk. The first pass is
+free, because what is written during it costs at most one more.
+
+With 512 MiB, a writer of 200 MiB/s and a copy of about 55 MiB/s, the drain ended within 16 s. The longest write took
+182 ms, behind the writer's own 8 MiB in flight. The cost is that a rebalancing move slows its writer too.
+
+## Compression
+
+The ratio and one core's speed, in blocks of 256 KiB:
+
+| Data | Zstandard 1 | LZ4 |
+|---|---|---|
+| PostgreSQL after `pgbench -i -s 8`, which is unusually uniform | 16.6, 947 MB/s | 8.2, 3,031 MB/s |
+| 300 MB of Debian's programs, libraries and documents | 4.1, 406 MB/s | 2.9, 666 MB/s |
+| Random bytes | 1.0, 3,350 MB/s | 1.0, 6,368 MB/s |
+
+The budget is what is scarce in a storm, so the better ratio wins. No rate decides when it pays: a piece is compressed if
+the one before had to wait for bandwidth. A copy that the processor limits stops waiting, and so stops compressing. At
+1 Gbit/s, 300 MiB of system files took 180 MiB on the wire and stalled their writer for 1.8 s. Uncompressed, the
+link alone would need 2.5 s.

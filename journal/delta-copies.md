@@ -1,0 +1,61 @@
+# One kind of copy
+
+## Problem
+
+A copy began by comparing the versions of all chunks. For 4 TiB that blocked a server until it was declared
+down. The comparison could not be used for a former member, because a cutover reuses sequence numbers, so a
+mirror that returned was emptied. A copy whose source was away for 15 s was deleted.
+
+## Design
+
+[Copies](../docs/copies.md) has the rules. The open question was where a copy keeps its dirty ranges.
+
+| Option | Outcome |
+|---|---|
+| A list in the replica's record | Not built. The record holds 3 KB. Merging 1,024 scattered ranges of a large volume until they fit would make most of it dirty |
+| Send only committed data | Not built. A former member has uncommitted data anyway, and a degraded pair commits nothing |
+| The copy's own `list_changes` above its watermark | Chosen. The version is stored in the same log record as the data, and has no size limit. A void watermark is just 0, so nothing is emptied, which would take a long turn. The price is a second listing, on the target |
+
+One watermark for the whole volume would lose an interrupted first pass, which is the usual interruption. So the
+watermark is a staircase over the offsets, with up to eight steps.
+
+The messages only gained fields. A released server takes the dirty list for a list of chunks whose versions all
+differ, and its own list reads as dirty chunks with the watermark 0. Mixed zones need no feature level.
+
+## Results
+
+The machine was shared and overloaded, so times are upper bounds.
+
+| Case | Before | After |
+|---|---|---|
+| A replaced mirror returns and its successor fails, 4 MiB volume, one write | All of it | One chunk |
+| The source is away at 85%, 96 MiB volume, for 30 s | Starts again | Under 125 MiB in all |
+| 96 MiB through a link that is down 2 s in 5 | 116 s | Over 80 s with watermarks alone, 21 s once placement retries when the link is up |
+| The mirror promotes a standby of 4 TiB of chunks | Never | 1.0 s, with turns of at most 7 ms |
+
+## Costs
+
+- A source lists at most 65,536 chunks ahead, about 2 MB for each copy.
+- A target stores its record up to five times a second while it receives data.
+- Trimmed chunks are now sent, one message each, and the estimate of the remaining bytes leaves them out. That
+  is about 0.13% of their size on the wire. 16 million empty chunks took up to 90 s.
+- Every cutover that reuses data is followed by an audit, and the removed member is released only after it.
+
+## Wrong guesses
+
+- The first piece of a chunk seemed able to set the source's version. That makes a dirty chunk clean before
+  the rest has arrived. Only the last piece may lower a version.
+- The whole-system simulator seemed the place for the controls. In 2,500 seeds each, it missed a copy that
+  ignores its dirty chunks, one that omits trims, and one that keeps its watermark without proof. A dropped write
+  must survive unchanged until its server is a target again, which is rare. `RandomCopiesTest` does only that,
+  and finds five such bugs within seconds. The sixth needs a lost write, which `spec/copy.pml` covers.
+- Taking the last sequence number as a former member's watermark is harmless in the code, because a watermark above
+  the histories' shared sequence is void. Only the model, which lacks that rule, has this control.
+- A copy refused every source whose last sequence number was below its watermark. A source with proof can have lost
+  a committed write that was never acknowledged, and would be refused for a day.
+
+## Not built
+
+A copy does not keep its own block where the source sends an error marker. With versions for whole chunks, nothing
+proves that the block is current, since its chunk is sent because it has changed. Caches are evicted in the order of
+their ids, whether or not their volume is available.
