@@ -48,9 +48,9 @@ The machine was shared and overloaded, so times are upper bounds.
 - The whole-system simulator seemed the place for the controls. In 2,500 seeds each, it missed a copy that
   ignores its dirty chunks, one that omits trims, and one that keeps its watermark without proof. A dropped write
   must survive unchanged until its server is a target again, which is rare. `RandomCopiesTest` does only that,
-  and finds five such bugs within seconds. The sixth needs a lost write, which `spec/copy.pml` covers.
-- Taking the last sequence number as a former member's watermark is harmless in the code, because a watermark above
-  the histories' shared sequence is void. Only the model, which lacks that rule, has this control.
+  and finds four such bugs within seconds. The fifth needs a lost write, and has a scripted test.
+- Taking the last sequence number as the watermark seemed a good control, and is harmless in the code. A watermark above
+  the histories' shared sequence or the source's last one is void. Only the model, which lacks the first rule, has it.
 - A copy refused every source whose last sequence number was below its watermark. A source with proof can have lost
   a committed write that was never acknowledged, and would be refused for a day.
 

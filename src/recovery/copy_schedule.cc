@@ -72,9 +72,7 @@ void CopySchedule::list_changes() {
 
 // Every write so far is dirty or will be listed in this pass.
 void CopySchedule::begin_pass() {
-  const StoredReplica& stored = *store_.find_replica(pair_id_);
-  pass_sequence_ = is_bug_injected("watermark_is_last_sequence") ? stored.last_sequence
-                                                                 : stored.committed_sequence;
+  pass_sequence_ = store_.find_replica(pair_id_)->committed_sequence;
   if (!unlisted_trims_) return;
   if (!lister_->is_finished()) {
     // The first pass may have listed their chunks already, so it cannot vouch for them.
@@ -109,8 +107,7 @@ std::optional<CopySchedule::Step> CopySchedule::take_step() {
 }
 
 std::uint64_t CopySchedule::estimate_remaining_bytes() const {
-  const auto chunk_count =
-      static_cast<double>(round_up(store_.find_replica(pair_id_)->size, kChunkSize) / kChunkSize);
+  const double chunk_count = static_cast<double>(store_.find_replica(pair_id_)->size) / kChunkSize;
   const auto first_index = static_cast<double>(
       std::max(watermarks_.get_end_index(), lister_ ? lister_->get_end_index() : 0));
   const double fraction = std::max(0.0, 1 - first_index / chunk_count);

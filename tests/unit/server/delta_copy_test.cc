@@ -331,7 +331,7 @@ INSTANTIATE_TEST_SUITE_P(Bugs, RandomCopiesControlTest,
                          testing::Values("copy_ignores_dirty_chunks", "copy_omits_trim_versions",
                                          "first_piece_cleans_chunk",
 
-                                         "watermark_at_pass_end", "watermark_is_last_sequence"),
+                                         "watermark_at_pass_end"),
                          [](const auto& parameter) { return parameter.param; });
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "common/injected_bug.h"
 #include "server/kept_copy_reporter.h"
 #include "tests/unit/server/scripted_zone.h"
 
@@ -278,7 +279,15 @@ TEST_F(FormerMemberTest, PromotionVoidsThePeersEvidenceOfALostWrite) {
 }
 
 // The standby has write 2 in the version of a chunk, and the new pair reuses that number.
-TEST_F(FormerMemberTest, CutoverWithoutProofVoidsTheWatermarkOfAStandby) {
+class UnprovenCutoverTest : public FormerMemberTest, public testing::WithParamInterface<bool> {
+ protected:
+  void TearDown() override { set_injected_bugs(""); }
+};
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutBug, UnprovenCutoverTest, testing::Bool());
+
+TEST_P(UnprovenCutoverTest, VoidsTheWatermarkOfAStandby) {
+  if (GetParam()) set_injected_bugs("keep_watermark_without_proof");
   const auto old_disk = servers[0].medium->get_image();
   ASSERT_TRUE(write_value(volume_, kWrittenBlock, 'b'));
   grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
@@ -298,7 +307,7 @@ TEST_F(FormerMemberTest, CutoverWithoutProofVoidsTheWatermarkOfAStandby) {
   start_server(2);
   replace_peer(0, 2);
   commit_epoch(2, 0, {0, 2});
-  EXPECT_EQ(read_value(successor, kWrittenBlock), 'c');
+  EXPECT_EQ(read_value(successor, kWrittenBlock), GetParam() ? 'b' : 'c');
 }
 
 }  // namespace
