@@ -32,7 +32,7 @@ const BodyNames kRecoveryReplies = {"chunk_list", "copied_count", "copy_complete
 class ScriptedSender {
  public:
   ScriptedSender(ScriptedZone& zone, std::span<const std::uint8_t> script)
-      : zone_(zone), script_(script), index_(read_byte() % zone.servers.size()) {}
+      : zone_(zone), script_(script), index_(read_byte() % 3) {}
 
   void run_script() {
     // Node 2 is the target of a copy, so the script plays either a member or a candidate.
