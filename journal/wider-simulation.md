@@ -63,3 +63,6 @@ starts within 30 s. Its control therefore uses the script.
 | None; seen in that trace | The list of kept copies put the stale members before the copy that held the lost write |
 | `leaked_space` | A member told a former member that it had every block while a repair was not durable yet. The last good copy was deleted, and a power loss undid the repair |
 | `stuck_tenant` | A leader stored a server's new disk, and died before it marked the old one as replaced. No later leader did, so a rebuild waited for the old disk for ever |
+| `deleted_last_copy` | An unnoticed old disk predated the volume. Its new, empty replica counted as proven, so its cutover claimed proof and released the peer that held the write |
+| `unstable_read` | A member repaired the block of an uncommitted write with its peer's older content, while a catch-up was delivering the intact write to that peer. The members then differed for good. Cancelling the catch-up would not help, because the write may be in flight on another connection, so the peer's content now goes only into the catch-up |
+| `leaked_space` | It hid the loss of a block. A candidate missed its own cutover and the next one, took itself for an unused copy, and let a new copy overwrite the block with an error marker. The member before it had the block too, but the mark counted a write from before the cutover as uncommitted, so it could not vouch for it |

@@ -15,12 +15,17 @@ std::optional<BlockOrigin> find_block_origin(const Store& store, PairId id, std:
 BlockOrigin derive_block_origin(const Store& store, const Replica& member, std::uint64_t offset) {
   BULKHEAD_CHECK(member.is_member() && member.contains({offset, kBlockSize}),
                  "pair {:016x}: offset={}", member.get_id(), offset);
-  const Sequence committed_sequence = member.get_stored().committed_sequence;
+  // Both members hold every write before their cutover, which its source commits only on pairing.
+  const auto& cutovers = member.get_record().history().cutovers();
+  const Sequence cutover_sequence(cutovers.empty() ? 0 : cutovers.rbegin()->last_sequence());
+  const Sequence committed_sequence = std::clamp(
+      cutover_sequence, member.get_stored().committed_sequence, member.get_stored().last_sequence);
   // A chunk without data has no version, although it may have been trimmed.
   const Sequence version = store.get_chunk_version(member.get_id(), offset / kChunkSize);
   return {.cutover_epoch = Epoch(member.get_record().cutover_epoch()),
           .sequence = version == 0 ? committed_sequence : std::min(version, committed_sequence),
-          .has_uncommitted_write = member.find_uncommitted_write({offset, kBlockSize}) != 0};
+          .has_uncommitted_write =
+              member.find_uncommitted_write({offset, kBlockSize}) > committed_sequence};
 }
 
 BlockOrigin mark_bad_block(Store& store, ReplicaTable& replicas, const Replica& member,

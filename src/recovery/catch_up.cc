@@ -15,6 +15,17 @@ constexpr Duration kLeadOverCopy = std::chrono::milliseconds(1);
 constexpr std::uint64_t kRelayedPieceSize = 64 * kKiB;
 constexpr std::uint64_t kMaxRelayBacklog = 4 * kRelayedPieceSize;
 
+// `content` starts at `start_offset`.
+void apply_substitutes(const std::map<std::uint64_t, Buffer>& substitutes,
+                       std::uint64_t start_offset, ReadResult& content) {
+  if (substitutes.empty()) return;
+  content.data = Buffer::copy_from(content.data.as_string_view());
+  for (const auto& [offset, data] : substitutes) {
+    if (std::erase(content.bad_blocks, offset) == 0) continue;
+    std::copy_n(data.data(), kBlockSize, content.data.data() + (offset - start_offset));
+  }
+}
+
 }  // namespace
 
 CatchUp::CatchUp(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
@@ -152,22 +163,38 @@ void CatchUp::read_content(PairId id, Job& job, ByteRange range) {
 
 void CatchUp::handle_content(PairId id, ReadResult content) {
   Job& job = jobs_.at(id);
-  if (find_next_write(id, job) == nullptr) return;
+  const UncommittedWrite* write = find_next_write(id, job);
+  if (write == nullptr) return;
+  apply_substitutes(job.substitutes, write->range.offset, content);
   // An error marker would replace the peer's last good content of the block.
   if (!content.bad_blocks.empty() && !std::exchange(job.is_repair_failed, false)) {
-    return repairer_.repair_blocks(*replicas_.find_replica(id), content.bad_blocks,
-                                   job.scope.wrap([this, &job](bool is_readable) {
-                                     job.is_reading = false;
-                                     job.is_repair_failed = !is_readable;
-                                     schedule_sending(Duration::zero());
-                                   }));
+    return request_substitutes(id, job, content.bad_blocks);
   }
   if (content.bad_blocks.empty() && storage::is_all_zeros(content.data.as_string_view())) {
     content.data = {};
   }
-  job.is_reading = false;
-  job.content = std::move(content);
-  schedule_sending(Duration::zero());
+  auto finish_reading = [this, &job, content = std::move(content)]() mutable {
+    job.is_reading = false;
+    job.content = std::move(content);
+    schedule_sending(Duration::zero());
+  };
+  if (job.substitutes.empty()) return finish_reading();
+  // A crash must not restore the blocks that the substitutes replace.
+  job.substitutes.clear();
+  store_.flush(job.scope.wrap(std::move(finish_reading)));
+}
+
+void CatchUp::request_substitutes(PairId id, Job& job, const std::vector<std::uint64_t>& offsets) {
+  auto on_substitute = job.scope.wrap([&job](std::uint64_t offset, Buffer data) {
+    if (!job.content) job.substitutes.insert_or_assign(offset, std::move(data));
+  });
+  repairer_.repair_blocks(*replicas_.find_replica(id), offsets,
+                          job.scope.wrap([this, &job](bool is_readable) {
+                            job.is_reading = false;
+                            job.is_repair_failed = !is_readable;
+                            schedule_sending(Duration::zero());
+                          }),
+                          std::move(on_substitute));
 }
 
 std::uint64_t CatchUp::send_piece(PairId id, Job& job, const UncommittedWrite& write,

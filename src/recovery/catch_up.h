@@ -39,6 +39,8 @@ class CatchUp {
     bool is_reading = false;
     bool is_repair_failed = false;
     std::optional<ReadResult> content;  // Of next_sequence.
+    // The peer's own content of the bad blocks of next_sequence, by offset.
+    std::map<std::uint64_t, Buffer> substitutes;
     std::uint64_t piece_offset = 0;
     CallbackScope scope;
   };
@@ -54,6 +56,7 @@ class CatchUp {
   void send_relayed_pieces();
   void read_content(PairId id, Job& job, ByteRange range);
   void handle_content(PairId id, ReadResult content);
+  void request_substitutes(PairId id, Job& job, const std::vector<std::uint64_t>& offsets);
   // Returns the size of the piece.
   std::uint64_t send_piece(PairId id, Job& job, const UncommittedWrite& write,
                            std::uint64_t max_size);

@@ -40,11 +40,12 @@ Repairer::~Repairer() {
 }
 
 void Repairer::repair_blocks(Replica& replica, const std::vector<std::uint64_t>& offsets,
-                             Completion completion) {
+                             Completion completion, const SubstituteHandler& on_substitute) {
   BULKHEAD_CHECK(!offsets.empty() && completion, "pair {:016x}", replica.get_id());
   for (const std::uint64_t offset : offsets) {
     Repair& repair = start_repair(replica, offset);
     repair.is_awaited = repair.reports_loss = true;
+    if (on_substitute) repair.on_substitute = on_substitute;
     if (offset == offsets.back()) repair.completions.push_back(std::exchange(completion, nullptr));
   }
 }
@@ -90,7 +91,7 @@ void Repairer::confirm_bad_block(const BlockAddress& address, ReadResult content
   } else if (content.bad_blocks.empty()) {
     // The error was transient. Writing the block removes its mark, and has a copy send it again.
     if (!replica->is_sealed() && find_block_origin(store_, id, offset)) {
-      replicas_.replace_bad_block(*replica, offset, std::move(content.data),
+      replicas_.replace_bad_block(*replica, offset, std::move(content),
                                   store_.get_chunk_version(id, offset / kChunkSize));
     }
     return finish_repair(address, true);
@@ -179,7 +180,12 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
     pb::FetchBlock& fetch = *message.mutable_fetch_block();
     fetch.set_offset(repair.range.offset);
     fetch.set_epoch(replica.get_epoch());
-    fetch.set_committed_sequence(replica.get_stored().committed_sequence);
+    // A peer that lacks an uncommitted write to the block may still receive it, intact.
+    const Sequence write_sequence = replica.find_uncommitted_write(repair.range);
+    request.is_for_substitute = write_sequence != 0 && repair.on_substitute;
+    fetch.set_committed_sequence(write_sequence == 0 || request.is_for_substitute
+                                     ? replica.get_stored().committed_sequence
+                                     : write_sequence);
     fetch.set_last_sequence(replica.get_stored().last_sequence);
   } else {
     const BlockOrigin origin = repair.acknowledged_origin.value_or(
@@ -213,6 +219,10 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   if (replica == nullptr) return finish_repair(address, true);
   if (request.is_for_peer != replica->has_peer(sender)) return;
   const bool is_found = block.outcome() == pb::FetchedBlock::FOUND && payload.size() == kBlockSize;
+  if (is_found && request.is_for_substitute) {
+    pass_substitute(*replica, repair, std::move(payload));
+    return finish_repair(address, true);
+  }
   const bool is_exact = block.is_exact() && !request.uses_acknowledged_origin;
   if (is_found && (request.is_for_peer || is_exact)) {
     // A complete candidate would never receive the block. A sealed replica asks again in the next
@@ -291,8 +301,22 @@ void Repairer::store_block(Replica& replica, std::uint64_t offset, Buffer data) 
   const PairId id = replica.get_id();
   ++repaired_count_;
   spdlog::warn("volume {}: repaired the block at offset {}", format_volume_id(id), offset);
-  replicas_.replace_bad_block(replica, offset, std::move(data),
+  replicas_.replace_bad_block(replica, offset, {.data = std::move(data)},
                               store_.get_chunk_version(id, offset / kChunkSize));
+}
+
+// The peer may end with the substitute or with the write's own content, so this replica must take
+// the block from it afterwards. An error marker ensures that even if the disk error is transient.
+void Repairer::pass_substitute(Replica& replica, Repair& repair, Buffer data) {
+  const SubstituteHandler on_substitute = std::exchange(repair.on_substitute, nullptr);
+  if (replica.is_sealed() || replica.find_uncommitted_write(repair.range) == 0) return;
+  const PairId id = replica.get_id();
+  const std::uint64_t offset = repair.range.offset;
+  const BlockOrigin origin = mark_bad_block(store_, replicas_, replica, offset);
+  replicas_.replace_bad_block(replica, offset, {.data = data, .bad_blocks = {offset}},
+                              store_.get_chunk_version(id, offset / kChunkSize));
+  store_.mark_bad_blocks(id, {&offset, 1}, origin);
+  on_substitute(offset, std::move(data));
 }
 
 void Repairer::handle_missing_block(Replica& replica, Repair& repair, const Request& request,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <utility>
@@ -17,6 +18,8 @@ class Repairer {
  public:
   // Receives false if no replica has the block, otherwise true: read it again.
   using Completion = absl::AnyInvocable<void(bool)>;
+  // Receives an offset, and the peer's content of that block, which may lack an uncommitted write.
+  using SubstituteHandler = std::function<void(std::uint64_t, Buffer)>;
 
   Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer,
            Replicator& replicator);
@@ -24,9 +27,11 @@ class Repairer {
   Repairer& operator=(const Repairer&) = delete;
   ~Repairer();
 
-  // Waits for as long as the peer is away. `completion` is for the last block.
+  // Waits for as long as the peer is away. `completion` is for the last block. A block with an
+  // uncommitted write is repaired only once the peer has that write. Until then it stays bad, and
+  // the peer's content goes to `on_substitute`, if given.
   void repair_blocks(Replica& replica, const std::vector<std::uint64_t>& offsets,
-                     Completion completion);
+                     Completion completion, const SubstituteHandler& on_substitute = {});
   // Asks each replica once for a marked block. Does nothing and returns false if too many repairs
   // are under way. A failure counts as a loss only if `is_first_attempt`.
   bool try_repair(Replica& replica, std::uint64_t offset, bool is_first_attempt);
@@ -47,6 +52,7 @@ class Repairer {
     Epoch epoch;
     bool is_for_peer = false;
     bool uses_acknowledged_origin = false;
+    bool is_for_substitute = false;
     bool is_answered = false;  // This request or an earlier one.
   };
   // In the order of increasing urgency.
@@ -75,6 +81,7 @@ class Repairer {
     Time started_at;
     std::map<NodeId, Request> requests;
     std::vector<Completion> completions;
+    SubstituteHandler on_substitute;
     CallbackScope scope;
   };
 
@@ -92,6 +99,7 @@ class Repairer {
   // Returns whether it has stored the block.
   bool try_offered_blocks(Replica& replica, Repair& repair);
   void store_block(Replica& replica, std::uint64_t offset, Buffer data);
+  void pass_substitute(Replica& replica, Repair& repair, Buffer data);
   void handle_missing_block(Replica& replica, Repair& repair, const Request& request,
                             pb::FetchedBlock::Outcome outcome);
   void finish_repair(const BlockAddress& address, bool is_readable);

@@ -157,7 +157,10 @@ void ReplicaTable::create_member(const pb::VolumeConfig& config) {
   record.set_writer_id(0);
   // A first member without a replica has acknowledged no write, unless its disk was rolled back.
   record.set_is_suspect(was_rolled_back_ || config.were_replicas_created());
-  if (const auto replica = create_replica(record, Eviction::kAllCandidates); !replica.ok()) {
+  if (const auto replica = create_replica(record, Eviction::kAllCandidates); replica.ok()) {
+    // Nobody may have noticed a rollback, so only a volume that was never attached is surely blank.
+    (*replica)->has_proof_ = config.attachment_number() == 0;
+  } else {
     missing_replicas_[PairId(config.volume_id())] = config;
     notify_change(PairId(config.volume_id()));
   }
@@ -226,11 +229,11 @@ void ReplicaTable::disown_uncommitted_writes(Replica& replica, ByteRange block) 
   notify_change(replica.get_id());
 }
 
-void ReplicaTable::replace_bad_block(Replica& replica, std::uint64_t offset, Buffer data,
+void ReplicaTable::replace_bad_block(Replica& replica, std::uint64_t offset, ReadResult content,
                                      Sequence version) {
   BULKHEAD_CHECK(replica.is_intact() && !replica.is_sealed(), "pair {:016x}", replica.get_id());
   replica.announce_write({offset, kBlockSize});
-  store_.install_blocks(replica.get_id(), offset, {.data = std::move(data)}, version);
+  store_.install_blocks(replica.get_id(), offset, std::move(content), version);
   notify_change(replica.get_id());
 }
 
@@ -387,6 +390,13 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
   const bool is_standby = begin.is_standby();
   apply_config(config, ConfigSource::kPeer);
   const Eviction eviction = is_standby ? Eviction::kCaches : Eviction::kStandbys;
+  // A cutover that an unused copy has not heard of may have been its own. It was then a member, and
+  // may hold blocks that the source has lost, so it must be released like any former member.
+  if (const Replica* held = find_replica(id);
+      held != nullptr && held->get_record().is_unused_copy() &&
+      PairHistory(begin.history()).get_cutover_epoch() > held->get_record().cutover_epoch()) {
+    evict_candidate(id);
+  }
   // A standby is not worth the last copy but one.
   if (Replica* held = find_replica(id); held != nullptr && held->is_former_member() &&
                                         !is_standby && !is_named_by(config) &&

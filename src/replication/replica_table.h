@@ -57,7 +57,8 @@ class ReplicaTable {
   void append_write(Replica& replica, ByteRange range, Buffer data,
                     std::vector<std::uint64_t> bad_blocks = {});
   // `version` is that of the block's chunk afterwards.
-  void replace_bad_block(Replica& replica, std::uint64_t offset, Buffer data, Sequence version);
+  void replace_bad_block(Replica& replica, std::uint64_t offset, ReadResult content,
+                         Sequence version);
   void adopt_write_origin(Replica& replica, const pb::WriteOrigin& origin);
   void commit_writes(Replica& replica, Sequence sequence);
   void pair_replica(Replica& replica, bool are_writers_announced);
