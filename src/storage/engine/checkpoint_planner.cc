@@ -10,8 +10,15 @@ namespace {
 // See journal/overlay.md for these values.
 // A page with this many changed blocks is written efficiently in place.
 constexpr std::uint64_t kDensePageBlockCount = kRowsPerTablePage * kBlocksPerChunk / 4;
-// So is a contiguous write of this many blocks.
+// So is a contiguous write of this many blocks, unless the disk is saturated and the overlay holds
+// enough of each chunk that such writes share their requests in a merge.
 constexpr int kMinInPlaceBlockCount = 4;
+constexpr int kMinSaturatedInPlaceBlockCount = 32;
+constexpr std::uint64_t kLargeOverlayDivisor = 5;
+// The disk counts as saturated for this many checkpoints after one that began late. A request is
+// then valued as on a disk whose random writes are slow, at the price of more written bytes.
+constexpr int kSaturatedCheckpointCount = 32;
+constexpr Cost kSaturatedRequestCost = 16;
 // Merging starts at this share of the overlay's target, and is twice as fast as the writes at the
 // target.
 constexpr double kMergeStartFullness = 0.85;
@@ -38,12 +45,12 @@ double compute_merge_rate(std::uint64_t count, std::uint64_t target) {
                     kMaxMergedBlocksPerBlock);
 }
 
-// The bits of `mask` that are part of kMinInPlaceBlockCount consecutive bits.
-std::uint64_t find_long_spans(std::uint64_t mask) {
+// The bits of `mask` that are part of `length` consecutive bits.
+std::uint64_t find_long_spans(std::uint64_t mask, int length) {
   std::uint64_t starts = mask;
-  for (int i = 1; i < kMinInPlaceBlockCount; ++i) starts &= mask >> i;
+  for (int i = 1; i < length && starts != 0; ++i) starts &= mask >> i;
   std::uint64_t spans = 0;
-  for (int i = 0; i < kMinInPlaceBlockCount; ++i) spans |= starts << i;
+  for (int i = 0; i < length && starts != 0; ++i) spans |= starts << i;
   return spans;
 }
 
@@ -64,6 +71,14 @@ CheckpointPlan CheckpointPlanner::plan_checkpoint(Generation& generation, std::u
   step_.end_batch = end_batch;
   count_changes();
   const Limits limits = compute_limits();
+  if (state_.table.get_sealed_generation_count() > 1) saturated_count_ = kSaturatedCheckpointCount;
+  saturated_count_ = generation.is_light ? 0 : std::max(saturated_count_ - 1, 0);
+  const bool is_saturated = saturated_count_ > 0 && options_.writes_runs;
+  step_.plan.request_cost = is_saturated ? kSaturatedRequestCost : kRequestCost;
+  step_.min_in_place_count = is_saturated && compute_block_capacity(limits) >=
+                                                 get_stored_block_count() / kLargeOverlayDivisor
+                                 ? kMinSaturatedInPlaceBlockCount
+                                 : kMinInPlaceBlockCount;
   merge_credit_ += generation.is_light ? kIdleMergeBlockCount : compute_merge_quota(limits);
   while (merge_credit_ > 0 && merge_next_page()) {
   }
@@ -145,13 +160,19 @@ double CheckpointPlanner::compute_merge_quota(const Limits& limits) const {
           static_cast<double>(entry_count));
 }
 
+std::uint64_t CheckpointPlanner::get_stored_block_count() const {
+  return state_.table.get_row_extent_count() * kBlocksPerChunk;
+}
+
+// Half of the summaries' entries are merged already.
+std::uint64_t CheckpointPlanner::compute_block_capacity(const Limits& limits) {
+  return std::min(limits.target_extent_count * kBlocksPerChunk, limits.target_entry_count / 2);
+}
+
 // A small overlay absorbs bursts. Once it is half full, a block gains from a run only if it is
 // written again before its merge.
 bool CheckpointPlanner::is_overlay_sparse(const Limits& limits) const {
-  // Half of the summaries' entries are merged already.
-  const std::uint64_t capacity =
-      std::min(limits.target_extent_count, limits.target_entry_count / kBlocksPerChunk / 2);
-  return capacity < state_.table.get_row_extent_count() / kSparseOverlayDivisor &&
+  return compute_block_capacity(limits) < get_stored_block_count() / kSparseOverlayDivisor &&
          (overlay_.get_extent_count() > limits.target_extent_count / 2 ||
           overlay_.get_summary_entry_count() > limits.target_entry_count / 2);
 }
@@ -224,7 +245,7 @@ void CheckpointPlanner::write_row(RowIndex index, const Row& row) {
   for (const DirtyBlock& block : chunk->second.blocks) {
     if (state_.table.needs_write(index, block, step_.end_batch)) data_mask |= 1ULL << block.index;
   }
-  std::uint64_t run_mask = data_mask & ~find_long_spans(data_mask);
+  std::uint64_t run_mask = data_mask & ~find_long_spans(data_mask, step_.min_in_place_count);
   if (step_.adds_only_rewritten_blocks) run_mask &= overlay_.find_row(index)->mask;
 
   for (const DirtyBlock& block : chunk->second.blocks) {
@@ -274,7 +295,7 @@ void CheckpointPlanner::write_summary() {
 }
 
 void CheckpointPlanner::queue_write(std::uint64_t offset, const Buffer& data) {
-  const Cost cost = offset == step_.last_write_end ? 1 : 1 + kRequestCost;
+  const Cost cost = offset == step_.last_write_end ? 1 : 1 + step_.plan.request_cost;
   step_.last_write_end = offset + kBlockSize;
   step_.plan.write_cost += cost;
   queue_.add_write(offset, data, cost);

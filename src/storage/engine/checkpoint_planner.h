@@ -24,6 +24,7 @@ struct OverlayOptions {
 struct CheckpointPlan {
   std::vector<PageMerge> merges;  // Sorted.
   Cost write_cost = 0;            // Of the writes that the planner has queued.
+  Cost request_cost = kRequestCost;
 };
 
 // Divides the table pages into those that a checkpoint merges and those whose changes it adds to
@@ -52,6 +53,8 @@ class CheckpointPlanner {
   void count_changes();
   [[nodiscard]] Limits compute_limits() const;
   [[nodiscard]] double compute_merge_quota(const Limits& limits) const;
+  [[nodiscard]] std::uint64_t get_stored_block_count() const;
+  [[nodiscard]] static std::uint64_t compute_block_capacity(const Limits& limits);
   [[nodiscard]] bool is_overlay_sparse(const Limits& limits) const;
   [[nodiscard]] std::uint64_t compute_summary_extent_count() const;
   [[nodiscard]] std::uint64_t compute_summary_entry_count() const;
@@ -71,6 +74,7 @@ class CheckpointPlanner {
   OverlayOptions options_;
   std::uint32_t cursor_ = 0;  // The next page to merge.
   double merge_credit_ = 0;   // In blocks.
+  int saturated_count_ = 0;   // The checkpoints for which the disk still counts as saturated.
 
   // The state of one call.
   struct Step {
@@ -81,6 +85,7 @@ class CheckpointPlanner {
     PageChange total;                                    // Of `changes`.
     std::size_t merged_overlay_page_count = 0;
     std::uint64_t run_block_limit = 0;
+    int min_in_place_count = 0;  // Of consecutive blocks.
     bool adds_only_rewritten_blocks = false;
     std::vector<Buffer> run_blocks;
     std::vector<ExtentIndex> run_extents;

@@ -38,7 +38,7 @@ void Checkpointer::try_start(std::uint64_t durable_batch) {
   table.assign_extents();
   queue_.reset_progress();
   const CheckpointPlan plan = planner_.plan_checkpoint(oldest, get_end_batch());
-  total_cost_ = plan.write_cost + merger_.start_merges(oldest, plan.merges);
+  total_cost_ = plan.write_cost + merger_.start_merges(oldest, plan);
   advance();
 }
 

@@ -19,6 +19,7 @@ constexpr std::uint64_t kPageBlockCount = 32;
 constexpr std::size_t kMaxChecksumLoadCount = 16;
 // A read includes up to this many unneeded blocks to save a request.
 constexpr std::uint64_t kMaxReadGap = 8;
+constexpr int kMinDenseBlockCount = kBlocksPerChunk / 4;
 // The progress of reading a merged block and of writing it, assuming that some share a request.
 constexpr Cost kReadProgress = 1;
 constexpr Cost kWriteProgress = 4;
@@ -30,11 +31,14 @@ constexpr std::array<Duration, 4> kRetryDelays = {Duration::zero(), std::chrono:
                                                   std::chrono::milliseconds(500)};
 
 // Whether reading the blocks between those of `mask` and writing all in one request is cheaper.
-bool should_rewrite_span(std::uint64_t mask) {
+bool should_rewrite_span(std::uint64_t mask, Cost planned_request_cost) {
+  // A higher price for requests must not make a few blocks cost a whole chunk.
+  const Cost request_cost =
+      std::popcount(mask) >= kMinDenseBlockCount ? planned_request_cost : kRequestCost;
   const Cost request_count = std::popcount(mask & ~(mask << 1U));
   const Cost span_size = std::bit_width(mask) - std::countr_zero(mask);
-  const Cost read_cost = (kRequestCost + span_size) * 2 / 5;
-  return read_cost + span_size - std::popcount(mask) < (request_count - 1) * kRequestCost;
+  const Cost read_cost = (request_cost + span_size) * 2 / 5;
+  return read_cost + span_size - std::popcount(mask) < (request_count - 1) * request_cost;
 }
 
 }  // namespace
@@ -47,9 +51,10 @@ PageMerger::PageMerger(Runtime& runtime, StoreState& state, ChecksumCache& check
       queue_(queue),
       on_loaded_(std::move(on_loaded)) {}
 
-Cost PageMerger::start_merges(const Generation& generation, std::span<const PageMerge> merges) {
+Cost PageMerger::start_merges(const Generation& generation, const CheckpointPlan& plan) {
   generation_ = &generation;
-  merges_.assign(merges.begin(), merges.end());
+  request_cost_ = plan.request_cost;
+  merges_.assign(plan.merges.begin(), plan.merges.end());
   Cost cost = 0;
   for (const PageMerge& merge : merges_) {
     cost += static_cast<Cost>(merge.block_count) * kBlockProgress + 2 * kRequestCost;
@@ -226,7 +231,7 @@ void PageMerger::write_row(MergedRow row) {
   std::erase_if(row.blocks, [](const Block& block) { return block.data.empty(); });
   std::uint64_t mask = 0;
   for (const Block& block : row.blocks) mask |= 1ULL << block.index;
-  if (mask == 0 || !should_rewrite_span(mask)) return write_blocks(row);
+  if (mask == 0 || !should_rewrite_span(mask, request_cost_)) return write_blocks(row);
   const std::uint64_t offset = row.extent_offset + row.blocks.front().index * kBlockSize;
   const std::uint64_t size = (row.blocks.back().index + 1 - row.blocks.front().index) * kBlockSize;
   queue_.add_read(offset, size, 0,

@@ -26,7 +26,7 @@ class PageMerger {
              Callback on_loaded);
 
   // Returns the progress that the merges will add to the queue.
-  Cost start_merges(const Generation& generation, std::span<const PageMerge> merges);
+  Cost start_merges(const Generation& generation, const CheckpointPlan& plan);
   // Queues more operations, and returns false if there are none for now. Call it when the queue
   // has run empty. Recovery is certain to replay the batches before `end_batch`.
   bool queue_operations(std::uint64_t end_batch);
@@ -73,6 +73,7 @@ class PageMerger {
   Callback on_loaded_;
 
   const Generation* generation_ = nullptr;
+  Cost request_cost_ = kRequestCost;
   std::deque<PageMerge> merges_;  // Those after the window.
   // The window.
   std::deque<MergedRow> rows_;

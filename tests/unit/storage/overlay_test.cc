@@ -66,6 +66,23 @@ TEST_F(OverlayTest, FullOverlayNeedsFewRequestsForEachWrite) {
   verify_content();
 }
 
+TEST_F(OverlayTest, SaturatedDiskGetsWritesOfSeveralBlocksInRuns) {
+  fill_store(kOverlaidSize * 3 / 2);
+  const std::uint64_t write_count = tags_.size() / 4;
+  for (int pass = 0; pass < 2; ++pass) {
+    take_counters();
+    for (std::uint64_t i = 1; i <= write_count; ++i) {
+      Tag* first = &tags_[4 * random_.draw_below(write_count)];
+      for (Tag& tag : std::span(first, 4)) tag += tags_.size();
+      store_->write(kOverlaidPair, (first - tags_.data()) * kBlockSize, Tags(first, first + 4));
+      (*store_)->commit(kOverlaidPair, (*store_)->find_replica(kOverlaidPair)->last_sequence);
+      ASSERT_TRUE(i % 256 != 0 || store_->flush());
+    }
+  }
+  EXPECT_LT(take_counters().write_count, write_count * 3 / 4);
+  verify_content();
+}
+
 TEST_F(OverlayTest, IdleStoreDrainsTheOverlayAlsoAfterARestart) {
   for (const bool restarts : {false, true}) {
     fill_store(kOverlaidSize * 3 / 2);
