@@ -1,0 +1,107 @@
+# The overlay of sorted runs
+
+## Problem
+
+With 12 GiB of volumes, uniform 4 KiB writes ran at half of Ceph's rate with a p99 of 342 ms. Each
+write cost its checkpoint a request for the block and, once a generation touches most metadata pages,
+up to two more. `storage-bench` counted 1.2 requests and 2.4 blocks for each write at 6 GiB.
+
+A prototype without network, checksums or recovery compared five layouts. In place with batched
+metadata gave 13,200 writes a second, a full log 65,900 at 67% full but 10,500 at 92%, and sorted runs
+37,200 and 18,200. Aged Ceph gave 12,200. So this is sorted runs (docs/disk-format.md).
+
+## Roofline
+
+The disk writes about 1.9 GiB/s in large requests, or 490,000 blocks a second. Two replicas that each
+write 3.35 blocks and read 2.2 allow 73,000 writes a second if reads are free, and about 44,000 if
+they cost as much as writes; the host caches some. In place, the limit is the disk's random writes,
+which ranged from 10,000 to 96,000 a second between machines, for two replicas.
+
+## Decisions
+
+- **One mechanism for metadata and data.** A summary entry says "in place" or "in the run", so batched
+  metadata is the overlay without runs (`storage-bench --in-place`).
+- **No new area, and no reserved share.** Summaries and runs borrow free extents, so a disk of format 2
+  needs no migration, at any fullness. Merging allocates nothing, and is the fallback for every limit.
+- **A dense chunk is rewritten in its own extent,** not in a new one as in the prototype. A torn write
+  leaves each sector old or new, and the unchanged sectors are equal in both, provided that they were
+  read correctly, which the merge verifies. A device that garbles sectors during a power loss would
+  damage neighbors of the merged blocks; their checksums would show it.
+- **No checkpoint without a generation.** Commits that only merge would have to describe rows whose
+  extents the next generation has already released. Instead, a generation fills a bounded number of
+  rows, each checkpoint leaves that many extents, and an idle store ends empty generations.
+- **The table page is the unit of merging.** One generation number for each page tells recovery which
+  entries are obsolete. One for each checksum page would not fit the manifest of format 2.
+- **The whole index is in memory, with checksums,** and is bounded by 4.2 million summary entries rather
+  than paged. Beyond about 250 GiB for each shard the overlay is under 1/32 of the data: it then absorbs
+  bursts and batches metadata, but sustained uniform writes cost a request each.
+- **Snapshots.** Rows are unchanged, and entries belong to a row, not to an address. A shared row is
+  never written again, so its entries merge into its own extent whenever the cursor comes.
+
+## Counts
+
+For each write and store: `storage-bench --stores 1 --volume-mib 6144`, as blocks written + read, and
+requests written + read.
+
+| | Before | Summaries only | With runs, 67% full | With runs, 92% |
+|---|---|---|---|---|
+| 4 KiB uniform, blocks | 2.41 + 0 | 2.03 + 0 | 3.36 + 2.23 | 3.01 + 1.02 |
+| ... requests | 1.16 | 0.98 | 0.05 + 0.08 | 0.86 + 0.03 |
+| 4 KiB Zipf, blocks | 1.97 + 0 | 1.66 + 0 | 2.48 + 1.41 | 2.02 + 0.58 |
+| ... requests | 0.77 | 0.62 | 0.03 + 0.05 | 0.35 + 0.03 |
+| 16 KiB uniform, blocks | 8.97 + 0 | 8.08 + 0 | 13.2 + 8.9, at 2 GiB | 8.17 + 0.15 |
+| ... requests | 1.65 | 1.03 | 0.17 + 0.20 | 1.09 + 0.01 |
+| Restart just afterwards, busy machine | 21 to 50 ms | 130 to 325 ms | 543 to 925 ms | 164 ms |
+
+The target of 3.2 written blocks is missed by 5%; that of 0.4 requests is met.
+
+## Timings
+
+Through NBD, four servers 67% full on one disk of an otherwise idle machine, eight volumes of 1.5 GiB,
+8 x 32 in flight, jobs of 4 s in this order. Median (range) of three alternating runs. The overlay was
+first aged for 70 s, which overwrote about 80% of the blocks; the old engine needs no aging.
+
+| | Before, kIOPS | p99, ms | Overlay, kIOPS | p99, ms |
+|---|---|---|---|---|
+| Aging | | | 35.3 (34.0-36.9) | |
+| 4 KiB uniform writes | 7.3 (4.6-7.7) | 566 (558-692) | 52.4 (50.6-52.9) | 10 (9-20) |
+| 4 KiB Zipf writes | 6.1 (5.8-11.7) | 329 (173-392) | 60.2 (26.6-65.4) | 11 (10-28) |
+| 16 KiB uniform writes, **in place** | 5.2 (4.4-5.6) | 251 (202-459) | **1.7** (1.5-1.9) | 608 (514-768) |
+| Mix of 4 to 64 KiB, **16 KiB and more in place** | 7.0 (6.3-7.2) | 160 (148-219) | **2.1** (1.2-2.4) | 608 (249-960) |
+| 4 KiB reads | 119 (113-123) | 5.0 | 105 (80-120) | 9.0 (3.9-9.4) |
+| 1 MiB reads, MiB/s | 1,534 (one run) | | 709 and 734 | |
+
+One run had time for the last two jobs: 0.8 ms for a write at depth 1, and 313 MiB/s for 1 MiB writes.
+Both use one volume, and the two idle servers were draining their overlays to the same disk.
+
+## What failed, and wrong guesses
+
+- **16 KiB writes in place** were the cheapest by the prototype's cost model, and lost two thirds of
+  their rate above, with fewer requests than before. A small write took about 300 us after a minute of
+  large ones, against 55 us. The cause is unknown, and probably in the host. Such writes now go to runs
+  while checkpoints fall behind. That change has the counts above, but **no timing on that machine**.
+  It has a price: on a busy machine whose random writes were fast, two stores of 1.5 GiB with full
+  overlays did 12,000 to 19,000 such writes a second in runs, against 18,000 to 28,000 in place. Runs were
+  kept because their rate depends on bandwidth, which varied far less between the disks. Choosing by
+  measured request times would be better.
+- Valuing every request more highly while behind raised a small overlay's cost from under 4 to 4.5
+  written blocks, so it applies only to chunks of which a quarter has changed.
+- **Runs on tmpfs** lost: 125,000 writes a second against 161,000, and 169,000 against 267,000 for
+  Zipf, because the processor copies every byte. A disk in memory gets summaries only. Then three
+  alternating runs on a busy machine gave 83,000 to 137,000 against 118,000 to 144,000, and 118,000 to
+  191,000 against 128,000 to 173,000, which shows no difference. This special case means that tmpfs no
+  longer stands for a fast NVMe drive, on which runs are unmeasured.
+- The entries of direct writes first counted towards the merge quota for space, so sequential writes
+  drained the overlay at a p99 of 18 ms. Space and entries now have separate quotas.
+- "Few blocks" was first the whole test for a light generation, which took a busy store that rewrites
+  a few blocks for an idle one.
+- The simulator's `scattered_rot` hashed a summary like a tenant's block, and so corrupted both of its
+  identical copies. The fault now skips metadata. The copies were also adjacent, and no longer are.
+
+## Not done
+
+- Changes by block. The overlay forgets them at each merge, and a row has no room for a mask.
+- A paged index, which shards of a TiB need for the full gain; restart and memory at 2 TiB are bounded
+  by the entry limit but were not measured.
+- The manifest still lists every page, 3 MiB at 2 TiB, and deleting a replica visits all its rows.
+- Returning space to a sparse file, and surviving a damaged table page.
