@@ -103,5 +103,6 @@ Both use one volume, and the two idle servers were draining their overlays to th
 - Changes by block. The overlay forgets them at each merge, and a row has no room for a mask.
 - A paged index, which shards of a TiB need for the full gain; restart and memory at 2 TiB are bounded
   by the entry limit but were not measured.
-- The manifest still lists every page, 3 MiB at 2 TiB, and deleting a replica visits all its rows.
+- The manifest still lists every page, 3 MiB at 2 TiB. A large trim visits all its rows in one
+  turn, and so does creating a replica whose predecessor's rows are still being freed.
 - Returning space to a sparse file, and surviving a damaged table page.

@@ -158,6 +158,8 @@ void Catalog::apply_record(Record record) {
       stored.uncommitted_writes.clear();
       break;
     case RecordType::kCreateReplica:
+      // On the disk, a row names only its pair.
+      unlinked_rows_.purge_rows(record.pair_id, kMaxVolumeSize);
       resize_replica(stored, record.range.length);
       [[fallthrough]];
     case RecordType::kSetReplicaMetadata:
@@ -168,8 +170,12 @@ void Catalog::apply_record(Record record) {
       resize_replica(stored, record.range.length);
       break;
     case RecordType::kDeleteReplica:
-      for (const auto& [chunk_index, row] : replica.rows) table_.free_row(row);
-      for (const auto& [chunk_index, row] : replica.trimmed_rows) table_.free_row(row);
+    case RecordType::kUnlinkReplica:
+      unlinked_rows_.add_replica(record.pair_id, std::move(replica.rows),
+                                 std::move(replica.trimmed_rows));
+      if (record.type == RecordType::kDeleteReplica) {
+        unlinked_rows_.purge_rows(record.pair_id, kMaxVolumeSize);
+      }
       resize_replica(stored, 0);
       replicas_.erase(record.pair_id);
       break;
@@ -190,6 +196,8 @@ void Catalog::apply_node_record(Record record) {
     add_log_damage(record);
   else if (record.type == RecordType::kClearLogDamage)
     log_damage_.reset();
+  else if (record.type == RecordType::kPurgeRows)
+    unlinked_rows_.purge_rows(record.pair_id, record.range.get_end());
 }
 
 void Catalog::add_log_damage(const Record& record) {
@@ -225,9 +233,14 @@ void Catalog::free_chunk(CatalogEntry& replica, std::uint64_t index) {
 void Catalog::add_trimmed_row(CatalogEntry& replica, const Record& record) {
   if (record.range.offset >= replica.stored.size) return;
   const auto index = static_cast<std::uint32_t>(record.range.offset / kChunkSize);
-  const RowIndex row = table_.create_row(record.pair_id, index);
+  const RowIndex row = create_row(record.pair_id, index);
   table_.set_version(row, record.sequence);
   replica.trimmed_rows.emplace(index, row);
+}
+
+RowIndex Catalog::create_row(PairId id, std::uint32_t chunk_index) {
+  unlinked_rows_.make_room_for_row();
+  return table_.create_row(id, chunk_index);
 }
 
 void Catalog::resize_replica(StoredReplica& replica, std::uint64_t size) {
@@ -244,8 +257,7 @@ void Catalog::store_blocks(CatalogEntry& replica, Record& record) {
     if (is_new) {
       const auto trimmed = replica.trimmed_rows.extract(span.chunk_index);
       if (trimmed) table_.reuse_row(trimmed.mapped());
-      entry->second =
-          trimmed ? trimmed.mapped() : table_.create_row(record.pair_id, span.chunk_index);
+      entry->second = trimmed ? trimmed.mapped() : create_row(record.pair_id, span.chunk_index);
     }
     const RowIndex row = entry->second;
     table_.set_version(row, record.sequence);
@@ -355,7 +367,7 @@ EncodedCatalog Catalog::encode() const {
     append_value(tail, replica.stored.oldest_listable_sequence);
     replica.bad_blocks.encode(tail);
   }
-  return {std::move(output), std::move(tail)};
+  return {std::move(output), std::move(tail), unlinked_rows_.encode()};
 }
 
 bool Catalog::decode_head(Decoder& decoder) {
@@ -412,7 +424,7 @@ bool Catalog::decode_tail(Decoder& decoder) {
 
 bool Catalog::load_row(RowIndex index, const Row& row) {
   const auto entry = replicas_.find(row.pair_id);
-  if (entry == replicas_.end()) return false;
+  if (entry == replicas_.end()) return unlinked_rows_.load_row(index, row);
   CatalogEntry& replica = entry->second;
   const bool is_trimmed = row.written_mask == 0;
   return row.chunk_index * kChunkSize < replica.stored.size &&

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -10,6 +8,7 @@
 #include "storage/engine/bad_block_marks.h"
 #include "storage/engine/chunk_table.h"
 #include "storage/engine/record.h"
+#include "storage/engine/unlinked_rows.h"
 #include "storage/store.h"
 
 namespace bulkhead::storage {
@@ -18,7 +17,7 @@ namespace bulkhead::storage {
 inline constexpr std::size_t kMaxDamagedPairCount = 40;
 
 struct CatalogEntry {
-  using Rows = absl::btree_map<std::uint32_t, RowIndex>;  // By chunk index.
+  using Rows = RowMap;
 
   StoredReplica stored;
   Rows rows;
@@ -34,7 +33,8 @@ struct CatalogEntry {
 // apply_record, so they cannot disagree.
 class Catalog {
  public:
-  Catalog(std::uint64_t capacity, ChunkTable& table) : capacity_(capacity), table_(table) {}
+  Catalog(std::uint64_t capacity, ChunkTable& table)
+      : capacity_(capacity), table_(table), unlinked_rows_(table) {}
 
   [[nodiscard]] const std::map<PairId, CatalogEntry>& get_replicas() const { return replicas_; }
   [[nodiscard]] const CatalogEntry* find_replica(PairId id) const;
@@ -43,6 +43,7 @@ class Catalog {
   [[nodiscard]] std::uint64_t get_provisioned_bytes() const { return provisioned_bytes_; }
   [[nodiscard]] const std::string& get_scrub_state() const { return scrub_state_; }
   [[nodiscard]] const std::optional<LogDamage>& get_log_damage() const { return log_damage_; }
+  [[nodiscard]] const UnlinkedRows& get_unlinked_rows() const { return unlinked_rows_; }
   [[nodiscard]] Status validate_listing(PairId id, Sequence base, ByteRange range) const;
   [[nodiscard]] ChangePage list_changes(PairId id, Sequence base, ByteRange range) const;
 
@@ -51,13 +52,17 @@ class Catalog {
   void apply_record(Record record);
 
   [[nodiscard]] EncodedCatalog encode() const;
-  // These three restore a checkpoint, and return false if it is inconsistent.
+  // These four restore a checkpoint, and return false if it is inconsistent.
   [[nodiscard]] bool decode_head(Decoder& decoder);
   [[nodiscard]] bool decode_tail(Decoder& decoder);
+  [[nodiscard]] bool decode_unlinked_ids(Decoder& decoder) {
+    return unlinked_rows_.decode(decoder);
+  }
   [[nodiscard]] bool load_row(RowIndex index, const Row& row);
 
  private:
   [[nodiscard]] Status validate_size(std::uint64_t old_size, std::uint64_t new_size) const;
+  RowIndex create_row(PairId id, std::uint32_t chunk_index);
   void resize_replica(StoredReplica& replica, std::uint64_t size);
   void store_blocks(CatalogEntry& replica, Record& record);
   void store_zeros(CatalogEntry& replica, ByteRange range, Sequence version);
@@ -70,6 +75,7 @@ class Catalog {
   std::uint64_t capacity_;
   ChunkTable& table_;
   std::map<PairId, CatalogEntry> replicas_;
+  UnlinkedRows unlinked_rows_;
   std::string node_metadata_;
   std::string scrub_state_;
   std::optional<LogDamage> log_damage_;

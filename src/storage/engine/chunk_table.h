@@ -63,11 +63,12 @@ struct ChangedPage {
   }
 };
 
-// The catalog's two parts of a manifest. The page directories lie between them, and end the
+// The catalog's parts of a manifest. The page directories follow the first, and end the
 // manifest of format 2.
 struct EncodedCatalog {
   std::string head;
   std::string tail;
+  std::string unlinked_ids;  // These follow the overlay.
 
   bool operator==(const EncodedCatalog&) const = default;
 };
@@ -118,6 +119,7 @@ class ChunkTable {
   // Restores the next page of a checkpoint. Returns false if it uses an invalid extent or row.
   [[nodiscard]] bool load_page(const TablePage& page);
 
+  [[nodiscard]] bool has_free_row() const { return !rows_.is_full(); }
   RowIndex create_row(PairId pair_id, std::uint32_t chunk_index);
   void free_row(RowIndex index);
   // Prepares the row of a trimmed chunk for data.

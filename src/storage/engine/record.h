@@ -32,7 +32,10 @@ enum class RecordType : std::uint8_t {
   kSetScrubState = 16,
   kMarkBadBlocks = 17,  // The metadata is a MarkGroup.
   kShrinkReplica = 18,
-  kLast = kShrinkReplica,
+  // Like kDeleteReplica, but the rows stay until kPurgeRows frees them.
+  kUnlinkReplica = 19,
+  kPurgeRows = 20,  // Those of an unlinked replica that begin before the end of `range`.
+  kLast = kPurgeRows,
 };
 
 // The encoded size of a record without blocks, besides its metadata.
@@ -58,7 +61,7 @@ struct Record {
 
   [[nodiscard]] bool is_for_replica() const {
     return type < RecordType::kSetNodeMetadata || type == RecordType::kMarkBadBlocks ||
-           type == RecordType::kShrinkReplica;
+           type == RecordType::kShrinkReplica || type == RecordType::kUnlinkReplica;
   }
   [[nodiscard]] bool has_blocks() const {
     return type == RecordType::kWrite || type == RecordType::kInstallBlocks;

@@ -126,7 +126,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     if (compute_checksum(manifest) != state_->superblock.manifest_checksum ||
         !state_->catalog.decode_head(decoder) || !state_->table_directory.decode(decoder) ||
         !state_->checksum_directory.decode(decoder) || !state_->catalog.decode_tail(decoder) ||
-        !state_->overlay.decode(decoder)) {
+        !state_->overlay.decode(decoder) || !state_->catalog.decode_unlinked_ids(decoder)) {
       return make_error(StatusCode::kDataLoss, "the manifest of checkpoint {} is corrupt",
                         state_->superblock.generation);
     }

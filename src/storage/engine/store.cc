@@ -23,6 +23,10 @@ constexpr Duration kMaxGenerationAge = std::chrono::seconds(3);
 // A store that receives at most this many reads and writes in this interval is idle.
 constexpr Duration kDrainInterval = std::chrono::milliseconds(20);
 constexpr std::uint64_t kMaxIdleRequestCount = 4;
+// The rows of a deleted replica are freed in steps. A small store takes several too.
+constexpr std::uint64_t kMaxPurgedRowCount = 4096;
+constexpr Duration kPurgeInterval = std::chrono::milliseconds(2);
+constexpr std::uint64_t kMaxPurgeCountPerGeneration = 32;
 // A whole chunk with fewer nonzero blocks goes through the log, which keeps it sparse.
 constexpr std::int64_t kMinDirectBlockCount = kBlocksPerChunk / 2;
 
@@ -51,6 +55,8 @@ class DiskStore final : public Store {
   DiskStore(Runtime& runtime, Disk& disk, StoreOptions options, std::unique_ptr<StoreState> state)
       : runtime_(runtime),
         is_read_only_(options.is_read_only),
+        purged_row_limit_(std::clamp<std::uint64_t>(state->get_geometry().get_row_count() / 8, 1,
+                                                    kMaxPurgedRowCount)),
         state_(std::move(state)),
         catalog_(state_->catalog),
         table_(state_->table),
@@ -63,10 +69,12 @@ class DiskStore final : public Store {
             [this] { log_.schedule_write(); }, [this] { finish_checkpoint(); }),
         reader_(runtime, disk_, *state_, checksums_, direct_writes_, [this] { try_checkpoint(); }),
         generation_timer_(runtime),
-        drain_timer_(runtime) {
+        drain_timer_(runtime),
+        purge_timer_(runtime) {
     if (is_read_only_) return;
     if (state_->log_end.log_area_offset > 0 || has_overlay()) start_generation_timer();
     try_checkpoint();
+    schedule_purge();
   }
 
   [[nodiscard]] NodeId get_node_id() const override { return state_->superblock.node_id; }
@@ -133,7 +141,11 @@ class DiskStore final : public Store {
   }
 
   void delete_replica(PairId id) override {
-    submit_record({.type = RecordType::kDeleteReplica, .pair_id = id});
+    const CatalogEntry& replica = catalog_.get_replica(id);
+    const bool is_large = replica.rows.size() + replica.trimmed_rows.size() > purged_row_limit_;
+    submit_record({.type = is_large ? RecordType::kUnlinkReplica : RecordType::kDeleteReplica,
+                   .pair_id = id});
+    schedule_purge();
   }
 
   void set_replica_metadata(PairId id, std::string metadata) override {
@@ -410,8 +422,25 @@ class DiskStore final : public Store {
     generation_timer_.stop();
     was_generation_light_ = table_.get_open_generation().is_light;
     arena_ = {};
+    purge_count_ = 0;
     const std::uint64_t batch_number = log_.append_record({.type = RecordType::kEndGeneration});
     table_.seal_generation(catalog_.encode(), batch_number);
+  }
+
+  // A generation takes a bounded number of steps, which bounds its checkpoint's work too. The end
+  // of each checkpoint resumes them.
+  void schedule_purge() {
+    if (catalog_.get_unlinked_rows().is_empty() || purge_timer_.is_pending()) return;
+    purge_timer_.start(kPurgeInterval, [this] {
+      const UnlinkedRows& rows = catalog_.get_unlinked_rows();
+      if (rows.is_empty() || purge_count_ == kMaxPurgeCountPerGeneration) {
+        if (!rows.is_empty() && table_.get_sealed_generation_count() == 0) end_generation();
+        return;
+      }
+      submit_record(rows.make_purge_record(purged_row_limit_));
+      ++purge_count_;
+      schedule_purge();
+    });
   }
 
   [[nodiscard]] bool has_overlay() const { return !state_->overlay.get_pages().empty(); }
@@ -421,6 +450,7 @@ class DiskStore final : public Store {
   void finish_checkpoint() {
     log_.schedule_write();
     try_checkpoint();
+    schedule_purge();
     if (!has_overlay() || table_.get_sealed_generation_count() > 0) return;
     if (!generation_timer_.is_pending()) start_generation_timer();
     if (!was_generation_light_) return;
@@ -436,6 +466,8 @@ class DiskStore final : public Store {
 
   Runtime& runtime_;
   bool is_read_only_;
+  std::uint64_t purged_row_limit_;  // For one turn of the event loop.
+  std::uint64_t purge_count_ = 0;   // In the open generation.
   std::unique_ptr<StoreState> state_;
   Catalog& catalog_;
   ChunkTable& table_;
@@ -448,6 +480,7 @@ class DiskStore final : public Store {
   BlockReader reader_;
   Timer generation_timer_;
   Timer drain_timer_;
+  Timer purge_timer_;
   std::uint64_t request_count_ = 0;    // Reads and writes of blocks.
   bool was_generation_light_ = false;  // The last one that ended.
   CallbackScope callbacks_;

@@ -275,6 +275,32 @@ TEST(StoreLimitTest, CheckpointsTheLargestPossibleCatalog) {
   }
 }
 
+TEST(StoreLimitTest, LargeReplicaIsFreedOverSeveralCheckpointsAndRestarts) {
+  constexpr std::uint64_t kLargeSize = 128 * kGiB;
+  SimulatedStore store(kLargeSize);
+  ASSERT_TRUE(store.open().ok());
+  const auto create_rows = [&](PairId id) {
+    ASSERT_TRUE(store->create_replica(id, kLargeSize, "").ok());
+    for (std::uint64_t offset = 0; offset < kLargeSize; offset += kChunkSize) {
+      store->install_blocks(id, offset, {}, Sequence(1));
+    }
+    store.run_until_idle();
+  };
+  create_rows(kVolume);
+  store->delete_replica(kVolume);
+  EXPECT_EQ(store->get_provisioned_bytes(), 0);
+  // The table has 16 MiB, and the first checkpoint flushes a quarter of it.
+  store.medium.get_counters() = {};
+  ASSERT_TRUE(store.world.run_until([&] { return store.medium.get_counters().flush_count > 0; }));
+  EXPECT_LT(store.medium.get_counters().written_bytes, 6 * kMiB);
+  store.world.run_for(std::chrono::milliseconds(5));
+  ASSERT_TRUE(store.restart().ok());
+  EXPECT_TRUE(store->list_replicas().empty());
+  create_rows(PairId(8));
+  ASSERT_TRUE(store.restart().ok());
+  EXPECT_EQ(store->list_replicas(), std::vector{PairId(8)});
+}
+
 TEST(StoreOpenTest, RefusesAnUnknownFormatVersion) {
   SimulatedStore store(kCapacity);
   store.medium.write(0, encode_superblock({.format_version = 1}).as_span());
