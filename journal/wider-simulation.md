@@ -66,3 +66,4 @@ starts within 30 s. Its control therefore uses the script.
 | `deleted_last_copy` | An unnoticed old disk predated the volume. Its new, empty replica counted as proven, so its cutover claimed proof and released the peer that held the write |
 | `unstable_read` | A member repaired the block of an uncommitted write with its peer's older content, while a catch-up was delivering the intact write to that peer. The members then differed for good. Cancelling the catch-up would not help, because the write may be in flight on another connection, so the peer's content now goes only into the catch-up |
 | `leaked_space` | It hid the loss of a block. A candidate missed its own cutover and the next one, took itself for an unused copy, and let a new copy overwrite the block with an error marker. The member before it had the block too, but the mark counted a write from before the cutover as uncommitted, so it could not vouch for it |
+| `io_error` | A former member without any write was deleted while the members lacked blocks. Its zeros were the only content left of a block whose first write was never acknowledged |

@@ -46,6 +46,9 @@ Disposal check_member(const DisposalFacts& facts, const std::optional<MemberRepo
     // An unusable member is about to be replaced, so its history is not the pair's.
     if (disposal != Disposal::kDelete && member->is_usable) return disposal;
     if (member->has_missing_blocks || facts.is_retained) return Disposal::kKeepMissingBlocks;
+  } else if (!facts.is_partial && member->has_missing_blocks) {
+    // Its zeros are the acknowledged content of a block whose first write was lost unacknowledged.
+    return Disposal::kKeepMissingBlocks;
   }
   return member->is_usable ? Disposal::kDelete : Disposal::kKeepUnconfirmed;
 }

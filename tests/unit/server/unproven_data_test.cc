@@ -78,6 +78,27 @@ TEST_F(BlankReplicaTest, ReplicaCreatedAfterAnUnnoticedRollbackDoesNotReleaseIts
   EXPECT_EQ(find_replica(0)->decide_release(), Disposal::kKeepLaterWrites);
 }
 
+TEST_F(BlankReplicaTest, EmptyFormerMemberSuppliesTheBlockOfALostFirstWrite) {
+  kill_server(1);
+  world.run_for(100ms);
+  // The volume's first write has reached only the primary.
+  servers[0].shard->get_node()->get_replicas().append_write(
+      *find_replica(0), kRange, Buffer::copy_from(std::string(kBlockSize, 'b')), {});
+  force_new_attachment({0});
+  world.run_for(10s);
+  corrupt_blocks(0, 'b');
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  commit_epoch(0, 2, {0, 2});
+  servers[0].grants.clear_copies();
+  world.run_for(1s);
+  ASSERT_EQ(find_replica(2)->get_bad_block_count(), 1);
+  start_server(1);
+  world.run_for(20s);
+  EXPECT_EQ(read_value(open_client(), kRange), 0);
+  EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
+}
+
 TEST_F(UnprovenDataTest, BlockThatGoesBadDuringACatchUpEndsEqualOnBothMembers) {
   strand_write_on_primary({0, kMiB});
   servers[0].grants.set_standing_rejoin_rate(4 * kMiB);
