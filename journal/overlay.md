@@ -98,6 +98,12 @@ Both use one volume, and the two idle servers were draining their overlays to th
 - The simulator's `scattered_rot` hashed a summary like a tenant's block, and so corrupted both of its
   identical copies. The fault now skips metadata. The copies were also adjacent, and no longer are.
 
+## Deleting a large replica
+
+Freeing the rows of 4 TiB took one turn of 760 to 850 ms. They are now freed by logged records, in an
+order that replay repeats, because later direct writes may reuse their extents. In one run with 1 TiB of
+rows on a cluster, no server's turn exceeded 33 ms, during the fill or in the 8 s after the delete.
+
 ## Not done
 
 - Changes by block. The overlay forgets them at each merge, and a row has no room for a mask.
