@@ -266,3 +266,42 @@ successor's.
 | A rebuild's counters no longer follow the wall clock; a repeated detach is refused | They follow the new rules |
 | The simulator turns off most checks after an unwitnessed rollback | That fault is new and outside the fault model, and `deleted_last_copy` stays on. Such seeds count among the 4,000, so fewer of them check everything |
 | The simulator's `fenced_io` lost its exemption; the models and fuzzers | Stricter, or unchanged |
+
+## The check after relay, delta copies, the overlay and the I/O scheduler
+
+Another reader who wrote none of the code made this check, at c2e5a1d and a load average of 50 to 90.
+
+| Run | NBD operations | Faults | Violations |
+|---|---|---|---|
+| Seed 7101, `--netns`, 180 s | 143,212 | 155 | 0 |
+| Seed 7102, 180 s | 143,800 | 157 | 0 |
+| Seed 7103, an upgrade from 48ff492 | 149,773 | 139 | 0 |
+| Seed 7104, only `relay`, 90 s | 77,423 | 57 | 0 |
+| Seed 7109, network episodes and copies, 90 s, at fd00add | 67,043 | 68 | 0 |
+
+No episode required a relay or metered one, and the scenarios had rightly dropped P3's write gate for cut links. The new
+episode `relay` cuts all links between servers, meters the wire, expects writes, and then fails relayed members. With
+`relay_ignores_budget` it fails `wire_rate`, and with `acknowledge_without_mirror` only `availability`.
+
+A build with added log lines showed that the checker reaches the other mechanisms. In 60 s, 12 of 21 copies reused data,
+and 19 checkpoints wrote to the overlay. It is a weak check of delta copies, though: `copy_ignores_dirty_chunks` and
+`copy_omits_trim_versions` passed 30 and 40 s of `server_loss`. It checks nothing of the scheduler's fairness.
+
+No reproduction of the known faults shows one. Three time out at a step that must now be impossible: a rolled-back primary
+is not copied, and a deleted volume does not become healthy after a restore. They pass, or are refused, without that step.
+One counted a read that waits for the absent member as a changed read. Comparing that read's eventual answer instead fails on
+48ff492 and passes now, in all three modes.
+
+| Change since a61263a, or in the simulator | Verdict |
+|---|---|
+| `frozen_clock` suspended `two_primaries` and both budget checks for the rest of the run | Too wide. They resume 6 s after the pause; 2,200 seeds with that fault pass |
+| An unwitnessed rollback suspended `shared_rack` | Too wide. Only a promotion can break it, so it stays on until the operator promotes |
+| That rollback suspends ten more checks, for all volumes | Wider than needed for a volume that was never on the old disk. Not changed |
+| The simulated operator discards kept copies | Justified: only for a documented reason, and the audits go on. After a rollback or a loss of etcd it excuses every volume |
+| The scenarios' disk checks skip cached copies | Weaker: a deleted volume's cached copy passes. The simulator and `CacheIsDeletedWithItsVolume` check that |
+| `link-flap` has a larger budget for relays; its limit on copied bytes is a check instead of a target | Required, and stricter |
+| `is_released`, `--restart-only`, 95% of the link, and the tests of `DiskQueue` and `NeighborGuard` | They follow the new behavior, or `IoSchedulerTest` replaces them |
+
+One of 4,300 simulator seeds failed: 1542 with `--faults unwitnessed_old_disk,pair_crash,drain`, in `leaked_space`. Two
+caught-up standbys took the whole background share of a small budget, so a background move that had begun kept a rate of 0
+and its reserved space. No data was at risk. At fd00add that seed passes, as do 3,000 others, but the planner is unchanged.

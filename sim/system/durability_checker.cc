@@ -42,7 +42,7 @@ void DurabilityChecker::expect_outdated_members() {
   // The disk may also have forgotten a seal or a fence.
   verdict_.suspend_checks({"lost_write", "unstable_read", "torn_block", "two_primaries",
                            "superseded_read", "fenced_io", "fenced_write", "io_error",
-                           "call_failed", "record_regressed", "shared_rack"});
+                           "call_failed", "record_regressed"});
 }
 
 void DurabilityChecker::audit_last_copies() {

@@ -197,7 +197,8 @@ class Simulation {
     run_for(kCleanupTime);
     durability_.audit_last_copies();
     if (!verdict_.is_checked("unhealthy_volume")) return;
-    verdict_.suspend_checks({"stale_read"});
+    // A promoted copy keeps the former primary as its mirror, in any rack, until that is replaced.
+    verdict_.suspend_checks({"stale_read", "shared_rack"});
     faults_.get_operator().accept_data_loss();
     wait_until_clear([this] { return find_unconverged_state(zone_); });
   }

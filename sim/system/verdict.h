@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "common/status.h"
 
@@ -33,9 +34,13 @@ class Verdict {
     spdlog::error("VIOLATION {}: {}", violation.check, violation.details);
   }
 
-  // For a fault outside of what the checks assume. They stay off for the rest of the run.
-  void suspend_checks(std::initializer_list<std::string> checks) {
-    suspended_checks_.insert(checks);
+  // For a fault outside of what the checks assume. Suspensions of one check nest.
+  void suspend_checks(const std::vector<std::string>& checks) {
+    suspended_checks_.insert(checks.begin(), checks.end());
+  }
+
+  void resume_checks(const std::vector<std::string>& checks) {
+    for (const std::string& check : checks) suspended_checks_.extract(check);
   }
 
   [[nodiscard]] bool is_checked(const std::string& check) const {
@@ -47,7 +52,7 @@ class Verdict {
  private:
   std::string only_check_;
   std::optional<Violation> violation_;
-  std::set<std::string> suspended_checks_;
+  std::multiset<std::string> suspended_checks_;
 };
 
 }  // namespace bulkhead::sim

@@ -10,7 +10,7 @@ from independent.faults import (
     DEFAULT_BUDGET, GRANT_SECONDS, HOLD_SECONDS, Episode, Fault, choose_flaps, choose_member,
     choose_roles, get_names, interrupt_process, move_attachment, run_concurrently)
 from independent.network import VERDICTS, RecoveryMeter, install_rules, make_cut_rules
-from independent.record import BudgetPeriod, CounterSample, Interval
+from independent.record import BudgetPeriod, CounterSample, Interval, Kind
 from independent.testbed import MIB, Testbed, log_event
 
 ROLES = ("server", "controller", "placement", "etcd", "agent")
@@ -73,29 +73,55 @@ def run_split_brain_episode(testbed: Testbed, generator: random.Random) -> None:
     move_attachment(testbed, volume, generator, partition)
 
 
-def run_wire_budget_episode(testbed: Testbed, generator: random.Random) -> None:
-    """Meters a slow copy on the wire, through a failure of either placement instance."""
+def begin_wire_period(testbed: Testbed, generator: random.Random) -> BudgetPeriod:
     testbed.record.fault_names.append("budget")
     period = BudgetPeriod(generator.choice((5, 6)) * MIB)
     testbed.set_budget(f"{period.bytes_per_second}B/s")
     time.sleep(GRANT_SECONDS + 0.5)
     testbed.record.wire_periods.append(period)
+    return period
+
+
+def sample_meter(meter: RecoveryMeter, period: BudgetPeriod, duration_seconds: float) -> None:
+    deadline = time.monotonic() + duration_seconds
+    while (start := time.monotonic()) < deadline:
+        byte_count = meter.read_byte_count()
+        period.samples.append(CounterSample(start, time.monotonic(), byte_count))
+        time.sleep(0.05)
+
+
+def run_wire_budget_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Meters a slow copy on the wire, through a failure of either placement instance."""
+    period = begin_wire_period(testbed, generator)
 
     def sample_wire(generator: random.Random) -> None:
         name = choose_member(testbed, generator, testbed.volumes[0])
         with RecoveryMeter(testbed.cluster) as meter, interrupt_process(testbed, name, "kill"):
-            deadline = time.monotonic() + 8
-            while (start := time.monotonic()) < deadline:
-                byte_count = meter.read_byte_count()
-                period.samples.append(CounterSample(start, time.monotonic(), byte_count))
-                time.sleep(0.05)
+            sample_meter(meter, period, 8)
 
     run_concurrently([sample_wire, *choose_flaps(testbed, generator, ["placement"])], generator)
     testbed.set_budget(DEFAULT_BUDGET)
 
 
+def run_relay_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Cuts all links between servers, meters the relays, and then fails a relayed member."""
+    period = begin_wire_period(testbed, generator)
+    servers = get_names(testbed, "server")
+    with cut_links(testbed, servers, servers, generator.choice(("drop", "reset")), False):
+        with RecoveryMeter(testbed.cluster) as meter:
+            sample_meter(meter, period, 4)
+        testbed.expect_service(Kind.WRITE, "a cut of all links between servers")
+        testbed.set_budget(DEFAULT_BUDGET)
+        name = choose_member(testbed, generator, generator.choice(testbed.volumes))
+        run_concurrently([partial(isolate_server, testbed, name),
+                          *choose_flaps(testbed, generator, choose_roles(generator, "agent"))],
+                         generator)
+        testbed.expect_service(Kind.WRITE, "a cut of all links, after a member's return")
+
+
 NETWORK_EPISODES: dict[str, tuple[Episode, int]] = {
     "partition": (run_partition_episode, 8),
+    "relay": (run_relay_episode, 4),
     "split_brain": (run_split_brain_episode, 4),
     "wire_budget": (run_wire_budget_episode, 1),
 }
