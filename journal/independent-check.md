@@ -304,4 +304,4 @@ One counted a read that waits for the absent member as a changed read. Comparing
 
 One of 4,300 simulator seeds failed: 1542 with `--faults unwitnessed_old_disk,pair_crash,drain`, in `leaked_space`. Two
 caught-up standbys took the whole background share of a small budget, so a background move that had begun kept a rate of 0
-and its reserved space. No data was at risk. At fd00add that seed passes, as do 3,000 others, but the planner is unchanged.
+and its reserved space. No data was at risk. At fd00add that seed passes, as do 3,000 others, but the rates of standbys are unchanged.
