@@ -23,6 +23,9 @@ constexpr double kExposedShare = 0.1;
 // The part of a link for copies that no writer waits for. Background copies get this part of that,
 // and of the budget, so that the first copies after a failure need not wait for a revocation.
 constexpr double kUnhurriedShare = 0.5;
+// The part of the background class's limits that standbys leave to its started moves. A standby
+// that has caught up ranks first and never finishes, so the queue's order alone would starve them.
+constexpr double kBackgroundMoveShare = 0.5;
 
 // A copy holds its rate for a few round trips without using it. Under a long backlog, copies run
 // side by side for up to a second each, which makes that loss small and delays none by much.
@@ -68,7 +71,12 @@ void CopyPlanner::plan_class(Priority priority, Time now) {
   const std::size_t examined_count = queue_.visit_ready_tasks(priority, [&](Task& task) {
     if (get_rate_within(get_spare_peak_rate(priority)) < kMinimumRate) return kStop;
     task.visited_pass_number = pass_number_;
-    task.wait_reason = plan_task(task, now).value_or(WaitReason::kBudget);
+    const bool yields_to_moves = task.is_standby() && queue_.get_demand().background_move_count > 0;
+    move_share_ = yields_to_moves ? kBackgroundMoveShare : 0;
+    task.wait_reason = get_rate_within(get_spare_peak_rate(priority)) < kMinimumRate
+                           ? WaitReason::kBudget
+                           : plan_task(task, now).value_or(WaitReason::kBudget);
+    move_share_ = 0;
     if (is_blocking(task.wait_reason) ||
         task.links.source.has_value() == task.assignment.has_value()) {
       changed_tasks.push_back(&task);
@@ -164,8 +172,8 @@ std::uint64_t CopyPlanner::get_spare_peak_rate(Priority priority) const {
   const std::uint64_t spare =
       subtract_saturating(limit - scale_rate(limit, withheld_share_), planned_peak_rate_);
   if (priority != Priority::kBackground) return spare;
-  return std::min(spare,
-                  subtract_saturating(scale_rate(limit, kUnhurriedShare), background_peak_rate_));
+  return std::min(spare, subtract_saturating(scale_rate(limit, kUnhurriedShare * (1 - move_share_)),
+                                             background_peak_rate_));
 }
 
 std::uint64_t CopyPlanner::get_spare_rate(NodeIndex node, const Load& load,
@@ -178,7 +186,9 @@ std::uint64_t CopyPlanner::get_spare_rate(NodeIndex node, const Load& load,
   if (priority == Priority::kExposed) {
     limit = std::clamp(load.writer_rate + scale_rate(cap, kExposedShare), limit, cap);
   }
-  if (priority == Priority::kBackground) limit = scale_rate(limit, kUnhurriedShare);
+  if (priority == Priority::kBackground) {
+    limit = scale_rate(limit, kUnhurriedShare * (1 - move_share_));
+  }
   return subtract_saturating(limit, load.rate);
 }
 

@@ -83,6 +83,8 @@ class CopyPlanner {
   std::uint64_t background_peak_rate_ = 0;
   // The fraction of the budget and of each cap that writers leave to exposed volumes.
   double withheld_share_ = 0;
+  // The fraction of the background class's limits that the task being planned leaves to moves.
+  double move_share_ = 0;
   double minimum_copy_seconds_ = 0;
   std::vector<Load> outbound_loads_;
   std::vector<Load> inbound_loads_;

@@ -85,6 +85,7 @@ void RecoveryQueue::add_demand(Task& task) {
   Demand& demand = task.links.demand;
   if (!task.blocked_until && !task.is_standby()) {
     demand.backlog_bytes = std::min(task.get_remaining_bytes(), kGiB);
+    if (task.priority == Priority::kBackground && task.assignment) demand.background_move_count = 1;
   }
   if (task.is_degraded()) {
     demand.degraded_count = 1;

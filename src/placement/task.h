@@ -112,18 +112,21 @@ struct Demand {
   std::uint64_t space_bytes = 0;
   std::uint64_t writer_space_bytes = 0;
   std::uint64_t degraded_count = 0;
+  std::uint64_t background_move_count = 0;  // Those that are ready and have started.
 
   void operator+=(const Demand& other) {
     backlog_bytes += other.backlog_bytes;
     space_bytes += other.space_bytes;
     writer_space_bytes += other.writer_space_bytes;
     degraded_count += other.degraded_count;
+    background_move_count += other.background_move_count;
   }
   void operator-=(const Demand& other) {
     backlog_bytes -= other.backlog_bytes;
     space_bytes -= other.space_bytes;
     writer_space_bytes -= other.writer_space_bytes;
     degraded_count -= other.degraded_count;
+    background_move_count -= other.background_move_count;
   }
 };
 

@@ -247,6 +247,24 @@ TEST_F(MovesTest, VolumeThatFitsOnNoOtherServerIsCounted) {
   EXPECT_FALSE(get_status(id).has_expected_stall_seconds());
 }
 
+TEST_F(MovesTest, StandbysLeaveBandwidthToABackgroundMoveThatHasStarted) {
+  options_.server_capacity = 256 * kGiB;
+  auto& zone = create_zone();
+  create_volumes(12, 8 * kGiB, 1);
+  create_volumes(300, kGiB);
+  zone.run_for(seconds(300));
+  ASSERT_EQ(get_status().standby_count(), 12);
+  zone.add_server();
+  const auto& new_server = zone.get_servers().back();
+  ASSERT_TRUE(zone.run_until([&] { return !new_server.candidates.empty(); }, seconds(120)));
+  // The standbys ask for 3 MiB/s, and background copies get 2 MiB/s.
+  options_.settings.copy_limit = {.is_fraction = false, .value = 4.0 * kMiB};
+  apply_settings();
+  zone.run_for(seconds(5));
+  const std::size_t replica_count = get_replica_count(12);
+  EXPECT_TRUE(zone.run_until([&] { return get_replica_count(12) > replica_count; }, seconds(2000)));
+}
+
 TEST_F(MovesTest, StandbySurvivesLeaderChange) {
   auto& zone = create_zone();
   create_volume_with_standby();
