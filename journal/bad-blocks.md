@@ -58,6 +58,13 @@ members are kept until then. A fresh copy has just read every block, and needs n
   content that may compete with the removed member's is stored only by a write. That write needs no recorded
   writer, because a member that lacks it still has the mark.
 - A complete copy whose cutover had not committed passed for the removed member, and declared the block lost.
+- A write removes a mark, even if it is never committed. In about 1 of 800 seeds with many bad blocks, the primary's
+  repair write went bad before the mirror had it. The catch-up waited for the mirror's block, which only a pair
+  could repair, and after 10 minutes sent an error marker that erased the last record of the origin. The peer's
+  mark is now a substitute like its content: the catch-up names the block as unchanged, the peer keeps its mark,
+  and the sender adopts the origin once the peer has the write. The receiver cannot infer this from the marker,
+  because only a sender that has durably discarded its own content may let the older one return. A peer that has
+  repaired the block meanwhile drops the write, and the next attempt fetches its content.
 
 ## Limit
 

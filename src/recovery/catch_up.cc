@@ -15,15 +15,22 @@ constexpr Duration kLeadOverCopy = std::chrono::milliseconds(1);
 constexpr std::uint64_t kRelayedPieceSize = 64 * kKiB;
 constexpr std::uint64_t kMaxRelayBacklog = 4 * kRelayedPieceSize;
 
-// `content` starts at `start_offset`.
-void apply_substitutes(const std::map<std::uint64_t, Buffer>& substitutes,
-                       std::uint64_t start_offset, ReadResult& content) {
-  if (substitutes.empty()) return;
+// `content` starts at `start_offset`. Returns the bad blocks whose substitute is the peer's mark.
+std::vector<std::uint64_t> apply_substitutes(const std::map<std::uint64_t, Buffer>& substitutes,
+                                             std::uint64_t start_offset, ReadResult& content) {
+  std::vector<std::uint64_t> unchanged_blocks;
+  if (substitutes.empty()) return unchanged_blocks;
   content.data = Buffer::copy_from(content.data.as_string_view());
   for (const auto& [offset, data] : substitutes) {
-    if (std::erase(content.bad_blocks, offset) == 0) continue;
+    if (std::ranges::find(content.bad_blocks, offset) == content.bad_blocks.end()) continue;
+    if (data.empty()) {
+      unchanged_blocks.push_back(offset);
+      continue;
+    }
+    std::erase(content.bad_blocks, offset);
     std::copy_n(data.data(), kBlockSize, content.data.data() + (offset - start_offset));
   }
+  return unchanged_blocks;
 }
 
 }  // namespace
@@ -165,10 +172,12 @@ void CatchUp::handle_content(PairId id, ReadResult content) {
   Job& job = jobs_.at(id);
   const UncommittedWrite* write = find_next_write(id, job);
   if (write == nullptr) return;
-  apply_substitutes(job.substitutes, write->range.offset, content);
+  job.unchanged_blocks = apply_substitutes(job.substitutes, write->range.offset, content);
   // An error marker would replace the peer's last good content of the block.
-  if (!content.bad_blocks.empty() && !std::exchange(job.is_repair_failed, false)) {
-    return request_substitutes(id, job, content.bad_blocks);
+  std::vector<std::uint64_t> missing_blocks = content.bad_blocks;
+  std::erase_if(missing_blocks, [&](auto offset) { return job.substitutes.contains(offset); });
+  if (!missing_blocks.empty() && !std::exchange(job.is_repair_failed, false)) {
+    return request_substitutes(id, job, missing_blocks);
   }
   if (content.bad_blocks.empty() && storage::is_all_zeros(content.data.as_string_view())) {
     content.data = {};
@@ -211,6 +220,7 @@ std::uint64_t CatchUp::send_piece(PairId id, Job& job, const UncommittedWrite& w
   piece.set_length(write.range.length);
   piece.set_piece_offset(job.piece_offset);
   piece.mutable_bad_blocks()->Add(content.bad_blocks.begin(), content.bad_blocks.end());
+  piece.mutable_unchanged_blocks()->Add(job.unchanged_blocks.begin(), job.unchanged_blocks.end());
   piece.set_is_last_write(write.sequence == store_.find_replica(id)->last_sequence);
   job.link->send(message, content.data.slice(job.piece_offset, size));
   job.link->expect_reply();
@@ -220,6 +230,7 @@ std::uint64_t CatchUp::send_piece(PairId id, Job& job, const UncommittedWrite& w
   ++job.next_sequence;
   job.piece_offset = 0;
   job.content.reset();
+  job.unchanged_blocks.clear();
   return size;
 }
 
@@ -231,7 +242,8 @@ void CatchUp::handle_write(NodeId sender, const PeerChannel* relay, const pb::Pe
   if (replica == nullptr || !replica->has_peer(sender) || !replica->can_pair() ||
       replica->is_paired() || replica->get_epoch() != write.epoch() ||
       write.sequence() != replica->get_stored().last_sequence + 1 || !replica->contains(range) ||
-      !are_blocks_in_range(write.bad_blocks(), range)) {
+      !are_blocks_in_range(write.bad_blocks(), range) ||
+      !are_blocks_in_range(write.unchanged_blocks(), range)) {
     return;
   }
   // A channel that the pair has left may deliver a write of the peer's previous process, whose
@@ -240,13 +252,27 @@ void CatchUp::handle_write(NodeId sender, const PeerChannel* relay, const pb::Pe
   std::optional<Buffer> data = assemble_write(replica->get_id(), write, payload);
   if (!data) return;
   if (is_bug_injected("catch_up_without_data")) data = Buffer();
-  replicas_.append_write(*replica, range, *data,
-                         {write.bad_blocks().begin(), write.bad_blocks().end()});
-  for (const std::uint64_t offset : write.bad_blocks())
-    mark_bad_block(store_, replicas_, *replica, offset);
+  // A block has been repaired meanwhile. After the next sync, the sender asks for its content.
+  if (!append_write(*replica, write, *std::move(data))) return replicas_.unpair_replica(*replica);
   // A sync that is under way has stated an older last sequence.
   const bool was_syncing = replica->get_pair_state() == PairState::kSyncing;
   if (was_syncing || write.is_last_write()) replicas_.unpair_replica(*replica);
+}
+
+bool CatchUp::append_write(Replica& replica, const pb::CatchUpWrite& write, Buffer data) {
+  std::vector<BadBlock> kept_marks;
+  for (const std::uint64_t offset : write.unchanged_blocks()) {
+    const auto origin = find_block_origin(store_, replica.get_id(), offset);
+    if (!origin || !is_from_earlier_pair(replica, *origin)) return false;
+    kept_marks.push_back({offset, *origin});
+  }
+  replicas_.append_write(replica, {write.offset(), write.length()}, std::move(data),
+                         {write.bad_blocks().begin(), write.bad_blocks().end()});
+  for (const BadBlock& mark : kept_marks)
+    store_.mark_bad_blocks(replica.get_id(), {&mark.offset, 1}, mark.origin);
+  for (const std::uint64_t offset : write.bad_blocks())
+    mark_bad_block(store_, replicas_, replica, offset);
+  return true;
 }
 
 std::optional<Buffer> CatchUp::assemble_write(PairId id, const pb::CatchUpWrite& write,

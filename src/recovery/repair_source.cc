@@ -65,6 +65,8 @@ void describe_bad_block(const Store& store, const Replica& replica, const pb::Fe
       may_be_elsewhere = may_be_elsewhere && origin->cutover_epoch < request.epoch();
       if (may_be_elsewhere) *block.mutable_earlier_origin() = encode_origin(*origin);
     }
+  } else if (may_be_elsewhere) {
+    *block.mutable_earlier_origin() = encode_origin(*origin);
   }
   block.set_outcome(may_be_elsewhere ? pb::FetchedBlock::INHERITED : pb::FetchedBlock::BAD);
 }

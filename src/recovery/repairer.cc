@@ -219,8 +219,9 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   if (replica == nullptr) return finish_repair(address, true);
   if (request.is_for_peer != replica->has_peer(sender)) return;
   const bool is_found = block.outcome() == pb::FetchedBlock::FOUND && payload.size() == kBlockSize;
-  if (is_found && request.is_for_substitute) {
-    pass_substitute(*replica, repair, std::move(payload));
+  const bool has_peer_origin = request.is_for_peer && block.has_earlier_origin();
+  if ((is_found || has_peer_origin) && request.is_for_substitute) {
+    pass_substitute(*replica, repair, is_found ? std::move(payload) : Buffer());
     return finish_repair(address, true);
   }
   const bool is_exact = block.is_exact() && !request.uses_acknowledged_origin;
@@ -237,6 +238,9 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   }
   if (block.has_earlier_origin() && !request.is_for_peer) {
     follow_earlier_origin(*replica, repair, decode_origin(block.earlier_origin()), is_exact);
+  }
+  if (has_peer_origin && request.epoch == replica->get_epoch()) {
+    adopt_peer_origin(*replica, block.offset(), decode_origin(block.earlier_origin()));
   }
   if (request.is_for_peer && block.outcome() == pb::FetchedBlock::INHERITED) {
     repair.peer_marked_epoch = request.epoch;
@@ -260,6 +264,19 @@ void Repairer::follow_earlier_origin(Replica& replica, Repair& repair, const Blo
   for (auto& [node_id, request] : repair.requests) {
     if (!request.is_for_peer) request = {.link = request.link};
   }
+}
+
+// The peer has every write of this replica to the block, and still its mark with `origin`. A
+// catch-up has therefore left the block out of the uncommitted write that this replica has lost.
+void Repairer::adopt_peer_origin(Replica& replica, std::uint64_t offset,
+                                 const BlockOrigin& origin) {
+  const BlockOrigin own_origin = mark_bad_block(store_, replicas_, replica, offset);
+  if (!own_origin.has_uncommitted_write || is_from_earlier_pair(replica, own_origin) ||
+      replica.is_sealed()) {
+    return;
+  }
+  store_.mark_bad_blocks(replica.get_id(), {&offset, 1}, origin);
+  replicas_.notify_change(replica.get_id());
 }
 
 // An inherited block may have two valid contents, so a pair decides with a write. Until that is
@@ -313,8 +330,10 @@ void Repairer::pass_substitute(Replica& replica, Repair& repair, Buffer data) {
   const PairId id = replica.get_id();
   const std::uint64_t offset = repair.range.offset;
   const BlockOrigin origin = mark_bad_block(store_, replicas_, replica, offset);
-  replicas_.replace_bad_block(replica, offset, {.data = data, .bad_blocks = {offset}},
-                              store_.get_chunk_version(id, offset / kChunkSize));
+  replicas_.replace_bad_block(
+      replica, offset,
+      {.data = Buffer::copy_from(std::string(kBlockSize, 0)), .bad_blocks = {offset}},
+      store_.get_chunk_version(id, offset / kChunkSize));
   store_.mark_bad_blocks(id, {&offset, 1}, origin);
   on_substitute(offset, std::move(data));
 }

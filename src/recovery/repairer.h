@@ -19,6 +19,7 @@ class Repairer {
   // Receives false if no replica has the block, otherwise true: read it again.
   using Completion = absl::AnyInvocable<void(bool)>;
   // Receives an offset, and the peer's content of that block, which may lack an uncommitted write.
+  // The content is empty if the peer has a mark from an earlier pair instead.
   using SubstituteHandler = std::function<void(std::uint64_t, Buffer)>;
 
   Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer,
@@ -94,6 +95,7 @@ class Repairer {
   Progress request_block(Replica& replica, Repair& repair, const pb::Member& holder);
   void follow_earlier_origin(Replica& replica, Repair& repair, const BlockOrigin& origin,
                              bool is_exact);
+  void adopt_peer_origin(Replica& replica, std::uint64_t offset, const BlockOrigin& origin);
   // Whether a former member that can be reached has yet to answer.
   static bool awaits_former_member(const Replica& replica, const Repair& repair);
   // Returns whether it has stored the block.

@@ -55,6 +55,26 @@ class UnprovenDataTest : public testing::Test, public ScriptedZone {
     ASSERT_EQ(find_replica(3)->get_bad_block_count(), 1);
   }
 
+  // Nodes 0 and 2 become the members, with marks on kRange from the pair of node 1, which is down.
+  void inherit_bad_block() {
+    corrupt_blocks(0, 'b');
+    remirror(0, 2);
+    world.run_for(1s);
+    ASSERT_TRUE(find_replica(0)->is_paired());
+    ASSERT_EQ(find_replica(2)->get_bad_block_count(), 1);
+  }
+
+  // The member `index` has a write to kRange that its peer lacks, and loses its content.
+  void lose_unreplicated_write(std::size_t index) {
+    kill_server(2 - index);
+    world.run_for(100ms);
+    servers.at(index).shard->get_node()->get_replicas().append_write(
+        *find_replica(index), kRange, Buffer::copy_from(std::string(kBlockSize, 'd')), {});
+    world.run_for(10s);
+    corrupt_blocks(index, 'd');
+    start_server(2 - index);
+  }
+
   AttachedVolume& writer_ = open_client();
 };
 
@@ -129,6 +149,57 @@ TEST_F(UnprovenDataTest, CatchUpOfABadBlockKeepsThePeersContent) {
   EXPECT_EQ(read_value(reader, kRange), 'a');
   EXPECT_EQ(read_value(reader, {kBlockSize, kBlockSize}), 'c');
   EXPECT_EQ(find_replica(0)->get_bad_block_count() + find_replica(1)->get_bad_block_count(), 0);
+}
+
+TEST_F(UnprovenDataTest, CatchUpOfABadBlockKeepsThePeersInheritedMark) {
+  strand_write_on_primary(kRange);  // Node 1 differs by this write, so the repair needs a write.
+  inherit_bad_block();
+  lose_unreplicated_write(0);
+  EXPECT_TRUE(world.run_until([&] { return find_replica(0)->is_paired(); }, 20s));
+  world.run_for(11min);  // Longer than a repair waits for a former member.
+  start_server(1);
+  world.run_for(30s);
+  EXPECT_EQ(read_value(open_client(), kRange), 'a');
+  EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
+  EXPECT_EQ(find_replica(0)->get_bad_block_count() + find_replica(2)->get_bad_block_count(), 0);
+}
+
+TEST_F(UnprovenDataTest, CatchUpFromTheMirrorKeepsThePrimarysInheritedMark) {
+  strand_write_on_primary(kRange);
+  inherit_bad_block();
+  lose_unreplicated_write(2);
+  start_server(1);
+  world.run_for(30s);
+  EXPECT_EQ(read_value(open_client(), kRange), 'a');
+  EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
+}
+
+TEST_F(UnprovenDataTest, CatchUpDoesNotReplaceABlockThatThePeerHasJustRepaired) {
+  ASSERT_TRUE(write_value(writer_, kRange, 'b'));
+  world.run_for(10s);
+  kill_server(1);
+  force_new_attachment({0});
+  world.run_for(1s);
+  inherit_bad_block();
+  kill_server(2);
+  world.run_for(100ms);
+  std::string data(kMiB, 'e');
+  data.replace(0, kBlockSize, kBlockSize, 'd');
+  servers[0].shard->get_node()->get_replicas().append_write(*find_replica(0), {0, kMiB},
+                                                            Buffer::copy_from(data), {});
+  servers[0].grants.set_standing_rejoin_rate(128 * kKiB);
+  world.run_for(10s);
+  corrupt_blocks(0, 'd');
+  const std::uint64_t sent_bytes = servers[0].report.rejoin_bytes_total();
+  const Sequence sequence = find_replica(0)->get_stored().last_sequence;
+  start_server(2);
+  ASSERT_TRUE(world.run_until([&] { return servers[0].report.rejoin_bytes_total() > sent_bytes; }));
+  start_server(1);
+  ASSERT_TRUE(world.run_until([&] { return find_replica(2)->get_bad_block_count() == 0; }));
+  ASSERT_LT(find_replica(2)->get_stored().last_sequence, sequence);
+  kill_server(1);
+  world.run_for(60s);
+  EXPECT_EQ(read_value(open_client(), kRange), 'b');
 }
 
 TEST_F(UnprovenDataTest, CopyDoesNotOverwriteAMemberThatMissedItsCutover) {
