@@ -71,3 +71,8 @@ members are kept until then. A fresh copy has just read every block, and needs n
 Versions are kept for chunks. If an audit finds the same block bad on both members, and another block
 of its chunk has been written since the cutover, nothing proves that the former member's block is
 current. It is not used, and the former member is kept. A version for each block would close this.
+
+The refusal after a cutover that did not copy all marks is broader than it must be. In 1 of 4,800 seeds with many
+bad blocks, the removed member offered a block that lacked an uncommitted write, and a second cutover had followed.
+The read failed, although the first cutover's source and candidate both still answered that they had the mark. A
+history that named each cutover's candidate would let the members ask all of them.
