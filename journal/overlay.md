@@ -74,12 +74,37 @@ first aged for 70 s, which overwrote about 80% of the blocks; the old engine nee
 One run had time for the last two jobs: 0.8 ms for a write at depth 1, and 313 MiB/s for 1 MiB writes.
 Both use one volume, and the two idle servers were draining their overlays to the same disk.
 
+### A second series, with 16 KiB writes in runs while checkpoints fall behind
+
+Commit cd7484b against 48ff492 on another idle machine, with the same set. Both were aged for 60 s.
+[The method](../docs/methods/io.md#an-aged-set-of-12-gib) has the command and the conditions.
+
+| Job | v0.1.0 | p99, ms | Overlay | p99, ms |
+|---|---|---|---|---|
+| 4 KiB writes during aging, kIOPS | 6.6 (5.6-7.5) | | 35.9 (20.1-36.7) | |
+| 4 KiB uniform writes, kIOPS | 9.4 (7.6-9.7) | 127 (123-255) | 22.7 (12.8-42.2) | 31 (26-54) |
+| 4 KiB Zipf writes, kIOPS | 10.8 (10.3-12.3) | 133 (102-137) | 20.0 (16.5-29.0) | 49 (28-58) |
+| 16 KiB uniform writes, kIOPS | 4.9 (4.4-5.6) | 219 (209-275) | **1.6** (1.3-9.2) | 514 (396-1,250) |
+| Writes of a mix of 4 to 64 KiB, kIOPS | 6.1 (5.1-7.7) | 165 (107-198) | **3.1** (1.7-10.5) | 442 (78-717) |
+| 4 KiB write, depth 1, mean us | 592 (544-606) | 5.7 (5.0-6.2) | 489 (432-2,025) | 1.0 (0.8-7.5) |
+| 4 KiB read, depth 1, mean us | 206 (182-285) | 0.5 (0.4-1.1) | **476** (409-4,604) | 5.2 (4.5-13.7) |
+
+**The change did not remove the regression.** The 16 KiB job ran at 1,256, 1,563 and 9,244 writes a second,
+with 0.77, 0.96 and 0.55 requests for each write and replica, against 0.17 + 0.20 in the counts above. So
+many of these writes probably still went in place. The planner switches to runs only after a checkpoint
+begins late, and the two slow jobs logged just 40 to 50 MiB on each server, about one log. Longer jobs
+were not timed, nor was using runs for these writes whenever the overlay is large.
+
+The first series' 52,400 uniform writes a second did not recur, but its
+rate during aging did. The depth-1 jobs shared the disk with the merges of idle stores, which wrote
+34 to 235 blocks for each read. The second run with the overlay waited 185 s for the host's processors.
+
 ## What failed, and wrong guesses
 
 - **16 KiB writes in place** were the cheapest by the prototype's cost model, and lost two thirds of
   their rate above, with fewer requests than before. A small write took about 300 us after a minute of
   large ones, against 55 us. The cause is unknown, and probably in the host. Such writes now go to runs
-  while checkpoints fall behind. That change has the counts above, but **no timing on that machine**.
+  while checkpoints fall behind. That change has the counts above, but **did not restore the rate**.
   It has a price: on a busy machine whose random writes were fast, two stores of 1.5 GiB with full
   overlays did 12,000 to 19,000 such writes a second in runs, against 18,000 to 28,000 in place. Runs were
   kept because their rate depends on bandwidth, which varied far less between the disks. Choosing by
