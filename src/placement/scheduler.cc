@@ -234,6 +234,7 @@ void Scheduler::plan_moves(Time now) {
   next_moves_at_ = now + kReportInterval + get_work_interval(moves_.get_moves().size());
   moves_.refresh_moves(now);
   evacuator_.evacuate_nodes(now);
+  standbys_.evict_caches_of_draining_nodes();
   reboots_.plan_moves(now);
   evacuator_.separate_racks(now);
   evacuator_.make_room(now);

@@ -145,6 +145,15 @@ void StandbyPlanner::cancel_standbys(Time now) {
   }
 }
 
+void StandbyPlanner::evict_caches_of_draining_nodes() {
+  for (const Node& node : zone_.get_nodes()) {
+    if (node.mode != pb::SetServerMode::DRAINING) continue;
+    for (const Candidate& copy : node.cached_copies) {
+      outbox_[node.index].evicted_volume_ids.insert(copy.pair_id);
+    }
+  }
+}
+
 void StandbyPlanner::evict_standbys(const Node& node, Time now) {
   std::uint64_t excess_bytes = node.space.get_standby_bytes();
   if (node.mode != pb::SetServerMode::DRAINING) {

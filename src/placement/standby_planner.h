@@ -20,6 +20,8 @@ class StandbyPlanner {
   void cancel_standbys(Time now);
   // Evicts standbys until the node's replicas and reservations fit.
   void evict_standbys(const Node& node, Time now);
+  // A drained disk must end empty, so that it can be erased.
+  void evict_caches_of_draining_nodes();
 
  private:
   struct Option {
