@@ -58,7 +58,8 @@ def test_scenario_violates_no_promise(data_directory, name):
     ("link-flap", "naive_recovery", ["bytes copied or rejoined"]),
     ("mass-loss", "ignore_grant_rate", ["P4"]),
     ("sick-zone", "shared_worker_pool", ["P5"]),
-    ("server-failure", "acknowledge_without_mirror", ["P3"]),
+    # Without the second bug, the write already waits for the mirror's confirmation.
+    ("server-failure", "acknowledge_without_mirror log_write_under_lease", ["P3"]),
     ("placement-outage", "promote_incomplete_copy forget_placed_pairs",
      ["P1", "create backlog: duplicate creates"]),
     ("link-cut", "catch_up_without_data", ["P1"]),
