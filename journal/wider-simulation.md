@@ -67,3 +67,19 @@ starts within 30 s. Its control therefore uses the script.
 | `unstable_read` | A member repaired the block of an uncommitted write with its peer's older content, while a catch-up was delivering the intact write to that peer. The members then differed for good. Cancelling the catch-up would not help, because the write may be in flight on another connection, so the peer's content now goes only into the catch-up |
 | `leaked_space` | It hid the loss of a block. A candidate missed its own cutover and the next one, took itself for an unused copy, and let a new copy overwrite the block with an error marker. The member before it had the block too, but the mark counted a write from before the cutover as uncommitted, so it could not vouch for it |
 | `io_error` | A former member without any write was deleted while the members lacked blocks. Its zeros were the only content left of a block whose first write was never acknowledged |
+
+## A million seeds
+
+Seeds 30,000,000 to 30,999,999 ran at commit cd7484b, with the default faults. Eleven failed, and none has been
+diagnosed. They replay only on that commit.
+
+| Check | Seeds |
+|---|---|
+| `leaked_space` | 30087274, 30229075, 30352297, 30913034, 30920748 |
+| `stuck_tenant` | 30310977, 30577903, 30840884 |
+| `unhealthy_volume` | 30270710, 30356703 |
+| `io_error` (a client ended as superseded) | 30352262 |
+
+No check of a lost write or a wrong read failed. That does not clear the five `leaked_space` seeds: two of the three
+earlier ones turned out to hide the loss of a block. Two earlier sweeps of 240,000 seeds had 5 failures at 76658c1
+and 9 at 7f87e40, whose causes are fixed.
