@@ -59,8 +59,10 @@ void replay_plausible_records(std::string_view input) {
   StoreState restored(kSuperblock);
   Decoder head_decoder(manifest.head);
   Decoder tail_decoder(manifest.tail);
+  Decoder unlinked_decoder(manifest.unlinked_ids);
   BULKHEAD_CHECK(restored.catalog.decode_head(head_decoder) &&
-                 restored.catalog.decode_tail(tail_decoder));
+                 restored.catalog.decode_tail(tail_decoder) &&
+                 restored.catalog.decode_unlinked_ids(unlinked_decoder));
   BULKHEAD_CHECK(restored.catalog.encode() == manifest);
 }
 
