@@ -15,7 +15,6 @@ class DirtyBlocks {
  public:
   using Mask = std::uint64_t;
   static_assert(kChunkSize / kBlockSize == std::numeric_limits<Mask>::digits);
-  static constexpr Mask kWholeChunk = ~Mask{0};
   // About what a message without data costs on the wire.
   static constexpr std::uint64_t kZeroChunkCost = 512;
 

@@ -30,10 +30,7 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
       config_version_(replica.get_config().version()),
       inherited_sequence_(replica.get_stored().last_sequence),
       flow_(context.replicator.get_flow(replica)),
-      prover_(context.runtime, context.proofs,
-              [this] {
-                if (Replica* current = find_replica()) advance(*current);
-              }),
+      prover_(context.runtime, context.proofs, [this] { advance_if_current(); }),
       throttle_timer_(context.runtime) {
   BULKHEAD_CHECK(find_replica() == &replica && replica.is_epoch_durable() &&
                      open.attachment_number() == attachment_number_ &&
@@ -41,9 +38,7 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
                  "pair {:016x}: attachment_number={} acknowledged_sequence={}", pair_id_,
                  open.attachment_number(), open.acknowledged_sequence());
   ++replica.get_load().session_count;
-  flow_->set_ready_handler(scope_.wrap([this](Time) {
-    if (Replica* current = find_replica()) advance(*current);
-  }));
+  flow_->set_ready_handler(scope_.wrap([this](Time) { advance_if_current(); }));
   update_config(replica);
 }
 
@@ -114,9 +109,7 @@ void Session::admit_requests(Replica& replica, Time now) {
     Request& next = throttled_requests_.front();
     if (const Duration delay = flow_->charge_limits(next.get_transfer_size(), now);
         delay > Duration::zero()) {
-      return throttle_timer_.start(delay, [this] {
-        if (Replica* current = find_replica()) advance(*current);
-      });
+      return throttle_timer_.start(delay, [this] { advance_if_current(); });
     }
     has_submitted_write_ |= next.is_write() || next.is_base_read;
     if (next.is_write()) {
@@ -180,6 +173,10 @@ void Session::advance(Replica& replica) {
   if (unproven_reads_.empty()) return;
   const Time now = context_.runtime.get_time();
   unproven_reads_.remove_if([&](Request& read) { return try_reply_to_read(replica, read, now); });
+}
+
+void Session::advance_if_current() {
+  if (Replica* replica = find_replica()) advance(*replica);
 }
 
 void Session::start_requests(Replica& replica, Time now) {

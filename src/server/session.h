@@ -92,6 +92,7 @@ class Session {
     }
   };
 
+  void advance_if_current();
   // The part of advance() that a new request or a finished read can affect.
   void start_requests(Replica& replica, Time now);
   [[nodiscard]] std::optional<Time> find_oldest_arrival(const Replica& replica) const;

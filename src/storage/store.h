@@ -59,12 +59,6 @@ struct StoredReplica {
   std::map<Epoch, std::uint64_t> bad_block_counts;
 };
 
-// A chunk that holds data. Its version is the sequence number of the last write that touched it.
-struct ChunkVersion {
-  std::uint64_t index = 0;
-  Sequence version;
-};
-
 struct Change {
   ByteRange range;
   // No write or trim after this one has changed the range. May be kUnknownVersion.
@@ -242,11 +236,7 @@ class Store {
   virtual void list_changes(PairId id, Sequence base, ByteRange range,
                             absl::AnyInvocable<void(ChangePage)> completion) = 0;
 
-  // For copies. Up to `limit` chunks that hold data, from `first_index` on, in order. The rest read
-  // as zeros.
-  [[nodiscard]] virtual std::vector<ChunkVersion> list_chunks(PairId id, std::uint64_t first_index,
-                                                              std::size_t limit) const = 0;
-  // 0 if the chunk holds no data.
+  // The sequence number of the last write that touched the chunk, or 0 if it holds no data.
   [[nodiscard]] virtual Sequence get_chunk_version(PairId id, std::uint64_t index) const = 0;
   // One bit for each block of the chunk. A block whose bit is clear reads as zeros.
   [[nodiscard]] virtual std::uint64_t get_written_blocks(PairId id, std::uint64_t index) const = 0;

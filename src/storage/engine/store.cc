@@ -268,18 +268,6 @@ class DiskStore final : public Store {
         }));
   }
 
-  [[nodiscard]] std::vector<ChunkVersion> list_chunks(PairId id, std::uint64_t first_index,
-                                                      std::size_t limit) const override {
-    std::vector<ChunkVersion> chunks;
-    if (first_index >= kMaxVolumeSize / kChunkSize) return chunks;
-    const auto& rows = catalog_.get_replica(id).rows;
-    for (auto entry = rows.lower_bound(static_cast<std::uint32_t>(first_index));
-         entry != rows.end() && chunks.size() < limit; ++entry) {
-      chunks.push_back({entry->first, table_.get_row(entry->second).version});
-    }
-    return chunks;
-  }
-
   [[nodiscard]] Sequence get_chunk_version(PairId id, std::uint64_t index) const override {
     const Row* row = find_row(id, index);
     return row == nullptr ? Sequence() : row->version;
