@@ -23,6 +23,8 @@ void copy_shared_fields(const Source& source, Target& target) {
   *target.mutable_operations() = source.operations();
   target.clear_limit_ceilings();
   if (source.has_limit_ceilings()) *target.mutable_limit_ceilings() = source.limit_ceilings();
+  target.clear_placement_rules();
+  if (source.has_placement_rules()) *target.mutable_placement_rules() = source.placement_rules();
 
   target.set_attachment_number(source.attachment_number());
   target.set_forced_detach_number(source.forced_detach_number());

@@ -171,6 +171,9 @@ pb::ReplicaReport PlacementSession::describe_replica(const Replica& replica, Tim
   report.set_peer_node_id(replica.get_peer().node_id());
   report.set_write_count(replica.get_load().write_count);
   report.set_is_relayed(replica.is_relayed());
+  if (replica.get_config().has_placement_rules()) {
+    *report.mutable_placement_rules() = replica.get_config().placement_rules();
+  }
   if (!replica.is_degraded()) return report;
   report.set_degraded_ms(to_milliseconds(now - *replica.get_degraded_at()));
   report.set_is_peer_unusable(replica.is_peer_unusable());
