@@ -65,7 +65,7 @@ class PieceJoiner {
 };
 
 // Turns byte ranges into the operations of an IoQueue.
-class SplittingVolume final : public AttachedVolume {
+class SplittingVolume final : public ResumableVolume {
  public:
   SplittingVolume(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers)
       : session_(context, std::move(attachment), std::move(handlers)),
@@ -132,6 +132,23 @@ class SplittingVolume final : public AttachedVolume {
     };
     IoQueue& queue = session_.get_queue();
     queue.has_write() ? queue.push_barrier(std::move(report)) : defer(std::move(report));
+  }
+
+  void suspend(absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override {
+    defer([this, on_saved = std::move(on_saved)]() mutable { on_saved(session_.suspend()); });
+  }
+
+  void resume(const pb::SavedVolume& saved) override { session_.resume(saved); }
+
+  void wait_for_writes(ByteRange range, WriteCallback on_done) override {
+    if (!overlaps_pending_write(range)) return defer(Status(), std::move(on_done));
+    const auto joiner = std::make_shared<PieceJoiner>(std::move(on_done));
+    session_.get_queue().add_write_completions(expand_to_blocks(range), [&] {
+      joiner->add_piece();
+      return [joiner](const Status& status, const pb::IoReply&, const Buffer&) {
+        joiner->complete_piece(status);
+      };
+    });
   }
 
   [[nodiscard]] bool overlaps_pending_write(ByteRange range) const override {
@@ -239,8 +256,8 @@ StallSummary BlockClient::summarize_stalls() const {
   return summary;
 }
 
-std::unique_ptr<AttachedVolume> BlockClient::open_volume(VolumeAttachment attachment,
-                                                         VolumeHandlers handlers) {
+std::unique_ptr<ResumableVolume> BlockClient::open_volume(VolumeAttachment attachment,
+                                                          VolumeHandlers handlers) {
   return std::make_unique<SplittingVolume>(*context_, std::move(attachment), std::move(handlers));
 }
 

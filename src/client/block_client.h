@@ -13,6 +13,9 @@
 #include "protocol/volume.pb.h"
 
 namespace bulkhead {
+namespace pb {
+class SavedVolume;
+}
 
 // The result of an attach call: all that a client needs to reach the volume.
 struct VolumeAttachment {
@@ -67,6 +70,18 @@ class AttachedVolume {
   [[nodiscard]] virtual std::uint64_t get_size() const = 0;
 };
 
+// A volume that another process can continue as the same writer, also while writes wait.
+class ResumableVolume : public AttachedVolume {
+ public:
+  // Ends the use of the volume. Its pending requests complete with CANCELLED, and then `on_saved`
+  // receives the unfinished writes. Destroy the BlockClient before another one resumes the volume.
+  virtual void suspend(absl::AnyInvocable<void(pb::SavedVolume)> on_saved) = 0;
+  // Continues those writes. It must be the first call.
+  virtual void resume(const pb::SavedVolume& saved) = 0;
+  // Completes after the unfinished writes that overlap `range`, with their first error.
+  virtual void wait_for_writes(ByteRange range, WriteCallback on_done) = 0;
+};
+
 // Each is optional.
 struct VolumeHandlers {
   // A later config of this attachment. A caller that stores it restarts without the controller.
@@ -93,8 +108,8 @@ class BlockClient {
 
   // Sends nothing before the first request. An attachment must be open in only one place at a
   // time, because a partial block is written by read-modify-write.
-  std::unique_ptr<AttachedVolume> open_volume(VolumeAttachment attachment,
-                                              VolumeHandlers handlers = {});
+  std::unique_ptr<ResumableVolume> open_volume(VolumeAttachment attachment,
+                                               VolumeHandlers handlers = {});
 
   // Makes the open volumes of `zone` try `addresses` before the controller addresses they know.
   void add_controllers(const std::string& zone, const std::vector<std::string>& addresses);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/check.h"
 #include "protocol/error.h"
 
 namespace bulkhead {
@@ -277,6 +278,50 @@ void IoQueue::requeue_in_flight() {
     ready.splice(ready.begin(), in_flight_, operation);
   }
   in_flight_by_id_.clear();
+}
+
+// Ready writes do not overlap each other, and blocked ones are in the order of their pushes.
+void IoQueue::save_writes(pb::SavedSession& saved) {
+  requeue_in_flight();
+  for (const OperationList* writes : {&windows_[kWrites].ready, &blocked_}) {
+    for (const Operation& write : *writes) {
+      pb::SavedWrite& entry = *saved.add_writes();
+      entry.mutable_request()->set_kind(write.kind);
+      entry.mutable_request()->set_offset(write.range.offset);
+      entry.mutable_request()->set_length(write.range.length);
+      entry.mutable_data()->assign(write.data.as_string_view());
+      entry.set_is_sent(write.is_content_sent);
+      for (const Patch& patch : write.patches) {
+        pb::SavedWrite::Patch& saved_patch = *entry.add_patches();
+        saved_patch.set_offset(patch.offset);
+        saved_patch.mutable_data()->assign(patch.data.as_string_view());
+      }
+    }
+  }
+  saved.set_has_barrier(barriers_.size() > 1);
+}
+
+void IoQueue::restore_writes(const pb::SavedSession& saved) {
+  BULKHEAD_CHECK(is_empty());
+  for (const pb::SavedWrite& entry : saved.writes()) {
+    const pb::IoRequest& request = entry.request();
+    const auto write = add_write(request.kind(), {request.offset(), request.length()});
+    if (!entry.data().empty()) write->data = Buffer::copy_from(entry.data());
+    for (const pb::SavedWrite::Patch& patch : entry.patches()) {
+      write->patches.push_back({patch.offset(), Buffer::copy_from(patch.data())});
+    }
+    write->is_content_sent = entry.is_sent();
+    if (entry.is_sent()) ++sent_write_count_;
+  }
+  if (saved.has_barrier() && has_write()) push_barrier([] {});
+}
+
+void IoQueue::add_write_completions(ByteRange range,
+                                    absl::FunctionRef<Completion()> make_completion) {
+  for (auto interval = find_first_interval_after(range.offset);
+       interval != latest_writes_.end() && interval->first < range.get_end(); ++interval) {
+    interval->second.write->completions.push_back(make_completion());
+  }
 }
 
 void IoQueue::fail_all(const Status& status) {

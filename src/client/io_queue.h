@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <list>
@@ -14,6 +15,7 @@
 #include "common/status.h"
 #include "common/types.h"
 #include "protocol/data.pb.h"
+#include "protocol/saved_state.pb.h"
 
 namespace bulkhead {
 
@@ -52,6 +54,12 @@ class IoQueue {
   // The requests in flight will get no reply: queues them again, ahead of the others.
   void requeue_in_flight();
   void fail_all(const Status& status);
+
+  // Pass the unfinished writes, without their completions, to an empty queue in another process.
+  void save_writes(pb::SavedSession& saved);
+  void restore_writes(const pb::SavedSession& saved);
+  // Gives a further completion to the last unfinished write of each block in `range`.
+  void add_write_completions(ByteRange range, absl::FunctionRef<Completion()> make_completion);
 
   [[nodiscard]] bool is_empty() const { return operation_count_ == 0; }
   [[nodiscard]] std::ptrdiff_t get_in_flight_count() const { return std::ssize(in_flight_); }

@@ -98,6 +98,34 @@ void VolumeSession::add_controllers(std::vector<std::string> addresses) {
   if (handlers_.on_controllers_changed) handlers_.on_controllers_changed(known);
 }
 
+pb::SavedVolume VolumeSession::suspend() {
+  pb::SavedVolume saved;
+  if (end_status_.ok()) {
+    pb::SavedSession& session = (*saved.mutable_sessions())[attachment_.config.volume_id()];
+    session.set_attachment_number(attachment_.config.attachment_number());
+    session.set_writer_id(writer_id_);
+    session.set_writer_number(writer_number_);
+    session.set_acknowledged_sequence(acknowledged_sequence_);
+    queue_.save_writes(session);
+    handlers_.on_ended = nullptr;
+    end_attachment(absl::CancelledError("the volume was suspended"));
+  }
+  report_end();
+  return saved;
+}
+
+void VolumeSession::resume(const pb::SavedVolume& saved) {
+  const auto found = saved.sessions().find(attachment_.config.volume_id());
+  if (found == saved.sessions().end()) return;
+  const pb::SavedSession& session = found->second;
+  attachment_.config.set_attachment_number(session.attachment_number());
+  writer_id_ = session.writer_id();
+  writer_number_ = session.writer_number();
+  acknowledged_sequence_ = Sequence(session.acknowledged_sequence());
+  queue_.restore_writes(session);
+  advance();
+}
+
 // A failover must not wait for DNS.
 void VolumeSession::prefetch_mirror_address() {
   context_.network.prefetch_address(attachment_.config.mirror().address());

@@ -29,6 +29,9 @@ class VolumeSession final : private NodeLink::Subscriber {
   // Tells the primary that no write is outstanding, unless one is or the primary knows.
   void report_settled(Callback on_done);
   void add_controllers(std::vector<std::string> addresses);
+  // See ResumableVolume. suspend() runs completions, so call it from the event loop.
+  pb::SavedVolume suspend();
+  void resume(const pb::SavedVolume& saved);
 
   [[nodiscard]] std::uint64_t get_size() const { return attachment_.config.size_bytes(); }
   [[nodiscard]] std::optional<Time> get_stall_start() const {

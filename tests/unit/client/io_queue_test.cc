@@ -94,6 +94,37 @@ RC_GTEST_PROP(IoQueueTest, WritesApplyInOrderUnderAnyReplyOrderAndResend, ()) {
   RC_ASSERT(driver.content == expected);
 }
 
+RC_GTEST_PROP(IoQueueTest, RestoredWritesApplyInOrderAndStaySent, ()) {
+  QueueDriver driver;
+  std::vector<std::uint8_t> expected = driver.content;
+  for (std::uint8_t value = 1; value < 30; ++value) {
+    const ByteRange range = draw(2) == 0
+                                ? ByteRange{draw(24) * 512, 512}
+                                : ByteRange{draw(4) * kBlockSize, (1 + draw(3)) * kBlockSize};
+    std::fill_n(expected.data() + range.offset, range.length, value);
+    driver.queue.push_write(range.offset, make_data(range.length, value),
+                            driver.count_completion());
+    driver.send_requests();
+    if (draw(3) == 0) driver.answer(draw(driver.in_flight.size()));
+  }
+  for (const auto& [id, request] : driver.in_flight) {
+    if (draw(2) == 0) driver.execute(request);
+  }
+  pb::SavedSession saved;
+  driver.queue.save_writes(saved);
+
+  QueueDriver successor;
+  successor.content = driver.content;
+  successor.queue.restore_writes(saved);
+  RC_ASSERT(successor.queue.has_sent_write() == driver.queue.has_sent_write());
+  successor.queue.add_write_completions({0, expected.size()},
+                                        [&] { return successor.count_completion(); });
+  successor.send_requests();
+  while (successor.pending_count > 0) successor.answer(draw(successor.in_flight.size()));
+  RC_ASSERT(successor.queue.is_empty() && !successor.queue.has_sent_write());
+  RC_ASSERT(successor.content == expected);
+}
+
 TEST(IoQueueTest, InjectedBugSendsOverlappingWrites) {
   set_injected_bugs("overlapping_writes");
   QueueDriver driver;
