@@ -19,7 +19,7 @@ void MetricSet::add_histogram(std::string_view name, std::string_view help,
   for (std::size_t index = 0; index < histogram.counts.size(); ++index) {
     cumulative_count += histogram.counts[index];
     series.bucket[index].cumulative_count += cumulative_count;
-    series.bucket[index].upper_bound = to_seconds(DurationHistogram::get_upper_bound(index));
+    series.bucket[index].upper_bound = to_seconds(histogram.get_upper_bound(index));
   }
   series.bucket.back().upper_bound = std::numeric_limits<double>::infinity();
   series.sample_count += cumulative_count;

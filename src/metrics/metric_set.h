@@ -34,7 +34,10 @@ class MetricSet {
                      const DurationHistogram& histogram, const Labels& labels = {});
 
   // Makes the process unhealthy.
-  void add_problem(std::string description) { problems_.push_back(std::move(description)); }
+  void add_problem(std::string description) {
+    if (std::ranges::count(problems_, description) == 0)
+      problems_.push_back(std::move(description));
+  }
   [[nodiscard]] const std::vector<std::string>& get_problems() const { return problems_; }
 
   // In Prometheus's text format.

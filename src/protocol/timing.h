@@ -18,6 +18,9 @@ inline constexpr Duration kLeaseTerm = std::chrono::milliseconds(1000);
 // How long a restarted node tries to reach the controller before it rejoins without it.
 inline constexpr Duration kWitnessTimeout = std::chrono::seconds(5);
 
+// Between a node's reports of its primaries' sizes, rates and stalls.
+inline constexpr Duration kActivityInterval = std::chrono::seconds(2);
+
 inline constexpr Duration kReportInterval = std::chrono::milliseconds(500);
 // A bandwidth grant lasts this long from the sending of the report that it names.
 inline constexpr Duration kGrantTerm = std::chrono::milliseconds(1500);

@@ -345,6 +345,7 @@ void ControllerSession::send_heartbeat(std::uint64_t number) {
     *heartbeat.add_conditions() = found != conditions_.end() ? found->second : derive_condition(id);
   }
   kept_copies_.fill_heartbeat(heartbeat);
+  handlers_.fill_heartbeat(heartbeat);
   for (const PairId id : replicas_.list_undersized_ids()) heartbeat.add_undersized_volume_ids(id);
   heartbeat.set_is_resigning(handlers_.is_resigning());
   if (lease_.heartbeat_number < awaited_heartbeat_number_) {

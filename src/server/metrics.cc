@@ -83,6 +83,9 @@ void collect_repair_metrics(const Repairer& repairer, MetricSet& metrics) {
 void collect_shard_metrics(Shard& shard, Time now, MetricSet& metrics) {
   metrics.add_histogram("server_disk_duration_seconds", "Of disk reads, writes and flushes.",
                         shard.get_disk().get_durations());
+  metrics.raise_gauge("server_longest_disk_wait_seconds",
+                      "The age of the oldest disk operation that has not completed.",
+                      to_seconds(shard.get_disk().get_longest_wait(now)));
   if (shard.get_disk().is_slow(now)) metrics.add_problem("the disk is slow");
   Node* node = shard.get_node();
   if (node == nullptr) return metrics.add_problem("the store is being opened");
@@ -96,6 +99,10 @@ void collect_shard_metrics(Shard& shard, Time now, MetricSet& metrics) {
   collect_replica_metrics(*node, now, metrics);
   collect_request_metrics(node->get_clients().get_read_statistics(), "read", metrics);
   collect_request_metrics(node->get_clients().get_write_statistics(), "write", metrics);
+  metrics.add_histogram(
+      "server_write_stall_seconds",
+      "Ended waits of at least 0.5 s in which a volume had no write acknowledged.",
+      node->get_activity().get_stall_durations());
   collect_repair_metrics(node->get_repairer(), metrics);
 }
 

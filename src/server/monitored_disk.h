@@ -21,6 +21,11 @@ class MonitoredDisk final : public Disk {
   [[nodiscard]] bool is_slow(Time now) const { return slowness_.is_slow(now); }
   [[nodiscard]] const DurationHistogram& get_durations() const { return durations_; }
 
+  // Of the oldest outstanding operation. A hung disk adds nothing to get_durations().
+  [[nodiscard]] Duration get_longest_wait(Time now) const {
+    return operations_.empty() ? Duration::zero() : now - operations_.front().started_at;
+  }
+
   [[nodiscard]] std::uint64_t get_size() const override { return disk_.get_size(); }
   [[nodiscard]] bool is_in_memory() const override { return disk_.is_in_memory(); }
   void read(std::uint64_t offset, Buffer buffer, Completion completion) override;

@@ -89,7 +89,8 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                 replicator_,
                 repairer_,
                 {replicator_, lease_, controller_, options_.trusts_lease_clock},
-                options_.controllers},
+                options_.controllers,
+                activity_},
                [this](const auto& proposal) { controller_.send_proposal(proposal); }),
       relays_({runtime, store, replicas_, pairs_, clients_, rejoin_allowance_, write_gate_,
                options_.address, options_.create_relay_cipher},
@@ -113,9 +114,11 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                [this] {
                  placement_.start();
                  copies_.repeat_proposals();
+                 activity_.restart_session();
                },
            .on_refused = [this] { placement_.stop(); },
            .is_resigning = [this] { return check_resigning(); },
+           .fill_heartbeat = std::bind_front(&ActivityReporter::fill_heartbeat, &activity_),
            .on_placement_message =
                [this](const std::string& message) {
                  placement_.handle_controller_message(message);

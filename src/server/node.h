@@ -64,6 +64,7 @@ class Node {
   [[nodiscard]] ReplicaTable& get_replicas() { return replicas_; }
   [[nodiscard]] const Lease& get_lease() const { return lease_; }
   [[nodiscard]] const ClientService& get_clients() const { return clients_; }
+  [[nodiscard]] const ActivityReporter& get_activity() const { return activity_; }
   [[nodiscard]] const RelayManager& get_relays() const { return relays_; }
   [[nodiscard]] const Repairer& get_repairer() const { return repairer_; }
   [[nodiscard]] const CopyManager& get_copies() const { return copies_; }
@@ -114,6 +115,7 @@ class Node {
   DelayProber delay_prober_;
   CopyManager copies_;
   CopyTarget copy_target_;
+  ActivityReporter activity_{runtime_, store_, replicas_};
   ClientService clients_;
   RelayManager relays_;
   ControllerSession controller_;

@@ -30,6 +30,7 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
       config_version_(replica.get_config().version()),
       inherited_sequence_(replica.get_stored().last_sequence),
       flow_(context.replicator.get_flow(replica)),
+      totals_(context.activity.get_totals(pair_id_)),
       prover_(context.runtime, context.proofs, [this] { advance_if_current(); }),
       throttle_timer_(context.runtime) {
   BULKHEAD_CHECK(find_replica() == &replica && replica.is_epoch_durable() &&
@@ -111,6 +112,7 @@ void Session::admit_requests(Replica& replica, Time now) {
         delay > Duration::zero()) {
       return throttle_timer_.start(delay, [this] { advance_if_current(); });
     }
+    next.admitted_at = now;
     has_submitted_write_ |= next.is_write() || next.is_base_read;
     if (next.is_write()) {
       next.challenge = prover_.start_write(replica);
@@ -183,6 +185,8 @@ void Session::start_requests(Replica& replica, Time now) {
   BULKHEAD_CHECK(replica.is_primary() && replica.get_instance() == instance_ &&
                      replica.get_session_generation() == generation_,
                  "pair {:016x}: session {} has ended", pair_id_, id_);
+  if (outstanding_count_ > 0 && replica.is_degraded())
+    awaited_peer_id_ = NodeId(replica.get_peer().node_id());
   admit_requests(replica, now);
   deferred_reads_.remove_if([&](Request& read) {
     if (!can_start_read(replica, read)) return false;
@@ -367,16 +371,37 @@ void Session::send_reply(Request& request, Time now) {
   BULKHEAD_CHECK(
       request.reply && outstanding_count_ > 0 && outstanding_bytes_ >= request.get_transfer_size(),
       "pair {:016x}: request {} is not outstanding", pair_id_, request.id);
-  (request.is_write() ? context_.writes : context_.reads)
-      .record_reply(context_.runtime, request.arrived_at, request.get_transfer_size());
+  record_activity(request, now);
   --outstanding_count_;
-  if (request.is_write()) inherited_wait_since_.reset();
   outstanding_bytes_ -= request.get_transfer_size();
   outstanding_work_size_ -= request.get_work_size();
   flow_->set_demand(outstanding_count_, outstanding_work_size_, now);
   pb::ServerMessage message = make_message(request.id);
   *message.mutable_io() = std::move(*request.reply);
   connection_.send(message, std::move(request.data));
+}
+
+void Session::record_activity(const Request& request, Time now) {
+  (request.is_write() ? context_.writes : context_.reads)
+      .record_reply(context_.runtime, request.arrived_at, request.get_transfer_size());
+  ActivityReporter::RequestTotals& totals = request.is_write() ? totals_->writes : totals_->reads;
+  ++totals.count;
+  totals.bytes += request.get_transfer_size();
+  totals.wait += now - request.arrived_at;
+  totals_->throttled_wait += request.admitted_at - request.arrived_at;
+  if (!request.is_write()) return;
+
+  const Time started_at =
+      inherited_wait_since_.value_or(std::max(request.admitted_at, write_acknowledged_at_));
+  if (now - started_at >= ActivityReporter::kMinStall) {
+    const auto cause = awaited_peer_id_ != 0   ? pb::WriteStall::ONE_COPY
+                       : inherited_wait_since_ ? pb::WriteStall::NEW_SESSION
+                                               : pb::WriteStall::SLOW_MEMBER;
+    context_.activity.record_stall(*totals_, {started_at, now, cause, awaited_peer_id_});
+  }
+  write_acknowledged_at_ = now;
+  inherited_wait_since_.reset();
+  awaited_peer_id_ = NodeId();
 }
 
 pb::ServerMessage Session::make_message(std::uint64_t request_id) const {

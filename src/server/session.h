@@ -8,6 +8,7 @@
 #include "recovery/repairer.h"
 #include "replication/replica_table.h"
 #include "replication/replicator.h"
+#include "server/activity_reporter.h"
 #include "server/request_statistics.h"
 #include "server/role_prover.h"
 #include "server/writer_claim.h"
@@ -23,6 +24,7 @@ struct SessionContext {
   Repairer& repairer;
   RoleProver::Context proofs;
   const std::vector<std::string>& controllers;
+  ActivityReporter& activity;
   RequestStatistics reads;
   RequestStatistics writes;
 };
@@ -69,6 +71,7 @@ class Session {
     ByteRange range;
     Buffer data;
     Time arrived_at;
+    Time admitted_at;  // By the volume's I/O limits.
     bool is_base_read = false;
     // A large write may be sequenced in pieces. The request itself is the last one, and the earlier
     // ones, which cover `split_length` bytes, get no reply.
@@ -111,6 +114,7 @@ class Session {
   void finish_read(Replica& replica, Request request);
   bool try_reply_to_read(Replica& replica, Request& request, Time now);
   void send_reply(Request& request, Time now);
+  void record_activity(const Request& request, Time now);
   [[nodiscard]] pb::ServerMessage make_message(std::uint64_t request_id) const;
 
   SessionContext& context_;
@@ -138,7 +142,11 @@ class Session {
   std::uint64_t outstanding_work_size_ = 0;
   std::shared_ptr<IoFlow> flow_;
 
-  std::optional<Time> inherited_wait_since_;  // Until a write is acknowledged.
+  std::shared_ptr<ActivityReporter::Totals> totals_;
+  Time write_acknowledged_at_ = Time::min();
+  // Both last until a write is acknowledged.
+  std::optional<Time> inherited_wait_since_;
+  NodeId awaited_peer_id_;  // It was out of sync while a request waited.
   RoleProver prover_;
   Timer throttle_timer_;
   CallbackScope scope_;

@@ -10,11 +10,11 @@ using testing::HasSubstr;
 
 RC_GTEST_PROP(DurationHistogramTest, UsesTheFirstBucketThatHoldsTheDuration, ()) {
   const auto bound_index = *rc::gen::inRange<std::size_t>(0, DurationHistogram::kBoundCount + 2);
-  const Duration duration = DurationHistogram::get_upper_bound(bound_index) +
+  const Duration duration = DurationHistogram().get_upper_bound(bound_index) +
                             Duration(*rc::gen::inRange(-25'000, 25'000));
   std::size_t expected_index = 0;
   while (expected_index < DurationHistogram::kBoundCount &&
-         duration > DurationHistogram::get_upper_bound(expected_index)) {
+         duration > DurationHistogram().get_upper_bound(expected_index)) {
     ++expected_index;
   }
   DurationHistogram histogram;
