@@ -16,9 +16,10 @@ std::string get_prefix_end(std::string prefix) {
 }
 
 PrefixReader::PrefixReader(Etcd& etcd, const std::string& prefix, EntryHandler on_entry,
-                           Completion on_done)
+                           Completion on_done, std::int64_t page_size)
     : etcd_(etcd),
       end_key_(get_prefix_end(prefix)),
+      page_size_(page_size),
       on_entry_(std::move(on_entry)),
       on_done_(std::move(on_done)) {
   read_page(prefix);
@@ -35,7 +36,7 @@ void PrefixReader::read_page(std::string start_key) {
     }
     if (!has_more) finish(Status());
   };
-  etcd_.read_range({.start_key = std::move(start_key), .end_key = end_key_, .limit = kPageSize},
+  etcd_.read_range({.start_key = std::move(start_key), .end_key = end_key_, .limit = page_size_},
                    kPageTimeout, scope_.wrap(handle_page));
 }
 

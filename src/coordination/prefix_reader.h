@@ -21,7 +21,8 @@ class PrefixReader {
   using EntryHandler = absl::AnyInvocable<Status(const Etcd::Entry&)>;
   using Completion = absl::AnyInvocable<void(Status)>;
 
-  PrefixReader(Etcd& etcd, const std::string& prefix, EntryHandler on_entry, Completion on_done);
+  PrefixReader(Etcd& etcd, const std::string& prefix, EntryHandler on_entry, Completion on_done,
+               std::int64_t page_size = kPageSize);
 
  private:
   void read_page(std::string start_key);
@@ -29,6 +30,7 @@ class PrefixReader {
 
   Etcd& etcd_;
   const std::string end_key_;
+  const std::int64_t page_size_;
   EntryHandler on_entry_;
   Completion on_done_;
   CallbackScope scope_;
