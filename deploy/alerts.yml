@@ -14,13 +14,19 @@ groups:
         annotations:
           summary: Zone {{ $labels.zone }} has volumes without a usable replica.
       - alert: BulkheadAgentStalled
-        # A stall that a server reports is covered by BulkheadWritesStalled.
-        expr: >-
-          bulkhead_agent_longest_stall_seconds > 30
-          unless on () bulkhead_server_longest_write_stall_seconds > 10
+        expr: bulkhead_agent_longest_stall_seconds > 30
         labels: {severity: page}
         annotations:
           summary: A request on {{ $labels.instance }} has waited over 30 s.
+      - alert: BulkheadAgentDown
+        # A hung agent cannot report its stalls.
+        expr: >-
+          up{job="bulkhead-agent"} == 0
+          and on (instance) last_over_time(bulkhead_agent_attachments[1h]) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The agent {{ $labels.instance }} has attached volumes and does not answer.
       - alert: BulkheadVolumesExposed
         expr: max by (zone) (bulkhead_server_longest_exposure_seconds) > 1200
         labels: {severity: page}
@@ -103,6 +109,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Zone {{ $labels.zone }} has no placement leader, so no copy can start.
+      - alert: BulkheadEtcdMemberDown
+        expr: max by (zone, member) (bulkhead_etcd_member_up) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The etcd member {{ $labels.member }} of zone {{ $labels.zone }} is down.
       - alert: BulkheadEtcdFull
         expr: max by (zone) (bulkhead_etcd_full) > 0
         labels: {severity: page}
@@ -114,17 +126,22 @@ groups:
         annotations:
           summary: The etcd database of zone {{ $labels.zone }} has over 6 of its 8 GiB.
       - alert: BulkheadProcessesUnhealthy
-        expr: count by (zone, job) (up{job=~"bulkhead-.*"} == 0 or bulkhead_healthy == 0)
+        expr: up{job=~"bulkhead-.*"} == 0 or bulkhead_healthy == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} processes of {{ $labels.job }} are down or unhealthy."
+          summary: "{{ $labels.instance }} is down or unhealthy."
       - alert: BulkheadServersImpaired
         expr: max by (zone, condition) (bulkhead_zone_server_conditions{condition=~"slow|flapping"}) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: Zone {{ $labels.zone }} has {{ $labels.condition }} servers.
+      - alert: BulkheadDiskHung
+        expr: bulkhead_server_longest_disk_wait_seconds > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: A disk of {{ $labels.instance }} has not completed an operation in 10 s.
       - alert: BulkheadDiskCorrupting
         expr: increase(bulkhead_server_repaired_blocks_total[1h]) > 10
         labels: {severity: ticket}
@@ -135,9 +152,22 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} certificates of {{ $labels.job }} expire within 30 days."
+      - alert: BulkheadEtcdCertificateExpiring
+        expr: >-
+          max by (zone, member) (bulkhead_etcd_certificate_expiry_timestamp_seconds) - time()
+          < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: The certificate of etcd member {{ $labels.member }} expires within 30 days.
 
   - name: bulkhead-api
     rules:
+      - alert: BulkheadApiDown
+        expr: max(up{job="bulkhead-api"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No API process answers, so no volume can be created, attached or detached.
       - alert: BulkheadApiShedding
         expr: sum by (zone) (rate(bulkhead_api_shed_calls_total[2m])) > 1
         for: 5m

@@ -22,6 +22,7 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{alertname="BulkheadWritesStalled",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadAgentStalled",instance="agent"}', value: 1}
           - {labels: '{alertname="BulkheadVolumesUnavailable",zone="a"}', value: 1}
       - expr: group by (alertname, zone, instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -30,6 +31,29 @@ tests:
           - {labels: '{alertname="BulkheadVolumesUnavailable",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadVolumesExposed",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadBlocksLost",zone="a"}', value: 1}
+
+  - name: hosts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="bulkhead-agent",instance="hung"}', values: 1 0x3}
+      - {series: 'bulkhead_agent_attachments{instance="hung"}', values: 2 stale}
+      - {series: 'up{job="bulkhead-agent",instance="empty"}', values: 1 0x3}
+      - {series: 'bulkhead_agent_attachments{instance="empty"}', values: 0 stale}
+      - {series: 'up{job="bulkhead-api",instance="api-1"}', values: 0x4}
+      - {series: 'up{job="bulkhead-api",instance="api-2"}', values: 1x2 0x1}
+      - {series: 'bulkhead_server_longest_disk_wait_seconds{instance="a-1"}', values: 11x2 0x1}
+      - {series: 'bulkhead_server_longest_disk_wait_seconds{instance="a-2"}', values: 9x4}
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="BulkheadAgentDown",instance="hung"}', value: 1}
+          - {labels: '{alertname="BulkheadDiskHung",instance="a-1"}', value: 1}
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="BulkheadAgentDown",instance="hung"}', value: 1}
+          - {labels: '{alertname="BulkheadApiDown"}', value: 1}
 
   - name: kept copies
     interval: 1m
@@ -129,6 +153,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="BulkheadEtcdNearlyFull",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadEtcdFull",zone="c"}', value: 1}
+
+  - name: etcd members
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_etcd_member_up{zone="a",member="m1",instance="1"}', values: 0x6}
+      - {series: 'bulkhead_etcd_member_up{zone="b",member="m2",instance="1"}', values: 0x6}
+      - {series: 'bulkhead_etcd_member_up{zone="b",member="m2",instance="2"}', values: 1x6}
+      - {series: 'bulkhead_etcd_certificate_expiry_timestamp_seconds{zone="a",member="m1"}', values: 2500000x6}
+      - {series: 'bulkhead_etcd_certificate_expiry_timestamp_seconds{zone="b",member="m2"}', values: 2700000x6}
+    promql_expr_test:
+      - expr: group by (alertname, member) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="BulkheadEtcdMemberDown",member="m1"}', value: 1}
+          - {labels: '{alertname="BulkheadEtcdCertificateExpiring",member="m1"}', value: 1}
 
   - name: api
     interval: 1m

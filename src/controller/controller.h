@@ -32,6 +32,10 @@ class Controller {
   Status start();
   // Hands the leadership to the standby.
   void stop(Callback on_stopped);
+  // See NoticeList. A standby drops it.
+  void post_notice(const std::string& subject, std::string text) {
+    if (term_ != nullptr) term_->get_notices().post_notice(subject, std::move(text));
+  }
 
   // Whether it answers calls.
   [[nodiscard]] bool is_serving() const;

@@ -1,10 +1,12 @@
 #include "controller/daemon.h"
 
+#include <deque>
+
 #include "controller/etcd_keys.h"
 #include "controller/metrics.h"
 #include "daemon/daemon.h"
 #include "etcd/etcd_client.h"
-#include "etcd/space_monitor.h"
+#include "etcd/member_monitor.h"
 #include "io/config_values.h"
 
 namespace bulkhead {
@@ -27,9 +29,14 @@ Status run_controller(const std::filesystem::path& config_path) {
   BULKHEAD_RETURN_IF_ERROR(controller.start());
   daemon->get_metrics().add_source(
       loop, std::bind_front(collect_controller_metrics, std::cref(controller)));
-  EtcdSpaceMonitor etcd_space(loop, etcd);
-  daemon->get_metrics().add_source(
-      loop, std::bind_front(&EtcdSpaceMonitor::collect_metrics, &etcd_space));
+  std::deque<EtcdMemberMonitor> etcd_monitors;
+  for (const std::string& endpoint : etcd_options.endpoints) {
+    const EtcdMemberMonitor& monitor = etcd_monitors.emplace_back(
+        loop, EtcdClientOptions{{endpoint}, etcd_options.tls, etcd_options.zone},
+        std::bind_front(&Controller::post_notice, &controller, "etcd " + endpoint));
+    daemon->get_metrics().add_source(
+        loop, std::bind_front(&EtcdMemberMonitor::collect_metrics, &monitor));
+  }
   daemon->run([&] { controller.stop([&] { loop.stop(); }); });
   return {};
 }

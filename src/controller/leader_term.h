@@ -25,6 +25,7 @@ class LeaderTerm {
   void pass_volumes_to(VolumeFollower& follower);
 
   [[nodiscard]] const ZoneState& get_zone() const { return zone_; }
+  [[nodiscard]] NoticeList& get_notices() { return zone_.notices; }
   [[nodiscard]] ConfigManager::Counters get_counters() const {
     return configs_ ? configs_->get_counters() : ConfigManager::Counters();
   }

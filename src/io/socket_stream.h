@@ -44,6 +44,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   [[nodiscard]] bool has_peer_closed() const;
   [[nodiscard]] const std::string& get_peer_address() const { return peer_address_; }
   [[nodiscard]] const std::optional<Identity>& get_peer_identity() const { return peer_identity_; }
+  [[nodiscard]] const TlsSession* get_tls_session() const { return tls_.get(); }
 
   [[nodiscard]] std::optional<Duration> get_input_age() const {
     return bulkhead::get_input_age(socket_.get());

@@ -1,6 +1,7 @@
 #include "io/stream.h"
 
 #include "io/socket_stream.h"
+#include "security/tls_session.h"
 
 namespace bulkhead {
 namespace {
@@ -27,6 +28,10 @@ class OwnedStream final : public Stream {
   }
   [[nodiscard]] const std::optional<Identity>& get_peer_identity() const override {
     return stream_->get_peer_identity();
+  }
+  [[nodiscard]] std::optional<WallTime> get_peer_expiry() const override {
+    const TlsSession* session = stream_->get_tls_session();
+    return session != nullptr ? session->get_peer_expiry() : std::nullopt;
   }
   [[nodiscard]] std::optional<Duration> get_input_age() const override {
     return stream_->get_input_age();

@@ -66,6 +66,8 @@ class Stream {
   [[nodiscard]] virtual const std::string& get_peer_address() const = 0;
   // What the peer's certificate proves, if it sent one with an identity. Valid once connected.
   [[nodiscard]] virtual const std::optional<Identity>& get_peer_identity() const = 0;
+  // When the peer's certificate expires, if it sent one. Valid once connected.
+  [[nodiscard]] virtual std::optional<WallTime> get_peer_expiry() const { return std::nullopt; }
   // The time since this host received the latest input, which includes a pause of this process.
   // Empty once the peer has closed the connection. Costs a system call.
   [[nodiscard]] virtual std::optional<Duration> get_input_age() const { return Duration::zero(); }

@@ -158,6 +158,12 @@ std::optional<ZoneIdentity> read_zone_identity(const X509& certificate) {
   return parse_zone_identity(get_field(X509_get_subject_name(&certificate), NID_serialNumber));
 }
 
+std::optional<WallTime> read_expiry(const X509& certificate) {
+  std::tm expiry{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &expiry) != 1) return std::nullopt;
+  return std::chrono::system_clock::from_time_t(::timegm(&expiry));
+}
+
 std::optional<Identity> read_identity(const X509& certificate) {
   const X509_NAME* subject = X509_get_subject_name(&certificate);
   const X509_NAME* issuer = X509_get_issuer_name(&certificate);

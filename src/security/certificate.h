@@ -34,5 +34,6 @@ std::optional<ZoneIdentity> read_zone_identity(const X509& certificate);
 // Empty if the subject is no identity, or one outside the scope of its issuer. The caller verifies
 // the signature.
 std::optional<Identity> read_identity(const X509& certificate);
+std::optional<WallTime> read_expiry(const X509& certificate);
 
 }  // namespace bulkhead

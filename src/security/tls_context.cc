@@ -13,14 +13,13 @@ Status load_own_certificate(const TlsFiles& files, TlsCredentials& credentials) 
                       files.certificate.string(), take_openssl_error());
   }
   const X509* certificate = SSL_CTX_get0_certificate(context);
-  std::tm expiry{};
-  if (ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) != 1 ||
-      X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0) {
+  const std::optional<WallTime> expiry = read_expiry(*certificate);
+  if (!expiry || X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the certificate {} has expired; issue a new one",
                       files.certificate.string());
   }
-  credentials.expires_at = std::chrono::system_clock::from_time_t(::timegm(&expiry));
+  credentials.expires_at = *expiry;
   credentials.identity = read_identity(*certificate);
   BULKHEAD_ASSIGN_OR_RETURN(key, load_private_key(files.key));
   if (SSL_CTX_use_PrivateKey(context, key.get()) != 1 || SSL_CTX_check_private_key(context) != 1) {

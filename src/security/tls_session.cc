@@ -140,6 +140,11 @@ std::optional<Identity> TlsSession::get_peer_identity() const {
   return certificate != nullptr ? read_identity(*certificate) : std::nullopt;
 }
 
+std::optional<WallTime> TlsSession::get_peer_expiry() const {
+  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+  return certificate != nullptr ? read_expiry(*certificate) : std::nullopt;
+}
+
 Status TlsSession::describe_failure(const char* operation) {
   std::string reason = take_openssl_error();
   if (const long result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {

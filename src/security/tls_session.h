@@ -48,6 +48,7 @@ class TlsSession {
   [[nodiscard]] bool is_closed_by_peer() const { return is_closed_by_peer_; }
   [[nodiscard]] bool is_resumed() const { return SSL_session_reused(ssl_.get()) == 1; }
   [[nodiscard]] std::optional<Identity> get_peer_identity() const;
+  [[nodiscard]] std::optional<WallTime> get_peer_expiry() const;
 
  private:
   static const BIO_METHOD* get_bio_method();

@@ -127,6 +127,23 @@ def test_health_checks_name_the_loss_of_etcd(start_cluster):
                    f"{process.name} is healthy")
 
 
+def test_status_and_metrics_name_one_stopped_etcd_member(start_cluster):
+    cluster = start_cluster(metrics=True, servers_per_zone=2)
+    member = cluster.list_processes("etcd")[0]
+
+    def list_member_values(metric):
+        metrics = read_metrics(cluster, wait_for_leader(cluster, "controller"))
+        return sorted(value for name, value in metrics.items() if name.startswith(metric + "{"))
+
+    expiry = pytest.approx(time.time() + 365 * SECONDS_PER_DAY, abs=SECONDS_PER_DAY)
+    wait_until(lambda: list_member_values("etcd_certificate_expiry_timestamp_seconds")
+               == [expiry] * 3, "every member's certificate is known")
+    cluster.kill_processes(member.name)
+    wait_until(lambda: list_member_values("etcd_member_up") == [0, 1, 1], "one member is down")
+    wait_until(lambda: f"etcd member {member.host}" in json.dumps(cluster.cli.run("status")),
+               "status names the member")
+
+
 def test_prometheus_raises_and_clears_the_alert_for_a_stalled_write(start_cluster):
     cluster = start_cluster(metrics=True, recovery_budget="0")
     volume = cluster.create_volume("volume", MIB)
@@ -158,3 +175,5 @@ def test_prometheus_raises_and_clears_the_alert_for_a_stalled_write(start_cluste
         assert poll_command(handle, cookie, 60)
         wait_until(lambda: not run_query(alert), "the alert has ended")
         wait_for_series("bulkhead_agent_stalled_volumes == 0")
+        wait_for_series("sum(bulkhead_server_write_stall_seconds_sum) > 10")
+        wait_for_series('sum(bulkhead_server_write_stall_seconds_bucket{le="7.5"}) == 0')
