@@ -72,7 +72,33 @@ Versions are kept for chunks. If an audit finds the same block bad on both membe
 of its chunk has been written since the cutover, nothing proves that the former member's block is
 current. It is not used, and the former member is kept. A version for each block would close this.
 
-The refusal after a cutover that did not copy all marks is broader than it must be. In 1 of 4,800 seeds with many
-bad blocks, the removed member offered a block that lacked an uncommitted write, and a second cutover had followed.
-The read failed, although the first cutover's source and candidate both still answered that they had the mark. A
-history that named each cutover's candidate would let the members ask all of them.
+## Every cutover copies every mark
+
+The flag "copied all marks" described a whole cutover, so one block that went bad after it was sent, or that a
+standby held intact, made every other mark of the volume useless after the next cutover. Reads then failed
+although a former member offered the block: 1 of 4,800 seeds with many bad blocks, and two of the five
+`leaked_space` seeds of the million.
+
+| Option | Result |
+|---|---|
+| Name each cutover's candidate, and ask all of them | Fails when one is lost |
+| A flag in each mark that was not copied | Exact, but still refuses the block when that candidate is lost |
+| Send an error marker for every mark | Destroys the standby's intact block |
+| Send every mark, and let the block keep its content | Chosen |
+
+A marked block of an earlier pair was already unreadable until the pair writes it, whatever its content. So the
+sealed source now sends all of its marks, and a mark always proves that nobody has read the block. The price is that a
+candidate with the intact block cannot return it while it is alone. A mark makes a copy's block dirty, so an attempt
+after a failed cutover sent an error marker for it; a marker therefore spares a block that already has its mark.
+
+The catch-up had a similar exception: only a mark from an earlier pair could stand in for the peer's content. During an
+audit, a peer's own mark made it wait 10 minutes for a former member that could never match. Any mark now does.
+
+## The wait for a silent member stays
+
+A former member that has supplied blocks still refuses a copy for 5 minutes while a member is silent. Letting the copy
+"keep whatever the source lacks" does not replace the wait, for two reasons. The repair has removed the source's mark, so
+if the source loses the block again and its chunk was written meanwhile, nothing proves that the kept block is current.
+And if the source is lost during the copy, the silent member returns to an incomplete candidate, which supplies nothing.
+Removing the wait safely needs a mark that outlives the repair until both members have the block, and candidates that
+supply blocks. Until then, the stall is the price of not losing a block to the faults of one server.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/zone_views.h"
 #include "protocol/timing.h"
 
 namespace bulkhead {
@@ -123,8 +124,11 @@ void NodeChannel::send_update() {
     const pb::VolumeRecord* record = zone_.volumes.find_for_node(id, node_id_);
     if (record == nullptr) continue;
     zone_.nodes.fill_config(*record, *update.add_configs());
-    if (is_member(*record, node_id_))
+    if (is_member(*record, node_id_)) {
       push_liveness(zone_.nodes.get_node(get_peer_id(*record, node_id_)));
+    } else if (!record->is_deleted() && is_volume_unavailable(zone_, *record)) {
+      update.add_unavailable_volume_ids(id);
+    }
   }
   for (const VolumeId id : std::exchange(unsent_discarded_ids_, {})) {
     update.add_discarded_volume_ids(id);

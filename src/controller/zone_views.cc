@@ -87,6 +87,12 @@ bool are_members_healthy(const ZoneState& zone, const pb::VolumeRecord& record) 
   return get_health(VolumeId(record.volume_id()), primary, mirror) == pb::Volume::HEALTHY;
 }
 
+bool is_volume_unavailable(const ZoneState& zone, const pb::VolumeRecord& record) {
+  const auto [primary, mirror] = get_members(zone, record);
+  return record.is_unconfirmed() ||
+         get_health(VolumeId(record.volume_id()), primary, mirror) == pb::Volume::UNAVAILABLE;
+}
+
 pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record,
                            bool includes_secret) {
   pb::Volume volume;

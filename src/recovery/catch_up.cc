@@ -263,7 +263,7 @@ bool CatchUp::append_write(Replica& replica, const pb::CatchUpWrite& write, Buff
   std::vector<BadBlock> kept_marks;
   for (const std::uint64_t offset : write.unchanged_blocks()) {
     const auto origin = find_block_origin(store_, replica.get_id(), offset);
-    if (!origin || !is_from_earlier_pair(replica, *origin)) return false;
+    if (!origin) return false;
     kept_marks.push_back({offset, *origin});
   }
   replicas_.append_write(replica, {write.offset(), write.length()}, std::move(data),

@@ -40,7 +40,7 @@ class CatchUp {
     bool is_repair_failed = false;
     std::optional<ReadResult> content;  // Of next_sequence.
     // The peer's own content of the bad blocks of next_sequence, by offset. It is empty if the
-    // peer has a mark from an earlier pair instead.
+    // peer has a mark instead.
     std::map<std::uint64_t, Buffer> substitutes;
     std::vector<std::uint64_t> unchanged_blocks;  // The bad blocks of `content` with such a mark.
     std::uint64_t piece_offset = 0;
@@ -63,7 +63,7 @@ class CatchUp {
   std::uint64_t send_piece(PairId id, Job& job, const UncommittedWrite& write,
                            std::uint64_t max_size);
   void schedule_sending(Duration delay);
-  // Returns false, and appends nothing, if one of the unchanged blocks has no inherited mark.
+  // Returns false, and appends nothing, if one of the unchanged blocks has no mark.
   bool append_write(Replica& replica, const pb::CatchUpWrite& write, Buffer data);
   // Adds a piece, and returns the data if the write is now whole.
   std::optional<Buffer> assemble_write(PairId id, const pb::CatchUpWrite& write,

@@ -20,6 +20,7 @@ constexpr std::uint64_t kMaxReadAheadSize = 4 * kMiB;
 // What one turn of the event loop sends.
 constexpr std::uint64_t kMaxTurnSize = kMiB;
 constexpr std::uint64_t kMaxTurnPieceCount = 128;
+constexpr std::size_t kMaxMarksPerPiece = 128;
 constexpr Duration kNextTurnDelay(1);  // A timer without a delay may run in the same turn.
 // A volume that is being written is sealed when the rest takes no longer than this.
 constexpr Duration kFinalPassDuration = milliseconds(10);
@@ -84,7 +85,15 @@ Pacer* CopySource::find_remirror_pacer() {
   return has_grant() && grant_.purpose() == pb::CopyGrant::REMIRROR ? &pacer_ : nullptr;
 }
 
-bool CopySource::has_sent_everything() const { return !next_piece_ && sender_->is_finished(); }
+bool CopySource::has_sent_everything() const {
+  return !next_piece_ && sender_->is_finished() && list_unsent_marks(1).empty();
+}
+
+// Marks change until the seal, so they are sent after it.
+std::vector<BadBlock> CopySource::list_unsent_marks(std::size_t limit) const {
+  if (state_ < State::kSealing || !is_sending_marks_) return {};
+  return context_.store.list_bad_blocks(pair_id_, {next_mark_offset_, kMaxVolumeSize}, limit);
+}
 
 bool CopySource::is_reusing_data() const {
   return is_begun_as_standby_ || sender_->get_schedule().is_reusing_data();
@@ -113,7 +122,8 @@ std::optional<pb::Proposal> CopySource::get_proposal() const {
   proposal.set_epoch(sealed_epoch_);
   proposal.set_candidate_node_id(get_target_node_id());
   // Only a server of format 2 needs this to keep its replica.
-  proposal.set_retains_removed_member(!sender_->get_bad_blocks().empty());
+  proposal.set_retains_removed_member(!sender_->get_bad_blocks().empty() ||
+                                      find_replica()->get_bad_block_count() > 0);
   return proposal;
 }
 
@@ -190,10 +200,7 @@ void CopySource::finish_copy(Replica& replica) {
       context_.replicas.disown_uncommitted_writes(replica, write.range);
     }
   }
-  if (const std::size_t marker_count = sender_->get_bad_blocks().size();
-      marker_count > 0 && marker_count == replica.get_bad_block_count()) {
-    context_.replicas.record_copied_marks(replica);
-  }
+  if (is_sending_marks_) context_.replicas.record_copied_marks(replica);
   pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
   pb::FinishCopy& finish = *message.mutable_finish_copy();
   *finish.mutable_config() = replica.get_config();
@@ -312,6 +319,7 @@ void CopySource::request_dirty_list() {
 }
 
 std::optional<ChunkSender::Piece> CopySource::take_piece() {
+  if (state_ == State::kSealed && sender_->is_finished()) return take_marks();
   auto piece = sender_->take_piece(pacer_.get_piece_size());
   if (piece || grant_.purpose() != pb::CopyGrant::STANDBY || !sender_->is_finished() ||
       sender_->get_sent_watermark() >= find_replica()->get_stored().last_sequence) {
@@ -323,6 +331,22 @@ std::optional<ChunkSender::Piece> CopySource::take_piece() {
   if (now < next_progress_at_) return std::nullopt;
   next_progress_at_ = now + kPollInterval;
   return sender_->take_progress();
+}
+
+// The candidate gets a mark even if it has the block intact. It could otherwise return the block
+// to a read, and the mark would no longer prove that nobody has.
+std::optional<ChunkSender::Piece> CopySource::take_marks() {
+  const std::vector<BadBlock> blocks = list_unsent_marks(kMaxMarksPerPiece);
+  if (blocks.empty()) return std::nullopt;
+  context_.replicas.record_copied_marks(*find_replica());
+  ChunkSender::Piece piece;
+  for (const BadBlock& block : blocks) {
+    pb::CopiedMark& mark = *piece.header.add_marks();
+    mark.set_offset(block.offset);
+    *mark.mutable_origin() = encode_origin(block.origin);
+  }
+  next_mark_offset_ = blocks.back().offset + kBlockSize;
+  return piece;
 }
 
 // Only the controller lifts a seal, so without it a seal would block a rejoin.
@@ -393,9 +417,8 @@ void CopySource::seal_epoch(Replica& replica) {
 
 void CopySource::complete_copy() {
   BULKHEAD_CHECK(state_ == State::kFinishing, "pair {:016x}", pair_id_);
-  if (sender_->get_bad_blocks().empty()) return set_state(State::kComplete);
-  // The marks must be durable before the cutover is proposed, or a restart would let the removed
-  // member be released.
+  // The marks, and the record that they are final, must be durable before the cutover is proposed.
+  // A restart could otherwise let the removed member be released, or add a mark.
   context_.store.flush(attempt_scope_.wrap([this] {
     set_state(State::kComplete);
     schedule_step();
@@ -406,6 +429,7 @@ void CopySource::handle_message(const pb::PeerMessage& message) {
   if (state_ == State::kIdle || is_obsolete()) return;
   if (message.has_copy_failure()) {
     failure_ = message.copy_failure();
+    context_.replicas.require_sequence(*find_replica(), Sequence(message.required_sequence()));
     return restart_copy(kRetryDelay);
   }
   if (message.has_chunk_list() && is_list_requested_)
@@ -428,6 +452,7 @@ void CopySource::handle_chunk_list(const pb::ChunkList& list) {
   if (!sender_->get_schedule().add_candidate_list(list)) return restart_copy(kRetryDelay);
   if (state_ == State::kListing) {
     if (list.accepts_compression() && context_.compresses_pieces) compressor_.emplace();
+    is_sending_marks_ = list.accepts_marks();
     set_state(State::kCopying);
   }
   schedule_step();
@@ -447,6 +472,7 @@ void CopySource::restart_copy(Duration delay) {
   attempt_scope_.cancel();
   sender_.reset();
   next_piece_.reset();
+  next_mark_offset_ = 0;
   is_list_requested_ = false;
   unacknowledged_sizes_.clear();
   unacknowledged_bytes_ = 0;

@@ -68,6 +68,7 @@ class CopySource {
   [[nodiscard]] Replica* find_replica() const;
   [[nodiscard]] bool has_grant() const;
   [[nodiscard]] bool has_sent_everything() const;
+  [[nodiscard]] std::vector<BadBlock> list_unsent_marks(std::size_t limit) const;
   // Whether the candidate keeps data that this attempt does not read and send shortly before.
   [[nodiscard]] bool is_reusing_data() const;
   void sample_write_rate();
@@ -79,6 +80,7 @@ class CopySource {
   void add_origins(pb::CopyData& data);
   void request_dirty_list();
   std::optional<ChunkSender::Piece> take_piece();
+  std::optional<ChunkSender::Piece> take_marks();
   [[nodiscard]] bool should_seal(const Replica& replica);
   [[nodiscard]] bool can_seal(const Replica& replica) const;
   [[nodiscard]] bool is_final_pass_short() const;
@@ -112,6 +114,8 @@ class CopySource {
   CallbackScope attempt_scope_;
   std::optional<ChunkSender::Piece> next_piece_;
   Time next_piece_due_at_;
+  bool is_sending_marks_ = false;  // A target of format 2 has none.
+  std::uint64_t next_mark_offset_ = 0;
   bool is_list_requested_ = false;
   Time next_progress_at_ = Time::min();
   std::deque<std::uint64_t> unacknowledged_sizes_;

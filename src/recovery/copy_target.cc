@@ -80,6 +80,11 @@ void CopyTarget::begin_copy(NodeId sender, const pb::PeerMessage& message) {
   const Result<Replica*> replica = replicas_.prepare_candidate(sender, message.begin_copy());
   if (!replica.ok()) {
     const bool is_full = absl::IsResourceExhausted(replica.status());
+    // The source has lost a committed write, so no other target should take its copy either.
+    if (absl::IsDataLoss(replica.status())) {
+      const Replica& held = *replicas_.find_replica(PairId(config.volume_id()));
+      return send_failure(sender, message, pb::COPY_REFUSED, held.get_watermarks().get_highest());
+    }
     return send_failure(sender, message, is_full ? pb::COPY_NO_SPACE : pb::COPY_REFUSED);
   }
   candidates_[PairId(config.volume_id())] = {
@@ -119,6 +124,7 @@ void CopyTarget::continue_chunk_list(PairId id, bool is_first_list) {
   pb::ChunkList& list = *message.mutable_chunk_list() = candidate.lister->take_list();
   if (is_first_list) *list.mutable_watermarks() = replica->get_watermarks().encode();
   list.set_accepts_compression(true);
+  list.set_accepts_marks(true);
   if (candidate.is_source_of_level1) {
     list.mutable_versions()->Resize(list.indexes_size(), kUnknownVersion);
   }
@@ -144,7 +150,10 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
   if (!replica.contains(range) || payload.size() % kBlockSize != 0 ||
       range.offset / kChunkSize != (range.get_end() - 1) / kChunkSize ||
       !are_blocks_in_range(data.bad_blocks(), range) ||
-      data.origins_size() > data.bad_blocks_size()) {
+      data.origins_size() > data.bad_blocks_size() ||
+      !std::ranges::all_of(data.marks(), [&](const pb::CopiedMark& mark) {
+        return replica.contains({mark.offset(), kBlockSize});
+      })) {
     return false;
   }
   const std::uint64_t index = range.offset / kChunkSize;
@@ -157,13 +166,15 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
   if (const auto chunk = std::exchange(entry.staged_chunk, std::nullopt)) {
     store_.install_chunk(replica.get_id(), index, *chunk, version);
   } else if (!payload.empty()) {
-    store_.install_blocks(
-        replica.get_id(), range.offset,
-        {std::move(payload), {data.bad_blocks().begin(), data.bad_blocks().end()}}, version);
+    install_payload(replica.get_id(), data, payload, version);
   }
   for (int i = 0; i < data.origins_size(); ++i) {
     const std::uint64_t offset = data.bad_blocks(i);
     store_.mark_bad_blocks(replica.get_id(), {&offset, 1}, decode_origin(data.origins(i)));
+  }
+  for (const pb::CopiedMark& mark : data.marks()) {
+    const std::uint64_t offset = mark.offset();
+    store_.mark_bad_blocks(replica.get_id(), {&offset, 1}, decode_origin(mark.origin()));
   }
   if (data.has_progress()) {
     replicas_.raise_watermarks(replica,
@@ -172,6 +183,32 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
   ++candidates_.at(replica.get_id()).received_count;
   acknowledge_data(replica.get_id());
   return true;
+}
+
+// A block that already has an error marker's mark is unchanged, and may be intact on this copy.
+void CopyTarget::install_payload(PairId id, const pb::CopyData& data, const Buffer& payload,
+                                 Sequence version) {
+  std::uint64_t start = data.offset();
+  std::vector<std::uint64_t> bad_blocks;
+  const auto install_until = [&](std::uint64_t end) {
+    if (end == start) return;
+    store_.install_blocks(
+        id, start,
+        {payload.slice(start - data.offset(), end - start), std::exchange(bad_blocks, {})},
+        version);
+  };
+  for (int i = 0; i < data.bad_blocks_size(); ++i) {
+    const std::uint64_t offset = data.bad_blocks(i);
+    if (data.clears_chunk() || i >= data.origins_size() ||
+        data.origins(i).has_uncommitted_write() ||
+        find_block_origin(store_, id, offset) != decode_origin(data.origins(i))) {
+      bad_blocks.push_back(offset);
+      continue;
+    }
+    install_until(offset);
+    start = offset + kBlockSize;
+  }
+  install_until(data.offset() + payload.size());
 }
 
 // Acknowledging only what is durable makes the source's window bound this node's backlog.
@@ -236,9 +273,10 @@ void CopyTarget::invalidate_blocks(const Replica& replica,
 }
 
 void CopyTarget::send_failure(NodeId source, const pb::PeerMessage& request,
-                              pb::CopyFailure failure) {
+                              pb::CopyFailure failure, Sequence required_sequence) {
   pb::PeerMessage message = make_peer_message(PairId(request.volume_id()), request.exchange_id());
   message.set_copy_failure(failure);
+  message.set_required_sequence(required_sequence);
   inbound_.send(source, message);
 }
 
@@ -307,7 +345,8 @@ void CopyTarget::reclaim_candidates() {
     const bool is_cached = replicas_.get_cached_ids().contains(id);
     if (!is_cached || queries_caches) abandoned_ids.push_back(id);
     const Duration idle_time = now - candidate.idle_since;
-    if (is_cached && idle_time >= kCacheLifetime) replicas_.evict_candidate(id);
+    if (is_cached && idle_time >= kCacheLifetime && replicas_.is_volume_available(id))
+      replicas_.evict_candidate(id);
     if (!is_cached && idle_time >= kReservationLifetime) release_candidate(id);
   }
   if (!abandoned_ids.empty()) query_configs_(abandoned_ids);

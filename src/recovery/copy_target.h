@@ -52,9 +52,12 @@ class CopyTarget {
   void continue_chunk_list(PairId id, bool is_first_list);
   bool install_data(Replica& replica, CopyInbox::Entry& entry);
   [[nodiscard]] Sequence choose_version(PairId id, const pb::CopyData& data) const;
+  void install_payload(PairId id, const pb::CopyData& data, const Buffer& payload,
+                       Sequence version);
   void acknowledge_data(PairId id);
   bool finish_copy(Replica& replica, const pb::FinishCopy& finish);
-  void send_failure(NodeId source, const pb::PeerMessage& request, pb::CopyFailure failure);
+  void send_failure(NodeId source, const pb::PeerMessage& request, pb::CopyFailure failure,
+                    Sequence required_sequence = {});
   void abandon_candidate(Candidate& candidate);
   void probe_source(PairId id, Candidate& candidate);
   void reclaim_candidates();

@@ -65,7 +65,7 @@ void describe_bad_block(const Store& store, const Replica& replica, const pb::Fe
       may_be_elsewhere = may_be_elsewhere && origin->cutover_epoch < request.epoch();
       if (may_be_elsewhere) *block.mutable_earlier_origin() = encode_origin(*origin);
     }
-  } else if (may_be_elsewhere) {
+  } else if (origin) {
     *block.mutable_earlier_origin() = encode_origin(*origin);
   }
   block.set_outcome(may_be_elsewhere ? pb::FetchedBlock::INHERITED : pb::FetchedBlock::BAD);
@@ -84,7 +84,10 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
   if (match_request(replicas_, sender, message) == BlockMatch::kNone) {
     return reply.relay ? reply.relay->send(reply.message) : inbound_.send(sender, reply.message);
   }
-  auto queue_block = [this, message, reply = std::move(reply)](ReadResult content) mutable {
+  const bool was_marked =
+      find_block_origin(store_, PairId(message.volume_id()), offset).has_value();
+  auto queue_block = [this, message, was_marked,
+                      reply = std::move(reply)](ReadResult content) mutable {
     pb::FetchedBlock& block = *reply.message.mutable_fetched_block();
     if (const BlockMatch match = match_request(replicas_, reply.receiver, message);
         match != BlockMatch::kNone) {
@@ -95,6 +98,9 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
         block.set_needs_write(needs_write(store_, replica, get_block_request(message)));
         if (replica.is_former_member()) replicas_.record_supplied_block(replica);
       } else {
+        // A block that was marked may have been repaired since the read began.
+        if (replica.is_member() && !was_marked)
+          mark_bad_block(store_, replicas_, replica, block.offset());
         describe_bad_block(store_, replica, get_block_request(message), block);
       }
     }

@@ -19,7 +19,7 @@ class Repairer {
   // Receives false if no replica has the block, otherwise true: read it again.
   using Completion = absl::AnyInvocable<void(bool)>;
   // Receives an offset, and the peer's content of that block, which may lack an uncommitted write.
-  // The content is empty if the peer has a mark from an earlier pair instead.
+  // The content is empty if the peer has a mark instead.
   using SubstituteHandler = std::function<void(std::uint64_t, Buffer)>;
 
   Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer,

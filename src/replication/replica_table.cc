@@ -213,6 +213,7 @@ void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
 }
 
 void ReplicaTable::record_copied_marks(Replica& replica) {
+  if (replica.get_record().pending_cutover().has_copied_all_marks()) return;
   replica.record_.mutable_pending_cutover()->set_has_copied_all_marks(true);
   save_record(replica);
 }
@@ -429,7 +430,7 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
 Status ReplicaTable::resume_candidate(Replica& replica, const pb::BeginCopy& begin) {
   std::optional<pb::CopyProgress> progress = derive_resumed_progress(replica, begin);
   if (!progress) {
-    return make_error(StatusCode::kFailedPrecondition,
+    return make_error(StatusCode::kDataLoss,
                       "this copy of volume {} has committed writes after last_sequence={}",
                       format_volume_id(replica.get_id()), begin.last_sequence());
   }
@@ -563,18 +564,34 @@ void ReplicaTable::resize_replica(Replica& replica, Eviction eviction) {
   notify_change(replica.get_id());
 }
 
+void ReplicaTable::set_volume_available(PairId id, bool is_available) {
+  if (is_available) {
+    unavailable_ids_.erase(id);
+  } else if (find_replica(id) != nullptr) {
+    unavailable_ids_.insert(id);
+  }
+}
+
+// A copy of an unavailable volume may be all that is left of it.
 bool ReplicaTable::evict_one_candidate(Eviction eviction) {
   if (eviction == Eviction::kNone) return false;
-  if (!cached_ids_.empty()) {
-    return try_delete_replica(*find_replica(*cached_ids_.begin()), Cause::kEviction);
-  }
-  if (eviction == Eviction::kCaches) return false;
   Replica* victim = nullptr;
-  for (auto& [id, replica] : replicas_) {
-    if (!is_incomplete_candidate(replica) || replica.get_record().is_unused_copy()) continue;
-    if (replica.get_record().is_standby() ||
-        (victim == nullptr && eviction == Eviction::kAllCandidates)) {
-      victim = &replica;
+  std::pair victim_rank(true, Eviction::kAllCandidates);
+  const auto consider_replica = [&](Replica& replica, Eviction needed_eviction) {
+    const std::pair rank(unavailable_ids_.contains(replica.get_id()), needed_eviction);
+    if (needed_eviction > eviction || (victim != nullptr && rank >= victim_rank)) return;
+    victim = &replica;
+    victim_rank = rank;
+  };
+  for (const PairId id : cached_ids_) {
+    consider_replica(*find_replica(id), Eviction::kCaches);
+    if (!victim_rank.first) return try_delete_replica(*victim, Cause::kEviction);
+  }
+  if (eviction > Eviction::kCaches) {
+    for (auto& [id, replica] : replicas_) {
+      if (!is_incomplete_candidate(replica) || replica.get_record().is_unused_copy()) continue;
+      consider_replica(replica, replica.get_record().is_standby() ? Eviction::kStandbys
+                                                                  : Eviction::kAllCandidates);
     }
   }
   return victim != nullptr && try_delete_replica(*victim, Cause::kEviction);
@@ -609,6 +626,7 @@ bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
 void ReplicaTable::erase_replica(PairId id) {
   overwrite_requested_at_.erase(id);
   undersized_ids_.erase(id);
+  unavailable_ids_.erase(id);
   cached_ids_.erase(id);
   replica_index_.erase(id);
   replicas_.erase(id);

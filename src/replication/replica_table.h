@@ -91,8 +91,9 @@ class ReplicaTable {
   // On an operator's order. Does nothing unless the replica is a former member.
   void discard_former_member(PairId id);
 
-  // Returns the existing candidate or a new one. Fails with kResourceExhausted, or with
-  // kFailedPrecondition if the node holds another replica of the volume that it must keep.
+  // Returns the existing candidate or a new one. Fails with kResourceExhausted, with
+  // kFailedPrecondition if the node holds another replica of the volume that it must keep, or with
+  // kDataLoss if the candidate's watermark shows that the source has lost a committed write.
   Result<Replica*> prepare_candidate(NodeId source_id, const pb::BeginCopy& begin);
   void complete_candidate(Replica& replica, NodeId source_id, const pb::FinishCopy& finish);
   // Call after the data is installed. It is saved a moment later.
@@ -101,6 +102,9 @@ class ReplicaTable {
   // may be the last copy, and is kept like a former member.
   void evict_candidate(PairId id);
   void cache_candidate(PairId id);
+  // Copies of unavailable volumes are evicted last.
+  void set_volume_available(PairId id, bool is_available);
+  [[nodiscard]] bool is_volume_available(PairId id) const { return !unavailable_ids_.contains(id); }
   [[nodiscard]] const absl::btree_set<PairId>& get_cached_ids() const { return cached_ids_; }
   // The store's provisioned bytes, without those of the cached copies.
   [[nodiscard]] std::uint64_t compute_reserved_bytes() const;
@@ -142,6 +146,7 @@ class ReplicaTable {
   absl::btree_set<PairId> undersized_ids_;
   absl::btree_set<PairId> changed_ids_;
   absl::btree_set<PairId> cached_ids_;
+  absl::btree_set<PairId> unavailable_ids_;  // Of replicas that are not members.
   absl::btree_set<PairId> unsaved_progress_ids_;
   // For former members that have supplied blocks: when a copy first asked to overwrite them.
   std::map<PairId, Time> overwrite_requested_at_;

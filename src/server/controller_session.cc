@@ -238,6 +238,10 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
   const bool is_new_level = update.feature_level() > state_.feature_level();
   if (is_new_level) state_.set_feature_level(update.feature_level());
   if (remember_tombstones(update.configs()) || is_new_level) save_state();
+  for (const pb::VolumeConfig& config : update.configs())
+    replicas_.set_volume_available(PairId(config.volume_id()), true);
+  for (const PairId id : convert_integers<PairId>(update.unavailable_volume_ids()))
+    replicas_.set_volume_available(id, false);
   for (const pb::VolumeConfig& config : update.configs()) {
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kController);
   }

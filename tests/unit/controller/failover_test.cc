@@ -217,6 +217,21 @@ TEST_F(FailoverTest, WithheldConfigLeaksThroughNoOutlet) {
   EXPECT_FALSE(primary_.has_lease());
 }
 
+TEST_F(FailoverTest, QueryReportsAVolumeWithoutAUsableMember) {
+  const auto is_reported_unavailable = [&] {
+    world_.run_for(10s);
+    pb::NodeToController query;
+    query.mutable_query()->add_volume_ids(id_);
+    get_node(NodeId(3)).send(query);
+    world_.run_for(100ms);
+    return get_node(NodeId(3)).unavailable_volume_ids.contains(id_);
+  };
+  mirror_.process.pause();
+  EXPECT_FALSE(is_reported_unavailable());
+  primary_.process.pause();
+  EXPECT_TRUE(is_reported_unavailable());
+}
+
 TEST_F(FailoverTest, RestartedSourceLearnsOfItsCutoverWhenItRegisters) {
   primary_.process.pause();
   mirror_.propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));

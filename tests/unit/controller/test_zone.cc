@@ -115,6 +115,8 @@ void FakeNode::handle_frame(const Frame& frame) {
     return send_registration(false);
   }
   feature_level = std::max(message.registered().feature_level(), message.update().feature_level());
+  for (const std::uint64_t id : message.update().unavailable_volume_ids())
+    unavailable_volume_ids.emplace(id);
   if (message.has_registered()) {
     zone_identity = message.registered().zone_identity();
     link_.keep_spare_connections();

@@ -34,6 +34,7 @@ class FakeNode {
   std::set<VolumeId> undersized_ids;
   std::set<NodeId> down_node_ids;
   std::vector<VolumeId> deleted_volume_ids;
+  std::set<VolumeId> unavailable_volume_ids;
   std::uint32_t feature_level = 0;
   std::uint64_t counter_floor = 0;
   std::optional<pb::ZoneIdentity> zone_identity;

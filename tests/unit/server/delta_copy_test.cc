@@ -140,7 +140,7 @@ TEST_F(DeltaCopyTest, RefusesASourceThatHasLostACommittedWrite) {
   world.run_for(3s);
   grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
   EXPECT_FALSE(wait_for_proposal(pb::Proposal::CUTOVER));
-  EXPECT_EQ(servers[0].report.copies().at(0).state(), pb::CopyReport::TARGET_REFUSED);
+  EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kSuspect);
   EXPECT_EQ(read_replica(2).front(), 'b');
 }
 
@@ -164,6 +164,29 @@ TEST_F(DeltaCopyTest, CacheYieldsItsSpaceToAMember) {
   ReplicaTable& replicas = servers[1].shard->get_node()->get_replicas();
   replicas.apply_config(other, ReplicaTable::ConfigSource::kController);
   EXPECT_EQ(get_store(1).list_replicas(), std::vector{PairId(other.volume_id())});
+}
+
+TEST_F(DeltaCopyTest, CacheOfAnUnavailableVolumeIsEvictedLast) {
+  replace_peer(0, 2);
+  ASSERT_TRUE(find_replica(1)->is_cached());
+  pb::ControllerToNode message;
+  *message.mutable_update()->add_configs() = config;
+  message.mutable_update()->add_unavailable_volume_ids(kVolumeId);
+  servers[1].controller_connection->send(message);
+  world.run_for(10ms);
+
+  ReplicaTable& replicas = servers[1].shard->get_node()->get_replicas();
+  pb::BeginCopy standby;
+  standby.set_is_standby(true);
+  *standby.mutable_config() = config;
+  standby.mutable_config()->set_volume_id(kVolumeId + 1);
+  ASSERT_TRUE(replicas.prepare_candidate(NodeId(config.primary().node_id()), standby).ok());
+  pb::VolumeConfig other = config;
+  other.set_volume_id(kVolumeId + 2);
+  other.set_size_bytes(get_store(1).get_capacity() - kVolumeSize);
+  *other.mutable_mirror() = servers[1].member;
+  replicas.apply_config(other, ReplicaTable::ConfigSource::kController);
+  EXPECT_EQ(get_store(1).list_replicas(), (std::vector{kVolumeId, PairId(other.volume_id())}));
 }
 
 TEST_F(DeltaCopyTest, CacheIsDeletedWithItsVolume) {

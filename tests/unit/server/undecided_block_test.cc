@@ -40,6 +40,21 @@ class UndecidedBlockTest : public testing::Test, public ScriptedZone {
     servers.at(source).grants.clear_copies();
   }
 
+  // Node 2 is a complete candidate with 'a' intact, which node 0 has lost and marked.
+  void complete_standby_of_marked_block() {
+    grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+    world.run_for(5s);
+    servers[0].grants.clear_copies();
+    world.run_for(2s);
+    strand_write_on_mirror();
+    toggle_damage();
+    servers[0].shard->get_store()->mark_bad_blocks(kVolumeId, {&kRange.offset, 1},
+                                                   {.sequence = Sequence(1)});
+    grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+    ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+    servers[0].grants.clear_copies();
+  }
+
   // A second call undoes it, as a transient error ends.
   void toggle_damage() {
     if (damaged_offsets_.empty()) {
@@ -74,32 +89,42 @@ TEST_F(UndecidedBlockTest, UnacknowledgedWriteIsTakenAfterTwoCutoversThatCopiedT
   EXPECT_EQ(read_value(open_client(), kRange), 'b');
 }
 
-TEST_F(UndecidedBlockTest, WhatALostMemberHasReturnedIsNeverReplaced) {
-  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
-  world.run_for(5s);
-  servers[0].grants.clear_copies();
-  world.run_for(2s);
-  strand_write_on_mirror();
-  toggle_damage();
-  const std::uint64_t offset = 0;
-  servers[0].shard->get_store()->mark_bad_blocks(kVolumeId, {&offset, 1},
-                                                 {.sequence = Sequence(1)});
-  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
-  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
-  servers[0].grants.clear_copies();
+TEST_F(UndecidedBlockTest, CandidateWithTheIntactBlockReturnsItOnlyOnceThePairHasIt) {
+  complete_standby_of_marked_block();
   kill_server(0);
   commit_epoch(0, 2, {2});
   commit_epoch(2, 0, {2});
-  ASSERT_EQ(read_value(open_client(), kRange), 'a') << "the standby had the block intact";
+  AttachedVolume& reader = open_client();
+  const PendingRead read = start_read(reader, kRange);
+  world.run_for(5s);
+  ASSERT_FALSE(read->has_value()) << "the mark of node 0 would let node 1 replace the block";
 
-  kill_server(2);
+  remirror(2, 3);
+  ASSERT_TRUE(world.run_until([&] { return read->has_value(); }, 10s));
+  EXPECT_EQ((**read)->as_string_view().front(), 'a');
   start_server(0);
+  start_server(1);
+  EXPECT_TRUE(world.run_until([&] { return is_released(0); }, 60s));
+  EXPECT_EQ(read_value(reader, kRange), 'a');
+}
+
+TEST_F(UndecidedBlockTest, UnacknowledgedWriteIsTakenAfterTheIntactCandidateIsLost) {
+  complete_standby_of_marked_block();
+  kill_server(2);
+  commit_epoch(0, 2, {0});
   world.run_for(2s);
   remirror(0, 3);
   start_server(1);
-  world.run_for(5s);
-  EXPECT_NE(read_value(open_client(), kRange), 'b');
-  EXPECT_FALSE(is_released(1));
+  EXPECT_EQ(read_value(open_client(), kRange), 'b');
+}
+
+TEST_F(UndecidedBlockTest, SecondAttemptKeepsTheIntactBlockUnderTheMark) {
+  complete_standby_of_marked_block();
+  commit_epoch(0, 1, {0, 2});
+  proposals.clear();
+  world.run_for(2s);
+  remirror(0, 2);
+  EXPECT_EQ(read_value(open_client(), kRange), 'a');
 }
 
 TEST_F(UndecidedBlockTest, BlockThatIsReadableOnlyForAMomentDoesNotChange) {

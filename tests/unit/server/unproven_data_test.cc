@@ -164,6 +164,23 @@ TEST_F(UnprovenDataTest, CatchUpOfABadBlockKeepsThePeersInheritedMark) {
   EXPECT_EQ(find_replica(0)->get_bad_block_count() + find_replica(2)->get_bad_block_count(), 0);
 }
 
+TEST_F(UnprovenDataTest, CatchUpDuringAnAuditKeepsThePeersOwnMark) {
+  kill_server(1);
+  remirror(0, 2);
+  world.run_for(10s);
+  corrupt_blocks(2, 'a');
+  for (const std::size_t index : {0, 2}) {
+    servers.at(index).shard->get_node()->get_replicas().set_audit(*find_replica(index),
+                                                                  pb::AUDIT_READING);
+  }
+  lose_unreplicated_write(0);
+  servers[0].shard->get_node()->get_replicas().set_audit(*find_replica(0), pb::AUDIT_READING);
+  EXPECT_TRUE(world.run_until([&] { return find_replica(0)->is_paired(); }, 20s));
+  start_server(1);
+  world.run_for(30s);
+  EXPECT_EQ(read_value(open_client(), kRange), 'a');
+}
+
 TEST_F(UnprovenDataTest, CatchUpFromTheMirrorKeepsThePrimarysInheritedMark) {
   strand_write_on_primary(kRange);
   inherit_bad_block();
