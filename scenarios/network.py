@@ -1,8 +1,6 @@
 """Cuts, degrades and meters links, in the cluster's router namespace only."""
 
-import ctypes
 import json
-import os
 import subprocess
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -11,8 +9,8 @@ from pathlib import Path
 import nftables
 
 from harness import Process
+from harness.namespace import enter_namespace
 
-CLONE_NEWNET = 0x40000000
 # The forward hook sees IP packets.
 ETHERNET_HEADER_SIZE = 14
 LOSS_PERCENT = 30
@@ -48,23 +46,6 @@ table ip scenario {{
   }}
 }}
 """
-
-
-@contextmanager
-def enter_namespace(name: str) -> Iterator[None]:
-    """Moves the calling thread. A socket stays in the namespace in which it was created."""
-    libc = ctypes.CDLL(None, use_errno=True)
-
-    def switch_to(descriptor: int) -> None:
-        if libc.setns(descriptor, CLONE_NEWNET) != 0:
-            raise OSError(ctypes.get_errno(), f"setns: {os.strerror(ctypes.get_errno())}")
-
-    with open("/proc/thread-self/ns/net") as previous, open(Path("/run/netns", name)) as target:
-        switch_to(target.fileno())
-        try:
-            yield
-        finally:
-            switch_to(previous.fileno())
 
 
 def widen_client_ports(router_namespace: str) -> None:

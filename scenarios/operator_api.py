@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from scenarios.network import enter_namespace
+from harness.namespace import enter_namespace
 
 
 class ApiUnavailableError(RuntimeError):

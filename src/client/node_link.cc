@@ -38,6 +38,7 @@ NodeLink::NodeLink(Runtime& runtime, Network& network, std::string zone, std::st
       session_key_(std::move(session_key)),
       silence_timer_(runtime),
       silence_timeout_(kSilenceTimeout),
+      delivery_timer_(runtime),
       backoff_(milliseconds(10), milliseconds(200)),
       reconnect_timer_(runtime) {}
 
@@ -77,11 +78,32 @@ void NodeLink::connect() {
   start_silence_timer(2 * kSilenceInterval);
 }
 
-void NodeLink::send_ping() {
+void NodeLink::send_ping(Time deadline) {
   pb::ClientMessage message;
   message.mutable_ping();
   connection_->send(message);
-  silence_ = Silence::kPinged;
+  ping_deadlines_.push_back(deadline);
+  if (deadline == Time::max()) silence_ = Silence::kPinged;
+}
+
+void NodeLink::check_delivery(Duration timeout) {
+  if (!is_ready_) return;
+  send_ping(runtime_.get_time() + timeout);
+  if (!delivery_timer_.is_pending()) start_delivery_timer();
+}
+
+void NodeLink::start_delivery_timer() {
+  const auto first =
+      std::ranges::find_if(ping_deadlines_, [](Time time) { return time != Time::max(); });
+  if (first == ping_deadlines_.end()) return delivery_timer_.stop();
+  delivery_timer_.start(*first - runtime_.get_time(), [this] {
+    shared_from_this()->handle_failure(absl::DeadlineExceededError("no reply to a ping"));
+  });
+}
+
+void NodeLink::handle_pong() {
+  if (!ping_deadlines_.empty()) ping_deadlines_.pop_front();
+  if (delivery_timer_.is_pending()) start_delivery_timer();
 }
 
 void NodeLink::handle_frame(const Frame& frame) {
@@ -96,7 +118,7 @@ void NodeLink::handle_frame(const Frame& frame) {
     start_silence_timer(kSilenceInterval);
     set_state(true, false);
   }
-  if (message_.has_pong()) return;
+  if (message_.has_pong()) return handle_pong();
   if (message_.has_io()) {
     has_sent_large_request_ = false;
     silence_timeout_ = kSilenceTimeout;
@@ -110,6 +132,8 @@ void NodeLink::handle_failure(const Status& status) {
   last_failure_ = status;
   connection_.reset();
   silence_timer_.stop();
+  delivery_timer_.stop();
+  ping_deadlines_.clear();
   reconnect_timer_.start(backoff_.draw_delay(runtime_), [this] {
     if (waiter_count_ > 0) return connect();
     // Nobody is waiting, and the failure says nothing about the time of the next request.

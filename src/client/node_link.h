@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -39,6 +40,8 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
 
   // Requires is_ready().
   void send(const pb::ClientMessage& message, Buffer payload = {});
+  // Resets the connection, unless all that either side has sent so far arrives within `timeout`.
+  void check_delivery(Duration timeout);
 
   // Whether the node has answered on the current connection. Sessions and watches end when this
   // becomes false. Until then only a ping is sent, so a retry costs the same for any volume count.
@@ -56,8 +59,10 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   enum class Silence { kNone, kPinged, kOverdue };
 
   void connect();
-  void send_ping();
+  void send_ping(Time deadline = Time::max());
+  void start_delivery_timer();
   void handle_frame(const Frame& frame);
+  void handle_pong();
   void handle_failure(const Status& status);
   void start_silence_timer(Duration delay);
   void check_silence();
@@ -80,6 +85,9 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   Timer silence_timer_;
   Duration silence_timeout_;
   bool has_sent_large_request_ = false;  // Since the last I/O reply.
+  // The deadlines of the pings without an answer, in order. Time::max() if a ping has none.
+  std::deque<Time> ping_deadlines_;
+  Timer delivery_timer_;
 
   Backoff backoff_;
   std::uint64_t failure_count_ = 0;

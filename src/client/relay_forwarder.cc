@@ -1,5 +1,8 @@
 #include "client/relay_forwarder.h"
 
+#include "common/injected_bug.h"
+#include "protocol/relay_timing.h"
+
 namespace bulkhead {
 namespace {
 
@@ -13,7 +16,8 @@ RelayForwarder::RelayForwarder(ClientContext& context, std::string zone, VolumeI
       zone_(std::move(zone)),
       volume_id_(volume_id),
       request_timer_(context.runtime),
-      advance_timer_(context.runtime) {}
+      advance_timer_(context.runtime),
+      check_timer_(context.runtime) {}
 
 void RelayForwarder::handle_request(const pb::VolumeConfig& config) {
   const std::string& primary_address = config.primary().recovery_address();
@@ -28,8 +32,10 @@ void RelayForwarder::handle_request(const pb::VolumeConfig& config) {
   credentials_.set_attachment_number(config.attachment_number());
   credentials_.set_attachment_secret(config.attachment_secret());
   is_requested_ = stream_id_ == 0;
-  set_waiting(initiator_, true);
-  set_waiting(acceptor_, true);
+  if (!is_requested_) {
+    for (const End* end : {&acceptor_, &initiator_})
+      end->link->check_delivery(kRelayDeliveryTimeout);
+  }
   request_timer_.start(kRequestLifetime, [this] {
     is_requested_ = false;
     set_waiting(initiator_, false);
@@ -45,11 +51,14 @@ void RelayForwarder::advance() {
   if (!is_requested_) return;
   for (End* end : {&acceptor_, &initiator_}) {
     connect_end(*end);
-    if (!end->link->is_ready()) return;
+    set_waiting(*end, !end->link->is_ready());
+    if (end->is_waiting) return;
   }
   is_requested_ = false;
   stream_id_ = ++context_.last_request_id;
-  for (const End* end : {&acceptor_, &initiator_}) {
+  schedule_delivery_check();
+  for (End* end : {&acceptor_, &initiator_}) {
+    end->forwarded_bytes = end->acknowledged_bytes = end->due_bytes = end->pinged_bytes = 0;
     pb::Relay relay;
     *relay.mutable_open() = credentials_;
     relay.set_is_initiator(end == &initiator_);
@@ -61,7 +70,6 @@ void RelayForwarder::connect_end(End& end) {
   if (end.link != nullptr) return;
   end.link = context_.get_link(zone_, end.member, ClientContext::LinkPurpose::kRelay);
   end.link->subscribe(volume_id_, *this);
-  set_waiting(end, true);
 }
 
 void RelayForwarder::set_waiting(End& end, bool is_waiting) {
@@ -73,10 +81,32 @@ void RelayForwarder::set_waiting(End& end, bool is_waiting) {
 void RelayForwarder::handle_message(NodeLink& link, const pb::ServerMessage& message,
                                     const Buffer& payload) {
   if (stream_id_ == 0 || message.session_id() != stream_id_ || !message.has_relay()) return;
-  if (message.relay().has_close()) return close_stream();
-  const bool is_from_initiator = &link == initiator_.link.get();
-  set_waiting(is_from_initiator ? initiator_ : acceptor_, false);
-  send_message(is_from_initiator ? acceptor_ : initiator_, message.relay(), payload);
+  const bool was_paused = context_.runtime.get_time() - checked_at_ > kRelayPauseLimit &&
+                          !is_bug_injected("relay_forwards_late");
+  if (message.relay().has_close() || was_paused) return close_stream();
+  End& source = &link == initiator_.link.get() ? initiator_ : acceptor_;
+  End& destination = &source == &initiator_ ? acceptor_ : initiator_;
+  if (message.relay().has_consumed_bytes())
+    source.acknowledged_bytes = message.relay().consumed_bytes();
+  destination.forwarded_bytes += payload.size();
+  send_message(destination, message.relay(), payload);
+}
+
+// The sender reserves bandwidth for a piece only until kRelayPieceLifetime after the stream's end.
+void RelayForwarder::schedule_delivery_check() {
+  checked_at_ = context_.runtime.get_time();
+  check_timer_.start(kRelayDeliveryCheckInterval, [this] {
+    if (is_bug_injected("relay_forwards_late")) return;
+    if (context_.runtime.get_time() - checked_at_ > kRelayPauseLimit) return close_stream();
+    for (End* end : {&acceptor_, &initiator_}) {
+      if (std::exchange(end->due_bytes, end->forwarded_bytes) >
+          std::max(end->acknowledged_bytes, end->pinged_bytes)) {
+        end->pinged_bytes = end->forwarded_bytes;
+        end->link->check_delivery(kRelayDeliveryTimeout);
+      }
+    }
+    schedule_delivery_check();
+  });
 }
 
 void RelayForwarder::handle_link_change(NodeLink& link) {
@@ -97,11 +127,12 @@ void RelayForwarder::close_stream() {
   if (stream_id_ == 0) return;
   pb::Relay relay;
   relay.set_close(true);
-  for (End* end : {&acceptor_, &initiator_}) {
+  for (const End* end : {&acceptor_, &initiator_}) {
     send_message(*end, relay);
-    set_waiting(*end, false);
+    end->link->check_delivery(kRelayDeliveryTimeout);
   }
   stream_id_ = 0;
+  check_timer_.stop();
   advance_timer_.start(Duration::zero(), [this] { advance(); });
 }
 

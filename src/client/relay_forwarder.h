@@ -23,7 +23,12 @@ class RelayForwarder final : private NodeLink::Subscriber {
   struct End {
     pb::Member member;
     std::shared_ptr<NodeLink> link;
-    bool is_waiting = false;  // For data from it, which shows that its link works.
+    bool is_waiting = false;  // For its link to connect.
+    // Of the stream's ciphertext towards it.
+    std::uint64_t forwarded_bytes = 0;
+    std::uint64_t acknowledged_bytes = 0;
+    std::uint64_t due_bytes = 0;     // Forwarded before the last check.
+    std::uint64_t pinged_bytes = 0;  // Forwarded before the last ping.
   };
 
   void handle_message(NodeLink& link, const pb::ServerMessage& message,
@@ -34,6 +39,7 @@ class RelayForwarder final : private NodeLink::Subscriber {
   void connect_end(End& end);
   static void set_waiting(End& end, bool is_waiting);
   void send_message(const End& end, pb::Relay relay, Buffer payload = {});
+  void schedule_delivery_check();
   void close_stream();
   void release_links();
 
@@ -47,6 +53,8 @@ class RelayForwarder final : private NodeLink::Subscriber {
   std::uint64_t stream_id_ = 0;  // Or 0 without a stream.
   Timer request_timer_;          // Pending while the last request is recent.
   Timer advance_timer_;
+  Time checked_at_;
+  Timer check_timer_;  // Pending while there is a stream.
 };
 
 }  // namespace bulkhead

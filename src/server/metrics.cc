@@ -47,7 +47,7 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
                     degraded_count);
   metrics.add_gauge("server_relayed_replicas", "Replicas that reach their peer through a client.",
                     relayed_count);
-  metrics.add_counter("server_relayed_bytes_total", "Bytes sent through clients, on both hops.",
+  metrics.add_counter("server_relayed_bytes_total", "Bytes charged to the budget for relays.",
                       node.get_relays().get_relayed_bytes());
   metrics.raise_gauge("server_longest_exposure_seconds",
                       "The longest time for which a replica has been out of sync with its peer.",

@@ -39,7 +39,8 @@ void RejoinAllowance::apply_grants(const pb::Grants& grants, Time expires_at) {
 }
 
 void RejoinAllowance::fill_report(pb::NodeReport& report) const {
-  report.set_standing_rejoin_rate(standing_rate_);
+  // A lowered rate is confirmed only once it covers the bytes that may be sent late.
+  report.set_standing_rejoin_rate(std::max(standing_rate_, reserved_rate_));
   report.set_is_rejoin_waiting(is_waiting());
 }
 

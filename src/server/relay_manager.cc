@@ -7,8 +7,9 @@ namespace {
 
 constexpr Duration kRelayCheckInterval = std::chrono::milliseconds(250);
 constexpr Duration kRelayRequestInterval = std::chrono::milliseconds(400);
-// The client's handshakes with both members cost about as much as a message of this size.
-constexpr std::size_t kRelaySetupSize = 2 * kKiB;
+// The client's full TLS handshakes with both members, and its opens, closes and their pings, cost
+// less than a message of this size. test_relay.py measures them.
+constexpr std::size_t kRelaySetupSize = 4 * kKiB;
 // Each client has one, and those of a client that has vanished end within 20 s.
 constexpr std::size_t kMaxStreamCountPerPair = 4;
 // A pair returns to a direct link that has worked for this long, and has then carried a probe.
@@ -29,6 +30,7 @@ RelayManager::RelayManager(Context context, Handlers handlers)
                   [this] {
                     if (get_needed_rate() > 0) handlers_.request_report();
                   },
+              .get_standing_rate = [this] { return context_.allowance.get_standing_rate(); },
               .set_reserved_rate =
                   std::bind_front(&RejoinAllowance::set_reserved_rate, &context_.allowance)}),
       port_(context_.runtime, pacer_, context_.create_cipher,
@@ -133,9 +135,10 @@ void RelayManager::update_replica(PairId id) {
     }
   }
   if (replica != nullptr && replica->get_direct_link() != nullptr) choose_channel(*replica, entry);
-  std::erase_if(entry.streams, [](const Stream& stream) {
+  const auto is_down = [](const Stream& stream) {
     return stream.link->get_state() == PeerChannel::State::kDown;
-  });
+  };
+  if (std::erase_if(entry.streams, is_down) > 0) entry.is_setup_paid = false;
   if (replica != nullptr && needs_relay(*replica)) {
     request_relay(*replica, entry);
   } else if (entry.streams.empty()) {
@@ -196,25 +199,26 @@ bool RelayManager::advance_return(Replica& replica, Entry& entry) {
   return false;
 }
 
-// Only the first request is charged: the later ones keep the client's attempt going.
+// A request pays in advance for what the client does about it: it opens a stream, or pings the
+// links of the one that it has. Until a stream opens, later requests only keep its attempt going.
 void RelayManager::request_relay(const Replica& replica, Entry& entry) {
-  const Time now = context_.runtime.get_time();
-  if (entry.next_request_at) {
-    if (now < *entry.next_request_at) return;
-    entry.next_request_at = now + kRelayRequestInterval;
-    pb::ServerMessage request;
-    request.set_volume_id(replica.get_id());
-    request.set_relay_request(true);
-    for (Connection* client : context_.clients.list_relay_clients(replica.get_id()))
-      client->send(request);
-    return;
-  }
+  if (context_.runtime.get_time() < entry.next_request_at) return;
+  if (entry.is_setup_paid && entry.streams.empty()) return send_request(replica.get_id(), entry);
   entry.next_request_at = Time::max();
   pacer_.request_turn(entry.scope.wrap([this, &entry, id = replica.get_id()](std::size_t) {
-    pacer_.charge_message(kRelaySetupSize);
-    entry.next_request_at = context_.runtime.get_time();
-    update_replica(id);
+    pacer_.charge_message(std::exchange(entry.is_setup_paid, true) ? 0 : kRelaySetupSize);
+    send_request(id, entry);
   }));
+}
+
+void RelayManager::send_request(PairId id, Entry& entry) {
+  entry.next_request_at = context_.runtime.get_time() + kRelayRequestInterval;
+  const Replica* replica = context_.replicas.find_replica(id);
+  if (replica == nullptr || !needs_relay(*replica)) return;
+  pb::ServerMessage request;
+  request.set_volume_id(id);
+  request.set_relay_request(true);
+  for (Connection* client : context_.clients.list_relay_clients(id)) client->send(request);
 }
 
 }  // namespace bulkhead

@@ -61,7 +61,8 @@ class RelayManager {
   // Exists while a pair has a stream, or its primary needs one.
   struct Entry {
     std::vector<Stream> streams;
-    std::optional<Time> next_request_at;
+    Time next_request_at = Time::min();
+    bool is_setup_paid = false;  // Of the next stream.
     // The steps of the return to the direct link.
     std::optional<Time> direct_up_since;
     std::optional<Time> probed_at;
@@ -80,6 +81,7 @@ class RelayManager {
   // Returns whether the pair may leave its working relay now.
   bool advance_return(Replica& replica, Entry& entry);
   void request_relay(const Replica& replica, Entry& entry);
+  void send_request(PairId id, Entry& entry);
 
   Context context_;
   Handlers handlers_;

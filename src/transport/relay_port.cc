@@ -1,5 +1,7 @@
 #include "transport/relay_port.h"
 
+#include "protocol/relay_timing.h"
+
 namespace bulkhead {
 namespace {
 
@@ -36,6 +38,7 @@ void RelayPort::handle_frame(ClientId client_id, Frame frame) {
   if (found != streams_.end() && found->second.stream_id == message.session_id()) {
     found->second.stream->handle_message(message.relay(), std::move(frame.payload));
   }
+  if (message.relay().has_close()) close_timers_.erase({client_id, message.session_id()});
 }
 
 void RelayPort::open_stream(StreamKey key, std::uint64_t stream_id, const pb::Relay& request) {
@@ -50,10 +53,7 @@ void RelayPort::open_stream(StreamKey key, std::uint64_t stream_id, const pb::Re
           .is_initiator = request.is_initiator(),
           .address = *std::move(address),
           .send_to_client = std::bind_front(&RelayPort::send_message, this, key, stream_id),
-          .on_ended = [this, key, stream_id] {
-            streams_.erase(key);
-            send_close(key, stream_id);
-          }});
+          .on_ended = std::bind_front(&RelayPort::end_stream, this, key, stream_id)});
   streams_[key] = {stream_id, stream.get()};
   handlers_.on_stream(key.second, request, std::move(stream));
 }
@@ -74,8 +74,19 @@ void RelayPort::send_close(StreamKey key, std::uint64_t stream_id) {
   send_message(key, stream_id, std::move(relay), {});
 }
 
+// Only a reset discards the pieces that wait in a stalled connection.
+void RelayPort::end_stream(StreamKey key, std::uint64_t stream_id, bool has_abandoned_pieces) {
+  streams_.erase(key);
+  send_close(key, stream_id);
+  if (!has_abandoned_pieces || !connections_.contains(key.first)) return;
+  close_timers_.try_emplace({key.first, stream_id}, runtime_)
+      .first->second.start(kRelayDeliveryTimeout, [this, key] { close_connection(key.first); });
+}
+
 void RelayPort::close_connection(ClientId client_id) {
   connections_.erase(client_id);
+  close_timers_.erase(close_timers_.lower_bound({client_id, 0}),
+                      close_timers_.lower_bound({client_id + 1, 0}));
   while (true) {
     const auto next = streams_.lower_bound({client_id, PairId()});
     if (next == streams_.end() || next->first.first != client_id) return;

@@ -9,8 +9,8 @@
 namespace bulkhead {
 
 // The clients' connections to a node's recovery port. Each carries at most one stream of a pair.
-// The streams must not outlive the port. Pongs and closes are not charged, like a direct link's
-// pings: any agent could otherwise put the node's rejoins into debt.
+// The streams must not outlive the port. Pongs and closes are paid for with the request for a
+// relay: if they were charged here, any agent could put the node's rejoins into debt.
 class RelayPort {
  public:
   struct Handlers {
@@ -44,6 +44,7 @@ class RelayPort {
   void open_stream(StreamKey key, std::uint64_t stream_id, const pb::Relay& request);
   void send_message(StreamKey key, std::uint64_t stream_id, pb::Relay relay, Buffer payload);
   void send_close(StreamKey key, std::uint64_t stream_id);
+  void end_stream(StreamKey key, std::uint64_t stream_id, bool has_abandoned_pieces);
   void close_connection(ClientId client_id);
 
   Runtime& runtime_;
@@ -53,6 +54,8 @@ class RelayPort {
   ClientId last_client_id_ = 0;
   std::map<ClientId, std::unique_ptr<Connection>> connections_;
   std::map<StreamKey, Entry> streams_;
+  // By client and stream id. Each resets the connection, unless the client answers the close.
+  std::map<std::pair<ClientId, std::uint64_t>, Timer> close_timers_;
 };
 
 }  // namespace bulkhead

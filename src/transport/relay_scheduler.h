@@ -19,6 +19,8 @@ class RelayScheduler {
   // end_piece(size), the message may yet cross either hop at any time.
   virtual void begin_piece(std::size_t size) = 0;
   virtual void end_piece(std::size_t size) = 0;
+  // Ends a piece of a stream that has ended, once its kRelayPieceLifetime is over.
+  virtual void abandon_piece(std::size_t size) = 0;
   // A stream with more unacknowledged bytes than this must not request a turn.
   [[nodiscard]] virtual std::uint64_t get_window_size() const = 0;
 

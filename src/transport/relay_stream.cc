@@ -9,6 +9,7 @@ namespace {
 
 // Short, because the sender reserves bandwidth for unacknowledged bytes.
 constexpr Duration kAcknowledgementDelay = std::chrono::milliseconds(10);
+constexpr std::uint64_t kMaxDelayedAcknowledgementSize = 32 * kKiB;
 
 }  // namespace
 
@@ -31,8 +32,9 @@ void RelayStream::end_stream() {
   scope_.cancel();
   input_timer_.stop();
   acknowledgement_timer_.stop();
-  acknowledge_pieces(sent_bytes_);
-  if (Callback on_ended = std::exchange(options_.on_ended, nullptr)) on_ended();
+  const std::deque<std::size_t> sizes = std::exchange(unacknowledged_piece_sizes_, {});
+  for (const std::size_t size : sizes) scheduler_.abandon_piece(size);
+  if (auto on_ended = std::exchange(options_.on_ended, nullptr)) on_ended(!sizes.empty());
 }
 
 void RelayStream::fail(const Status& status) {
@@ -79,6 +81,7 @@ void RelayStream::process_input() {
     if (!result.ok()) return fail(result.status());
     std::optional<DecodedFrame>& frame = *result;
     if (!frame) break;
+    framed_bytes_ = consumed_bytes_;
     const std::shared_ptr<ConnectionHandlers> handlers = handlers_;
     handlers->on_frame({frame->message.as_span(), std::move(frame->payload)});
     is_open = false;
@@ -119,9 +122,14 @@ Result<bool> RelayStream::decrypt_input(Buffer& input) {
   return size > 0;
 }
 
+// A piece that ends inside a frame may have filled the sender's window.
 void RelayStream::schedule_acknowledgement() {
-  if (consumed_bytes_ - reported_bytes_ >= kWindowSize / 4) return send_acknowledgement();
-  if (consumed_bytes_ > reported_bytes_ && !acknowledgement_timer_.is_pending()) {
+  if (consumed_bytes_ == reported_bytes_) return;
+  if (consumed_bytes_ > framed_bytes_ ||
+      consumed_bytes_ - reported_bytes_ >= kMaxDelayedAcknowledgementSize) {
+    return send_acknowledgement();
+  }
+  if (!acknowledgement_timer_.is_pending()) {
     acknowledgement_timer_.start(kAcknowledgementDelay, [this] { send_acknowledgement(); });
   }
 }
@@ -186,6 +194,7 @@ void RelayStream::send_piece(std::size_t max_size) {
   sent_bytes_ += piece.size();
   unacknowledged_piece_sizes_.push_back(piece.size());
   scheduler_.begin_piece(piece.size());
+  if (acknowledgement_timer_.is_pending()) send_acknowledgement();  // They share a packet.
   pb::Relay message;
   message.set_data(true);
   options_.send_to_client(std::move(message), std::move(piece));

@@ -27,7 +27,7 @@ class RelayStream final : public Connection {
     std::string address;  // See StreamCipher.
     absl::AnyInvocable<void(pb::Relay, Buffer)> send_to_client;
     // Runs once, when the stream fails or is destroyed.
-    Callback on_ended;
+    absl::AnyInvocable<void(bool has_abandoned_pieces)> on_ended;
   };
 
   RelayStream(Runtime& runtime, RelayScheduler& scheduler, const CipherFactory& create_cipher,
@@ -86,6 +86,7 @@ class RelayStream final : public Connection {
   std::uint64_t received_bytes_ = 0;
   std::uint64_t consumed_bytes_ = 0;
   std::uint64_t reported_bytes_ = 0;
+  std::uint64_t framed_bytes_ = 0;  // Up to the end of the last complete frame.
   std::deque<std::size_t> unacknowledged_piece_sizes_;
 
   Timer input_timer_;

@@ -3,9 +3,11 @@
 import http.client
 import socket
 import ssl
+from contextlib import nullcontext
 from pathlib import Path
 
 from harness.cluster import Cluster, Process
+from harness.namespace import enter_namespace
 from harness.waiting import wait_until
 
 AGENT_HOST_NAME = "agent.bulkhead.invalid"
@@ -21,8 +23,10 @@ def request_endpoint(
         context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
     connection = http.client.HTTPConnection(process.metrics_address or "")
     try:
+        with enter_namespace(process.namespace) if process.namespace else nullcontext():
+            plain_socket = socket.create_connection((connection.host, connection.port), timeout=30)
         connection.sock = context.wrap_socket(
-            socket.create_connection((connection.host, connection.port), timeout=30),
+            plain_socket,
             server_hostname=AGENT_HOST_NAME if process.role == "agent" else connection.host)
         connection.request("GET", path)
         response = connection.getresponse()

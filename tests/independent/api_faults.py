@@ -15,7 +15,7 @@ from independent.faults import (
     Episode, choose_flaps, interrupt_process, interrupt_roles, run_concurrently)
 from independent.record import Interval, Rejection
 from independent.testbed import MIB, ZONE, Testbed
-from scenarios.network import enter_namespace
+from harness.namespace import enter_namespace
 
 COLLECTION = f"/v1/zones/{ZONE}/volumes"
 CALL_SECONDS = 6

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from scenarios.network import enter_namespace
+from harness.namespace import enter_namespace
 
 COMMAND_TIMEOUT_SECONDS = 180
 API = "api-1"

@@ -8,6 +8,7 @@ import pytest
 
 from harness import (KIB, MIB, TenantLoad, connect_nbd, generate_data, poll_command, read_range,
                      wait_until, write_range)
+from harness.metrics import read_metrics
 from scenarios.network import Firewall
 from scenarios.operator_api import OperatorApi
 
@@ -87,3 +88,21 @@ def test_both_hops_stay_within_the_budget(start_cluster, injected_bugs):
     assert wire_bytes >= 2 * len(data)
     is_within_budget = wire_bytes <= budget_bytes_per_second * (time.monotonic() - start)
     assert is_within_budget == (not injected_bugs)
+
+
+def test_charges_cover_the_handshakes_and_the_close(start_cluster):
+    """The client has never talked to the mirror, so that handshake resumes no session."""
+    cluster = start_cluster(netns=True, metrics=True)
+    firewall = create_firewall(cluster)
+    cluster.create_volume("volume")
+    handle = connect_nbd(cluster.attach_volume("volume"))
+    servers = cluster.list_processes("server")
+    firewall.set_partitioned(servers)
+    write_range(handle, generate_data(4 * KIB))
+    firewall.set_partitioned([])
+    wait_for_relay(cluster, False)
+    wire_bytes = firewall.read_counters()[2]
+    charged_bytes = sum(value for server in servers
+                        for name, value in read_metrics(cluster, server.name).items()
+                        if name.startswith("server_relayed_bytes_total"))
+    assert 0 < wire_bytes <= charged_bytes

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/injected_bug.h"
+#include "protocol/relay_timing.h"
 #include "tests/unit/server/scripted_zone.h"
 
 namespace bulkhead {
@@ -291,6 +292,93 @@ TEST_F(RelayTest, PiecesThatAPausedClientForwardsLateStayWithinTheRate) {
   world.run_for(1s);
   EXPECT_LE(count_recovery_bytes() - initial_bytes, kStandingRate);
   EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, 10s));
+}
+
+// The parameter tells whether the test runs as its own control, with the bug that it names.
+class LatePieceTest : public RelayTest, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr std::uint64_t kStandingRate = kMiB;
+
+  // Leaves a write of the whole volume under way.
+  void start_long_write(const std::string& bug, std::uint64_t granted_rate) {
+    if (GetParam()) set_injected_bugs(bug);
+    servers[0].grants.set_standing_rejoin_rate(kStandingRate);
+    servers[0].grants.set_granted_rejoin_rate(granted_rate);
+    start_relay();
+    world.run_for(2s);
+    start_write(volume_, {0, kVolumeSize}, 'p');
+    world.run_for(20ms);
+  }
+
+  void stop_relays() {
+    for (Server& server : servers) server.grants.set_is_relay_stopped(true);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutBug, LatePieceTest, testing::Bool());
+
+TEST_P(LatePieceTest, FitsTheStandingRateAfterItsGrantHasEnded) {
+  start_long_write("relay_window_exceeds_standing_rate", 64 * kMiB);
+  get_client_process(0).pause();
+  world.run_for(200ms);
+  servers[0].grants.clear_granted_rejoin_rate();
+  world.run_for(1s);
+  const std::uint64_t initial_bytes = count_recovery_bytes();
+  get_client_process(0).resume();
+  world.run_for(1s);
+  EXPECT_EQ(count_recovery_bytes() - initial_bytes > kStandingRate, GetParam());
+}
+
+TEST_P(LatePieceTest, StaysReservedAfterItsStreamHasClosed) {
+  start_long_write("relay_forgets_closed_stream", 64 * kMiB);
+  get_client_process(0).pause();
+  world.run_for(200ms);
+  servers[0].grants.set_standing_rejoin_rate(0);
+  servers[0].grants.clear_granted_rejoin_rate();
+  stop_relays();
+  world.run_for(kRelayPieceLifetime);
+  EXPECT_FALSE(find_replica(0)->is_relayed());
+  EXPECT_EQ(servers[0].report.standing_rejoin_rate() < kStandingRate / 2, GetParam());
+  world.run_for(3s);
+  EXPECT_EQ(servers[0].report.standing_rejoin_rate(), 0);
+}
+
+TEST_P(LatePieceTest, IsNotForwardedAfterALongPause) {
+  start_long_write("relay_forwards_late", 0);
+  get_client_process(0).pause();
+  world.run_for(1s);
+  stop_relays();
+  world.run_for(1100ms);
+  const std::uint64_t initial_bytes = count_recovery_bytes();
+  get_client_process(0).resume();
+  world.run_for(1s);
+  EXPECT_EQ(count_recovery_bytes() - initial_bytes > 4 * kKiB, GetParam());
+}
+
+TEST_P(LatePieceTest, IsDiscardedFromTheLinksOfAnIsolatedClient) {
+  world.get_fabric().get_options().socket_buffer_size = 16 * kKiB;
+  start_long_write("relay_forwards_late", 64 * kMiB);
+  world.get_fabric().block_link("client-0", get_host(1));
+  world.run_for(10ms);
+  world.get_fabric().set_isolated("client-0", true);
+  world.run_for(10ms);
+  stop_relays();
+  world.run_for(kRelayPieceLifetime);
+  const std::uint64_t initial_bytes = count_recovery_bytes();
+  world.get_fabric().unblock_link("client-0", get_host(1));
+  world.get_fabric().set_isolated("client-0", false);
+  world.run_for(1s);
+  EXPECT_EQ(count_recovery_bytes() - initial_bytes > 4 * kKiB, GetParam());
+}
+
+TEST_F(RelayTest, PausedClientLeavesTheOthersAPartOfTheWindow) {
+  servers[0].grants.set_standing_rejoin_rate(kMiB);
+  servers[0].grants.set_granted_rejoin_rate(64 * kMiB);
+  start_relay();
+  start_write(volume_, {0, kVolumeSize}, 'p');
+  world.run_for(20ms);
+  get_client_process(0).pause();
+  EXPECT_TRUE(is_written_within(2s, open_client()));
 }
 
 TEST_F(RelayTest, IdleRelayAsksForNoGrant) {

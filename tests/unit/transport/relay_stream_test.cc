@@ -20,11 +20,13 @@ class UnlimitedScheduler final : public RelayScheduler {
   }
   void begin_piece(std::size_t size) override { charged_bytes += size; }
   void end_piece(std::size_t size) override { ended_bytes += size; }
+  void abandon_piece(std::size_t size) override { abandoned_bytes += size; }
   [[nodiscard]] std::uint64_t get_window_size() const override { return RelayStream::kWindowSize; }
 
   std::size_t piece_size = 10'000;
   std::size_t charged_bytes = 0;
   std::size_t ended_bytes = 0;
+  std::size_t abandoned_bytes = 0;
 
  private:
   Runtime& runtime_;
@@ -75,7 +77,7 @@ class StreamPair {
                                  [&end](pb::Relay message, Buffer payload) {
                                    end.output.emplace_back(std::move(message), std::move(payload));
                                  },
-                             .on_ended = [] {}});
+                             .on_ended = [](bool) {}});
     end.stream->set_handlers({.on_frame =
                                   [&end](const Frame& frame) {
                                     end.payloads.emplace_back(frame.payload.as_string_view());
@@ -170,7 +172,7 @@ TEST_F(RelayStreamTest, PausedReceiverHoldsTheSenderToOneWindow) {
   EXPECT_EQ(pair.acceptor.payloads.size(), 8);
 }
 
-TEST_F(RelayStreamTest, PieceEndsWhenItIsAcknowledgedOrItsStreamEnds) {
+TEST_F(RelayStreamTest, PieceEndsWhenItIsAcknowledgedAndIsAbandonedWithItsStream) {
   StreamPair pair(primary_, mirror_);
   pair.forward_messages();
   pair.world.run_for(20ms);
@@ -180,7 +182,9 @@ TEST_F(RelayStreamTest, PieceEndsWhenItIsAcknowledgedOrItsStreamEnds) {
   pair.world.run_for(1s);
   EXPECT_LT(pair.scheduler.ended_bytes, pair.scheduler.charged_bytes);
   pair.initiator.stream.reset();
-  EXPECT_EQ(pair.scheduler.ended_bytes, pair.scheduler.charged_bytes);
+  EXPECT_GT(pair.scheduler.abandoned_bytes, 0);
+  EXPECT_EQ(pair.scheduler.ended_bytes + pair.scheduler.abandoned_bytes,
+            pair.scheduler.charged_bytes);
 }
 
 TEST_F(RelayStreamTest, DataBeyondTheWindowClosesTheStream) {
