@@ -16,6 +16,13 @@ bool has_truncated_history(const Zone::RecordHistory& records) {
   return cutover_count > PairHistory::kMaxCutoverCount;
 }
 
+bool is_usable(const std::optional<MemberReport>& member) { return member && member->is_usable; }
+
+// An unusable member is replaced instead.
+bool awaits_repair(const std::optional<MemberReport>& member) {
+  return is_usable(member) && member->has_missing_blocks;
+}
+
 }  // namespace
 
 ZoneOperator::ZoneOperator(Workload& workload, DiskDamager& damager)
@@ -97,8 +104,11 @@ void ZoneOperator::discard_kept_copies() {
       }
       // The members are still being repaired from it.
       const DisposalFacts facts = replica.collect_disposal_facts(DisposalFacts::Cause::kRelease);
-      if (!accepts_data_loss_ && ((facts.primary && facts.primary->has_missing_blocks) ||
-                                  (facts.mirror && facts.mirror->has_missing_blocks))) {
+      if (!accepts_data_loss_ && (awaits_repair(facts.primary) || awaits_repair(facts.mirror))) {
+        // Only a pair can take a block that has a later write, and this server is no target.
+        if (!is_usable(facts.primary) || !is_usable(facts.mirror)) {
+          world_.schedule({}, [this] { add_capacity(); });
+        }
         continue;
       }
       spdlog::debug("DISCARD volume {} on {}", id, server->get_name());
@@ -157,6 +167,7 @@ void ZoneOperator::remove_lost_victim() {
 
 // Enough for both replicas of every volume.
 void ZoneOperator::add_capacity() {
+  if (std::exchange(has_added_capacity_, true) && !accepts_data_loss_) return;
   for (int count = 0; count < 2; ++count)
     zone_.add_server(std::max(32 * kMiB, zone_.get_options().server_capacity));
 }

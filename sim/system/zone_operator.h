@@ -46,6 +46,7 @@ class ZoneOperator {
   bool is_changing_mode_ = false;
   bool is_victim_lost_ = false;
   bool accepts_data_loss_ = false;
+  bool has_added_capacity_ = false;
 };
 
 }  // namespace bulkhead::sim
