@@ -10,11 +10,19 @@ namespace {
 using Cause = DisposalFacts::Cause;
 using Kind = DisposalFacts::Kind;
 
+// A proof may rest on a client's word, which says nothing of a successor that an old disk has
+// forgotten.
+bool has_proof(const DisposalFacts& facts, const PairHistory::Descent& descent) {
+  return descent.has_proof &&
+         descent.writer_number.value_or(UINT64_MAX) >= facts.logged_writer_number;
+}
+
 // Only the primary learns of a proof that follows the cutover.
 bool has_later_proof(const DisposalFacts& facts, const std::optional<MemberReport>& member) {
   if (!member || !member->is_usable) return false;
   const auto descent = member->position.history.find_descent(facts.position.history);
-  return descent && descent->cutover_count > 0 && descent->is_recorded && descent->has_proof;
+  return descent && descent->cutover_count > 0 && descent->is_recorded &&
+         has_proof(facts, *descent);
 }
 
 // Returns kDelete if the member holds every acknowledged write of the former member.
@@ -27,7 +35,7 @@ Disposal compare_writes(const DisposalFacts& facts, const ReplicaPosition& membe
   const Sequence shared_sequence =
       std::min(member.last_sequence, descent->shared_sequence.value_or(member.last_sequence));
   // A mirror's committed sequence trails the acknowledgements, and so does any after a crash.
-  const Sequence needed_sequence = descent->has_proof || facts.is_commit_exact ||
+  const Sequence needed_sequence = has_proof(facts, *descent) || facts.is_commit_exact ||
                                            has_later_proof(facts, facts.primary) ||
                                            has_later_proof(facts, facts.mirror)
                                        ? former.committed_sequence

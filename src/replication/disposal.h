@@ -32,6 +32,7 @@ struct DisposalFacts {
   bool is_partial = false;
   // It was completed for a cutover that did not commit, so it has no write of its own.
   bool is_unused_copy = false;
+  std::uint64_t logged_writer_number = 0;
   // It knows that no write after its committed sequence was acknowledged.
   bool is_commit_exact = false;
   // The config names it as the retained node.

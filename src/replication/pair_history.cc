@@ -16,7 +16,7 @@ bool is_same_cutover(const pb::Cutover& left, const pb::Cutover& right) {
 
 }  // namespace
 
-PairHistory::PairHistory(pb::CutoverList list, Epoch cutover_epoch) : list_(std::move(list)) {
+PairHistory::PairHistory(pb::CutoverList list, Epoch cutover_epoch) : PairHistory(std::move(list)) {
   if (get_cutover_epoch() == cutover_epoch) return;
   // One entry stands for all cutovers so far.
   list_.clear_cutovers();
@@ -39,8 +39,12 @@ void PairHistory::append_cutover(const pb::Cutover& cutover) {
   BULKHEAD_CHECK(cutover.epoch() >= get_cutover_epoch() && is_recorded(cutover),
                  "a cutover of epoch={} cannot follow one of epoch={}", cutover.epoch(),
                  get_cutover_epoch());
+  *list_.add_cutovers() = cutover;
+  truncate_list();
+}
+
+void PairHistory::truncate_list() {
   auto& cutovers = *list_.mutable_cutovers();
-  *cutovers.Add() = cutover;
   if (cutovers.size() <= kMaxCutoverCount) return;
   cutovers.DeleteSubrange(0, cutovers.size() - kMaxCutoverCount);
   list_.set_is_truncated(true);
@@ -102,7 +106,10 @@ std::optional<PairHistory::Descent> PairHistory::find_descent(const PairHistory&
     }
     const Sequence sequence(cutover.last_sequence());
     descent.shared_sequence = std::min(sequence, descent.shared_sequence.value_or(sequence));
-    if (index == *first_index) descent.has_proof = cutover.has_proof();
+    if (index == *first_index) {
+      descent.has_proof = cutover.has_proof();
+      descent.writer_number = cutover.writer_number();
+    }
     descent.has_proof_throughout &= cutover.has_proof();
   }
   return descent;

@@ -22,6 +22,7 @@ class PairHistory {
     int cutover_count = 0;
     // Whether the first of these cutovers, which ended the earlier history's pair, has proof.
     bool has_proof = true;
+    std::optional<std::uint64_t> writer_number;  // Of that cutover, if it is recorded.
     bool has_proof_throughout = true;
     // False if the descent is only presumed, because a program without histories made a cutover.
     bool is_recorded = true;
@@ -37,7 +38,7 @@ class PairHistory {
 
   // The history of a new volume.
   PairHistory() = default;
-  explicit PairHistory(pb::CutoverList list) : list_(std::move(list)) {}
+  explicit PairHistory(pb::CutoverList list) : list_(std::move(list)) { truncate_list(); }
   // Every program records `cutover_epoch`, the epoch of the last cutover, but not all keep `list`.
   PairHistory(pb::CutoverList list, Epoch cutover_epoch);
   // Descends from no other history.
@@ -57,6 +58,7 @@ class PairHistory {
   [[nodiscard]] std::optional<Descent> find_descent(const PairHistory& earlier) const;
 
  private:
+  void truncate_list();
   // The index of the first cutover that `earlier` lacks.
   [[nodiscard]] std::optional<int> find_first_later_index(const PairHistory& earlier) const;
 

@@ -30,17 +30,36 @@ std::optional<Sequence> find_disputed_sequence(const pb::SyncState& left,
 bool is_stale(const pb::SyncState& member, const pb::SyncState& witness) {
   if (const auto disputed = find_disputed_sequence(member, witness)) {
     // Only the write that the pair has kept can be committed, or be on a disk that was never away.
-    // Without such proof, a dispute is explained by the one disk that is known to be old.
-    const bool is_witness_outdated =
-        witness.is_suspect() && !member.is_suspect() && witness.committed_sequence() < *disputed;
-    return member.committed_sequence() < *disputed && !member.has_paired_since_start() &&
-           !is_witness_outdated;
+    if (member.committed_sequence() >= *disputed || member.has_paired_since_start()) return false;
+    if (witness.committed_sequence() >= *disputed || member.is_suspect()) return true;
+    // Otherwise the one disk that is known to be old explains the dispute. Staleness is final, so
+    // both give up only after the controller has checked both disks in vain.
+    if (witness.is_suspect()) return false;
+    return witness.has_paired_since_start() || (!member.is_unchecked() && !witness.is_unchecked());
   }
   // The sequence numbers of an old disk's uncommitted writes may have been reused since.
   const bool may_have_diverged = member.is_suspect() && !witness.is_suspect() &&
                                  !witness.is_unusable() &&
                                  member.last_sequence() > member.committed_sequence();
   return may_have_diverged || read_position(member).lacks_writes_of(read_position(witness));
+}
+
+// Every writer number that a client was offered is on both members. A higher one on `other` is then
+// a claim that never completed, and an old disk may bring it back after its reuse.
+bool has_authoritative_number(const pb::SyncState& member, const pb::SyncState& other) {
+  if (!member.announces_writers() || member.is_suspect() || member.is_unusable() ||
+      member.is_unverified()) {
+    return false;
+  }
+  const bool is_other_outdated = other.is_suspect() || other.is_unusable();
+  return member.has_paired_since_start() ? is_other_outdated || !other.has_paired_since_start()
+                                         : is_other_outdated && !member.is_unchecked();
+}
+
+std::uint64_t merge_writer_numbers(const pb::SyncState& left, const pb::SyncState& right) {
+  if (has_authoritative_number(left, right)) return left.writer_number();
+  if (has_authoritative_number(right, left)) return right.writer_number();
+  return std::max(left.writer_number(), right.writer_number());
 }
 
 }  // namespace
@@ -167,9 +186,18 @@ void PairManager::handle_member_report(Replica& replica, NodeId sender,
 // The peer's state may be old, so it can prove only that this replica has lost writes, not itself.
 // It is no older than this process, and no write has been acknowledged since without this replica.
 void PairManager::weigh_evidence(Replica& replica, const pb::SyncState& peer) {
-  replicas_.raise_writer_number(replica, peer.writer_number());
   replicas_.require_sequence(replica, Sequence(peer.required_sequence()));
-  if (replica.get_position().covers_peer(read_position(peer))) replicas_.verify_replica(replica);
+  const pb::SyncState local = describe_replica(replica);
+  const bool is_dispute_open =
+      find_disputed_sequence(local, peer) && (is_stale(local, peer) || !is_stale(peer, local));
+  if (local.is_unchecked() || is_dispute_open ||
+      !replica.get_position().covers_peer(read_position(peer))) {
+    return;
+  }
+  if (local.is_unverified() || !peer.is_unchecked()) {
+    replicas_.raise_writer_number(replica, merge_writer_numbers(local, peer));
+  }
+  replicas_.verify_replica(replica);
 }
 
 // Each channel keeps its requests in order. One that a channel has delayed past another channel's
@@ -256,8 +284,12 @@ bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& pee
       peer.has_write_origin()) {
     replicas_.adopt_write_origin(replica, peer.write_origin());
   }
-  return local.last_sequence() == peer.last_sequence() && !replica.lacks_required_writes() &&
-         replica.get_pair_state() == PairState::kSyncing;
+  if (local.last_sequence() != peer.last_sequence() || replica.lacks_required_writes() ||
+      replica.get_pair_state() != PairState::kSyncing) {
+    return false;
+  }
+  replicas_.set_writer_number(replica, merge_writer_numbers(local, peer));
+  return true;
 }
 
 // The next attempt waits for news or for the retry interval.

@@ -74,6 +74,7 @@ DisposalFacts Replica::collect_disposal_facts(DisposalFacts::Cause cause) const 
           .position = get_position(),
           .is_partial = record_.is_partial(),
           .is_unused_copy = record_.is_unused_copy(),
+          .logged_writer_number = record_.logged_writer_number(),
           .is_commit_exact = has_last_paired_as_primary_,
           .is_retained = get_config().retained_node_id() == node_id_,
           .primary = find_report(get_config().primary()),
@@ -336,7 +337,9 @@ bool Replica::update_write_origin() {
     record_.clear_write_origin();
     return had_origin;
   }
-  if (record_.write_origin().pairing_id() == pairing_.id) return false;
+  const bool is_new_writer = record_.logged_writer_number() != record_.writer_number();
+  record_.set_logged_writer_number(record_.writer_number());
+  if (record_.write_origin().pairing_id() == pairing_.id) return is_new_writer;
   record_.mutable_write_origin()->set_pairing_id(pairing_.id);
   record_.mutable_write_origin()->set_first_sequence(stored_.last_sequence + 1);
   return true;

@@ -196,10 +196,11 @@ class Replica {
   [[nodiscard]] std::uint64_t get_pairing_id() const { return pairing_.id; }
   [[nodiscard]] StreamProgress& get_progress() { return pairing_.progress; }
   [[nodiscard]] const StreamProgress& get_progress() const { return pairing_.progress; }
+  // Whether the controller has checked its disk and its config since it was loaded.
+  [[nodiscard]] bool is_checked() const { return witness_wait_ == WitnessWait::kAnswered; }
   [[nodiscard]] bool can_pair() const {
-    const bool is_witnessed =
-        witness_wait_ == WitnessWait::kAnswered ||
-        (witness_wait_ == WitnessWait::kTimedOut && get_integrity() <= Integrity::kPresumed);
+    const bool is_witnessed = is_checked() || (witness_wait_ == WitnessWait::kTimedOut &&
+                                               get_integrity() <= Integrity::kPresumed);
     return is_intact() && !is_sealed() && is_witnessed;
   }
   [[nodiscard]] bool has_paired_since_start() const { return has_paired_; }

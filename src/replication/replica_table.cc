@@ -8,6 +8,7 @@
 #include "protocol/volume_operation.h"
 #include "replication/copy_progress.h"
 #include "replication/error_markers.h"
+#include "replication/replica_record.h"
 
 namespace bulkhead {
 namespace {
@@ -101,31 +102,45 @@ bool ReplicaTable::is_trusted(const Replica& replica) const {
          (is_disk_verified_ || replica.has_paired_since_start());
 }
 
-void ReplicaTable::set_disk_verified(bool is_rolled_back) {
-  if (is_disk_verified_ && !is_rolled_back) return;
-  is_disk_verified_ = true;
-  end_witness_wait();
+void ReplicaTable::set_disk_verified(bool is_rolled_back,
+                                     const absl::flat_hash_set<PairId>& unconfirmed_ids) {
+  const bool was_verified = std::exchange(is_disk_verified_, true);
   was_rolled_back_ |= is_rolled_back;
   for (auto& [id, replica] : replicas_) {
-    notify_change(id);
-    if (!is_rolled_back) continue;
-    replica.mark_suspect();
-    save_record(replica);
-    unpair_replica(replica);
+    if (!was_verified) notify_change(id);
+    if (is_rolled_back) {
+      replica.mark_suspect();
+      save_record(replica);
+      unpair_replica(replica);
+    }
+    // The controller does not know an unconfirmed volume's config, and may have heard of a cutover
+    // that the replica has forgotten. Only a pair that has formed after the timeout goes on.
+    if (!unconfirmed_ids.contains(id)) {
+      set_witness_wait(replica, WitnessWait::kAnswered);
+    } else if (is_rolled_back || (!replica.is_checked() && !replica.has_paired_since_start())) {
+      set_witness_wait(replica, WitnessWait::kPending);
+    }
   }
 }
 
 void ReplicaTable::end_witness_wait() {
   for (auto& [id, replica] : replicas_) {
-    if (replica.witness_wait_ == WitnessWait::kAnswered) continue;
-    const bool could_pair = replica.can_pair();
-    replica.witness_wait_ = is_disk_verified_ ? WitnessWait::kAnswered : WitnessWait::kTimedOut;
-    if (!could_pair) unpair_replica(replica);
+    if (!replica.is_checked()) set_witness_wait(replica, WitnessWait::kTimedOut);
   }
+}
+
+void ReplicaTable::set_witness_wait(Replica& replica, WitnessWait wait) {
+  const bool could_pair = replica.can_pair();
+  if (std::exchange(replica.witness_wait_, wait) == wait) return;
+  if (could_pair && replica.can_pair()) return notify_change(replica.get_id());
+  unpair_replica(replica);
 }
 
 void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource source) {
   const PairId id(config.volume_id());
+  if (const Status status = check_config_size(config); !status.ok()) {
+    return spdlog::error("ignoring a config: {}", get_message(status));
+  }
   Replica* replica = find_replica(id);
   if (replica == nullptr) {
     if (source != ConfigSource::kController) return;
@@ -199,8 +214,10 @@ void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
   }
   // A primary sequences a write only once the one that many before it is committed. The receiver of
   // a catch-up may not have been told.
-  if (replica.get_stored().uncommitted_writes.size() >= kMaxUncommittedWriteCount) {
-    commit_writes(replica, replica.get_stored().last_sequence + 1 - kMaxUncommittedWriteCount);
+  const std::size_t write_limit = get_uncommitted_write_limit(
+      std::min(replica.get_stored().size, replica.get_config().size_bytes()));
+  if (replica.get_stored().uncommitted_writes.size() >= write_limit) {
+    commit_writes(replica, replica.get_stored().last_sequence + 1 - write_limit);
   }
   const bool had_bad_blocks = !replica.get_stored().bad_block_counts.empty();
   if (data.empty()) {
@@ -267,9 +284,15 @@ void ReplicaTable::set_writer(Replica& replica, std::uint64_t writer_id) {
 }
 
 void ReplicaTable::raise_writer_number(Replica& replica, std::uint64_t writer_number) {
+  set_writer_number(replica, std::max(writer_number, replica.record_.writer_number()));
+}
+
+void ReplicaTable::set_writer_number(Replica& replica, std::uint64_t writer_number) {
   BULKHEAD_CHECK(replica.is_member(), "pair {:016x}", replica.get_id());
-  if (writer_number <= replica.record_.writer_number()) return;
+  if (writer_number == replica.record_.writer_number()) return;
   replica.record_.set_writer_number(writer_number);
+  replica.record_.set_logged_writer_number(
+      std::min(writer_number, replica.record_.logged_writer_number()));
   save_record(replica);
 }
 
@@ -308,11 +331,20 @@ void ReplicaTable::require_sequence(Replica& replica, Sequence sequence) {
 // Until the controller has answered, the witness and this replica may both have missed a cutover.
 void ReplicaTable::verify_replica(Replica& replica) {
   const Integrity integrity = replica.get_integrity();
-  if (!is_disk_verified_ || !replica.is_member() ||
+  if (!is_disk_verified_ || !replica.is_checked() || !replica.is_member() ||
       (integrity != Integrity::kPresumed && integrity != Integrity::kUnverified)) {
     return;
   }
   if (replica.verify()) save_record(replica);
+}
+
+void ReplicaTable::dismiss_log_damage(Replica& replica) {
+  if (!is_disk_verified_ || !replica.is_checked() ||
+      replica.get_integrity() != Integrity::kUnverified) {
+    return;
+  }
+  replica.record_.clear_is_unverified();
+  save_record(replica);
 }
 
 // No write has been acknowledged since the replica stored a detach with all earlier writes.
@@ -389,6 +421,7 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
   const pb::VolumeConfig& config = begin.config();
   const PairId id(config.volume_id());
   const bool is_standby = begin.is_standby();
+  BULKHEAD_RETURN_IF_ERROR(check_config_size(config));
   apply_config(config, ConfigSource::kPeer);
   const Eviction eviction = is_standby ? Eviction::kCaches : Eviction::kStandbys;
   // A cutover that an unused copy has not heard of may have been its own. It was then a member, and
@@ -474,7 +507,7 @@ void ReplicaTable::raise_watermarks(Replica& replica, Watermarks::Span span) {
   progress_timer_.start(kProgressSaveDelay, [this] {
     for (const PairId id : std::exchange(unsaved_progress_ids_, {})) {
       if (const Replica* unsaved = find_replica(id)) {
-        store_.set_replica_metadata(id, unsaved->get_record().SerializeAsString());
+        store_.set_replica_metadata(id, encode_record(unsaved->get_record()));
       }
     }
   });
@@ -535,7 +568,7 @@ Result<Replica*> ReplicaTable::create_replica(const pb::ReplicaRecord& record, E
   const PairId id(record.config().volume_id());
   Status status;
   do {
-    status = store_.create_replica(id, record.config().size_bytes(), record.SerializeAsString());
+    status = store_.create_replica(id, record.config().size_bytes(), encode_record(record));
   } while (absl::IsResourceExhausted(status) && evict_one_candidate(eviction));
   BULKHEAD_RETURN_IF_ERROR(status);
   Replica& replica = index_replica(record);
@@ -664,7 +697,7 @@ void ReplicaTable::retry_allocations() {
 }
 
 void ReplicaTable::save_record(Replica& replica) {
-  store_.set_replica_metadata(replica.get_id(), replica.get_record().SerializeAsString());
+  store_.set_replica_metadata(replica.get_id(), encode_record(replica.get_record()));
   notify_change(replica.get_id());
   if (replica.get_durable_version() == replica.get_config().version()) return;
   store_.flush(replica.get_scope().wrap(

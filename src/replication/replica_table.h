@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <vector>
@@ -39,8 +40,8 @@ class ReplicaTable {
 
   // Whether the replica holds every acknowledged write, so that it may serve or be copied alone.
   [[nodiscard]] bool is_trusted(const Replica& replica) const;
-  // Records the controller's check of this disk.
-  void set_disk_verified(bool is_rolled_back);
+  // Records the controller's check of this disk, and of all configs but those of `unconfirmed_ids`.
+  void set_disk_verified(bool is_rolled_back, const absl::flat_hash_set<PairId>& unconfirmed_ids);
   // Call once a registration's configs are applied: later volumes are new, and lost nothing.
   // Returns whether a replica for which there is no space yet may have been lost in a rollback.
   bool settle_rollback() { return was_rolled_back_ &= !missing_replicas_.empty(); }
@@ -65,6 +66,8 @@ class ReplicaTable {
   void unpair_replica(Replica& replica);
   void set_writer(Replica& replica, std::uint64_t writer_id);
   void raise_writer_number(Replica& replica, std::uint64_t writer_number);
+  // May lower it, but only by numbers that no client was offered.
+  void set_writer_number(Replica& replica, std::uint64_t writer_number);
   void seal_replica(Replica& replica);
   // Call on a sealed source. See Cutover.has_copied_all_marks.
   void record_copied_marks(Replica& replica);
@@ -79,6 +82,8 @@ class ReplicaTable {
   void require_sequence(Replica& replica, Sequence sequence);
   // No acknowledged write follows its last one. Does not clear a suspicion.
   void verify_replica(Replica& replica);
+  // The dropped log batch held no acknowledged write. The disk may still be an old one.
+  void dismiss_log_damage(Replica& replica);
   // See PairHistory::prove_cutovers().
   void prove_cutovers(Replica& replica, const PairHistory::Witness& witness);
   void note_verifying_client(Replica& replica);
@@ -130,6 +135,7 @@ class ReplicaTable {
   Status resume_candidate(Replica& replica, const pb::BeginCopy& begin);
   void clear_sequence(PairId id);
   void verify_if_detached(PairId id);
+  void set_witness_wait(Replica& replica, WitnessWait wait);
 
   void schedule_allocations();
   void retry_allocations();

@@ -34,8 +34,10 @@ const std::shared_ptr<IoFlow>& Replicator::get_flow(Replica& replica) {
 }
 
 bool Replicator::can_submit_write(const Replica& replica) {
+  const std::uint64_t size =
+      std::min(replica.get_writable_size(), replica.get_config().size_bytes());
   return replica.is_paired() && replica.get_link()->get_state() == PeerLink::State::kUp &&
-         replica.get_stored().uncommitted_writes.size() < kMaxUncommittedWriteCount &&
+         replica.get_stored().uncommitted_writes.size() < get_uncommitted_write_limit(size) &&
          !replica.get_load().write_limit.is_blocked();
 }
 

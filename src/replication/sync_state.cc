@@ -12,6 +12,7 @@ pb::SyncState describe_replica(const Replica& replica) {
   state.set_announces_writers(true);
   state.set_writer_number(record.writer_number());
   state.set_can_pair(replica.can_pair());
+  state.set_is_unchecked(!replica.is_checked());
   state.set_is_suspect(record.is_suspect());
   state.set_is_unverified(record.is_unverified());
   // A promotion has given up the writes that only an earlier history knows.

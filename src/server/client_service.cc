@@ -73,7 +73,8 @@ Replica* ClientService::find_member(PairId id) {
   return replica != nullptr && replica->is_member() ? replica : nullptr;
 }
 
-ClientService::Access ClientService::check_access(const Replica& replica, const pb::Open& open) {
+ClientService::Access ClientService::compare_credentials(const Replica& replica,
+                                                         const pb::Open& open) {
   const pb::VolumeConfig& config = replica.get_config();
   if (open.attachment_number() > config.attachment_number()) return Access::kNotYetKnown;
   const bool is_current =
@@ -83,6 +84,14 @@ ClientService::Access ClientService::check_access(const Replica& replica, const 
   if (!is_current) return Access::kFenced;
   return WriterClaim::is_superseded(replica, open.writer_number()) ? Access::kSuperseded
                                                                    : Access::kGranted;
+}
+
+// A superseded client ends for good, and an old disk may have a number that was never offered.
+ClientService::Access ClientService::check_access(const Replica& replica,
+                                                  const pb::Open& open) const {
+  const Access access = compare_credentials(replica, open);
+  const bool is_doubtful = access == Access::kSuperseded && !context_.replicas.is_trusted(replica);
+  return is_doubtful ? Access::kNotYetKnown : access;
 }
 
 // A degraded primary without a lease can prove nothing, so its clients should look elsewhere.
@@ -109,7 +118,11 @@ void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
     context_.replicas.note_verifying_client(replica);
   } else if (open.epoch() == replica.get_epoch()) {
     record_last_writer(replica, open);
-    context_.replicas.verify_replica(replica);
+    // An old disk may have forgotten another client's writes together with that client's id, so a
+    // client that has only read speaks for the damaged batch alone.
+    const bool has_only_read = open.has_writer_number() && open.writer_number() == 0;
+    has_only_read ? context_.replicas.dismiss_log_damage(replica)
+                  : context_.replicas.verify_replica(replica);
   }
 }
 

@@ -30,7 +30,7 @@ class ClientService {
 
   // Whether `open` has the number and the secret of the current attachment.
   static bool has_access(const Replica& replica, const pb::Open& open) {
-    return check_access(replica, open) == Access::kGranted;
+    return compare_credentials(replica, open) == Access::kGranted;
   }
 
   // Since when the client has waited for the volume to have two replicas, if it does.
@@ -53,7 +53,8 @@ class ClientService {
   };
   enum class Access { kGranted, kNotYetKnown, kFenced, kSuperseded };
 
-  static Access check_access(const Replica& replica, const pb::Open& open);
+  static Access compare_credentials(const Replica& replica, const pb::Open& open);
+  [[nodiscard]] Access check_access(const Replica& replica, const pb::Open& open) const;
   [[nodiscard]] bool can_serve(const Replica& replica) const;
   [[nodiscard]] bool can_open(const Replica& replica, const pb::Open& open) const;
   Replica* find_member(PairId id);

@@ -148,7 +148,7 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
   if (registered.is_rolled_back()) {
     spdlog::warn("this disk is older than the controller has seen it; its replicas are suspect");
   }
-  replicas_.set_disk_verified(registered.is_rolled_back());
+  replicas_.set_disk_verified(registered.is_rolled_back(), lease_.excluded_volume_ids);
   for (const pb::VolumeConfig& config : registered.configs()) {
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kController);
   }

@@ -34,10 +34,12 @@ inline std::uint64_t compute_block_mask(std::uint64_t index, ByteRange range) {
 }
 
 // Callers keep each replica within these two limits. A manifest then always fits its slot.
-inline constexpr std::size_t kMaxUncommittedWriteCount = 1024;
-// The part that grows with the replica is for a list of its blocks.
+// A slot grows with the number of chunks, so a replica of one chunk has the smallest share.
+constexpr std::size_t get_uncommitted_write_limit(std::uint64_t replica_size) {
+  return replica_size <= kChunkSize ? 128 : 1024;
+}
 constexpr std::size_t get_replica_metadata_limit(std::uint64_t replica_size) {
-  return 3000 + std::min<std::uint64_t>(8 * (replica_size / kBlockSize), 4 * kKiB);
+  return replica_size <= kChunkSize ? 5200 : 7000;
 }
 
 struct UncommittedWrite {

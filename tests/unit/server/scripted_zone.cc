@@ -61,7 +61,11 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
     reply.mutable_registered()->set_incarnation(++last_number_);
     reply.mutable_registered()->set_feature_level(to_number(options_.feature_level));
     reply.mutable_registered()->set_is_rolled_back(std::exchange(server.is_rolled_back, false));
-    if (config.epoch() != 0) *reply.mutable_registered()->add_configs() = config;
+    if (server.is_volume_unconfirmed) {
+      reply.mutable_registered()->add_unconfirmed_volume_ids(kVolumeId);
+    } else if (config.epoch() != 0) {
+      *reply.mutable_registered()->add_configs() = config;
+    }
   } else if (message.has_heartbeat()) {
     server.has_announced_stop = message.heartbeat().is_stopped();
     // An empty reply keeps the connection.

@@ -33,7 +33,8 @@ class ScriptedZone {
     absl::AnyInvocable<void(const Status&)> on_failure = [](const Status& status) {
       BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
     };
-    bool is_rolled_back = false;  // The answer to its next registration.
+    bool is_rolled_back = false;         // The answer to its next registration.
+    bool is_volume_unconfirmed = false;  // In the answers to its registrations.
     pb::Grants grants;
     pb::NodeReport report;
   };

@@ -259,7 +259,7 @@ TEST(StoreLimitTest, CheckpointsTheLargestPossibleCatalog) {
     PairId replica_count;
     while (store->create_replica(replica_count + 1, size, metadata).ok()) {
       ++replica_count;
-      for (std::size_t count = 0; count < kMaxUncommittedWriteCount; ++count) {
+      for (std::size_t count = 0; count < get_uncommitted_write_limit(size); ++count) {
         store->write_zeros(replica_count, {0, size});
       }
     }
@@ -270,7 +270,7 @@ TEST(StoreLimitTest, CheckpointsTheLargestPossibleCatalog) {
     ASSERT_TRUE(store.flush());
     ASSERT_TRUE(store.restart().ok());
     const auto& writes = store->find_replica(replica_count)->uncommitted_writes;
-    ASSERT_EQ(writes.size(), kMaxUncommittedWriteCount);
+    ASSERT_EQ(writes.size(), get_uncommitted_write_limit(size));
     EXPECT_EQ(writes.back().range, (ByteRange{0, size}));
   }
 }

@@ -1,0 +1,26 @@
+#include "replication/replica_record.h"
+
+#include "common/check.h"
+#include "common/volume_id.h"
+#include "storage/store.h"
+
+namespace bulkhead {
+
+Status check_config_size(const pb::VolumeConfig& config) {
+  const std::size_t size = config.ByteSizeLong();
+  if (size <= kMaxConfigSize) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "the config of volume {} has {} bytes; a replica's record holds at most {}",
+                    format_volume_id(PairId(config.volume_id())), size, kMaxConfigSize);
+}
+
+std::string encode_record(const pb::ReplicaRecord& record) {
+  std::string bytes = record.SerializeAsString();
+  // An undersized replica may be smaller than its config says.
+  constexpr std::size_t kLimit = get_replica_metadata_limit(kBlockSize);
+  BULKHEAD_CHECK(bytes.size() <= kLimit, "pair {:016x}: the record has {} bytes; the limit is {}",
+                 record.config().volume_id(), bytes.size(), kLimit);
+  return bytes;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+#include "common/status.h"
+#include "protocol/node_state.pb.h"
+
+namespace bulkhead {
+
+// What the store's smallest limit on a replica's metadata leaves beside the rest of its record.
+// ReplicaRecordTest fails if either part can outgrow its share.
+inline constexpr std::size_t kMaxConfigSize = 3400;
+
+// Every config from another process must pass this before it enters a record.
+Status check_config_size(const pb::VolumeConfig& config);
+
+// Aborts if the record exceeds the store's limit, which could otherwise overflow the manifest.
+std::string encode_record(const pb::ReplicaRecord& record);
+
+}  // namespace bulkhead

@@ -1,0 +1,135 @@
+#include "replication/replica_record.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <memory>
+
+#include "common/names.h"
+#include "replication/pair_history.h"
+#include "replication/watermarks.h"
+
+namespace bulkhead {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+
+constexpr int kMaxLabelSize = 255;  // The controller's check_label().
+constexpr int kMaxSecretSize = 32;
+constexpr int kMaxAddressSize = sizeof("[]:65535") - 1 + 253;
+
+// The most bytes of a string, or elements of a list, that the program admits.
+int get_field_limit(const FieldDescriptor& field) {
+  static const std::map<std::string, int> kLimits = {
+      {"Attachment.agent_id", kMaxLabelSize},
+      {"Attachment.Peer.agent_id", kMaxLabelSize},
+      {"Attachment.Peer.host", kMaxLabelSize},
+      {"Attachment.Peer.secret", kMaxSecretSize},
+      {"CopyProgress.watermarks", Watermarks::kMaxSpanCount},
+      {"CutoverList.cutovers", PairHistory::kMaxCutoverCount},
+      {"ErrorMarkers.chunks", 0},
+      {"Member.address", kMaxAddressSize},
+      {"Member.recovery_address", kMaxAddressSize},
+      {"Member.server_name", 64},  // A certificate's common name.
+      {"PlacementRules.spread_group", kMaxNameSize},
+      {"VolumeConfig.attached_host", kMaxLabelSize},
+      {"VolumeConfig.attachment_secret", kMaxSecretSize},
+      {"VolumeConfig.name", kMaxNameSize},
+      {"VolumeConfig.operations", pb::VolumeOperation::descriptor()->oneof_decl(0)->field_count()},
+      {"VolumeConfig.tenant", kMaxLabelSize},
+      {"VolumeOperation.Fence.host", kMaxLabelSize},
+  };
+  const auto found = kLimits.find(field.full_name().substr(field.file()->package().size() + 1));
+  if (found != kLimits.end()) return found->second;
+  ADD_FAILURE() << field.full_name() << " is stored with each replica: bound its size where it is "
+                << "set, and add that bound to kLimits";
+  return 0;
+}
+
+void fill_message(Message& message, int list_index = -1);
+
+void fill_field(Message& message, const FieldDescriptor& field) {
+  const auto& reflection = *message.GetReflection();
+  if (field.is_repeated()) {
+    ASSERT_EQ(field.cpp_type(), FieldDescriptor::CPPTYPE_MESSAGE) << field.full_name();
+    for (int index = 0; index < get_field_limit(field); ++index) {
+      fill_message(*reflection.AddMessage(&message, &field), index);
+    }
+    return;
+  }
+  switch (field.cpp_type()) {
+    case FieldDescriptor::CPPTYPE_MESSAGE:
+      return fill_message(*reflection.MutableMessage(&message, &field));
+    case FieldDescriptor::CPPTYPE_STRING:
+      return reflection.SetString(&message, &field, std::string(get_field_limit(field), 'x'));
+    case FieldDescriptor::CPPTYPE_UINT64:
+      return reflection.SetUInt64(&message, &field, UINT64_MAX);
+    case FieldDescriptor::CPPTYPE_UINT32:
+      return reflection.SetUInt32(&message, &field, UINT32_MAX);
+    case FieldDescriptor::CPPTYPE_INT64:
+      return reflection.SetInt64(&message, &field, INT64_MIN);
+    case FieldDescriptor::CPPTYPE_INT32:
+      return reflection.SetInt32(&message, &field, INT32_MIN);
+    case FieldDescriptor::CPPTYPE_ENUM:
+      return reflection.SetEnumValue(&message, &field, INT32_MIN);
+    case FieldDescriptor::CPPTYPE_BOOL:
+      return reflection.SetBool(&message, &field, true);
+    case FieldDescriptor::CPPTYPE_DOUBLE:
+      return reflection.SetDouble(&message, &field, 1);
+    case FieldDescriptor::CPPTYPE_FLOAT:
+      return reflection.SetFloat(&message, &field, 1);
+  }
+}
+
+// A list has at most one element for each case of a oneof. Elsewhere the largest case counts.
+void fill_message(Message& message, int list_index) {
+  const auto& descriptor = *message.GetDescriptor();
+  for (int index = 0; index < descriptor.field_count(); ++index) {
+    const FieldDescriptor& field = *descriptor.field(index);
+    if (field.real_containing_oneof() == nullptr) {
+      fill_field(message, field);
+    } else if (list_index < 0 || field.index_in_oneof() == list_index) {
+      const std::unique_ptr<Message> variant(message.New());
+      variant->CopyFrom(message);
+      fill_field(*variant, field);
+      if (variant->ByteSizeLong() > message.ByteSizeLong()) message.CopyFrom(*variant);
+    }
+  }
+}
+
+TEST(ReplicaRecordTest, LargestConfigIsAdmitted) {
+  pb::VolumeConfig config;
+  fill_message(config);
+  RecordProperty("config_size", static_cast<int>(config.ByteSizeLong()));
+  EXPECT_EQ(check_config_size(config), Status());
+}
+
+TEST(ReplicaRecordTest, LargestRecordFitsTheSmallestReplica) {
+  pb::ReplicaRecord record;
+  fill_message(record);
+  record.clear_markers();  // Moved into the store before the record is first saved.
+  pb::VolumeConfig& config = *record.mutable_config();
+  while (check_config_size(config).ok()) config.mutable_name()->push_back('x');
+  RecordProperty("record_size", static_cast<int>(record.ByteSizeLong()));
+  ASSERT_LE(record.ByteSizeLong(), get_replica_metadata_limit(kBlockSize));
+  EXPECT_EQ(encode_record(record), record.SerializeAsString());
+}
+
+TEST(ReplicaRecordTest, OversizedRecordAborts) {
+  pb::ReplicaRecord record;
+  record.mutable_config()->set_name(std::string(get_replica_metadata_limit(kBlockSize), 'x'));
+  EXPECT_DEATH(encode_record(record), "");
+}
+
+TEST(ReplicaRecordTest, PeersHistoryIsTruncated) {
+  pb::CutoverList list;
+  for (int epoch = 1; epoch <= 100; ++epoch) list.add_cutovers()->set_epoch(epoch);
+  const PairHistory history(list);
+  EXPECT_EQ(history.get_list().cutovers_size(), PairHistory::kMaxCutoverCount);
+  EXPECT_EQ(history.get_cutover_epoch(), 100);
+  EXPECT_TRUE(history.get_list().is_truncated());
+}
+
+}  // namespace
+}  // namespace bulkhead
