@@ -13,7 +13,8 @@ constexpr std::size_t kMaxRequestSize = 4 * kKiB;
 
 bool needs_operator(const pb::ControllerRequest& request) {
   return request.has_list_nodes() || request.has_remove_server() ||
-         request.has_list_kept_copies() || request.has_promote_copy() || request.has_discard_copy();
+         request.has_list_kept_copies() || request.has_promote_copy() ||
+         request.has_discard_copy() || request.has_set_default_layout();
 }
 
 Status check_request(const pb::ControllerRequest& request, std::size_t size, Role role) {

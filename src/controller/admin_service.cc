@@ -2,11 +2,12 @@
 
 #include "common/units.h"
 #include "controller/completion_counter.h"
+#include "controller/etcd_keys.h"
 #include "controller/kept_copies.h"
 #include "controller/rebuild_rules.h"
+#include "controller/segment_rules.h"
 #include "controller/volume_rules.h"
 #include "controller/zone_views.h"
-#include "protocol/timing.h"
 #include "protocol/volume_operation.h"
 
 namespace bulkhead {
@@ -21,6 +22,12 @@ Duration get_wait_timeout(const AdminCall& call) {
   return from_seconds(std::max(0.0, to_seconds(call.get_remaining_time()) * kRemainingTimeShare));
 }
 
+Status require_second_feature_level(const ZoneState& zone) {
+  if (zone.feature_level >= FeatureLevel::kLevel2) return {};
+  return absl::FailedPreconditionError(
+      "segments, standby modes and spread groups need feature level 2: finish the zone's upgrade");
+}
+
 }  // namespace
 
 AdminService::AdminService(Runtime& runtime, Network& network, LeaderOptions placement,
@@ -31,8 +38,9 @@ AdminService::AdminService(Runtime& runtime, Network& network, LeaderOptions pla
       zone_(zone),
       nodes_(nodes),
       configs_(configs),
+      space_(runtime, network, std::move(placement), zone),
       operations_(runtime, zone, nodes, configs),
-      placement_(runtime, network, std::move(placement)) {}
+      segments_(runtime, zone, configs, operations_) {}
 
 void AdminService::handle_call(const AdminCallPointer& call) {
   const Request& request = call->get_request();
@@ -53,6 +61,8 @@ void AdminService::handle_call(const AdminCallPointer& call) {
       return locate_volume(call);
     case Request::kRemoveServer:
       return remove_server(call);
+    case Request::kSetDefaultLayout:
+      return set_default_layout(call);
     case Request::kSyncRevocations:
       return synchronize_revocations(call);
     case Request::kGetVolume: {
@@ -80,8 +90,12 @@ void AdminService::handle_call(const AdminCallPointer& call) {
 void AdminService::create_volume(const AdminCallPointer& call) {
   if (call->is_abandoned()) return;
   const Request& request = call->get_request();
-  Result<pb::VolumeRecord> record = plan_create(request);
+  Result<pb::VolumeRecord> record = plan_create(request, zone_.default_layout);
   if (!record.ok()) return call->send_reply(record.status());
+  if (record->has_layout() || record->has_placement_rules()) {
+    if (Status status = require_second_feature_level(zone_); !status.ok())
+      return call->send_reply(status);
+  }
 
   const VolumeName name{record->tenant(), record->name()};
   if (const auto pending = creates_.find(name); pending != creates_.end()) {
@@ -95,63 +109,60 @@ void AdminService::create_volume(const AdminCallPointer& call) {
   if (existing != nullptr) {
     const Status status = check_repeated_create(*existing, request);
     if (!status.ok()) return reply_after_confirmation(call, status);
+    if (!existing->is_unconfirmed() && !is_propagated(zone_.volumes, *existing)) {
+      return segments_.run_when_propagated(get_owner_id(*existing),
+                                           [this, call] { create_volume(call); });
+    }
     return reply_after_confirmation(call, make_volume_reply(request, *existing));
   }
   // A late server may hold a volume of this name, which a blank one would hide.
   if (zone_.may_lack_volumes()) return call->send_reply(make_unconfirmed_error(zone_));
-  const Reservation reservation{1, record->size_bytes()};
+  const Reservation reservation{1, get_charged_size(*record, get_volume_size(*record))};
   Status quota_status = check_quota(request.quota(), request.tenant(), reservation);
   quota_status.Update(configs_.get_tombstones().check_quota(request.quota(), request.tenant()));
   if (!quota_status.ok()) return reply_after_confirmation(call, quota_status);
   add_reservation(request.tenant(), reservation);
   creates_.try_emplace(name);
-  record->set_volume_id(draw_volume_id());
+  record->set_volume_id(draw_volume_id(record->has_layout()));
+  if (record->has_layout())
+    record->mutable_placement_rules()->set_segmented_volume_id(record->volume_id());
   record->set_created_unix_seconds(std::chrono::system_clock::to_time_t(runtime_.get_wall_time()));
-  place_volume(call, *std::move(record));
+  place_volume(call, *record, reservation);
 }
 
-void AdminService::place_volume(const AdminCallPointer& call, pb::VolumeRecord record) {
-  pb::PlacementRequest request;
-  request.mutable_place_volume()->set_volume_id(record.volume_id());
-  request.mutable_place_volume()->set_size_bytes(record.size_bytes());
-  auto on_placed = [this, call,
-                    record = std::move(record)](Result<pb::PlacementReply> reply) mutable {
+void AdminService::place_volume(const AdminCallPointer& call, const pb::VolumeRecord& record,
+                                Reservation reservation) {
+  auto on_placed = [this, call, record = record,
+                    reservation](Result<SpacePlanner::Plan> plan) mutable {
     if (call->get_remaining_time() <= Duration::zero()) {
-      reply = absl::DeadlineExceededError("the request expired during its placement");
+      plan = absl::DeadlineExceededError("the request expired during its placement");
     }
-    if (reply.ok()) {
-      record.set_primary_node_id(reply->placed().primary_node_id());
-      record.set_mirror_node_id(reply->placed().mirror_node_id());
-      if (record.primary_node_id() == record.mirror_node_id() ||
-          !zone_.nodes.is_in_service(NodeId(record.primary_node_id())) ||
-          !zone_.nodes.is_in_service(NodeId(record.mirror_node_id()))) {
-        reply = absl::UnavailableError("placement chose a server that is out of service: retry");
-      }
-    }
-    const auto space = reply.ok() ? space_.reserve(record, 0) : reply.status();
-    if (!space.ok()) {
-      call->send_reply(space.status());
-      return finish_create(*call);
+    Result<Callback> release_space = plan.ok() ? space_.apply_plan(*plan, record) : plan.status();
+    if (!release_space.ok()) {
+      call->send_reply(release_space.status());
+      return finish_create(*call, reservation);
     }
     const VolumeId id(record.volume_id());
-    configs_.commit_record(std::move(record), Priority::kBulk, [this, call, id, space] {
-      space_.release(*space);
-      call->send_reply(make_volume_reply(call->get_request(), *zone_.volumes.find(id)));
-      finish_create(*call);
-    });
+    commit_volume(
+        std::move(record), Priority::kBulk,
+        [this, call, id, reservation, release_space = *std::move(release_space)]() mutable {
+          release_space();
+          call->send_reply(make_volume_reply(call->get_request(), *zone_.volumes.find(id)));
+          finish_create(*call, reservation);
+        });
   };
-  call_placement(*call, std::move(request), std::move(on_placed));
+  space_.request_plan(record, get_wait_timeout(*call), std::move(on_placed));
 }
 
-void AdminService::finish_create(const AdminCall& call) {
+void AdminService::finish_create(const AdminCall& call, Reservation reservation) {
   const Request& request = call.get_request();
-  remove_reservation(request.tenant(), {1, request.create_volume().size_bytes()});
+  remove_reservation(request.tenant(), reservation);
   const auto pending = creates_.extract({request.tenant(), request.create_volume().name()});
   for (const AdminCallPointer& waiter : pending.mapped()) handle_call(waiter);
 }
 
-// `reserved` is the record for whose members placement has reserved the call's growth.
-void AdminService::change_volume(const AdminCallPointer& call, const pb::VolumeRecord* reserved) {
+// `plan` is what placement has reserved for the call's growth.
+void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanner::Plan& plan) {
   if (call->is_abandoned()) return;
   const Request& request = call->get_request();
   // A create whose caller has timed out must not take effect after a later delete has found
@@ -163,17 +174,22 @@ void AdminService::change_volume(const AdminCallPointer& call, const pb::VolumeR
   const auto found = find_volume(request);
   if (!found.ok()) return reply_after_confirmation(call, found.status());
   const pb::VolumeRecord& current = **found;
-  if (current.is_unconfirmed()) return call->send_reply(make_unconfirmed_error(zone_, current));
+  if (const pb::VolumeRecord* pair = find_unconfirmed_pair(zone_.volumes, current)) {
+    return call->send_reply(make_unconfirmed_error(zone_, *pair));
+  }
   const VolumeId id(current.volume_id());
   if (configs_.is_changing(id)) {
     return configs_.run_when_idle(id, [this, call] { change_volume(call); });
+  }
+  if (!is_propagated(zone_.volumes, current)) {
+    return segments_.run_when_propagated(id, [this, call] { change_volume(call); });
   }
 
   auto planned = plan_change(current, request, request.has_attach_volume() ? draw_secret() : "");
   if (!planned.ok()) return reply_after_confirmation(call, planned.status());
   if (!planned->has_value()) return complete_change(call, id, false);
   if (request.has_attach_volume() &&
-      find_operation(current, pb::VolumeOperation::kFence) != nullptr) {
+      has_pending_operation(zone_.volumes, current, pb::VolumeOperation::kFence)) {
     return wait_for_operation(call, id, pb::VolumeOperation::kFence,
                               [this, call] { change_volume(call); });
   }
@@ -182,47 +198,46 @@ void AdminService::change_volume(const AdminCallPointer& call, const pb::VolumeR
       return reply_after_confirmation(call, status);
     }
   }
-  const std::uint64_t reserved_size = get_reserved_size(current);
-  const Reservation growth{0,
-                           std::max(get_reserved_size(**planned), reserved_size) - reserved_size};
+  Reservation growth;
+  for (const SpacePlanner::Growth& pair : space_.list_growth(**planned)) {
+    // A late server may hold a segment that a blank one would hide.
+    if (pair.previous_size_bytes == 0 && zone_.may_lack_volumes()) {
+      return call->send_reply(make_unconfirmed_error(zone_));
+    }
+    growth.size_bytes += get_charged_size(current, pair.size_bytes - pair.previous_size_bytes);
+  }
   if (growth.size_bytes > 0) {
     // An operator's quota is not the owner's.
     const pb::Quota quota = request.tenant() == current.tenant() ? request.quota() : pb::Quota();
     if (Status status = check_quota(quota, current.tenant(), growth); !status.ok()) {
       return reply_after_confirmation(call, status);
     }
-    if (reserved == nullptr || reserved->volume_id() != id ||
-        get_reserved_size(*reserved) > reserved_size ||
-        !is_member(current, NodeId(reserved->primary_node_id())) ||
-        !is_member(current, NodeId(reserved->mirror_node_id()))) {
-      return reserve_growth(call, current, growth.size_bytes);
-    }
   }
-  const auto space = space_.reserve(**planned, reserved_size);
-  if (!space.ok()) return reply_after_confirmation(call, space.status());
+  if (!space_.is_sufficient(plan, **planned)) {
+    return space_.request_plan(**planned, get_wait_timeout(*call),
+                               [this, call](const Result<SpacePlanner::Plan>& new_plan) {
+                                 new_plan.ok() ? change_volume(call, *new_plan)
+                                               : call->send_reply(new_plan.status());
+                               });
+  }
+  Result<Callback> release_space = space_.apply_plan(plan, **planned);
+  if (!release_space.ok()) return reply_after_confirmation(call, release_space.status());
   add_reservation(current.tenant(), growth);
-  configs_.commit_record(**std::move(planned), Priority::kRequest, [this, call, id, growth, space] {
-    space_.release(*space);
-    remove_reservation(zone_.volumes.find(id)->tenant(), growth);
-    operations_.reconcile_volume(id);
-    complete_change(call, id, true);
-  });
+  commit_volume(**std::move(planned), Priority::kRequest,
+                [this, call, id, growth, release_space = *std::move(release_space)]() mutable {
+                  release_space();
+                  remove_reservation(zone_.volumes.find(id)->tenant(), growth);
+                  operations_.reconcile_volume(id);
+                  complete_change(call, id, true);
+                });
 }
 
-// The volume is not held meanwhile, so a slow placement service cannot delay its failover.
-void AdminService::reserve_growth(const AdminCallPointer& call, const pb::VolumeRecord& current,
-                                  std::uint64_t added_bytes) {
-  pb::PlacementRequest request;
-  pb::ReserveGrowth& growth = *request.mutable_reserve_growth();
-  growth.set_volume_id(current.volume_id());
-  growth.set_added_bytes(added_bytes);
-  growth.set_size_bytes(get_reserved_size(current) + added_bytes);
-  growth.set_primary_node_id(current.primary_node_id());
-  growth.set_mirror_node_id(current.mirror_node_id());
-  call_placement(*call, std::move(request),
-                 [this, call, current](const Result<pb::PlacementReply>& reply) {
-                   reply.ok() ? change_volume(call, &current) : call->send_reply(reply.status());
-                 });
+void AdminService::commit_volume(pb::VolumeRecord record, Priority priority, Callback on_done) {
+  const VolumeId id(record.volume_id());
+  configs_.commit_record(std::move(record), priority,
+                         [this, id, on_done = std::move(on_done)]() mutable {
+                           segments_.run_when_propagated(id, std::move(on_done));
+                         });
 }
 
 // A repeated request waits for the operation too: the first may not have finished.
@@ -231,11 +246,11 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
     const Request& request = call->get_request();
     const pb::VolumeRecord& record = *zone_.volumes.find(id);
     Result<pb::ControllerReply> reply = make_volume_reply(request, record);
-    if (record.size_bytes() < request.update_volume().size_bytes()) {
+    if (get_volume_size(record) < request.update_volume().size_bytes()) {
       reply = make_error(StatusCode::kAborted,
                          "the resize was rolled back, cancelled or replaced, and volume {} has {}: "
                          "repeat it with a new idempotency key",
-                         record.name(), format_size(record.size_bytes()));
+                         record.name(), format_size(get_volume_size(record)));
     }
     has_committed ? call->send_reply(std::move(reply))
                   : reply_after_confirmation(call, std::move(reply));
@@ -245,16 +260,19 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
     wait_for_operation(call, id, pb::VolumeOperation::kFence, std::move(send));
   } else if (request.has_promote_copy()) {
     wait_for_operation(call, id, pb::VolumeOperation::kPromotion, std::move(send));
-  } else if (request.update_volume().size_bytes() > zone_.volumes.find(id)->size_bytes()) {
+  } else if (request.update_volume().size_bytes() > get_volume_size(*zone_.volumes.find(id))) {
     wait_for_operation(call, id, pb::VolumeOperation::kResize, std::move(send));
   } else if (request.has_delete_volume()) {
-    deleted_at_ = runtime_.get_time();
+    space_.record_deletion();
     // The deletion then outlives a loss of etcd. A volume on lost servers can still be deleted.
-    const pb::VolumeRecord& record = *zone_.volumes.find(id);
     CompletionCounter members(std::move(send));
-    for (const std::uint64_t node_id : {record.primary_node_id(), record.mirror_node_id()}) {
-      nodes_.get_channel(NodeId(node_id))
-          .fence(id, [count_down = members.add_callback()](bool) mutable { count_down(); });
+    for (const pb::VolumeRecord* pair : list_pairs(zone_.volumes, *zone_.volumes.find(id))) {
+      for (const std::uint64_t node_id : {pair->primary_node_id(), pair->mirror_node_id()}) {
+        if (node_id == 0) continue;  // See ZoneRebuilder::link_segment().
+        nodes_.get_channel(NodeId(node_id))
+            .fence(VolumeId(pair->volume_id()),
+                   [count_down = members.add_callback()](bool) mutable { count_down(); });
+      }
     }
     members.finish();
   } else {
@@ -264,11 +282,10 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
 
 void AdminService::wait_for_operation(const AdminCallPointer& call, VolumeId id,
                                       OperationReconciler::Kind kind, Callback on_done) {
-  operations_.wait_for_operation(
-      id, kind, get_wait_timeout(*call),
-      [call, on_done = std::move(on_done)](const Status& status) mutable {
-        status.ok() ? on_done() : call->send_reply(status);
-      });
+  segments_.wait_for_operation(id, kind, get_wait_timeout(*call),
+                               [call, on_done = std::move(on_done)](const Status& status) mutable {
+                                 status.ok() ? on_done() : call->send_reply(status);
+                               });
 }
 
 void AdminService::locate_volume(const AdminCallPointer& call) {
@@ -279,6 +296,10 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
   }
   if (record == nullptr && zone_.may_lack_volumes()) {
     return call->send_reply(make_unconfirmed_error(zone_));
+  }
+  const VolumeId owner_id = get_segmented_volume_id(request.volume().volume_id());
+  if (record == nullptr && zone_.volumes.count_segment_records(owner_id) > 0) {
+    return call->send_reply(absl::UnavailableError("etcd has no record of this segment"));
   }
   if (record != nullptr && is_current_attachment(*record, request.locate_volume())) {
     zone_.stalls.apply_report(*record, request.locate_volume(),
@@ -303,13 +324,14 @@ void AdminService::handle_kept_copy_call(const AdminCallPointer& call) {
   if (!record.ok() && (request.volume().volume_id() == 0 || !absl::IsNotFound(record.status()))) {
     return reply_after_confirmation(call, record.status());
   }
-  const VolumeId id(record.ok() ? (*record)->volume_id() : request.volume().volume_id());
+  const VolumeId id((record.ok() ? (*record)->volume_id() : request.volume().volume_id()) +
+                    request.discard_copy().segment_index());
   if (request.has_list_kept_copies()) {
     pb::ControllerReply reply;
     add_kept_copies(zone_, id, *reply.mutable_volume());
     return reply_after_confirmation(call, std::move(reply));
   }
-  const auto node_id = plan_discard(zone_, id, record.value_or(nullptr), request.discard_copy());
+  const auto node_id = plan_discard(zone_, id, zone_.volumes.find(id), request.discard_copy());
   if (!node_id.ok()) return reply_after_confirmation(call, node_id.status());
   nodes_.get_channel(*node_id).push_discard(id);
   nodes_.get_channel(*node_id).fence(id, [this, call, id, node_id = *node_id](bool) {
@@ -358,6 +380,22 @@ void AdminService::remove_server(const AdminCallPointer& call) {
   counter.finish();
 }
 
+void AdminService::set_default_layout(const AdminCallPointer& call) {
+  const pb::DefaultLayout& layout = call->get_request().set_default_layout();
+  Status status = check_default_layout(layout);
+  status.Update(require_second_feature_level(zone_));
+  if (status.ok() && std::exchange(is_storing_default_layout_, true)) {
+    status = absl::UnavailableError("another change of the default layout is under way: retry");
+  }
+  if (!status.ok()) return call->send_reply(status);
+  zone_.writer.write(Priority::kRequest, {kDefaultLayoutKey, layout.SerializeAsString()},
+                     [this, call, &layout] {
+                       is_storing_default_layout_ = false;
+                       zone_.default_layout = layout;
+                       call->send_reply(pb::ControllerReply());
+                     });
+}
+
 void AdminService::synchronize_revocations(const AdminCallPointer& call) {
   zone_.revocations.synchronize(call->get_request().sync_revocations(),
                                 [this, call](Result<pb::RevocationList> list) {
@@ -375,6 +413,11 @@ Result<const pb::VolumeRecord*> AdminService::find_volume(const Request& request
   const pb::VolumeRecord* record = nullptr;
   if (reference.volume_id() != 0) {
     record = zone_.volumes.find(VolumeId(reference.volume_id()));
+    // Logs and the recovery queue name segments, so their ids lead to the volume, but change
+    // nothing.
+    if (record != nullptr && get_segment_index(*record) != 0) {
+      record = request.has_get_volume() ? zone_.volumes.find(get_owner_id(*record)) : nullptr;
+    }
   } else {
     record = zone_.volumes.find_by_fingerprint(fingerprint);
     if (record == nullptr || record->tenant() != request.tenant() ||
@@ -433,25 +476,12 @@ void AdminService::remove_reservation(const std::string& tenant, Reservation res
   if (total.size_bytes == 0) reservations_.erase(tenant);
 }
 
-void AdminService::call_placement(const AdminCall& call, pb::PlacementRequest request,
-                                  absl::AnyInvocable<void(Result<pb::PlacementReply>)> completion) {
-  request.set_is_space_settled(runtime_.get_time() - deleted_at_ > 3 * kReportInterval);
-  placement_.call(std::move(request), get_wait_timeout(call),
-                  [completion = std::move(completion)](Result<pb::PlacementReply> reply) mutable {
-                    if (absl::IsDeadlineExceeded(reply.status())) {
-                      reply = make_error(StatusCode::kUnavailable,
-                                         "the zone's placement service is unavailable: {}",
-                                         get_message(reply.status()));
-                    }
-                    completion(std::move(reply));
-                  });
-}
-
 pb::ControllerReply AdminService::make_volume_reply(const Request& request,
                                                     const pb::VolumeRecord& record) const {
   pb::ControllerReply reply;
-  *reply.mutable_volume() =
-      describe_volume(zone_, record, request.has_attach_volume() || request.has_locate_volume());
+  *reply.mutable_volume() = request.has_locate_volume()
+                                ? describe_pair(zone_, record, /*includes_secret=*/true)
+                                : describe_volume(zone_, record, request.has_attach_volume());
   return reply;
 }
 
@@ -464,10 +494,14 @@ void AdminService::reply_after_confirmation(const AdminCallPointer& call,
 }
 
 // Random, because a counter would go back with an etcd restore.
-VolumeId AdminService::draw_volume_id() {
+VolumeId AdminService::draw_volume_id(bool is_segmented) {
+  const auto is_unused = [this](VolumeId id) {
+    return id != 0 && zone_.volumes.find(id) == nullptr && !configs_.is_changing(id);
+  };
   while (true) {
     const VolumeId id(runtime_.get_random());
-    if (id != 0 && zone_.volumes.find(id) == nullptr && !configs_.is_changing(id)) return id;
+    const VolumeId first_id = get_segmented_volume_id(id);
+    if (is_unused(id) && is_unused(first_id)) return is_segmented ? first_id : id;
   }
 }
 

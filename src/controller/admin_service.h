@@ -7,9 +7,8 @@
 #include "controller/admin_server.h"
 #include "controller/config_manager.h"
 #include "controller/operation_reconciler.h"
-#include "controller/space_ledger.h"
-#include "protocol/placement.pb.h"
-#include "protocol/rpc_client.h"
+#include "controller/segment_reconciler.h"
+#include "controller/space_planner.h"
 
 namespace bulkhead {
 
@@ -32,11 +31,12 @@ class AdminService {
   using VolumeName = std::pair<std::string, std::string>;  // Tenant and name.
 
   void create_volume(const AdminCallPointer& call);
-  void place_volume(const AdminCallPointer& call, pb::VolumeRecord record);
-  void finish_create(const AdminCall& call);
-  void change_volume(const AdminCallPointer& call, const pb::VolumeRecord* reserved = nullptr);
-  void reserve_growth(const AdminCallPointer& call, const pb::VolumeRecord& current,
-                      std::uint64_t added_bytes);
+  void place_volume(const AdminCallPointer& call, const pb::VolumeRecord& record,
+                    Reservation reservation);
+  void finish_create(const AdminCall& call, Reservation reservation);
+  void change_volume(const AdminCallPointer& call, const SpacePlanner::Plan& plan = {});
+  // Commits a volume's record, and calls back once its segments' records have followed it.
+  void commit_volume(pb::VolumeRecord record, RecordWriter::Priority priority, Callback on_done);
   void complete_change(const AdminCallPointer& call, VolumeId id, bool has_committed);
   // Replies with the error if the operation fails or stays pending.
   void wait_for_operation(const AdminCallPointer& call, VolumeId id, OperationReconciler::Kind kind,
@@ -44,6 +44,7 @@ class AdminService {
   void locate_volume(const AdminCallPointer& call);
   void handle_kept_copy_call(const AdminCallPointer& call);
   void remove_server(const AdminCallPointer& call);
+  void set_default_layout(const AdminCallPointer& call);
   void synchronize_revocations(const AdminCallPointer& call);
 
   [[nodiscard]] Result<const pb::VolumeRecord*> find_volume(
@@ -52,12 +53,10 @@ class AdminService {
                                    Reservation addition) const;
   void add_reservation(const std::string& tenant, Reservation reservation);
   void remove_reservation(const std::string& tenant, Reservation reservation);
-  void call_placement(const AdminCall& call, pb::PlacementRequest request,
-                      absl::AnyInvocable<void(Result<pb::PlacementReply>)> completion);
   [[nodiscard]] pb::ControllerReply make_volume_reply(const pb::ControllerRequest& request,
                                                       const pb::VolumeRecord& record) const;
   void reply_after_confirmation(const AdminCallPointer& call, Result<pb::ControllerReply> reply);
-  VolumeId draw_volume_id();
+  VolumeId draw_volume_id(bool is_segmented);
   std::string draw_secret();
 
   Runtime& runtime_;
@@ -65,13 +64,13 @@ class AdminService {
   ZoneState& zone_;
   NodeService& nodes_;
   ConfigManager& configs_;
-  SpaceLedger space_{zone_};
+  SpacePlanner space_;
   OperationReconciler operations_;
-  RpcClient<pb::PlacementRequest, pb::PlacementReply> placement_;
+  SegmentReconciler segments_;
   // For each create under way, the later changes that address its name.
   std::map<VolumeName, std::vector<AdminCallPointer>> creates_;
   std::map<std::string, Reservation> reservations_;
-  Time deleted_at_ = runtime_.get_time();  // Of the last delete. An earlier leader's may be recent.
+  bool is_storing_default_layout_ = false;
 };
 
 }  // namespace bulkhead

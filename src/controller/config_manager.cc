@@ -91,7 +91,8 @@ void ConfigManager::publish_record(pb::VolumeRecord record, Callback on_publishe
   push_config(NodeId(record.primary_node_id()), id);
   push_config(NodeId(record.mirror_node_id()), id);
   if (record.is_deleted()) tombstones_.add_tombstone(record);
-  zone_.volumes.publish(std::move(record));
+  const pb::VolumeRecord& published = zone_.volumes.publish(std::move(record));
+  for (Observer& observer : observers_) observer(published);
   if (on_published) on_published();
   finish_change(id);
 }

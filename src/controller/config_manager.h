@@ -20,6 +20,8 @@ class ConfigManager {
     std::uint64_t cutover_count = 0;
   };
 
+  using Observer = absl::AnyInvocable<void(const pb::VolumeRecord&)>;
+
   ConfigManager(Runtime& runtime, ZoneState& zone, NodeService& nodes);
 
   [[nodiscard]] bool is_changing(VolumeId id) const { return changes_.contains(id); }
@@ -29,6 +31,9 @@ class ConfigManager {
   // must not have kReconfiguration.
   void commit_record(pb::VolumeRecord record, RecordWriter::Priority priority,
                      Callback on_published);
+
+  // `observer` sees each record once it is published, and must not start a change.
+  void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
 
   void check_failover(VolumeId id);
   void handle_proposal(NodeId sender_id, const pb::Proposal& proposal);
@@ -63,6 +68,7 @@ class ConfigManager {
   absl::flat_hash_map<VolumeId, Change> changes_;
   TombstoneCollector tombstones_;
   TakeoverHistory takeovers_;
+  std::vector<Observer> observers_;
   Counters counters_;
 };
 

@@ -27,6 +27,7 @@ inline constexpr char kRequestedRebuild[] = "requested ";
 // Exists from a rebuild until an operator declares that all servers have reported.
 inline constexpr char kUnacceptedKey[] = "controller/unaccepted";
 inline constexpr char kZoneIdentityKey[] = "controller/zone";
+inline constexpr char kDefaultLayoutKey[] = "controller/default-layout";
 inline constexpr char kWriteSlotPrefix[] = "controller/slots/";
 inline constexpr char kRevocationPrefix[] = "revocations/";
 inline constexpr char kVolumePrefix[] = "volumes/";

@@ -4,7 +4,9 @@
 #include <tuple>
 
 #include "common/volume_id.h"
+#include "controller/segment_rules.h"
 #include "controller/volume_policy.h"
+#include "controller/volume_rules.h"
 #include "controller/zone_views.h"
 
 namespace bulkhead {
@@ -52,13 +54,17 @@ bool update_kept_copies(NodeState& node, const pb::Heartbeat& heartbeat, bool is
 }
 
 void add_kept_copies(const ZoneState& zone, VolumeId id, pb::Volume& volume) {
+  const VolumeId end_id = id + (zone.volumes.count_segment_records(id) > 0 ? kMaxSegmentCount : 1);
   for (const auto& [node_id, node] : zone.nodes.get_nodes()) {
-    const auto copy = node.kept_copies.find(id);
-    if (copy == node.kept_copies.end() || node.record.is_replaced()) continue;
-    pb::KeptCopyStatus& status = *volume.add_kept_copies();
-    status.set_server_name(node.get_member().server_name());
-    status.set_is_up(node.is_up());
-    *status.mutable_copy() = copy->second;
+    if (node.record.is_replaced()) continue;
+    for (auto copy = node.kept_copies.lower_bound(id);
+         copy != node.kept_copies.end() && copy->first < end_id; ++copy) {
+      pb::KeptCopyStatus& status = *volume.add_kept_copies();
+      status.set_server_name(node.get_member().server_name());
+      status.set_is_up(node.is_up());
+      status.set_segment_index(copy->first - std::uint64_t{id});
+      *status.mutable_copy() = copy->second;
+    }
   }
   const auto get_age_key = [](const pb::KeptCopyStatus* status) {
     const pb::KeptCopy& copy = status->copy();
@@ -76,8 +82,14 @@ Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
         "a promotion needs feature level 2: upgrade the zone's programs, and force the removal of "
         "lost servers that ran an earlier release");
   }
-  const VolumeId id(record.volume_id());
-  for (const std::uint64_t member_id : {record.primary_node_id(), record.mirror_node_id()}) {
+  const std::uint64_t index = selector.segment_index();
+  const VolumeId id(record.volume_id() + index);
+  const bool has_segment = index < (record.has_layout() ? count_segments(record.layout()) : 1);
+  const pb::VolumeRecord* pair = has_segment ? zone.volumes.find(id) : nullptr;
+  if (pair == nullptr) {
+    return make_error(StatusCode::kNotFound, "volume {} has no segment {}", record.name(), index);
+  }
+  for (const std::uint64_t member_id : {pair->primary_node_id(), pair->mirror_node_id()}) {
     const NodeState* member = zone.nodes.find(NodeId(member_id));
     if (member == nullptr || !may_serve(id, *member)) continue;
     return make_error(StatusCode::kFailedPrecondition,
@@ -86,15 +98,14 @@ Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
                       member->get_member().server_name(), record.name());
   }
   BULKHEAD_ASSIGN_OR_RETURN(holder, find_holder(zone, id, selector));
-  // The mirror never pairs in the new history, and is replaced by a copy.
-  if (holder->get_id() != NodeId(record.primary_node_id())) {
-    record.set_mirror_node_id(record.primary_node_id());
+  if (index == 0) {
+    start_history(record, holder->get_id());
+    return {};
   }
-  record.set_primary_node_id(holder->get_id());
-  record.set_epoch(record.epoch() + 1);
-  record.set_history_id(record.epoch());
-  record.set_were_replicas_created(true);
-  record.clear_retained_node_id();
+  pb::PlannedSegment& plan = *record.add_planned_segments();
+  plan.set_index(index);
+  plan.set_primary_node_id(holder->get_id());
+  plan.set_is_promotion(true);
   return {};
 }
 
@@ -107,7 +118,7 @@ Result<NodeId> plan_discard(const ZoneState& zone, VolumeId id, const pb::Volume
                       selector.server_name(), format_volume_id(id));
   }
   if (record != nullptr && !record->is_deleted() &&
-      describe_volume(zone, *record, false).health() == pb::Volume::UNAVAILABLE) {
+      describe_pair(zone, *record, false).health() == pb::Volume::UNAVAILABLE) {
     return make_error(StatusCode::kFailedPrecondition,
                       "volume {} is unavailable, so this may be its last copy: promote it, or "
                       "delete the volume",

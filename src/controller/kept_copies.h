@@ -11,10 +11,12 @@ namespace bulkhead {
 // Applies the heartbeat's changes. Returns whether the node's record has changed.
 bool update_kept_copies(NodeState& node, const pb::Heartbeat& heartbeat, bool is_first);
 
-// Adds the copies that the nodes have reported in this term, the newest first.
+// Adds the copies of the volume's pairs that the nodes have reported in this term, the newest
+// first.
 void add_kept_copies(const ZoneState& zone, VolumeId id, pb::Volume& volume);
 
-// Makes the selected copy the primary of a new history. Fails while a member may still serve.
+// Makes the selected copy the primary of a new history, in the volume's `record` or in its plan for
+// a later segment. Fails while a member may still serve.
 Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
                        pb::VolumeRecord& record);
 

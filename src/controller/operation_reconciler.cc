@@ -3,6 +3,7 @@
 #include "common/injected_bug.h"
 #include "common/units.h"
 #include "controller/completion_counter.h"
+#include "controller/segment_rules.h"
 #include "controller/volume_policy.h"
 #include "controller/volume_rules.h"
 #include "protocol/error.h"
@@ -62,9 +63,14 @@ void OperationReconciler::scan_operations() {
 void OperationReconciler::reconcile_volume(VolumeId id) {
   const pb::VolumeRecord& record = *zone_.volumes.find(id);
   const bool can_progress = std::ranges::any_of(record.operations(), [&](const Operation& entry) {
-    return !is_blocked(record, entry.kind_case());
+    return !is_blocked(record, entry.kind_case()) &&
+           !(entry.has_resize() && is_growth_reserved(record));
   });
-  if (can_progress && active_ids_.insert(id).second) request_confirmation(record);
+  // The segments copy their operations from the volume's record, so those must stay until then.
+  const bool is_needed_by_segments =
+      can_progress && get_owner_id(record) == id && !is_propagated(zone_.volumes, record);
+  if (can_progress && !is_needed_by_segments && active_ids_.insert(id).second)
+    request_confirmation(record);
   notify_waiters(id);
 }
 
@@ -129,12 +135,16 @@ void OperationReconciler::commit_outcomes(const Confirmation& confirmation) {
           confirmation.undersized_server_name, current.name(),
           format_size(operation.resize().size_bytes()), format_size(current.size_bytes()));
       remove_operation(record, kind);
+    } else if (is_confirmed && current.has_layout()) {
+      start_operation(record, kind) = *pending;
+      record.mutable_operations()->rbegin()->mutable_resize()->set_reserved_epoch(current.epoch());
     } else if (is_confirmed) {
       record.set_size_bytes(get_reserved_size(current));
       remove_operation(record, kind);
     }
   }
-  if (record.operations_size() == current.operations_size()) {
+  if (record.operations_size() == current.operations_size() &&
+      is_growth_reserved(record) == is_growth_reserved(current)) {
     active_ids_.erase(id);
     return;
   }
@@ -199,7 +209,7 @@ Status OperationReconciler::make_pending_error(const pb::VolumeRecord& record, K
         "the resize of volume {} is recorded, and completes when {} and {} have reserved the "
         "space: "
         "wait, or cancel it with a resize to {} bytes",
-        record.name(), primary, mirror, record.size_bytes());
+        record.name(), primary, mirror, get_volume_size(record));
   } else {
     message = fmt::format("the promotion of volume {} is recorded, and {} has not confirmed it yet",
                           record.name(), primary);

@@ -11,7 +11,7 @@ namespace bulkhead {
 
 // Completes the VolumeOperations in the zone's records. It has the members store the config that
 // carries an operation, and then commits the outcome. The records are its only durable state, so a
-// new leader resumes every operation.
+// new leader resumes every operation. It knows only pairs; see SegmentReconciler.
 class OperationReconciler {
  public:
   using Kind = pb::VolumeOperation::KindCase;
@@ -26,6 +26,10 @@ class OperationReconciler {
   void wait_for_operation(VolumeId id, Kind kind, Duration timeout, Completion completion);
   // Call after committing a record that starts, replaces or cancels an operation.
   void reconcile_volume(VolumeId id);
+
+  // Whether a member that the operation needs is known to be unable to confirm it.
+  [[nodiscard]] bool is_blocked(const pb::VolumeRecord& record, Kind kind) const;
+  [[nodiscard]] Status make_pending_error(const pb::VolumeRecord& record, Kind kind) const;
 
  private:
   // What the members answered to one push of a volume's config.
@@ -48,9 +52,6 @@ class OperationReconciler {
   // Completes the waiters whose operation has ended or is blocked.
   void notify_waiters(VolumeId id, const Status& resize_outcome = {});
   void complete_waiter(VolumeId id, std::list<Waiter>::iterator waiter, const Status& status);
-
-  [[nodiscard]] bool is_blocked(const pb::VolumeRecord& record, Kind kind) const;
-  [[nodiscard]] Status make_pending_error(const pb::VolumeRecord& record, Kind kind) const;
 
   Runtime& runtime_;
   ZoneState& zone_;

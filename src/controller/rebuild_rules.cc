@@ -1,5 +1,7 @@
 #include "controller/rebuild_rules.h"
 
+#include "controller/segment_rules.h"
+
 namespace bulkhead {
 namespace {
 
@@ -46,6 +48,12 @@ Status make_unconfirmed_error(const ZoneState& zone, const pb::VolumeRecord& rec
     }
   }
   if (zone.may_lack_volumes()) return absl::UnavailableError(describe_late_servers(zone));
+  if (record.has_layout()) {
+    return absl::UnavailableError(
+        "a segment or one of its replicas was missing when the zone's records were rebuilt, so the "
+        "volume may have been deleted, or partly moved to lost servers: run `bulkhead rebuild "
+        "accept-volume` or `discard-volume`");
+  }
   return absl::UnavailableError(
       "a member had no replica when the zone's records were rebuilt, so the volume may have been "
       "deleted, or moved to lost servers: run `bulkhead rebuild accept-volume` or "
@@ -53,7 +61,12 @@ Status make_unconfirmed_error(const ZoneState& zone, const pb::VolumeRecord& rec
 }
 
 std::string describe_rebuild(const ZoneState& zone) {
-  const std::size_t count = zone.volumes.get_unconfirmed_ids().size();
+  std::size_t count = 0;
+  VolumeId last_id;
+  for (const VolumeId pair_id : zone.volumes.get_unconfirmed_ids()) {
+    const VolumeId id = zone.volumes.get_owner_id(pair_id);
+    count += std::exchange(last_id, id) != id ? 1 : 0;
+  }
   if (zone.may_lack_volumes() || count == 0) return describe_late_servers(zone);
   return fmt::format(
       "the rebuild has left {} unavailable volumes that may have been deleted or moved: run "
@@ -74,10 +87,16 @@ Result<bool> plan_rebuild(const ZoneState& zone, const pb::ControlRebuild& reque
     return true;
   }
   const pb::VolumeRecord* record = zone.volumes.find(VolumeId(request.volume_id()));
-  if (record == nullptr || (is_accept && record->is_deleted())) {
+  if (record == nullptr || get_segment_index(*record) != 0 || (is_accept && record->is_deleted())) {
     return absl::NotFoundError("there is no volume with this id in this zone");
   }
-  if (record->is_unconfirmed()) return true;
+  if (is_accept && record->primary_node_id() == 0) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "no server has reported segment 0 of volume {}: start its servers, or export "
+                      "the other segments and discard the volume",
+                      record->name());
+  }
+  if (find_unconfirmed_pair(zone.volumes, *record) != nullptr) return true;
   if (is_accept || record->is_deleted()) return false;
   return make_error(StatusCode::kFailedPrecondition,
                     "volume {} is not in doubt: use `bulkhead volume delete`", record->name());

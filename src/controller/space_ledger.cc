@@ -2,17 +2,15 @@
 
 #include "common/check.h"
 #include "common/units.h"
-#include "protocol/volume_operation.h"
 
 namespace bulkhead {
 
-Result<SpaceLedger::Reservation> SpaceLedger::reserve(const pb::VolumeRecord& record,
-                                                      std::uint64_t previous_size_bytes) {
+Result<SpaceLedger::Reservation> SpaceLedger::reserve(std::array<NodeId, 2> node_ids,
+                                                      std::uint64_t previous_size_bytes,
+                                                      std::uint64_t size_bytes) {
   const std::uint64_t growth =
-      get_allocated_size(std::max(get_reserved_size(record), previous_size_bytes)) -
-      get_allocated_size(previous_size_bytes);
-  const Reservation reservation{{NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())},
-                                growth};
+      get_allocated_size(size_bytes) - get_allocated_size(previous_size_bytes);
+  const Reservation reservation{node_ids, growth};
   for (const NodeId id : reservation.node_ids) {
     const NodeState* node = zone_.nodes.find(id);
     const std::uint64_t capacity =

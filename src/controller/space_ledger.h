@@ -18,9 +18,10 @@ class SpaceLedger {
 
   explicit SpaceLedger(const ZoneState& zone) : zone_(zone) {}
 
-  // Reserves on both members what `record` needs beyond `previous_size_bytes`. Release it once the
-  // record is published, and so counts in the nodes' usage.
-  Result<Reservation> reserve(const pb::VolumeRecord& record, std::uint64_t previous_size_bytes);
+  // Reserves a pair's growth on both members. Release it once the record is published, and so
+  // counts in the nodes' usage.
+  Result<Reservation> reserve(std::array<NodeId, 2> node_ids, std::uint64_t previous_size_bytes,
+                              std::uint64_t size_bytes);
   void release(const Reservation& reservation);
 
  private:

@@ -63,6 +63,7 @@ void TombstoneCollector::scan_tombstones() {
 // volumes, and of those whose former members no record names. Tenants can add neither at will.
 bool TombstoneCollector::is_needed(const Tombstone& tombstone, Time zone_synchronized_at) {
   const pb::VolumeRecord& record = *zone_.volumes.find(tombstone.id);
+  if (zone_.volumes.count_segment_records(tombstone.id) > 0) return true;
   if (record.were_replicas_created()) return zone_synchronized_at <= tombstone.expires_at;
   return std::ranges::any_of(
       std::array{NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())},

@@ -77,7 +77,7 @@ void VolumeFollower::start_load() {
   unread_partitions_ = list_volume_partitions();
   read_volumes(unread_partitions_.back(), [this] {
     unread_partitions_.pop_back();
-    if (table_.get_volume_count() + table_.get_tombstone_ids().size() < kSmallPartitionSize) {
+    if (table_.get_record_count() < kSmallPartitionSize) {
       unread_partitions_ = {kVolumePrefix};
     }
     for (std::size_t index = 0; index < kConcurrentPartitionCount; ++index) read_next_partition();

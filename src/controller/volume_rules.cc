@@ -9,6 +9,7 @@
 #include "common/types.h"
 #include "common/units.h"
 #include "controller/fingerprint.h"
+#include "controller/segment_rules.h"
 #include "protocol/error.h"
 #include "protocol/volume_operation.h"
 
@@ -23,11 +24,39 @@ Status check_label(const char* field, const std::string& value) {
                     kMaxLabelSize);
 }
 
-Status check_size(std::uint64_t size_bytes) {
+Status check_size(const char* field, std::uint64_t size_bytes) {
   if (size_bytes != 0 && size_bytes % kBlockSize == 0 && size_bytes <= kMaxVolumeSize) return {};
   return make_error(StatusCode::kInvalidArgument,
-                    "size_bytes is {}; it must be a positive multiple of {} and at most {}",
+                    "{} is {}; it must be a positive multiple of {} and at most {}", field,
                     size_bytes, kBlockSize, format_size(kMaxVolumeSize));
+}
+
+Status check_segment_count(const pb::SegmentLayout& layout) {
+  const std::uint64_t count = count_segments(layout, get_target_size(layout));
+  if (count <= kMaxSegmentCount) return {};
+  return make_error(
+      StatusCode::kInvalidArgument,
+      "{} would be {} segments of {}, and a volume can have {}: choose a smaller size, "
+      "or a new volume with larger segments",
+      format_size(get_target_size(layout)), count, format_size(layout.segment_size_bytes()),
+      kMaxSegmentCount);
+}
+
+Status set_layout(pb::VolumeRecord& record, const pb::CreateVolume& create,
+                  const pb::DefaultLayout& default_layout) {
+  std::uint64_t segment_size = create.segment_size_bytes();
+  if (!create.has_segment_size_bytes() && default_layout.segment_size_bytes() != 0 &&
+      create.size_bytes() > default_layout.threshold_bytes()) {
+    // The tenant has not chosen the size, so it must not make the create fail.
+    segment_size = default_layout.segment_size_bytes();
+    while (segment_size * kMaxSegmentCount < create.size_bytes()) segment_size *= 2;
+  }
+  if (segment_size == 0) return {};
+  BULKHEAD_RETURN_IF_ERROR(check_size("segment_size_bytes", segment_size));
+  record.mutable_layout()->set_segment_size_bytes(segment_size);
+  record.mutable_layout()->set_volume_size_bytes(create.size_bytes());
+  record.set_size_bytes(std::min(segment_size, create.size_bytes()));
+  return check_segment_count(record.layout());
 }
 
 // A `requested` value of 0 asks for the highest limit that is allowed.
@@ -67,14 +96,6 @@ Status make_attached_error(const pb::VolumeRecord& record, const char* remedy) {
                     record.name(), record.attached_host(), remedy);
 }
 
-// Replaces a pending operation of the same kind.
-pb::VolumeOperation& start_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase kind) {
-  remove_operation(record, kind);
-  pb::VolumeOperation& operation = *record.add_operations();
-  operation.set_number(record.change_count());
-  return operation;
-}
-
 // Two hosts may share a name, and two clones of one image an agent's id, so both must match.
 bool is_holder(const pb::VolumeRecord& record, const pb::AttachVolume& attach) {
   if (is_bug_injected("attach_by_host_name")) return record.attached_host() == attach.host();
@@ -96,6 +117,11 @@ bool is_target(const pb::VolumeRecord& record, const pb::DetachVolume& detach) {
 Status apply_attach(pb::VolumeRecord& record, const pb::AttachVolume& attach,
                     const std::string& new_secret) {
   BULKHEAD_RETURN_IF_ERROR(check_label("host", attach.host()));
+  if (record.has_layout() && !attach.supports_segments()) {
+    return make_error(StatusCode::kUnimplemented,
+                      "volume {} has segments, which this API instance does not know: upgrade it",
+                      record.name());
+  }
   if (!attach.agent_id().empty()) {
     BULKHEAD_RETURN_IF_ERROR(check_label("agent_id", attach.agent_id()));
   }
@@ -143,36 +169,43 @@ Status apply_update(pb::VolumeRecord& record, const pb::ControllerRequest& reque
   const pb::UpdateVolume& update = request.update_volume();
   if (update.has_limits()) BULKHEAD_RETURN_IF_ERROR(set_limits(record, request, update.limits()));
   if (!update.has_size_bytes()) return {};
-  BULKHEAD_RETURN_IF_ERROR(check_size(update.size_bytes()));
-  if (update.size_bytes() < record.size_bytes()) {
+  BULKHEAD_RETURN_IF_ERROR(check_size("size_bytes", update.size_bytes()));
+  if (update.size_bytes() < get_volume_size(record)) {
     return make_error(StatusCode::kInvalidArgument,
                       "volume {} has {} and cannot shrink to {}: a volume can only grow",
-                      record.name(), format_size(record.size_bytes()),
+                      record.name(), format_size(get_volume_size(record)),
                       format_size(update.size_bytes()));
   }
-  if (update.size_bytes() == record.size_bytes()) {
-    remove_operation(record, pb::VolumeOperation::kResize);
-  } else if (update.size_bytes() != get_reserved_size(record)) {
-    start_operation(record, pb::VolumeOperation::kResize)
-        .mutable_resize()
-        ->set_size_bytes(update.size_bytes());
+  if (!record.has_layout()) {
+    plan_growth(record, update.size_bytes());
+    return {};
   }
-  return {};
+  record.mutable_layout()->set_pending_size_bytes(
+      update.size_bytes() > get_volume_size(record) ? update.size_bytes() : 0);
+  apply_layout(record);
+  return check_segment_count(record.layout());
 }
 
 // A pending fence does not prevent it, or a volume that has lost both members would stay for ever.
 Status apply_delete(pb::VolumeRecord& record) {
   if (is_attached(record)) return make_attached_error(record, "detach it first");
   record.set_is_deleted(true);
+  if (record.has_layout()) record.mutable_layout()->clear_pending_size_bytes();
   record.clear_operations();
   return {};
 }
 
-// The members that could confirm a pending operation are gone. apply_promotion() replaces them.
+// The members that could confirm a pending operation are gone; apply_promotion() replaces them.
+// The other segments of a volume still have theirs, and must fence the attachment.
 Status start_promotion(pb::VolumeRecord& record) {
+  if (!record.has_layout()) {
+    record.clear_operations();
+  } else if (is_attached(record)) {
+    start_operation(record, pb::VolumeOperation::kFence)
+        .mutable_fence()
+        ->set_host(record.attached_host());
+  }
   end_attachment(record, /*is_forced=*/true);
-  record.clear_operations();
-  start_operation(record, pb::VolumeOperation::kPromotion).mutable_promotion();
   return {};
 }
 
@@ -185,7 +218,9 @@ Status apply_request(pb::VolumeRecord& record, const pb::ControllerRequest& requ
   return apply_delete(record);
 }
 
-std::uint64_t compute_body_digest(const pb::ControllerRequest& request) {
+std::uint64_t compute_body_digest(pb::ControllerRequest request) {
+  // A repetition may come through an API instance of another release.
+  if (request.has_attach_volume()) request.mutable_attach_volume()->clear_supports_segments();
   const auto* field = pb::ControllerRequest::descriptor()->FindFieldByNumber(request.body_case());
   return compute_fingerprint(
       pb::ControllerRequest::GetReflection()->GetMessage(request, field).SerializeAsString());
@@ -261,20 +296,30 @@ std::uint64_t compute_request_fingerprint(const pb::ControllerRequest& request) 
                                          request.idempotency_key()));
 }
 
-Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request) {
+Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request,
+                                     const pb::DefaultLayout& default_layout) {
   const pb::CreateVolume& create = request.create_volume();
   BULKHEAD_RETURN_IF_ERROR(check_label("tenant", request.tenant()));
   BULKHEAD_RETURN_IF_ERROR(check_name("volume name", create.name()));
-  BULKHEAD_RETURN_IF_ERROR(check_size(create.size_bytes()));
+  BULKHEAD_RETURN_IF_ERROR(check_size("size_bytes", create.size_bytes()));
   pb::VolumeRecord record;
   record.set_epoch(1);
   record.set_tenant(request.tenant());
   record.set_name(create.name());
   record.set_size_bytes(create.size_bytes());
   record.set_created_size_bytes(create.size_bytes());
+  pb::PlacementRules rules = create.placement_rules();
+  rules.clear_segmented_volume_id();
+  if (rules.ByteSizeLong() != 0) *record.mutable_placement_rules() = std::move(rules);
   remember_request(record, request);
+  BULKHEAD_RETURN_IF_ERROR(set_layout(record, create, default_layout));
   BULKHEAD_RETURN_IF_ERROR(set_limits(record, request, create.limits()));
   return record;
+}
+
+Status check_default_layout(const pb::DefaultLayout& layout) {
+  if (layout.segment_size_bytes() == 0 && layout.threshold_bytes() == 0) return {};
+  return check_size("segment_size_bytes", layout.segment_size_bytes());
 }
 
 Status check_repeated_create(const pb::VolumeRecord& existing,
@@ -324,6 +369,36 @@ Result<std::optional<pb::VolumeRecord>> plan_change(const pb::VolumeRecord& curr
   return record;
 }
 
+pb::VolumeOperation& start_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase kind) {
+  remove_operation(record, kind);
+  pb::VolumeOperation& operation = *record.add_operations();
+  operation.set_number(record.change_count());
+  return operation;
+}
+
+void plan_growth(pb::VolumeRecord& record, std::uint64_t size_bytes) {
+  if (size_bytes <= record.size_bytes()) {
+    remove_operation(record, pb::VolumeOperation::kResize);
+  } else if (size_bytes != get_reserved_size(record)) {
+    start_operation(record, pb::VolumeOperation::kResize)
+        .mutable_resize()
+        ->set_size_bytes(size_bytes);
+  }
+}
+
+void start_history(pb::VolumeRecord& record, NodeId holder_id) {
+  // The mirror never pairs in the new history, and is replaced by a copy.
+  if (holder_id != NodeId(record.primary_node_id())) {
+    record.set_mirror_node_id(record.primary_node_id());
+  }
+  record.set_primary_node_id(holder_id);
+  record.set_epoch(record.epoch() + 1);
+  record.set_history_id(record.epoch());
+  record.set_were_replicas_created(true);
+  record.clear_retained_node_id();
+  start_operation(record, pb::VolumeOperation::kPromotion).mutable_promotion();
+}
+
 void remove_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase kind) {
   auto& operations = *record.mutable_operations();
   const auto found = std::ranges::find(operations, kind, &pb::VolumeOperation::kind_case);
@@ -334,7 +409,7 @@ void remove_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase ki
 std::uint64_t compute_revision(const pb::VolumeRecord& record) {
   return compute_fingerprint(fmt::format(
       "{}:{}:{}:{}:{}:{}", record.volume_id(), record.change_count(), record.attachment_number(),
-      record.size_bytes(), record.iops_limit(), record.bytes_per_second_limit()));
+      get_volume_size(record), record.iops_limit(), record.bytes_per_second_limit()));
 }
 
 std::string get_agent_id(const pb::VolumeRecord& record) {

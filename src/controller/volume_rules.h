@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/status.h"
+#include "common/types.h"
 #include "protocol/admin.pb.h"
 #include "protocol/controller_record.pb.h"
 
@@ -18,7 +19,9 @@ inline constexpr int kRememberedRequestCount = 16;
 std::uint64_t compute_request_fingerprint(const pb::ControllerRequest& request);
 
 // The record for a create, without an id or members.
-Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request);
+Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request,
+                                     const pb::DefaultLayout& default_layout);
+Status check_default_layout(const pb::DefaultLayout& layout);
 // Succeeds if `request` repeats the create of `existing`.
 Status check_repeated_create(const pb::VolumeRecord& existing,
                              const pb::ControllerRequest& request);
@@ -29,6 +32,12 @@ Result<std::optional<pb::VolumeRecord>> plan_change(const pb::VolumeRecord& curr
                                                     const pb::ControllerRequest& request,
                                                     const std::string& new_secret);
 
+// Replaces a pending operation of the same kind.
+pb::VolumeOperation& start_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase kind);
+// Starts, keeps or cancels the pair's resize, so that its members reserve `size_bytes`.
+void plan_growth(pb::VolumeRecord& record, std::uint64_t size_bytes);
+// Promotes the node's kept copy of the pair.
+void start_history(pb::VolumeRecord& record, NodeId holder_id);
 void remove_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase kind);
 
 // See Volume.revision. Never 0. A failover or a cutover does not change it.

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "common/mix_bits.h"
+#include "protocol/segment_layout.h"
 #include "protocol/volume_operation.h"
 
 namespace bulkhead {
@@ -21,7 +22,8 @@ bool have_same_index_keys(const pb::VolumeRecord& left, const pb::VolumeRecord& 
                       std::string_view(record.tenant()), std::string_view(record.name()),
                       get_reserved_size(record), record.create_fingerprint(),
                       record.is_unconfirmed(), record.retained_node_id(),
-                      record.operations().empty());
+                      record.operations().empty(), get_volume_size(record),
+                      record.planned_segments().empty());
   };
   return !left.is_deleted() && !right.is_deleted() && get_keys(left) == get_keys(right);
 }
@@ -121,6 +123,33 @@ std::optional<std::uint64_t> VolumeTable::find_committed_version(VolumeId id) co
   return record != nullptr ? std::optional(record->version()) : std::nullopt;
 }
 
+std::vector<const pb::VolumeRecord*> VolumeTable::list_segments(VolumeId id) const {
+  std::vector<const pb::VolumeRecord*> segments;
+  for (const std::uint16_t index : get_value_or_empty(segments_, id).indexes) {
+    segments.push_back(find(id + index));
+  }
+  return segments;
+}
+
+std::size_t VolumeTable::count_segment_records(VolumeId id) const {
+  return get_value_or_empty(segments_, id).indexes.size();
+}
+
+std::vector<VolumeId> VolumeTable::list_incomplete_volumes() const {
+  std::vector<VolumeId> ids;
+  for (const auto& [id, segments] : segments_) {
+    const auto& [indexes, expected_count] = segments;
+    const auto spare_count = std::distance(indexes.lower_bound(expected_count), indexes.end());
+    if (indexes.size() - spare_count < expected_count) ids.push_back(id);
+  }
+  return ids;
+}
+
+VolumeId VolumeTable::get_owner_id(VolumeId pair_id) const {
+  const VolumeId id = get_segmented_volume_id(pair_id);
+  return segments_.contains(id) ? id : pair_id;
+}
+
 const VolumeTable::NodeUsage& VolumeTable::get_node_usage(NodeId id) const {
   return get_value_or_empty(nodes_, id);
 }
@@ -154,8 +183,19 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
   }
   if (!record.operations().empty()) operation_ids_.insert(id);
   TenantUsage& tenant = tenants_[record.tenant()];
-  tenant.names_and_ids.emplace(record.name(), id);
-  tenant.size_bytes += get_reserved_size(record);
+  tenant.size_bytes += get_charged_size(record, get_reserved_size(record));
+  const auto index = static_cast<std::uint16_t>(get_segment_index(record));
+  if (record.has_layout()) {
+    Segments& segments = segments_[id - index];
+    segments.indexes.insert(index);
+    if (index == 0 && record.planned_segments().empty())
+      segments.expected_count = count_segments(record.layout());
+  }
+  if (index == 0) {
+    tenant.names_and_ids.emplace(record.name(), id);
+  } else {
+    ++later_segment_count_;
+  }
 }
 
 void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
@@ -184,8 +224,15 @@ void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
   operation_ids_.erase(VolumeId(record.volume_id()));
   TenantUsage& tenant = tenants_[record.tenant()];
   tenant.names_and_ids.erase({record.name(), VolumeId(record.volume_id())});
-  tenant.size_bytes -= get_reserved_size(record);
-  if (tenant.names_and_ids.empty()) tenants_.erase(record.tenant());
+  tenant.size_bytes -= get_charged_size(record, get_reserved_size(record));
+  if (tenant.names_and_ids.empty() && tenant.size_bytes == 0) tenants_.erase(record.tenant());
+  if (!record.has_layout()) return;
+  const auto index = static_cast<std::uint16_t>(get_segment_index(record));
+  const auto segments = segments_.find(get_segmented_volume_id(record.volume_id()));
+  segments->second.indexes.erase(index);
+  if (index == 0) segments->second.expected_count = 0;
+  if (segments->second.indexes.empty()) segments_.erase(segments);
+  later_segment_count_ -= index == 0 ? 0 : 1;
 }
 
 }  // namespace bulkhead

@@ -7,7 +7,9 @@
 
 #include <map>
 #include <optional>
+#include <ranges>
 #include <string>
+#include <vector>
 
 #include "common/types.h"
 #include "protocol/controller_record.pb.h"
@@ -20,6 +22,11 @@ constexpr std::uint64_t get_allocated_size(std::uint64_t size_bytes) {
   return round_up(size_bytes, 256 * kKiB);
 }
 
+// What `size_bytes` of the volume count against its tenant's quota.
+inline std::uint64_t get_charged_size(const pb::VolumeRecord& record, std::uint64_t size_bytes) {
+  return size_bytes * (record.placement_rules().standby() == pb::PlacementRules::RESERVED ? 2 : 1);
+}
+
 inline bool is_member(const pb::VolumeRecord& record, NodeId node_id) {
   return !record.is_deleted() &&
          (node_id == record.primary_node_id() || node_id == record.mirror_node_id());
@@ -30,7 +37,7 @@ inline NodeId get_peer_id(const pb::VolumeRecord& record, NodeId member_id) {
                                                       : record.primary_node_id());
 }
 
-// The published record of every volume, and its indexes. A committed record that is still withheld
+// The published record of every pair, and its indexes. A committed record that is still withheld
 // is visible only through find_for_node(), so no other outlet can leak it.
 class VolumeTable {
  public:
@@ -47,7 +54,7 @@ class VolumeTable {
   struct TenantUsage {
     // A name can occur twice while a follower or a rebuild is part of the way through.
     absl::btree_set<std::pair<std::string, VolumeId>> names_and_ids;
-    std::uint64_t size_bytes = 0;
+    std::uint64_t size_bytes = 0;  // See get_charged_size().
   };
 
   // Replaces the volume's published and withheld records. The reference lasts until erase().
@@ -75,6 +82,16 @@ class VolumeTable {
   // record, which is what lets a whole zone register at once.
   [[nodiscard]] bool has_current_versions(const pb::Register& registration) const;
 
+  // The live records of a segmented volume in order, its own and any beyond its size included.
+  [[nodiscard]] std::vector<const pb::VolumeRecord*> list_segments(VolumeId id) const;
+  [[nodiscard]] std::size_t count_segment_records(VolumeId id) const;
+  // The volume that a live pair belongs to. It reads no record.
+  [[nodiscard]] VolumeId get_owner_id(VolumeId pair_id) const;
+  // The volumes that have a live segment.
+  [[nodiscard]] auto get_segmented_ids() const { return std::views::keys(segments_); }
+  // The volumes that lack the record of a segment, which only a rebuild can cause.
+  [[nodiscard]] std::vector<VolumeId> list_incomplete_volumes() const;
+
   [[nodiscard]] const NodeUsage& get_node_usage(NodeId id) const;
   [[nodiscard]] const TenantUsage& get_tenant_usage(const std::string& tenant) const;
   [[nodiscard]] const std::map<std::string, TenantUsage>& get_tenants() const { return tenants_; }
@@ -89,11 +106,17 @@ class VolumeTable {
     return operation_ids_;
   }
   [[nodiscard]] std::size_t get_volume_count() const {
-    return records_.size() - tombstone_ids_.size();
+    return records_.size() - tombstone_ids_.size() - later_segment_count_;
   }
+  [[nodiscard]] std::size_t get_record_count() const { return records_.size(); }
   [[nodiscard]] std::size_t get_withheld_count() const { return withheld_records_.size(); }
 
  private:
+  struct Segments {
+    absl::btree_set<std::uint16_t> indexes;  // Of the live records.
+    std::size_t expected_count = 0;
+  };
+
   void add_to_indexes(const pb::VolumeRecord& record);
   void remove_from_indexes(const pb::VolumeRecord& record);
 
@@ -105,6 +128,8 @@ class VolumeTable {
   absl::btree_set<VolumeId> tombstone_ids_;
   absl::btree_set<VolumeId> unconfirmed_ids_;
   absl::btree_set<VolumeId> operation_ids_;
+  absl::btree_map<VolumeId, Segments> segments_;
+  std::size_t later_segment_count_ = 0;  // The live records that are not a volume's.
 };
 
 }  // namespace bulkhead

@@ -57,6 +57,9 @@ Status ZoneLoader::load_controller_entry(const Etcd::Entry& entry) {
   if (entry.key == kRebuildKey) load_rebuild_scope(entry.value);
   if (entry.key == kUnacceptedKey) zone_.is_rebuild_unaccepted = true;
   if (entry.key == kZoneIdentityKey) return check_identity(entry);
+  if (entry.key == kDefaultLayoutKey && !zone_.default_layout.ParseFromString(entry.value)) {
+    return make_malformed_key_error(entry.key);
+  }
   if (entry.key.starts_with(kWriteSlotPrefix)) zone_.writer.load_slot(entry);
   return {};
 }

@@ -6,6 +6,7 @@
 #include "common/names.h"
 #include "controller/etcd_keys.h"
 #include "controller/node_admission.h"
+#include "controller/segment_rules.h"
 #include "controller/shared_fields.h"
 #include "controller/volume_rules.h"
 #include "coordination/feature_level_monitor.h"
@@ -44,11 +45,21 @@ ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& li
     volume_ids_.insert(volume_ids_.end(), ids.begin(), ids.end());
   };
   if (zone_.is_rebuild_resumed) {
-    add_volumes(zone_.volumes.get_unconfirmed_ids());
+    absl::btree_set<VolumeId> ids = zone_.volumes.get_unconfirmed_ids();
+    for (const VolumeId id : zone_.volumes.get_unconfirmed_ids()) {
+      const VolumeId owner_id = zone_.volumes.get_owner_id(id);
+      if (zone_.volumes.find(owner_id) != nullptr) ids.insert(owner_id);
+    }
+    add_volumes(ids);
   } else {
     add_volumes(zone_.volumes.get_tombstone_ids());
     for (const auto& [tenant, usage] : zone_.volumes.get_tenants()) {
       for (const auto& [name, id] : usage.names_and_ids) volume_ids_.push_back(id);
+    }
+    for (const VolumeId id : zone_.volumes.get_segmented_ids()) {
+      for (const pb::VolumeRecord* segment : zone_.volumes.list_segments(id)) {
+        if (segment->volume_id() != id) volume_ids_.emplace_back(segment->volume_id());
+      }
     }
   }
   visit_volumes(&ZoneRebuilder::load_volume, [this] { collect_reports(); });
@@ -69,6 +80,8 @@ void ZoneRebuilder::visit_volumes(Visitor visitor, Callback on_visited, std::siz
 
 void ZoneRebuilder::load_volume(VolumeId id, Volume& volume) {
   volume.record = *zone_.volumes.find(id);
+  // The plan may have been carried out since, and a blank segment would then hide data.
+  volume.record.clear_planned_segments();
   counter_floor_ = std::max({counter_floor_, volume.record.version(), volume.record.epoch()});
 }
 
@@ -122,6 +135,7 @@ void ZoneRebuilder::merge_report(const pb::Register& registration) {
   counter_floor_ = std::max(counter_floor_, registration.counter_floor());
   for (const std::uint64_t volume_id : registration.deleted_volume_ids()) {
     deleted_ids_.emplace(volume_id);
+    deleted_segmented_ids_.insert(get_segmented_volume_id(volume_id));
   }
   const NodeState* node = zone_.nodes.find(id);
   const bool is_rolled_back =
@@ -153,7 +167,8 @@ void ZoneRebuilder::merge_node(const pb::Register& registration) {
 
 void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config, NodeId source_id) {
   if (config.volume_id() == 0 || config.primary().node_id() == 0 ||
-      config.mirror().node_id() == 0) {
+      config.mirror().node_id() == 0 ||
+      (config.has_layout() && !is_valid_layout(config.layout()))) {
     return;
   }
   const bool is_verified = !volumes_.contains(VolumeId(config.volume_id())) &&
@@ -227,8 +242,11 @@ void ZoneRebuilder::store_records() {
   }
   missing_count_ = std::ranges::count_if(
       zone_.nodes.get_nodes(), [this](const auto& entry) { return is_missing(entry.second); });
-  store_nodes(
-      [this] { visit_volumes(&ZoneRebuilder::settle_volume, [this] { store_volumes(); }); });
+  store_nodes([this] {
+    visit_volumes(&ZoneRebuilder::link_segment, [this] {
+      visit_volumes(&ZoneRebuilder::settle_volume, [this] { store_volumes(); });
+    });
+  });
 }
 
 bool ZoneRebuilder::is_missing(const NodeState& node) const {
@@ -258,7 +276,7 @@ bool ZoneRebuilder::is_zone_accepted() const {
 }
 
 bool ZoneRebuilder::is_accepted(const Volume& volume) const {
-  if (is_requested(pb::ControlRebuild::ACCEPT, VolumeId(volume.record.volume_id()))) return true;
+  if (is_requested(pb::ControlRebuild::ACCEPT, get_owner_id(volume.record))) return true;
   if (missing_count_ > 0) return false;
   if (is_bug_injected("accept_unconfirmed_config")) return true;
   const NodeId primary_id(volume.record.primary_node_id());
@@ -303,18 +321,81 @@ bool ZoneRebuilder::was_deleted(const Volume& volume) const {
     return lacks_replica(volume, id) ||
            (volume.holder_ids.empty() && node != nullptr && node->record.is_replaced());
   };
-  return !volume.record.is_deleted() &&
+  return !volume.record.is_deleted() && !volume.has_live_segment &&
          ((lacks_replica(volume, primary_id) && is_gone(mirror_id)) ||
           (lacks_replica(volume, mirror_id) && is_gone(primary_id)));
 }
 
+bool ZoneRebuilder::is_confirmed(const Volume& volume) const {
+  return volume.record.is_deleted() || has_current_members(volume) || is_accepted(volume);
+}
+
+// A segment that is late may hold a later change of the volume than any that was reported.
+bool ZoneRebuilder::are_segments_confirmed(const pb::VolumeRecord& record) const {
+  const VolumeId id(record.volume_id());
+  if (is_requested(pb::ControlRebuild::ACCEPT, id)) return true;
+  for (std::uint64_t index = 1; index < count_segments(record.layout()); ++index) {
+    const auto segment = volumes_.find(id + index);
+    if (segment != volumes_.end() ? was_deleted(segment->second) || !is_confirmed(segment->second)
+                                  : zone_.volumes.find(id + index) == nullptr) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// A segment keeps its volume's record alive. If there is none, it gets one without members, which
+// any report replaces, so that the operator can see the volume and discard it.
+void ZoneRebuilder::link_segment(VolumeId id, Volume& volume) {
+  if (!volume.record.has_layout()) return;
+  const VolumeId owner_id = get_owner_id(volume.record);
+  const pb::VolumeRecord* stored_owner = zone_.volumes.find(owner_id);
+  if (volume.record.is_deleted() || (stored_owner != nullptr && stored_owner->is_deleted())) {
+    deleted_segmented_ids_.insert(owner_id);
+  } else if (id == owner_id) {
+    for (const pb::VolumeRecord* segment : zone_.volumes.list_segments(id)) {
+      volume.has_live_segment |= !volumes_.contains(VolumeId(segment->volume_id()));
+    }
+  } else if (!was_deleted(volume) && (volumes_.contains(owner_id) || stored_owner == nullptr)) {
+    const auto [owner, is_new] = volumes_.try_emplace(owner_id);
+    owner->second.has_live_segment = true;
+    if (!is_new) return;
+    volume_ids_.push_back(owner_id);
+    owner->second.record.set_volume_id(owner_id);
+    owner->second.record = update_segment(owner->second.record, volume.record);
+  }
+}
+
+// The members of another segment may have stored a change that those of segment 0 have not.
+void ZoneRebuilder::adopt_latest_change(pb::VolumeRecord& record) const {
+  const VolumeId id(record.volume_id());
+  const auto get_age_key = [](const pb::VolumeRecord& pair) {
+    return std::pair(pair.change_count(), get_volume_size(pair));
+  };
+  const auto consider_segment = [&](const pb::VolumeRecord& segment) {
+    if (get_age_key(segment) > get_age_key(record)) record = update_segment(record, segment);
+  };
+  for (const pb::VolumeRecord* segment : zone_.volumes.list_segments(id))
+    consider_segment(*segment);
+  for (auto entry = volumes_.upper_bound(id);
+       entry != volumes_.end() && get_segmented_volume_id(entry->first) == id; ++entry) {
+    consider_segment(entry->second.record);
+  }
+}
+
 void ZoneRebuilder::settle_volume(VolumeId id, Volume& volume) {
-  if (deleted_ids_.contains(id) || is_requested(pb::ControlRebuild::DISCARD, id)) {
+  const VolumeId owner_id = get_owner_id(volume.record);
+  if (volume.record.has_layout() && id == owner_id && !volume.record.is_deleted()) {
+    adopt_latest_change(volume.record);
+  }
+  if ((volume.record.has_layout() ? deleted_segmented_ids_ : deleted_ids_).contains(owner_id) ||
+      is_requested(pb::ControlRebuild::DISCARD, owner_id)) {
     make_tombstone(volume.record);
   } else if (is_zone_accepted() || is_bug_injected("accept_unconfirmed_config")) {
     redo_lost_cutover(volume);
   }
-  if (!volume.record.is_deleted() && !was_deleted(volume)) claim_name(&volume.record);
+  if (id == owner_id && !volume.record.is_deleted() && !was_deleted(volume))
+    claim_name(&volume.record);
 }
 
 // A volume whose deletion was lost may come back under a name that was reused.
@@ -360,14 +441,19 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
   Etcd::Operation operation{.key = get_volume_key(id), .is_delete = was_deleted(volume)};
   if (!operation.is_delete) {
     pb::VolumeRecord& record = volume.record;
-    record.set_is_unconfirmed(!record.is_deleted() && !has_current_members(volume) &&
-                              !is_accepted(volume));
+    const bool has_segments =
+        record.has_layout() && get_owner_id(record) == id && !record.is_deleted();
+    record.set_is_unconfirmed(
+        !is_confirmed(volume) ||
+        (has_segments && (record.primary_node_id() == 0 || !are_segments_confirmed(record))));
     if (record.is_unconfirmed()) {
       ++unconfirmed_count_;
     } else {
       record.set_were_replicas_created(true);
       record.set_version(counter_floor_);
       record.set_epoch(counter_floor_);
+      // Every segment then takes the volume's fields again.
+      if (has_segments) record.set_change_count(counter_floor_);
     }
     operation.value = record.SerializeAsString();
   }

@@ -17,7 +17,7 @@ namespace bulkhead {
 // nothing meanwhile, and ends when the reports cease. A server that no record names may still be
 // late, so a config stays unconfirmed unless its own two members vouch for it or an operator
 // accepts it. The rebuild is resumed for those volumes when a node reports late or is removed, and
-// when the operator decides.
+// when the operator decides. A segmented volume's record is confirmed only with all its segments.
 class ZoneRebuilder {
  public:
   // The reports have ceased when no further node has reported for this long.
@@ -37,6 +37,7 @@ class ZoneRebuilder {
     std::set<NodeId> sealed_holder_ids;  // And those whose old disk may have forgotten a seal.
     // The complete candidates in the epoch of `record`, by source.
     std::map<NodeId, NodeId> candidate_ids;
+    bool has_live_segment = false;  // Other than its own pair.
 
     [[nodiscard]] bool is_unsealed_holder(NodeId id) const {
       return holder_ids.contains(id) && !sealed_holder_ids.contains(id);
@@ -66,6 +67,10 @@ class ZoneRebuilder {
   [[nodiscard]] bool is_zone_accepted() const;
   [[nodiscard]] bool is_accepted(const Volume& volume) const;
   [[nodiscard]] bool was_deleted(const Volume& volume) const;
+  [[nodiscard]] bool is_confirmed(const Volume& volume) const;
+  [[nodiscard]] bool are_segments_confirmed(const pb::VolumeRecord& record) const;
+  void link_segment(VolumeId id, Volume& volume);
+  void adopt_latest_change(pb::VolumeRecord& record) const;
   void settle_volume(VolumeId id, Volume& volume);
   void claim_name(pb::VolumeRecord* record);
   void store_nodes(Callback on_stored);
@@ -82,6 +87,8 @@ class ZoneRebuilder {
   std::set<NodeId> reported_node_ids_;
   std::set<NodeId> unreserved_node_ids_;  // They have reported, and not stored `counter_floor_`.
   absl::flat_hash_set<VolumeId> deleted_ids_;
+  // Only the deletion of a volume deletes a segment, so any of its tombstones proves it.
+  absl::flat_hash_set<VolumeId> deleted_segmented_ids_;
   Phase phase_ = Phase::kCollecting;
   std::size_t missing_count_ = 0;    // Known in Phase::kStoring.
   std::uint64_t counter_floor_ = 0;  // The version and epoch of every rebuilt record.

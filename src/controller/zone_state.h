@@ -37,6 +37,7 @@ struct ZoneState {
   NoticeList notices;
   StallTable stalls;
   pb::ZoneIdentity identity;
+  pb::DefaultLayout default_layout;
   FeatureLevel feature_level = kNewestFeatureLevel;  // The committed one.
   // What a node must support. It is above `feature_level` while that is being raised.
   FeatureLevel required_feature_level = kNewestFeatureLevel;

@@ -1,9 +1,11 @@
 #include "controller/zone_views.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "common/volume_id.h"
 #include "controller/rebuild_rules.h"
+#include "controller/segment_rules.h"
 #include "controller/volume_policy.h"
 #include "controller/volume_rules.h"
 #include "protocol/volume_operation.h"
@@ -13,6 +15,8 @@ namespace {
 
 constexpr int kDefaultPageSize = 100;
 constexpr std::uint32_t kMaxPageSize = 1000;
+// A page ends early once it has this many segments.
+constexpr int kMaxPageSegmentCount = 4096;
 
 std::pair<const NodeState&, const NodeState&> get_members(const ZoneState& zone,
                                                           const pb::VolumeRecord& record) {
@@ -31,10 +35,10 @@ void count_volumes_by_health(const ZoneState& zone, pb::ZoneStatus& status) {
     replica_count +=
         node.is_up() ? node.conditions.size() : zone.volumes.get_node_usage(id).volume_ids.size();
   }
-  // Has an entry for each volume that is not healthy.
+  // Has an entry for each pair that is not healthy.
   absl::flat_hash_map<VolumeId, std::uint8_t> unusable_member_counts;
   unusable_member_counts.reserve(
-      std::min<std::size_t>(replica_count, zone.volumes.get_volume_count()));
+      std::min<std::size_t>(replica_count, zone.volumes.get_record_count()));
   for (const VolumeId id : zone.volumes.get_unconfirmed_ids())
     unusable_member_counts[id] = kMemberCount;
   for (const auto& [node_id, node] : zone.nodes.get_nodes()) {
@@ -48,20 +52,34 @@ void count_volumes_by_health(const ZoneState& zone, pb::ZoneStatus& status) {
       unusable_member_counts[id] += state == pb::ReplicaCondition::UNUSABLE ? 1 : 0;
     }
   }
-  status.set_unavailable_count(std::ranges::count_if(
-      unusable_member_counts, [](const auto& entry) { return entry.second >= kMemberCount; }));
-  status.set_degraded_count(unusable_member_counts.size() - status.unavailable_count());
-  status.set_healthy_count(zone.volumes.get_volume_count() - unusable_member_counts.size());
-
+  absl::flat_hash_set<VolumeId> stalled_ids;
   for (const VolumeId id : zone.stalls.list_reported_volumes()) {
     const pb::VolumeRecord* record = zone.volumes.find(id);
     const bool is_healthy = !unusable_member_counts.contains(id);
     if (record == nullptr || zone.stalls.find_stall(*record, is_healthy) == nullptr) continue;
-    status.set_stalled_count(status.stalled_count() + 1);
-    if (!is_healthy) continue;
-    status.set_healthy_count(status.healthy_count() - 1);
-    status.set_degraded_count(status.degraded_count() + 1);
+    stalled_ids.insert(get_owner_id(*record));
+    unusable_member_counts.try_emplace(id);
   }
+  status.set_stalled_count(stalled_ids.size());
+
+  // A segmented volume counts once, with its worst segment.
+  absl::flat_hash_map<VolumeId, std::uint8_t> worst_counts;
+  absl::erase_if(unusable_member_counts, [&](const auto& entry) {
+    const VolumeId owner_id = zone.volumes.get_owner_id(entry.first);
+    if (owner_id == entry.first) return false;
+    worst_counts[owner_id] = std::max(worst_counts[owner_id], entry.second);
+    return true;
+  });
+  for (const VolumeId id : zone.volumes.list_incomplete_volumes()) worst_counts[id] = kMemberCount;
+  for (const auto& [id, count] : worst_counts) {
+    if (const auto* record = zone.volumes.find(id); record == nullptr || record->is_deleted())
+      continue;
+    unusable_member_counts[id] = std::max(unusable_member_counts[id], count);
+  }
+  status.set_unavailable_count(std::ranges::count_if(
+      unusable_member_counts, [](const auto& entry) { return entry.second >= kMemberCount; }));
+  status.set_degraded_count(unusable_member_counts.size() - status.unavailable_count());
+  status.set_healthy_count(zone.volumes.get_volume_count() - unusable_member_counts.size());
 }
 
 // A volume is healthy only if its client makes progress.
@@ -80,6 +98,49 @@ void describe_stall(const ZoneState& zone, const pb::VolumeRecord& record, pb::V
                                        volume.config().primary().server_name()));
 }
 
+pb::Volume describe_segment(const ZoneState& zone, const pb::VolumeRecord& volume,
+                            std::uint64_t index, bool includes_secret) {
+  const pb::VolumeRecord* record = zone.volumes.find(get_owner_id(volume) + index);
+  if (record != nullptr) return describe_pair(zone, *record, includes_secret);
+  pb::Volume segment;
+  segment.mutable_config()->set_volume_id(volume.volume_id() + index);
+  segment.set_health(pb::Volume::UNAVAILABLE);
+  segment.set_health_reason(volume.planned_segments().empty()
+                                ? "no server has reported it since the zone's records were rebuilt"
+                                : "it is being created");
+  return segment;
+}
+
+// Adds what a segment's state means for its volume.
+void merge_segment(const pb::Volume& segment, int index, pb::Volume& volume) {
+  if (segment.health() > volume.health()) {
+    volume.set_health(segment.health());
+    volume.set_health_reason(fmt::format("segment {}: {}", index, segment.health_reason()));
+  }
+  volume.set_is_relayed(volume.is_relayed() || segment.is_relayed());
+  volume.set_bad_block_count(volume.bad_block_count() + segment.bad_block_count());
+  volume.set_client_wait_seconds(
+      std::max(volume.client_wait_seconds(), segment.client_wait_seconds()));
+  // A segment serves an ended attachment until it has the volume's change and has fenced it.
+  if (!volume.is_attached() && segment.is_attached()) {
+    volume.set_is_attached(true);
+    volume.set_attached_host(segment.attached_host());
+  }
+  for (const pb::VolumeOperation& operation : segment.config().operations()) {
+    if (operation.has_resize() || find_operation(volume.config(), operation.kind_case())) continue;
+    *volume.mutable_config()->add_operations() = operation;
+  }
+}
+
+pb::VolumeConfig summarize_config(const pb::VolumeConfig& config) {
+  pb::VolumeConfig summary;
+  summary.set_volume_id(config.volume_id());
+  summary.set_epoch(config.epoch());
+  summary.mutable_primary()->set_server_name(config.primary().server_name());
+  summary.mutable_mirror()->set_server_name(config.mirror().server_name());
+  return summary;
+}
+
 }  // namespace
 
 bool are_members_healthy(const ZoneState& zone, const pb::VolumeRecord& record) {
@@ -93,8 +154,8 @@ bool is_volume_unavailable(const ZoneState& zone, const pb::VolumeRecord& record
          get_health(VolumeId(record.volume_id()), primary, mirror) == pb::Volume::UNAVAILABLE;
 }
 
-pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record,
-                           bool includes_secret) {
+pb::Volume describe_pair(const ZoneState& zone, const pb::VolumeRecord& record,
+                         bool includes_secret) {
   pb::Volume volume;
   zone.nodes.fill_config(record, *volume.mutable_config());
   if (!includes_secret) volume.mutable_config()->clear_attachment_secret();
@@ -127,6 +188,30 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
   return volume;
 }
 
+pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record,
+                           bool includes_secret) {
+  pb::Volume volume = describe_pair(zone, record, includes_secret);
+  if (!record.has_layout() || record.is_deleted()) return volume;
+  const pb::SegmentLayout& layout = record.layout();
+  pb::VolumeConfig& config = *volume.mutable_config();
+  config.set_size_bytes(layout.volume_size_bytes());
+  config.clear_operations();
+  if (layout.pending_size_bytes() != 0) {
+    config.add_operations()->mutable_resize()->set_size_bytes(layout.pending_size_bytes());
+  }
+  if (!record.is_unconfirmed()) volume.clear_health();
+  volume.clear_bad_block_count();
+  for (int index = 0; std::cmp_less(index, count_segments(layout)); ++index) {
+    const pb::Volume segment = describe_segment(zone, record, index, includes_secret);
+    merge_segment(segment, index, volume);
+    pb::Volume::Segment& entry = *volume.add_segments();
+    entry.set_health(segment.health());
+    *entry.mutable_config() =
+        includes_secret ? segment.config() : summarize_config(segment.config());
+  }
+  return volume;
+}
+
 pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& request) {
   const pb::ListVolumes& list = request.list_volumes();
   const int page_size = list.page_size() == 0
@@ -139,6 +224,7 @@ pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& 
   if (!request.is_operator()) first_tenant = request.tenant();
 
   pb::VolumePage page;
+  int segment_count = 0;
   const auto& tenants = zone.volumes.get_tenants();
   for (auto tenant = tenants.lower_bound(first_tenant); tenant != tenants.end(); ++tenant) {
     const bool is_first = tenant->first == first_tenant;
@@ -146,11 +232,12 @@ pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& 
     const auto& ids = tenant->second.names_and_ids;
     for (auto entry = ids.lower_bound({is_first ? first_name : "", VolumeId()}); entry != ids.end();
          ++entry) {
-      if (page.volumes_size() == page_size) {
+      if (page.volumes_size() == page_size || segment_count >= kMaxPageSegmentCount) {
         page.set_next_page_token(entry->first + ":" + tenant->first);
         return page;
       }
       *page.add_volumes() = describe_volume(zone, *zone.volumes.find(entry->second), false);
+      segment_count += page.volumes().rbegin()->segments_size();
     }
   }
   return page;
@@ -208,6 +295,8 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
     entry.set_provisioned_bytes(usage.size_bytes);
     entry.set_retention_reason(explain_retention(zone, node, status.unavailable_count()));
   }
+  if (zone.default_layout.segment_size_bytes() != 0)
+    *status.mutable_default_layout() = zone.default_layout;
   status.set_feature_level(to_number(zone.feature_level));
   if (std::string text = describe_rebuild(zone); !text.empty()) status.add_notices(std::move(text));
   for (std::string& notice : zone.notices.list_notices()) status.add_notices(std::move(notice));

@@ -10,6 +10,9 @@ namespace bulkhead {
 // Whether the members report nothing wrong. The volume's client may still be stalled.
 bool are_members_healthy(const ZoneState& zone, const pb::VolumeRecord& record);
 bool is_volume_unavailable(const ZoneState& zone, const pb::VolumeRecord& record);
+pb::Volume describe_pair(const ZoneState& zone, const pb::VolumeRecord& record,
+                         bool includes_secret);
+// A volume is as healthy as its worst segment.
 pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record,
                            bool includes_secret);
 // In order of tenant and name. An operator sees all tenants.

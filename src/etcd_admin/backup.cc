@@ -56,8 +56,8 @@ Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd) {
   BULKHEAD_ASSIGN_OR_RETURN(level, parse_format(state.entries[0].value));
   // Nodes come after volumes, so that the backup has the members of all its volumes.
   std::vector<std::string> prefixes = list_volume_partitions();
-  prefixes.insert(prefixes.end(),
-                  {kNodePrefix, kRevocationPrefix, kPlacementPrefix, kZoneIdentityKey});
+  prefixes.insert(prefixes.end(), {kNodePrefix, kRevocationPrefix, kPlacementPrefix,
+                                   kZoneIdentityKey, kDefaultLayoutKey});
   pb::ZoneBackup backup;
   backup.set_zone(etcd.get_zone());
   backup.set_feature_level(to_number(level));

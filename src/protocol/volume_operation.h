@@ -24,4 +24,11 @@ std::uint64_t get_reserved_size(const Volume& volume) {
   return std::max(volume.size_bytes(), operation != nullptr ? operation->resize().size_bytes() : 0);
 }
 
+// Whether the present members of a segment have reserved the size of its pending resize.
+template <typename Volume>
+bool is_growth_reserved(const Volume& volume) {
+  const pb::VolumeOperation* operation = find_operation(volume, pb::VolumeOperation::kResize);
+  return operation != nullptr && operation->resize().reserved_epoch() == volume.epoch();
+}
+
 }  // namespace bulkhead

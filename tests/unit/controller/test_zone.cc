@@ -182,8 +182,11 @@ void ZoneTest::accept_placement_client(std::unique_ptr<Connection> connection) {
     pb::PlacementReply reply;
     reply.set_request_id(request.request_id());
     *reply.mutable_error() = to_wire_error(placement_status_);
-    reply.mutable_placed()->set_primary_node_id(1);
-    reply.mutable_placed()->set_mirror_node_id(2);
+    const pb::PlaceVolume& place = request.place_volume();
+    const bool is_odd_segment =
+        place.placement_rules().segmented_volume_id() != 0 && place.volume_id() % 2 == 1;
+    reply.mutable_placed()->set_primary_node_id(is_odd_segment ? 3 : 1);
+    reply.mutable_placed()->set_mirror_node_id(is_odd_segment ? 4 : 2);
     client.send(reply);
   };
   connection->set_handlers({.on_frame = answer, .on_closed = [](const Status&) {}});

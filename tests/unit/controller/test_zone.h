@@ -126,7 +126,7 @@ class ZoneTest : public testing::Test {
   std::deque<ControllerProcess> controllers_;
   std::deque<FakeNode> nodes_;
 
-  // Placement answers with this error, or else with nodes 1 and 2.
+  // Placement answers with this error, or else with nodes 1 and 2; 3 and 4 for an odd segment.
   Status placement_status_;
   bool is_placement_silent_ = false;
   std::vector<pb::PlacementRequest> placement_requests_;

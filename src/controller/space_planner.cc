@@ -1,0 +1,139 @@
+#include "controller/space_planner.h"
+
+#include "controller/completion_counter.h"
+#include "protocol/segment_layout.h"
+#include "protocol/timing.h"
+#include "protocol/volume_operation.h"
+
+namespace bulkhead {
+namespace {
+
+Status explain_placement_error(const Status& status) {
+  if (!absl::IsDeadlineExceeded(status)) return status;
+  return make_error(StatusCode::kUnavailable, "the zone's placement service is unavailable: {}",
+                    get_message(status));
+}
+
+bool covers_growth(const SpacePlanner::Growth& planned, const SpacePlanner::Growth& needed) {
+  return planned.id == needed.id && planned.size_bytes == needed.size_bytes &&
+         planned.previous_size_bytes == needed.previous_size_bytes &&
+         (needed.previous_size_bytes == 0 ||
+          std::ranges::is_permutation(planned.node_ids, needed.node_ids));
+}
+
+}  // namespace
+
+SpacePlanner::SpacePlanner(Runtime& runtime, Network& network, LeaderOptions placement,
+                           const ZoneState& zone)
+    : runtime_(runtime), zone_(zone), placement_(runtime, network, std::move(placement)) {}
+
+SpacePlanner::Plan SpacePlanner::list_growth(const pb::VolumeRecord& volume) const {
+  const VolumeId id(volume.volume_id());
+  Plan plan;
+  const auto add_pair = [&](VolumeId pair_id, std::uint64_t size_bytes) {
+    Growth growth{.id = pair_id, .size_bytes = size_bytes};
+    if (const pb::VolumeRecord* pair = zone_.volumes.find(pair_id)) {
+      growth.previous_size_bytes = get_reserved_size(*pair);
+      growth.node_ids = {NodeId(pair->primary_node_id()), NodeId(pair->mirror_node_id())};
+    }
+    if (growth.size_bytes > growth.previous_size_bytes) plan.push_back(growth);
+  };
+  if (!volume.has_layout()) {
+    add_pair(id, get_reserved_size(volume));
+    return plan;
+  }
+  const pb::SegmentLayout& layout = volume.layout();
+  const std::uint64_t size = get_target_size(layout);
+  const pb::VolumeRecord* current = zone_.volumes.find(id);
+  if (current != nullptr && size == get_target_size(current->layout())) return plan;
+  for (std::uint64_t index = 0; index < count_segments(layout, size); ++index) {
+    // A blank segment must never take the place of a lost one.
+    const bool is_lost = current != nullptr && index < count_segments(layout) &&
+                         zone_.volumes.find(id + index) == nullptr;
+    if (!is_lost) add_pair(id + index, get_segment_size(layout, index, size));
+  }
+  return plan;
+}
+
+pb::PlacementRequest SpacePlanner::make_request(const pb::VolumeRecord& volume,
+                                                const Growth& growth) const {
+  pb::PlacementRequest request;
+  request.set_is_space_settled(runtime_.get_time() - deleted_at_ > 3 * kReportInterval);
+  if (growth.previous_size_bytes == 0) {
+    pb::PlaceVolume& place = *request.mutable_place_volume();
+    place.set_volume_id(growth.id);
+    place.set_size_bytes(growth.size_bytes);
+    place.set_tenant(volume.tenant());
+    if (volume.has_placement_rules()) *place.mutable_placement_rules() = volume.placement_rules();
+    return request;
+  }
+  pb::ReserveGrowth& reserve = *request.mutable_reserve_growth();
+  reserve.set_volume_id(growth.id);
+  reserve.set_added_bytes(growth.size_bytes - growth.previous_size_bytes);
+  reserve.set_size_bytes(growth.size_bytes);
+  reserve.set_primary_node_id(growth.node_ids[0]);
+  reserve.set_mirror_node_id(growth.node_ids[1]);
+  return request;
+}
+
+void SpacePlanner::request_plan(const pb::VolumeRecord& volume, Duration timeout,
+                                absl::AnyInvocable<void(Result<Plan>)> on_done) {
+  const auto plan = std::make_shared<Plan>(list_growth(volume));
+  const auto status = std::make_shared<Status>();
+  CompletionCounter replies([plan, status, on_done = std::move(on_done)]() mutable {
+    on_done(status->ok() ? Result<Plan>(std::move(*plan)) : explain_placement_error(*status));
+  });
+  for (Growth& growth : *plan) {
+    placement_.call(make_request(volume, growth), timeout,
+                    [&growth, status, count_down = replies.add_callback()](
+                        const Result<pb::PlacementReply>& reply) mutable {
+                      status->Update(reply.status());
+                      if (reply.ok() && growth.previous_size_bytes == 0) {
+                        growth.node_ids = {NodeId(reply->placed().primary_node_id()),
+                                           NodeId(reply->placed().mirror_node_id())};
+                      }
+                      count_down();
+                    });
+  }
+  replies.finish();
+}
+
+bool SpacePlanner::is_sufficient(const Plan& plan, const pb::VolumeRecord& volume) const {
+  return std::ranges::equal(plan, list_growth(volume), covers_growth);
+}
+
+Result<Callback> SpacePlanner::apply_plan(const Plan& plan, pb::VolumeRecord& volume) {
+  std::vector<SpaceLedger::Reservation> reservations;
+  Status status;
+  for (const Growth& growth : plan) {
+    const auto [primary_id, mirror_id] = growth.node_ids;
+    const bool is_new = growth.previous_size_bytes == 0;
+    if (is_new && (primary_id == mirror_id || !zone_.nodes.is_in_service(primary_id) ||
+                   !zone_.nodes.is_in_service(mirror_id))) {
+      status = absl::UnavailableError("placement chose a server that is out of service: retry");
+      break;
+    }
+    const auto reservation =
+        ledger_.reserve(growth.node_ids, growth.previous_size_bytes, growth.size_bytes);
+    status = reservation.status();
+    if (!status.ok()) break;
+    reservations.push_back(*reservation);
+    if (is_new && growth.id == volume.volume_id()) {
+      volume.set_primary_node_id(primary_id);
+      volume.set_mirror_node_id(mirror_id);
+    } else if (is_new) {
+      pb::PlannedSegment& segment = *volume.add_planned_segments();
+      segment.set_index(growth.id - volume.volume_id());
+      segment.set_primary_node_id(primary_id);
+      segment.set_mirror_node_id(mirror_id);
+    }
+  }
+  Callback release = [this, reservations = std::move(reservations)] {
+    for (const SpaceLedger::Reservation& reservation : reservations) ledger_.release(reservation);
+  };
+  if (status.ok()) return release;
+  release();
+  return status;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "controller/space_ledger.h"
+#include "protocol/placement.pb.h"
+#include "protocol/rpc_client.h"
+
+namespace bulkhead {
+
+// Finds the space for a create or a resize: placement chooses members for the new pairs and admits
+// the growth of the existing ones, and the ledger then checks each against the records.
+class SpacePlanner {
+ public:
+  // A pair that is new or grows.
+  struct Growth {
+    VolumeId id;
+    std::uint64_t previous_size_bytes = 0;  // 0 for a new pair.
+    std::uint64_t size_bytes = 0;
+    std::array<NodeId, 2> node_ids{};  // The primary first.
+  };
+  using Plan = std::vector<Growth>;
+
+  SpacePlanner(Runtime& runtime, Network& network, LeaderOptions placement, const ZoneState& zone);
+
+  // What `volume` needs beyond its published records. New pairs have no members yet.
+  [[nodiscard]] Plan list_growth(const pb::VolumeRecord& volume) const;
+  // Has placement reserve all of it. The volume is not held meanwhile, so that a slow placement
+  // service cannot delay its failover.
+  void request_plan(const pb::VolumeRecord& volume, Duration timeout,
+                    absl::AnyInvocable<void(Result<Plan>)> on_done);
+  // False if a member or a size has changed since the plan was requested.
+  [[nodiscard]] bool is_sufficient(const Plan& plan, const pb::VolumeRecord& volume) const;
+  // Enters the members of the new pairs into `volume`. The space stays reserved until the result is
+  // called, which must wait until all of the volume's records are published.
+  Result<Callback> apply_plan(const Plan& plan, pb::VolumeRecord& volume);
+
+  void record_deletion() { deleted_at_ = runtime_.get_time(); }
+
+ private:
+  [[nodiscard]] pb::PlacementRequest make_request(const pb::VolumeRecord& volume,
+                                                  const Growth& growth) const;
+
+  Runtime& runtime_;
+  const ZoneState& zone_;
+  SpaceLedger ledger_{zone_};
+  RpcClient<pb::PlacementRequest, pb::PlacementReply> placement_;
+  Time deleted_at_ = runtime_.get_time();  // Of the last delete. An earlier leader's may be recent.
+};
+
+}  // namespace bulkhead
