@@ -12,6 +12,7 @@ install(FILES ${completion_script} DESTINATION share/bash-completion/completions
 install(TARGETS bulkhead COMPONENT runtime)
 install(PROGRAMS tools/demo/demo.py TYPE BIN RENAME bulkhead-demo COMPONENT runtime)
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system COMPONENT runtime)
+install(DIRECTORY deploy/udev/ DESTINATION lib/udev/rules.d COMPONENT runtime)
 install(FILES README.md CHANGELOG.md TYPE DOC COMPONENT runtime)
 install(DIRECTORY docs deploy TYPE DOC COMPONENT runtime
         PATTERN debian EXCLUDE PATTERN systemd EXCLUDE)

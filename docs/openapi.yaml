@@ -675,15 +675,16 @@ components:
       description: The figures are sums over the server's shards.
       type: object
       additionalProperties: false
-      required: [name, rack, address, is_up, shard_count, incarnation, capacity_bytes,
-                 provisioned_bytes, bandwidth_bytes_per_second, primary_count, mirror_count,
-                 retention_reason]
+      required: [name, rack, address, is_up, shard_count, up_shard_count, incarnation,
+                 capacity_bytes, provisioned_bytes, bandwidth_bytes_per_second, primary_count,
+                 mirror_count, retention_reason]
       properties:
         name: {type: string}
         rack: {type: string}
         address: {type: string}
-        is_up: {type: boolean}
+        is_up: {type: boolean, description: Whether all of its shards are up}
         shard_count: *count
+        up_shard_count: *count
         incarnation: {type: integer, description: Changes when the server restarts}
         capacity_bytes: *count
         provisioned_bytes: *count

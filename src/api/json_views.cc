@@ -18,6 +18,7 @@ struct ServerTotals {
   const pb::NodeDescription* first_node = nullptr;
   bool is_up = true;
   std::uint64_t shard_count = 0;
+  std::uint64_t up_shard_count = 0;
   std::uint64_t incarnation = 0;
   std::uint64_t capacity_bytes = 0;
   std::uint64_t provisioned_bytes = 0;
@@ -32,9 +33,12 @@ std::map<std::string_view, ServerTotals> group_nodes_by_server(const pb::ZoneSta
   for (const pb::NodeStatus& node : status.nodes()) {
     const pb::NodeDescription& description = node.description();
     ServerTotals& server = servers[description.member().server_name()];
-    if (!server.first_node || description.shard_index() == 0) server.first_node = &description;
+    if (!server.first_node || description.shard_index() < server.first_node->shard_index()) {
+      server.first_node = &description;
+    }
     server.is_up = server.is_up && node.is_up();
     ++server.shard_count;
+    server.up_shard_count += node.is_up() ? 1 : 0;
     server.incarnation += node.incarnation();
     server.capacity_bytes += description.capacity_bytes();
     server.provisioned_bytes += node.provisioned_bytes();
@@ -241,6 +245,7 @@ JsonView render_server_list(const std::string& zone, const pb::ZoneStatus& statu
             {"address", server.first_node->member().address()},
             {"is_up", server.is_up},
             {"shard_count", server.shard_count},
+            {"up_shard_count", server.up_shard_count},
             {"incarnation", server.incarnation},
             {"capacity_bytes", server.capacity_bytes},
             {"provisioned_bytes", server.provisioned_bytes},

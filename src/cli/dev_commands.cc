@@ -85,6 +85,8 @@ Status edit_cluster_options(const Arguments& arguments, ClusterOptions& options)
            arguments.parse_into("--server-capacity", parse_size, options.server_capacity),
            arguments.parse_into("--server-bandwidth", parse_rate, options.server_bandwidth),
            arguments.parse_into("--recovery-budget", check_budget, options.recovery_budget),
+           arguments.parse_into("--disks", make_integer_parser(1, kMaxShardCount),
+                                options.disk_count),
            arguments.parse_into("--shards", make_integer_parser(1, kMaxShardCount),
                                 options.shard_count),
            arguments.parse_into("--apis", parse_instance_count, options.api_count),
@@ -115,7 +117,7 @@ json describe_process(const Supervisor& supervisor, const ProcessSpec& process) 
   if (process.role == Role::kServer) {
     description["rack"] = process.rack;
     description["recovery_port"] = process.secondary_port;
-    description["shard_count"] = supervisor.get_layout().options.shard_count;
+    description["shard_count"] = supervisor.get_layout().options.get_server_shard_count();
   }
   if (process.role == Role::kEtcd) description["peer_port"] = process.secondary_port;
   if (process.role == Role::kAgent)
@@ -208,7 +210,8 @@ CommandList list_dev_commands() {
         {"--server-bandwidth", kOptional, "RATE", "The basis of the budget (default: 10Gbit)"},
         {"--recovery-budget", kOptional, "BUDGET", "Until `recovery set-budget` (default: 20%)"},
         {"--netns", kFlag, "", "Give every process a network namespace; needs root"},
-        {"--shards", kOptional, "COUNT", "Threads per server (default: 1)"},
+        {"--disks", kOptional, "COUNT", "Data files per server (default: 1)"},
+        {"--shards", kOptional, "COUNT", "Threads per disk (default: 1)"},
         {"--apis", kOptional, "COUNT", "API instances (default: 1)"},
         {"--agents", kOptional, "COUNT", "Agents, each standing for a compute host (default: 1)"},
         {"--encryption", kOptional, "MODE", "always, or between-machines (the default)"},

@@ -21,20 +21,63 @@ json describe_label(const std::filesystem::path& path, const DiskLabel& label) {
           {"shard_count", label.node_ids.size()}};
 }
 
+// The disk that --disk names, or else all of the server's.
+Result<std::vector<DiskSpec>> select_disks(const Arguments& arguments) {
+  BULKHEAD_ASSIGN_OR_RETURN(specs, load_disk_specs(arguments.get_text("--config")));
+  if (!arguments.has("--disk")) return specs;
+  const auto normalize = [](const std::filesystem::path& path) {
+    std::error_code ignored;
+    return std::filesystem::weakly_canonical(std::filesystem::absolute(path, ignored), ignored);
+  };
+  const std::filesystem::path path = normalize(arguments.get_text("--disk"));
+  for (const DiskSpec& spec : specs) {
+    if (!path.empty() && normalize(spec.path) == path) return std::vector{spec};
+  }
+  return make_error(StatusCode::kNotFound,
+                    "--disk: {} is not in the data_path of {}\nAdd it there.",
+                    arguments.get_text("--disk"), arguments.get_text("--config"));
+}
+
+// The result has the fields of the first disk, and lists all of them.
+Status print_labels(const Arguments& arguments, const json& disks,
+                    const std::vector<std::string>& lines) {
+  json result = disks.front();
+  result["disks"] = disks;
+  return print_result(arguments, result, fmt::format("{}", fmt::join(lines, "\n")));
+}
+
 Status run_disk_format(const Arguments& arguments) {
-  BULKHEAD_ASSIGN_OR_RETURN(spec, load_disk_spec(arguments.get_text("--config")));
-  BULKHEAD_ASSIGN_OR_RETURN(label, format_disk(spec));
-  return print_result(
-      arguments, describe_label(spec.path, label),
-      fmt::format("Formatted {} for zone {}: {} of {}.", spec.path.string(), spec.zone_name,
-                  format_count(spec.shard_count, "shard"), format_size(spec.shard_capacity)));
+  BULKHEAD_ASSIGN_OR_RETURN(specs, select_disks(arguments));
+  // On a server that has run, a disk that looks blank may only be unmounted.
+  for (const DiskSpec& spec : specs) {
+    const Status status = specs.size() > 1 ? check_disk_is_blank(spec) : Status();
+    if (status.ok()) continue;
+    return make_error(status.code(),
+                      "nothing was formatted: {}\nName a new or replaced disk with --disk.",
+                      get_message(status));
+  }
+  json disks;
+  std::vector<std::string> lines;
+  for (const DiskSpec& spec : specs) {
+    BULKHEAD_ASSIGN_OR_RETURN(label, format_disk(spec));
+    disks.push_back(describe_label(spec.path, label));
+    lines.push_back(fmt::format("Formatted {} for zone {}: {} of {}.", spec.path.string(),
+                                spec.zone_name, format_count(spec.shard_count, "shard"),
+                                format_size(spec.shard_capacity)));
+  }
+  return print_labels(arguments, disks, lines);
 }
 
 Status run_disk_relabel(const Arguments& arguments) {
-  BULKHEAD_ASSIGN_OR_RETURN(spec, load_disk_spec(arguments.get_text("--config")));
-  BULKHEAD_ASSIGN_OR_RETURN(label, relabel_disk(spec, arguments.has("--force")));
-  return print_result(arguments, describe_label(spec.path, label),
-                      fmt::format("Labeled {} for zone {}.", spec.path.string(), spec.zone_name));
+  BULKHEAD_ASSIGN_OR_RETURN(specs, select_disks(arguments));
+  json disks;
+  std::vector<std::string> lines;
+  for (const DiskSpec& spec : specs) {
+    BULKHEAD_ASSIGN_OR_RETURN(label, relabel_disk(spec, arguments.has("--force")));
+    disks.push_back(describe_label(spec.path, label));
+    lines.push_back(fmt::format("Labeled {} for zone {}.", spec.path.string(), spec.zone_name));
+  }
+  return print_labels(arguments, disks, lines);
 }
 
 std::string format_disk_content(const json& disk) {
@@ -72,13 +115,15 @@ Status run_disk_erase(const Arguments& arguments) {
 
 CommandList list_disk_commands() {
   const Parameter config{"--config", kRequired, "FILE", "The server's configuration"};
+  const Parameter disk{"--disk", kOptional, "PATH", "One entry of data_path (default: all)"};
   const Parameter path{"PATH", kRequired, "", "The file or device"};
   return {
-      {"disk", "Format, inspect and erase the disk of a stopped server", "disk show /dev/bulkhead"},
+      {"disk", "Format, inspect and erase disks that no server is using",
+       "disk show /dev/bulkhead"},
       {"disk format",
-       "Prepare a blank disk, or create the file, at a server's data_path",
+       "Prepare the blank disks, or create the files, at a server's data_path",
        "disk format --config /etc/bulkhead/server/config.toml",
-       {config},
+       {config, disk},
        run_disk_format},
       {"disk show",
        "Show a disk's label and replicas",
@@ -88,7 +133,7 @@ CommandList list_disk_commands() {
       {"disk relabel",
        "Restore a lost label, and keep the disk's data",
        "disk relabel --config /etc/bulkhead/server/config.toml",
-       {config, {"--force", kFlag, "", "Although the label names another zone or region"}},
+       {config, disk, {"--force", kFlag, "", "Although the label names another zone or region"}},
        run_disk_relabel},
       {"disk erase",
        "Destroy all data on a disk that holds no replica",

@@ -13,17 +13,19 @@ namespace {
 
 using nlohmann::json;
 
-// Reports progress until the server `name` is up, with another incarnation than `old_incarnation`,
-// and every volume of the zone has two replicas. Returns the server's incarnation.
-Result<std::uint64_t> wait_for_redundancy(const CliSession& session, const std::string& name,
+// Reports progress until `listed_server` has as many shards up again, with another incarnation than
+// `old_incarnation`, and every volume of the zone has two replicas. Returns its incarnation.
+Result<std::uint64_t> wait_for_redundancy(const CliSession& session, const json& listed_server,
                                           std::optional<std::uint64_t> old_incarnation = {}) {
+  const std::string name = listed_server.at("name");
   for (std::string last_progress;; std::this_thread::sleep_for(kServerPollInterval)) {
     BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
     const json* server = find_by_name(list.at("servers"), name);
     const std::size_t count = list.at("summary").at("degraded_count").get<std::size_t>() +
                               list.at("summary").at("unavailable_count").get<std::size_t>();
     std::string progress;
-    if (server == nullptr || !server->at("is_up")) {
+    if (server == nullptr ||
+        (!server->at("is_up") && get_up_shard_count(*server) < get_up_shard_count(listed_server))) {
       progress = fmt::format("waiting for {} to be up", name);
     } else if (old_incarnation == server->at("incarnation").get<std::uint64_t>()) {
       progress = fmt::format("waiting for {} to restart", name);
@@ -41,7 +43,7 @@ Result<std::uint64_t> wait_for_redundancy(const CliSession& session, const std::
 Status restart_server(const CliSession& session, const json& server) {
   const std::string name = server.at("name");
   BULKHEAD_ASSIGN_OR_RETURN(address, parse_host_port(server.at("address").get<std::string>()));
-  BULKHEAD_ASSIGN_OR_RETURN(incarnation, wait_for_redundancy(session, name));
+  BULKHEAD_ASSIGN_OR_RETURN(incarnation, wait_for_redundancy(session, server));
   BULKHEAD_ASSIGN_OR_RETURN(recovery,
                             session.api.call({"GET", session.get_zone_target("/recovery")}));
   const json* condition = find_by_name(recovery.at("servers"), name);
@@ -57,7 +59,7 @@ Status restart_server(const CliSession& session, const json& server) {
                       name, get_message(status), session.get_zone());
   }
   // The controller may not have noticed yet that the old process has exited.
-  BULKHEAD_RETURN_IF_ERROR(wait_for_redundancy(session, name, incarnation).status());
+  BULKHEAD_RETURN_IF_ERROR(wait_for_redundancy(session, server, incarnation).status());
   return is_in_service ? set_mode(session, name, "in_service") : Status();
 }
 
@@ -67,7 +69,7 @@ Status restart_servers(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
   json restarted_names = json::array();
   for (const json& server : list.at("servers")) {
-    if (!server.at("is_up")) {
+    if (get_up_shard_count(server) == 0) {
       print_note(fmt::format("warning: skipping {}, which is down", format_field(server, "name")));
       continue;
     }

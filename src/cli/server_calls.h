@@ -18,5 +18,7 @@ Status set_mode(const CliSession& session, const std::string& name, const std::s
 
 // The recovery queue by reason, as the end of a line of progress. Empty if the queue is.
 std::string describe_queue(const CliSession& session);
+// For an entry of the server list.
+std::uint64_t get_up_shard_count(const nlohmann::json& server);
 
 }  // namespace bulkhead

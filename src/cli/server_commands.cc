@@ -30,7 +30,7 @@ std::string format_server_list(const json& list) {
 
 // `condition` is null for a server that is plainly in service.
 std::string get_server_state(const json& server, const json* condition) {
-  if (!server.at("is_up")) return "down";
+  if (!server.at("is_up")) return get_up_shard_count(server) == 0 ? "down" : "partial";
   if (condition != nullptr && condition->at("is_slow")) return "slow";
   return condition != nullptr && condition->at("is_flapping") ? "flapping" : "up";
 }

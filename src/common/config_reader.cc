@@ -151,7 +151,11 @@ std::vector<std::string> ConfigReader::get_strings(std::string_view key) {
 std::filesystem::path ConfigReader::get_path(std::string_view key) {
   const std::string value = get_string(key);
   if (value.empty()) return {};
-  return std::filesystem::absolute(state_->path).parent_path() / value;
+  return resolve_path(value);
+}
+
+std::filesystem::path ConfigReader::resolve_path(const std::string& path) const {
+  return std::filesystem::absolute(state_->path).parent_path() / path;
 }
 
 bool ConfigReader::get_bool(std::string_view key, bool default_value) {

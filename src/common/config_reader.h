@@ -23,6 +23,7 @@ class ConfigReader {
   std::vector<std::string> get_strings(std::string_view key);
   // A relative path is resolved against the file's directory.
   std::filesystem::path get_path(std::string_view key);
+  [[nodiscard]] std::filesystem::path resolve_path(const std::string& path) const;
   bool get_bool(std::string_view key, bool default_value);
   std::int64_t get_integer(std::string_view key, std::int64_t minimum, std::int64_t maximum,
                            std::optional<std::int64_t> default_value = {});

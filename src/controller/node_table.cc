@@ -83,6 +83,8 @@ std::vector<NodeId> NodeTable::update_description(const pb::NodeDescription& des
   const int loaded_count =
       std::exchange(loaded_counts_[{member.server_name(), description.shard_index()}], 0);
   if (is_known && loaded_count < 2) return {};
+  // The id 0 stands for a disk that the server could not open, which may hold any of its nodes.
+  if (std::ranges::count(description.server_node_ids(), 0U) != 0) return {};
   std::vector<NodeId> replaced_ids = list_server_nodes(member.server_name());
   std::erase_if(replaced_ids, [&](NodeId id) {
     if (const auto& ids = description.server_node_ids(); !ids.empty()) {

@@ -82,6 +82,26 @@ void count_volumes_by_health(const ZoneState& zone, pb::ZoneStatus& status) {
   status.set_healthy_count(zone.volumes.get_volume_count() - unusable_member_counts.size());
 }
 
+// A replaced disk is no part of its server, but the replicas that it had still count for the
+// server.
+void merge_replaced_nodes(std::vector<pb::NodeStatus> replaced_nodes, pb::ZoneStatus& status) {
+  if (replaced_nodes.empty()) return;
+  absl::flat_hash_map<std::string, pb::NodeStatus*> nodes_by_server;
+  for (pb::NodeStatus& node : *status.mutable_nodes()) {
+    nodes_by_server.try_emplace(node.description().member().server_name(), &node);
+  }
+  for (pb::NodeStatus& replaced : replaced_nodes) {
+    const auto found = nodes_by_server.find(replaced.description().member().server_name());
+    if (found == nodes_by_server.end()) {
+      *status.add_nodes() = std::move(replaced);
+      continue;
+    }
+    pb::NodeStatus& node = *found->second;
+    node.set_primary_count(node.primary_count() + replaced.primary_count());
+    node.set_mirror_count(node.mirror_count() + replaced.mirror_count());
+  }
+}
+
 // A volume is healthy only if its client makes progress.
 void describe_stall(const ZoneState& zone, const pb::VolumeRecord& record, pb::Volume& volume) {
   const bool is_healthy = volume.health() == pb::Volume::HEALTHY;
@@ -283,10 +303,12 @@ std::string explain_retention(const ZoneState& zone, const NodeState& node,
 pb::ZoneStatus describe_zone(const ZoneState& zone) {
   pb::ZoneStatus status;
   count_volumes_by_health(zone, status);
+  std::vector<pb::NodeStatus> replaced_nodes;
   for (const auto& [id, node] : zone.nodes.get_nodes()) {
     const VolumeTable::NodeUsage& usage = zone.volumes.get_node_usage(id);
     if (!zone.nodes.is_in_service(id) && usage.volume_ids.empty()) continue;
-    pb::NodeStatus& entry = *status.add_nodes();
+    pb::NodeStatus& entry =
+        node.record.is_replaced() ? replaced_nodes.emplace_back() : *status.add_nodes();
     *entry.mutable_description() = node.record.description();
     entry.set_is_up(node.is_up());
     entry.set_incarnation(node.record.mark().incarnation());
@@ -297,6 +319,7 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
   }
   if (zone.default_layout.segment_size_bytes() != 0)
     *status.mutable_default_layout() = zone.default_layout;
+  merge_replaced_nodes(std::move(replaced_nodes), status);
   status.set_feature_level(to_number(zone.feature_level));
   if (std::string text = describe_rebuild(zone); !text.empty()) status.add_notices(std::move(text));
   for (std::string& notice : zone.notices.list_notices()) status.add_notices(std::move(notice));

@@ -9,6 +9,7 @@
 
 #include "common/config_reader.h"
 #include "common/names.h"
+#include "daemon/disk_config.h"
 #include "io/config_values.h"
 
 namespace bulkhead {
@@ -54,7 +55,7 @@ bool is_valid_host(const std::string& host) {
 }
 
 struct ServerHardware {
-  std::optional<std::string> data_path;
+  std::vector<std::string> data_paths;
   std::optional<std::uint64_t> capacity;
   std::optional<std::uint64_t> bandwidth;
   std::int64_t shard_count = 1;
@@ -64,13 +65,16 @@ struct ServerHardware {
 
 ServerHardware read_hardware(ConfigReader& reader, const std::string& table,
                              const ServerHardware& defaults) {
+  const std::string path_key = table + ".data_path";
   ServerHardware hardware{
-      reader.get_string(table + ".data_path", defaults.data_path),
+      reader.has_key(path_key) || defaults.data_paths.empty() ? read_data_paths(reader, path_key)
+                                                              : defaults.data_paths,
       reader.get_size(table + ".capacity", defaults.capacity),
       reader.get_rate(table + ".bandwidth", defaults.bandwidth),
       reader.get_integer(table + ".shard_count", 1, kMaxShardCount, defaults.shard_count),
       read_mtu(reader, table + ".mtu", defaults.mtu),
       reader.get_bool(table + ".allow_memory_disk", defaults.allows_memory_disk)};
+  check_total_shard_count(reader, path_key, hardware.data_paths.size(), hardware.shard_count);
   if (hardware.capacity < hardware.shard_count * kMiB) {
     reader.reject_value(table + ".capacity", "it is below 1MiB per shard; write the unit");
   }
@@ -174,11 +178,11 @@ class InventoryReader {
     const auto group = hardware_by_host_.find(server.host);
     const ServerHardware& hardware =
         group == hardware_by_host_.end() ? default_hardware_ : group->second;
-    server.data_path = *hardware.data_path;
     server.settings = {{"capacity", fmt::format("{}B", *hardware.capacity)},
                        {"bandwidth", fmt::format("{}B/s", *hardware.bandwidth)},
                        {"shard_count", std::to_string(hardware.shard_count)},
                        {"mtu", std::to_string(hardware.mtu)}};
+    server.set_disk_paths(hardware.data_paths);
     if (hardware.allows_memory_disk) server.settings["allow_memory_disk"] = "true";
   }
 

@@ -1,11 +1,18 @@
 #include "deployment/region.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "io/address.h"
 
 namespace bulkhead {
+
+void ProcessSpec::set_disk_paths(const std::vector<std::string>& paths) {
+  if (!paths.empty()) data_path = paths.front();
+  // A JSON array of strings is valid TOML.
+  if (paths.size() > 1) settings["data_path"] = nlohmann::json(paths).dump();
+}
 
 std::string ProcessSpec::get_address() const { return format_host_port({host, port}); }
 

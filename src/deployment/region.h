@@ -23,13 +23,15 @@ struct ProcessSpec {
   // A server's recovery port, or an etcd member's peer port.
   std::uint16_t secondary_port = 0;
   std::uint16_t metrics_port = 0;  // 0 if metrics are off.
-  // A server's file or device, etcd's data directory, or an agent's state directory.
+  // A server's first disk, etcd's data directory, or an agent's state directory.
   std::string data_path;
   std::string rack;
   std::string socket_directory;
   // Further keys of the configuration file: dotted path to TOML value, or to unquoted text.
   std::map<std::string, std::string> settings;
 
+  // For a server. The list is a setting if it has several paths.
+  void set_disk_paths(const std::vector<std::string>& paths);
   [[nodiscard]] std::string get_address() const;
   [[nodiscard]] std::string get_secondary_address() const;
   [[nodiscard]] std::string get_metrics_address() const;

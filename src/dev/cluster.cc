@@ -74,6 +74,7 @@ Status check_options_are_compatible(const ClusterOptions& current, const Cluster
            {"--server-capacity", current.server_capacity == next.server_capacity},
            {"--server-bandwidth", current.server_bandwidth == next.server_bandwidth},
            {"--recovery-budget", have_same_budget()},
+           {"--disks", current.disk_count == next.disk_count},
            {"--shards", current.shard_count == next.shard_count},
            {"--apis", current.api_count == next.api_count},
            {"--agents", current.agent_count <= next.agent_count},
@@ -170,16 +171,19 @@ Result<std::vector<FileDescriptor>> lock_processes(const Supervisor& supervisor,
   return locks;
 }
 
-// A server without a data directory gets a blank disk. An empty directory could be a mount point.
-Status provide_blank_disk(const Supervisor& supervisor, const ProcessSpec& server) {
+// A server without a data directory gets blank disks. An empty directory could be a mount point.
+Status provide_blank_disks(const Supervisor& supervisor, const ProcessSpec& server) {
   const fs::path directory = supervisor.get_data_directory(server);
   if (fs::exists(fs::symlink_status(directory))) return {};
-  BULKHEAD_ASSIGN_OR_RETURN(spec,
-                            load_disk_spec(get_config_path(supervisor.get_directory(), server)));
+  BULKHEAD_ASSIGN_OR_RETURN(specs,
+                            load_disk_specs(get_config_path(supervisor.get_directory(), server)));
   BULKHEAD_RETURN_IF_ERROR(create_private_directory(directory));
-  // A configuration that was edited to name another disk is not for `dev` to format.
-  if (fs::weakly_canonical(spec.path).parent_path() != fs::canonical(directory)) return {};
-  Status status = format_disk(spec).status();
+  Status status;
+  for (const DiskSpec& spec : specs) {
+    // A configuration that was edited to name another disk is not for `dev` to format.
+    if (fs::weakly_canonical(spec.path).parent_path() != fs::canonical(directory)) continue;
+    status.Update(format_disk(spec).status());
+  }
   if (!status.ok()) fs::remove_all(directory);
   return status;
 }
@@ -187,7 +191,7 @@ Status provide_blank_disk(const Supervisor& supervisor, const ProcessSpec& serve
 Status launch_processes(const Supervisor& supervisor, const ProcessList& processes) {
   BULKHEAD_RETURN_IF_ERROR(visit_in_parallel(
       select_roles(processes, {Role::kServer}), kFormatThreadCount,
-      [&](const ProcessSpec* server) { return provide_blank_disk(supervisor, *server); }));
+      [&](const ProcessSpec* server) { return provide_blank_disks(supervisor, *server); }));
   BULKHEAD_RETURN_IF_ERROR(launch_etcd_members(supervisor, select_roles(processes, {Role::kEtcd})));
   for (const ProcessSpec* process : processes) {
     if (process->role != Role::kEtcd) BULKHEAD_RETURN_IF_ERROR(supervisor.launch_process(*process));

@@ -15,9 +15,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessSpec, name, role, zone, config_directo
                                    secondary_port, metrics_port, data_path, rack, socket_directory,
                                    settings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RegionSpec, processes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterOptions, server_counts, server_capacity, server_bandwidth,
-                                   recovery_budget, shard_count, api_count, agent_count,
-                                   has_namespaces, has_metrics, settings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterOptions, server_counts, server_capacity,
+                                                server_bandwidth, recovery_budget, disk_count,
+                                                shard_count, api_count, agent_count, has_namespaces,
+                                                has_metrics, settings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, id, options, region)
 
 namespace {
@@ -49,7 +50,7 @@ class LayoutBuilder {
     for (const ProcessSpec& process : layout.region.processes) {
       names_.insert(process.name);
       const int last_port = std::max({process.port, process.secondary_port, process.metrics_port});
-      next_port_ = std::max(next_port_, last_port + options_.shard_count);
+      next_port_ = std::max(next_port_, last_port + options_.get_server_shard_count());
     }
   }
 
@@ -109,7 +110,7 @@ class LayoutBuilder {
   }
 
   void assign_ports(ProcessSpec& process) {
-    const int port_count = process.role == Role::kServer ? options_.shard_count : 1;
+    const int port_count = process.role == Role::kServer ? options_.get_server_shard_count() : 1;
     if (process.role != Role::kAgent) {
       process.port = allocate_ports(process.host, port_count, kNamespacePort);
     }
@@ -134,12 +135,16 @@ class LayoutBuilder {
   void describe_server(ProcessSpec& process, int number, int server_count) const {
     const int rack_count = std::max(kMinRackCount, server_count / kServersPerRack);
     process.rack = fmt::format("{}-rack-{}", process.zone, 1 + (number - 1) % rack_count);
-    process.data_path += "/disk";
     process.settings = {{"capacity", fmt::format("{}B", options_.server_capacity)},
                         {"bandwidth", fmt::format("{}B/s", options_.server_bandwidth)},
                         {"shard_count", std::to_string(options_.shard_count)},
                         {"preallocate", "false"},
                         {"allow_memory_disk", "true"}};
+    std::vector<std::string> paths{process.data_path + "/disk"};
+    for (int disk_number = 2; disk_number <= options_.disk_count; ++disk_number) {
+      paths.push_back(fmt::format("{}-{}", paths.front(), disk_number));
+    }
+    process.set_disk_paths(paths);
     if (options_.has_namespaces) process.settings["mtu"] = std::to_string(kNamespaceMtu);
   }
 

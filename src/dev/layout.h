@@ -24,7 +24,8 @@ struct ClusterOptions {
   std::uint64_t server_capacity = 16 * kGiB;
   std::uint64_t server_bandwidth = 1'250'000'000;
   std::string recovery_budget = "20%";
-  int shard_count = 1;
+  int disk_count = 1;   // Of each server.
+  int shard_count = 1;  // Of each disk.
   int api_count = 1;
   int agent_count = 1;
   // Makes every link one that a firewall rule can cut. It is off because it needs root; turn it on
@@ -35,6 +36,8 @@ struct ClusterOptions {
   bool has_metrics = false;
   // "ROLE.KEY" or "all.KEY" to a value for the configuration files.
   std::map<std::string, std::string> settings;
+
+  [[nodiscard]] int get_server_shard_count() const { return disk_count * shard_count; }
 };
 
 // The names, addresses and paths of a local cluster, which are fixed when a process is added.

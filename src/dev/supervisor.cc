@@ -101,6 +101,12 @@ Status Supervisor::wait_until_listening(const ProcessSpec& process) const {
   BULKHEAD_RETURN_IF_ERROR(scope.status());
   const auto has_settled = [&] {
     if (!find_pid(process)) return true;
+    // A server runs as long as one of its disks does.
+    for (int index = 1; process.role == Role::kServer && index < layout_.options.disk_count;
+         ++index) {
+      if (is_port_listening(process.host, process.port + index * layout_.options.shard_count))
+        return true;
+    }
     if (process.role != Role::kAgent) return is_port_listening(process.host, process.port);
     return is_unix_socket_listening(process.get_control_socket_path());
   };

@@ -32,8 +32,9 @@ Status MetricsEndpoint::listen(const std::string& address, std::shared_ptr<TlsCo
   return {};
 }
 
-void MetricsEndpoint::add_source(EventLoop& loop, MetricsCollector collect) {
-  sources_.push_back({loop, std::move(collect)});
+MetricsEndpoint::SourceId MetricsEndpoint::add_source(EventLoop& loop, MetricsCollector collect) {
+  sources_.emplace(next_source_id_, std::make_shared<Source>(Source{loop, std::move(collect)}));
+  return next_source_id_++;
 }
 
 void MetricsEndpoint::handle_request(const HttpRequest& request, HttpResponder responder) {
@@ -48,7 +49,8 @@ void MetricsEndpoint::handle_request(const HttpRequest& request, HttpResponder r
 }
 
 void MetricsEndpoint::visit_next_source(Scrape scrape) {
-  if (scrape.next_source_index == sources_.size()) {
+  const auto entry = sources_.lower_bound(scrape.next_source_id);
+  if (entry == sources_.end()) {
     MetricSet& metrics = scrape.metrics;
     if (scrape.is_health_check) {
       return scrape.responder(make_health_response(metrics.get_problems()));
@@ -56,12 +58,12 @@ void MetricsEndpoint::visit_next_source(Scrape scrape) {
     metrics.add_gauge("healthy", "Whether /healthz returns 200.", metrics.get_problems().empty());
     return scrape.responder(make_text_response(200, metrics.format_text()));
   }
-  Source& source = sources_[scrape.next_source_index++];
-  source.loop.post([this, &source, scrape = std::move(scrape)]() mutable {
-    source.collect(scrape.metrics);
+  scrape.next_source_id = entry->first + 1;
+  entry->second->loop.post([this, source = entry->second, scrape = std::move(scrape)]() mutable {
+    source->collect(scrape.metrics);
     scrape.metrics.raise_gauge("longest_loop_turn_seconds",
                                "The longest turn of any event loop in the last one to two minutes.",
-                               to_seconds(source.loop.get_longest_turn()));
+                               to_seconds(source->loop.get_longest_turn()));
     loop_.post(
         [this, scrape = std::move(scrape)]() mutable { visit_next_source(std::move(scrape)); });
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -16,11 +17,15 @@ using MetricsCollector = absl::AnyInvocable<void(MetricSet&)>;
 // hangs makes the request time out. It must outlive the threads of its sources.
 class MetricsEndpoint {
  public:
+  using SourceId = std::uint64_t;
+
   explicit MetricsEndpoint(EventLoop& loop) : loop_(loop) {}
 
   Status listen(const std::string& address, std::shared_ptr<TlsContext> tls);
-  // `collect` runs on `loop`. Call it before the endpoint's own loop runs.
-  void add_source(EventLoop& loop, MetricsCollector collect);
+  // `collect` runs on `loop`. Call both on the endpoint's own thread.
+  SourceId add_source(EventLoop& loop, MetricsCollector collect);
+  // The source's loop must still run what has been posted to it.
+  void remove_source(SourceId id) { sources_.erase(id); }
 
  private:
   struct Source {
@@ -31,14 +36,15 @@ class MetricsEndpoint {
     bool is_health_check = false;
     HttpResponder responder;
     MetricSet metrics;
-    std::size_t next_source_index = 0;
+    SourceId next_source_id = 0;
   };
 
   void handle_request(const HttpRequest& request, HttpResponder responder);
   void visit_next_source(Scrape scrape);
 
   EventLoop& loop_;
-  std::vector<Source> sources_;
+  std::map<SourceId, std::shared_ptr<Source>> sources_;
+  SourceId next_source_id_ = 0;
   std::unique_ptr<HttpServer> server_;
 };
 

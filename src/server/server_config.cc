@@ -1,14 +1,15 @@
 #include "server/server_config.h"
 
 #include "daemon/daemon_config.h"
+#include "daemon/disk_config.h"
 #include "io/config_values.h"
 
 namespace bulkhead {
 
 ServerOptions read_server_options(ConfigReader& config) {
   ServerOptions options;
-  DiskSpec& disk = options.disk;
-  disk.path = config.get_path("data_path");
+  DiskSpec disk;
+  const std::vector<std::string> paths = read_data_paths(config, "data_path");
   const std::uint64_t capacity = config.get_size("capacity");
   // An invalid value reads as 0.
   disk.shard_count =
@@ -18,6 +19,11 @@ ServerOptions read_server_options(ConfigReader& config) {
   disk.allows_memory = config.get_bool("allow_memory_disk", disk.allows_memory);
   disk.log_size_limit = config.get_size("log_size_limit", disk.log_size_limit);
   disk.zone_name = config.get_string("zone");
+  for (const std::string& path : paths) {
+    disk.path = config.resolve_path(path);
+    options.disks.push_back(disk);
+  }
+  check_total_shard_count(config, "data_path", paths.size(), disk.shard_count);
   NodeOptions& node = options.node;
   node.zone = disk.zone_name;
   node.rack = config.get_string("rack");
@@ -41,13 +47,13 @@ ServerOptions read_server_options(ConfigReader& config) {
   return options;
 }
 
-Result<DiskSpec> load_disk_spec(const std::filesystem::path& config_path) {
+Result<std::vector<DiskSpec>> load_disk_specs(const std::filesystem::path& config_path) {
   BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
-  DiskSpec spec = read_server_options(config).disk;
+  ServerOptions options = read_server_options(config);
   BULKHEAD_ASSIGN_OR_RETURN(daemon_config,
-                            DaemonConfig::load(config, Role::kServer, spec.zone_name));
-  spec.zone = daemon_config.zone_identity;
-  return spec;
+                            DaemonConfig::load(config, Role::kServer, options.node.zone));
+  for (DiskSpec& disk : options.disks) disk.zone = daemon_config.zone_identity;
+  return options.disks;
 }
 
 }  // namespace bulkhead

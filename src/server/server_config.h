@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "common/config_reader.h"
 #include "server/node.h"
@@ -10,12 +11,12 @@ namespace bulkhead {
 
 struct ServerOptions {
   NodeOptions node;  // With the whole server's bandwidth and the first shard's addresses.
-  DiskSpec disk;     // Without `zone`, which the certificate states.
+  std::vector<DiskSpec> disks;  // Without `zone`, which the certificate states.
 };
 
 // Reads the keys that only a server has, and records errors for config.finish().
 ServerOptions read_server_options(ConfigReader& config);
-// For commands that work on the disk of a stopped server. Checks the whole file.
-Result<DiskSpec> load_disk_spec(const std::filesystem::path& config_path);
+// For commands that work on a server's disks. Checks the whole file.
+Result<std::vector<DiskSpec>> load_disk_specs(const std::filesystem::path& config_path);
 
 }  // namespace bulkhead

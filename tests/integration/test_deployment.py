@@ -26,7 +26,7 @@ def write_inventory(path, network, zones="a"):
         state_directory = "state"
         socket_directory = "{path.parent}/run"
         [server]
-        data_path = "disk"
+        data_path = ["disk", "second-disk"]
         capacity = "128MiB"
         bandwidth = "1Gbit"
         allow_memory_disk = true
@@ -165,7 +165,7 @@ def test_server_group_overrides_only_its_keys_on_its_hosts(tmp_path):
         tomllib.loads((tmp_path / f"hosts/203.0.113.{number}/server/config.toml").read_text())
         for number in (11, 31))
     assert (usual["capacity"], large["capacity"]) == (f"{7 * 2**39}B", f"{7 * 2**40}B")
-    assert usual["shard_count"] == large["shard_count"] == 2
+    assert usual["data_path"] == large["data_path"] == ["/dev/bulkhead1", "/dev/bulkhead2"]
 
 
 @pytest.mark.parametrize("old, new, cause", [

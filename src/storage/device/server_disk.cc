@@ -145,6 +145,14 @@ Result<DiskLabel> read_intact_label(const DiskFile& file, std::uint32_t shard_co
                     get_message(label.status()), kKeepDiskAdvice);
 }
 
+Status check_no_shard_exists(const DiskFile& file, std::uint32_t shard_count) {
+  BULKHEAD_ASSIGN_OR_RETURN(label, read_intact_label(file, shard_count));
+  if (label.node_ids.empty()) return {};
+  return make_error(StatusCode::kAlreadyExists,
+                    "{0} is formatted already\n`bulkhead disk show {0}` lists what it holds.",
+                    file.path.string());
+}
+
 // With a divisor of the true shard count, every region would still start with a superblock.
 Status check_no_shard_is_hidden(const DiskFile& file, std::uint32_t shard_count) {
   for (std::uint32_t count = kMaxShardCount; count > shard_count; --count) {
@@ -197,6 +205,14 @@ Result<ServerDisk> open_server_disk(const DiskSpec& spec) {
   return ServerDisk{file, label, superblock.geometry.capacity};
 }
 
+Status check_disk_is_blank(const DiskSpec& spec) {
+  std::error_code error;
+  if (fs::file_size(spec.path, error) == 0 || error == std::errc::no_such_file_or_directory)
+    return {};
+  BULKHEAD_ASSIGN_OR_RETURN(file, open_disk_file({.path = spec.path}));
+  return check_no_shard_exists(*file, spec.shard_count);
+}
+
 Result<DiskLabel> format_disk(const DiskSpec& spec) {
   std::error_code ignored;
   if (fs::is_symlink(spec.path, ignored) && !fs::exists(spec.path, ignored)) {
@@ -210,12 +226,7 @@ Result<DiskLabel> format_disk(const DiskSpec& spec) {
   BULKHEAD_ASSIGN_OR_RETURN(file, open_disk_file({.path = spec.path,
                                                   .creation_size = required_size,
                                                   .preallocate = spec.preallocate}));
-  BULKHEAD_ASSIGN_OR_RETURN(old_label, read_intact_label(*file, spec.shard_count));
-  if (!old_label.node_ids.empty()) {
-    return make_error(StatusCode::kAlreadyExists,
-                      "{0} is formatted already\n`bulkhead disk show {0}` lists what it holds.",
-                      spec.path.string());
-  }
+  BULKHEAD_RETURN_IF_ERROR(check_no_shard_exists(*file, spec.shard_count));
   DiskLabel label = create_label(spec, compute_region_size(*file, spec.shard_count));
   const storage::Geometry geometry =
       storage::Geometry::compute(spec.shard_capacity, spec.log_size_limit);

@@ -37,6 +37,8 @@ struct ServerDisk {
 // Checks that the disk belongs to the zone and that each shard holds the node that the label names.
 // Repairs a damaged copy of the label.
 Result<ServerDisk> open_server_disk(const DiskSpec& spec);
+// Succeeds for a missing file too.
+Status check_disk_is_blank(const DiskSpec& spec);
 // Creates the file if it is missing. Refuses a disk that holds anything. May be repeated after an
 // interruption.
 Result<DiskLabel> format_disk(const DiskSpec& spec);
