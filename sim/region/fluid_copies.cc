@@ -50,9 +50,18 @@ void FluidZone::apply_grants(std::size_t server, const pb::Grants& grants, Time 
     if (grant.bytes_per_second() < copy.granted_rate) request_report(server);
     const bool is_changed = copy.granted_rate != grant.bytes_per_second() ||
                             copy.purpose != grant.purpose() || copy.wire_rate == 0;
+    // A standby begins again as a candidate, so that it reserves its space before the seal.
+    const bool restarts =
+        (copy.purpose == pb::CopyGrant::STANDBY) != (grant.purpose() == pb::CopyGrant::STANDBY) &&
+        copy.state != pb::CopyReport::CUTTING_OVER;
+    if (restarts && copy.has_begun) {
+      progress_copy(id, copy);
+      meter_.add_rate(-std::exchange(copy.wire_rate, 0), now_);
+      copy.has_begun = false;
+    }
     copy.granted_rate = grant.bytes_per_second();
     copy.purpose = grant.purpose();
-    if (is_new) schedule_copy_event(server, id, kSetupTime, &FluidZone::begin_copy);
+    if (is_new || restarts) schedule_copy_event(server, id, kSetupTime, &FluidZone::begin_copy);
     if (is_new || is_changed) update_copy(server, id);
   }
   if (state.copies.empty()) return;
@@ -67,19 +76,15 @@ void FluidZone::apply_grants(std::size_t server, const pb::Grants& grants, Time 
 void FluidZone::begin_copy(std::size_t source, PairId id) {
   Copy& copy = servers_[source].copies.at(id);
   Server& target = servers_[copy.target];
-  const std::uint64_t size_bytes = get_volume(id).size_bytes;
   if (!are_connected(source, copy.target)) {
     return schedule_copy_event(source, id, kDetectionTime, &FluidZone::fail_copy);
   }
   if (target.pair_ids.contains(id)) {
     copy.state = pb::CopyReport::TARGET_REFUSED;
-  } else if (!target.candidates.contains(id) &&
-             target.provisioned_bytes + size_bytes > options_.server_capacity) {
+  } else if (!prepare_candidate(copy.target, id, copy.purpose == pb::CopyGrant::STANDBY)) {
     copy.state = pb::CopyReport::TARGET_FULL;
   } else {
-    const auto [candidate, is_new] = target.candidates.try_emplace(
-        id, Candidate{static_cast<double>(get_volume(id).stored_bytes)});
-    if (is_new) target.provisioned_bytes += size_bytes;
+    const auto candidate = target.candidates.find(id);
     if (const auto cached = target.cached_copies.extract(id)) {
       const double dirty_bytes =
           static_cast<double>(get_sequence(id, now_) - get_sequence(id, cached.mapped())) *
@@ -89,12 +94,29 @@ void FluidZone::begin_copy(std::size_t source, PairId id) {
       mark_inventory_changed(copy.target);
     }
     candidate->second.abandoned_at.reset();
-    candidate->second.is_standby = copy.purpose == pb::CopyGrant::STANDBY;
     copy.has_begun = true;
     copy.updated_at = now_;
     update_copy(source, id);
   }
   request_report(source);
+}
+
+// Placement evicts standbys before a node is full, so the model's servers evict none.
+bool FluidZone::prepare_candidate(std::size_t server, PairId id, bool is_standby) {
+  Server& state = servers_[server];
+  const FluidVolume& volume = get_volume(id);
+  const auto existing = state.candidates.find(id);
+  const bool was_reserved = existing != state.candidates.end() && existing->second.is_reserved;
+  const std::uint64_t other_bytes =
+      state.provisioned_bytes - (was_reserved ? volume.size_bytes : 0);
+  if (other_bytes + volume.size_bytes > options_.server_capacity) return false;
+  Candidate& candidate =
+      state.candidates.try_emplace(id, Candidate{static_cast<double>(volume.stored_bytes)})
+          .first->second;
+  candidate.is_standby = is_standby;
+  candidate.is_reserved = !is_standby || volume.rules.standby() == pb::PlacementRules::RESERVED;
+  state.provisioned_bytes = other_bytes + (candidate.is_reserved ? volume.size_bytes : 0);
+  return true;
 }
 
 void FluidZone::fail_copy(std::size_t source, PairId id) {
@@ -173,7 +195,11 @@ void FluidZone::commit_cutover(std::size_t source, PairId id) {
   const Copy copy = servers_[source].copies.at(id);
   const bool is_winner = !is_grant_void(source, id, copy);
   end_copy(source, id);
-  if (!is_winner || !servers_[copy.target].candidates.contains(id)) return update_pair(id);
+  const auto candidate = servers_[copy.target].candidates.find(id);
+  if (!is_winner || candidate == servers_[copy.target].candidates.end() ||
+      !candidate->second.is_reserved) {
+    return update_pair(id);
+  }
 
   FluidVolume& volume = volumes_[id - 1];
   servers_[copy.replaced].cached_copies[id] = now_;
@@ -206,8 +232,9 @@ void FluidZone::end_copy(std::size_t source, PairId id) {
 }
 
 void FluidZone::remove_candidate(std::size_t server, PairId id) {
-  if (servers_[server].candidates.erase(id) == 0) return;
-  servers_[server].provisioned_bytes -= get_volume(id).size_bytes;
+  const auto entry = servers_[server].candidates.extract(id);
+  if (!entry) return;
+  if (entry.mapped().is_reserved) servers_[server].provisioned_bytes -= get_volume(id).size_bytes;
   for (const std::size_t member : get_volume(id).members) {
     if (servers_[member].copies.contains(id)) update_copy(member, id);
   }

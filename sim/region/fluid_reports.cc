@@ -21,6 +21,7 @@ void FluidZone::report_periodically(std::size_t server) {
   schedule_event(kReportInterval, [this, server] { report_periodically(server); });
   std::vector<PairId> expired_ids;
   for (const auto& [id, candidate] : servers_[server].candidates) {
+    if (candidate.is_standby && candidate.is_reserved) continue;
     if (candidate.abandoned_at && now_ - *candidate.abandoned_at > kCandidateLifetime) {
       expired_ids.push_back(id);
     }
@@ -77,13 +78,20 @@ void FluidZone::send_report(std::size_t server) {
     entry.set_volume_id(id);
     entry.set_size_bytes(get_volume(id).size_bytes);
     entry.set_stored_bytes(static_cast<std::uint64_t>(candidate.stored_bytes));
-    entry.set_is_standby(candidate.is_standby);
+    entry.set_is_standby(!candidate.is_reserved);
+    entry.set_is_reserved_standby(candidate.is_standby && candidate.is_reserved);
+    if (entry.is_standby()) {
+      report.set_provisioned_bytes(report.provisioned_bytes() + entry.size_bytes());
+    }
   }
   const Duration inventory_age = now_ - state.inventory_at;
   if (inventory_age >=
       (state.is_inventory_outdated ? kChangedInventoryInterval : kWrittenInventoryInterval)) {
     pb::Inventory& inventory = *report.mutable_inventory();
+    state.unwritten_bytes = 0;
     for (const PairId id : state.pair_ids) {
+      state.unwritten_bytes +=
+          placement::subtract_saturating(get_volume(id).size_bytes, get_volume(id).stored_bytes);
       pb::ReplicaReport& entry = *inventory.add_replicas();
       describe_replica(server, id, entry);
       entry.set_write_count(static_cast<std::uint64_t>(
@@ -99,6 +107,7 @@ void FluidZone::send_report(std::size_t server) {
     state.is_inventory_outdated = false;
     state.inventory_at = now_;
   }
+  report.set_unwritten_bytes(state.unwritten_bytes);
 
   const auto started_at = std::chrono::steady_clock::now();
   scheduler_->handle_report(state.index, report, now_);
@@ -116,6 +125,7 @@ void FluidZone::describe_replica(std::size_t server, PairId id, pb::ReplicaRepor
   report.set_size_bytes(volume.size_bytes);
   report.set_stored_bytes(volume.stored_bytes);
   report.set_is_primary(is_primary);
+  if (volume.rules.ByteSizeLong() != 0) *report.mutable_placement_rules() = volume.rules;
   report.set_last_sequence(get_sequence(id, now_));
   report.set_peer_node_id(volume.members[is_primary ? 1 : 0] + 1);
   if (volume.degraded_at) {

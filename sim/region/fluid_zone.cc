@@ -71,6 +71,8 @@ Result<PairId> FluidZone::create_volume(const FluidVolume& volume) {
   pb::PlaceVolume request;
   request.set_volume_id(volumes_.size() + 1);
   request.set_size_bytes(volume.size_bytes);
+  request.set_tenant(std::to_string(volume.tenant));
+  *request.mutable_placement_rules() = volume.rules;
   BULKHEAD_ASSIGN_OR_RETURN(placed, scheduler_->place_volume(request, now_));
   scheduler_due_at_ = now_;
   volumes_.push_back(volume);

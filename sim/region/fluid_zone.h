@@ -35,6 +35,7 @@ struct FluidVolume {
   std::uint32_t tenant = 0;
   double writes_per_second = 0;
   std::uint64_t stored_bytes = size_bytes;
+  pb::PlacementRules rules;
 
   std::array<std::size_t, 2> members{};  // The primary, then the mirror.
   Epoch epoch = Epoch(1);
@@ -71,6 +72,7 @@ class FluidZone {
     double missing_bytes = 0;  // Never copied, or written since.
     double stored_bytes = 0;
     bool is_standby = false;
+    bool is_reserved = true;  // It counts in its server's provisioned_bytes.
     std::optional<Time> abandoned_at;
   };
   struct Server {
@@ -78,7 +80,8 @@ class FluidZone {
     bool is_link_up = true;  // The link to other servers; placement stays reachable.
     bool is_slow = false;
     std::optional<Time> restarted_at;
-    std::uint64_t provisioned_bytes = 0;
+    std::uint64_t provisioned_bytes = 0;  // Of members and reserved candidates.
+    std::uint64_t unwritten_bytes = 0;    // Of members, as of the last inventory.
     absl::btree_set<PairId> pair_ids;
     absl::btree_set<PairId> degraded_volume_ids;
     std::map<PairId, Copy> copies;
@@ -175,6 +178,8 @@ class FluidZone {
   void progress_copy(PairId id, Copy& copy);
   void end_copy(std::size_t source, PairId id);
   void commit_cutover(std::size_t source, PairId id);
+  // Returns false if the server lacks the space.
+  bool prepare_candidate(std::size_t server, PairId id, bool is_standby);
   void remove_candidate(std::size_t server, PairId id);
   void schedule_copy_event(std::size_t source, PairId id, Duration delay,
                            void (FluidZone::*handler)(std::size_t, PairId));

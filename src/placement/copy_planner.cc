@@ -42,6 +42,11 @@ pb::CopyGrant::Purpose get_purpose(const Task& task) {
   return is_move ? pb::CopyGrant::MOVE : pb::CopyGrant::REMIRROR;
 }
 
+// A spread group yields to a writer and to an operator, and a standby is no member yet.
+bool may_share_server(const Task& task) {
+  return task.priority <= Priority::kWriter || task.is_standby();
+}
+
 }  // namespace
 
 std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, Time now) {
@@ -237,6 +242,10 @@ bool CopyPlanner::is_assignment_valid(const Task& task, Time now) const {
   if (assignment.is_cutting_over) return true;
   if (!target.is_in_service() || target.shares_rack(source)) return false;
   if (!task.is_degraded()) return true;
+  if (assignment.purpose == pb::CopyGrant::STANDBY && !may_share_server(task) &&
+      build_affinity(task).shares_server(target)) {
+    return false;
+  }
   const auto survivor = std::ranges::find(task.survivors, assignment.source, &Survivor::node);
   if (survivor == task.survivors.end()) {
     // When a move seals, the other member's report can arrive before the source's.
@@ -252,7 +261,8 @@ std::optional<WaitReason> CopyPlanner::assign_task(Task& task, Time now) {
   if (!zone_.get_node(task.route.source).is_reporting) return WaitReason::kRetryDelay;
   const std::optional<WaitReason> reason = assign_target(task, task.route, now);
   // The other member is in another rack, and so has other targets.
-  if ((reason == WaitReason::kNoSpace || reason == WaitReason::kNoTarget) &&
+  if ((reason == WaitReason::kNoSpace || reason == WaitReason::kNoTarget ||
+       reason == WaitReason::kSpreadGroup) &&
       task.survivors.size() > 1 && !zone_.get_node(task.route.replaced).is_impaired &&
       !assign_target(task, {task.route.replaced, task.route.source}, now)) {
     return std::nullopt;
@@ -269,10 +279,12 @@ std::optional<WaitReason> CopyPlanner::assign_target(Task& task, const Route& ro
   std::erase_if(task.exclusions, [&](const Exclusion& item) {
     return item.is_link_down && zone_.get_node(item.source).can_reach(zone_.get_node(item.target));
   });
-  const Node* target = find_prepared_target(task, route, now);
+  const Affinity affinity = build_affinity(task);
+  pass_cost_ += affinity.get_cost();
+  const Node* target = find_prepared_target(task, route, affinity, now);
   if (target == nullptr) {
     return !task.is_degraded() && task.move->target ? WaitReason::kNoTarget
-                                                    : select_target(task, route, now);
+                                                    : select_target(task, route, affinity, now);
   }
   const std::uint64_t bytes = task.estimate_missing_bytes(*target);
   tracker_.assign_copy(task, {route.source, target->index, route.replaced, bytes, bytes}, now);
@@ -281,13 +293,14 @@ std::optional<WaitReason> CopyPlanner::assign_target(Task& task, const Route& ro
 
 // The node that the move names, whose copy of the volume lacks the least, or that has been cleared.
 const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& route,
-                                              Time now) const {
+                                              const Affinity& affinity, Time now) const {
   const Node& source = zone_.get_node(route.source);
   const auto is_usable = [&](const Node& node) {
     return node.is_in_service() && !node.is_impaired && !node.is_slow && node.rack != source.rack &&
            source.can_reach(node) && !task.is_excluded(route.source, node.index, now) &&
            node.get_room_for(task.pair_id) >= task.size_bytes &&
-           is_target_allowed(task, route, node);
+           is_target_allowed(task, route, affinity, node) &&
+           (may_share_server(task) || !affinity.shares_server(node));
   };
   if (!task.is_degraded() && task.move->target) {
     const Node& node = zone_.get_node(*task.move->target);
@@ -300,6 +313,9 @@ const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& rou
     if (!is_usable(node) ||
         (candidate != nullptr ? candidate->is_complete : is_space_reserved(task)))
       continue;
+    // Only a writer that is spared a long copy is worth a shared server.
+    if (affinity.shares_server(node) && task.stored_bytes < policy_.standby_minimum_bytes) continue;
+    if (candidate == nullptr && affinity.exceeds_server_limit(node)) continue;
     if (best == nullptr || task.estimate_missing_bytes(node) < task.estimate_missing_bytes(*best)) {
       best = &node;
     }
@@ -310,17 +326,19 @@ const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& rou
 }
 
 // The conditions of the task's kind.
-bool CopyPlanner::is_target_allowed(const Task& task, const Route& route, const Node& node) const {
+bool CopyPlanner::is_target_allowed(const Task& task, const Route& route, const Affinity& affinity,
+                                    const Node& node) const {
   if (node.index == route.replaced) return false;
   if (task.is_degraded()) return true;
   if (node.is_impaired || node.is_slow) return false;
+  if (task.priority == Priority::kBackground && !task.is_standby() &&
+      affinity.exceeds_server_limit(node)) {
+    return false;
+  }
   const Node& replaced = zone_.get_node(route.replaced);
   switch (task.move->reason) {
     case MoveReason::kStandby:
-      // A standby serves whichever member survives, and never evicts another.
-      return node.rack != replaced.rack &&
-             (node.find_candidate(task.pair_id) != nullptr ||
-              node.space.get_free_bytes() >= task.size_bytes + node.space.get_standby_bytes());
+      return node.rack != replaced.rack;  // It serves whichever member survives.
     case MoveReason::kGatherSpare:
       return node.kept_free_bytes == 0;
     case MoveReason::kRebalance:
@@ -344,13 +362,19 @@ bool CopyPlanner::is_space_reserved(const Task& task) const {
              policy_.writer_reserve);
 }
 
-std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& route, Time now) {
+std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& route,
+                                                     const Affinity& affinity, Time now) {
   if (is_space_reserved(task)) return WaitReason::kSpaceReserved;
   const Node& source = zone_.get_node(route.source);
   bool has_excluded_node = false;
+  bool has_shared_node = false;
   const auto get_load = [&](const Node& node) -> std::optional<double> {
     ++pass_cost_;
-    if (!is_target_allowed(task, route, node)) return std::nullopt;
+    if (!is_target_allowed(task, route, affinity, node)) return std::nullopt;
+    if (!may_share_server(task) && affinity.shares_server(node)) {
+      has_shared_node = true;
+      return std::nullopt;
+    }
     if (task.is_excluded(route.source, node.index, now)) {
       has_excluded_node = true;
       return std::nullopt;
@@ -361,9 +385,11 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
                std::max(load.rate, ledger_.get_inbound_rate(limits_->get_link(node.index)))) /
            static_cast<double>(limits_->node_caps[node.index]);
   };
-  const std::optional<NodeIndex> target = selector_.select_node(task.size_bytes, &source, get_load);
+  const std::optional<NodeIndex> target =
+      selector_.select_node(task.size_bytes, &source, affinity, get_load);
   if (!target) {
     if (has_excluded_node) return task.retry_reason;
+    if (has_shared_node) return WaitReason::kSpreadGroup;
     return selector_.has_other_rack(source, route.replaced) ? WaitReason::kNoSpace
                                                             : WaitReason::kNoTarget;
   }

@@ -52,13 +52,17 @@ class CopyPlanner {
   std::optional<WaitReason> plan_task(Task& task, Time now);
   std::optional<WaitReason> assign_task(Task& task, Time now);
   std::optional<WaitReason> assign_target(Task& task, const Route& route, Time now);
-  std::optional<WaitReason> select_target(Task& task, const Route& route, Time now);
+  std::optional<WaitReason> select_target(Task& task, const Route& route, const Affinity& affinity,
+                                          Time now);
 
   [[nodiscard]] bool is_assignment_valid(const Task& task, Time now) const;
   [[nodiscard]] const Node* find_prepared_target(const Task& task, const Route& route,
-                                                 Time now) const;
+                                                 const Affinity& affinity, Time now) const;
+  [[nodiscard]] Affinity build_affinity(const Task& task) const {
+    return {zone_, queue_, policy_, task.pair_id, task.rules};
+  }
   [[nodiscard]] bool is_target_allowed(const Task& task, const Route& route,
-                                       const Node& node) const;
+                                       const Affinity& affinity, const Node& node) const;
   [[nodiscard]] bool is_space_reserved(const Task& task) const;
   [[nodiscard]] bool is_probe(const Assignment& assignment) const;
   [[nodiscard]] std::uint64_t get_requested_rate(const Task& task) const;

@@ -62,6 +62,32 @@ void Evacuator::separate_racks(Time now) {
   }
 }
 
+// A move without a target would only displace the pair's standby.
+std::size_t Evacuator::separate_spread_groups(const Node& node, Time now) {
+  std::size_t examined_count = 0;
+  for (const ReportedReplica& replica : node.replicas) {
+    if (replica.rules.spread_group == 0) continue;
+    const Affinity affinity(zone_, queue_, policy_, replica.pair_id, replica.rules);
+    examined_count += affinity.get_cost();
+    const auto get_load = [&](const Node& target) {
+      ++examined_count;
+      return affinity.shares_server(target) ? std::nullopt : std::optional(0.0);
+    };
+    const bool is_violation = violates_spread_group(zone_, node, replica);
+    const Task* task = queue_.find_task(replica.pair_id);
+    if (task != nullptr && task->move && task->move->reason == MoveReason::kSpreadGroup) {
+      if (task->move->replaced == node.index && (!is_violation || task->blocked_until)) {
+        moves_.cancel_move(replica.pair_id, now);
+      }
+    } else if (is_violation &&
+               selector_.select_node(replica.size_bytes, &zone_.get_node(replica.peer), affinity,
+                                     get_load)) {
+      moves_.move_replica(node, replica, {Priority::kExposed, MoveReason::kSpreadGroup}, now);
+    }
+  }
+  return examined_count;
+}
+
 void Evacuator::move_relayed_pairs(Time now) {
   const auto is_overdue = [&](const ReportedReplica* replica) {
     return replica != nullptr && replica->relayed_since &&
@@ -171,10 +197,12 @@ void Evacuator::start_clearing(Task& task, std::uint64_t& cleared_bytes, Time no
   const double reserve = task.priority <= Priority::kWriter ? 0 : policy_.writer_reserve;
   if (!zone_.has_room(cleared_bytes + task.size_bytes, reserve)) return;
   const Node& source = zone_.get_node(task.route.source);
+  const Affinity affinity(zone_, queue_, policy_, task.pair_id, task.rules);
   std::size_t inspected_count = 0;
   for (const auto& [free_bytes, index] : zone_.get_free_index()) {
     Node& node = zone_.get_node(index);
     if (node.rack == source.rack || index == task.route.replaced || !node.is_healthy()) continue;
+    if (task.priority > Priority::kWriter && affinity.shares_server(node)) continue;
     if (free_bytes >= task.size_bytes || ++inspected_count > kMaxInspectedCount) return;
     const std::uint64_t missing_bytes = task.size_bytes - free_bytes;
     if (select_replicas(node, missing_bytes).empty()) continue;

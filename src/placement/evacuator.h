@@ -3,19 +3,23 @@
 #include <map>
 
 #include "placement/move_registry.h"
+#include "placement/node_selector.h"
 
 namespace bulkhead::placement {
 
 // Takes work off nodes: primaries off servers in maintenance, everything off slow and draining
-// servers, one replica of a pair that shares a rack, and small volumes off a node that a large
-// degraded volume needs.
+// servers, a replica that shares a rack with its peer or a server with its spread group, and small
+// volumes off a node that a large degraded volume needs.
 class Evacuator {
  public:
-  Evacuator(ZoneMap& zone, RecoveryQueue& queue, MoveRegistry& moves, const Policy& policy)
-      : zone_(zone), queue_(queue), moves_(moves), policy_(policy) {}
+  Evacuator(ZoneMap& zone, RecoveryQueue& queue, MoveRegistry& moves, NodeSelector& selector,
+            const Policy& policy)
+      : zone_(zone), queue_(queue), moves_(moves), selector_(selector), policy_(policy) {}
 
   void evacuate_nodes(Time now);
   void separate_racks(Time now);
+  // Returns the number of items that it examined.
+  std::size_t separate_spread_groups(const Node& node, Time now);
   // Gives a direct link to the pairs that have been relayed for the long hold-down.
   void move_relayed_pairs(Time now);
   void make_room(Time now);
@@ -40,6 +44,7 @@ class Evacuator {
   ZoneMap& zone_;
   RecoveryQueue& queue_;
   MoveRegistry& moves_;
+  NodeSelector& selector_;
   const Policy& policy_;
   std::map<PairId, Clearing> clearings_;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "placement/settings.h"
+#include "placement/stall_forecast.h"
 #include "protocol/error.h"
 #include "protocol/request_deadline.h"
 #include "protocol/timing.h"
@@ -11,7 +12,8 @@ namespace bulkhead::placement {
 namespace {
 
 constexpr std::size_t kMaxParkedRequestCount = 4096;
-// A status call costs one token, and one more for every ten entries and servers.
+// A status call costs one token, one more for every ten entries and servers, and one for every
+// hundred replicas of a forecast.
 constexpr double kStatusTokensPerSecond = 10000;
 constexpr std::size_t kMaxUnsentBytes = 16 * kMiB;
 
@@ -34,7 +36,8 @@ Leader::Leader(Runtime& runtime, const Network& network, Etcd& etcd, LeaderElect
                  }),
       sessions_(runtime, network, election, scheduler_, directory_),
       retry_timer_(runtime),
-      totals_timer_(runtime) {
+      totals_timer_(runtime),
+      survey_timer_(runtime) {
   status_bucket_.set_rate(kStatusTokensPerSecond, kStatusTokensPerSecond / 4, elected_at_);
   save_totals();
 }
@@ -107,7 +110,9 @@ void Leader::handle_request(CallerId caller_id, const Frame& frame) {
     return send_reply(caller_id, request_id,
                       absl::PermissionDeniedError("the caller's role does not allow this call"));
   }
-  if (request.has_get_recovery_status()) return serve_status_request(caller_id, request);
+  if (request.has_get_recovery_status() || request.has_forecast_stop()) {
+    return serve_status_request(caller_id, request);
+  }
   const Time now = runtime_.get_time();
   if (!is_space_request) {
     if (apply_deadline(request, now)) return serve_operator_call(caller_id, request);
@@ -174,9 +179,22 @@ void Leader::serve_status_request(CallerId caller_id, const pb::PlacementRequest
                       absl::UnavailableError("too many status requests; retry in 1 second"));
   }
   pb::PlacementReply reply;
-  const auto& status = *reply.mutable_recovery_status() = get_status(request.get_recovery_status());
-  status_bucket_.consume(1 + (status.entries_size() + status.servers_size()) / 10.0, now);
-  send_reply(caller_id, request.request_id(), {}, std::move(reply));
+  Status error;
+  if (request.has_get_recovery_status()) {
+    *reply.mutable_recovery_status() = get_status(request.get_recovery_status());
+  } else if (auto forecast = forecast_stop(scheduler_, request.forecast_stop(),
+                                           StatusReporter::kMaxEntryCount, now);
+             forecast.ok()) {
+    *reply.mutable_stop_forecast() = *std::move(forecast);
+  } else {
+    error = forecast.status();
+  }
+  const pb::RecoveryStatus& status = reply.recovery_status();
+  const auto replica_count =
+      static_cast<double>(reporter_.take_forecast_cost() + reply.stop_forecast().pair_count());
+  status_bucket_.consume(
+      1 + (status.entries_size() + status.servers_size()) / 10.0 + replica_count / 100, now);
+  send_reply(caller_id, request.request_id(), error, std::move(reply));
 }
 
 void Leader::serve_operator_call(CallerId caller_id, const pb::PlacementRequest& request) {
@@ -213,7 +231,13 @@ void Leader::serve_operator_call(CallerId caller_id, const pb::PlacementRequest&
 pb::RecoveryStatus Leader::get_status(const pb::GetRecoveryStatus& request) {
   pb::RecoveryStatus status = reporter_.get_status(request, runtime_.get_time());
   status.set_budget(budget_);
+  if (!survey_timer_.is_pending()) continue_survey();
   return status;
+}
+
+void Leader::continue_survey() {
+  if (!reporter_.continue_survey(runtime_.get_time())) return;
+  survey_timer_.start(kCheckInterval, [this] { continue_survey(); });
 }
 
 void Leader::send_reply(CallerId caller_id, std::uint64_t request_id, const Status& status,

@@ -42,6 +42,7 @@ class Leader {
 
   Status apply_record(const pb::PlacementRecord& record);
   void save_totals();
+  void continue_survey();
   void handle_request(CallerId caller_id, const Frame& frame);
   // Returns false if the request has to wait.
   bool serve_space_request(const ParkedRequest& parked, Time now);
@@ -73,6 +74,7 @@ class Leader {
   TokenBucket status_bucket_;
   Timer retry_timer_;
   Timer totals_timer_;
+  Timer survey_timer_;
 };
 
 }  // namespace bulkhead::placement

@@ -50,6 +50,11 @@ void collect_server_metrics(const pb::RecoveryStatus& status, MetricSet& metrics
   metrics.add_gauge("zone_long_stall_volumes",
                     "Written volumes that would stall over 30 s if one of their servers failed.",
                     status.long_stall_count());
+  metrics.add_gauge("zone_spread_violation_volumes",
+                    "Volumes that share a server with another of their spread group.",
+                    status.spread_violation_count());
+  metrics.add_gauge("zone_missing_standby_volumes", "Volumes that lack their reserved standby.",
+                    status.missing_standby_count());
   const auto count_servers = [&](const char* condition, auto has_condition) {
     metrics.add_gauge("zone_server_conditions", "Servers that are not plainly in service.",
                       std::ranges::count_if(status.servers(), has_condition),

@@ -12,14 +12,18 @@ const Node* MoveRegistry::find_paired_peer(const Node& node, const ReportedRepli
   return is_paired ? &peer : nullptr;
 }
 
+bool MoveRegistry::is_under_way(PairId pair_id) const {
+  const Task* task = queue_.find_task(pair_id);
+  return task != nullptr && task->move && task->move->reason != MoveReason::kStandby;
+}
+
 bool MoveRegistry::move_replica(const Node& node, const ReportedReplica& replica, Move move,
                                 Time now) {
   if (moved_at_.contains(replica.pair_id) || find_paired_peer(node, replica) == nullptr) {
     return false;
   }
   // A move that has ended since refresh_moves() starts its cooldown there.
-  const Task* task = queue_.find_task(replica.pair_id);
-  if (moves_.contains(replica.pair_id) && (task == nullptr || !task->move)) return false;
+  if (moves_.contains(replica.pair_id) && !is_under_way(replica.pair_id)) return false;
   move.source = replica.peer;
   move.replaced = node.index;
   if (!tracker_.add_move(replica, move, now)) return false;
@@ -38,9 +42,11 @@ bool MoveRegistry::swap_roles(const Node& node, const ReportedReplica& replica, 
 
 void MoveRegistry::cancel_move(PairId pair_id, Time now) {
   Task* task = queue_.find_task(pair_id);
-  if (task == nullptr || !task->move || task->is_cutting_over()) return;
+  if (!is_under_way(pair_id) || task->is_cutting_over()) return;
   if (!task->is_degraded()) {
     for (const NodeIndex holder : zone_.find_candidate_holders(pair_id)) {
+      const Candidate& candidate = *zone_.get_node(holder).find_candidate(pair_id);
+      if (candidate.is_standby || candidate.is_reserved_standby) continue;
       outbox_[holder].evicted_volume_ids.insert(pair_id);
     }
   }
@@ -58,7 +64,7 @@ void MoveRegistry::refresh_moves(Time now) {
   absl::erase_if(moves_, [&](const auto& entry) {
     const auto& [pair_id, move] = entry;
     Task* task = queue_.find_task(pair_id);
-    if (task != nullptr && task->move) {
+    if (is_under_way(pair_id)) {
       if (const Node& source = zone_.get_node(move.source); source.is_reporting) {
         const ReportedReplica* replica = source.find_replica(pair_id);
         if (replica != nullptr && !task->is_degraded()) task->follow_replica(*replica);
@@ -75,7 +81,7 @@ void MoveRegistry::refresh_moves(Time now) {
 std::vector<PairId> MoveRegistry::list_moves(MoveReason reason) const {
   std::vector<PairId> pair_ids;
   for (const auto& [pair_id, move] : moves_) {
-    if (move.reason == reason) pair_ids.push_back(pair_id);
+    if (move.reason == reason && is_under_way(pair_id)) pair_ids.push_back(pair_id);
   }
   return pair_ids;
 }

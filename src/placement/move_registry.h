@@ -22,7 +22,7 @@ class MoveRegistry {
   bool move_replica(const Node& node, const ReportedReplica& replica, Move move, Time now);
   // Swaps the roles if `replica` is the primary and its peer is fit. Returns whether it did.
   bool swap_roles(const Node& node, const ReportedReplica& replica, Time now);
-  // Deletes the move's candidate too. A move that is cutting over continues.
+  // Deletes the move's candidate too, but no standby. A move that is cutting over continues.
   void cancel_move(PairId pair_id, Time now);
   // Forgets the moves that have ended, and follows the sizes of the others.
   void refresh_moves(Time now);
@@ -30,11 +30,13 @@ class MoveRegistry {
   [[nodiscard]] const Moves& get_moves() const { return moves_; }
   [[nodiscard]] const Task& get_task(PairId pair_id) const { return *queue_.find_task(pair_id); }
   [[nodiscard]] std::vector<PairId> list_moves(MoveReason reason) const;
-
- private:
   // The peer's node, if it is up and agrees that the two are a pair.
   [[nodiscard]] const Node* find_paired_peer(const Node& node,
                                              const ReportedReplica& replica) const;
+
+ private:
+  // False for an entry of moves_ that has ended since refresh_moves().
+  [[nodiscard]] bool is_under_way(PairId pair_id) const;
 
   ZoneMap& zone_;
   RecoveryQueue& queue_;

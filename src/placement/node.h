@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "placement/pair_rules.h"
 #include "placement/policy.h"
 #include "placement/saturating.h"
 #include "placement/space_account.h"
@@ -27,6 +28,7 @@ struct ReportedReplica {
   std::uint64_t last_sequence = 0;
   std::optional<Time> written_at;  // When an inventory last showed a write.
   std::optional<Time> relayed_since;
+  PairRules rules;
 };
 
 // A copy that is no member: a candidate, or a cached copy.
@@ -36,7 +38,8 @@ struct Candidate {
   std::uint64_t stored_bytes = 0;
   std::uint64_t watermark = 0;
   bool is_complete = false;
-  bool is_standby = false;
+  bool is_standby = false;  // One that is evicted on demand.
+  bool is_reserved_standby = false;
 };
 
 // `items` is sorted by pair id.
@@ -117,10 +120,15 @@ struct Node {
   [[nodiscard]] const Candidate* find_candidate(PairId pair_id) const {
     return find_by_pair_id(candidates, pair_id);
   }
+  // The candidate or the cached copy.
+  [[nodiscard]] const Candidate* find_copy(PairId pair_id) const {
+    const Candidate* candidate = find_candidate(pair_id);
+    return candidate != nullptr ? candidate : find_by_pair_id(cached_copies, pair_id);
+  }
   // The size up to which a replica of the pair fits.
   [[nodiscard]] std::uint64_t get_room_for(PairId pair_id) const {
     const Candidate* candidate = find_candidate(pair_id);
-    return space.get_free_bytes() +
+    return space.get_free_bytes() + space.get_reservation(pair_id) +
            (candidate == nullptr || candidate->is_standby ? 0 : candidate->size_bytes);
   }
   // What a copy to this node would send, from a source with these figures.
@@ -129,8 +137,7 @@ struct Node {
     // Without a watermark, this part of a candidate is taken to be outdated. Rates follow the
     // remaining bytes, and the comparison itself is paced (journal/write-stall.md).
     constexpr std::uint64_t kAssumedDeltaDivisor = 64;
-    const Candidate* copy = find_candidate(pair_id);
-    if (copy == nullptr) copy = find_by_pair_id(cached_copies, pair_id);
+    const Candidate* copy = find_copy(pair_id);
     if (copy == nullptr) return stored_bytes;
     constexpr std::uint64_t kDirtyBytesPerWrite = 256 * kKiB;  // One of the store's chunks.
     const std::uint64_t outdated_bytes =

@@ -15,6 +15,7 @@ constexpr double kNewPeerBonus = 0.02;
 }  // namespace
 
 std::optional<NodeIndex> NodeSelector::select_node(std::uint64_t size_bytes, const Node* partner,
+                                                   const Affinity& affinity,
                                                    LoadFunction get_load) {
   const ZoneMap::FreeIndex& free_index = zone_.get_free_index();
   if (free_index.empty() || free_index.begin()->first < size_bytes) return std::nullopt;
@@ -29,7 +30,7 @@ std::optional<NodeIndex> NodeSelector::select_node(std::uint64_t size_bytes, con
     }
     const std::optional<double> load = get_load(node);
     if (!load) return;
-    const Score score = score_node(node, *load, size_bytes, partner);
+    const Score score = score_node(node, *load, size_bytes, partner, affinity);
     if (best && score >= best_score) return;
     best = index;
     best_score = score;
@@ -45,9 +46,12 @@ std::optional<NodeIndex> NodeSelector::select_node(std::uint64_t size_bytes, con
   const auto has_good_node = [&] {
     return best && !best_score.is_unreachable &&
            ((partner != nullptr && partner->is_impaired) ||
-            (!best_score.is_unhealthy && !best_score.is_saturated));
+            (!best_score.is_unhealthy && !best_score.is_saturated && !best_score.shares_server));
   };
 
+  for (const auto& [server, count] : affinity.get_segment_counts()) {
+    for (const NodeIndex index : zone_.get_server_nodes(server)) consider_node(index);
+  }
   if (partner != nullptr && !partner->peers.empty()) {
     for (std::size_t i = 0; i < kSampleCount; ++i) {
       consider_node(partner->peers[random_() % partner->peers.size()]);
@@ -66,16 +70,21 @@ std::optional<NodeIndex> NodeSelector::select_node(std::uint64_t size_bytes, con
 }
 
 NodeSelector::Score NodeSelector::score_node(const Node& node, double load,
-                                             std::uint64_t size_bytes, const Node* partner) {
+                                             std::uint64_t size_bytes, const Node* partner,
+                                             const Affinity& affinity) {
   const double noise = kNewPeerBonus * std::ldexp(static_cast<double>(random_()), -66);
-  // Failed links, a recent outage, and space that is kept free each make a node rank as full.
+  // Failed links, a recent outage, space that is kept free, and a segment of the same volume each
+  // make a node rank as full.
   Score score{
       .is_unhealthy = !node.is_healthy(),
+      .exceeds_server_limit = affinity.exceeds_server_limit(node),
       .is_saturated = std::isinf(load),
+      .shares_server = affinity.shares_server(node),
       .usage =
           node.space.get_utilization(size_bytes) + load + noise + (node.impaired_at ? 1 : 0) +
           static_cast<double>(node.failed_link_count) / static_cast<double>(node.peers.size() + 1)};
   if (node.space.get_free_bytes() < size_bytes + node.kept_free_bytes) score.usage += 1;
+  score.usage += affinity.count_segments(node, partner);
   if (partner == nullptr) return score;
   // Not ruled out: the report may be old, and a failed attempt costs less than a stalled writer.
   score.is_unreachable = !partner->can_reach(node);

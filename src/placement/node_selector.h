@@ -5,7 +5,7 @@
 #include <optional>
 #include <random>
 
-#include "placement/zone_map.h"
+#include "placement/affinity.h"
 
 namespace bulkhead::placement {
 
@@ -20,9 +20,9 @@ class NodeSelector {
       : zone_(zone), policy_(policy), random_(seed) {}
 
   // Returns a node in service with `size_bytes` free, in another rack than `partner`, which holds
-  // the other replica and may be null.
+  // the other replica and may be null. `affinity` only ranks the nodes.
   std::optional<NodeIndex> select_node(std::uint64_t size_bytes, const Node* partner,
-                                       LoadFunction get_load);
+                                       const Affinity& affinity, LoadFunction get_load);
   // Whether a node in service is outside the rack of `partner`, however full.
   [[nodiscard]] bool has_other_rack(const Node& partner, NodeIndex ignored_node) const;
 
@@ -31,12 +31,15 @@ class NodeSelector {
   struct Score {
     bool is_unreachable = false;
     bool is_unhealthy = false;
+    bool exceeds_server_limit = false;
     bool is_saturated = false;
+    bool shares_server = false;
     double usage = 0;                                // Of space and bandwidth.
     auto operator<=>(const Score&) const = default;  // NOLINT(modernize-use-nullptr)
   };
 
-  Score score_node(const Node& node, double load, std::uint64_t size_bytes, const Node* partner);
+  Score score_node(const Node& node, double load, std::uint64_t size_bytes, const Node* partner,
+                   const Affinity& affinity);
 
   const ZoneMap& zone_;
   const Policy& policy_;

@@ -56,6 +56,8 @@ struct Policy {
   double writer_reserve = 0.02;
   // Past this count, a node's new replicas go to its existing peers where balance allows.
   std::size_t peer_limit = 64;
+  // A volume's segments use more servers only if these lack space.
+  std::size_t segment_server_limit = 32;
 
   // Rebalancing starts after this long without a degraded volume, at this gap in utilization.
   Duration rebalance_delay = std::chrono::seconds(60);

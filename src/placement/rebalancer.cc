@@ -70,19 +70,16 @@ void Rebalancer::balance_space(Time now) {
   }
 }
 
-void Rebalancer::balance_primaries(Time now) {
-  for (NodeIndex index = 0; index < zone_.get_nodes().size(); ++index) {
-    Node& node = zone_.get_node(index);
-    std::size_t role_swap_count = 0;
-    for (const ReportedReplica& replica : node.replicas) {
-      if (node.primary_excess <= 0 || role_swap_count == kMovesPerNode) break;
-      Node& peer = zone_.get_node(replica.peer);
-      if (node.primary_excess - peer.primary_excess >= kPrimaryExcessGap && peer.is_healthy() &&
-          moves_.swap_roles(node, replica, now)) {
-        node.primary_excess -= 2;
-        peer.primary_excess += 2;
-        ++role_swap_count;
-      }
+void Rebalancer::balance_primaries(Node& node, Time now) {
+  std::size_t role_swap_count = 0;
+  for (const ReportedReplica& replica : node.replicas) {
+    if (node.primary_excess <= 0 || role_swap_count == kMovesPerNode) break;
+    Node& peer = zone_.get_node(replica.peer);
+    if (node.primary_excess - peer.primary_excess >= kPrimaryExcessGap && peer.is_healthy() &&
+        moves_.swap_roles(node, replica, now)) {
+      node.primary_excess -= 2;
+      peer.primary_excess += 2;
+      ++role_swap_count;
     }
   }
 }

@@ -12,7 +12,7 @@ class Rebalancer {
 
   // Call no more often than inventories arrive.
   void balance_space(Time now);
-  void balance_primaries(Time now);
+  void balance_primaries(Node& node, Time now);
   void cancel_moves(Time now);
 
  private:

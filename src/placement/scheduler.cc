@@ -32,7 +32,7 @@ Scheduler::Scheduler(const Policy& policy, std::uint64_t seed, Time elected_at)
       last_degraded_at_(elected_at),
       next_check_at_(elected_at),
       next_moves_at_(elected_at),
-      next_background_moves_at_(elected_at + kInventoryTimeout),
+      next_sweep_step_at_(elected_at + kInventoryTimeout),
       next_plan_at_(elected_at) {
   if (!is_bug_injected("skip_grant_wait")) {
     grants_start_at_ = elected_at + add_clock_drift(kGrantTerm);
@@ -87,7 +87,11 @@ void Scheduler::handle_report(NodeIndex index, const pb::NodeReport& report, Tim
   ledger_.confirm_grants(index, report.applied_grants_number());
   are_limits_outdated_ |= rejoins_.apply_report(node, report);
   tracker_.apply_report(node, report, now);
-  if (node.space.get_standby_bytes() > 0) standbys_.evict_standbys(node, now);
+  standbys_.evict_standbys(node, now);
+  // A standby that a cutover has used is replaced as soon as both members have reported that.
+  for (const PairId pair_id : zone_.get_changed_pairs()) {
+    standbys_.review_pair(node, *node.find_replica(pair_id), now);
+  }
   count_bytes(index, report);
 }
 
@@ -118,8 +122,7 @@ void Scheduler::forget_reports(Node& node, Time now) {
 }
 
 Result<pb::Placed> Scheduler::place_volume(const pb::PlaceVolume& request, Time now) {
-  BULKHEAD_ASSIGN_OR_RETURN(pair,
-                            placer_.place_volume(request, queue_.get_demand().space_bytes, now));
+  BULKHEAD_ASSIGN_OR_RETURN(pair, placer_.place_volume(request, now));
   for (const NodeIndex index : pair) standbys_.evict_standbys(zone_.get_node(index), now);
   pb::Placed placed;
   placed.set_primary_node_id(zone_.get_node(pair[0]).id);
@@ -128,7 +131,7 @@ Result<pb::Placed> Scheduler::place_volume(const pb::PlaceVolume& request, Time 
 }
 
 Status Scheduler::reserve_growth(const pb::ReserveGrowth& request, Time now) {
-  const auto pair = placer_.reserve_growth(request, queue_.get_demand().space_bytes, now);
+  const auto pair = placer_.reserve_growth(request, now);
   if (absl::IsResourceExhausted(pair.status()) && move_for_growth(request, now)) {
     return add_reason(
         absl::UnavailableError("the volume is moving to servers with room for its new "
@@ -147,7 +150,7 @@ bool Scheduler::move_for_growth(const pb::ReserveGrowth& request, Time now) {
       task != nullptr && task->assignment && !task->is_standby()) {
     return task->size_bytes >= request.size_bytes();
   }
-  const Node* member = placer_.find_member_to_move(request, queue_.get_demand().space_bytes);
+  const Node* member = placer_.find_member_to_move(request);
   const ReportedReplica* replica = member == nullptr ? nullptr : member->find_replica(pair_id);
   if (replica == nullptr) return member != nullptr && member->inventory_at;
   moves_.move_replica(*member, *replica,
@@ -179,6 +182,7 @@ Time Scheduler::advance(Time now, Duration receive_delay) {
   // Reports may name nodes that were never described. Their caps are 0.
   limits_.node_caps.resize(zone_.get_nodes().size());
   if (now >= next_moves_at_) plan_moves(now);
+  if (now >= next_sweep_step_at_) sweep_nodes(now);
   tracker_.follow_nodes(now);
   // Only just before a pass, so that no task is ready without a known reason to wait.
   if (now >= next_plan_at_) tracker_.wake_tasks(now);
@@ -214,9 +218,10 @@ void Scheduler::check_nodes(Time now, Duration receive_delay) {
 void Scheduler::plan_copies(Time now) {
   std::vector<Grant> plan = planner_.plan_copies(limits_, now);
   for (const Grant& grant : plan) {
-    const Node& target = zone_.get_node(grant.target);
     // Evictions would change tasks during the pass.
-    if (target.space.get_standby_bytes() > 0) standbys_.evict_standbys(target, now);
+    if (grant.purpose != pb::CopyGrant::STANDBY) {
+      standbys_.evict_standbys(zone_.get_node(grant.target), now);
+    }
   }
   plan.insert(plan.begin(), rejoin_plan_.begin(), rejoin_plan_.end());
   // The candidate of a copy without a grant expires, and with it what has been copied.
@@ -234,7 +239,7 @@ void Scheduler::plan_moves(Time now) {
   next_moves_at_ = now + kReportInterval + get_work_interval(moves_.get_moves().size());
   moves_.refresh_moves(now);
   evacuator_.evacuate_nodes(now);
-  standbys_.evict_caches_of_draining_nodes();
+  standbys_.evict_copies_of_draining_nodes(now);
   reboots_.plan_moves(now);
   evacuator_.separate_racks(now);
   evacuator_.make_room(now);
@@ -253,20 +258,36 @@ void Scheduler::plan_moves(Time now) {
     rebalancer_.cancel_moves(now);
     evacuator_.cancel_gathering(now);
   }
-  if (!settings_.is_standby_enabled) standbys_.cancel_standbys(now);
-  if (now >= next_background_moves_at_) plan_background_moves(now);
 }
 
-void Scheduler::plan_background_moves(Time now) {
-  next_background_moves_at_ = now + kInventoryTimeout;
+// What depends on every inventory is decided a few nodes at a time.
+void Scheduler::sweep_nodes(Time now) {
+  if (swept_count_ == 0) next_sweep_at_ = now + kInventoryTimeout;
+  std::size_t item_count = 0;
+  while (swept_count_ < zone_.get_nodes().size() && item_count < kMaxItemsPerTurn) {
+    Node& node = zone_.get_node(swept_count_++);
+    item_count += 1 + node.replicas.size() + standbys_.review_node(node, now);
+    if (node.is_reporting) item_count += evacuator_.separate_spread_groups(node, now);
+    if (may_rebalance(now)) rebalancer_.balance_primaries(node, now);
+  }
+  next_sweep_step_at_ = now + get_work_interval(item_count);
+  if (swept_count_ == zone_.get_nodes().size()) finish_sweep(now);
+}
+
+void Scheduler::finish_sweep(Time now) {
+  swept_count_ = 0;
+  if (standbys_.finish_sweep()) return;
+  next_sweep_step_at_ = std::max(next_sweep_step_at_, next_sweep_at_);
   if (limits_.zone_peak_rate == 0) return;
   evacuator_.move_relayed_pairs(now);
-  if (settings_.is_standby_enabled) standbys_.plan_standbys(settings_.server_cap, now);
-  if (settings_.is_rebalancing_enabled && now - last_degraded_at_ >= policy_.rebalance_delay) {
-    evacuator_.gather_spare(now);
-    rebalancer_.balance_space(now);
-    rebalancer_.balance_primaries(now);
-  }
+  if (!may_rebalance(now)) return;
+  evacuator_.gather_spare(now);
+  rebalancer_.balance_space(now);
+}
+
+bool Scheduler::may_rebalance(Time now) const {
+  return settings_.is_rebalancing_enabled && limits_.zone_peak_rate > 0 &&
+         now - last_degraded_at_ >= policy_.rebalance_delay;
 }
 
 void Scheduler::update_limits() {

@@ -54,6 +54,7 @@ class Scheduler {
   [[nodiscard]] const GrantLedger& get_ledger() const { return ledger_; }
   [[nodiscard]] const CopyPlanner& get_planner() const { return planner_; }
   [[nodiscard]] const RebootPlanner& get_reboots() const { return reboots_; }
+  [[nodiscard]] const VolumePlacer& get_placer() const { return placer_; }
   [[nodiscard]] const Settings& get_settings() const { return settings_; }
   // The degraded volumes, integrated over this leader's term.
   [[nodiscard]] double get_exposure_seconds() const { return exposure_seconds_; }
@@ -74,7 +75,9 @@ class Scheduler {
   void forget_reports(Node& node, Time now);
   void check_nodes(Time now, Duration receive_delay);
   void plan_moves(Time now);
-  void plan_background_moves(Time now);
+  void sweep_nodes(Time now);
+  void finish_sweep(Time now);
+  [[nodiscard]] bool may_rebalance(Time now) const;
   void plan_copies(Time now);
 
   const bool is_naive_;
@@ -85,15 +88,15 @@ class Scheduler {
   GrantLedger ledger_;
   Outbox outbox_;
   NodeSelector selector_;
-  VolumePlacer placer_{zone_, selector_, policy_};
   TaskTracker tracker_{zone_, queue_, ledger_, policy_, settings_};
   CopyPlanner planner_{zone_, queue_, tracker_, selector_, ledger_, policy_};
   RejoinPlanner rejoins_{zone_};
   MoveRegistry moves_{zone_, queue_, tracker_, outbox_};
-  Evacuator evacuator_{zone_, queue_, moves_, policy_};
+  Evacuator evacuator_{zone_, queue_, moves_, selector_, policy_};
   RebootPlanner reboots_{zone_, moves_, settings_};
   Rebalancer rebalancer_{zone_, moves_, policy_};
-  StandbyPlanner standbys_{zone_, queue_, moves_, outbox_, policy_};
+  StandbyPlanner standbys_{zone_, queue_, tracker_, moves_, selector_, outbox_, policy_, settings_};
+  VolumePlacer placer_{zone_, queue_, selector_, standbys_, policy_};
 
   BandwidthLimits limits_;
   std::uint64_t rejoin_share_ = 0;
@@ -109,7 +112,9 @@ class Scheduler {
   Time last_degraded_at_;
   Time next_check_at_;
   Time next_moves_at_;
-  Time next_background_moves_at_;
+  Time next_sweep_step_at_;
+  Time next_sweep_at_;
+  NodeIndex swept_count_ = 0;
   Time next_plan_at_;
 };
 

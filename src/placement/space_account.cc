@@ -8,15 +8,20 @@
 namespace bulkhead::placement {
 
 void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
-  std::uint64_t growth =
-      report.provisioned_bytes() - std::min(report.provisioned_bytes(), provisioned_bytes_);
-  provisioned_bytes_ = report.provisioned_bytes();
+  unwritten_bytes_ =
+      report.has_unwritten_bytes() ? std::optional(report.unwritten_bytes()) : std::nullopt;
   standby_bytes_ = 0;
+  std::uint64_t provisioned_bytes = report.provisioned_bytes();
+  std::uint64_t released_bytes = 0;
   for (const pb::CandidateReport& candidate : report.candidates()) {
-    growth -= std::min(growth, release(PairId(candidate.volume_id())));
-    if (candidate.is_standby()) standby_bytes_ += candidate.size_bytes();
+    released_bytes += release(PairId(candidate.volume_id()));
+    if (!candidate.is_standby()) continue;
+    provisioned_bytes = subtract_saturating(provisioned_bytes, candidate.size_bytes());
+    standby_bytes_ += get_standby_cost(candidate.size_bytes(), candidate.stored_bytes());
   }
-  standby_bytes_ = std::min(standby_bytes_, provisioned_bytes_);
+  std::uint64_t growth =
+      subtract_saturating(provisioned_bytes, provisioned_bytes_ + released_bytes);
+  provisioned_bytes_ = provisioned_bytes;
 
   // Only the inventory names new members, and it is seconds late. Counting them twice until then
   // would refuse creates in a zone with room, so growth settles the oldest reservations.
@@ -52,6 +57,11 @@ std::uint64_t SpaceAccount::get_unreserved_bytes(const Growth& growth) const {
   if (found == reservations_.end() || growth.size_bytes == 0) return growth.added_bytes;
   return std::min(growth.added_bytes,
                   subtract_saturating(growth.size_bytes, found->final_size_bytes));
+}
+
+std::uint64_t SpaceAccount::get_reservation(PairId pair_id) const {
+  const auto found = std::ranges::find(reservations_, pair_id, &Reservation::pair_id);
+  return found == reservations_.end() ? 0 : found->size_bytes;
 }
 
 std::uint64_t SpaceAccount::release(PairId pair_id) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "common/types.h"
@@ -29,18 +30,27 @@ class SpaceAccount {
   // Adds to the volume's reservation the part of `growth` that it does not cover yet.
   void reserve_growth(const Growth& growth, Time now);
   [[nodiscard]] std::uint64_t get_unreserved_bytes(const Growth& growth) const;
+  [[nodiscard]] std::uint64_t get_reservation(PairId pair_id) const;
   // Returns the bytes released.
   std::uint64_t release(PairId pair_id);
 
   [[nodiscard]] std::uint64_t get_capacity() const { return capacity_bytes_; }
-  // Standby copies count as free, because they are evicted on demand.
+  // Unreserved standbys count as free, because they are evicted on demand.
   [[nodiscard]] std::uint64_t get_used_bytes() const {
-    return provisioned_bytes_ - standby_bytes_ + reserved_bytes_;
+    return provisioned_bytes_ + reserved_bytes_;
   }
   [[nodiscard]] std::uint64_t get_free_bytes() const {
     return capacity_bytes_ - std::min(capacity_bytes_, get_used_bytes());
   }
+  // What an unreserved standby occupies here, what all of them do, and what they may.
+  [[nodiscard]] std::uint64_t get_standby_cost(std::uint64_t size_bytes,
+                                               std::uint64_t stored_bytes) const {
+    return unwritten_bytes_ ? stored_bytes : size_bytes;
+  }
   [[nodiscard]] std::uint64_t get_standby_bytes() const { return standby_bytes_; }
+  [[nodiscard]] std::uint64_t get_standby_capacity() const {
+    return get_free_bytes() + unwritten_bytes_.value_or(0);
+  }
   [[nodiscard]] double get_utilization(std::uint64_t added_bytes = 0) const {
     return static_cast<double>(get_used_bytes() + added_bytes) /
            static_cast<double>(std::max<std::uint64_t>(capacity_bytes_, 1));
@@ -55,7 +65,8 @@ class SpaceAccount {
   };
 
   std::uint64_t capacity_bytes_ = 0;
-  std::uint64_t provisioned_bytes_ = 0;
+  std::uint64_t provisioned_bytes_ = 0;  // Without unreserved standbys.
+  std::optional<std::uint64_t> unwritten_bytes_;
   std::uint64_t standby_bytes_ = 0;
   std::uint64_t reserved_bytes_ = 0;
   std::vector<Reservation> reservations_;  // Oldest first.

@@ -1,17 +1,22 @@
 #include "placement/stall_forecast.h"
 
+#include <absl/strings/match.h>
+
 #include "placement/rates.h"
 
 namespace bulkhead::placement {
 namespace {
 
+using ServerSet = std::set<std::uint32_t>;
+
 // What a copy from `source` would send to its best target, or nothing if it has none.
 std::optional<std::uint64_t> find_missing_bytes(const Scheduler& scheduler, const Node& source,
-                                                const Node& failed,
+                                                const ServerSet& failed_servers,
                                                 const ReportedReplica& replica) {
   const ZoneMap& zone = scheduler.get_zone();
   const auto is_usable = [&](const Node& node) {
-    return node.is_in_service() && node.rack != source.rack && node.server != failed.server &&
+    return node.is_in_service() && node.rack != source.rack &&
+           !failed_servers.contains(node.server) &&
            node.get_room_for(replica.pair_id) >= replica.size_bytes;
   };
   const Task* task = scheduler.get_queue().find_task(replica.pair_id);
@@ -34,25 +39,153 @@ std::optional<std::uint64_t> find_missing_bytes(const Scheduler& scheduler, cons
   return std::nullopt;
 }
 
+// A node reports only the replicas that it trusts.
+bool is_survivor(const Scheduler& scheduler, const Node& node, PairId pair_id) {
+  if (!node.is_reporting || node.find_replica(pair_id) == nullptr) return false;
+  const Task* task = scheduler.get_queue().find_task(pair_id);
+  return task == nullptr || std::ranges::none_of(task->survivors, [&](const Survivor& survivor) {
+           return survivor.peer == node.index && survivor.is_peer_unusable;
+         });
+}
+
+// Whether the peer's inventory shows that the pair has left `node`, or has been deleted.
+bool has_left(const Node& node, const Node& peer, const ReportedReplica& replica) {
+  const ReportedReplica* other = peer.find_replica(replica.pair_id);
+  if (other == nullptr) return !node.is_reporting && (peer.is_reporting || node.is_replaced());
+  return other->peer != node.index && other->epoch > replica.epoch;
+}
+
+void estimate_stalls(const Scheduler& scheduler, std::vector<PairForecast>& forecasts) {
+  const std::uint64_t zone_rate = get_rate_within(scheduler.get_limits().zone_peak_rate);
+  std::ranges::sort(forecasts, {}, &PairForecast::missing_bytes);
+  double zone_bytes = 0;
+  absl::flat_hash_map<std::uint32_t, double> source_bytes;
+  for (PairForecast& forecast : forecasts) {
+    if (!forecast.has_survivor || !forecast.has_target) continue;
+    const Node& source = scheduler.get_zone().get_node(forecast.replica->peer);
+    const std::uint64_t source_rate =
+        scale_rate(source.server_bandwidth, scheduler.get_settings().server_cap);
+    if (zone_rate == 0 || source_rate == 0) continue;
+    const auto bytes = static_cast<double>(forecast.missing_bytes);
+    forecast.stall_seconds =
+        to_seconds(kLeaseTerm) +
+        std::max((zone_bytes + bytes) / static_cast<double>(zone_rate),
+                 (source_bytes[source.server] + bytes) / static_cast<double>(source_rate));
+    if (!forecast.is_written) continue;
+    zone_bytes += bytes;
+    source_bytes[source.server] += bytes;
+  }
+}
+
+// The servers of the pair, or of all segments of the volume that has this id.
+ServerSet list_member_servers(const ZoneMap& zone, PairId id) {
+  ServerSet servers;
+  for (const auto& [key, member] : zone.get_groups().list_members(id)) {
+    const Node& node = zone.get_node(std::get<2>(key));
+    if (node.is_reporting && !member.expires_at) servers.insert(node.server);
+  }
+  if (!servers.empty()) return servers;
+  for (const Node& node : zone.get_nodes()) {
+    if (node.is_reporting && node.find_replica(id) != nullptr) servers.insert(node.server);
+  }
+  return servers;
+}
+
 }  // namespace
 
-StallForecast forecast_stall(const Scheduler& scheduler, const Node& node,
-                             const ReportedReplica& replica) {
-  const Node& peer = scheduler.get_zone().get_node(replica.peer);
-  const BandwidthLimits& limits = scheduler.get_limits();
-  StallForecast forecast{.stall_seconds = 0};
-  for (const auto& [source, failed] : {std::pair(&node, &peer), std::pair(&peer, &node)}) {
-    const std::optional<std::uint64_t> bytes =
-        find_missing_bytes(scheduler, *source, *failed, replica);
-    const std::uint64_t rate =
-        std::min(get_rate_within(limits.zone_peak_rate),
-                 scale_rate(source->server_bandwidth, scheduler.get_settings().server_cap));
-    if (!bytes || rate == 0) return {.has_target = bytes.has_value()};
-    forecast.stall_seconds =
-        std::max(*forecast.stall_seconds,
-                 to_seconds(kLeaseTerm) + static_cast<double>(*bytes) / static_cast<double>(rate));
+std::vector<PairForecast> forecast_failure(const Scheduler& scheduler, const ServerSet& servers,
+                                           Time now) {
+  const ZoneMap& zone = scheduler.get_zone();
+  std::vector<PairForecast> forecasts;
+  absl::flat_hash_set<PairId> lost_ids;
+  for (const std::uint32_t server : servers) {
+    for (const NodeIndex index : zone.get_server_nodes(server)) {
+      const Node& node = zone.get_node(index);
+      for (const ReportedReplica& replica : node.replicas) {
+        const Node& peer = zone.get_node(replica.peer);
+        if (has_left(node, peer, replica)) continue;
+        PairForecast forecast{
+            &replica, zone.is_recently_written(replica, now),
+            is_survivor(scheduler, peer, replica.pair_id) && !servers.contains(peer.server)};
+        if (forecast.has_survivor) {
+          const auto bytes = find_missing_bytes(scheduler, peer, servers, replica);
+          forecast.has_target = bytes.has_value();
+          forecast.missing_bytes = bytes.value_or(0);
+        } else if (!lost_ids.insert(replica.pair_id).second) {
+          continue;
+        }
+        forecasts.push_back(forecast);
+      }
+    }
   }
-  return forecast;
+  estimate_stalls(scheduler, forecasts);
+  return forecasts;
+}
+
+std::optional<double> forecast_volume_stall(const Scheduler& scheduler, PairId id, Time now,
+                                            std::size_t& cost) {
+  std::optional<double> seconds;
+  for (const std::uint32_t server : list_member_servers(scheduler.get_zone(), id)) {
+    for (const PairForecast& forecast : forecast_failure(scheduler, {server}, now)) {
+      ++cost;
+      const ReportedReplica& replica = *forecast.replica;
+      if (replica.pair_id != id && replica.rules.segment_group != id) continue;
+      const Task* task = scheduler.get_queue().find_task(replica.pair_id);
+      if (!forecast.stall_seconds || (task != nullptr && task->is_degraded())) return std::nullopt;
+      seconds = std::max(seconds, forecast.stall_seconds);
+    }
+  }
+  return seconds;
+}
+
+Result<pb::StopForecast> forecast_stop(const Scheduler& scheduler, const pb::ForecastStop& request,
+                                       std::size_t id_limit, Time now) {
+  const ZoneMap& zone = scheduler.get_zone();
+  if (scheduler.is_waiting_for_old_grants() || !zone.has_all_inventories()) {
+    return absl::UnavailableError("placement does not know all replicas yet; retry in 1 second");
+  }
+  pb::StopForecast result;
+  ServerSet servers;
+  std::uint64_t free_bytes = 0;
+  for (const Node& node : zone.get_nodes()) {
+    const bool is_named = request.rack().empty()
+                              ? node.get_server_name() == request.server_name()
+                              : absl::EqualsIgnoreCase(node.description.rack(), request.rack());
+    if (!is_named && node.is_in_service()) free_bytes += node.space.get_free_bytes();
+    if (is_named && node.is_registered && servers.insert(node.server).second) {
+      result.add_server_names(node.get_server_name());
+    }
+  }
+  if (servers.empty()) {
+    return make_error(StatusCode::kNotFound, "the zone has no {} named \"{}\"",
+                      request.rack().empty() ? "server" : "rack",
+                      request.rack().empty() ? request.server_name() : request.rack());
+  }
+  for (const PairForecast& forecast : forecast_failure(scheduler, servers, now)) {
+    const ReportedReplica& replica = *forecast.replica;
+    result.set_pair_count(result.pair_count() + 1);
+    if (forecast.is_written) result.set_written_count(result.written_count() + 1);
+    if (!forecast.has_survivor) {
+      result.set_unavailable_count(result.unavailable_count() + 1);
+      if (result.unavailable_count() <= id_limit) {
+        result.add_unavailable_volume_ids(replica.rules.get_volume_id(replica.pair_id));
+      }
+    }
+    if (!forecast.is_written || !forecast.has_survivor) continue;
+    const std::uint64_t needed_bytes =
+        replica.rules.has_reserved_standby() ? 0 : replica.size_bytes;
+    if (!forecast.stall_seconds || needed_bytes > free_bytes) {
+      result.set_no_target_count(result.no_target_count() + 1);
+      continue;
+    }
+    free_bytes -= needed_bytes;
+    result.set_expected_stall_seconds(
+        std::max(result.expected_stall_seconds(), *forecast.stall_seconds));
+    if (forecast.stall_seconds > kLongStallSeconds) {
+      result.set_long_stall_count(result.long_stall_count() + 1);
+    }
+  }
+  return result;
 }
 
 }  // namespace bulkhead::placement

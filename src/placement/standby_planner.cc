@@ -1,6 +1,7 @@
 #include "placement/standby_planner.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "placement/rates.h"
 #include "placement/saturating.h"
@@ -8,168 +9,326 @@
 namespace bulkhead::placement {
 namespace {
 
-// The rest of the free space absorbs creates and recoveries without an eviction.
-constexpr double kFreeSpaceShare = 0.8;
+// The rest of a node's unused space absorbs writes, creates and recoveries without an eviction.
+constexpr double kUnusedSpaceShare = 0.9;
+// An existing standby yields only to one whose benefit is this many times its own.
+constexpr double kDisplacementFactor = 1.25;
 
-// The space that each node has for further standbys.
-class RoomTable {
- public:
-  explicit RoomTable(const ZoneMap& zone) : zone_(zone), rooms_(zone.get_nodes().size()) {
-    for (const auto& [free_bytes, index] : zone.get_free_index()) {
-      if (zone.get_node(index).is_healthy()) index_.emplace(rooms_[index] = free_bytes, index);
-    }
-  }
+std::uint64_t get_allowance(const Node& node) {
+  return scale_rate(node.space.get_standby_capacity(), kUnusedSpaceShare);
+}
 
-  void take_room(NodeIndex node, std::uint64_t size_bytes) {
-    if (index_.erase({rooms_[node], node}) == 0) return;
-    index_.emplace(rooms_[node] = subtract_saturating(rooms_[node], size_bytes), node);
-  }
-  // A node that takes no new standby keeps those that it has.
-  [[nodiscard]] bool can_keep(NodeIndex node, std::uint64_t size_bytes) const {
-    return rooms_[node] >= size_bytes || !index_.contains({rooms_[node], node});
-  }
-  // The node with the most room, in another rack than either member.
-  [[nodiscard]] std::optional<NodeIndex> find_node(const Node& primary,
-                                                   const ReportedReplica& replica) const {
-    for (const auto& [room, index] : index_) {
-      if (room < replica.size_bytes) break;
-      const Node& node = zone_.get_node(index);
-      if (node.rack != primary.rack && node.rack != zone_.get_node(replica.peer).rack) return index;
-    }
-    return std::nullopt;
-  }
-
- private:
-  const ZoneMap& zone_;
-  std::vector<std::uint64_t> rooms_;
-  ZoneMap::FreeIndex index_;
-};
+// Down to one of 16 steps in each power of two.
+double round_benefit(double benefit) {
+  int exponent = 0;
+  const double fraction = std::frexp(benefit, &exponent);
+  return std::ldexp(std::floor(std::ldexp(fraction, 5)), exponent - 5);
+}
 
 }  // namespace
 
-std::optional<NodeIndex> StandbyPlanner::find_holder(PairId pair_id) const {
-  if (const Task* task = queue_.find_task(pair_id)) return task->move->target;
-  // It may be an earlier leader's standby.
-  for (const NodeIndex index : zone_.find_copy_holders(pair_id)) {
-    if (zone_.get_node(index).is_in_service()) return index;
+Result<NodeIndex> StandbyPlanner::reserve_standby(PairId pair_id, std::uint64_t size_bytes,
+                                                  const Node& primary, const Node& mirror,
+                                                  const Affinity& affinity, Time now) {
+  const std::optional<NodeIndex> target =
+      selector_.select_node(size_bytes, &primary, affinity, [&](const Node& node) {
+        return node.rack != mirror.rack ? std::optional(0.0) : std::nullopt;
+      });
+  if (!target) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "a reserved standby needs {} free on a server in a third rack; choose a "
+                      "smaller size or another standby mode, or add servers",
+                      format_size(size_bytes));
   }
-  return std::nullopt;
+  zone_.reserve_space(zone_.get_node(*target), pair_id, size_bytes, now);
+  reserved_nodes_[pair_id] = *target;
+  return *target;
 }
 
 // The stall without a standby is proportional to the stored bytes. A long one does more harm than
-// several short ones, so the benefit is its square, for each byte that the standby reserves.
-std::vector<StandbyPlanner::Option> StandbyPlanner::list_options(double server_cap,
-                                                                 Time now) const {
-  std::vector<Option> options;
-  absl::flat_hash_set<PairId> listed_ids;
-  for (const Node& node : zone_.get_nodes()) {
-    if (!node.is_reporting) continue;
-    const double minimum_bytes = std::max(static_cast<double>(policy_.standby_minimum_bytes),
-                                          server_cap * static_cast<double>(node.server_bandwidth) *
-                                              to_seconds(policy_.standby_minimum_copy_time));
-    for (const ReportedReplica& replica : node.replicas) {
-      const auto stored_bytes = static_cast<double>(replica.stored_bytes);
-      if (!replica.is_primary || stored_bytes < minimum_bytes ||
-          !zone_.is_recently_written(replica, now)) {
-        continue;
-      }
-      const Task* task = queue_.find_task(replica.pair_id);
-      if (task != nullptr && (!task->is_standby() || task->route.source != node.index)) continue;
-      // Just after a change of roles, two inventories can each name a primary.
-      if (!listed_ids.insert(replica.pair_id).second) continue;
-      // An existing standby yields only to a clearly better one.
-      options.push_back({(task != nullptr ? 2 : 1) * stored_bytes * stored_bytes /
-                             static_cast<double>(replica.size_bytes),
-                         &replica, &node, find_holder(replica.pair_id)});
-    }
+// several short ones, so the benefit is its square, for each byte that the standby occupies.
+double StandbyPlanner::compute_benefit(const Node& node, const ReportedReplica& replica,
+                                       Time now) const {
+  if (replica.rules.has_reserved_standby()) return HUGE_VAL;
+  const auto stored_bytes = static_cast<double>(replica.stored_bytes);
+  const double copied_bytes = settings_.server_cap * static_cast<double>(node.server_bandwidth) *
+                              to_seconds(policy_.standby_minimum_copy_time);
+  if (replica.rules.standby != pb::PlacementRules::AUTO || !settings_.is_standby_enabled ||
+      replica.stored_bytes < policy_.standby_minimum_bytes || stored_bytes < copied_bytes ||
+      !zone_.is_recently_written(replica, now)) {
+    return 0;
   }
-  std::ranges::stable_sort(options, std::greater(), &Option::benefit);
-  return options;
+  const std::uint64_t cost = node.space.get_standby_cost(replica.size_bytes, replica.stored_bytes);
+  return stored_bytes * stored_bytes / static_cast<double>(std::max<std::uint64_t>(cost, 1));
 }
 
-void StandbyPlanner::plan_standbys(double server_cap, Time now) {
-  RoomTable unused_room(zone_);
-  for (const PairId pair_id : moves_.list_moves(MoveReason::kStandby)) {
-    const Task& task = moves_.get_task(pair_id);
-    const ReportedReplica* replica = zone_.get_node(task.route.source).find_replica(pair_id);
-    if (task.is_standby() &&
-        (task.blocked_until || replica == nullptr || !zone_.is_recently_written(*replica, now))) {
-      moves_.cancel_move(pair_id, now);
+std::uint64_t StandbyPlanner::get_cost(const Option& option, const Node& target) {
+  const ReportedReplica& replica = option.replica;
+  return replica.rules.has_reserved_standby()
+             ? 0
+             : target.space.get_standby_cost(replica.size_bytes, replica.stored_bytes);
+}
+
+std::size_t StandbyPlanner::review_node(const Node& node, Time now) {
+  examined_count_ = 0;
+  std::vector<PairId> orphan_ids;
+  for (auto entry = by_source_.lower_bound({node.index, PairId()});
+       entry != by_source_.end() && entry->first == node.index; ++entry) {
+    if (!node.is_reporting || node.find_replica(entry->second) == nullptr) {
+      orphan_ids.push_back(entry->second);
+    }
+  }
+  for (const PairId pair_id : orphan_ids) {
+    const Task* task = queue_.find_task(pair_id);
+    if (task == nullptr || !task->is_degraded()) stop_standby(pair_id, now);
+  }
+  if (!node.is_reporting) return orphan_ids.size();
+
+  if (node.is_in_service()) allowance_ += get_allowance(node);
+  for (const ReportedReplica& replica : node.replicas) {
+    if (!replica.is_primary) continue;
+    const Option option{replica, node, zone_.get_node(replica.peer),
+                        compute_benefit(node, replica, now)};
+    if (option.benefit > 0 && !replica.rules.has_reserved_standby()) {
+      bytes_by_benefit_[round_benefit(option.benefit)] += get_cost(option, node);
+    }
+    review_option(option, now);
+  }
+  return examined_count_;
+}
+
+bool StandbyPlanner::finish_sweep() {
+  const bool is_first = !minimum_benefit_;
+  minimum_benefit_ = 0;
+  std::uint64_t total_bytes = 0;
+  for (const auto& [benefit, bytes] : bytes_by_benefit_) {
+    total_bytes += bytes;
+    if (total_bytes <= allowance_) continue;
+    minimum_benefit_ = benefit;
+    break;
+  }
+  bytes_by_benefit_.clear();
+  allowance_ = 0;
+  absl::erase_if(reserved_nodes_, [&](const auto& entry) {
+    return zone_.get_node(entry.second).space.get_reservation(entry.first) == 0;
+  });
+  return is_first;
+}
+
+void StandbyPlanner::review_pair(const Node& node, const ReportedReplica& replica, Time now) {
+  review_option({replica, node, zone_.get_node(replica.peer), compute_benefit(node, replica, now)},
+                now);
+}
+
+void StandbyPlanner::review_option(const Option& option, Time now) {
+  const PairId pair_id = option.replica.pair_id;
+  const bool is_useful =
+      option.benefit > 0 && option.benefit * kDisplacementFactor >= minimum_benefit_.value_or(0);
+  if (!is_useful && !standbys_.contains(pair_id)) return;
+  Task* task = queue_.find_task(pair_id);
+  // A degraded pair may be about to use its standby.
+  if (moves_.find_paired_peer(option.node, option.replica) == nullptr) return;
+  if (task != nullptr && !task->is_standby()) return unindex_standby(pair_id);
+
+  if (task != nullptr) {
+    const Move& move = *task->move;
+    const Node& target = zone_.get_node(*move.target);
+    const bool has_same_members = std::minmax(move.source, move.replaced) ==
+                                  std::minmax(option.node.index, option.peer.index);
+    const bool has_failed = task->blocked_until && (target.find_copy(pair_id) == nullptr ||
+                                                    task->retry_reason == WaitReason::kNoSpace);
+    if (!has_same_members) {
+      stop_standby(pair_id, now);
+    } else if (!is_useful || has_failed || !can_keep(option, target, now)) {
+      // A reserved standby stays until another has begun.
+      return option.replica.rules.has_reserved_standby()
+                 ? replace_standby(option, target, now)
+                 : evict_standby(pair_id, target.index, now);
     } else {
-      unused_room.take_room(*task.move->target, task.size_bytes);
+      task->follow_replica(option.replica);
+      evict_surplus_standbys(pair_id, target);
+      return index_standby(pair_id,
+                           {move.source, target.index, get_cost(option, target), option.benefit});
     }
   }
+  unindex_standby(pair_id);
+  if (!is_useful) return;
+  // The holder may have an earlier leader's standby.
+  const Node* target = find_holder(option, now);
+  if (target == nullptr && option.benefit >= minimum_benefit_.value_or(HUGE_VAL)) {
+    target = select_target(option);
+  }
+  if (target != nullptr) start_standby(option, *target, now);
+}
 
-  // What the more useful standbys leave.
-  RoomTable remaining_room(zone_);
-  std::uint64_t allowance = scale_rate(zone_.get_free_bytes(), kFreeSpaceShare);
-  for (auto [benefit, replica, primary, target] : list_options(server_cap, now)) {
-    const PairId pair_id = replica->pair_id;
-    const Node& mirror = zone_.get_node(replica->peer);
-    const bool is_affordable = replica->size_bytes <= allowance;
-    if (const Task* task = queue_.find_task(pair_id)) {
-      // The free bytes of a standby's node lack its reservation until the node reports it.
-      const bool is_reserved =
-          task->assignment && zone_.get_node(*target).find_candidate(pair_id) == nullptr;
-      if (is_reserved) continue;
-      if (!is_affordable || !remaining_room.can_keep(*target, replica->size_bytes)) {
-        moves_.cancel_move(pair_id, now);
-        continue;
-      }
-    } else {
-      if (target && (!unused_room.can_keep(*target, replica->size_bytes) ||
-                     zone_.get_node(*target).rack == primary->rack ||
-                     zone_.get_node(*target).rack == mirror.rack)) {
-        target.reset();
-      }
-      if (!target) target = unused_room.find_node(*primary, *replica);
-      if (!target) target = remaining_room.find_node(*primary, *replica);
-      const ReportedReplica* mirrored = mirror.find_replica(pair_id);
-      if (!is_affordable || !target || mirrored == nullptr ||
-          !moves_.move_replica(
-              mirror, *mirrored,
-              {.priority = Priority::kBackground, .reason = MoveReason::kStandby, .target = target},
-              now)) {
-        continue;
-      }
-      unused_room.take_room(*target, replica->size_bytes);
+void StandbyPlanner::replace_standby(const Option& option, const Node& holder, Time now) {
+  const Node* target = select_target(option);
+  if (target == nullptr || target == &holder) return;
+  stop_standby(option.replica.pair_id, now);
+  start_standby(option, *target, now);
+}
+
+// A server that has just fallen silent will probably return, and then lack only a delta.
+bool StandbyPlanner::can_keep(const Option& option, const Node& target, Time now) const {
+  const bool is_available =
+      target.is_reporting ? target.is_in_service() && !target.is_slow
+                          : !target.is_replaced() &&
+                                is_recent(target.reported_at, policy_.correlated_hold_down, now);
+  return is_available && target.rack != option.node.rack && target.rack != option.peer.rack &&
+         target.get_room_for(option.replica.pair_id) >= option.replica.size_bytes;
+}
+
+const Node* StandbyPlanner::find_holder(const Option& option, Time now) const {
+  const ReportedReplica& replica = option.replica;
+  std::vector<NodeIndex> holders = zone_.find_copy_holders(replica.pair_id);
+  if (const auto reserved = reserved_nodes_.find(replica.pair_id);
+      reserved != reserved_nodes_.end()) {
+    holders.push_back(reserved->second);
+  }
+  const Node* best = nullptr;
+  std::uint64_t best_bytes = 0;
+  for (const NodeIndex index : holders) {
+    const Node& holder = zone_.get_node(index);
+    const std::uint64_t bytes =
+        holder.estimate_missing_bytes(replica.pair_id, replica.stored_bytes, replica.last_sequence);
+    if (can_keep(option, holder, now) && list_displaced(option, holder) &&
+        (best == nullptr || bytes < best_bytes)) {
+      best = &holder;
+      best_bytes = bytes;
     }
-    remaining_room.take_room(*target, replica->size_bytes);
-    allowance -= replica->size_bytes;
+  }
+  return best;
+}
+
+std::optional<std::vector<PairId>> StandbyPlanner::list_displaced(const Option& option,
+                                                                  const Node& target) const {
+  std::vector<PairId> pair_ids;
+  const std::uint64_t cost = get_cost(option, target);
+  if (cost == 0) return pair_ids;
+  const auto planned = planned_bytes_.find(target.index);
+  std::uint64_t bytes = cost + (planned == planned_bytes_.end() ? 0 : planned->second);
+  for (auto entry = by_target_.lower_bound({target.index, 0, PairId()});
+       bytes > get_allowance(target); ++entry) {
+    if (entry == by_target_.end()) return std::nullopt;
+    const auto& [node, benefit, pair_id] = *entry;
+    if (node != target.index || benefit * kDisplacementFactor >= option.benefit)
+      return std::nullopt;
+    bytes -= standbys_.at(pair_id).bytes;
+    pair_ids.push_back(pair_id);
+  }
+  return pair_ids;
+}
+
+const Node* StandbyPlanner::select_target(const Option& option) {
+  const ReportedReplica& replica = option.replica;
+  const Affinity affinity(zone_, queue_, policy_, replica.pair_id, replica.rules);
+  examined_count_ += affinity.get_cost();
+  const auto get_load = [&](const Node& node) -> std::optional<double> {
+    ++examined_count_;
+    if (node.rack == option.peer.rack) return std::nullopt;
+    const auto displaced_ids = list_displaced(option, node);
+    if (!displaced_ids) return HUGE_VAL;
+    return static_cast<double>(planned_bytes_[node.index]) /
+               static_cast<double>(node.space.get_capacity()) +
+           (displaced_ids->empty() ? 0 : 1);
+  };
+  const std::optional<NodeIndex> index =
+      selector_.select_node(replica.size_bytes, &option.node, affinity, get_load);
+  if (!index) return nullptr;
+  const Node& target = zone_.get_node(*index);
+  const bool is_usable =
+      !target.is_impaired && !target.is_slow && list_displaced(option, target) &&
+      (replica.rules.has_reserved_standby() || !affinity.exceeds_server_limit(target));
+  return is_usable ? &target : nullptr;
+}
+
+void StandbyPlanner::start_standby(const Option& option, const Node& target, Time now) {
+  const PairId pair_id = option.replica.pair_id;
+  const std::vector<PairId> displaced_ids = *list_displaced(option, target);
+  for (const PairId displaced_id : displaced_ids) evict_standby(displaced_id, target.index, now);
+  const bool is_source = option.replica.is_primary;
+  const Move move{.priority = Priority::kBackground,
+                  .reason = MoveReason::kStandby,
+                  .source = is_source ? option.node.index : option.peer.index,
+                  .replaced = is_source ? option.peer.index : option.node.index,
+                  .target = target.index};
+  tracker_.add_move(option.replica, move, now);
+  index_standby(pair_id, {move.source, target.index, get_cost(option, target), option.benefit});
+  reserved_nodes_.erase(pair_id);
+}
+
+// No server ends a reserved standby by itself, also after its pair has got another.
+void StandbyPlanner::evict_surplus_standbys(PairId pair_id, const Node& target) {
+  if (target.find_candidate(pair_id) == nullptr) return;
+  for (const NodeIndex index : zone_.find_candidate_holders(pair_id)) {
+    const Node& holder = zone_.get_node(index);
+    if (index != target.index && holder.is_reporting &&
+        holder.find_candidate(pair_id)->is_reserved_standby) {
+      outbox_[index].evicted_volume_ids.insert(pair_id);
+    }
   }
 }
 
-void StandbyPlanner::cancel_standbys(Time now) {
-  for (const PairId pair_id : moves_.list_moves(MoveReason::kStandby)) {
-    moves_.cancel_move(pair_id, now);
-  }
+void StandbyPlanner::index_standby(PairId pair_id, const Standby& standby) {
+  unindex_standby(pair_id);
+  standbys_[pair_id] = standby;
+  by_source_.emplace(standby.source, pair_id);
+  by_target_.emplace(standby.target, standby.benefit, pair_id);
+  planned_bytes_[standby.target] += standby.bytes;
 }
 
-void StandbyPlanner::evict_caches_of_draining_nodes() {
+void StandbyPlanner::unindex_standby(PairId pair_id) {
+  const auto entry = standbys_.extract(pair_id);
+  if (!entry) return;
+  const Standby& standby = entry.mapped();
+  by_source_.erase({standby.source, pair_id});
+  by_target_.erase({standby.target, standby.benefit, pair_id});
+  planned_bytes_[standby.target] -= standby.bytes;
+}
+
+void StandbyPlanner::stop_standby(PairId pair_id, Time now) {
+  unindex_standby(pair_id);
+  Task* task = queue_.find_task(pair_id);
+  if (task != nullptr && task->is_standby()) tracker_.cancel_move(*task, now);
+}
+
+// The standby of a pair that is degraded or moving may be about to become a member.
+void StandbyPlanner::evict_standby(PairId pair_id, NodeIndex holder, Time now) {
+  const Task* task = queue_.find_task(pair_id);
+  if (task != nullptr && !task->is_standby()) return unindex_standby(pair_id);
+  if (task == nullptr || task->move->target == holder) stop_standby(pair_id, now);
+  if (zone_.get_node(holder).is_reporting) outbox_[holder].evicted_volume_ids.insert(pair_id);
+}
+
+void StandbyPlanner::evict_copies_of_draining_nodes(Time now) {
   for (const Node& node : zone_.get_nodes()) {
     if (node.mode != pb::SetServerMode::DRAINING) continue;
     for (const Candidate& copy : node.cached_copies) {
       outbox_[node.index].evicted_volume_ids.insert(copy.pair_id);
     }
+    for (const Candidate& copy : node.candidates) {
+      if (copy.is_standby || copy.is_reserved_standby) evict_standby(copy.pair_id, node.index, now);
+    }
   }
 }
 
 void StandbyPlanner::evict_standbys(const Node& node, Time now) {
-  std::uint64_t excess_bytes = node.space.get_standby_bytes();
-  if (node.mode != pb::SetServerMode::DRAINING) {
-    excess_bytes = subtract_saturating(excess_bytes, node.space.get_free_bytes());
+  std::uint64_t excess_bytes =
+      subtract_saturating(node.space.get_standby_bytes(), node.space.get_standby_capacity());
+  if (excess_bytes == 0) return;
+  std::vector<std::pair<double, const Candidate*>> copies;
+  for (const Candidate& copy : node.candidates) {
+    const Task* task = queue_.find_task(copy.pair_id);
+    if (!copy.is_standby || (task != nullptr && !task->is_standby())) continue;
+    const auto standby = standbys_.find(copy.pair_id);
+    copies.emplace_back(standby == standbys_.end() ? 0 : standby->second.benefit, &copy);
   }
-  for (const Candidate& candidate : node.candidates) {
+  std::ranges::sort(copies);
+  for (const auto& [benefit, copy] : copies) {
     if (excess_bytes == 0) return;
-    const Task* task = queue_.find_task(candidate.pair_id);
-    // The standby of a degraded volume is about to become a member.
-    if (!candidate.is_standby || (task != nullptr && !task->is_standby())) continue;
-    if (task != nullptr) {
-      moves_.cancel_move(candidate.pair_id, now);
-    } else {
-      outbox_[node.index].evicted_volume_ids.insert(candidate.pair_id);
-    }
-    excess_bytes = subtract_saturating(excess_bytes, candidate.size_bytes);
+    evict_standby(copy->pair_id, node.index, now);
+    excess_bytes = subtract_saturating(
+        excess_bytes, node.space.get_standby_cost(copy->size_bytes, copy->stored_bytes));
   }
 }
 

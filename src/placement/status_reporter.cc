@@ -9,8 +9,6 @@
 namespace bulkhead::placement {
 namespace {
 
-constexpr double kGuestTimeoutSeconds = 30;
-
 struct Explanation {
   const char* reason;
   const char* text;
@@ -56,6 +54,10 @@ Explanation explain_wait(const Scheduler& scheduler, const Task& task) {
     case WaitReason::kNoTarget:
       return {"no_target",
               "No other server outside the source's rack is in service. Start or add one."};
+    case WaitReason::kSpreadGroup:
+      return {"spread_group",
+              "Every server with space has another volume of its spread group. Start or add a "
+              "server, or prioritize the volume."};
     case WaitReason::kRetryDelay:
       return {"retry_delay", "The last attempt has just ended. The next one starts in seconds."};
   }
@@ -72,6 +74,8 @@ const char* get_purpose_name(const Task& task) {
       return "make_room";
     case MoveReason::kSharedRack:
       return "shared_rack";
+    case MoveReason::kSpreadGroup:
+      return "spread_group";
     case MoveReason::kReboot:
       return "maintenance";
     case MoveReason::kRelayed:
@@ -109,8 +113,9 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
         now + get_work_interval(queue.get_size() + scheduler_.get_zone().get_nodes().size());
   }
   pb::RecoveryStatus status = summary_;
-  if (now >= forecasts_expire_at_) forecast_stalls(now);
-  status.MergeFrom(forecasts_);
+  survey_.advance(now);
+  add_findings(status);
+  status.set_largest_pair_bytes(scheduler_.get_placer().compute_largest_size());
   status.set_exposure_seconds_total(scheduler_.get_exposure_seconds());
   status.set_granted_bytes_per_second(scheduler_.get_ledger().get_granted_rate());
   status.set_copied_bytes_total(scheduler_.get_totals().copied_bytes);
@@ -118,8 +123,12 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
 
   const PairId requested_id(request.volume_id());
   if (requested_id != 0) {
-    if (const auto seconds = find_expected_stall(requested_id))
+    if (const auto seconds = forecast_volume_stall(scheduler_, requested_id, now, forecast_cost_)) {
       status.set_expected_stall_seconds(*seconds);
+    }
+    if (const Node* node = find_standby_node(scheduler_, requested_id)) {
+      status.set_standby_server(node->get_server_name());
+    }
   }
   const std::span<const PairId> pair_ids =
       requested_id != 0
@@ -220,49 +229,15 @@ void StatusReporter::summarize_servers(Time now) {
   summary_.set_is_failure_correlated(zone.is_failure_correlated());
 }
 
-std::optional<double> StatusReporter::find_expected_stall(PairId pair_id) const {
-  const Task* task = scheduler_.get_queue().find_task(pair_id);
-  if (task != nullptr && task->is_degraded()) return std::nullopt;
-  for (const Node& node : scheduler_.get_zone().get_nodes()) {
-    const ReportedReplica* replica = node.is_reporting ? node.find_replica(pair_id) : nullptr;
-    if (replica != nullptr && replica->is_primary)
-      return forecast_stall(scheduler_, node, *replica).stall_seconds;
+void StatusReporter::add_findings(pb::RecoveryStatus& status) const {
+  const RiskSurvey::Findings& findings = survey_.get_findings();
+  status.set_no_target_count(findings.no_target_ids.size());
+  status.set_long_stall_count(findings.long_stall_ids.size());
+  status.set_spread_violation_count(findings.spread_violation_ids.size());
+  status.set_missing_standby_count(findings.missing_standby_ids.size());
+  for (const VolumeId id : findings.long_stall_ids | std::views::take(kMaxEntryCount)) {
+    status.add_long_stall_volume_ids(id);
   }
-  return std::nullopt;
-}
-
-void StatusReporter::forecast_stalls(Time now) {
-  const ZoneMap& zone = scheduler_.get_zone();
-  forecasts_.Clear();
-  // Nearly all volumes are small enough to need no lookup.
-  const std::vector<NodeIndex> spare_nodes = zone.list_spare_nodes();
-  const std::uint64_t placeable_size =
-      spare_nodes.empty() ? 0 : zone.get_node(spare_nodes.back()).space.get_free_bytes();
-  std::uint64_t slowest_rate = get_rate_within(scheduler_.get_limits().zone_peak_rate);
-  for (const std::uint64_t cap : scheduler_.get_limits().node_caps) {
-    if (cap > 0) slowest_rate = std::min(slowest_rate, cap);
-  }
-  const std::uint64_t harmless_bytes =
-      scale_rate(slowest_rate, kGuestTimeoutSeconds - to_seconds(kLeaseTerm));
-
-  std::size_t replica_count = 0;
-  for (const Node& node : zone.get_nodes()) {
-    if (!node.is_reporting) continue;
-    replica_count += node.replicas.size();
-    for (const ReportedReplica& replica : node.replicas) {
-      if (!replica.is_primary ||
-          (replica.size_bytes <= placeable_size && replica.stored_bytes <= harmless_bytes))
-        continue;
-      const StallForecast forecast = forecast_stall(scheduler_, node, replica);
-      if (!forecast.has_target) forecasts_.set_no_target_count(forecasts_.no_target_count() + 1);
-      if (forecast.stall_seconds > kGuestTimeoutSeconds && zone.is_recently_written(replica, now)) {
-        forecasts_.set_long_stall_count(forecasts_.long_stall_count() + 1);
-        if (forecasts_.long_stall_count() <= kMaxEntryCount)
-          forecasts_.add_long_stall_volume_ids(replica.pair_id);
-      }
-    }
-  }
-  forecasts_expire_at_ = now + get_work_interval(replica_count);
 }
 
 void StatusReporter::summarize_settings() {

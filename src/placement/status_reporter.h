@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "placement/scheduler.h"
+#include "placement/risk_survey.h"
 
 namespace bulkhead::placement {
 
@@ -19,6 +19,14 @@ class StatusReporter {
   // The summary is reused for a time in proportion to what it costs, so callers cannot starve
   // recovery. It leaves out `budget`, the operator's text.
   pb::RecoveryStatus get_status(const pb::GetRecoveryStatus& request, Time now);
+  // The replicas that get_status() has examined for forecasts since the previous call.
+  std::size_t take_forecast_cost() { return std::exchange(forecast_cost_, 0); }
+  // A status begins a survey, and in a large zone these calls complete it. Returns whether more
+  // are needed.
+  bool continue_survey(Time now) {
+    if (survey_.is_under_way()) survey_.advance(now);
+    return survey_.is_under_way();
+  }
   void invalidate_summary() { summary_expires_at_.reset(); }
 
  private:
@@ -26,16 +34,15 @@ class StatusReporter {
   void summarize_task(const Task& task, Time now);
   void summarize_servers(Time now);
   void summarize_settings();
-  void forecast_stalls(Time now);
-  [[nodiscard]] std::optional<double> find_expected_stall(PairId pair_id) const;
+  void add_findings(pb::RecoveryStatus& status) const;
   void describe_task(const Task& task, pb::RecoveryEntry& entry, Time now) const;
   [[nodiscard]] std::uint64_t get_rate(const Task& task) const;
 
   const Scheduler& scheduler_;
   std::optional<Time> summary_expires_at_;
   pb::RecoveryStatus summary_;
-  pb::RecoveryStatus forecasts_;
-  Time forecasts_expire_at_;
+  RiskSurvey survey_{scheduler_};
+  std::size_t forecast_cost_ = 0;
   std::vector<PairId> first_volume_ids_;
   absl::flat_hash_map<PairId, double> estimated_seconds_;
 };

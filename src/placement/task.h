@@ -24,7 +24,8 @@ enum class Priority : std::uint8_t {
 enum class MoveReason : std::uint8_t {
   kSlowServer,
   kMakeRoom,
-  kSharedRack,  // Both replicas are in one rack.
+  kSharedRack,   // Both replicas are in one rack.
+  kSpreadGroup,  // It shares a server with another volume of its group.
   kDrain,
   kReboot,   // Off a server in maintenance.
   kRelayed,  // The members' link has been down for long.
@@ -48,6 +49,7 @@ enum class WaitReason : std::uint8_t {
   kNoSpace,
   kSpaceReserved,
   kNoTarget,
+  kSpreadGroup,
   kConnectionFailed,
   kRetryDelay,
 };
@@ -147,6 +149,7 @@ struct QueueLinks {
 struct Task {
   PairId pair_id;
   std::uint32_t tenant = 0;
+  PairRules rules;
   std::uint64_t size_bytes = 0;
   std::uint64_t stored_bytes = 0;
   std::uint64_t last_sequence = 0;

@@ -9,9 +9,6 @@
 namespace bulkhead::placement {
 namespace {
 
-// A whole zone's hold-downs end together, and the leader must renew its term in between.
-constexpr std::size_t kMaxUpdateCount = 20'000;
-
 Duration get_backoff(std::uint32_t failure_count) {
   return std::min(kInventoryTimeout, kCheckInterval * (1 << std::min(failure_count, 16U)));
 }
@@ -48,7 +45,7 @@ void TaskTracker::follow_nodes(Time now) {
     if (!node.missed_pair_ids.empty()) outdated_nodes_.insert(index);
     if (node.is_replaced()) remove_lost_member(index, now);
   }
-  for (std::size_t count = 0; count < kMaxUpdateCount && !outdated_nodes_.empty();) {
+  for (std::size_t count = 0; count < kMaxItemsPerTurn && !outdated_nodes_.empty();) {
     const Node& node = zone_.get_node(outdated_nodes_.extract(outdated_nodes_.begin()).value());
     std::vector<PairId> pair_ids(node.missed_pair_ids.begin(), node.missed_pair_ids.end());
     std::ranges::sort(pair_ids);  // The order of a hash set differs between runs.
@@ -137,6 +134,7 @@ void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& re
   if (survivor == nullptr) {
     if (!task.is_degraded()) task.degraded_at = now - to_duration(replica.degraded_ms());
     task.tenant = zone_.get_tenants().intern_name(replica.tenant());
+    task.rules = PairRules::decode(replica.tenant(), replica.placement_rules());
     task.retry_at = now;
     survivor = &task.survivors.emplace_back(Survivor{.node = node.index, .peer = peer.index});
     peer.missed_pair_ids.insert(task.pair_id);
@@ -279,6 +277,7 @@ bool TaskTracker::add_move(const ReportedReplica& replica, const Move& move, Tim
   }
   clear_assignment(task, now);
   task.tenant = replica.tenant;
+  task.rules = replica.rules;
   task.degraded_at = now;
   task.move = move;
   task.follow_replica(replica);
@@ -302,7 +301,8 @@ void TaskTracker::assign_copy(Task& task, const Assignment& assignment, Time now
   if (task.is_degraded() && !zone_.get_node(assignment.replaced).is_replaced()) {
     admission_.add_lost_member(task.pair_id, assignment.replaced);
   }
-  if (target.find_candidate(task.pair_id) == nullptr) {
+  const bool reserves_space = !task.is_standby() || task.rules.has_reserved_standby();
+  if (reserves_space && target.find_candidate(task.pair_id) == nullptr) {
     zone_.reserve_space(target, task.pair_id, task.size_bytes, now);
   }
 }
@@ -314,6 +314,9 @@ void TaskTracker::clear_assignment(Task& task, Time now) {
   // A copy that ended by cutover may be in no report of its target yet.
   if (task.is_excluded(assignment.source, assignment.target, now)) {
     zone_.release_space(zone_.get_node(assignment.target), task.pair_id);
+  } else if (assignment.purpose != pb::CopyGrant::STANDBY) {
+    zone_.get_groups().expect_member(task.pair_id, task.rules, assignment.target, assignment.source,
+                                     now);
   }
 }
 
@@ -348,7 +351,7 @@ void TaskTracker::defer_task(Task& task, WaitReason reason, Time now) {
 
 void TaskTracker::wake_tasks(Time now) {
   const RecoveryQueue::BlockedTasks& blocked = queue_.get_blocked_tasks();
-  for (std::size_t count = 0; count < kMaxUpdateCount; ++count) {
+  for (std::size_t count = 0; count < kMaxItemsPerTurn; ++count) {
     if (blocked.empty() || blocked.begin()->first.first > now) return;
     update_task(*blocked.begin()->second, now);
   }

@@ -21,6 +21,9 @@ constexpr Duration get_work_interval(std::size_t item_count) {
   return kIntervalPerItem * static_cast<std::int64_t>(item_count);
 }
 
+// One turn of the event loop handles about this many, so that the leader can renew its term.
+inline constexpr std::size_t kMaxItemsPerTurn = 20'000;
+
 inline bool is_recent(const std::optional<Time>& time, Duration limit, Time now) {
   return time && now - *time < limit;
 }

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/injected_bug.h"
+#include "placement/rates.h"
 
 namespace bulkhead::placement {
 namespace {
@@ -16,10 +17,14 @@ Status check_size(std::uint64_t size_bytes) {
                     size_bytes, kMaxVolumeSize);
 }
 
+PairRules get_rules(const Node& member, const pb::ReserveGrowth& request) {
+  const ReportedReplica* replica = member.find_replica(PairId(request.volume_id()));
+  return replica != nullptr ? replica->rules : PairRules();
+}
+
 }  // namespace
 
-Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& request,
-                                                      std::uint64_t needed_bytes, Time now) {
+Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& request, Time now) {
   BULKHEAD_RETURN_IF_ERROR(check_size(request.size_bytes()));
   if (const auto recent = recent_pairs_.find(PairId(request.volume_id()));
       recent != recent_pairs_.end()) {
@@ -32,33 +37,57 @@ Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& req
     return make_error(StatusCode::kUnavailable,
                       "a volume needs servers in service in 2 racks; start or add a server");
   }
-  BULKHEAD_RETURN_IF_ERROR(check_reserve(request.size_bytes(), needed_bytes));
-  BULKHEAD_ASSIGN_OR_RETURN(pair, select_pair(request.size_bytes()));
+  const PairId pair_id(request.volume_id());
+  const PairRules rules = PairRules::decode(request.tenant(), request.placement_rules());
+  if (rules.spread_group != 0 && !zone_.has_all_inventories()) {
+    return absl::UnavailableError("placement does not know the spread group's servers yet; retry");
+  }
+  BULKHEAD_RETURN_IF_ERROR(check_reserve(request.size_bytes(), rules));
+  Affinity affinity(zone_, queue_, policy_, pair_id, rules);
+  BULKHEAD_ASSIGN_OR_RETURN(pair, select_pair(request.size_bytes(), affinity));
 
   Node* primary = &zone_.get_node(pair[0]);
   Node* mirror = &zone_.get_node(pair[1]);
   BULKHEAD_CHECK(primary->rack != mirror->rack, "nodes {:016x} and {:016x} share a rack",
                  primary->id, mirror->id);
+  if (rules.has_reserved_standby()) {
+    BULKHEAD_ASSIGN_OR_RETURN(standby, standbys_.reserve_standby(pair_id, request.size_bytes(),
+                                                                 *primary, *mirror, affinity, now));
+    zone_.get_groups().expect_member(pair_id, rules, standby, pair[0], now, true);
+  }
+  zone_.get_groups().expect_member(pair_id, rules, pair[0], pair[1], now);
   if (mirror->primary_excess < primary->primary_excess) std::swap(primary, mirror);
   ++primary->primary_excess;
   --mirror->primary_excess;
   ZoneMap::add_peer(*primary, mirror->index);
   ZoneMap::add_peer(*mirror, primary->index);
-  for (Node* node : {primary, mirror}) {
-    zone_.reserve_space(*node, PairId(request.volume_id()), request.size_bytes(), now);
-  }
+  for (Node* node : {primary, mirror})
+    zone_.reserve_space(*node, pair_id, request.size_bytes(), now);
   pair = {primary->index, mirror->index};
-  remember_pair(PairId(request.volume_id()), pair);
+  remember_pair(pair_id, pair);
   return pair;
 }
 
-Result<VolumePlacer::Pair> VolumePlacer::select_pair(std::uint64_t size_bytes) {
-  const auto accept_node = [](const Node&) { return std::optional(0.0); };
-  if (const auto first = selector_.select_node(size_bytes, nullptr, accept_node)) {
+Result<VolumePlacer::Pair> VolumePlacer::select_pair(std::uint64_t size_bytes, Affinity& affinity) {
+  bool has_shared_node = false;
+  const auto get_load = [&](const Node& node) -> std::optional<double> {
+    if (!affinity.shares_server(node)) return 0;
+    has_shared_node = true;
+    return std::nullopt;
+  };
+  if (const auto first = selector_.select_node(size_bytes, nullptr, affinity, get_load)) {
     const Node& partner = zone_.get_node(*first);
-    if (const auto second = selector_.select_node(size_bytes, &partner, accept_node)) {
+    affinity.add_replica(partner);
+    if (const auto second = selector_.select_node(size_bytes, &partner, affinity, get_load)) {
+      affinity.add_replica(zone_.get_node(*second));
       return Pair{*first, *second};
     }
+  }
+  if (has_shared_node) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "no 2 servers in different racks have {} free each and no other volume of "
+                      "the spread group; choose another group or add servers",
+                      format_size(size_bytes));
   }
   return make_error(StatusCode::kResourceExhausted,
                     "no 2 servers in different racks have {} free each; choose a smaller size, "
@@ -67,7 +96,7 @@ Result<VolumePlacer::Pair> VolumePlacer::select_pair(std::uint64_t size_bytes) {
 }
 
 Result<VolumePlacer::Pair> VolumePlacer::reserve_growth(const pb::ReserveGrowth& request,
-                                                        std::uint64_t needed_bytes, Time now) {
+                                                        Time now) {
   BULKHEAD_RETURN_IF_ERROR(check_size(request.added_bytes()));
   const std::array nodes{zone_.find_node(NodeId(request.primary_node_id())),
                          zone_.find_node(NodeId(request.mirror_node_id()))};
@@ -81,7 +110,9 @@ Result<VolumePlacer::Pair> VolumePlacer::reserve_growth(const pb::ReserveGrowth&
     }
     unreserved_bytes = std::max(unreserved_bytes, node->space.get_unreserved_bytes(growth));
   }
-  if (unreserved_bytes > 0) BULKHEAD_RETURN_IF_ERROR(check_reserve(unreserved_bytes, needed_bytes));
+  if (unreserved_bytes > 0) {
+    BULKHEAD_RETURN_IF_ERROR(check_reserve(unreserved_bytes, get_rules(*nodes[0], request)));
+  }
   for (const Node* node : nodes) {
     if (node->space.get_free_bytes() >= node->space.get_unreserved_bytes(growth)) continue;
     return make_error(StatusCode::kResourceExhausted,
@@ -94,12 +125,13 @@ Result<VolumePlacer::Pair> VolumePlacer::reserve_growth(const pb::ReserveGrowth&
   return Pair{nodes[0]->index, nodes[1]->index};
 }
 
-const Node* VolumePlacer::find_member_to_move(const pb::ReserveGrowth& request,
-                                              std::uint64_t needed_bytes) const {
-  if (request.size_bytes() == 0 || !check_reserve(request.added_bytes(), needed_bytes).ok())
-    return nullptr;
+const Node* VolumePlacer::find_member_to_move(const pb::ReserveGrowth& request) const {
   std::array<const Node*, 2> members{zone_.find_node(NodeId(request.primary_node_id())),
                                      zone_.find_node(NodeId(request.mirror_node_id()))};
+  const PairRules rules = get_rules(*members[0], request);
+  if (request.size_bytes() == 0 || !check_reserve(request.added_bytes(), rules).ok())
+    return nullptr;
+  const Affinity affinity(zone_, queue_, policy_, PairId(request.volume_id()), rules);
   const std::array original_members = members;
   const Node* first_moved = nullptr;
   for (const std::size_t role : {1, 0}) {
@@ -107,7 +139,7 @@ const Node* VolumePlacer::find_member_to_move(const pb::ReserveGrowth& request,
     const ZoneMap::FreeIndex& free_index = zone_.get_free_index();
     const auto target = std::ranges::find_if(free_index, [&](const auto& entry) {
       const Node& node = zone_.get_node(entry.second);
-      return node.rack != members[1 - role]->rack &&
+      return node.rack != members[1 - role]->rack && !affinity.shares_server(node) &&
              std::ranges::count(original_members, &node) == 0;
     });
     if (target == free_index.end() || target->first < request.size_bytes()) return nullptr;
@@ -117,15 +149,29 @@ const Node* VolumePlacer::find_member_to_move(const pb::ReserveGrowth& request,
   return first_moved;
 }
 
-Status VolumePlacer::check_reserve(std::uint64_t size_bytes, std::uint64_t needed_bytes) const {
-  if (zone_.has_room(2 * size_bytes + needed_bytes, policy_.recovery_reserve)) return {};
-  const auto reserve_bytes = static_cast<std::uint64_t>(policy_.recovery_reserve *
-                                                        static_cast<double>(zone_.get_capacity()));
+std::uint64_t VolumePlacer::get_recovery_bytes() const {
+  return scale_rate(zone_.get_capacity(), policy_.recovery_reserve) +
+         queue_.get_demand().space_bytes;
+}
+
+Status VolumePlacer::check_reserve(std::uint64_t size_bytes, const PairRules& rules) const {
+  const std::uint64_t replica_count = rules.has_reserved_standby() ? 3 : 2;
+  if (replica_count * size_bytes + get_recovery_bytes() <= zone_.get_free_bytes()) return {};
   return make_error(StatusCode::kResourceExhausted,
-                    "the zone has no room for 2 replicas of {}: {} is free, and recovery reserves "
+                    "the zone has no room for {} replicas of {}: {} is free, and recovery reserves "
                     "{}; delete volumes or add servers",
-                    format_size(size_bytes), format_size(zone_.get_free_bytes()),
-                    format_size(reserve_bytes + needed_bytes));
+                    replica_count, format_size(size_bytes), format_size(zone_.get_free_bytes()),
+                    format_size(get_recovery_bytes()));
+}
+
+std::uint64_t VolumePlacer::compute_largest_size() const {
+  const std::vector<NodeIndex> nodes = zone_.list_spare_nodes(2);
+  if (nodes.empty()) return 0;
+  // Servers allocate whole chunks, of which a MiB has four.
+  return round_down(
+      std::min({kMaxVolumeSize, zone_.get_node(nodes.back()).space.get_free_bytes(),
+                subtract_saturating(zone_.get_free_bytes(), get_recovery_bytes()) / 2}),
+      kMiB);
 }
 
 void VolumePlacer::remember_pair(PairId pair_id, const Pair& pair) {

@@ -6,34 +6,38 @@
 #include <deque>
 
 #include "common/status.h"
-#include "placement/node_selector.h"
+#include "placement/standby_planner.h"
 
 namespace bulkhead::placement {
 
-// Chooses the members of new volumes and reserves their space. `needed_bytes` is the space that
-// queued recoveries need, which new volumes must leave free on top of the recovery reserve.
+// Chooses the members of new volumes and reserves their space. They must leave free the recovery
+// reserve, and what queued recoveries need.
 class VolumePlacer {
  public:
   using Pair = std::array<NodeIndex, 2>;  // The primary, then the mirror.
 
-  VolumePlacer(ZoneMap& zone, NodeSelector& selector, const Policy& policy)
-      : zone_(zone), selector_(selector), policy_(policy) {}
+  VolumePlacer(ZoneMap& zone, const RecoveryQueue& queue, NodeSelector& selector,
+               StandbyPlanner& standbys, const Policy& policy)
+      : zone_(zone), queue_(queue), selector_(selector), standbys_(standbys), policy_(policy) {}
 
-  Result<Pair> place_volume(const pb::PlaceVolume& request, std::uint64_t needed_bytes, Time now);
-  Result<Pair> reserve_growth(const pb::ReserveGrowth& request, std::uint64_t needed_bytes,
-                              Time now);
+  Result<Pair> place_volume(const pb::PlaceVolume& request, Time now);
+  Result<Pair> reserve_growth(const pb::ReserveGrowth& request, Time now);
   // A member that lacks room for the growth, if there are other nodes for all that do. Otherwise
   // null.
-  [[nodiscard]] const Node* find_member_to_move(const pb::ReserveGrowth& request,
-                                                std::uint64_t needed_bytes) const;
+  [[nodiscard]] const Node* find_member_to_move(const pb::ReserveGrowth& request) const;
+  // Of a pair without rules that place_volume() would accept.
+  [[nodiscard]] std::uint64_t compute_largest_size() const;
 
  private:
-  [[nodiscard]] Status check_reserve(std::uint64_t size_bytes, std::uint64_t needed_bytes) const;
-  Result<Pair> select_pair(std::uint64_t size_bytes);
+  [[nodiscard]] Status check_reserve(std::uint64_t size_bytes, const PairRules& rules) const;
+  [[nodiscard]] std::uint64_t get_recovery_bytes() const;
+  Result<Pair> select_pair(std::uint64_t size_bytes, Affinity& affinity);
   void remember_pair(PairId pair_id, const Pair& pair);
 
   ZoneMap& zone_;
+  const RecoveryQueue& queue_;
   NodeSelector& selector_;
+  StandbyPlanner& standbys_;
   const Policy& policy_;
   // The latest placements, for repeated requests.
   absl::flat_hash_map<PairId, Pair> recent_pairs_;

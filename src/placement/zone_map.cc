@@ -19,8 +19,9 @@ void sort_unique(std::vector<NodeIndex>& indexes) {
 }
 
 Candidate to_candidate(const pb::CandidateReport& report) {
-  return {PairId(report.volume_id()), report.size_bytes(),  report.stored_bytes(),
-          report.watermark(),         report.is_complete(), report.is_standby()};
+  return {PairId(report.volume_id()),  report.size_bytes(),  report.stored_bytes(),
+          report.watermark(),          report.is_complete(), report.is_standby(),
+          report.is_reserved_standby()};
 }
 
 Candidate to_candidate(const pb::CachedCopyReport& report) {
@@ -67,9 +68,12 @@ Node* ZoneMap::find_node(NodeId id) {
 
 Node& ZoneMap::describe_node(const pb::NodeDescription& description) {
   Node& node = intern_node(NodeId(description.member().node_id()));
+  if (node.description.has_member()) std::erase(server_nodes_[node.server], node.index);
   node.description = description;
   node.rack = racks_.intern_name(absl::AsciiStrToLower(description.rack()));
   node.server = servers_.intern_name(node.get_server_name());
+  server_nodes_.resize(servers_.get_size());
+  server_nodes_[node.server].push_back(node.index);
   const auto mode = server_modes_.find(node.get_server_name());
   node.mode = mode == server_modes_.end() ? pb::SetServerMode::IN_SERVICE : mode->second;
   node.space.set_capacity(description.capacity_bytes());
@@ -115,6 +119,7 @@ void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
     node.resigned_at = now;
   }
   node.space.apply_report(report, now);
+  changed_pair_ids_.clear();
   if (report.has_inventory()) apply_inventory(node, report.inventory(), now);
   replace_copies(node, node.candidates, candidate_holders_, report.candidates());
   set_unreachable_nodes(node, intern_nodes(report.unreachable_node_ids()), now);
@@ -129,7 +134,7 @@ void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time n
   // The first inventory's write counts cover an unknown time.
   const double elapsed_seconds =
       node.inventory_at ? std::max(to_seconds(now - *node.inventory_at), 1.0) : 10;
-  node.inventory_at = now;
+  const bool is_first = !std::exchange(node.inventory_at, now);
   const std::vector<ReportedReplica> previous = std::exchange(node.replicas, {});
   node.replicas.reserve(inventory.replicas_size());
   node.peers.clear();
@@ -147,7 +152,12 @@ void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time n
                              .is_primary = replica.is_primary()});
     ReportedReplica& added = node.replicas.back();
     added.last_sequence = replica.last_sequence();
+    added.rules = PairRules::decode(replica.tenant(), replica.placement_rules());
     const ReportedReplica* earlier = find_by_pair_id(previous, added.pair_id);
+    if (!is_first &&
+        (earlier == nullptr || earlier->peer != peer || earlier->size_bytes != added.size_bytes)) {
+      changed_pair_ids_.push_back(added.pair_id);
+    }
     if (earlier != nullptr) added.written_at = earlier->written_at;
     if (replica.write_count() > 0) added.written_at = now;
     if (replica.is_relayed()) {
@@ -158,6 +168,7 @@ void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time n
   }
   std::ranges::sort(node.replicas, {}, &ReportedReplica::pair_id);
   sort_unique(node.peers);
+  groups_.apply_inventory(node, previous);
   replace_copies(node, node.cached_copies, cache_holders_, inventory.cached_copies());
   const auto get_key = [](const ReportedReplica& item) {
     return std::pair(item.pair_id, item.epoch);
@@ -231,6 +242,7 @@ void ZoneMap::mark_silent(Node& node, Time now) {
 
 void ZoneMap::refresh_health(Time now, Duration receive_delay) {
   receive_delay_ = receive_delay;
+  groups_.expire_members(now);
   // The counts have not followed the nodes that fell silent or returned.
   for (Node& node : nodes_) node.failed_link_count = 0;
   for (Node& node : nodes_) {
@@ -292,13 +304,12 @@ void ZoneMap::index_space(const Node& node) {
   if (current.is_indexed) free_index_.emplace(current.free_bytes, node.index);
 }
 
-std::vector<NodeIndex> ZoneMap::list_spare_nodes() const {
-  constexpr std::size_t kRackCount = 3;  // The members are in two at most.
+std::vector<NodeIndex> ZoneMap::list_spare_nodes(std::size_t rack_count) const {
   std::vector<NodeIndex> spare_nodes;
   std::set<std::uint32_t> racks;
   for (const auto& [free_bytes, index] : free_index_) {
     if (racks.insert(nodes_[index].rack).second) spare_nodes.push_back(index);
-    if (spare_nodes.size() == kRackCount) return spare_nodes;
+    if (spare_nodes.size() == rack_count) return spare_nodes;
   }
   return {};
 }
@@ -312,6 +323,11 @@ bool ZoneMap::has_server(const std::string& server_name) const {
 bool ZoneMap::are_all_nodes_reporting() const {
   return std::ranges::all_of(
       nodes_, [](const Node& node) { return node.is_reporting || !node.is_registered; });
+}
+
+bool ZoneMap::has_all_inventories() const {
+  return std::ranges::all_of(
+      nodes_, [](const Node& node) { return node.inventory_at || !node.is_reporting; });
 }
 
 std::vector<const ReportedReplica*> ZoneMap::list_replicas_in_shared_rack(const Node& node) const {

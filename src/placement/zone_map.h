@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "placement/group_index.h"
 #include "placement/node.h"
 #include "placement/slow_node_detector.h"
 
@@ -55,6 +56,8 @@ class ZoneMap {
   static void record_connection_failure(Node& node, Time now) { node.impaired_at = now; }
   // The nodes whose state or set of replicas has changed since the previous call.
   std::vector<NodeIndex> take_changed_nodes();
+  // The replicas of the last report's inventory that are new, or have a new peer or size.
+  [[nodiscard]] std::span<const PairId> get_changed_pairs() const { return changed_pair_ids_; }
   // When the next report of a reporting node is overdue.
   [[nodiscard]] Time get_report_deadline(const Node& node) const {
     return *node.reported_at + kReportTimeout + receive_delay_;
@@ -70,6 +73,12 @@ class ZoneMap {
   [[nodiscard]] const Node& get_node(NodeIndex index) const { return nodes_[index]; }
   [[nodiscard]] Node* find_node(NodeId id);
   [[nodiscard]] const std::deque<Node>& get_nodes() const { return nodes_; }
+  [[nodiscard]] std::size_t get_server_count() const { return server_nodes_.size(); }
+  [[nodiscard]] std::span<const NodeIndex> get_server_nodes(std::uint32_t server) const {
+    return server_nodes_[server];
+  }
+  [[nodiscard]] GroupIndex& get_groups() { return groups_; }
+  [[nodiscard]] const GroupIndex& get_groups() const { return groups_; }
   [[nodiscard]] NameTable& get_tenants() { return tenants_; }
   [[nodiscard]] const NameTable& get_tenants() const { return tenants_; }
   [[nodiscard]] bool has_server(const std::string& server_name) const;
@@ -83,9 +92,9 @@ class ZoneMap {
   // Whether the volume is in use, and so will probably be written again soon.
   [[nodiscard]] bool is_recently_written(const ReportedReplica& replica, Time now) const;
 
-  // The emptiest nodes of so many racks that any pair has a target among them, the emptiest first.
-  // Empty if the zone has too few racks.
-  [[nodiscard]] std::vector<NodeIndex> list_spare_nodes() const;
+  // The emptiest node of each of `rack_count` racks, the emptiest first. Empty if the zone has too
+  // few racks. The members are in two at most, so by default any pair has a target among them.
+  [[nodiscard]] std::vector<NodeIndex> list_spare_nodes(std::size_t rack_count = 3) const;
 
   // These three cover the nodes that accept new replicas.
   [[nodiscard]] const FreeIndex& get_free_index() const { return free_index_; }
@@ -102,6 +111,8 @@ class ZoneMap {
   // Of all registered nodes, up or not.
   [[nodiscard]] std::uint64_t get_bandwidth() const { return bandwidth_; }
   [[nodiscard]] bool are_all_nodes_reporting() const;
+  // Whether every node that reports has sent an inventory.
+  [[nodiscard]] bool has_all_inventories() const;
   // Whether volumes miss replicas on so many servers that the cause is probably shared.
   [[nodiscard]] bool is_failure_correlated() const { return is_failure_correlated_; }
 
@@ -127,7 +138,10 @@ class ZoneMap {
   absl::flat_hash_map<NodeId, NodeIndex> indexes_;
   NameTable racks_;
   NameTable servers_;
+  std::vector<std::vector<NodeIndex>> server_nodes_;
   NameTable tenants_;
+  GroupIndex groups_;
+  std::vector<PairId> changed_pair_ids_;
   std::map<std::string, ServerMode> server_modes_;
   HolderIndex candidate_holders_;
   HolderIndex cache_holders_;

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <set>
+
+#include "placement/scheduler.h"
+
+namespace bulkhead::placement {
+
+// Finds the volumes that the next failure would harm, a few servers at a time.
+class RiskSurvey {
+ public:
+  struct Findings {
+    std::set<VolumeId> no_target_ids;
+    std::set<VolumeId> long_stall_ids;
+    std::set<VolumeId> spread_violation_ids;
+    std::set<VolumeId> missing_standby_ids;
+  };
+
+  explicit RiskSurvey(const Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // Continues the survey or begins the next, unless it is too soon after the last step.
+  void advance(Time now);
+  [[nodiscard]] bool is_under_way() const { return surveyed_count_ > 0; }
+  // Of the last complete survey.
+  [[nodiscard]] const Findings& get_findings() const { return findings_; }
+
+ private:
+  // Returns the number of replicas that it examined.
+  std::size_t survey_server(std::uint32_t server, Time now);
+
+  const Scheduler& scheduler_;
+  std::uint32_t surveyed_count_ = 0;
+  Time next_step_at_;
+  Findings partial_findings_;
+  Findings findings_;
+};
+
+// The node of the pair's standby, or null.
+const Node* find_standby_node(const Scheduler& scheduler, PairId pair_id);
+
+}  // namespace bulkhead::placement

@@ -1,0 +1,118 @@
+#include <algorithm>
+
+#include "tests/unit/placement/zone_fixture.h"
+
+namespace bulkhead::placement {
+namespace {
+
+using region::FluidZone;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+class StandbyPlannerTest : public ZoneFixture {
+ protected:
+  Result<PairId> create_volume(std::uint64_t size_bytes, pb::PlacementRules::Standby standby,
+                               double writes_per_second = 100) {
+    region::FluidVolume volume{.size_bytes = size_bytes, .writes_per_second = writes_per_second};
+    volume.rules.set_standby(standby);
+    return zone_->create_volume(volume);
+  }
+  [[nodiscard]] std::vector<std::size_t> list_holders(PairId id) const {
+    std::vector<std::size_t> servers;
+    for (std::size_t server = 0; server < zone_->get_servers().size(); ++server) {
+      if (zone_->get_servers()[server].candidates.contains(id)) servers.push_back(server);
+    }
+    return servers;
+  }
+};
+
+TEST_F(StandbyPlannerTest, ModeOffGetsNoneAndReservedGetsOneEvenIfIdleAndDisabled) {
+  auto& zone = create_zone();
+  const PairId off_id = create_volume(8 * kGiB, pb::PlacementRules::OFF).value();
+  zone.run_for(seconds(60));
+  EXPECT_THAT(list_holders(off_id), testing::IsEmpty());
+  options_.settings.is_standby_enabled = false;
+  apply_settings();
+  const PairId reserved_id = create_volume(kMiB, pb::PlacementRules::RESERVED, 0).value();
+  zone.run_for(seconds(2));
+  ASSERT_EQ(list_holders(reserved_id).size(), 1);
+  EXPECT_EQ(get_status(reserved_id).standby_server(),
+            FluidZone::get_server_name(list_holders(reserved_id)[0]));
+}
+
+TEST_F(StandbyPlannerTest, CreatesCannotTakeTheSpaceOfAReservedStandby) {
+  options_.server_count = 3;
+  auto& zone = create_zone();
+  const PairId id = create_volume(40 * kGiB, pb::PlacementRules::RESERVED).value();
+  EXPECT_FALSE(zone.create_volume({.size_bytes = 25 * kGiB}).ok());
+  while (zone.create_volume({.size_bytes = kGiB}).ok()) zone.run_for(milliseconds(500));
+  zone.run_for(seconds(300));
+  EXPECT_EQ(get_status().missing_standby_count(), 0);
+  zone.set_server_up(get_primary(id), false);
+  zone.run_for(milliseconds(1100));
+  EXPECT_EQ(zone.get_volume(id).cutover_count, 1);
+  zone.run_for(seconds(5));
+  EXPECT_EQ(get_status().missing_standby_count(), 1);
+}
+
+TEST_F(StandbyPlannerTest, ReservedStandbyNeedsAThirdRack) {
+  options_.servers_per_rack = 6;
+  create_zone();
+  EXPECT_THAT(get_message(create_volume(kGiB, pb::PlacementRules::RESERVED).status()),
+              testing::HasSubstr("third rack"));
+}
+
+TEST_F(StandbyPlannerTest, UsedStandbyIsReplacedWithTheNextInventories) {
+  for (const auto standby : {pb::PlacementRules::AUTO, pb::PlacementRules::RESERVED}) {
+    auto& zone = create_zone();
+    const PairId id = create_volume(8 * kGiB, standby).value();
+    for (int failure = 0; failure < 4; ++failure) {
+      zone.run_for(seconds(41));
+      zone.set_server_up(zone.get_volume(id).members.at(failure % 2), false);
+      ASSERT_TRUE(wait_until_healthy(milliseconds(1100)));
+      EXPECT_TRUE(zone.run_until([&] { return !list_holders(id).empty(); }, milliseconds(1600)));
+    }
+  }
+}
+
+TEST_F(StandbyPlannerTest, StandbyOutlastsARestartOfItsServerAndMovesAfterALongOutage) {
+  auto& zone = create_zone();
+  const PairId id = create_volume(8 * kGiB, pb::PlacementRules::RESERVED).value();
+  zone.run_for(seconds(60));
+  const std::size_t holder = list_holders(id).at(0);
+  const double copied_bytes = get_copied_bytes();
+  zone.set_server_up(holder, false);
+  zone.run_for(seconds(20));
+  zone.set_server_up(holder, true);
+  zone.run_for(seconds(20));
+  EXPECT_THAT(list_holders(id), testing::ElementsAre(holder));
+  EXPECT_LT(get_copied_bytes() - copied_bytes, kGiB);
+
+  zone.set_server_up(holder, false);
+  zone.run_for(seconds(90));
+  zone.set_server_up(holder, true);
+  zone.run_for(seconds(20));
+  EXPECT_THAT(list_holders(id), testing::ElementsAre(testing::Ne(holder)));
+}
+
+TEST_F(StandbyPlannerTest, StandbysUseUnwrittenSpaceAndLeaveWhenItIsWritten) {
+  auto& zone = create_zone();
+  std::vector<PairId> ids(80);
+  for (PairId& id : ids) {
+    id = zone.create_volume(
+                 {.size_bytes = 4 * kGiB, .writes_per_second = 1, .stored_bytes = 3 * kGiB})
+             .value();
+  }
+  zone.run_for(seconds(600));
+  // 128 GiB is not provisioned, and 288 GiB is not written.
+  EXPECT_GT(get_status().standby_count(), 70);
+  for (const PairId id : ids) zone.set_stored_bytes(id, 4 * kGiB);
+  zone.run_for(seconds(60));
+  for (const FluidZone::Server& server : zone.get_servers()) {
+    EXPECT_LE((server.pair_ids.size() + server.candidates.size()) * 4 * kGiB, 64 * kGiB);
+  }
+  EXPECT_GT(get_status().standby_count(), 15);
+}
+
+}  // namespace
+}  // namespace bulkhead::placement
