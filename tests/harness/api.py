@@ -16,6 +16,7 @@ import jsonschema
 import yaml
 
 from harness.cli import BINARY_DIRECTORY, REPOSITORY_ROOT
+from harness.namespace import require_cluster_namespace
 
 
 @functools.cache
@@ -63,11 +64,8 @@ class Api:
 
     @classmethod
     def load(cls, config_path: Path, instance_index: int = 0) -> "Api":
+        require_cluster_namespace(config_path)
         config = tomllib.loads(config_path.read_text())
-        namespace = config.get("network_namespace")
-        if namespace and not Path("/run/netns", namespace).samefile("/proc/thread-self/ns/net"):
-            raise ValueError(f"the addresses in {config_path} exist only in network namespace "
-                             f"{namespace}; use scenarios.operator_api.OperatorApi")
         ca_path = config_path.parent / config["ca"]
         return cls(config["api"][instance_index], ca_path, config["token"])
 

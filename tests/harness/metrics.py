@@ -7,7 +7,7 @@ from contextlib import nullcontext
 from pathlib import Path
 
 from harness.cluster import Cluster, Process
-from harness.namespace import enter_namespace
+from harness.namespace import enter_namespace, require_cluster_namespace
 from harness.waiting import wait_until
 
 AGENT_HOST_NAME = "agent.bulkhead.invalid"
@@ -17,13 +17,16 @@ def request_endpoint(
     cluster: Cluster, process: Process, path: str, credentials_directory: Path | None = None
 ) -> tuple[int, str]:
     """Returns the status and the body. The default credentials are the monitor's."""
+    if not process.metrics_address:
+        raise ValueError(f"{process.name} has no metrics_address; use metrics=True")
     directory = credentials_directory or cluster.directory / "monitoring"
     context = ssl.create_default_context(cafile=cluster.directory / "monitoring" / "ca.pem")
     if (directory / "key.pem").exists():
         context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
-    connection = http.client.HTTPConnection(process.metrics_address or "")
+    connection = http.client.HTTPConnection(process.metrics_address)
     try:
         with enter_namespace(process.namespace) if process.namespace else nullcontext():
+            require_cluster_namespace(cluster.config_path)
             plain_socket = socket.create_connection((connection.host, connection.port), timeout=30)
         connection.sock = context.wrap_socket(
             plain_socket,

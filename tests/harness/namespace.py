@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import tomllib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -24,3 +25,12 @@ def enter_namespace(name: str) -> Iterator[None]:
             yield
         finally:
             switch_to(previous.fileno())
+
+
+def require_cluster_namespace(config_path: Path) -> None:
+    """Raises ValueError if the cluster has namespaces and the calling thread is in none of them."""
+    router = tomllib.loads(config_path.read_text()).get("network_namespace")
+    if router and not any(path.samefile("/proc/thread-self/ns/net")
+                          for path in Path("/run/netns").glob(f"{router}*")):
+        raise ValueError(f"the addresses in {config_path} exist only in network namespace "
+                         f"{router}; use enter_namespace or scenarios.operator_api.OperatorApi")
