@@ -62,6 +62,7 @@ void ClientService::handle_frame(ClientId client_id, Frame frame) {
       reply.mutable_pong();
       return connection.send(reply);
     }
+    case pb::ClientMessage::kSnapshot:
     case pb::ClientMessage::kRelay:
     case pb::ClientMessage::BODY_NOT_SET:
       return close_connection(client_id);
