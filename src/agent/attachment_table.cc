@@ -12,7 +12,7 @@ namespace {
 
 // A degraded volume holds its writes indefinitely. They were never acknowledged, so may be dropped.
 constexpr Duration kDrainTimeout = std::chrono::seconds(5);
-// Every volume of the host pauses for a restart, so a stalled one must not prolong it.
+// Every volume of the host waits for the exit, so a stalled one must not prolong it.
 constexpr Duration kExitTimeout = std::chrono::milliseconds(500);
 // A stored config only saves a call to the controller after a restart, so it is not urgent.
 constexpr Duration kSaveInterval = std::chrono::milliseconds(5);
@@ -32,9 +32,16 @@ AttachmentTable::AttachmentTable(EventLoop& loop, AttachmentStore store,
   }
 }
 
-void AttachmentTable::restore(const std::vector<pb::AttachmentDocument>& attachments) {
+void AttachmentTable::restore(const std::vector<pb::AttachmentDocument>& attachments,
+                              std::vector<SuspendedExport> suspended_exports) {
+  std::map<std::filesystem::path, SuspendedExport*> suspended_by_path;
+  for (SuspendedExport& entry : suspended_exports) {
+    suspended_by_path[entry.state.socket_path()] = &entry;
+  }
   for (const pb::AttachmentDocument& attachment : attachments) {
-    if (const Status status = start_export(attachment); !status.ok()) {
+    SuspendedExport* suspended =
+        suspended_by_path[get_nbd_socket_path(socket_directory_, attachment)];
+    if (const Status status = start_export(attachment, suspended); !status.ok()) {
       spdlog::error("cannot export volume {}: {}", attachment.id(), get_message(status));
     }
   }
@@ -86,6 +93,13 @@ void AttachmentTable::settle(const std::string& volume_id,
                              absl::AnyInvocable<void(Result<bool>)> on_done) {
   const auto entry = entries_.find(volume_id);
   if (entry == entries_.end()) return on_done(true);
+  if (const std::size_t count =
+          threads_[entry->second.thread_index]->count_clients(entry->second.export_id);
+      count > 0) {
+    return on_done(make_error(StatusCode::kFailedPrecondition,
+                              "volume {} is in use by {} NBD connection{}",
+                              entry->second.attachment.name(), count, count == 1 ? "" : "s"));
+  }
   const std::uint64_t call_id = ++last_settle_call_id_;
   const auto finish_call = [this, call_id](bool is_settled) {
     if (auto node = settle_calls_.extract(call_id)) node.mapped().on_done(is_settled);
@@ -130,13 +144,20 @@ std::vector<ExportedVolume> AttachmentTable::list() const {
   return volumes;
 }
 
-Status AttachmentTable::start_export(const pb::AttachmentDocument& attachment) {
+Status AttachmentTable::start_export(const pb::AttachmentDocument& attachment,
+                                     SuspendedExport* suspended) {
   const auto thread_index =
       static_cast<std::size_t>(std::ranges::min_element(export_counts_) - export_counts_.begin());
   const ExportThread::ExportId export_id = ++last_export_id_;
-  BULKHEAD_RETURN_IF_ERROR(threads_[thread_index]->add_export(
-      export_id, attachment, get_nbd_socket_path(socket_directory_, attachment),
-      make_handlers(attachment.id(), export_id)));
+  ExportThread& thread = *threads_[thread_index];
+  VolumeHandlers handlers = make_handlers(attachment.id(), export_id);
+  if (suspended != nullptr) {
+    thread.resume_export(export_id, attachment, std::move(*suspended), std::move(handlers));
+  } else {
+    BULKHEAD_RETURN_IF_ERROR(thread.add_export(export_id, attachment,
+                                               get_nbd_socket_path(socket_directory_, attachment),
+                                               std::move(handlers)));
+  }
   ++export_counts_[thread_index];
   entries_[attachment.id()] = {attachment, export_id, thread_index};
   return {};
@@ -215,6 +236,19 @@ void AttachmentTable::stop_exports() {
     stop_export(entries_.begin(), kExitTimeout, [latch] { latch->count_down(); });
   }
   latch->wait();
+}
+
+std::vector<SuspendedExport> AttachmentTable::suspend_exports() {
+  while (!unsaved_ids_.empty()) save_next_config();
+  std::vector<std::future<SuspendedExport>> results;
+  results.reserve(entries_.size());
+  for (const auto& [id, entry] : entries_) {
+    results.push_back(threads_[entry.thread_index]->suspend_export(entry.export_id));
+  }
+  std::vector<SuspendedExport> exports;
+  exports.reserve(results.size());
+  for (auto& result : results) exports.push_back(result.get());
+  return exports;
 }
 
 ExportedVolume AttachmentTable::describe(const pb::AttachmentDocument& attachment) const {

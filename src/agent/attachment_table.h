@@ -22,13 +22,15 @@ class AttachmentTable {
   AttachmentTable(const AttachmentTable&) = delete;
   AttachmentTable& operator=(const AttachmentTable&) = delete;
 
-  // Exports the attachments of the previous run.
-  void restore(const std::vector<pb::AttachmentDocument>& attachments);
+  // Exports the attachments of the previous run, with the connections that it has passed on.
+  void restore(const std::vector<pb::AttachmentDocument>& attachments,
+               std::vector<SuspendedExport> suspended_exports);
   // Idempotent. A later attachment of a volume replaces the earlier one. If the volume is being
   // detached, it waits for the drain.
   void add(const pb::AttachmentDocument& attachment,
            absl::AnyInvocable<void(Result<ExportedVolume>)> on_done);
   // `on_done` receives whether the writes in progress have completed within a few seconds.
+  // Fails while the volume has a client.
   void settle(const std::string& volume_id, absl::AnyInvocable<void(Result<bool>)> on_done);
   // `on_done` receives whether the volume was attached, after its requests have drained. With an
   // `attachment_number`, any other attachment of the volume stays.
@@ -37,6 +39,8 @@ class AttachmentTable {
   [[nodiscard]] std::vector<ExportedVolume> list() const;
   // Before the process exits: stores what has changed, and blocks briefly to settle the volumes.
   void stop_exports();
+  // Instead of stop_exports(): keeps the connections and their requests for the next process.
+  std::vector<SuspendedExport> suspend_exports();
   void register_metrics(MetricsEndpoint& endpoint) {
     for (const auto& thread : threads_) thread->register_metrics(endpoint);
   }
@@ -55,7 +59,8 @@ class AttachmentTable {
   using EntryMap = std::map<std::string, Entry>;
 
   Result<ExportedVolume> save_and_export(pb::AttachmentDocument attachment);
-  Status start_export(const pb::AttachmentDocument& attachment);
+  Status start_export(const pb::AttachmentDocument& attachment,
+                      SuspendedExport* suspended = nullptr);
   void stop_export(EntryMap::iterator entry, Duration drain_timeout, Callback on_stopped);
   VolumeHandlers make_handlers(const std::string& volume_id, ExportThread::ExportId export_id);
   Entry* find_entry(const std::string& volume_id, ExportThread::ExportId export_id);

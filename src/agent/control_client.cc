@@ -32,8 +32,9 @@ Result<Value> AgentClient::call(HttpRequest request, const char* reply_path) {
     const auto body = nlohmann::json::parse(response->body);
     if (response->status == 200)
       return body.at(nlohmann::json::json_pointer(reply_path)).get<Value>();
-    return make_error(StatusCode::kFailedPrecondition, "the agent refused the request: {}",
-                      body.at("error").get<std::string>());
+    return make_error(
+        response->status == 404 ? StatusCode::kUnimplemented : StatusCode::kFailedPrecondition,
+        "the agent refused the request: {}", body.at("error").get<std::string>());
   } catch (const nlohmann::json::exception& error) {
     return make_error(StatusCode::kInternal, "the agent's reply with status {} is malformed: {}",
                       response->status, error.what());

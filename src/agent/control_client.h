@@ -34,7 +34,8 @@ class AgentClient {
   Result<std::vector<ExportedVolume>> list_attachments();
   // `attachment_json` is the API's attach reply. Idempotent.
   Result<ExportedVolume> add_attachment(std::string attachment_json);
-  // Waits a few seconds for the writes in progress, and changes nothing.
+  // Waits a few seconds for the writes in progress, and changes nothing. Fails with
+  // FAILED_PRECONDITION while the volume has a client, and with UNIMPLEMENTED on an agent of 0.2.0.
   Status settle_attachment(const ExportedVolume& volume);
   // Succeeds, without effect, if the agent no longer has this attachment of the volume.
   Status remove_attachment(const ExportedVolume& volume);

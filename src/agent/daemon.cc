@@ -9,6 +9,7 @@
 #include "agent/agent_id.h"
 #include "agent/attachment_table.h"
 #include "agent/control_service.h"
+#include "agent/descriptor_store.h"
 #include "agent/socket_path.h"
 #include "common/files.h"
 #include "daemon/daemon.h"
@@ -33,9 +34,38 @@ void mark_as_io_flusher() {
       get_message(make_system_error(errno, "cannot set PR_SET_IO_FLUSHER")));
 }
 
+// The successor opens no server connection before this process has exited, because it needs the
+// lock on the state directory.
+Status stop_or_pass_on_exports(AttachmentTable& table) {
+  const Result<DescriptorStore> store = DescriptorStore::connect();
+  if (!store.ok()) {
+    table.stop_exports();
+    return {};
+  }
+  const std::vector<SuspendedExport> exports = table.suspend_exports();
+  BULKHEAD_ASSIGN_OR_RETURN(queue, pack_exports(exports));
+  BULKHEAD_RETURN_IF_ERROR(store->store_descriptor(queue));
+  spdlog::info("left {} exports for the next agent process", exports.size());
+  return {};
+}
+
+Status restore_exports(AttachmentTable& table,
+                       const std::vector<pb::AttachmentDocument>& attachments,
+                       const std::vector<FileDescriptor>& inherited_descriptors) {
+  std::vector<SuspendedExport> exports;
+  for (const FileDescriptor& queue : inherited_descriptors) {
+    BULKHEAD_ASSIGN_OR_RETURN(unpacked, unpack_exports(queue));
+    std::ranges::move(unpacked, std::back_inserter(exports));
+  }
+  if (!exports.empty()) spdlog::info("resuming {} exports of the previous agent", exports.size());
+  table.restore(attachments, std::move(exports));
+  return {};
+}
+
 }  // namespace
 
 Status run_agent(const std::filesystem::path& config_path) {
+  const auto inherited_descriptors = DescriptorStore::take_inherited_descriptors();
   BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
   const std::filesystem::path configured_socket_directory = config.get_path("socket_directory");
   const std::filesystem::path state_directory = config.get_path("state_directory");
@@ -62,7 +92,8 @@ Status run_agent(const std::filesystem::path& config_path) {
   }
   AttachmentTable table(daemon->get_loop(), std::move(store), socket_directory,
                         std::move(contexts));
-  table.restore(attachments);
+  // After any earlier failure, the connections stay in the store for the next attempt.
+  BULKHEAD_RETURN_IF_ERROR(restore_exports(table, attachments, inherited_descriptors));
   table.register_metrics(daemon->get_metrics());
   BULKHEAD_ASSIGN_OR_RETURN(
       server, HttpServer::listen(daemon->get_loop(),
@@ -71,8 +102,7 @@ Status run_agent(const std::filesystem::path& config_path) {
                                  make_control_handler(table, {daemon->get_name(), agent_id})));
   spdlog::info("listening on {} with {} attachments", server->get_address(), table.list().size());
   daemon->run();
-  table.stop_exports();
-  return {};
+  return stop_or_pass_on_exports(table);
 }
 
 }  // namespace bulkhead

@@ -1,7 +1,5 @@
 #include "agent/export_thread.h"
 
-#include <future>
-
 namespace bulkhead {
 
 ExportThread::ExportThread(IoContext context)
@@ -29,14 +27,40 @@ auto ExportThread::run_and_wait(Function function) {
 Status ExportThread::add_export(ExportId id, const pb::AttachmentDocument& attachment,
                                 const std::filesystem::path& socket_path, VolumeHandlers handlers) {
   return run_and_wait([&] {
-    const auto entry =
-        exports_
-            .try_emplace(id, *context_.loop, client_, memory_pool_, attachment, std::move(handlers))
-            .first;
-    Status status = entry->second.listen(socket_path);
-    if (!status.ok()) exports_.erase(entry);
+    Status status = create_export(id, attachment, std::move(handlers)).listen(socket_path);
+    if (!status.ok()) exports_.erase(id);
     return status;
   });
+}
+
+void ExportThread::resume_export(ExportId id, pb::AttachmentDocument attachment,
+                                 SuspendedExport suspended, VolumeHandlers handlers) {
+  context_.loop->post([this, id, attachment = std::move(attachment),
+                       suspended = std::move(suspended), handlers = std::move(handlers)]() mutable {
+    create_export(id, attachment, std::move(handlers)).resume(std::move(suspended));
+  });
+}
+
+VolumeExport& ExportThread::create_export(ExportId id, const pb::AttachmentDocument& attachment,
+                                          VolumeHandlers handlers) {
+  return exports_
+      .try_emplace(id, *context_.loop, client_, memory_pool_, attachment, std::move(handlers))
+      .first->second;
+}
+
+std::future<SuspendedExport> ExportThread::suspend_export(ExportId id) {
+  std::promise<SuspendedExport> promise;
+  std::future<SuspendedExport> result = promise.get_future();
+  context_.loop->post([this, id, promise = std::move(promise)]() mutable {
+    exports_.at(id).suspend([promise = std::move(promise)](SuspendedExport suspended) mutable {
+      promise.set_value(std::move(suspended));
+    });
+  });
+  return result;
+}
+
+std::size_t ExportThread::count_clients(ExportId id) {
+  return run_and_wait([&] { return exports_.at(id).count_clients(); });
 }
 
 void ExportThread::remove_export(ExportId id, Duration drain_timeout, Callback on_removed) {

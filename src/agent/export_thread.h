@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <map>
 #include <memory>
 #include <thread>
@@ -23,6 +24,11 @@ class ExportThread {
   // Returns when the socket accepts connections.
   Status add_export(ExportId id, const pb::AttachmentDocument& attachment,
                     const std::filesystem::path& socket_path, VolumeHandlers handlers);
+  // Returns at once, so that the threads resume their exports in parallel.
+  void resume_export(ExportId id, pb::AttachmentDocument attachment, SuspendedExport suspended,
+                     VolumeHandlers handlers);
+  std::future<SuspendedExport> suspend_export(ExportId id);
+  std::size_t count_clients(ExportId id);
   // Returns when the socket is gone. `on_removed` runs after the export has drained.
   void remove_export(ExportId id, Duration drain_timeout, Callback on_removed);
   // `on_settled` never runs if the export is removed first.
@@ -33,6 +39,9 @@ class ExportThread {
  private:
   template <typename Function>
   auto run_and_wait(Function function);
+
+  VolumeExport& create_export(ExportId id, const pb::AttachmentDocument& attachment,
+                              VolumeHandlers handlers);
 
   IoContext context_;
   BlockClient client_;

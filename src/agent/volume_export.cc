@@ -1,5 +1,7 @@
 #include "agent/volume_export.h"
 
+#include <functional>
+
 #include "agent/socket_path.h"
 #include "client/attachment_document.h"
 
@@ -8,6 +10,10 @@ namespace {
 
 constexpr std::size_t kMaxConnectionCount = 128;
 constexpr Duration kRefreshTimeout = std::chrono::seconds(1);
+
+StreamListenOptions make_listen_options(const std::filesystem::path& socket_path) {
+  return {.address = make_unix_address(socket_path), .max_stream_count = kMaxConnectionCount};
+}
 
 }  // namespace
 
@@ -21,18 +27,42 @@ VolumeExport::VolumeExport(EventLoop& loop, BlockClient& client, nbd::MemoryPool
       drain_timer_(loop) {}
 
 Status VolumeExport::listen(const std::filesystem::path& socket_path) {
-  const auto accept_connection = [this](std::unique_ptr<Stream> stream) {
-    server_.add_connection(std::move(stream));
-    refresh_config();
-  };
-  BULKHEAD_ASSIGN_OR_RETURN(listener, listen_for_streams(loop_,
-                                                         {.address = make_unix_address(socket_path),
-                                                          .max_stream_count = kMaxConnectionCount},
-                                                         accept_connection));
+  socket_path_ = socket_path;
+  BULKHEAD_ASSIGN_OR_RETURN(
+      listener, listen_for_streams(loop_, make_listen_options(socket_path),
+                                   std::bind_front(&VolumeExport::accept_connection, this)));
   listener_ = std::move(listener);
   // The attachment may have ended while no agent was running.
   refresh_config();
   return share_with_directory_group(socket_path);
+}
+
+void VolumeExport::resume(SuspendedExport suspended) {
+  socket_path_ = suspended.state.socket_path();
+  listener_ =
+      adopt_listener(loop_, make_listen_options(socket_path_), std::move(suspended.listener),
+                     std::bind_front(&VolumeExport::accept_connection, this));
+  std::vector<std::unique_ptr<Stream>> streams;
+  for (const pb::SavedConnection& connection : suspended.state.connections()) {
+    streams.push_back(
+        listener_->adopt_stream(std::move(suspended.sockets[streams.size()]), connection.input()));
+  }
+  server_.resume(suspended.state, std::move(streams));
+  refresh_config();
+}
+
+void VolumeExport::suspend(absl::AnyInvocable<void(SuspendedExport)> on_suspended) {
+  server_.suspend(
+      [this, listener = listener_->release_socket(), on_suspended = std::move(on_suspended)](
+          pb::SavedExport state, std::vector<FileDescriptor> sockets) mutable {
+        state.set_socket_path(socket_path_);
+        on_suspended({std::move(state), std::move(listener), std::move(sockets)});
+      });
+}
+
+void VolumeExport::accept_connection(std::unique_ptr<Stream> stream) {
+  server_.add_connection(std::move(stream));
+  refresh_config();
 }
 
 // NBD states the size only in the handshake, and an idle volume does not hear of a resize. The
@@ -47,7 +77,7 @@ void VolumeExport::refresh_config() {
     is_refreshing_ = false;
     refresh_timer_.stop();
     // Once the attachment has ended, drain() closes the connections.
-    if (!absl::IsPermissionDenied(status.status())) server_.start_connections();
+    if (status.ok() || absl::IsDataLoss(status.status())) server_.start_connections();
   });
 }
 

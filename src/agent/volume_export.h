@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "agent/suspended_export.h"
 #include "client/block_client.h"
 #include "io/stream.h"
 #include "nbd/volume_server.h"
@@ -19,6 +20,12 @@ class VolumeExport {
   VolumeExport& operator=(const VolumeExport&) = delete;
 
   Status listen(const std::filesystem::path& socket_path);
+  // Instead of listen(): continues the export of the previous agent process.
+  void resume(SuspendedExport suspended);
+  // `on_suspended` must not destroy the export.
+  void suspend(absl::AnyInvocable<void(SuspendedExport)> on_suspended);
+
+  std::size_t count_clients() { return server_.count_clients(); }
   void settle_requests(Callback on_settled) {
     server_.get_volume().settle_requests(std::move(on_settled));
   }
@@ -27,10 +34,12 @@ class VolumeExport {
   void drain(Duration timeout, Callback on_drained);
 
  private:
+  void accept_connection(std::unique_ptr<Stream> stream);
   void refresh_config();
 
   EventLoop& loop_;
   nbd::VolumeServer server_;
+  std::filesystem::path socket_path_;
   std::unique_ptr<StreamListener> listener_;
   bool is_refreshing_ = false;
   Timer refresh_timer_;

@@ -70,7 +70,12 @@ Result<json> detach_from_this_host(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(identity, agent->get_identity());
   BULKHEAD_ASSIGN_OR_RETURN(exported, find_export(*agent, volume));
   // The servers settle any write that remains.
-  if (exported) agent->settle_attachment(*exported).IgnoreError();
+  if (const Status status = exported ? agent->settle_attachment(*exported) : Status();
+      !status.ok() && !absl::IsUnimplemented(status)) {
+    return add_remedy(
+        Result<json>(status), StatusCode::kFailedPrecondition,
+        "Stop the guest or disconnect the client first. With --force, its requests fail.");
+  }
   BULKHEAD_ASSIGN_OR_RETURN(detached, call_for_agent(session, volume, "/detach", identity));
   if (const Status status = exported ? agent->remove_attachment(*exported) : Status();
       !status.ok()) {

@@ -287,4 +287,20 @@ Status stop_processes(const Supervisor& supervisor, const std::vector<std::strin
   return stop_in_order(supervisor, processes);
 }
 
+Status restart_processes(const Supervisor& supervisor, const std::vector<std::string>& names) {
+  BULKHEAD_ASSIGN_OR_RETURN(processes, find_processes(supervisor, names));
+  const auto locks = lock_processes(supervisor, processes);
+  BULKHEAD_RETURN_IF_ERROR(locks.status());
+  for (const ProcessSpec* process : processes) {
+    if (process->role == Role::kAgent && supervisor.find_pid(*process)) {
+      BULKHEAD_RETURN_IF_ERROR(supervisor.relaunch_agent(*process, kGracePeriod));
+      BULKHEAD_RETURN_IF_ERROR(supervisor.wait_until_listening(*process));
+    } else {
+      BULKHEAD_RETURN_IF_ERROR(stop_in_order(supervisor, {process}));
+      BULKHEAD_RETURN_IF_ERROR(launch_processes(supervisor, {process}));
+    }
+  }
+  return {};
+}
+
 }  // namespace bulkhead

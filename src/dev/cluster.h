@@ -24,5 +24,7 @@ Result<Supervisor> open_cluster(const std::filesystem::path& directory);
 // Both ignore a process that is already in the requested state.
 Status start_processes(const Supervisor& supervisor, const std::vector<std::string>& names);
 Status stop_processes(const Supervisor& supervisor, const std::vector<std::string>& names);
+// Restarts one process after the other, as an upgrade does: an agent keeps its NBD connections.
+Status restart_processes(const Supervisor& supervisor, const std::vector<std::string>& names);
 
 }  // namespace bulkhead

@@ -21,14 +21,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// etcd would take options and a proxy from the environment.
+// etcd would take options and a proxy from the environment, and an agent this command's service.
 bool is_inherited(std::string_view variable) {
   const std::string name(variable.substr(0, variable.find('=')));
-  return !name.starts_with("ETCD") && !absl::EndsWithIgnoreCase(name, "_proxy");
+  return !name.starts_with("ETCD") && !absl::EndsWithIgnoreCase(name, "_proxy") &&
+         !name.starts_with("LISTEN_") && name != "NOTIFY_SOCKET";
 }
 
 Result<pid_t> spawn(std::vector<std::string> arguments, const fs::path& working_directory,
-                    const FileDescriptor& input, const FileDescriptor& output) {
+                    const FileDescriptor& input, const FileDescriptor& output,
+                    const ServiceContext& service = {}) {
   std::vector<char*> argument_pointers;
   argument_pointers.reserve(arguments.size() + 1);
   for (std::string& argument : arguments) argument_pointers.push_back(argument.data());
@@ -37,6 +39,10 @@ Result<pid_t> spawn(std::vector<std::string> arguments, const fs::path& working_
   for (char** variable = environ; *variable != nullptr; ++variable) {
     if (is_inherited(*variable)) environment.push_back(*variable);
   }
+  std::string notify_variable = "NOTIFY_SOCKET=" + service.notify_socket.string();
+  std::string listen_variable = "LISTEN_FDS=1";
+  if (!service.notify_socket.empty()) environment.push_back(notify_variable.data());
+  if (service.stored_descriptor.is_open()) environment.push_back(listen_variable.data());
   environment.push_back(nullptr);
 
   posix_spawn_file_actions_t actions;
@@ -50,7 +56,11 @@ Result<pid_t> spawn(std::vector<std::string> arguments, const fs::path& working_
   posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
   posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
   posix_spawn_file_actions_adddup2(&actions, output.get(), STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  int descriptor_count = STDERR_FILENO + 1;
+  if (service.stored_descriptor.is_open()) {
+    posix_spawn_file_actions_adddup2(&actions, service.stored_descriptor.get(), descriptor_count++);
+  }
+  posix_spawn_file_actions_addclosefrom_np(&actions, descriptor_count);
   posix_spawn_file_actions_addchdir_np(&actions, working_directory.c_str());
   sigset_t signals;
   sigemptyset(&signals);
@@ -108,12 +118,13 @@ std::optional<ProcessStat> read_process_stat(pid_t pid) {
 }  // namespace
 
 Result<pid_t> spawn_detached(const std::vector<std::string>& arguments,
-                             const fs::path& working_directory, const fs::path& log_path) {
+                             const fs::path& working_directory, const fs::path& log_path,
+                             const ServiceContext& service) {
   const FileDescriptor input(::open("/dev/null", O_RDONLY | O_CLOEXEC));
   const FileDescriptor log(
       ::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!log.is_open()) return make_system_error(errno, "cannot open {}", log_path.string());
-  return spawn(arguments, working_directory, input, log);
+  return spawn(arguments, working_directory, input, log, service);
 }
 
 Result<std::string> run_program(const std::vector<std::string>& arguments,

@@ -7,14 +7,22 @@
 #include <string>
 #include <vector>
 
+#include "common/file_descriptor.h"
 #include "common/status.h"
 
 namespace bulkhead {
 
+// What a service manager gives a process; see sd_notify(3) and sd_listen_fds(3). Each is optional.
+struct ServiceContext {
+  std::filesystem::path notify_socket;
+  FileDescriptor stored_descriptor = FileDescriptor();
+};
+
 // Starts `arguments` in a session of its own, with its output appended to `log_path`.
 Result<pid_t> spawn_detached(const std::vector<std::string>& arguments,
                              const std::filesystem::path& working_directory,
-                             const std::filesystem::path& log_path);
+                             const std::filesystem::path& log_path,
+                             const ServiceContext& service = {});
 // Returns the program's output, or an error that quotes it if the exit status is not 0.
 Result<std::string> run_program(const std::vector<std::string>& arguments,
                                 const std::string& input = {});

@@ -10,6 +10,7 @@
 #include "common/files.h"
 #include "common/units.h"
 #include "deployment/provisioner.h"
+#include "dev/descriptor_keeper.h"
 #include "dev/namespaces.h"
 #include "dev/polling.h"
 #include "dev/socket_probe.h"
@@ -45,9 +46,20 @@ Status create_socket_directory(const fs::path& path) {
                     path.string());
 }
 
+fs::path get_notify_socket_path(const ProcessSpec& process) {
+  return process.role == Role::kAgent ? fs::path(process.socket_directory) / "notify" : fs::path();
+}
+
 }  // namespace
 
-Status Supervisor::launch_process(const ProcessSpec& process) const {
+Status Supervisor::relaunch_agent(const ProcessSpec& agent, Duration grace_period) const {
+  BULKHEAD_ASSIGN_OR_RETURN(keeper, DescriptorKeeper::listen(get_notify_socket_path(agent)));
+  BULKHEAD_RETURN_IF_ERROR(stop_processes({&agent}, grace_period));
+  return launch_process(agent, keeper.take_descriptor());
+}
+
+Status Supervisor::launch_process(const ProcessSpec& process,
+                                  FileDescriptor stored_descriptor) const {
   const auto scope = NamespaceScope::enter(layout_.get_namespace(process));
   BULKHEAD_RETURN_IF_ERROR(scope.status());
   BULKHEAD_RETURN_IF_ERROR(wait_for_previous_instance(process));
@@ -62,7 +74,8 @@ Status Supervisor::launch_process(const ProcessSpec& process) const {
                  "--config", config_path};
   }
   BULKHEAD_ASSIGN_OR_RETURN(
-      pid, spawn_detached(arguments, config_path.parent_path(), get_log_path(process)));
+      pid, spawn_detached(arguments, config_path.parent_path(), get_log_path(process),
+                          {get_notify_socket_path(process), std::move(stored_descriptor)}));
   BULKHEAD_ASSIGN_OR_RETURN(handle, ProcessHandle::open(pid));
   // The file means nothing after a reboot, so it needs no fsync.
   const fs::path pid_path = get_run_path(process, "pid");

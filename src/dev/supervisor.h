@@ -18,7 +18,10 @@ class Supervisor {
       : directory_(std::move(directory)), layout_(std::move(layout)) {}
 
   // Returns once the program is executing.
-  [[nodiscard]] Status launch_process(const ProcessSpec& process) const;
+  [[nodiscard]] Status launch_process(const ProcessSpec& process,
+                                      FileDescriptor stored_descriptor = FileDescriptor()) const;
+  // Stops a running agent, and launches one that takes over its NBD connections.
+  [[nodiscard]] Status relaunch_agent(const ProcessSpec& agent, Duration grace_period) const;
   [[nodiscard]] Status wait_until_listening(const ProcessSpec& process) const;
   // Sends SIGTERM, then SIGKILL after `grace_period`, and returns once all have exited.
   [[nodiscard]] Status stop_processes(const ProcessList& processes, Duration grace_period) const;

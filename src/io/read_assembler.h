@@ -42,6 +42,9 @@ class ReadAssembler {
   [[nodiscard]] std::span<std::uint8_t> get_missing_bytes() const {
     return unit_.as_span().subspan(filled_size_);
   }
+  [[nodiscard]] std::string_view get_filled_bytes() const {
+    return unit_.as_string_view().substr(0, filled_size_);
+  }
   void mark_filled(std::size_t size) { filled_size_ += size; }
 
  private:

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "security/tls_session.h"
 
 namespace bulkhead {
@@ -80,6 +81,20 @@ void SocketStream::accept(ConnectedSocket socket, const StreamListenOptions& opt
   }
   adopt_socket(std::move(socket), options.handshake_timeout);
   start_receive();
+}
+
+void SocketStream::adopt(FileDescriptor socket, std::string_view input,
+                         std::shared_ptr<void> admission) {
+  admission_ = std::move(admission);
+  is_accepted_ = true;
+  ConnectedSocket connected;
+  ::getpeername(socket.get(), connected.peer.get(), &connected.peer.size);
+  connected.descriptor = std::move(socket);
+  peer_address_ = connected.peer.format();
+  adopt_socket(std::move(connected), {});
+  if (!input.empty()) received_ = Buffer::copy_from(input);
+  is_paused_ = true;
+  resume_reading();
 }
 
 void SocketStream::create_tls_session(const TlsContext& context) {
@@ -191,6 +206,7 @@ void SocketStream::handle_receive(int result) {
 void SocketStream::process_receive(int result) {
   receive_id_ = 0;
   if (state_ == State::kClosed) return release_idle_socket();
+  if (state_ == State::kReleasing) return finish_release();
   if (is_retryable(result)) return start_receive();
   if (result < 0) return state_ == State::kLingering ? close({}) : close_with_system_error(-result);
   has_input_ended_ = result == 0;
@@ -209,7 +225,7 @@ void SocketStream::process_input() {
     if (unit.empty()) break;
     notify(&StreamHandlers::on_data, std::move(unit));
   }
-  if (state_ == State::kClosed) return;
+  if (state_ >= State::kReleasing) return;
   if (is_close_requested_) received_ = {};
   has_input_ended_ ? handle_end_of_input() : start_receive();
 }
@@ -334,6 +350,10 @@ void SocketStream::start_send() {
 void SocketStream::handle_send(int result) {
   send_id_ = 0;
   if (state_ == State::kClosed) return release_idle_socket();
+  if (state_ == State::kReleasing) {
+    unsent_.remove_prefix(std::max(result, 0));
+    return finish_release();
+  }
   if (result < 0 && !is_retryable(result)) {
     // What the peer sent before it closed may say why, so a pending receive reports the failure.
     if (receive_id_ == 0 || (result != -EPIPE && result != -ECONNRESET)) {
@@ -365,6 +385,28 @@ void SocketStream::close_after_flush() {
   // A peer that sends before it reads must not be blocked by unread input.
   is_paused_ = true;
   resume_reading();
+}
+
+void SocketStream::release_socket(absl::AnyInvocable<void(ReleasedSocket)> on_released) {
+  BULKHEAD_CHECK(!tls_ && state_ >= State::kOpen && state_ < State::kReleasing);
+  state_ = State::kReleasing;
+  on_released_ = std::move(on_released);
+  timeout_timer_.stop();
+  loop_.get_ring().cancel_operation(receive_id_);
+  loop_.get_ring().cancel_operation(send_id_);
+  resume_timer_.start(Duration::zero(), [this] { finish_release(); });
+}
+
+// A cancelled operation may still transfer bytes. The next owner finds any failure of the socket.
+void SocketStream::finish_release() {
+  if (receive_id_ != 0 || send_id_ != 0) return;
+  const auto self = shared_from_this();
+  ReleasedSocket released{.descriptor = std::move(socket_)};
+  released.input.append(assembler_.get_filled_bytes()).append(received_.as_string_view());
+  released.output.reserve(unsent_.size());
+  for (const Buffer& slice : unsent_.get_slices()) released.output += slice.as_string_view();
+  abort();
+  std::exchange(on_released_, nullptr)(std::move(released));
 }
 
 bool SocketStream::has_peer_closed() const {

@@ -26,6 +26,8 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   // Holds `admission` until closed. With TLS, on_connected follows the handshake.
   void accept(ConnectedSocket socket, const StreamListenOptions& options,
               std::shared_ptr<void> admission);
+  // Like accept(), for a plaintext socket of which `input` was received already.
+  void adopt(FileDescriptor socket, std::string_view input, std::shared_ptr<void> admission);
   // Before abort(): sends a short queued refusal, if the socket takes it without waiting.
   void send_last_bytes();
   // Closes without a callback.
@@ -41,6 +43,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
     return unencrypted_.size() + unsent_.size();
   }
   void close_after_flush();
+  void release_socket(absl::AnyInvocable<void(ReleasedSocket)> on_released);
   [[nodiscard]] bool has_peer_closed() const;
   [[nodiscard]] const std::string& get_peer_address() const { return peer_address_; }
   [[nodiscard]] const std::optional<Identity>& get_peer_identity() const { return peer_identity_; }
@@ -64,7 +67,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   Status disable_encryption();
 
  private:
-  enum class State { kConnecting, kHandshaking, kOpen, kFlushing, kLingering, kClosed };
+  enum class State { kConnecting, kHandshaking, kOpen, kFlushing, kLingering, kReleasing, kClosed };
 
   void adopt_socket(ConnectedSocket socket, Duration handshake_timeout);
   void create_tls_session(const TlsContext& context);
@@ -89,6 +92,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   void record_sent_bytes(std::size_t size);
   void start_lingering();
 
+  void finish_release();
   void release_idle_socket();
   void close(const Status& status);
   void close_with_system_error(int error_number);
@@ -133,6 +137,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   Time sample_start_;
   bool is_flush_scheduled_ = false;
   bool is_close_requested_ = false;
+  absl::AnyInvocable<void(ReleasedSocket)> on_released_;
 };
 
 // Aborts its stream when destroyed.
@@ -149,6 +154,8 @@ class SocketStreamHandle {
  private:
   std::shared_ptr<SocketStream> stream_;
 };
+
+std::unique_ptr<Stream> wrap_socket_stream(SocketStreamHandle stream);
 
 // listen_for_streams(), with the concrete type.
 Result<std::unique_ptr<StreamListener>> listen_for_socket_streams(

@@ -22,6 +22,9 @@ class OwnedStream final : public Stream {
     return stream_->get_unsent_bytes();
   }
   void close_after_flush() override { stream_->close_after_flush(); }
+  void release_socket(absl::AnyInvocable<void(ReleasedSocket)> on_released) override {
+    stream_->release_socket(std::move(on_released));
+  }
   [[nodiscard]] bool has_peer_closed() const override { return stream_->has_peer_closed(); }
   [[nodiscard]] const std::string& get_peer_address() const override {
     return stream_->get_peer_address();
@@ -43,19 +46,14 @@ class OwnedStream final : public Stream {
 
 }  // namespace
 
-Result<std::unique_ptr<StreamListener>> listen_for_streams(
-    EventLoop& loop, const StreamListenOptions& options,
-    absl::AnyInvocable<void(std::unique_ptr<Stream>)> on_accept) {
-  return listen_for_socket_streams(
-      loop, options, [on_accept = std::move(on_accept)](SocketStreamHandle stream) mutable {
-        on_accept(std::make_unique<OwnedStream>(std::move(stream)));
-      });
+std::unique_ptr<Stream> wrap_socket_stream(SocketStreamHandle stream) {
+  return std::make_unique<OwnedStream>(std::move(stream));
 }
 
 std::unique_ptr<Stream> connect_stream(EventLoop& loop, const StreamConnectOptions& options) {
   SocketStreamHandle stream(loop);
   stream->connect(options);
-  return std::make_unique<OwnedStream>(std::move(stream));
+  return wrap_socket_stream(std::move(stream));
 }
 
 }  // namespace bulkhead

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "common/buffer.h"
+#include "common/file_descriptor.h"
 #include "common/status.h"
 #include "io/event_loop.h"
 #include "io/network.h"
@@ -28,6 +29,13 @@ struct StreamHandlers {
   // The last callback. The status is OK if the peer closed in an orderly way, or if
   // close_after_flush() has finished.
   absl::AnyInvocable<void(const Status&)> on_closed;
+};
+
+// An open socket without its stream, which another process may continue.
+struct ReleasedSocket {
+  FileDescriptor descriptor;
+  std::string input;   // Received, and not delivered.
+  std::string output;  // Queued, and not sent.
 };
 
 // A byte stream over TCP or a Unix socket, optionally inside TLS. Destroying it, which its own
@@ -57,6 +65,9 @@ class Stream {
   // Stops reading, sends what is queued, closes in an orderly way and then calls on_closed. Keep
   // the stream until then.
   virtual void close_after_flush() = 0;
+  // Ends an open plaintext stream without affecting its peer. `on_released` is the only further
+  // callback. Keep the stream until then.
+  virtual void release_socket(absl::AnyInvocable<void(ReleasedSocket)> on_released) = 0;
 
   // Whether the peer can neither send nor receive any more. It asks the kernel, so it knows before
   // any callback does, also while reading is paused.
@@ -93,11 +104,21 @@ class StreamListener : public Listener {
   [[nodiscard]] virtual const std::string& get_address() const = 0;
   // The accepted streams that are open or in their handshake.
   [[nodiscard]] virtual std::size_t get_stream_count() const = 0;
+
+  // Stops accepting. The socket keeps its address and its backlog, for adopt_listener().
+  virtual FileDescriptor release_socket() = 0;
+  // Continues a ReleasedSocket as one of this listener's streams. The caller writes its output.
+  virtual std::unique_ptr<Stream> adopt_stream(FileDescriptor socket, std::string_view input) = 0;
 };
 
 // `on_accept` receives each stream after its TLS handshake, if any.
 Result<std::unique_ptr<StreamListener>> listen_for_streams(
     EventLoop& loop, const StreamListenOptions& options,
+    absl::AnyInvocable<void(std::unique_ptr<Stream>)> on_accept);
+
+// Like listen_for_streams(), on a socket that listens on `options.address` already.
+std::unique_ptr<StreamListener> adopt_listener(
+    EventLoop& loop, const StreamListenOptions& options, FileDescriptor socket,
     absl::AnyInvocable<void(std::unique_ptr<Stream>)> on_accept);
 
 struct StreamConnectOptions {

@@ -79,12 +79,26 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
   }
 
   void stop() {
-    is_stopped_ = true;
+    if (std::exchange(is_stopped_, true)) return;
     handshakes_.clear();
     if (const auto path = get_unix_path(options_.address)) ::unlink(path->c_str());
     // This frees the port at once, although the poll still refers to the socket.
     ::shutdown(socket_.get(), SHUT_RDWR);
     loop_.get_ring().cancel_operation(poll_id_);
+  }
+
+  FileDescriptor release_socket() {
+    is_stopped_ = true;
+    handshakes_.clear();
+    retry_timer_.stop();
+    loop_.get_ring().cancel_operation(poll_id_);
+    return std::move(socket_);
+  }
+
+  SocketStreamHandle adopt_stream(FileDescriptor socket, std::string_view input) {
+    SocketStreamHandle stream(loop_);
+    stream->adopt(std::move(socket), input, admission_);
+    return stream;
   }
 
   [[nodiscard]] std::size_t get_stream_count() const { return admission_.use_count() - 1; }
@@ -96,6 +110,7 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
   };
 
   void accept_connections() {
+    if (is_stopped_) return;
     for (int count = 0; count < kMaxAcceptsPerIteration; ++count) {
       // Only for the first connection is it known that one is waiting.
       if (is_full() && count > 0) break;
@@ -183,13 +198,38 @@ class SocketListener final : public StreamListener {
   [[nodiscard]] std::size_t get_stream_count() const override {
     return acceptor_->get_stream_count();
   }
+  FileDescriptor release_socket() override { return acceptor_->release_socket(); }
+  std::unique_ptr<Stream> adopt_stream(FileDescriptor socket, std::string_view input) override {
+    return wrap_socket_stream(acceptor_->adopt_stream(std::move(socket), input));
+  }
 
  private:
   std::shared_ptr<Acceptor> acceptor_;  // Shared, because on_accept may destroy the listener.
   std::string address_;
 };
 
+auto wrap_accept_handler(absl::AnyInvocable<void(std::unique_ptr<Stream>)> on_accept) {
+  return [on_accept = std::move(on_accept)](SocketStreamHandle stream) mutable {
+    on_accept(wrap_socket_stream(std::move(stream)));
+  };
+}
+
 }  // namespace
+
+Result<std::unique_ptr<StreamListener>> listen_for_streams(
+    EventLoop& loop, const StreamListenOptions& options,
+    absl::AnyInvocable<void(std::unique_ptr<Stream>)> on_accept) {
+  return listen_for_socket_streams(loop, options, wrap_accept_handler(std::move(on_accept)));
+}
+
+std::unique_ptr<StreamListener> adopt_listener(
+    EventLoop& loop, const StreamListenOptions& options, FileDescriptor socket,
+    absl::AnyInvocable<void(std::unique_ptr<Stream>)> on_accept) {
+  return std::make_unique<SocketListener>(
+      std::make_shared<Acceptor>(loop, options, std::move(socket),
+                                 wrap_accept_handler(std::move(on_accept))),
+      options.address);
+}
 
 Result<std::unique_ptr<StreamListener>> listen_for_socket_streams(
     EventLoop& loop, const StreamListenOptions& options,

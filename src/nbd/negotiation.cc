@@ -80,6 +80,18 @@ Negotiation::Outcome Negotiation::handle_option(const Option& option, std::uint6
   return Outcome::kContinue;
 }
 
+void Negotiation::save_state(pb::SavedConnection& saved) const {
+  saved.set_omits_zeroes(omits_zeroes_);
+  saved.set_has_structured_replies(has_structured_replies_);
+  saved.set_has_allocation_context(has_allocation_context_);
+}
+
+void Negotiation::restore_state(const pb::SavedConnection& saved) {
+  omits_zeroes_ = saved.omits_zeroes();
+  has_structured_replies_ = saved.has_structured_replies();
+  has_allocation_context_ = saved.has_allocation_context();
+}
+
 // This option has no way to report an error but to close.
 Negotiation::Outcome Negotiation::handle_export_name(const Option& option,
                                                      std::uint64_t export_size,

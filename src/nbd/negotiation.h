@@ -23,6 +23,9 @@ class Negotiation {
   [[nodiscard]] bool has_structured_replies() const { return has_structured_replies_; }
   [[nodiscard]] bool has_allocation_context() const { return has_allocation_context_; }
 
+  void save_state(pb::SavedConnection& saved) const;
+  void restore_state(const pb::SavedConnection& saved);
+
  private:
   class ReplyWriter;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "nbd/saved_request.h"
 
 namespace bulkhead::nbd {
 namespace {
@@ -48,6 +49,24 @@ ClientMessage Parser::consume(Buffer bytes) {
   Request request = request_;
   request.payload = std::move(body);
   return request;
+}
+
+pb::SavedParser Parser::save_state() const {
+  pb::SavedParser saved;
+  saved.set_state(static_cast<pb::SavedParser::State>(state_));
+  saved.set_option_code(static_cast<std::uint32_t>(option_code_));
+  *saved.mutable_request() = save_request(request_);
+  saved.set_remaining_body_size(remaining_body_size_);
+  saved.set_is_discarding_body(is_discarding_body_);
+  return saved;
+}
+
+void Parser::restore_state(const pb::SavedParser& saved) {
+  state_ = static_cast<State>(saved.state());
+  option_code_ = static_cast<OptionCode>(saved.option_code());
+  request_ = restore_request(saved.request());
+  remaining_body_size_ = saved.remaining_body_size();
+  is_discarding_body_ = saved.is_discarding_body();
 }
 
 ClientMessage Parser::parse_client_flags(FieldReader fields) {

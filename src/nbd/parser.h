@@ -5,6 +5,7 @@
 
 #include "common/buffer.h"
 #include "nbd/protocol.h"
+#include "protocol/saved_state.pb.h"
 
 namespace bulkhead::nbd {
 
@@ -53,8 +54,17 @@ class Parser {
   // Requests follow instead of options. Call it only after a complete message.
   void start_transmission() { state_ = State::kRequestHeader; }
 
+  [[nodiscard]] pb::SavedParser save_state() const;
+  void restore_state(const pb::SavedParser& saved);
+
  private:
-  enum class State { kClientFlags, kOptionHeader, kOptionData, kRequestHeader, kPayload };
+  enum class State {
+    kClientFlags = pb::SavedParser::CLIENT_FLAGS,
+    kOptionHeader = pb::SavedParser::OPTION_HEADER,
+    kOptionData = pb::SavedParser::OPTION_DATA,
+    kRequestHeader = pb::SavedParser::REQUEST_HEADER,
+    kPayload = pb::SavedParser::PAYLOAD,
+  };
 
   static ClientMessage parse_client_flags(FieldReader fields);
   ClientMessage parse_option_header(FieldReader fields);

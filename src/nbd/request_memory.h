@@ -76,6 +76,8 @@ class MemoryAccount {
   // If the result is empty, `waiter` receives the reservation later, in the order of the calls.
   std::optional<MemoryReservation> reserve(std::uint64_t size, Waiter& waiter);
   void cancel_wait(const Waiter& waiter);
+  // Ignores the limits, for memory that is in use already.
+  MemoryReservation grant(std::uint64_t size);
 
   [[nodiscard]] std::uint64_t get_used_size() const { return used_size_; }
 
@@ -89,7 +91,6 @@ class MemoryAccount {
   };
 
   [[nodiscard]] bool can_grant(std::uint64_t size) const;
-  MemoryReservation grant(std::uint64_t size);
   void release(std::uint64_t size);
   void grant_to_waiters();
   void set_used_size(std::uint64_t size);

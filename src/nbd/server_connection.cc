@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/check.h"
+#include "nbd/saved_request.h"
 #include "nbd/volume_server.h"
 
 namespace bulkhead::nbd {
@@ -32,6 +34,10 @@ std::size_t count_pieces(const Request& request) {
   if (request.command != Command::kRead) return 1;
   const std::uint64_t length = request.range.offset % kBlockSize + get_buffered_size(request);
   return std::max<std::uint64_t>(1, round_up(length, kMaxIoSize) / kMaxIoSize);
+}
+
+std::uint64_t get_reserved_size(const Request& request) {
+  return get_buffered_size(request) + count_pieces(request) * kRequestOverhead;
 }
 
 ErrorCode to_error_code(Command command, const Status& status) {
@@ -92,6 +98,58 @@ void ServerConnection::close() {
   server_.schedule_cleanup();
 }
 
+void ServerConnection::pause_for_suspension() {
+  is_suspending_ = true;
+  set_paused(true);
+}
+
+pb::SavedConnection ServerConnection::save_state(
+    absl::AnyInvocable<void(ReleasedSocket)> on_released) {
+  BULKHEAD_CHECK(is_suspending_ && !is_closed() && pending_count_ == 0, "pending_count={}",
+                 pending_count_);
+  pb::SavedConnection saved;
+  if (state_ == State::kServing) saved.set_state(pb::SavedConnection::SERVING);
+  if (state_ > State::kServing) saved.set_state(pb::SavedConnection::DRAINING);
+  negotiation_.save_state(saved);
+  *saved.mutable_parser() = parser_.save_state();
+  for (const Request& request : cancelled_requests_) {
+    *saved.add_unanswered_requests() = save_request(request);
+  }
+  if (next_request_) *saved.mutable_next_request() = save_request(*next_request_);
+  drop_next_request();
+  state_ = State::kClosed;
+  stream_->release_socket(std::move(on_released));
+  return saved;
+}
+
+void ServerConnection::restore_state(const pb::SavedConnection& saved) {
+  if (saved.state() == pb::SavedConnection::SERVING) state_ = State::kServing;
+  if (saved.state() == pb::SavedConnection::DRAINING) state_ = State::kDraining;
+  negotiation_.restore_state(saved);
+  parser_.restore_state(saved.parser());
+  stream_->set_read_size(parser_.get_read_size());
+  if (const std::uint64_t size = saved.output().size(); size > 0) {
+    flush_output(Buffer::copy_from(saved.output()));
+    buffered_size_ += size;
+    unsent_replies_.push_back({output_position_, size, server_.read_memory_.grant(size)});
+  }
+  for (const pb::SavedRequest& request : saved.unanswered_requests()) {
+    restore_unanswered_request(restore_request(request));
+  }
+  if (saved.has_next_request()) next_request_ = restore_request(saved.next_request());
+  advance();
+}
+
+// A write is not submitted again: a part of it may have completed and been overwritten since.
+void ServerConnection::restore_unanswered_request(const Request& request) {
+  MemoryReservation memory = get_account(request).grant(get_reserved_size(request));
+  buffered_size_ += get_buffered_size(request);
+  ++pending_count_;
+  if (request.command == Command::kRead) return start_read(request, std::move(memory));
+  if (!request.is_write()) return start_block_status(request, std::move(memory));
+  server_.volume_->wait_for_writes(request.range, track_write(request, std::move(memory)));
+}
+
 void ServerConnection::handle_data(Buffer bytes) {
   ClientMessage message = parser_.consume(std::move(bytes));
   if (auto* request = std::get_if<Request>(&message)) {
@@ -126,6 +184,7 @@ void ServerConnection::handle_reservation(MemoryReservation reservation) {
 
 void ServerConnection::advance() {
   release_sent_replies();
+  if (is_suspending_) return;
   if (state_ == State::kDraining && pending_count_ == 0) {
     state_ = State::kClosing;
     stream_->close_after_flush();
@@ -161,8 +220,8 @@ bool ServerConnection::reserve_memory(const Request& request) {
       buffered_size_ + size > kMaxBufferedSize) {
     return false;
   }
-  MemoryAccount& account = request.is_write() ? server_.write_memory_ : server_.read_memory_;
-  if (auto reservation = account.reserve(size + count_pieces(request) * kRequestOverhead, *this)) {
+  MemoryAccount& account = get_account(request);
+  if (auto reservation = account.reserve(get_reserved_size(request), *this)) {
     next_memory_.emplace(*std::move(reservation));
     return true;
   }
@@ -181,6 +240,10 @@ void ServerConnection::set_paused(bool is_paused) {
   if (!is_paused) return stream_->resume_reading();
   stream_->pause_reading();
   server_.schedule_peer_check();
+}
+
+MemoryAccount& ServerConnection::get_account(const Request& request) const {
+  return request.is_write() ? server_.write_memory_ : server_.read_memory_;
 }
 
 // The volume checks the range.
@@ -262,17 +325,21 @@ void ServerConnection::start_read(const Request& request, MemoryReservation memo
   }
 }
 
-void ServerConnection::start_write(Request request, MemoryReservation memory) {
+AttachedVolume::WriteCallback ServerConnection::track_write(const Request& request,
+                                                            MemoryReservation memory) {
   ++pending_write_count_;
+  return scope_.wrap([this, request, memory = std::move(memory)](const Status& status) mutable {
+    --pending_count_;
+    --pending_write_count_;
+    send_status(request, status);
+    finish_request(request, std::move(memory), /*has_buffered_reply=*/false);
+    advance();
+  });
+}
+
+void ServerConnection::start_write(Request request, MemoryReservation memory) {
   Buffer payload = std::exchange(request.payload, {});
-  auto on_done =
-      scope_.wrap([this, request, memory = std::move(memory)](const Status& status) mutable {
-        --pending_count_;
-        --pending_write_count_;
-        send_status(request, status);
-        finish_request(request, std::move(memory), /*has_buffered_reply=*/false);
-        advance();
-      });
+  AttachedVolume::WriteCallback on_done = track_write(request, std::move(memory));
   if (request.command != Command::kWrite) {
     return server_.volume_->write_zeros(request.range, std::move(on_done));
   }
@@ -303,6 +370,7 @@ void ServerConnection::finish_request(const Request& request, MemoryReservation 
 }
 
 void ServerConnection::send_status(const Request& request, const Status& status) {
+  if (is_suspending_ && absl::IsCancelled(status)) return cancelled_requests_.push_back(request);
   const Command command = request.command;
   const std::uint64_t cookie = request.cookie;
   const ErrorCode code = to_error_code(command, status);

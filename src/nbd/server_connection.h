@@ -38,6 +38,14 @@ class ServerConnection final : private MemoryAccount::Waiter {
   void drain();
   void close_if_peer_closed();
 
+  // For an upgrade: pause, suspend the volume, and then save. The saved state lacks the stream's
+  // bytes, which `on_released` receives.
+  void pause_for_suspension();
+  pb::SavedConnection save_state(absl::AnyInvocable<void(ReleasedSocket)> on_released);
+  // Call it instead of start(), after the volume has been resumed.
+  void restore_state(const pb::SavedConnection& saved);
+
+  [[nodiscard]] bool has_client() const { return state_ <= State::kServing; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
   [[nodiscard]] bool has_pending_write() const { return pending_write_count_ > 0; }
@@ -71,10 +79,13 @@ class ServerConnection final : private MemoryAccount::Waiter {
   void set_paused(bool is_paused);
   void close();
 
+  [[nodiscard]] MemoryAccount& get_account(const Request& request) const;
   [[nodiscard]] Status check_request(const Request& request) const;
   void start_request(Request request, MemoryReservation memory);
   void start_read(const Request& request, MemoryReservation memory);
   void start_write(Request request, MemoryReservation memory);
+  AttachedVolume::WriteCallback track_write(const Request& request, MemoryReservation memory);
+  void restore_unanswered_request(const Request& request);
   void start_block_status(const Request& request, MemoryReservation memory);
   void finish_request(const Request& request, MemoryReservation memory, bool has_buffered_reply);
 
@@ -90,6 +101,8 @@ class ServerConnection final : private MemoryAccount::Waiter {
   Negotiation negotiation_;
   State state_ = State::kNew;
   bool is_paused_ = false;
+  bool is_suspending_ = false;
+  std::vector<Request> cancelled_requests_;  // By the suspension of the volume.
 
   // The request that waits for its memory, or then for its payload.
   std::optional<Request> next_request_;

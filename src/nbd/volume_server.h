@@ -14,7 +14,9 @@ namespace bulkhead::nbd {
 // client that has gone from applying after another client's later request.
 class VolumeServer {
  public:
-  VolumeServer(Runtime& runtime, MemoryPool& pool, std::unique_ptr<AttachedVolume> volume,
+  using SuspendCallback = absl::AnyInvocable<void(pb::SavedExport, std::vector<FileDescriptor>)>;
+
+  VolumeServer(Runtime& runtime, MemoryPool& pool, std::unique_ptr<ResumableVolume> volume,
                std::vector<std::string> export_names);
 
   // The handshake begins with the next start_connections().
@@ -24,12 +26,30 @@ class VolumeServer {
   // settled, and must not destroy the server.
   void drain(Callback on_drained);
 
+  // Ends the server's work without closing a connection, also while requests wait. `on_suspended`
+  // receives the socket of each saved connection, and must not destroy the server.
+  void suspend(SuspendCallback on_suspended);
+  // Continues that work in a new server, with a stream for each of those sockets.
+  void resume(const pb::SavedExport& saved, std::vector<std::unique_ptr<Stream>> streams);
+
+  // The connections whose client has neither exited nor asked to disconnect.
+  std::size_t count_clients();
   [[nodiscard]] AttachedVolume& get_volume() const { return *volume_; }
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
 
  private:
   friend class ServerConnection;
 
+  struct Suspension {
+    pb::SavedExport state;
+    std::vector<FileDescriptor> sockets;
+    std::size_t unreleased_count = 0;
+    SuspendCallback on_suspended;
+  };
+
+  void suspend_volume();
+  void release_connections();
+  void finish_suspension();
   // Called just before `sender` passes a request to the volume. It may close any connection.
   void order_request(ServerConnection& sender, const Request& request);
   // A connection that is not reading gets no event when its client goes.
@@ -40,7 +60,7 @@ class VolumeServer {
   // Writes have their own account, so that stalled ones leave room for reads.
   MemoryAccount read_memory_;
   MemoryAccount write_memory_;
-  std::unique_ptr<AttachedVolume> volume_;
+  std::unique_ptr<ResumableVolume> volume_;
   std::vector<std::string> export_names_;
   std::list<ServerConnection> connections_;
   // The connection whose client is known to have outlived the others' latest request, or null.
@@ -48,6 +68,8 @@ class VolumeServer {
   Timer peer_check_timer_;
   Timer cleanup_timer_;
   Callback on_drained_;
+  Suspension suspension_;
+  Timer suspension_timer_;
 };
 
 }  // namespace bulkhead::nbd

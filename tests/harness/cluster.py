@@ -147,6 +147,9 @@ class Cluster:
     def start_processes(self, *names: str) -> None:
         self.run_dev("start", *names)
 
+    def restart_processes(self, *names: str) -> None:
+        self.run_dev("restart", *names)
+
     def create_cli_for_agent(self, name: str) -> Cli:
         """Returns a CLI that attaches volumes to the agent `name`."""
         config_path = self.directory / f"client-{name}.toml"

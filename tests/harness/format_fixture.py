@@ -47,6 +47,9 @@ class FixtureVolume:
         self._handle.trim(size, offset)
         self.content[offset:offset + size] = bytes(size)
 
+    def disconnect(self) -> None:
+        self._handle.shutdown()
+
 
 def populate_zone(cluster: Cluster) -> list[FixtureVolume]:
     cluster.set_budget(BUDGET)
@@ -59,6 +62,7 @@ def populate_zone(cluster: Cluster) -> list[FixtureVolume]:
     sparse.trim_range(MIB + 8 * KIB, 600 * KIB)
     sparse.write_pattern(512, 1024)
     detached.write_pattern(0, 4 * MIB)
+    detached.disconnect()
     cluster.cli.run("volume", "detach", detached.name)
     cluster.cli.run("volume", "resize", detached.name, "--size", 6 * MIB)
     detached.content += bytes(2 * MIB)

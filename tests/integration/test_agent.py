@@ -102,6 +102,17 @@ def test_new_connection_sees_a_grown_size(shared_cluster, volume_name, has_sessi
     assert read_range(earlier_handle or handle, MIB, 63 * MIB) == data[:MIB]
 
 
+def test_detach_is_refused_until_the_client_has_gone(cluster):
+    uri = attach_new_volume(cluster)
+    handle = connect_nbd(uri)
+    error = cluster.cli.run_failing("volume", "detach", "data")
+    assert "in use" in error and "--force" in error
+    write_range(handle, b"new")
+    assert cluster.attach_volume("data") == uri
+    del handle
+    assert cluster.cli.run("volume", "detach", "data")["attached_host"] is None
+
+
 @pytest.mark.sanitize
 def test_detach_answers_requests_in_progress_and_removes_the_socket(cluster):
     uri = attach_new_volume(cluster)
@@ -112,6 +123,7 @@ def test_detach_answers_requests_in_progress_and_removes_the_socket(cluster):
     cluster.pause_processes(mirror)
     data = generate_data(4096)
     cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), 0)
+    handle.aio_disconnect(0)
     assert not poll_command(handle, cookie, 0.2)
     with subprocess.Popen(
         [cluster.cli.executable, "volume", "detach", "data"], env=cluster.cli.environment,

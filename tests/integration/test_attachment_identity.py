@@ -43,6 +43,8 @@ def test_uri_of_an_ended_attachment_reaches_no_later_one(cluster, options):
     cluster.create_volume("data")
     uri = cluster.attach_volume("data")
     handle = connect_nbd(uri)
+    if not options:
+        handle.shutdown()
     cluster.cli.run("volume", "detach", "data", *options)
     new_uri = cluster.attach_volume("data")
     with pytest.raises(nbd.Error):
@@ -142,8 +144,8 @@ def test_refused_detach_has_no_effect(cluster):
         "POST", f"/v1/volumes/{volume_id}/attach", {"host": "agent-1"})
     _, added = call_agent(cluster, "agent-1", "POST", "/v1/attachments", reply)
     rename_agent(cluster, "agent-1", "renamed")
-    handle = connect_nbd(added["attachment"]["nbd_uri"])
     assert "agent-1" in cluster.cli.run_failing("volume", "detach", "data")
+    handle = connect_nbd(added["attachment"]["nbd_uri"])
     assert "another host" in cluster.cli.run_failing(
         "volume", "detach", "data", "--force", "--host", "renamed")
     path = f"/v1/attachments/{volume_id}?attachment_number=99"

@@ -80,12 +80,13 @@ def test_read_waits_for_a_write_that_only_the_absent_member_may_hold(pair_cluste
     write_range(connect_nbd(uri), OLD_BLOCK)
     mirror = pair_cluster.get_volume("data")["mirror"]
     pair_cluster.pause_processes(mirror)
-    with submit_write(uri):
+    with submit_write(uri) as connection:
         (primary,) = {server.name for server in pair_cluster.list_processes("server")} - {mirror}
         pair_cluster.kill_processes(primary, mirror)
         pair_cluster.start_processes(mirror)
         wait_until(lambda: pair_cluster.get_volume("data")["primary"] == mirror, "the failover")
         if is_detached:
+            connection.close()
             pair_cluster.cli.run("volume", "detach", "data")
             uri = pair_cluster.create_cli_for_agent("agent-2").run(
                 "volume", "attach", "data")["nbd_uri"]

@@ -26,6 +26,11 @@ class FakeStream final : public Stream {
   }
   [[nodiscard]] std::size_t get_unsent_bytes() const override { return output.size(); }
   void close_after_flush() override { is_closing = true; }
+  void release_socket(absl::AnyInvocable<void(ReleasedSocket)> on_released) override {
+    finish_release = [this, on_released = std::move(on_released)]() mutable {
+      on_released({FileDescriptor(), input, output});
+    };
+  }
   [[nodiscard]] bool has_peer_closed() const override { return is_peer_closed; }
   [[nodiscard]] const std::string& get_peer_address() const override { return address_; }
   [[nodiscard]] const std::optional<Identity>& get_peer_identity() const override {
@@ -51,6 +56,7 @@ class FakeStream final : public Stream {
   }
 
   StreamHandlers handlers;
+  Callback finish_release;
   std::string input;
   std::string output;
   std::size_t read_size = 0;
@@ -65,7 +71,7 @@ class FakeStream final : public Stream {
 };
 
 // A volume in memory, whose requests wait for complete_requests().
-class FakeVolume final : public AttachedVolume {
+class FakeVolume final : public ResumableVolume {
  public:
   void read(ByteRange range, ReadCallback on_done) override {
     enqueue(range, std::move(on_done), [this, range] {
@@ -102,6 +108,18 @@ class FakeVolume final : public AttachedVolume {
   void settle_requests(Callback on_settled) override {
     barrier_indexes.push_back(pending.size());
     pending.push_back(std::move(on_settled));
+  }
+
+  // It drops the pending writes instead of saving them.
+  void suspend(absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override {
+    failure = absl::CancelledError("suspended");
+    pending.emplace_back([on_saved = std::move(on_saved)]() mutable { on_saved({}); });
+  }
+
+  void resume(const pb::SavedVolume&) override {}
+
+  void wait_for_writes(ByteRange range, WriteCallback on_done) override {
+    enqueue(range, std::move(on_done), [] { return Status(); });
   }
 
   [[nodiscard]] bool overlaps_pending_write(ByteRange) const override { return true; }

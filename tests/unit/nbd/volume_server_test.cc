@@ -55,6 +55,48 @@ TEST_F(VolumeServerTest, BarrierPrecedesTheFirstReadAfterAWritersExit) {
   EXPECT_EQ(volume.pending.size(), 4);
 }
 
+TEST_F(VolumeServerTest, OnlyALiveClientThatHasNotDisconnectedIsCounted) {
+  negotiate()->is_peer_closed = true;
+  negotiate()->deliver(encode_write("new") + encode_request(Command::kDisconnect, 0, 0));
+  EXPECT_EQ(server.count_clients(), 1);
+}
+
+// Suspends `server`, and returns the stream of its only connection in `successor`.
+FakeStream* pass_on_connection(FakeServer& server, VolumeServer& successor) {
+  pb::SavedExport saved;
+  server.server.suspend([&](pb::SavedExport state, const auto&) { saved = std::move(state); });
+  server.volume.failure = absl::CancelledError("suspended");
+  while (!server.stream->finish_release) server.volume.complete_requests();
+  server.stream->finish_release();
+  std::vector<std::unique_ptr<Stream>> streams;
+  auto* stream =
+      dynamic_cast<FakeStream*>(streams.emplace_back(std::make_unique<FakeStream>()).get());
+  stream->input = saved.connections(0).input();
+  successor.resume(saved, std::move(streams));
+  return stream;
+}
+
+TEST(VolumeServerUpgradeTest, ClientReceivesTheSameBytesAfterAnUpgradeAtAnyByte) {
+  const std::string input = encode_handshake(true) + encode_request(Command::kRead, 8, 2, 0, 1) +
+                            encode_request(Command::kWrite, 0, 3, 0, 2) + "new" +
+                            encode_request(Command::kBlockStatus, 8, 4, 0, 3) +
+                            encode_request(Command::kTrim, 16, 4, 0, 4) +
+                            encode_request(Command::kDisconnect, 0, 0);
+  FakeServer reference;
+  reference.stream->deliver(input);
+  reference.volume.complete_requests();
+  for (std::size_t index = 0; index <= input.size(); ++index) {
+    FakeServer first;
+    first.stream->deliver(input.substr(0, index));
+    VolumeServer successor(first.process, first.pool, std::make_unique<FakeVolume>(), {"data"});
+    FakeStream* stream = pass_on_connection(first, successor);
+    stream->deliver(input.substr(index));
+    dynamic_cast<FakeVolume&>(successor.get_volume()).complete_requests();
+    ASSERT_EQ(stream->output, reference.stream->output) << "index=" << index;
+    ASSERT_TRUE(stream->is_closing);
+  }
+}
+
 TEST_F(VolumeServerTest, ClosedConnectionFreesItsStreamWhileItsWriteWaits) {
   for (const bool is_paused : {false, true}) {
     FakeStream* client = negotiate();

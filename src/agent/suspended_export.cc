@@ -1,0 +1,106 @@
+#include "agent/suspended_export.h"
+
+#include <google/protobuf/io/zero_copy_stream_impl.h>
+#include <google/protobuf/util/delimited_message_util.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <deque>
+
+#include "common/types.h"
+#include "io/descriptor_passing.h"
+
+namespace bulkhead {
+namespace {
+
+namespace protobuf = google::protobuf;
+
+// The first message has this text, and a memory file with each export's SavedExport. The following
+// messages carry each export's listener and then its sockets.
+constexpr std::string_view kFormatName = "bulkhead exports 1";
+constexpr std::string_view kContinuationText = "sockets";
+constexpr int kFileBufferSize = 256 * kKiB;
+
+Result<FileDescriptor> write_states(const std::vector<SuspendedExport>& exports) {
+  FileDescriptor file(::memfd_create("exports", MFD_CLOEXEC));
+  if (!file.is_open()) return make_system_error(errno, "cannot create a memory file");
+  protobuf::io::FileOutputStream output(file.get(), kFileBufferSize);
+  for (const SuspendedExport& entry : exports) {
+    protobuf::util::SerializeDelimitedToZeroCopyStream(entry.state, &output);
+  }
+  if (!output.Flush()) return make_system_error(output.GetErrno(), "cannot write a memory file");
+  ::lseek(file.get(), 0, SEEK_SET);
+  return file;
+}
+
+Result<std::vector<SuspendedExport>> read_exports(std::deque<FileDescriptor> descriptors) {
+  const auto take_descriptor = [&] {
+    FileDescriptor descriptor = std::move(descriptors.front());
+    descriptors.pop_front();
+    return descriptor;
+  };
+  const FileDescriptor file = take_descriptor();
+  protobuf::io::FileInputStream input(file.get(), kFileBufferSize);
+  std::vector<SuspendedExport> exports;
+  while (!descriptors.empty()) {
+    SuspendedExport& entry = exports.emplace_back();
+    entry.listener = take_descriptor();
+    if (!protobuf::util::ParseDelimitedFromZeroCopyStream(&entry.state, &input, nullptr) ||
+        entry.state.connections_size() > std::ssize(descriptors)) {
+      return absl::DataLossError("the previous agent's saved exports do not match their sockets");
+    }
+    while (std::ssize(entry.sockets) < entry.state.connections_size()) {
+      entry.sockets.push_back(take_descriptor());
+    }
+  }
+  return exports;
+}
+
+}  // namespace
+
+Result<FileDescriptor> pack_exports(const std::vector<SuspendedExport>& exports) {
+  std::array<int, 2> pair{};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, pair.data()) != 0) {
+    return make_system_error(errno, "cannot create a socket pair");
+  }
+  const FileDescriptor sender(pair[0]);
+  FileDescriptor queue(pair[1]);
+  BULKHEAD_ASSIGN_OR_RETURN(file, write_states(exports));
+  BULKHEAD_RETURN_IF_ERROR(send_descriptors(sender.get(), kFormatName, std::array{file.get()}));
+  std::vector<int> descriptors;
+  for (const SuspendedExport& entry : exports) {
+    descriptors.push_back(entry.listener.get());
+    for (const FileDescriptor& socket : entry.sockets) descriptors.push_back(socket.get());
+  }
+  for (std::span<const int> rest = descriptors; !rest.empty();) {
+    const std::size_t count = std::min(rest.size(), kMaxPassedDescriptorCount);
+    BULKHEAD_RETURN_IF_ERROR(
+        send_descriptors(sender.get(), kContinuationText, rest.first(count), MSG_DONTWAIT));
+    rest = rest.subspan(count);
+  }
+  return queue;
+}
+
+Result<std::vector<SuspendedExport>> unpack_exports(const FileDescriptor& queue) {
+  BULKHEAD_ASSIGN_OR_RETURN(first, receive_descriptors(queue.get(), MSG_PEEK | MSG_DONTWAIT));
+  // A process that died while unpacking leaves only sockets, which are closed below.
+  const bool is_complete = first.text == kFormatName && first.descriptors.size() == 1;
+  if (!is_complete && !first.text.empty() && first.text != kContinuationText) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the previous agent saved its connections as {:?}, but this program reads "
+                      "only {:?}; install that agent's version again, or stop and start the "
+                      "service, which closes the connections",
+                      first.text, kFormatName);
+  }
+  std::deque<FileDescriptor> descriptors;
+  while (true) {
+    BULKHEAD_ASSIGN_OR_RETURN(message, receive_descriptors(queue.get(), MSG_DONTWAIT));
+    if (message.text.empty()) break;
+    std::ranges::move(message.descriptors, std::back_inserter(descriptors));
+  }
+  if (!is_complete) return std::vector<SuspendedExport>();
+  return read_exports(std::move(descriptors));
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,49 @@
+#include "agent/suspended_export.h"
+
+#include <gtest/gtest.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "io/descriptor_passing.h"
+
+namespace bulkhead {
+namespace {
+
+std::uint64_t read_counter(const FileDescriptor& descriptor) {
+  eventfd_t value = 0;
+  EXPECT_EQ(::eventfd_read(descriptor.get(), &value), 0);
+  return value;
+}
+
+TEST(SuspendedExportTest, ExportsKeepTheirSocketsAndAreUnpackedOnlyOnce) {
+  std::vector<SuspendedExport> exports(3);
+  unsigned counter = 0;
+  for (SuspendedExport& entry : exports) {
+    entry.listener = FileDescriptor(::eventfd(++counter, 0));
+    while (entry.sockets.size() < 100) {
+      entry.sockets.emplace_back(::eventfd(++counter, 0));
+      entry.state.add_connections()->set_input(std::to_string(counter));
+    }
+  }
+  const FileDescriptor queue = pack_exports(std::exchange(exports, {})).value();
+  exports = unpack_exports(queue).value();
+  ASSERT_EQ(exports.size(), 3);
+  EXPECT_EQ(read_counter(exports[2].listener), 203);
+  EXPECT_EQ(read_counter(exports[2].sockets.at(99)), 303);
+  EXPECT_EQ(exports[2].state.connections(99).input(), "303");
+  EXPECT_TRUE(unpack_exports(queue).value().empty());
+}
+
+TEST(SuspendedExportTest, UnknownFormatIsRefusedAndStaysQueued) {
+  std::array<int, 2> pair{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_SEQPACKET, 0, pair.data()), 0);
+  const FileDescriptor queue(pair[0]);
+  ASSERT_TRUE(send_descriptors(FileDescriptor(pair[1]).get(), "bulkhead exports 2", {}).ok());
+  EXPECT_TRUE(absl::IsFailedPrecondition(unpack_exports(queue).status()));
+  EXPECT_EQ(receive_descriptors(queue.get())->text, "bulkhead exports 2");
+}
+
+}  // namespace
+}  // namespace bulkhead
