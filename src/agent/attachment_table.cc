@@ -181,7 +181,7 @@ VolumeHandlers AttachmentTable::make_handlers(const std::string& volume_id,
     loop_.post([this, volume_id, export_id, config] {
       Entry* entry = find_entry(volume_id, export_id);
       if (entry == nullptr) return;
-      *entry->attachment.mutable_config() = config;
+      store_config(entry->attachment, config);
       save_later(volume_id);
     });
   };

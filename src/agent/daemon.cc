@@ -96,10 +96,12 @@ Status run_agent(const std::filesystem::path& config_path) {
   BULKHEAD_RETURN_IF_ERROR(restore_exports(table, attachments, inherited_descriptors));
   table.register_metrics(daemon->get_metrics());
   BULKHEAD_ASSIGN_OR_RETURN(
-      server, HttpServer::listen(daemon->get_loop(),
-                                 {.address = make_unix_address(socket_directory / "control.sock"),
-                                  .make_error_response = make_control_error},
-                                 make_control_handler(table, {daemon->get_name(), agent_id})));
+      server, HttpServer::listen(
+                  daemon->get_loop(),
+                  {.address = make_unix_address(socket_directory / "control.sock"),
+                   .max_body_size = 4 * kMiB,  // An attachment with kMaxSegmentCount segments.
+                   .make_error_response = make_control_error},
+                  make_control_handler(table, {daemon->get_name(), agent_id})));
   spdlog::info("listening on {} with {} attachments", server->get_address(), table.list().size());
   daemon->run();
   return stop_or_pass_on_exports(table);

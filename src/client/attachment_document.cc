@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "protocol/segment_layout.h"
 
 namespace bulkhead {
 namespace {
@@ -30,6 +31,14 @@ std::string_view find_invalid_field(const pb::AttachmentDocument& document) {
       config.size_bytes() % kBlockSize != 0) {
     return "config.size_bytes";
   }
+  if (config.has_layout() && !is_valid_layout(config.layout())) return "config.layout";
+  for (const pb::VolumeConfig& segment : document.segments()) {
+    if (!config.has_layout() || get_owner_id(segment) != config.volume_id() ||
+        segment.layout().segment_size_bytes() != config.layout().segment_size_bytes() ||
+        segment.primary().address().empty() || segment.mirror().address().empty()) {
+      return "segments";
+    }
+  }
   if (config.primary().address().empty()) return "config.primary.address";
   if (config.mirror().address().empty()) return "config.mirror.address";
   if (config.attachment_secret().empty()) return "config.attachment_secret";
@@ -49,11 +58,11 @@ Result<pb::AttachmentDocument> parse_attachment_document(std::string_view json) 
         "the attachment is not JSON of the Attachment schema; pass the API's attach reply "
         "unchanged");
   }
-  if (document.format_version() > kFormatVersion) {
+  if (document.format_version() > kSegmentedAttachmentVersion) {
     return make_error(StatusCode::kInvalidArgument,
                       "the attachment has format_version {}, but this program reads only {}; "
                       "upgrade it",
-                      document.format_version(), kFormatVersion);
+                      document.format_version(), kSegmentedAttachmentVersion);
   }
   if (const std::string_view field = find_invalid_field(document); !field.empty()) {
     return make_error(StatusCode::kInvalidArgument,
@@ -65,7 +74,8 @@ Result<pb::AttachmentDocument> parse_attachment_document(std::string_view json) 
 }
 
 std::string format_attachment_document(pb::AttachmentDocument document) {
-  document.set_format_version(kFormatVersion);
+  document.set_format_version(document.config().has_layout() ? kSegmentedAttachmentVersion
+                                                             : kFormatVersion);
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
   std::string json;
@@ -75,10 +85,28 @@ std::string format_attachment_document(pb::AttachmentDocument document) {
   return json;
 }
 
+void store_config(pb::AttachmentDocument& document, const pb::VolumeConfig& config) {
+  pb::VolumeConfig& volume = *document.mutable_config();
+  if (!config.has_layout()) {
+    volume = config;
+    return;
+  }
+  auto& segments = *document.mutable_segments();
+  const auto known = std::ranges::find(segments, config.volume_id(), &pb::VolumeConfig::volume_id);
+  (known != segments.end() ? *known : *segments.Add()) = config;
+  const std::uint64_t volume_id = volume.volume_id();
+  const std::uint64_t size_bytes = std::max(get_volume_size(volume), get_volume_size(config));
+  if (config.change_count() > volume.change_count()) volume = config;
+  volume.set_volume_id(volume_id);
+  volume.set_size_bytes(size_bytes);
+  volume.mutable_layout()->set_volume_size_bytes(size_bytes);
+}
+
 VolumeAttachment to_volume_attachment(const pb::AttachmentDocument& document) {
   return {.zone = document.zone(),
           .controllers = {document.controllers().begin(), document.controllers().end()},
-          .config = document.config()};
+          .config = document.config(),
+          .segments = {document.segments().begin(), document.segments().end()}};
 }
 
 }  // namespace bulkhead

@@ -13,6 +13,9 @@ Result<pb::AttachmentDocument> parse_attachment_document(std::string_view json);
 // The result holds the attachment secret.
 std::string format_attachment_document(pb::AttachmentDocument document);
 
+// Keeps a config from VolumeHandlers::on_config_changed.
+void store_config(pb::AttachmentDocument& document, const pb::VolumeConfig& config);
+
 VolumeAttachment to_volume_attachment(const pb::AttachmentDocument& document);
 
 }  // namespace bulkhead

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "client/client_context.h"
+#include "client/request_completion.h"
+#include "client/segmented_volume.h"
 #include "client/volume_session.h"
 
 namespace bulkhead {
@@ -47,33 +50,17 @@ BlockStatus clip_block_status(const pb::IoReply& reply, ByteRange requested, Byt
   return status;
 }
 
-// Completes a request when all its pieces have, with the first error.
-class PieceJoiner {
- public:
-  explicit PieceJoiner(AttachedVolume::WriteCallback on_done) : on_done_(std::move(on_done)) {}
-
-  void add_piece() { ++pending_count_; }
-  void complete_piece(const Status& status) {
-    status_.Update(status);
-    if (--pending_count_ == 0) on_done_(status_);
-  }
-
- private:
-  AttachedVolume::WriteCallback on_done_;
-  std::size_t pending_count_ = 0;
-  Status status_;
-};
-
 // Turns byte ranges into the operations of an IoQueue.
 class SplittingVolume final : public ResumableVolume {
  public:
-  SplittingVolume(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers)
-      : session_(context, std::move(attachment), std::move(handlers)),
-        deferral_timer_(context.runtime) {}
+  SplittingVolume(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers,
+                  SegmentGroup* group = nullptr)
+      : session_(context, std::move(attachment), std::move(handlers), group),
+        deferred_(context.runtime) {}
 
   void read(ByteRange range, ReadCallback on_done) override {
     if (Status status = check_range(range); !status.ok() || range.length == 0) {
-      return defer(status.ok() ? Result<Buffer>(Buffer()) : status, std::move(on_done));
+      return deferred_.add(status.ok() ? Result<Buffer>(Buffer()) : status, std::move(on_done));
     }
     const ByteRange aligned = expand_to_blocks(range);
     if (aligned.length > kMaxIoSize) {
@@ -114,7 +101,7 @@ class SplittingVolume final : public ResumableVolume {
     const Status status = range.length == 0
                               ? absl::OutOfRangeError("the block status range is empty")
                               : check_range(range);
-    if (!status.ok()) return defer(Result<BlockStatus>(status), std::move(on_done));
+    if (!status.ok()) return deferred_.add(Result<BlockStatus>(status), std::move(on_done));
     ByteRange aligned = expand_to_blocks(range);
     aligned.length = std::min(aligned.length, kMaxMetadataRangeLength);
     session_.get_queue().push_block_status(
@@ -131,17 +118,18 @@ class SplittingVolume final : public ResumableVolume {
       session_.report_settled(std::move(on_settled));
     };
     IoQueue& queue = session_.get_queue();
-    queue.has_write() ? queue.push_barrier(std::move(report)) : defer(std::move(report));
+    queue.has_write() ? queue.push_barrier(std::move(report)) : deferred_.add(std::move(report));
   }
 
   void suspend(absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override {
-    defer([this, on_saved = std::move(on_saved)]() mutable { on_saved(session_.suspend()); });
+    deferred_.add(
+        [this, on_saved = std::move(on_saved)]() mutable { on_saved(session_.suspend()); });
   }
 
   void resume(const pb::SavedVolume& saved) override { session_.resume(saved); }
 
   void wait_for_writes(ByteRange range, WriteCallback on_done) override {
-    if (!overlaps_pending_write(range)) return defer(Status(), std::move(on_done));
+    if (!overlaps_pending_write(range)) return deferred_.add(Status(), std::move(on_done));
     const auto joiner = std::make_shared<PieceJoiner>(std::move(on_done));
     session_.get_queue().add_write_completions(expand_to_blocks(range), [&] {
       joiner->add_piece();
@@ -159,17 +147,14 @@ class SplittingVolume final : public ResumableVolume {
 
  private:
   [[nodiscard]] Status check_range(ByteRange range) const {
-    if (range.offset <= get_size() && range.length <= get_size() - range.offset) return {};
-    return make_error(StatusCode::kOutOfRange,
-                      "offset {} with length {} ends past the volume's size of {} bytes",
-                      range.offset, range.length, get_size());
+    return check_request_range(range, get_size());
   }
 
   template <typename PushPiece>
   void push_pieces(ByteRange range, std::uint64_t max_piece_length, WriteCallback on_done,
                    const PushPiece& push_piece) {
     if (Status status = check_range(range); !status.ok() || range.length == 0) {
-      return defer(std::move(status), std::move(on_done));
+      return deferred_.add(std::move(status), std::move(on_done));
     }
     if (get_first_piece(range, max_piece_length) == range) {
       push_piece(range, [on_done = std::move(on_done)](const Status& status, const pb::IoReply&,
@@ -210,24 +195,8 @@ class SplittingVolume final : public ResumableVolume {
     }
   }
 
-  // Completes a request that needs no server, from the event loop.
-  template <typename Value, typename Function>
-  void defer(Value result, Function on_done) {
-    defer([result = std::move(result), on_done = std::move(on_done)]() mutable {
-      on_done(std::move(result));
-    });
-  }
-
-  void defer(Callback callback) {
-    deferred_.push_back(std::move(callback));
-    deferral_timer_.start(Duration::zero(), [this] {
-      for (Callback& deferred : std::exchange(deferred_, {})) deferred();
-    });
-  }
-
   VolumeSession session_;
-  std::vector<Callback> deferred_;
-  Timer deferral_timer_;
+  DeferredCompletions deferred_;
 };
 
 }  // namespace
@@ -247,9 +216,11 @@ void BlockClient::add_controllers(const std::string& zone,
 StallSummary BlockClient::summarize_stalls() const {
   const Time now = context_->runtime.get_time();
   StallSummary summary;
+  std::set<std::pair<std::string_view, VolumeId>> stalled_volumes;
   for (const auto& [key, session] : context_->sessions) {
     if (const std::optional<Time> stalled_at = session->get_stall_start()) {
-      ++summary.volume_count;
+      summary.volume_count +=
+          stalled_volumes.emplace(key.first, session->get_volume_id()).second ? 1 : 0;
       summary.longest_stall = std::max(summary.longest_stall, now - *stalled_at);
     }
   }
@@ -258,7 +229,15 @@ StallSummary BlockClient::summarize_stalls() const {
 
 std::unique_ptr<ResumableVolume> BlockClient::open_volume(VolumeAttachment attachment,
                                                           VolumeHandlers handlers) {
-  return std::make_unique<SplittingVolume>(*context_, std::move(attachment), std::move(handlers));
+  if (!attachment.config.has_layout()) {
+    return std::make_unique<SplittingVolume>(*context_, std::move(attachment), std::move(handlers));
+  }
+  return std::make_unique<SegmentedVolume>(
+      context_->runtime, std::move(attachment), std::move(handlers),
+      [this](VolumeAttachment segment, VolumeHandlers segment_handlers, SegmentGroup& group) {
+        return std::make_unique<SplittingVolume>(*context_, std::move(segment),
+                                                 std::move(segment_handlers), &group);
+      });
 }
 
 }  // namespace bulkhead

@@ -24,6 +24,8 @@ struct VolumeAttachment {
   std::vector<std::string> controllers;
   // Includes the attachment number and secret.
   pb::VolumeConfig config;
+  // For a volume with `config.layout`. The controller is asked for any segment that is missing.
+  std::vector<pb::VolumeConfig> segments{};
 };
 
 struct BlockStatus {
@@ -84,7 +86,8 @@ class ResumableVolume : public AttachedVolume {
 
 // Each is optional.
 struct VolumeHandlers {
-  // A later config of this attachment. A caller that stores it restarts without the controller.
+  // A later config of this attachment, or of one of its segments. A caller that keeps it with
+  // store_config() restarts without the controller.
   absl::AnyInvocable<void(const pb::VolumeConfig&)> on_config_changed;
   // The zone's controllers have new addresses. A caller should store these too.
   absl::AnyInvocable<void(const std::vector<std::string>&)> on_controllers_changed;

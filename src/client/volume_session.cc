@@ -26,10 +26,11 @@ constexpr std::size_t kMaxControllerCount = 8;
 }  // namespace
 
 VolumeSession::VolumeSession(ClientContext& context, VolumeAttachment attachment,
-                             VolumeHandlers handlers)
+                             VolumeHandlers handlers, SegmentGroup* group)
     : context_(context),
       attachment_(std::move(attachment)),
       handlers_(std::move(handlers)),
+      group_(group),
       writer_id_(context.runtime.get_random() | 1),
       progress_timer_(context.runtime),
       takeover_timer_(context.runtime),
@@ -40,7 +41,9 @@ VolumeSession::VolumeSession(ClientContext& context, VolumeAttachment attachment
         absl::PermissionDeniedError("the volume was opened again in the same client"));
   }
   context_.sessions.emplace(key, this);
-  prefetch_mirror_address();
+  // Now, so that the segment's first request does not depend on the controller.
+  attachment_.config.has_primary() ? prefetch_mirror_address() : locate_members();
+  if (group_ != nullptr) group_->add_session(*this);
 }
 
 VolumeSession::~VolumeSession() {
@@ -54,6 +57,7 @@ void VolumeSession::advance() {
     if (!end_timer_.is_pending()) end_timer_.start(Duration::zero(), [this] { report_end(); });
     return;
   }
+  if (!attachment_.config.has_primary()) return locate_members();
   advance_primary();
   report_request_count(queue_.get_in_flight_count());
   advance_mirror();
@@ -95,6 +99,7 @@ void VolumeSession::add_controllers(std::vector<std::string> addresses) {
   known = std::move(addresses);
   query_.reset();
   locate_count_ = last_locate_interval_ = 0;
+  if (end_status_.ok() && !attachment_.config.has_primary()) locate_members();
   if (handlers_.on_controllers_changed) handlers_.on_controllers_changed(known);
 }
 
@@ -143,7 +148,13 @@ void VolumeSession::advance_primary() {
   if (primary_ == nullptr) primary_ = create_route(attachment_.config.primary());
   primary_->set_waiting(true);
   if (primary_->get_state() == State::kOpen) {
-    while (auto request = queue_.start_next(context_.last_request_id + 1)) {
+    while (group_ == nullptr || group_->admit_request(*this)) {
+      auto request = queue_.start_next(context_.last_request_id + 1);
+      if (!request) break;
+      if (group_ != nullptr) {
+        const bool is_read = request->kind == pb::IoRequest::READ;
+        group_->charge_request(is_read ? request->range.length : request->payload.size());
+      }
       primary_->send_io(++context_.last_request_id, *std::move(request));
     }
   } else if (is_primary_refusing_) {
@@ -245,6 +256,18 @@ void VolumeSession::locate_if_due() {
   query_->on_done = [this](const Result<pb::VolumeConfig>& config) { handle_located(config); };
   is_query_urgent_ = is_urgent;
   context_.get_locator(attachment_.zone, attachment_.controllers).locate(query_, is_urgent);
+}
+
+void VolumeSession::locate_members() {
+  if (query_ != nullptr || progress_timer_.is_pending()) return;
+  const std::uint64_t interval_count = std::min(locate_count_, kBackgroundLocateIntervals);
+  progress_timer_.start(draw_jitter(context_.runtime, kProgressInterval) * interval_count, [this] {
+    if (attachment_.controllers.empty()) return;
+    query_ = make_query();
+    query_->on_done = [this](const Result<pb::VolumeConfig>& config) { handle_located(config); };
+    context_.get_locator(attachment_.zone, attachment_.controllers)
+        .locate(query_, /*is_urgent=*/!queue_.is_empty());
+  });
 }
 
 std::shared_ptr<VolumeLocator::Query> VolumeSession::make_query() const {
@@ -381,6 +404,9 @@ void VolumeSession::handle_refusal(MemberRoute& route) {
 void VolumeSession::apply_config(const pb::VolumeConfig& config, bool is_from_controller) {
   pb::VolumeConfig& current = attachment_.config;
   if (config.volume_id() != current.volume_id() || config.version() < current.version()) return;
+  if (group_ != nullptr &&
+      (!is_valid_layout(config.layout()) || config.layout().segment_size_bytes() != get_size()))
+    return;
   // A member's address changes without a new version, and a node may still have the old one.
   const bool has_new_address = config.primary().address() != current.primary().address() ||
                                config.mirror().address() != current.mirror().address();
@@ -419,6 +445,7 @@ void VolumeSession::apply_config(const pb::VolumeConfig& config, bool is_from_co
 }
 
 void VolumeSession::end_attachment(Status status) {
+  if (!end_status_.ok()) return;
   end_status_ = std::move(status);
   context_.sessions.erase({attachment_.zone, VolumeId(attachment_.config.volume_id())});
   primary_.reset();

@@ -8,7 +8,9 @@
 #include "client/member_route.h"
 #include "client/progress_tracker.h"
 #include "client/relay_forwarder.h"
+#include "client/segment_group.h"
 #include "client/takeover_schedule.h"
+#include "protocol/segment_layout.h"
 
 namespace bulkhead {
 
@@ -17,7 +19,9 @@ namespace bulkhead {
 // controller. See docs/client-library.md.
 class VolumeSession final : private NodeLink::Subscriber {
  public:
-  VolumeSession(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers);
+  // `group` is null unless the pair is a segment, whose config may lack its members.
+  VolumeSession(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers,
+                SegmentGroup* group);
   VolumeSession(const VolumeSession&) = delete;
   VolumeSession& operator=(const VolumeSession&) = delete;
   ~VolumeSession();
@@ -29,11 +33,18 @@ class VolumeSession final : private NodeLink::Subscriber {
   // Tells the primary that no write is outstanding, unless one is or the primary knows.
   void report_settled(Callback on_done);
   void add_controllers(std::vector<std::string> addresses);
+  // Fails the pending and all later requests. Only the first call has an effect.
+  void end_attachment(Status status);
   // See ResumableVolume. suspend() runs completions, so call it from the event loop.
   pb::SavedVolume suspend();
   void resume(const pb::SavedVolume& saved);
 
-  [[nodiscard]] std::uint64_t get_size() const { return attachment_.config.size_bytes(); }
+  // An idle segment may not have heard that it has grown, so its volume checks the range.
+  [[nodiscard]] std::uint64_t get_size() const {
+    const pb::VolumeConfig& config = attachment_.config;
+    return group_ != nullptr ? config.layout().segment_size_bytes() : config.size_bytes();
+  }
+  [[nodiscard]] VolumeId get_volume_id() const { return get_owner_id(attachment_.config); }
   [[nodiscard]] std::optional<Time> get_stall_start() const {
     return progress_.get_stalled_since();
   }
@@ -47,7 +58,6 @@ class VolumeSession final : private NodeLink::Subscriber {
   void handle_relay_request();
   void handle_refusal(MemberRoute& route);
   void apply_config(const pb::VolumeConfig& config, bool is_from_controller = false);
-  void end_attachment(Status status);
   void report_end();
 
   void prefetch_mirror_address();
@@ -59,6 +69,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   void check_progress();
   void log_stall() const;
   void locate_if_due();
+  void locate_members();
   [[nodiscard]] std::shared_ptr<VolumeLocator::Query> make_query() const;
   void report_end_of_stall();
   void handle_located(const Result<pb::VolumeConfig>& config);
@@ -73,6 +84,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   ClientContext& context_;
   VolumeAttachment attachment_;
   VolumeHandlers handlers_;
+  SegmentGroup* group_;
   IoQueue queue_;
   std::uint64_t writer_id_;
   std::uint64_t writer_number_ = 0;

@@ -32,7 +32,7 @@ TEST(AttachmentDocumentTest, NamesTheInvalidField) {
   EXPECT_THAT(get_error("vol-a-0-1", "../escape"), HasSubstr("field id"));
   EXPECT_THAT(get_error("8192", "8193"), HasSubstr("config.size_bytes"));
   EXPECT_THAT(get_error("c2VjcmV0", ""), HasSubstr("config.attachment_secret"));
-  EXPECT_THAT(get_error(R"("host": "h")", R"("format_version": 3)"), HasSubstr("format_version 3"));
+  EXPECT_THAT(get_error(R"("host": "h")", R"("format_version": 9)"), HasSubstr("format_version 9"));
   EXPECT_THAT(get_error(R"("host": "h")", R"("socket_name": "../x")"), HasSubstr("socket_name"));
 }
 
