@@ -19,6 +19,8 @@ using NodeId = StrongInteger<struct NodeIdTag>;
 using Epoch = StrongInteger<struct EpochTag>;
 // The position of a write in its volume's history. The first is 1.
 using Sequence = StrongInteger<struct SequenceTag>;
+// Unique among the snapshots of a pair. 0 means the pair's current content, its head.
+using SnapshotId = StrongInteger<struct SnapshotIdTag>;
 
 // A volume of the default layout has one pair, with the volume's id.
 constexpr PairId get_pair_id(VolumeId volume_id) { return PairId(std::uint64_t{volume_id}); }

@@ -42,6 +42,37 @@ constexpr std::size_t get_replica_metadata_limit(std::uint64_t replica_size) {
   return replica_size <= kChunkSize ? 5200 : 7000;
 }
 
+// The most that a client trims in one request, because the work of one turn grows with it.
+inline constexpr std::uint64_t kMaxTrimSize = 512 * kMiB;
+// For each replica. A deleted snapshot counts while it has clones.
+inline constexpr std::size_t kMaxSnapshotCount = 255;
+inline constexpr std::size_t kMaxSnapshotMetadataSize = 256;
+// The longest chain of clones of clones.
+inline constexpr std::size_t kMaxCloneDepth = 16;
+// Names the snapshot of which a replica is a clone, also after that snapshot's deletion.
+inline constexpr SnapshotId kOriginSnapshotId(~std::uint64_t{0});
+
+// The head of a replica, one of its snapshots, or its origin.
+struct ImageId {
+  // NOLINTNEXTLINE(google-explicit-constructor): a pair stands for its head.
+  ImageId(PairId pair, SnapshotId snapshot = SnapshotId()) : pair_id(pair), snapshot_id(snapshot) {}
+
+  PairId pair_id;
+  SnapshotId snapshot_id;
+
+  auto operator<=>(const ImageId&) const = default;
+};
+
+struct StoredSnapshot {
+  SnapshotId id;
+  Sequence sequence;  // It holds the writes up to this one.
+  Sequence oldest_listable_sequence;
+  std::uint64_t size = 0;  // Of the replica then. Later blocks read as zeros.
+  std::string metadata;    // Opaque to the store.
+
+  bool operator==(const StoredSnapshot&) const = default;
+};
+
 struct UncommittedWrite {
   Sequence sequence;
   ByteRange range;
@@ -57,6 +88,9 @@ struct StoredReplica {
   std::deque<UncommittedWrite> uncommitted_writes;
   // The lowest `base`, besides 0, that list_changes() accepts. Earlier trims are forgotten.
   Sequence oldest_listable_sequence;
+  // The last revert_replica(), until the sequence is reset to below it. 0 if there is none.
+  Sequence revert_sequence;
+  SnapshotId revert_snapshot_id;
   // The number of marked bad blocks, for each BlockOrigin::cutover_epoch that has any.
   std::map<Epoch, std::uint64_t> bad_block_counts;
 };
@@ -143,7 +177,8 @@ struct StoreOptions {
 // A mutation takes effect at once for all getters and later reads, and becomes durable in the
 // background. A crash keeps a prefix of the mutations, in call order across all replicas, that
 // includes everything before the last completed flush(). A single mutation is atomic.
-// Ranges are multiples of kBlockSize inside an existing replica; callers validate them.
+// Ranges are multiples of kBlockSize inside an existing replica, and images exist; callers validate
+// them.
 // Completions run from the event loop, never inside the call, and not after destruction.
 class Store {
  public:
@@ -160,6 +195,12 @@ class Store {
   [[nodiscard]] virtual std::uint64_t get_capacity() const = 0;
   // The sum of the replicas' sizes, as rounded for allocation.
   [[nodiscard]] virtual std::uint64_t get_provisioned_bytes() const = 0;
+  // What snapshots and the origins of clones hold besides that. The two never exceed the capacity.
+  // It falls in the background after a deletion or a revert. Constant time.
+  [[nodiscard]] virtual std::uint64_t get_pinned_bytes() const = 0;
+  [[nodiscard]] std::uint64_t get_free_bytes() const {
+    return get_capacity() - get_provisioned_bytes() - get_pinned_bytes();
+  }
   // Grows with every durable mutation and never falls, across restarts too, unless the disk was
   // rolled back.
   [[nodiscard]] virtual std::uint64_t get_durable_position() const = 0;
@@ -176,18 +217,19 @@ class Store {
   [[nodiscard]] virtual std::vector<PairId> list_replicas() const = 0;
   // Null if there is none. The pointer is valid until the replica is deleted.
   [[nodiscard]] virtual const StoredReplica* find_replica(PairId id) const = 0;
-  // Both fail with kResourceExhausted if the provisioned bytes would exceed the capacity.
+  // Both fail with kResourceExhausted if they need more than get_free_bytes().
   virtual Status create_replica(PairId id, std::uint64_t size, std::string metadata) = 0;
   virtual Status grow_replica(PairId id, std::uint64_t size) = 0;
   // Gives up the whole chunks beyond `size` that follow the last one written or trimmed.
   virtual void shrink_replica(PairId id, std::uint64_t size) = 0;
-  // The id may be created again at once. Reads and listings in flight complete with unspecified
-  // content.
+  // Deletes its snapshots too. The id may be created again at once. Reads and listings in flight
+  // of any deleted image complete with unspecified content.
   virtual void delete_replica(PairId id) = 0;
   virtual void set_replica_metadata(PairId id, std::string metadata) = 0;
 
   // Both append the write with the sequence number last_sequence + 1. `data` is at most
-  // kMaxIoSize; write_zeros takes any length and frees the chunks that it covers.
+  // kMaxIoSize; write_zeros takes any length and frees the chunks that it covers. Like the
+  // installs below, they require that compute_newly_pinned_bytes() is at most get_free_bytes().
   virtual void write(PairId id, std::uint64_t offset, Buffer data,
                      std::vector<std::uint64_t> bad_blocks) = 0;
   virtual void write_zeros(PairId id, ByteRange range) = 0;
@@ -197,8 +239,9 @@ class Store {
 
   // For copies. Replaces blocks within one chunk, or frees the whole chunk if `content.data` is
   // empty, and sets the chunk's version, which may fall. A freed chunk is listed as trimmed unless
-  // `version` is 0. Bad blocks are stored as error markers.
-  virtual void install_blocks(PairId id, std::uint64_t offset, ReadResult content,
+  // `version` is 0. Bad blocks are stored as error markers. No other image changes. A snapshot
+  // must have no clone.
+  virtual void install_blocks(ImageId id, std::uint64_t offset, ReadResult content,
                               Sequence version) = 0;
   // For copies. Writes kChunkSize bytes outside the order of mutations, so that no flush waits for
   // them. Returns false, and never completes, if they must go through install_blocks() instead.
@@ -206,16 +249,57 @@ class Store {
   [[nodiscard]] virtual bool stage_chunk(const Buffer& data,
                                          absl::AnyInvocable<void(StagedChunk)> completion) = 0;
   // Like install_blocks() with the staged data.
-  virtual void install_chunk(PairId id, std::uint64_t index, const StagedChunk& chunk,
+  virtual void install_chunk(ImageId id, std::uint64_t index, const StagedChunk& chunk,
                              Sequence version) = 0;
   virtual void discard_chunk(const StagedChunk& chunk) = 0;
   // For copies. Sets last_sequence and committed_sequence to `sequence`, and clears
   // uncommitted_writes. The chunks keep their versions.
   virtual void reset_sequence(PairId id, Sequence sequence, Sequence oldest_listable_sequence) = 0;
 
-  // Remembers that the blocks at `offsets`, which are increasing, are bad. A mark replaces an
-  // earlier one, does not affect reads, and is removed by the mutation that next changes its block.
-  // Blocks that hold no data get none.
+  // Replaces damaged blocks within one chunk, for all images that share them. It keeps versions,
+  // pins nothing and skips blocks that hold no data.
+  virtual void repair_blocks(ImageId id, std::uint64_t offset, ReadResult content) = 0;
+
+  // Snapshots and clones share blocks, and none of these calls takes time that grows with a
+  // replica's size. Each that returns an error changes nothing. kResourceExhausted means a lack of
+  // space or one of the limits above.
+  //
+  // Appends a write of no blocks with the sequence number last_sequence + 1, at which it takes a
+  // snapshot of the head. It pins nothing by itself.
+  virtual Status create_snapshot(ImageId id, std::string metadata) = 0;
+  // For copies. Adds `snapshot` with the present content of `base`, an image of the same replica,
+  // without a sequence number. The caller then installs the blocks that differ, and records in the
+  // metadata whether it has finished.
+  virtual Status add_snapshot(ImageId base, StoredSnapshot snapshot) = 0;
+  virtual void set_snapshot_metadata(ImageId id, std::string metadata) = 0;
+  // Takes no sequence number and no space. Clones keep what they need.
+  virtual void delete_snapshot(ImageId id) = 0;
+  // Appends a write of the whole replica with the sequence number last_sequence + 1, which gives
+  // the head the snapshot's content and every chunk that version. It raises
+  // oldest_listable_sequence to that number and removes the marks. All snapshots stay.
+  virtual Status revert_replica(ImageId snapshot_id) = 0;
+  // Like create_replica(), with the content of `origin`, which is no head and at most `size` long.
+  // That content counts as one committed write with the sequence number 1. The origin stays pinned,
+  // once for all its clones, until the last of them is deleted.
+  virtual Status clone_replica(ImageId origin, PairId id, std::uint64_t size,
+                               std::string metadata) = 0;
+  // By sequence number, without the origin.
+  [[nodiscard]] virtual std::vector<StoredSnapshot> list_snapshots(PairId id) const = 0;
+  // Null if there is no such replica or snapshot. The pointer is valid until the next mutation.
+  [[nodiscard]] virtual const StoredSnapshot* find_snapshot(ImageId id) const = 0;
+  // The replica's part of get_pinned_bytes(), without its origin.
+  [[nodiscard]] virtual std::uint64_t get_pinned_bytes(PairId id) const = 0;
+  // An upper bound on what a write, trim or install of `range` would add to get_pinned_bytes() now:
+  // kChunkSize for each chunk that the head shares with a snapshot, or of which a snapshot has no
+  // part of its own. 0, in constant time, for a head without snapshots.
+  [[nodiscard]] virtual std::uint64_t compute_newly_pinned_bytes(ImageId id,
+                                                                 ByteRange range) const = 0;
+  // The same for revert_replica().
+  [[nodiscard]] virtual std::uint64_t compute_revert_pinned_bytes(ImageId snapshot_id) const = 0;
+
+  // Remembers that the head's blocks at `offsets`, which are increasing, are bad. A mark replaces
+  // an earlier one, does not affect reads, and is removed by the mutation that next changes its
+  // block. Blocks that hold no data get none.
   virtual void mark_bad_blocks(PairId id, std::span<const std::uint64_t> offsets,
                                const BlockOrigin& origin) = 0;
   // The first `limit` marked blocks in `range`.
@@ -229,21 +313,27 @@ class Store {
 
   // Returns, for each block, content that it had at some moment between call and completion.
   // `range` is at most kMaxIoSize long.
-  virtual void read(PairId id, ByteRange range,
+  virtual void read(ImageId id, ByteRange range,
                     absl::AnyInvocable<void(ReadResult)> completion) = 0;
   // Lists a superset of what the writes and trims after `base` have changed in a nonempty prefix of
   // `range`, at some moment between call and completion. The work of a call is bounded. With a
   // `base` of 0, whatever is not listed reads as zeros. The replica's sequence must not be reset
-  // meanwhile.
-  virtual void list_changes(PairId id, Sequence base, ByteRange range,
+  // meanwhile. It lists single blocks, except with a `base` of 0, for zeros, and for changes from
+  // before the last restart: those are whole chunks.
+  virtual void list_changes(ImageId id, Sequence base, ByteRange range,
                             absl::AnyInvocable<void(ChangePage)> completion) = 0;
+  // Like list_changes(), but lists the blocks that `id` does not share with `other_id`, which may
+  // be older, newer or of another replica. It needs no versions, so a restart or a revert does not
+  // make it less exact. The changes describe `id`.
+  virtual void list_differences(ImageId id, ImageId other_id, ByteRange range,
+                                absl::AnyInvocable<void(ChangePage)> completion) = 0;
 
   // The sequence number of the last write that touched the chunk, or 0 if it holds no data.
-  [[nodiscard]] virtual Sequence get_chunk_version(PairId id, std::uint64_t index) const = 0;
+  [[nodiscard]] virtual Sequence get_chunk_version(ImageId id, std::uint64_t index) const = 0;
   // One bit for each block of the chunk. A block whose bit is clear reads as zeros.
-  [[nodiscard]] virtual std::uint64_t get_written_blocks(PairId id, std::uint64_t index) const = 0;
+  [[nodiscard]] virtual std::uint64_t get_written_blocks(ImageId id, std::uint64_t index) const = 0;
   // kChunkSize times the number of chunks that hold data. Constant time.
-  [[nodiscard]] virtual std::uint64_t get_stored_bytes(PairId id) const = 0;
+  [[nodiscard]] virtual std::uint64_t get_stored_bytes(ImageId id) const = 0;
 };
 
 }  // namespace bulkhead

@@ -27,7 +27,7 @@ bool replay_batch(StoreState& state, std::string_view records, std::size_t block
 // Builds records from small values, which are often valid and sometimes just out of range.
 std::optional<Record> make_plausible_record(Decoder& decoder) {
   struct {
-    std::uint8_t type, pair_id, offset, length, sequence, checksum, extent;
+    std::uint8_t type, pair_id, offset, length, sequence, checksum, extent, snapshot_id;
   } fields{};
   if (!decoder.read_value(fields)) return std::nullopt;
   static const Checksum kBlockChecksum = compute_checksum(std::string(kBlockSize, 'x'));
@@ -35,7 +35,8 @@ std::optional<Record> make_plausible_record(Decoder& decoder) {
       .type = static_cast<RecordType>(fields.type % static_cast<int>(RecordType::kLast) + 1),
       .pair_id = PairId(fields.pair_id % 2U),
       .range = {fields.offset * 16 * kBlockSize, fields.length * kBlockSize},
-      .sequence = Sequence(fields.sequence)};
+      .sequence = Sequence(fields.sequence),
+      .snapshot_id = SnapshotId(fields.snapshot_id % 3U)};
   record.checksums.resize(fields.length, fields.checksum < 2 ? fields.checksum : kBlockChecksum);
   record.extents.resize(split_into_chunks(record.range).size(), ExtentIndex{fields.extent} - 1);
   return record;
@@ -59,10 +60,10 @@ void replay_plausible_records(std::string_view input) {
   StoreState restored(kSuperblock);
   Decoder head_decoder(manifest.head);
   Decoder tail_decoder(manifest.tail);
-  Decoder unlinked_decoder(manifest.unlinked_ids);
+  Decoder lineage_decoder(manifest.lineages);
   BULKHEAD_CHECK(restored.catalog.decode_head(head_decoder) &&
                  restored.catalog.decode_tail(tail_decoder) &&
-                 restored.catalog.decode_unlinked_ids(unlinked_decoder));
+                 restored.catalog.decode_lineages(lineage_decoder));
   BULKHEAD_CHECK(restored.catalog.encode() == manifest);
 }
 

@@ -17,7 +17,29 @@ BlockReader::BlockReader(Runtime& runtime, FailStopDisk& disk, StoreState& state
       on_drained_(std::move(on_drained)),
       ready_timer_(runtime) {}
 
-void BlockReader::read(const CatalogEntry& replica, ByteRange range, Completion completion) {
+void BlockReader::read(ImageView image, ByteRange range, Completion completion) {
+  OperationPointer operation = create_operation(range, std::move(completion));
+  for (const ChunkSpan& span : split_into_chunks(range)) {
+    std::uint64_t rest = compute_block_mask(span.chunk_index, range);
+    image.lineage->visit_rows(image.slot, span.chunk_index, [&](const Lineage&, RowIndex row) {
+      const std::uint64_t mask = rest & state_.table.get_row(row).written_mask;
+      if (mask != 0) resolve_span(operation, row, span, mask);
+      rest &= ~mask;
+      return rest != 0;
+    });
+  }
+  start_operation(std::move(operation));
+}
+
+void BlockReader::read_row(RowIndex row, std::uint64_t mask, ByteRange range,
+                           Completion completion) {
+  OperationPointer operation = create_operation(range, std::move(completion));
+  resolve_span(operation, row, split_into_chunks(range).front(), mask);
+  start_operation(std::move(operation));
+}
+
+BlockReader::OperationPointer BlockReader::create_operation(ByteRange range,
+                                                            Completion completion) {
   auto operation = std::make_shared<Operation>();
   operation->offset = range.offset;
   operation->data = Buffer::allocate(range.length);
@@ -26,11 +48,10 @@ void BlockReader::read(const CatalogEntry& replica, ByteRange range, Completion 
   operation->generation = &state_.table.get_open_generation();
   ++operation->generation->active_read_count;
   operation->overlay_epoch = state_.overlay.begin_read();
+  return operation;
+}
 
-  for (const ChunkSpan& span : split_into_chunks(range)) {
-    const auto entry = replica.rows.find(span.chunk_index);
-    if (entry != replica.rows.end()) resolve_span(operation, entry->second, span);
-  }
+void BlockReader::start_operation(OperationPointer operation) {
   const auto& blocks = operation->blocks;
   for (std::size_t first = 0, count = 1; first < blocks.size(); first += count) {
     count = 1;
@@ -48,13 +69,12 @@ void BlockReader::read(const CatalogEntry& replica, ByteRange range, Completion 
 }
 
 void BlockReader::resolve_span(const OperationPointer& operation, RowIndex row,
-                               const ChunkSpan& span) {
-  const std::uint64_t written_mask = state_.table.get_row(row).written_mask;
+                               const ChunkSpan& span, std::uint64_t mask) {
   const RowEntries* entries = state_.overlay.find_row(row);
   std::uint64_t checkpointed_mask = 0;
   for (std::uint32_t i = 0; i < span.block_count; ++i) {
     const std::uint32_t index = span.first_block + i;
-    if ((written_mask >> index & 1U) == 0) continue;
+    if ((mask >> index & 1U) == 0) continue;
     Block& block = operation->blocks[span.range_block + i];
     const auto [dirty_block, extent] = state_.table.locate_block(row, index);
     const std::uint8_t* content = nullptr;
@@ -71,7 +91,7 @@ void BlockReader::resolve_span(const OperationPointer& operation, RowIndex row,
       }
     } else {
       block.checksum = dirty_block->checksum;
-      if (block.checksum == kErrorMarker) continue;
+      if (!has_data(block.checksum)) continue;
       if (!dirty_block->data.empty()) {
         content = dirty_block->data.data();
       } else if (const auto write = direct_writes_.find(extent); write != direct_writes_.end()) {
@@ -132,9 +152,10 @@ void BlockReader::complete_operation(Operation& operation) {
     const Block& block = operation.blocks[i];
     const std::string_view content =
         result.data.as_string_view().substr(i * kBlockSize, kBlockSize);
-    const bool is_bad = block.checksum == kErrorMarker || block.is_unreadable ||
-                        (block.disk_offset != 0 && compute_checksum(content) != block.checksum &&
-                         !is_bug_injected("ignore_checksum"));
+    const bool is_bad = block.checksum == kErrorMarker ||
+                        (has_data(block.checksum) && block.disk_offset != 0 &&
+                         (block.is_unreadable || (compute_checksum(content) != block.checksum &&
+                                                  !is_bug_injected("ignore_checksum"))));
     if (is_bad) result.bad_blocks.push_back(operation.offset + i * kBlockSize);
     if (is_bad || block.checksum == kZeroBlock) {
       std::memset(result.data.data() + i * kBlockSize, 0, kBlockSize);

@@ -26,7 +26,9 @@ class BlockReader {
   BlockReader(Runtime& runtime, FailStopDisk& disk, StoreState& state, ChecksumCache& checksums,
               const DirectWrites& direct_writes, Callback on_drained);
 
-  void read(const CatalogEntry& replica, ByteRange range, Completion completion);
+  void read(ImageView image, ByteRange range, Completion completion);
+  // Reads the written blocks of `mask` from one row. The others of `range` are zeros.
+  void read_row(RowIndex row, std::uint64_t mask, ByteRange range, Completion completion);
 
  private:
   struct Block {
@@ -45,7 +47,10 @@ class BlockReader {
   };
   using OperationPointer = std::shared_ptr<Operation>;
 
-  void resolve_span(const OperationPointer& operation, RowIndex row, const ChunkSpan& span);
+  OperationPointer create_operation(ByteRange range, Completion completion);
+  void resolve_span(const OperationPointer& operation, RowIndex row, const ChunkSpan& span,
+                    std::uint64_t mask);
+  void start_operation(OperationPointer operation);
   void read_run(const OperationPointer& operation, std::size_t first, std::size_t count);
   void finish_step(Operation& operation);
   void complete_operation(Operation& operation);

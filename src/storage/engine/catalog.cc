@@ -12,8 +12,6 @@ namespace bulkhead::storage {
 namespace {
 
 constexpr std::size_t kMaxScrubStateSize = 256;
-// The rows that one call of list_changes() visits.
-constexpr std::size_t kMaxListedRowCount = 16384;
 
 void append_write(StoredReplica& replica, ByteRange range) {
   replica.uncommitted_writes.push_back({++replica.last_sequence, range});
@@ -46,6 +44,59 @@ Status validate_sequence(const StoredReplica& replica, Sequence sequence, bool i
                     sequence, replica.last_sequence);
 }
 
+Status validate_next_sequence(const StoredReplica& replica, Sequence sequence) {
+  return validate_sequence(
+      replica, sequence, sequence > replica.last_sequence && sequence - 1 == replica.last_sequence);
+}
+
+Status make_image_error(ImageId id) {
+  return make_error(StatusCode::kNotFound, "volume {} has no replica with snapshot {}",
+                    format_volume_id(id.pair_id), id.snapshot_id);
+}
+
+ChunkRange find_chunks(ByteRange range) {
+  if (range.length == 0) return {};
+  return {static_cast<std::uint32_t>(range.offset / kChunkSize),
+          static_cast<std::uint32_t>(round_up(range.get_end(), kChunkSize) / kChunkSize)};
+}
+
+// The bytes that the record changes in its image.
+ByteRange get_changed_range(const Record& record) {
+  if (record.type != RecordType::kFreeChunk) return record.range;
+  return {round_down(record.range.offset, kChunkSize), kChunkSize};
+}
+
+// Calls `function(update)` for each chunk of a record with blocks.
+template <typename Function>
+void visit_updates(Record& record, const Function& function) {
+  const auto* extent = record.extents.begin();
+  std::span<Buffer> blocks = record.logged_blocks;
+  for (const ChunkSpan& span : split_into_chunks(record.range)) {
+    const auto checksums = std::span(record.checksums).subspan(span.range_block, span.block_count);
+    const std::size_t count = *extent == kNoExtent ? std::ranges::count_if(checksums, has_data) : 0;
+    function(BlockUpdate{span.chunk_index, span.first_block, checksums, blocks.first(count),
+                         *extent++, record.batch_number});
+    blocks = blocks.subspan(count);
+  }
+}
+
+StoredSnapshot make_snapshot(const StoredReplica& replica, const Record& record) {
+  if (record.type == RecordType::kCreateSnapshot) {
+    return {record.snapshot_id, record.sequence, replica.oldest_listable_sequence, replica.size,
+            record.metadata};
+  }
+  Decoder decoder(record.metadata);
+  StoredSnapshot snapshot;
+  return decode_snapshot(decoder, snapshot) ? snapshot : StoredSnapshot();
+}
+
+void mark_bad_blocks(CatalogEntry& replica, const Record& record) {
+  MarkGroup group;
+  if (!Decoder(record.metadata).read_value(group)) return;
+  group.block_mask &= replica.lineage->find_written_blocks(kHeadSlot, group.chunk_index);
+  replica.bad_blocks.add_group(group);
+}
+
 }  // namespace
 
 const CatalogEntry* Catalog::find_replica(PairId id) const {
@@ -59,11 +110,35 @@ const CatalogEntry& Catalog::get_replica(PairId id) const {
   return *replica;
 }
 
+ImageView Catalog::find_image(ImageId id) const {
+  const CatalogEntry* replica = find_replica(id.pair_id);
+  return replica == nullptr ? ImageView() : replica->lineage->find_image(id.snapshot_id);
+}
+
+ImageView Catalog::get_image(ImageId id) const {
+  const ImageView image = find_image(id);
+  BULKHEAD_CHECK(image.lineage != nullptr, "{}", get_message(make_image_error(id)));
+  return image;
+}
+
+std::uint64_t Catalog::compute_newly_pinned_bytes(ImageId id, ByteRange range) const {
+  const ImageView image = get_image(id);
+  return image.lineage->count_newly_pinned_rows(image.slot, find_chunks(range)) * kChunkSize;
+}
+
+std::uint64_t Catalog::compute_revert_pinned_bytes(ImageId id) const {
+  const std::uint32_t count = get_image(id.pair_id).get_image().counts.row_chunk_count;
+  return (count - std::min(count, get_image(id).get_image().counts.row_chunk_count)) * kChunkSize;
+}
+
 std::uint64_t CatalogEntry::get_used_size() const {
-  std::uint64_t size = 0;
-  for (const Rows* map : {&rows, &trimmed_rows}) {
-    if (!map->empty())
-      size = std::max(size, (map->rbegin()->first + std::uint64_t{1}) * kChunkSize);
+  const Lineage::RowMap& rows = lineage->get_rows();
+  std::uint64_t size = rows.empty() ? 0 : (rows.rbegin()->first.chunk_index + 1) * kChunkSize;
+  for (const auto& [slot, image] : lineage->get_images()) {
+    size = std::max(size, round_up(image.snapshot.size, kChunkSize));
+  }
+  if (const ImageView origin = lineage->get_origin(); origin.lineage != nullptr) {
+    size = std::max(size, round_up(origin.get_image().snapshot.size, kChunkSize));
   }
   for (const UncommittedWrite& write : stored.uncommitted_writes) {
     size = std::max(size, round_up(write.range.get_end(), kChunkSize));
@@ -78,13 +153,12 @@ Status Catalog::validate_record(const Record& record) const {
     return make_error(StatusCode::kInvalidArgument, "metadata of {} bytes exceeds the limit of {}",
                       record.metadata.size(), size_limit);
   }
+  if (record.is_for_lineage()) return validate_lineage_record(record);
   if (!record.is_for_replica()) return {};
-  const CatalogEntry* replica = find_replica(record.pair_id);
-  if (record.type == RecordType::kCreateReplica) {
-    if (replica == nullptr) return validate_size(0, record.range.length);
-    return make_error(StatusCode::kAlreadyExists, "volume {} already has a replica",
-                      format_volume_id(record.pair_id));
+  if (record.type == RecordType::kCreateReplica || record.type == RecordType::kCloneReplica) {
+    return validate_creation(record);
   }
+  const CatalogEntry* replica = find_replica(record.pair_id);
   if (replica == nullptr) {
     return make_error(StatusCode::kNotFound, "volume {} has no replica",
                       format_volume_id(record.pair_id));
@@ -102,15 +176,110 @@ Status Catalog::validate_record(const Record& record) const {
                         stored.size, record.range.length);
     case RecordType::kCommit:
       return validate_sequence(stored, record.sequence, record.sequence <= stored.last_sequence);
+    case RecordType::kCreateSnapshot:
+      BULKHEAD_RETURN_IF_ERROR(validate_next_sequence(stored, record.sequence));
+      return validate_new_snapshot(record.pair_id, make_snapshot(stored, record));
     case RecordType::kWrite:
     case RecordType::kWriteZeros:
-      BULKHEAD_RETURN_IF_ERROR(validate_range(stored, record.range));
-      return validate_sequence(
-          stored, record.sequence,
-          record.sequence > stored.last_sequence && record.sequence - 1 == stored.last_sequence);
+    case RecordType::kRevertReplica:
+      BULKHEAD_RETURN_IF_ERROR(validate_next_sequence(stored, record.sequence));
+      [[fallthrough]];
     default:
-      return validate_range(stored, record.range);
+      BULKHEAD_RETURN_IF_ERROR(validate_range(stored, record.range));
+      return validate_image_record(record);
   }
+}
+
+Status Catalog::validate_creation(const Record& record) const {
+  if (find_replica(record.pair_id) != nullptr) {
+    return make_error(StatusCode::kAlreadyExists, "volume {} already has a replica",
+                      format_volume_id(record.pair_id));
+  }
+  if (record.type == RecordType::kCreateReplica) return validate_size(0, record.range.length);
+  const ImageId origin_id(PairId(std::uint64_t{record.sequence}), record.snapshot_id);
+  const ImageView origin = find_image(origin_id);
+  if (origin.slot == kHeadSlot) return make_image_error(origin_id);
+  if (origin.lineage->compute_clone_depth() >= kMaxCloneDepth) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "volume {} ends a chain of {} clones, which is the limit",
+                      format_volume_id(origin_id.pair_id), kMaxCloneDepth);
+  }
+  if (const std::uint64_t size = origin.get_image().snapshot.size; record.range.length < size) {
+    return make_error(StatusCode::kInvalidArgument, "size {} is below the snapshot's {}",
+                      record.range.length, size);
+  }
+  return validate_size(0, record.range.length);
+}
+
+Status Catalog::validate_image_record(const Record& record) const {
+  const ImageId id(record.pair_id, record.snapshot_id);
+  const ImageView image = find_image(id);
+  if (image.lineage == nullptr) return make_image_error(id);
+  if (record.type == RecordType::kRepairBlocks) return {};
+  if (id.snapshot_id == kOriginSnapshotId) return make_image_error(id);
+  const StoredReplica& stored = get_replica(id.pair_id).stored;
+  switch (record.type) {
+    case RecordType::kAddSnapshot:
+      return validate_new_snapshot(id.pair_id, make_snapshot(stored, record));
+    case RecordType::kSetSnapshotMetadata:
+      if (record.metadata.size() > kMaxSnapshotMetadataSize) {
+        return make_error(StatusCode::kInvalidArgument, "snapshot metadata exceeds {} bytes",
+                          kMaxSnapshotMetadataSize);
+      }
+      [[fallthrough]];
+    case RecordType::kDeleteSnapshot:
+    case RecordType::kRevertReplica:
+      if (image.slot == kHeadSlot) return make_image_error(id);
+      return validate_space(
+          record.type == RecordType::kRevertReplica ? compute_revert_pinned_bytes(id) : 0, 0);
+    case RecordType::kFreeChunk:
+    case RecordType::kInstallBlocks:
+      if (image.get_image().clone_count > 0) {
+        return make_error(StatusCode::kFailedPrecondition, "snapshot {} has clones",
+                          id.snapshot_id);
+      }
+      return validate_space(compute_newly_pinned_bytes(id, get_changed_range(record)), 0);
+    default:
+      if (image.slot != kHeadSlot) return make_image_error(id);
+      if (record.type != RecordType::kWrite && record.type != RecordType::kWriteZeros) return {};
+      // Counting takes a search, which a store with room for the worst case can skip.
+      if (record.range.length + 2 * kChunkSize <= get_free_bytes()) return {};
+      return validate_space(compute_newly_pinned_bytes(id, record.range), 0);
+  }
+}
+
+Status Catalog::validate_new_snapshot(PairId id, const StoredSnapshot& snapshot) const {
+  const CatalogEntry& replica = get_replica(id);
+  if (snapshot.id == 0 || snapshot.id == kOriginSnapshotId || snapshot.size > replica.stored.size ||
+      snapshot.metadata.size() > kMaxSnapshotMetadataSize) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "snapshot {} has an invalid id, size ({}) or metadata size ({})", snapshot.id,
+                      snapshot.size, snapshot.metadata.size());
+  }
+  if (replica.lineage->find_image(snapshot.id).lineage != nullptr) {
+    return make_error(StatusCode::kAlreadyExists, "volume {} already has snapshot {}",
+                      format_volume_id(id), snapshot.id);
+  }
+  if (replica.lineage->get_images().size() > kMaxSnapshotCount) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "volume {} has its limit of {} snapshots, with deleted ones that have clones",
+                      format_volume_id(id), kMaxSnapshotCount);
+  }
+  return validate_space(0, Geometry::kSnapshotEntrySize);
+}
+
+Status Catalog::validate_lineage_record(const Record& record) const {
+  const Lineage* lineage = lineages_.find_lineage(record.pair_id);
+  if (lineage != nullptr && record.range.get_end() <= kMaxVolumeSize) {
+    if (record.type == RecordType::kCollectRows) return {};
+    const auto fold = lineage->find_fold(find_chunks(record.range).first);
+    if (fold && (lineage->get_folded_blocks(*fold, record.type == RecordType::kFoldUp) &
+                 ~compute_block_mask(fold->chunk_index, record.range)) == 0) {
+      return {};
+    }
+  }
+  return make_error(StatusCode::kNotFound, "lineage {} has no such rows at offset {}",
+                    record.pair_id, record.range.offset);
 }
 
 Status Catalog::validate_size(std::uint64_t old_size, std::uint64_t new_size) const {
@@ -119,36 +288,40 @@ Status Catalog::validate_size(std::uint64_t old_size, std::uint64_t new_size) co
                       "size {} is not a multiple of {} between {} and {}", new_size, kBlockSize,
                       old_size, kMaxVolumeSize);
   }
-  const std::uint64_t growth = round_up(new_size, kChunkSize) - round_up(old_size, kChunkSize);
-  if (growth <= capacity_ - provisioned_bytes_) return {};
+  return validate_space(round_up(new_size, kChunkSize) - round_up(old_size, kChunkSize),
+                        Geometry::compute_replica_entry_size(new_size) -
+                            Geometry::compute_replica_entry_size(old_size));
+}
+
+// Without snapshots, the entries of the replicas that the capacity admits always fit.
+Status Catalog::validate_space(std::uint64_t size, std::uint64_t entry_size) const {
+  if (size > get_free_bytes()) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "the replica needs {} more bytes, and {} of the capacity of {} are free",
+                      size, get_free_bytes(), geometry_.capacity);
+  }
+  const std::uint64_t snapshot_count = lineages_.get_snapshot_count();
+  if (entry_size == 0 || snapshot_count == 0 ||
+      replica_entry_bytes_ + snapshot_count * Geometry::kSnapshotEntrySize + entry_size <=
+          geometry_.get_catalog_size()) {
+    return {};
+  }
   return make_error(StatusCode::kResourceExhausted,
-                    "the replica needs {} more bytes, and {} of the capacity of {} are free",
-                    growth, capacity_ - provisioned_bytes_, capacity_);
+                    "the manifest is full with {} replicas and {} snapshots; delete some snapshots",
+                    replicas_.size(), snapshot_count);
 }
 
 void Catalog::apply_record(Record record) {
+  if (record.is_for_lineage()) return apply_lineage_record(record);
   if (!record.is_for_replica()) return apply_node_record(std::move(record));
-  CatalogEntry& replica = replicas_[record.pair_id];
+  if (record.type == RecordType::kCreateReplica || record.type == RecordType::kCloneReplica) {
+    return create_replica(std::move(record));
+  }
+  CatalogEntry& replica = replicas_.at(record.pair_id);
   StoredReplica& stored = replica.stored;
   switch (record.type) {
-    case RecordType::kWrite:
-      append_write(stored, record.range);
-      store_blocks(replica, record);
-      break;
-    case RecordType::kWriteZeros:
-      append_write(stored, record.range);
-      store_zeros(replica, record.range, record.sequence);
-      break;
     case RecordType::kCommit:
-      commit_writes(stored, record.sequence);
-      break;
-    case RecordType::kInstallBlocks:
-      store_blocks(replica, record);
-      break;
-    case RecordType::kFreeChunk:
-      free_chunk(replica, record.range.offset / kChunkSize);
-      if (record.sequence != 0) add_trimmed_row(replica, record);
-      break;
+      return commit_writes(stored, record.sequence);
     case RecordType::kResetSequence:
       stored.last_sequence = stored.committed_sequence = record.sequence;
       // A record of format 2 has no metadata, and its copy has no trims.
@@ -156,35 +329,112 @@ void Catalog::apply_record(Record record) {
         stored.oldest_listable_sequence = record.sequence;
       }
       stored.uncommitted_writes.clear();
-      break;
-    case RecordType::kCreateReplica:
-      // On the disk, a row names only its pair.
-      unlinked_rows_.purge_rows(record.pair_id, kMaxVolumeSize);
-      resize_replica(stored, record.range.length);
-      [[fallthrough]];
+      if (stored.revert_sequence > record.sequence) {
+        stored.revert_sequence = Sequence();
+        stored.revert_snapshot_id = SnapshotId();
+      }
+      return replica.lineage->lower_version_floor(record.sequence);
     case RecordType::kSetReplicaMetadata:
       stored.metadata = std::move(record.metadata);
-      break;
+      return;
     case RecordType::kGrowReplica:
     case RecordType::kShrinkReplica:
-      resize_replica(stored, record.range.length);
-      break;
+      return resize_replica(stored, record.range.length);
     case RecordType::kDeleteReplica:
     case RecordType::kUnlinkReplica:
-      unlinked_rows_.add_replica(record.pair_id, std::move(replica.rows),
-                                 std::move(replica.trimmed_rows));
-      if (record.type == RecordType::kDeleteReplica) {
-        unlinked_rows_.purge_rows(record.pair_id, kMaxVolumeSize);
-      }
-      resize_replica(stored, 0);
-      replicas_.erase(record.pair_id);
-      break;
+      return delete_replica(record);
+    case RecordType::kDeleteSnapshot:
+      return lineages_.delete_image(get_image({record.pair_id, record.snapshot_id}));
     case RecordType::kMarkBadBlocks:
-      mark_bad_blocks(replica, record);
-      break;
+      return mark_bad_blocks(replica, record);
     default:
-      break;
+      return lineages_.change_lineage(*replica.lineage,
+                                      [&] { apply_image_record(replica, record); });
   }
+}
+
+void Catalog::create_replica(Record record) {
+  const ImageView origin =
+      record.type == RecordType::kCloneReplica
+          ? get_image({PairId(std::uint64_t{record.sequence}), record.snapshot_id})
+          : ImageView();
+  CatalogEntry& replica = replicas_[record.pair_id];
+  replica.lineage = &lineages_.create_lineage(origin);
+  resize_replica(replica.stored, record.range.length);
+  replica.stored.metadata = std::move(record.metadata);
+  if (origin.lineage == nullptr) return;
+  replica.stored.last_sequence = replica.stored.committed_sequence = kOriginVersion;
+}
+
+void Catalog::delete_replica(const Record& record) {
+  auto entry = replicas_.extract(record.pair_id);
+  Lineage& lineage = *entry.mapped().lineage;
+  const LineageId id = lineage.get_id();
+  resize_replica(entry.mapped().stored, 0);
+  std::vector<ImageSlot> slots;
+  for (const auto& [slot, image] : lineage.get_images()) {
+    if (!image.is_deleted) slots.push_back(slot);
+  }
+  for (const ImageSlot slot : slots) lineages_.delete_image({&lineage, slot});
+  if (record.type == RecordType::kDeleteReplica && lineages_.find_lineage(id) != nullptr) {
+    lineages_.change_lineage(lineage, [&] { lineage.collect_rows(kAllChunks); });
+  }
+}
+
+void Catalog::apply_image_record(CatalogEntry& replica, Record& record) {
+  StoredReplica& stored = replica.stored;
+  Lineage& lineage = *replica.lineage;
+  if (record.type == RecordType::kCreateSnapshot) {
+    append_write(stored, {});
+    return lineage.add_snapshot(kHeadSlot, make_snapshot(stored, record));
+  }
+  const ImageView image = lineage.find_image(record.snapshot_id);
+  const ByteRange range = get_changed_range(record);
+  if (record.snapshot_id == 0) replica.bad_blocks.erase_marks(range);
+  switch (record.type) {
+    case RecordType::kWrite:
+    case RecordType::kInstallBlocks:
+      if (record.type == RecordType::kWrite) append_write(stored, range);
+      return visit_updates(record, [&](const BlockUpdate& update) {
+        if (record.type != RecordType::kWrite) lineage.watched_chunks.erase(update.chunk_index);
+        lineage.store_blocks(image.slot, update, record.sequence);
+      });
+    case RecordType::kWriteZeros:
+      append_write(stored, range);
+      return lineage.store_zeros(range, stored.size, record.sequence);
+    case RecordType::kFreeChunk:
+      if (range.offset >= stored.size) return;
+      lineage.watched_chunks.erase(find_chunks(range).first);
+      return lineage.free_chunk(image.slot, find_chunks(range).first, record.sequence);
+    case RecordType::kRepairBlocks:
+      return visit_updates(record, [&](const BlockUpdate& update) {
+        image.lineage->repair_blocks(image.slot, update);
+      });
+    case RecordType::kAddSnapshot:
+      return lineage.add_snapshot(image.slot, make_snapshot(stored, record));
+    case RecordType::kSetSnapshotMetadata:
+      image.get_image().snapshot.metadata = std::move(record.metadata);
+      return;
+    case RecordType::kRevertReplica:
+      append_write(stored, {0, stored.size});
+      stored.oldest_listable_sequence = stored.revert_sequence = record.sequence;
+      stored.revert_snapshot_id = record.snapshot_id;
+      replica.bad_blocks.erase_marks({0, stored.size});
+      return lineage.revert_head(image.slot, record.sequence);
+    default:
+      return;
+  }
+}
+
+void Catalog::apply_lineage_record(Record& record) {
+  Lineage& lineage = *lineages_.find_lineage(record.pair_id);
+  lineages_.change_lineage(lineage, [&] {
+    if (!record.has_blocks()) return lineage.collect_rows(find_chunks(record.range));
+    visit_updates(record, [&](const BlockUpdate& update) {
+      lineage.fold_rows(*lineage.find_fold(update.chunk_index), record.type == RecordType::kFoldUp,
+                        update);
+    });
+  });
 }
 
 void Catalog::apply_node_record(Record record) {
@@ -196,8 +446,6 @@ void Catalog::apply_node_record(Record record) {
     add_log_damage(record);
   else if (record.type == RecordType::kClearLogDamage)
     log_damage_.reset();
-  else if (record.type == RecordType::kPurgeRows)
-    unlinked_rows_.purge_rows(record.pair_id, record.range.get_end());
 }
 
 void Catalog::add_log_damage(const Record& record) {
@@ -212,135 +460,25 @@ void Catalog::add_log_damage(const Record& record) {
   }
 }
 
-void Catalog::mark_bad_blocks(CatalogEntry& replica, const Record& record) {
-  MarkGroup group;
-  if (!Decoder(record.metadata).read_value(group)) return;
-  const auto entry = replica.rows.find(group.chunk_index);
-  if (entry == replica.rows.end()) return;
-  group.block_mask &= table_.get_row(entry->second).written_mask;
-  replica.bad_blocks.add_group(group);
-}
-
-void Catalog::free_chunk(CatalogEntry& replica, std::uint64_t index) {
-  replica.bad_blocks.erase_marks({index * kChunkSize, kChunkSize});
-  for (CatalogEntry::Rows* rows : {&replica.rows, &replica.trimmed_rows}) {
-    if (const auto entry = rows->extract(static_cast<std::uint32_t>(index))) {
-      table_.free_row(entry.mapped());
-    }
-  }
-}
-
-void Catalog::add_trimmed_row(CatalogEntry& replica, const Record& record) {
-  if (record.range.offset >= replica.stored.size) return;
-  const auto index = static_cast<std::uint32_t>(record.range.offset / kChunkSize);
-  const RowIndex row = create_row(record.pair_id, index);
-  table_.set_version(row, record.sequence);
-  replica.trimmed_rows.emplace(index, row);
-}
-
-RowIndex Catalog::create_row(PairId id, std::uint32_t chunk_index) {
-  unlinked_rows_.make_room_for_row();
-  return table_.create_row(id, chunk_index);
-}
-
 void Catalog::resize_replica(StoredReplica& replica, std::uint64_t size) {
   provisioned_bytes_ += round_up(size, kChunkSize) - round_up(replica.size, kChunkSize);
+  replica_entry_bytes_ += Geometry::compute_replica_entry_size(size) -
+                          Geometry::compute_replica_entry_size(replica.size);
   replica.size = size;
 }
 
-void Catalog::store_blocks(CatalogEntry& replica, Record& record) {
-  replica.bad_blocks.erase_marks(record.range);
-  const auto* extent = record.extents.begin();
-  auto* logged_block = record.logged_blocks.begin();
-  for (const ChunkSpan& span : split_into_chunks(record.range)) {
-    const auto [entry, is_new] = replica.rows.try_emplace(span.chunk_index);
-    if (is_new) {
-      const auto trimmed = replica.trimmed_rows.extract(span.chunk_index);
-      if (trimmed) table_.reuse_row(trimmed.mapped());
-      entry->second = trimmed ? trimmed.mapped() : create_row(record.pair_id, span.chunk_index);
-    }
-    const RowIndex row = entry->second;
-    table_.set_version(row, record.sequence);
-
-    const auto checksums = std::span(record.checksums).subspan(span.range_block, span.block_count);
-    if (const ExtentIndex direct_extent = *extent++; direct_extent != kNoExtent) {
-      table_.set_extent(row, direct_extent, checksums);
-      continue;
-    }
-    std::uint32_t block = span.first_block;
-    for (const Checksum checksum : checksums) {
-      if (checksum == kZeroBlock) {
-        table_.clear_blocks(row, block, 1);
-      } else {
-        table_.set_block(
-            row, {block, checksum, has_data(checksum) ? std::move(*logged_block++) : Buffer(),
-                  record.batch_number});
-      }
-      ++block;
-    }
-  }
-}
-
-void Catalog::store_zeros(CatalogEntry& replica, ByteRange range, Sequence version) {
-  if (range.length == 0) return;
-  replica.bad_blocks.erase_marks(range);
-  auto entry = replica.rows.lower_bound(static_cast<std::uint32_t>(range.offset / kChunkSize));
-  while (entry != replica.rows.end() && entry->first * kChunkSize < range.get_end()) {
-    const std::uint64_t chunk_start = entry->first * kChunkSize;
-    const std::uint64_t chunk_end = std::min(chunk_start + kChunkSize, replica.stored.size);
-    const std::uint64_t start = std::max(chunk_start, range.offset);
-    const std::uint64_t end = std::min(chunk_end, range.get_end());
-    // A restart loads an empty row as trimmed, so it keeps its version as a trimmed one does.
-    if (table_.get_row(entry->second).written_mask != 0) table_.set_version(entry->second, version);
-    table_.clear_blocks(entry->second,
-                        static_cast<std::uint32_t>((start - chunk_start) / kBlockSize),
-                        static_cast<std::uint32_t>((end - start) / kBlockSize));
-    if (start == chunk_start && end == chunk_end) {
-      replica.trimmed_rows.insert(*entry);
-      entry = replica.rows.erase(entry);
-    } else {
-      ++entry;
-    }
-  }
-}
-
-Status Catalog::validate_listing(PairId id, Sequence base, ByteRange range) const {
-  const CatalogEntry* replica = find_replica(id);
-  if (replica == nullptr || range.length == 0 ||
-      (base != 0 && base < replica->stored.oldest_listable_sequence)) {
+Status Catalog::validate_listing(ImageId id, Sequence base, ByteRange range) const {
+  const ImageView image = find_image(id);
+  if (image.lineage == nullptr) return make_image_error(id);
+  const StoredReplica& stored = get_replica(id.pair_id).stored;
+  const Sequence oldest_sequence = image.slot == kHeadSlot
+                                       ? stored.oldest_listable_sequence
+                                       : image.get_image().snapshot.oldest_listable_sequence;
+  if (range.length == 0 || (base != 0 && base < oldest_sequence)) {
     return make_error(StatusCode::kOutOfRange, "volume {} cannot list {} bytes from sequence {}",
-                      format_volume_id(id), range.length, base);
+                      format_volume_id(id.pair_id), range.length, base);
   }
-  return validate_range(replica->stored, range);
-}
-
-ChangePage Catalog::list_changes(PairId id, Sequence base, ByteRange range) const {
-  const CatalogEntry& replica = get_replica(id);
-  const auto first_index = static_cast<std::uint32_t>(range.offset / kChunkSize);
-  auto next_data = replica.rows.lower_bound(first_index);
-  auto next_trimmed = replica.trimmed_rows.lower_bound(first_index);
-  ChangePage page{.end_offset = range.get_end()};
-  for (std::size_t count = 0;
-       next_data != replica.rows.end() || next_trimmed != replica.trimmed_rows.end(); ++count) {
-    const bool is_zero =
-        next_data == replica.rows.end() ||
-        (next_trimmed != replica.trimmed_rows.end() && next_trimmed->first < next_data->first);
-    const auto [index, row] = *(is_zero ? next_trimmed : next_data)++;
-    const std::uint64_t start = std::max(index * kChunkSize, range.offset);
-    if (start >= range.get_end() || count == kMaxListedRowCount) {
-      page.end_offset = std::min(start, range.get_end());
-      break;
-    }
-    const Sequence version = table_.get_row(row).version;
-    if (base != 0 && version <= base) continue;
-    std::vector<Change>& changes = page.changes;
-    if (changes.empty() || changes.back().range.get_end() != start ||
-        changes.back().version != version || changes.back().is_zero != is_zero) {
-      changes.push_back({{start, 0}, version, is_zero});
-    }
-    changes.back().range.length += std::min((index + 1) * kChunkSize, range.get_end()) - start;
-  }
-  return page;
+  return validate_range(stored, range);
 }
 
 EncodedCatalog Catalog::encode() const {
@@ -350,6 +488,8 @@ EncodedCatalog Catalog::encode() const {
   append_value(tail, static_cast<std::uint8_t>(log_damage_.has_value()));
   append_value(tail, static_cast<std::uint8_t>(damage.affects_all_replicas));
   append_array(tail, damage.pair_ids);
+  std::string lineages;
+  lineages_.encode(lineages);
   std::string output;
   append_array(output, node_metadata_);
   append_value(output, static_cast<std::uint32_t>(replicas_.size()));
@@ -366,8 +506,11 @@ EncodedCatalog Catalog::encode() const {
     }
     append_value(tail, replica.stored.oldest_listable_sequence);
     replica.bad_blocks.encode(tail);
+    append_value(lineages, replica.lineage->get_id());
+    append_value(lineages, replica.stored.revert_sequence);
+    append_value(lineages, replica.stored.revert_snapshot_id);
   }
-  return {std::move(output), std::move(tail), unlinked_rows_.encode()};
+  return {std::move(output), std::move(tail), std::move(lineages)};
 }
 
 bool Catalog::decode_head(Decoder& decoder) {
@@ -422,14 +565,24 @@ bool Catalog::decode_tail(Decoder& decoder) {
   return true;
 }
 
-bool Catalog::load_row(RowIndex index, const Row& row) {
-  const auto entry = replicas_.find(row.pair_id);
-  if (entry == replicas_.end()) return unlinked_rows_.load_row(index, row);
-  CatalogEntry& replica = entry->second;
-  const bool is_trimmed = row.written_mask == 0;
-  return row.chunk_index * kChunkSize < replica.stored.size &&
-         !(is_trimmed ? replica.rows : replica.trimmed_rows).contains(row.chunk_index) &&
-         (is_trimmed ? replica.trimmed_rows : replica.rows).emplace(row.chunk_index, index).second;
+bool Catalog::decode_lineages(Decoder& decoder) {
+  if (decoder.is_at_end()) {
+    for (auto& [id, replica] : replicas_) replica.lineage = &lineages_.add_format2_lineage(id);
+    return true;
+  }
+  if (!lineages_.decode(decoder)) return false;
+  for (auto& [id, replica] : replicas_) {
+    LineageId lineage_id = 0;
+    if (!decoder.read_value(lineage_id) || !decoder.read_value(replica.stored.revert_sequence) ||
+        !decoder.read_value(replica.stored.revert_snapshot_id)) {
+      return false;
+    }
+    replica.lineage = lineages_.find_lineage(lineage_id);
+    if (replica.lineage == nullptr || !replica.lineage->get_images().contains(kHeadSlot)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace bulkhead::storage

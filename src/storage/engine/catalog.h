@@ -7,8 +7,8 @@
 
 #include "storage/engine/bad_block_marks.h"
 #include "storage/engine/chunk_table.h"
+#include "storage/engine/lineage_table.h"
 #include "storage/engine/record.h"
-#include "storage/engine/unlinked_rows.h"
 #include "storage/store.h"
 
 namespace bulkhead::storage {
@@ -17,15 +17,11 @@ namespace bulkhead::storage {
 inline constexpr std::size_t kMaxDamagedPairCount = 40;
 
 struct CatalogEntry {
-  using Rows = RowMap;
-
   StoredReplica stored;
-  Rows rows;
-  // These have no extent and no written block, and keep the version of the trim.
-  Rows trimmed_rows;
+  Lineage* lineage = nullptr;
   BadBlockMarks bad_blocks{stored.bad_block_counts};
 
-  // The end of the last chunk that has been written or trimmed.
+  // The end of the last chunk that has been written or trimmed, or belongs to a snapshot.
   [[nodiscard]] std::uint64_t get_used_size() const;
 };
 
@@ -33,8 +29,7 @@ struct CatalogEntry {
 // apply_record, so they cannot disagree.
 class Catalog {
  public:
-  Catalog(std::uint64_t capacity, ChunkTable& table)
-      : capacity_(capacity), table_(table), unlinked_rows_(table) {}
+  Catalog(const Geometry& geometry, ChunkTable& table) : geometry_(geometry), lineages_(table) {}
 
   [[nodiscard]] const std::map<PairId, CatalogEntry>& get_replicas() const { return replicas_; }
   [[nodiscard]] const CatalogEntry* find_replica(PairId id) const;
@@ -43,43 +38,50 @@ class Catalog {
   [[nodiscard]] std::uint64_t get_provisioned_bytes() const { return provisioned_bytes_; }
   [[nodiscard]] const std::string& get_scrub_state() const { return scrub_state_; }
   [[nodiscard]] const std::optional<LogDamage>& get_log_damage() const { return log_damage_; }
-  [[nodiscard]] const UnlinkedRows& get_unlinked_rows() const { return unlinked_rows_; }
-  [[nodiscard]] Status validate_listing(PairId id, Sequence base, ByteRange range) const;
-  [[nodiscard]] ChangePage list_changes(PairId id, Sequence base, ByteRange range) const;
+  [[nodiscard]] LineageTable& get_lineages() { return lineages_; }
+  [[nodiscard]] std::uint64_t get_free_bytes() const {
+    return geometry_.capacity - provisioned_bytes_ - lineages_.get_pinned_bytes();
+  }
+  // Its lineage is null if there is no such image.
+  [[nodiscard]] ImageView find_image(ImageId id) const;
+  [[nodiscard]] ImageView get_image(ImageId id) const;
+  [[nodiscard]] std::uint64_t compute_newly_pinned_bytes(ImageId id, ByteRange range) const;
+  [[nodiscard]] std::uint64_t compute_revert_pinned_bytes(ImageId id) const;
+  [[nodiscard]] Status validate_listing(ImageId id, Sequence base, ByteRange range) const;
 
   [[nodiscard]] Status validate_record(const Record& record) const;
   // Requires that `record` is valid, and that its extents are allocated.
   void apply_record(Record record);
 
   [[nodiscard]] EncodedCatalog encode() const;
-  // These four restore a checkpoint, and return false if it is inconsistent.
+  // These restore a checkpoint, before its rows, and return false if it is inconsistent.
   [[nodiscard]] bool decode_head(Decoder& decoder);
   [[nodiscard]] bool decode_tail(Decoder& decoder);
-  [[nodiscard]] bool decode_unlinked_ids(Decoder& decoder) {
-    return unlinked_rows_.decode(decoder);
-  }
-  [[nodiscard]] bool load_row(RowIndex index, const Row& row);
+  [[nodiscard]] bool decode_lineages(Decoder& decoder);
 
  private:
   [[nodiscard]] Status validate_size(std::uint64_t old_size, std::uint64_t new_size) const;
-  RowIndex create_row(PairId id, std::uint32_t chunk_index);
+  [[nodiscard]] Status validate_space(std::uint64_t size, std::uint64_t entry_size) const;
+  [[nodiscard]] Status validate_creation(const Record& record) const;
+  [[nodiscard]] Status validate_image_record(const Record& record) const;
+  [[nodiscard]] Status validate_new_snapshot(PairId id, const StoredSnapshot& snapshot) const;
+  [[nodiscard]] Status validate_lineage_record(const Record& record) const;
+  void create_replica(Record record);
+  void delete_replica(const Record& record);
+  void apply_image_record(CatalogEntry& replica, Record& record);
+  void apply_lineage_record(Record& record);
   void resize_replica(StoredReplica& replica, std::uint64_t size);
-  void store_blocks(CatalogEntry& replica, Record& record);
-  void store_zeros(CatalogEntry& replica, ByteRange range, Sequence version);
-  void free_chunk(CatalogEntry& replica, std::uint64_t index);
-  void add_trimmed_row(CatalogEntry& replica, const Record& record);
-  void mark_bad_blocks(CatalogEntry& replica, const Record& record);
   void apply_node_record(Record record);
   void add_log_damage(const Record& record);
 
-  std::uint64_t capacity_;
-  ChunkTable& table_;
+  Geometry geometry_;
   std::map<PairId, CatalogEntry> replicas_;
-  UnlinkedRows unlinked_rows_;
+  LineageTable lineages_;
   std::string node_metadata_;
   std::string scrub_state_;
   std::optional<LogDamage> log_damage_;
   std::uint64_t provisioned_bytes_ = 0;
+  std::uint64_t replica_entry_bytes_ = 0;  // Of a manifest, at most.
 };
 
 }  // namespace bulkhead::storage

@@ -130,8 +130,7 @@ CheckpointPlanner::Limits CheckpointPlanner::compute_limits() const {
   const std::uint64_t unused_count = geometry.get_row_count() - stored_count;
   const std::uint64_t max_count =
       subtract_or_zero(unused_count, state_.table.compute_reserved_extent_count());
-  const std::uint64_t unprovisioned_count =
-      geometry.get_row_count() - state_.catalog.get_provisioned_bytes() / kChunkSize;
+  const std::uint64_t unprovisioned_count = state_.catalog.get_free_bytes() / kChunkSize;
   const std::uint64_t min_useful_count = 4 * geometry.log_area_size / kChunkSize;
   return {
       .free_extent_count = subtract_or_zero(

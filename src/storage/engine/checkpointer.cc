@@ -74,7 +74,7 @@ void Checkpointer::write_manifest() {
   state_.checksum_directory.encode(manifest);
   manifest += generation_->catalog.tail;
   state_.overlay.encode(manifest);
-  manifest += generation_->catalog.unlinked_ids;
+  manifest += generation_->catalog.lineages;
   const Geometry& geometry = state_.get_geometry();
   if (manifest.size() > geometry.manifest_area_size) {
     // The failure handler must run from the event loop, which a flush returns to.

@@ -61,11 +61,12 @@ bool ChunkTable::load_page(const TablePage& page) {
   return true;
 }
 
-RowIndex ChunkTable::create_row(PairId pair_id, std::uint32_t chunk_index) {
+RowIndex ChunkTable::create_row(std::uint64_t layer_id, std::uint32_t chunk_index, bool inherits) {
   const RowIndex index = rows_.allocate();
   if (index / kRowsPerTablePage == pages_.size()) pages_.push_back(std::make_shared<TablePage>());
   Row& row = modify_row(index);
-  row = {.pair_id = pair_id, .chunk_index = chunk_index, .extent = row.extent};
+  row = {
+      .layer_id = layer_id, .chunk_index = chunk_index, .inherits = inherits, .extent = row.extent};
   relocate_chunk(index, kNoExtent);
   return index;
 }
@@ -78,12 +79,6 @@ void ChunkTable::free_row(RowIndex index) {
 
 void ChunkTable::set_version(RowIndex index, Sequence version) {
   modify_row(index).version = version;
-}
-
-void ChunkTable::clear_blocks(RowIndex index, std::uint32_t first_block,
-                              std::uint32_t block_count) {
-  const std::uint64_t mask = ~0ULL >> (kBlocksPerChunk - block_count) << first_block;
-  modify_row(index).written_mask &= ~mask;
 }
 
 void ChunkTable::set_block(RowIndex index, DirtyBlock block) {
@@ -196,8 +191,10 @@ bool ChunkTable::needs_write(RowIndex index, const DirtyBlock& block,
 
 Row& ChunkTable::modify_row(RowIndex index) {
   const std::uint32_t offset = index % kRowsPerTablePage;
-  get_open_generation().table_pages[index / kRowsPerTablePage].row_mask[offset / 64] |=
-      1ULL << offset % 64;
+  Generation& generation = get_open_generation();
+  ChangedPage& changed = generation.table_pages[index / kRowsPerTablePage];
+  if (!changed.has_row(offset)) ++generation.changed_row_count;
+  changed.row_mask[offset / 64] |= 1ULL << offset % 64;
   std::shared_ptr<TablePage>& page = pages_[index / kRowsPerTablePage];
   if (page.use_count() > 1) page = std::make_shared<TablePage>(*page);
   return access_row(index);

@@ -21,12 +21,14 @@ namespace bulkhead::storage {
 
 using TablePage = std::array<Row, kRowsPerTablePage>;
 
+inline constexpr std::uint64_t kNoBatch = ~std::uint64_t{0};
+
 struct DirtyBlock {
   std::uint32_t index = 0;  // In the chunk.
   Checksum checksum = 0;
   Buffer data;  // Empty for an error marker and for a block that was written directly.
   // The first batch of the generation that logs the block, if one does.
-  std::uint64_t first_batch = ~std::uint64_t{0};
+  std::uint64_t first_batch = kNoBatch;
 };
 
 struct DirtyChunk {
@@ -68,7 +70,7 @@ struct ChangedPage {
 struct EncodedCatalog {
   std::string head;
   std::string tail;
-  std::string unlinked_ids;  // These follow the overlay.
+  std::string lineages;  // These follow the overlay.
 
   bool operator==(const EncodedCatalog&) const = default;
 };
@@ -82,6 +84,7 @@ struct Generation {
   std::uint64_t direct_extent_count = 0;
   std::uint64_t stored_block_count = 0;  // At least the number of dirty blocks.
   std::uint64_t filled_row_count = 0;    // How often an empty row received data.
+  std::uint64_t changed_row_count = 0;
   // The reads that began in this generation. They may use the blocks that it overwrites or frees.
   std::uint64_t active_read_count = 0;
 
@@ -120,12 +123,14 @@ class ChunkTable {
   [[nodiscard]] bool load_page(const TablePage& page);
 
   [[nodiscard]] bool has_free_row() const { return !rows_.is_full(); }
-  RowIndex create_row(PairId pair_id, std::uint32_t chunk_index);
+  RowIndex create_row(std::uint64_t layer_id, std::uint32_t chunk_index, bool inherits);
   void free_row(RowIndex index);
   // Prepares the row of a trimmed chunk for data.
   void reuse_row(RowIndex index) { relocate_chunk(index, kNoExtent); }
   void set_version(RowIndex index, Sequence version);
-  void clear_blocks(RowIndex index, std::uint32_t first_block, std::uint32_t block_count);
+  void set_layer(RowIndex index, std::uint64_t layer_id) { modify_row(index).layer_id = layer_id; }
+  void set_inherits(RowIndex index, bool inherits) { modify_row(index).inherits = inherits; }
+  void clear_blocks(RowIndex index, std::uint64_t mask) { modify_row(index).written_mask &= ~mask; }
   void set_block(RowIndex index, DirtyBlock block);
   // Replaces the whole chunk with the content of a directly written extent.
   void set_extent(RowIndex index, ExtentIndex extent, std::span<const Checksum> checksums);

@@ -75,6 +75,15 @@ std::uint64_t Geometry::get_replica_limit() const {
   return std::min(get_row_count(), kMaxReplicaCount);
 }
 
+std::uint64_t Geometry::get_catalog_size() const {
+  return manifest_area_size - std::min(manifest_area_size, compute_fixed_manifest_size(capacity));
+}
+
+std::uint64_t Geometry::compute_replica_entry_size(std::uint64_t replica_size) {
+  return std::min(divide_rounding_up(replica_size, kChunkSize) * kManifestBytesPerChunk,
+                  kManifestBytesPerReplica);
+}
+
 std::uint64_t Geometry::get_row_count() const { return divide_rounding_up(capacity, kChunkSize); }
 
 std::uint64_t Geometry::get_extent_count() const { return get_row_count() + spare_extent_count; }

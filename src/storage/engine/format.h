@@ -37,12 +37,14 @@ inline constexpr ExtentIndex kNoExtent = ~ExtentIndex{0};
 // One row of the chunk table.
 using RowIndex = std::uint32_t;
 struct Row {
-  static constexpr std::uint32_t kFree = ~std::uint32_t{0};
+  static constexpr std::uint32_t kFree = ~std::uint32_t{0} >> 1U;
 
-  PairId pair_id;
+  std::uint64_t layer_id = 0;  // In format 2, the pair's id.
   Sequence version;
-  std::uint64_t written_mask = 0;  // A block whose bit is clear reads as zeros.
-  std::uint32_t chunk_index = kFree;
+  std::uint64_t written_mask = 0;
+  std::uint32_t chunk_index : 31 = kFree;
+  // Whether a block that is not written is that of the next older row. Otherwise it is zeros.
+  std::uint32_t inherits : 1 = 1;
   ExtentIndex extent = kNoExtent;
 
   [[nodiscard]] bool is_free() const { return chunk_index == kFree; }
@@ -62,6 +64,10 @@ struct Geometry {
 
   [[nodiscard]] bool is_valid() const;
   [[nodiscard]] std::uint64_t get_replica_limit() const;
+  // What a manifest slot has for replicas and snapshots, and upper bounds on the size of each.
+  [[nodiscard]] std::uint64_t get_catalog_size() const;
+  static std::uint64_t compute_replica_entry_size(std::uint64_t replica_size);
+  static constexpr std::uint64_t kSnapshotEntrySize = 512;
   [[nodiscard]] std::uint64_t get_row_count() const;
   [[nodiscard]] std::uint64_t get_extent_count() const;
   [[nodiscard]] std::uint64_t get_table_page_count() const;

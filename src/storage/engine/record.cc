@@ -5,6 +5,9 @@
 namespace bulkhead::storage {
 namespace {
 
+// In a record's type: a snapshot id follows.
+constexpr std::uint8_t kSnapshotFlag = 0x80;
+
 bool has_consistent_blocks(const Record& record) {
   if (record.range.length > kMaxIoSize ||
       record.checksums.size() != record.range.length / kBlockSize) {
@@ -13,9 +16,12 @@ bool has_consistent_blocks(const Record& record) {
   const auto spans = split_into_chunks(record.range);
   if (record.extents.size() != spans.size()) return false;
   for (std::size_t i = 0; i < spans.size(); ++i) {
-    if (record.extents[i] != kNoExtent && spans[i].block_count != kBlocksPerChunk) return false;
+    if (record.extents[i] != kNoExtent &&
+        (spans[i].block_count != kBlocksPerChunk || !record.may_write_directly())) {
+      return false;
+    }
   }
-  return true;
+  return record.may_write_directly() || spans.size() == 1;
 }
 
 }  // namespace
@@ -34,7 +40,9 @@ absl::InlinedVector<ChunkSpan, 2> split_into_chunks(ByteRange range) {
 }
 
 void encode_record(const Record& record, std::string& output) {
-  append_value(output, record.type);
+  const std::uint8_t flag = record.snapshot_id == 0 ? 0 : kSnapshotFlag;
+  append_value(output, static_cast<std::uint8_t>(static_cast<std::uint8_t>(record.type) | flag));
+  if (flag != 0) append_value(output, record.snapshot_id);
   append_value(output, record.pair_id);
   append_value(output, record.range);
   append_value(output, record.sequence);
@@ -48,10 +56,14 @@ void encode_record(const Record& record, std::string& output) {
 
 std::optional<Record> decode_record(Decoder& decoder) {
   Record record;
-  if (!decoder.read_value(record.type) || !decoder.read_value(record.pair_id) ||
-      !decoder.read_value(record.range) || !decoder.read_value(record.sequence)) {
+  std::uint8_t type = 0;
+  if (!decoder.read_value(type) ||
+      ((type & kSnapshotFlag) != 0 && !decoder.read_value(record.snapshot_id)) ||
+      !decoder.read_value(record.pair_id) || !decoder.read_value(record.range) ||
+      !decoder.read_value(record.sequence)) {
     return std::nullopt;
   }
+  record.type = static_cast<RecordType>(type & ~kSnapshotFlag);
   if (record.type < RecordType::kWrite || record.type > RecordType::kLast ||
       record.range.offset > kMaxVolumeSize || record.range.length > kMaxVolumeSize ||
       record.range.offset % kBlockSize != 0 || record.range.length % kBlockSize != 0) {
@@ -76,6 +88,20 @@ std::vector<Checksum> list_logged_checksums(const Record& record) {
         std::back_inserter(checksums), has_data);
   }
   return checksums;
+}
+
+void encode_snapshot(const StoredSnapshot& snapshot, std::string& output) {
+  append_value(output, snapshot.id);
+  append_value(output, snapshot.sequence);
+  append_value(output, snapshot.oldest_listable_sequence);
+  append_value(output, snapshot.size);
+  append_array(output, snapshot.metadata);
+}
+
+bool decode_snapshot(Decoder& decoder, StoredSnapshot& snapshot) {
+  return decoder.read_value(snapshot.id) && decoder.read_value(snapshot.sequence) &&
+         decoder.read_value(snapshot.oldest_listable_sequence) &&
+         decoder.read_value(snapshot.size) && decoder.read_array(snapshot.metadata);
 }
 
 }  // namespace bulkhead::storage

@@ -32,10 +32,20 @@ enum class RecordType : std::uint8_t {
   kSetScrubState = 16,
   kMarkBadBlocks = 17,  // The metadata is a MarkGroup.
   kShrinkReplica = 18,
-  // Like kDeleteReplica, but the rows stay until kPurgeRows frees them.
+  // Like kDeleteReplica, but the rows stay until kCollectRows frees them.
   kUnlinkReplica = 19,
-  kPurgeRows = 20,  // Those of an unlinked replica that begin before the end of `range`.
-  kLast = kPurgeRows,
+  kRepairBlocks = 20,
+  kCreateSnapshot = 21,
+  kAddSnapshot = 22,  // The image is the base, and the metadata is the encoded snapshot.
+  kSetSnapshotMetadata = 23,
+  kDeleteSnapshot = 24,
+  kRevertReplica = 25,
+  kCloneReplica = 26,  // `sequence` and `snapshot_id` are the origin's pair and snapshot.
+  // For the rest, `pair_id` is the id of a lineage.
+  kCollectRows = 27,
+  kFoldUp = 28,  // The first fold of the chunk. The blocks include those that it moves.
+  kFoldDown = 29,
+  kLast = kFoldDown,
 };
 
 // The encoded size of a record without blocks, besides its metadata.
@@ -50,8 +60,9 @@ struct Record {
   ByteRange range;    // For a record that sets a replica's size, the length is that size.
   Sequence sequence;  // For kInstallBlocks, the chunk's version.
   std::string metadata;
+  SnapshotId snapshot_id;  // Encoded only if it is not 0.
 
-  // The rest is for kWrite and kInstallBlocks. One checksum for each block of `range`.
+  // The rest is for records with blocks. One checksum for each block of `range`.
   absl::InlinedVector<Checksum, 4> checksums;
   // For each chunk that `range` touches, the fresh extent that was written directly, or kNoExtent.
   absl::InlinedVector<ExtentIndex, 2> extents;
@@ -60,11 +71,16 @@ struct Record {
   std::uint64_t batch_number = 0;  // Not encoded. Set once the record is in a batch.
 
   [[nodiscard]] bool is_for_replica() const {
-    return type < RecordType::kSetNodeMetadata || type == RecordType::kMarkBadBlocks ||
-           type == RecordType::kShrinkReplica || type == RecordType::kUnlinkReplica;
+    return type < RecordType::kSetNodeMetadata ||
+           (type >= RecordType::kMarkBadBlocks && !is_for_lineage());
+  }
+  [[nodiscard]] bool is_for_lineage() const { return type >= RecordType::kCollectRows; }
+  [[nodiscard]] bool may_write_directly() const {
+    return type == RecordType::kWrite || type == RecordType::kInstallBlocks;
   }
   [[nodiscard]] bool has_blocks() const {
-    return type == RecordType::kWrite || type == RecordType::kInstallBlocks;
+    return may_write_directly() || type == RecordType::kRepairBlocks ||
+           type == RecordType::kFoldUp || type == RecordType::kFoldDown;
   }
 };
 
@@ -83,5 +99,8 @@ void encode_record(const Record& record, std::string& output);
 std::optional<Record> decode_record(Decoder& decoder);
 // The expected checksums of the record's logged blocks.
 std::vector<Checksum> list_logged_checksums(const Record& record);
+
+void encode_snapshot(const StoredSnapshot& snapshot, std::string& output);
+[[nodiscard]] bool decode_snapshot(Decoder& decoder, StoredSnapshot& snapshot);
 
 }  // namespace bulkhead::storage

@@ -126,7 +126,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     if (compute_checksum(manifest) != state_->superblock.manifest_checksum ||
         !state_->catalog.decode_head(decoder) || !state_->table_directory.decode(decoder) ||
         !state_->checksum_directory.decode(decoder) || !state_->catalog.decode_tail(decoder) ||
-        !state_->overlay.decode(decoder) || !state_->catalog.decode_unlinked_ids(decoder)) {
+        !state_->overlay.decode(decoder) || !state_->catalog.decode_lineages(decoder)) {
       return make_error(StatusCode::kDataLoss, "the manifest of checkpoint {} is corrupt",
                         state_->superblock.generation);
     }
@@ -184,6 +184,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     const PageDirectory& directory = state_->table_directory;
     const std::uint32_t count =
         std::min(kTablePagesPerRead, directory.get_page_count() - next_table_page_);
+    if (count == 0 && !state_->catalog.get_lineages().finish_loading()) {
+      return make_error(StatusCode::kDataLoss, "the chunk table of checkpoint {} lacks rows",
+                        state_->superblock.generation);
+    }
     if (count == 0) return read_next_log_area();
     return read_then(directory.get_slot_offset(next_table_page_, 0), count * kBlockSize,
                      &Recovery::read_second_table_slots);
@@ -219,7 +223,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     }
     RowIndex index = page * kRowsPerTablePage;
     for (const Row& row : rows) {
-      if (!row.is_free() && !state_->catalog.load_row(index, row)) return false;
+      if (!row.is_free() && !state_->catalog.get_lineages().load_row(index, row)) return false;
       ++index;
     }
     return true;

@@ -8,11 +8,13 @@
 #include "common/check.h"
 #include "storage/engine/block_arena.h"
 #include "storage/engine/block_reader.h"
+#include "storage/engine/change_listing.h"
 #include "storage/engine/checkpointer.h"
 #include "storage/engine/checksum_cache.h"
 #include "storage/engine/fail_stop_disk.h"
 #include "storage/engine/log_writer.h"
 #include "storage/engine/recovery.h"
+#include "storage/engine/row_collector.h"
 
 namespace bulkhead {
 namespace storage {
@@ -23,10 +25,8 @@ constexpr Duration kMaxGenerationAge = std::chrono::seconds(3);
 // A store that receives at most this many reads and writes in this interval is idle.
 constexpr Duration kDrainInterval = std::chrono::milliseconds(20);
 constexpr std::uint64_t kMaxIdleRequestCount = 4;
-// The rows of a deleted replica are freed in steps. A small store takes several too.
-constexpr std::uint64_t kMaxPurgedRowCount = 4096;
-constexpr Duration kPurgeInterval = std::chrono::milliseconds(2);
-constexpr std::uint64_t kMaxPurgeCountPerGeneration = 32;
+// Bounds the work of a checkpoint after large trims.
+constexpr std::uint64_t kMaxChangedRowCount = 96 * 1024;
 // A whole chunk with fewer nonzero blocks goes through the log, which keeps it sparse.
 constexpr std::int64_t kMinDirectBlockCount = kBlocksPerChunk / 2;
 
@@ -50,13 +50,18 @@ bool is_dense_chunk(std::span<const Checksum> checksums) {
          std::ranges::count_if(checksums, has_data) >= kMinDirectBlockCount;
 }
 
-class DiskStore final : public Store {
+Record make_image_record(RecordType type, ImageId id, std::string metadata = {}) {
+  return {.type = type,
+          .pair_id = id.pair_id,
+          .metadata = std::move(metadata),
+          .snapshot_id = id.snapshot_id};
+}
+
+class DiskStore final : public Store, private RowCollector::Log {
  public:
   DiskStore(Runtime& runtime, Disk& disk, StoreOptions options, std::unique_ptr<StoreState> state)
       : runtime_(runtime),
         is_read_only_(options.is_read_only),
-        purged_row_limit_(std::clamp<std::uint64_t>(state->get_geometry().get_row_count() / 8, 1,
-                                                    kMaxPurgedRowCount)),
         state_(std::move(state)),
         catalog_(state_->catalog),
         table_(state_->table),
@@ -68,13 +73,13 @@ class DiskStore final : public Store {
             {options.overlay_entry_limit, options.writes_runs && !disk.is_in_memory()},
             [this] { log_.schedule_write(); }, [this] { finish_checkpoint(); }),
         reader_(runtime, disk_, *state_, checksums_, direct_writes_, [this] { try_checkpoint(); }),
+        collector_(runtime, *state_, reader_, *this),
         generation_timer_(runtime),
-        drain_timer_(runtime),
-        purge_timer_(runtime) {
+        drain_timer_(runtime) {
     if (is_read_only_) return;
     if (state_->log_end.log_area_offset > 0 || has_overlay()) start_generation_timer();
     try_checkpoint();
-    schedule_purge();
+    collector_.schedule_step();
   }
 
   [[nodiscard]] NodeId get_node_id() const override { return state_->superblock.node_id; }
@@ -83,6 +88,9 @@ class DiskStore final : public Store {
   }
   [[nodiscard]] std::uint64_t get_provisioned_bytes() const override {
     return catalog_.get_provisioned_bytes();
+  }
+  [[nodiscard]] std::uint64_t get_pinned_bytes() const override {
+    return catalog_.get_lineages().get_pinned_bytes();
   }
   [[nodiscard]] std::uint64_t get_durable_position() const override {
     return log_.get_durable_batch();
@@ -118,15 +126,10 @@ class DiskStore final : public Store {
   }
 
   Status create_replica(PairId id, std::uint64_t size, std::string metadata) override {
-    const std::uint64_t limit = state_->get_geometry().get_replica_limit();
-    if (catalog_.get_replicas().size() >= limit) {
-      return make_error(StatusCode::kResourceExhausted, "the store holds its limit of {} replicas",
-                        limit);
-    }
-    return try_submit_record({.type = RecordType::kCreateReplica,
-                              .pair_id = id,
-                              .range = {0, size},
-                              .metadata = std::move(metadata)});
+    return try_submit_creation({.type = RecordType::kCreateReplica,
+                                .pair_id = id,
+                                .range = {0, size},
+                                .metadata = std::move(metadata)});
   }
 
   Status grow_replica(PairId id, std::uint64_t size) override {
@@ -141,11 +144,7 @@ class DiskStore final : public Store {
   }
 
   void delete_replica(PairId id) override {
-    const CatalogEntry& replica = catalog_.get_replica(id);
-    const bool is_large = replica.rows.size() + replica.trimmed_rows.size() > purged_row_limit_;
-    submit_record({.type = is_large ? RecordType::kUnlinkReplica : RecordType::kDeleteReplica,
-                   .pair_id = id});
-    schedule_purge();
+    submit_record({.type = RecordType::kUnlinkReplica, .pair_id = id});
   }
 
   void set_replica_metadata(PairId id, std::string metadata) override {
@@ -164,6 +163,7 @@ class DiskStore final : public Store {
   }
 
   void write_zeros(PairId id, ByteRange range) override {
+    make_room_for_blocks(0);  // It may fill the rows at its ends, if they are shared.
     submit_record({.type = RecordType::kWriteZeros,
                    .pair_id = id,
                    .range = range,
@@ -175,16 +175,22 @@ class DiskStore final : public Store {
     submit_record({.type = RecordType::kCommit, .pair_id = id, .sequence = sequence});
   }
 
-  void install_blocks(PairId id, std::uint64_t offset, ReadResult content,
+  void install_blocks(ImageId id, std::uint64_t offset, ReadResult content,
                       Sequence version) override {
     const ByteRange range{offset, content.data.size()};
     if (range.length == 0) {
-      return submit_record(
-          {.type = RecordType::kFreeChunk, .pair_id = id, .range = range, .sequence = version});
+      return submit_record({.type = RecordType::kFreeChunk,
+                            .pair_id = id.pair_id,
+                            .range = range,
+                            .sequence = version,
+                            .snapshot_id = id.snapshot_id});
     }
-    submit_blocks(
-        {.type = RecordType::kInstallBlocks, .pair_id = id, .range = range, .sequence = version},
-        content.data, content.bad_blocks);
+    submit_blocks({.type = RecordType::kInstallBlocks,
+                   .pair_id = id.pair_id,
+                   .range = range,
+                   .sequence = version,
+                   .snapshot_id = id.snapshot_id},
+                  content.data, content.bad_blocks);
   }
 
   bool stage_chunk(const Buffer& data, absl::AnyInvocable<void(StagedChunk)> completion) override {
@@ -200,14 +206,15 @@ class DiskStore final : public Store {
   }
 
   // To the log, this is a direct write that has completed at once.
-  void install_chunk(PairId id, std::uint64_t index, const StagedChunk& chunk,
+  void install_chunk(ImageId id, std::uint64_t index, const StagedChunk& chunk,
                      Sequence version) override {
     make_room_for_blocks(kBlocksPerChunk);
     table_.adopt_reserved_extent();
     append_record({.type = RecordType::kInstallBlocks,
-                   .pair_id = id,
+                   .pair_id = id.pair_id,
                    .range = {index * kChunkSize, kChunkSize},
                    .sequence = version,
+                   .snapshot_id = id.snapshot_id,
                    .checksums = {chunk.checksums.begin(), chunk.checksums.end()},
                    .extents = {chunk.extent}});
     reclaim_spare_extents();
@@ -222,6 +229,77 @@ class DiskStore final : public Store {
                    .pair_id = id,
                    .sequence = sequence,
                    .metadata = std::string(view_bytes(oldest_listable_sequence))});
+  }
+
+  void repair_blocks(ImageId id, std::uint64_t offset, ReadResult content) override {
+    Record record = make_image_record(RecordType::kRepairBlocks, id);
+    record.range = {offset, content.data.size()};
+    submit_blocks(std::move(record), content.data, content.bad_blocks);
+  }
+
+  Status create_snapshot(ImageId id, std::string metadata) override {
+    Record record = make_image_record(RecordType::kCreateSnapshot, id, std::move(metadata));
+    record.sequence = get_next_sequence(id.pair_id);
+    return try_submit_record(std::move(record));
+  }
+
+  Status add_snapshot(ImageId base, StoredSnapshot snapshot) override {
+    Record record = make_image_record(RecordType::kAddSnapshot, base);
+    encode_snapshot(snapshot, record.metadata);
+    return try_submit_record(std::move(record));
+  }
+
+  void set_snapshot_metadata(ImageId id, std::string metadata) override {
+    submit_record(make_image_record(RecordType::kSetSnapshotMetadata, id, std::move(metadata)));
+  }
+
+  void delete_snapshot(ImageId id) override {
+    submit_record(make_image_record(RecordType::kDeleteSnapshot, id));
+  }
+
+  Status revert_replica(ImageId snapshot_id) override {
+    Record record = make_image_record(RecordType::kRevertReplica, snapshot_id);
+    record.sequence = get_next_sequence(snapshot_id.pair_id);
+    return try_submit_record(std::move(record));
+  }
+
+  Status clone_replica(ImageId origin, PairId id, std::uint64_t size,
+                       std::string metadata) override {
+    return try_submit_creation({.type = RecordType::kCloneReplica,
+                                .pair_id = id,
+                                .range = {0, size},
+                                .sequence = Sequence(std::uint64_t{origin.pair_id}),
+                                .metadata = std::move(metadata),
+                                .snapshot_id = origin.snapshot_id});
+  }
+
+  [[nodiscard]] std::vector<StoredSnapshot> list_snapshots(PairId id) const override {
+    std::vector<StoredSnapshot> snapshots;
+    for (const auto& [slot, image] : catalog_.get_replica(id).lineage->get_images()) {
+      if (slot != kHeadSlot && !image.is_deleted) snapshots.push_back(image.snapshot);
+    }
+    std::ranges::sort(snapshots, {}, [](const StoredSnapshot& snapshot) {
+      return std::pair(snapshot.sequence, snapshot.id);
+    });
+    return snapshots;
+  }
+
+  [[nodiscard]] const StoredSnapshot* find_snapshot(ImageId id) const override {
+    const ImageView image = catalog_.find_image(id);
+    return image.slot == kHeadSlot ? nullptr : &image.get_image().snapshot;
+  }
+
+  [[nodiscard]] std::uint64_t get_pinned_bytes(PairId id) const override {
+    return catalog_.get_replica(id).lineage->count_pinned_rows() * kChunkSize;
+  }
+
+  [[nodiscard]] std::uint64_t compute_newly_pinned_bytes(ImageId id,
+                                                         ByteRange range) const override {
+    return catalog_.compute_newly_pinned_bytes(id, range);
+  }
+
+  [[nodiscard]] std::uint64_t compute_revert_pinned_bytes(ImageId snapshot_id) const override {
+    return catalog_.compute_revert_pinned_bytes(snapshot_id);
   }
 
   void mark_bad_blocks(PairId id, std::span<const std::uint64_t> offsets,
@@ -249,45 +327,57 @@ class DiskStore final : public Store {
     return log_.get_pending_bytes();
   }
 
-  void read(PairId id, ByteRange range, absl::AnyInvocable<void(ReadResult)> completion) override {
+  void read(ImageId id, ByteRange range, absl::AnyInvocable<void(ReadResult)> completion) override {
     ++request_count_;
-    reader_.read(catalog_.get_replica(id), range, std::move(completion));
+    reader_.read(catalog_.get_image(id), range, std::move(completion));
   }
 
-  void list_changes(PairId id, Sequence base, ByteRange range,
+  void list_changes(ImageId id, Sequence base, ByteRange range,
                     absl::AnyInvocable<void(ChangePage)> completion) override {
-    const Status status = catalog_.validate_listing(id, base, range);
-    BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
-    // Listing only then keeps many concurrent calls from holding a page each.
-    runtime_.schedule(
-        Duration::zero(),
-        callbacks_.wrap([this, id, base, range, completion = std::move(completion)]() mutable {
-          completion(catalog_.validate_listing(id, base, range).ok()
-                         ? catalog_.list_changes(id, base, range)
-                         : ChangePage{.end_offset = range.get_end()});
-        }));
+    list_later(id, base, range, std::move(completion), [this, base, range](ImageView image) {
+      return list_image_changes(table_, catalog_.get_lineages().get_block_versions(), image, base,
+                                range);
+    });
   }
 
-  [[nodiscard]] Sequence get_chunk_version(PairId id, std::uint64_t index) const override {
-    const Row* row = find_row(id, index);
-    return row == nullptr ? Sequence() : row->version;
+  void list_differences(ImageId id, ImageId other_id, ByteRange range,
+                        absl::AnyInvocable<void(ChangePage)> completion) override {
+    std::ignore = catalog_.get_image(other_id);
+    list_later(
+        id, Sequence(), range, std::move(completion), [this, other_id, range](ImageView image) {
+          const ImageView other = catalog_.find_image(other_id);
+          return other.lineage == nullptr ? ChangePage{.end_offset = range.get_end()}
+                                          : list_image_differences(table_, image, other, range);
+        });
   }
 
-  [[nodiscard]] std::uint64_t get_written_blocks(PairId id, std::uint64_t index) const override {
-    const Row* row = find_row(id, index);
-    return row == nullptr ? 0 : row->written_mask;
+  [[nodiscard]] Sequence get_chunk_version(ImageId id, std::uint64_t index) const override {
+    const ImageView image = catalog_.get_image(id);
+    return index < kAllChunks.end ? image.lineage->find_version(image.slot, index) : Sequence();
   }
 
-  [[nodiscard]] std::uint64_t get_stored_bytes(PairId id) const override {
-    return catalog_.get_replica(id).rows.size() * kChunkSize;
+  [[nodiscard]] std::uint64_t get_written_blocks(ImageId id, std::uint64_t index) const override {
+    const ImageView image = catalog_.get_image(id);
+    return index < kAllChunks.end ? image.lineage->find_written_blocks(image.slot, index) : 0;
+  }
+
+  [[nodiscard]] std::uint64_t get_stored_bytes(ImageId id) const override {
+    return catalog_.get_image(id).get_image().counts.data_chunk_count * kChunkSize;
   }
 
  private:
-  [[nodiscard]] const Row* find_row(PairId id, std::uint64_t index) const {
-    if (index >= kMaxVolumeSize / kChunkSize) return nullptr;
-    const auto& rows = catalog_.get_replica(id).rows;
-    const auto entry = rows.find(static_cast<std::uint32_t>(index));
-    return entry == rows.end() ? nullptr : &table_.get_row(entry->second);
+  // Listing only in a later turn keeps many concurrent calls from holding a page each.
+  template <typename Lister>
+  void list_later(ImageId id, Sequence base, ByteRange range,
+                  absl::AnyInvocable<void(ChangePage)> completion, Lister list_page) {
+    const Status status = catalog_.validate_listing(id, base, range);
+    BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
+    runtime_.schedule(Duration::zero(),
+                      callbacks_.wrap([=, this, completion = std::move(completion)]() mutable {
+                        completion(catalog_.validate_listing(id, base, range).ok()
+                                       ? list_page(catalog_.get_image(id))
+                                       : ChangePage{.end_offset = range.get_end()});
+                      }));
   }
 
   [[nodiscard]] Sequence get_next_sequence(PairId id) const {
@@ -300,8 +390,23 @@ class DiskStore final : public Store {
     return {};
   }
 
+  Status try_submit_creation(Record record) {
+    const std::uint64_t limit = state_->get_geometry().get_replica_limit();
+    if (catalog_.get_replicas().size() < limit) return try_submit_record(std::move(record));
+    return make_error(StatusCode::kResourceExhausted, "the store holds its limit of {} replicas",
+                      limit);
+  }
+
+  void submit_collection(Record record, const ReadResult& content) override {
+    if (!record.has_blocks()) return submit_record(std::move(record));
+    submit_blocks(std::move(record), content.data, content.bad_blocks);
+  }
+
   void submit_record(Record record) {
-    if (!log_.has_room_for(record.metadata.size(), 0)) end_generation();
+    if (!log_.has_room_for(record.metadata.size(), 0) ||
+        table_.get_open_generation().changed_row_count >= kMaxChangedRowCount) {
+      end_generation();
+    }
     append_record(std::move(record));
   }
 
@@ -314,6 +419,7 @@ class DiskStore final : public Store {
     record.batch_number = batch_number;
     catalog_.apply_record(std::move(record));
     if (!generation_timer_.is_pending()) start_generation_timer();
+    collector_.schedule_step();
     return batch_number;
   }
 
@@ -332,8 +438,9 @@ class DiskStore final : public Store {
     for (const ChunkSpan& span : split_into_chunks(record.range)) {
       const auto checksums =
           std::span(record.checksums).subspan(span.range_block, span.block_count);
-      const ExtentIndex extent =
-          is_dense_chunk(checksums) ? table_.allocate_direct_extent() : kNoExtent;
+      const ExtentIndex extent = record.may_write_directly() && is_dense_chunk(checksums)
+                                     ? table_.allocate_direct_extent()
+                                     : kNoExtent;
       record.extents.push_back(extent);
       if (extent != kNoExtent) {
         direct_chunks.push_back(
@@ -406,29 +513,12 @@ class DiskStore final : public Store {
     end_generation();
   }
 
-  void end_generation() {
+  void end_generation() override {
     generation_timer_.stop();
     was_generation_light_ = table_.get_open_generation().is_light;
     arena_ = {};
-    purge_count_ = 0;
     const std::uint64_t batch_number = log_.append_record({.type = RecordType::kEndGeneration});
     table_.seal_generation(catalog_.encode(), batch_number);
-  }
-
-  // A generation takes a bounded number of steps, which bounds its checkpoint's work too. The end
-  // of each checkpoint resumes them.
-  void schedule_purge() {
-    if (catalog_.get_unlinked_rows().is_empty() || purge_timer_.is_pending()) return;
-    purge_timer_.start(kPurgeInterval, [this] {
-      const UnlinkedRows& rows = catalog_.get_unlinked_rows();
-      if (rows.is_empty() || purge_count_ == kMaxPurgeCountPerGeneration) {
-        if (!rows.is_empty() && table_.get_sealed_generation_count() == 0) end_generation();
-        return;
-      }
-      submit_record(rows.make_purge_record(purged_row_limit_));
-      ++purge_count_;
-      schedule_purge();
-    });
   }
 
   [[nodiscard]] bool has_overlay() const { return !state_->overlay.get_pages().empty(); }
@@ -438,7 +528,7 @@ class DiskStore final : public Store {
   void finish_checkpoint() {
     log_.schedule_write();
     try_checkpoint();
-    schedule_purge();
+    collector_.schedule_step();
     if (!has_overlay() || table_.get_sealed_generation_count() > 0) return;
     if (!generation_timer_.is_pending()) start_generation_timer();
     if (!was_generation_light_) return;
@@ -454,8 +544,6 @@ class DiskStore final : public Store {
 
   Runtime& runtime_;
   bool is_read_only_;
-  std::uint64_t purged_row_limit_;  // For one turn of the event loop.
-  std::uint64_t purge_count_ = 0;   // In the open generation.
   std::unique_ptr<StoreState> state_;
   Catalog& catalog_;
   ChunkTable& table_;
@@ -466,9 +554,9 @@ class DiskStore final : public Store {
   LogWriter log_;
   Checkpointer checkpointer_;
   BlockReader reader_;
+  RowCollector collector_;
   Timer generation_timer_;
   Timer drain_timer_;
-  Timer purge_timer_;
   std::uint64_t request_count_ = 0;    // Reads and writes of blocks.
   bool was_generation_light_ = false;  // The last one that ended.
   CallbackScope callbacks_;

@@ -20,7 +20,7 @@ struct StoreState {
                            get_geometry().get_checksum_page_count()),
         table(get_geometry(), checkpoint.generation + 1),
         overlay(get_geometry(), table),
-        catalog(get_geometry().capacity, table),
+        catalog(get_geometry(), table),
         log_sectors(checkpoint),
         log_end{checkpoint.last_batch + 1, checkpoint.generation + 1, 0} {}
 

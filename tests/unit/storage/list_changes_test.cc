@@ -23,7 +23,9 @@ class ListChangesTest : public testing::Test {
 };
 
 TEST_F(ListChangesTest, ListsWritesAndTrimsAfterTheBaseAcrossRestarts) {
-  for (std::uint64_t index = 0; index < 4; ++index) store_.write(kPair, index * kChunkSize, {1});
+  for (std::uint64_t index = 0; index < 4; ++index) {
+    store_.write(kPair, index * kChunkSize, Tags(kChunkSize / kBlockSize, 1));
+  }
   store_->write_zeros(kPair, {kChunkSize, 2 * kChunkSize});
   const Change first_write{{0, kChunkSize}, Sequence(1)};
   const Change trim{{kChunkSize, 2 * kChunkSize}, Sequence(5), true};
@@ -40,6 +42,45 @@ TEST_F(ListChangesTest, ListsWritesAndTrimsAfterTheBaseAcrossRestarts) {
     EXPECT_EQ(store_->find_replica(kPair)->oldest_listable_sequence, 0);
     store_.run_until_idle();
   }
+}
+
+TEST_F(ListChangesTest, ListsScatteredWritesAndPartialTrimsByBlock) {
+  store_.write(kPair, 0, Tags(kChunkSize / kBlockSize, 1));
+  store_.write(kPair, 3 * kBlockSize, {2});
+  store_->write_zeros(kPair, {7 * kBlockSize, 2 * kBlockSize});
+  const Change write{{3 * kBlockSize, kBlockSize}, Sequence(3)};
+  const Change trim{{7 * kBlockSize, 2 * kBlockSize}, Sequence(3)};
+  store_.run_until_idle();
+  EXPECT_EQ(list_changes(1), (std::vector{write, trim}));
+  EXPECT_EQ(list_changes(2), std::vector{trim});
+  ASSERT_TRUE(store_.restart().ok());
+  store_.write(kPair, 0, {3});
+  EXPECT_EQ(list_changes(2), (std::vector<Change>{{{0, kChunkSize}, Sequence(4)}}));
+  EXPECT_EQ(list_changes(3), (std::vector<Change>{{{0, kBlockSize}, Sequence(4)}}));
+}
+
+TEST_F(ListChangesTest, ListsASmallMultipleOfTheRecentWritesToAnOftenWrittenChunk) {
+  sim::Random random(1);
+  std::vector<std::uint64_t> offsets;
+  std::uint64_t listed_bytes = 0;
+  std::uint64_t written_bytes = 0;
+  for (std::uint64_t sequence = 1; sequence <= 2000; ++sequence) {
+    store_.write(kPair, offsets.emplace_back(round_down(random.draw_below(kChunkSize), kBlockSize)),
+                 {sequence});
+    store_->commit(kPair, Sequence(sequence));
+    if (sequence < 100) continue;
+    const std::uint64_t count = random.draw_between(1, 8);
+    std::uint64_t mask = 0;
+    for (const Change& change : list_changes(sequence - count)) {
+      mask |= compute_block_mask(0, change.range);
+      listed_bytes += change.range.length;
+    }
+    written_bytes += count * kBlockSize;
+    for (const std::uint64_t offset : std::span(offsets).last(count)) {
+      ASSERT_NE(mask & compute_block_mask(0, {offset, kBlockSize}), 0) << sequence;
+    }
+  }
+  EXPECT_LT(listed_bytes, 2 * written_bytes);
 }
 
 TEST_F(ListChangesTest, ClipsChangesToTheRange) {
@@ -59,7 +100,7 @@ TEST_F(ListChangesTest, PageEndsAfterBoundedWorkAlthoughItIsEmpty) {
   EXPECT_TRUE(page.changes.empty());
   ASSERT_EQ(page.end_offset, 4 * kGiB);
   EXPECT_EQ(list_changes(1, {page.end_offset, 4 * kGiB}),
-            (std::vector<Change>{{last_chunk, Sequence(2)}}));
+            (std::vector<Change>{{{last_chunk.offset, kBlockSize}, Sequence(2)}}));
 }
 
 TEST_F(ListChangesTest, InstalledTrimReplacesTheChunkAndItsVersion) {

@@ -105,7 +105,7 @@ class SimulatedStore {
     return world.run_until([&] { return *is_complete; });
   }
 
-  Tags read(PairId id, std::uint64_t offset, std::uint64_t block_count) {
+  Tags read(ImageId id, std::uint64_t offset, std::uint64_t block_count) {
     std::optional<Tags> tags;
     store_->read(id, {offset, block_count * kBlockSize},
                  [&](const ReadResult& result) { tags = extract_tags(offset, result); });
@@ -113,9 +113,17 @@ class SimulatedStore {
     return *tags;
   }
 
-  ChangePage list_changes(PairId id, Sequence base, ByteRange range) {
+  ChangePage list_changes(ImageId id, Sequence base, ByteRange range) {
     std::optional<ChangePage> page;
     store_->list_changes(id, base, range, [&](ChangePage result) { page = std::move(result); });
+    BULKHEAD_CHECK(world.run_until([&] { return page.has_value(); }));
+    return *page;
+  }
+
+  ChangePage list_differences(ImageId id, ImageId other_id, ByteRange range) {
+    std::optional<ChangePage> page;
+    store_->list_differences(id, other_id, range,
+                             [&](ChangePage result) { page = std::move(result); });
     BULKHEAD_CHECK(world.run_until([&] { return page.has_value(); }));
     return *page;
   }

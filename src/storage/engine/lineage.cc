@@ -1,0 +1,484 @@
+#include "storage/engine/lineage.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "common/injected_bug.h"
+#include "storage/engine/lineage_table.h"
+#include "storage/engine/record.h"
+
+namespace bulkhead::storage {
+
+const Layer& Lineage::get_layer(std::uint32_t number) const {
+  return *std::ranges::lower_bound(layers_, number, {}, &Layer::number);
+}
+
+Layer& Lineage::access_layer(std::uint32_t number) {
+  return *std::ranges::lower_bound(layers_, number, {}, &Layer::number);
+}
+
+ImageView Lineage::find_image(SnapshotId id) {
+  if (id == kOriginSnapshotId) return origin_;
+  for (const auto& [slot, image] : images_) {
+    if (image.snapshot.id == id && !image.is_deleted) return {this, slot};
+  }
+  return {};
+}
+
+// Admission counts the rows of a lineage without images as free.
+std::uint64_t Lineage::count_pinned_rows() const {
+  if (images_.empty()) return 0;
+  const auto& [slot, image] = *images_.begin();
+  return rows_.size() - (slot == kHeadSlot ? image.counts.row_chunk_count : 0);
+}
+
+std::uint64_t Lineage::count_newly_pinned_rows(ImageSlot slot, ChunkRange chunks) const {
+  if (slot == kHeadSlot && images_.size() == 1) return 0;
+  std::uint64_t shared_count = 0;
+  std::uint64_t exclusive_count = 0;
+  for (auto entry = rows_.lower_bound({chunks.first});
+       entry != rows_.end() && entry->first.chunk_index < chunks.end;) {
+    for (const ChunkRow& row : take_chunk_rows(entry)) {
+      if (!row.readers[slot]) continue;
+      ++(row.readers.count() == 1 ? exclusive_count : shared_count);
+      break;
+    }
+  }
+  return slot == kHeadSlot ? shared_count : chunks.end - chunks.first - exclusive_count;
+}
+
+std::uint64_t Lineage::find_written_blocks(ImageSlot slot, std::uint32_t chunk_index) {
+  std::uint64_t mask = 0;
+  visit_rows(slot, chunk_index, [&](const Lineage&, RowIndex index) {
+    mask |= table_.get_row(index).written_mask;
+    return true;
+  });
+  return mask;
+}
+
+Sequence Lineage::find_version(ImageSlot slot, std::uint32_t chunk_index) {
+  const TopRow top = find_top_row(slot, chunk_index);
+  if (!top.has_data) return {};
+  return std::max(top.is_own ? table_.get_row(*top.index).version : kOriginVersion,
+                  images_.at(slot).counts.version_floor);
+}
+
+void Lineage::add_head(View origin) {
+  Image& head = images_[kHeadSlot];
+  origin_ = origin;
+  if (origin.lineage == nullptr) return;
+  ++origin.get_image().clone_count;
+  head.counts.data_chunk_count = origin.get_image().counts.data_chunk_count;
+}
+
+void Lineage::add_snapshot(ImageSlot source, StoredSnapshot snapshot) {
+  ImageSlot slot = kHeadSlot + 1;
+  while (images_.contains(slot)) ++slot;
+  images_[slot] = {.snapshot = std::move(snapshot), .counts = images_.at(source).counts};
+  for (Layer& layer : layers_) layer.viewers.set(slot, layer.viewers[source]);
+}
+
+void Lineage::revert_head(ImageSlot source, Sequence version) {
+  ImageCounts& counts = images_.at(kHeadSlot).counts;
+  counts = images_.at(source).counts;
+  counts.version_floor = version;
+  for (Layer& layer : layers_) layer.viewers.set(kHeadSlot, layer.viewers[source]);
+  add_unscanned_chunks(kAllChunks);
+}
+
+void Lineage::remove_image(ImageSlot slot) {
+  images_.erase(slot);
+  for (Layer& layer : layers_) layer.viewers.reset(slot);
+  if (images_.empty()) origin_ = {};
+  add_unscanned_chunks(kAllChunks);
+}
+
+void Lineage::lower_version_floor(Sequence limit) {
+  Sequence& floor = images_.at(kHeadSlot).counts.version_floor;
+  floor = std::min(floor, limit);
+  watched_chunks.clear();
+}
+
+void Lineage::store_blocks(ImageSlot slot, const BlockUpdate& update, Sequence version) {
+  const TopRow top = find_top_row(slot, update.chunk_index);
+  const RowIndex index = begin_change(slot, update.chunk_index, top, update.get_mask(), version);
+  if (update.get_mask() == kAllBlocks) table_.set_inherits(index, false);
+  if (update.direct_extent != kNoExtent) {
+    table_.set_extent(index, update.direct_extent, update.checksums);
+  } else {
+    set_blocks(index, update, kAllBlocks, table_.get_row(index).inherits);
+  }
+  finish_change(slot, index, top);
+}
+
+void Lineage::store_zeros(ByteRange range, std::uint64_t head_size, Sequence version) {
+  const ImageSlot slot = kHeadSlot;
+  static const std::vector<Checksum> kZeroChecksums(kBlocksPerChunk, kZeroBlock);
+  for (std::uint64_t next = range.offset / kChunkSize; range.length > 0;) {
+    std::uint32_t chunk_index = kAllChunks.end;
+    for (const Lineage* lineage = this; lineage != nullptr; lineage = lineage->origin_.lineage) {
+      const auto entry = lineage->rows_.lower_bound({static_cast<std::uint32_t>(next)});
+      if (entry != lineage->rows_.end()) {
+        chunk_index = std::min(chunk_index, entry->first.chunk_index);
+      }
+    }
+    if (chunk_index * kChunkSize >= range.get_end()) return;
+    next = chunk_index + 1;
+    const TopRow top = find_top_row(slot, chunk_index);
+    if (!top.has_data) continue;
+    std::uint64_t mask = compute_block_mask(chunk_index, range);
+    if (mask == compute_block_mask(chunk_index, {0, head_size})) mask = kAllBlocks;
+    const bool keeps_data =
+        mask != kAllBlocks && (find_written_blocks(slot, chunk_index) & ~mask) != 0;
+    const RowIndex index = begin_change(slot, chunk_index, top, mask, version);
+    if (keeps_data) {
+      set_blocks(index, {.checksums = kZeroChecksums}, mask, table_.get_row(index).inherits);
+    } else {
+      clear_row(index);
+    }
+    finish_change(slot, index, top);
+  }
+}
+
+void Lineage::free_chunk(ImageSlot slot, std::uint32_t chunk_index, Sequence version) {
+  const TopRow top = find_top_row(slot, chunk_index);
+  if (!top.index && version == 0) return;
+  const RowIndex index = begin_change(slot, chunk_index, top, kAllBlocks, version);
+  clear_row(index);
+  finish_change(slot, index, top);
+  // Without a version, the row is needed only to hide others.
+  if (version != 0 || origin_.lineage != nullptr || list_chunk_rows(chunk_index).size() > 1) return;
+  free_row(chunk_index, index);
+  --images_.at(slot).counts.row_chunk_count;
+}
+
+void Lineage::repair_blocks(ImageSlot slot, const BlockUpdate& update) {
+  std::uint64_t rest = update.get_mask();
+  visit_rows(slot, update.chunk_index, [&](Lineage& lineage, RowIndex index) {
+    const std::uint64_t mask = rest & table_.get_row(index).written_mask;
+    set_blocks(index, update, mask, true);
+    lineage.watched_chunks.erase(update.chunk_index);
+    rest &= ~mask;
+    return rest != 0;
+  });
+}
+
+Lineage::TopRow Lineage::find_top_row(ImageSlot slot, std::uint32_t chunk_index) {
+  TopRow top;
+  ImageSet hidden;
+  for (auto entry = rows_.lower_bound({chunk_index});
+       entry != rows_.end() && entry->first.chunk_index == chunk_index; ++entry) {
+    const ImageSet& viewers = get_layer(entry->first.layer_number).viewers;
+    if (viewers[slot]) {
+      top = {entry->second, true, (viewers & ~hidden).reset(slot).none()};
+      break;
+    }
+    if (!table_.get_row(entry->second).inherits) hidden |= viewers;
+  }
+  if (!top.index && origin_.lineage != nullptr) {
+    top.index = origin_.lineage->find_top_row(origin_.slot, chunk_index).index;
+  }
+  // A row that inherits has a written block.
+  top.has_data = top.index && table_.get_row(*top.index).written_mask != 0;
+  return top;
+}
+
+RowIndex Lineage::begin_change(ImageSlot slot, std::uint32_t chunk_index, const TopRow& top,
+                               std::uint64_t mask, Sequence version) {
+  const Sequence old_version = top.is_own  ? table_.get_row(*top.index).version
+                               : top.index ? kOriginVersion
+                                           : Sequence();
+  RowIndex index = 0;
+  if (top.is_exclusive || (top.is_own && is_bug_injected("write_shared_row"))) {
+    index = *top.index;
+    if (!top.has_data) table_.reuse_row(index);
+  } else {
+    owner_.make_room_for_row();
+    const ImageSet viewers = ImageSet().set(slot);
+    const Layer* main_layer = find_main_layer(viewers);
+    Layer& layer =
+        main_layer != nullptr
+            ? access_layer(main_layer->number)
+            : layers_.emplace_back(owner_.allocate_id(),
+                                   layers_.empty() ? 0 : layers_.back().number + 1, 0, viewers);
+    index = table_.create_row(layer.id, chunk_index, top.has_data);
+    ++layer.row_count;
+    rows_.emplace(RowKey{chunk_index, layer.number}, index);
+    if (top.is_own) {
+      versions_.copy_row(*top.index, index);
+    } else {
+      ++images_.at(slot).counts.row_chunk_count;
+    }
+  }
+  versions_.record_change(index, old_version, mask, version);
+  table_.set_version(index, version);
+  return index;
+}
+
+void Lineage::finish_change(ImageSlot slot, RowIndex index, const TopRow& top) {
+  if (table_.get_row(index).written_mask == kAllBlocks) table_.set_inherits(index, false);
+  const Row& row = table_.get_row(index);
+  if (const bool has_data = row.written_mask != 0; has_data != top.has_data) {
+    images_.at(slot).counts.data_chunk_count += has_data ? 1 : -1;
+  }
+  if (layers_.size() == 1 || row.inherits) return;
+  // The rows that it hides have lost a reader.
+  const std::uint32_t chunk_index = row.chunk_index;
+  free_unread_rows(chunk_index);
+  if (find_fold(chunk_index)) add_unscanned_chunks({chunk_index, chunk_index + 1});
+}
+
+void Lineage::clear_row(RowIndex index) {
+  table_.set_inherits(index, false);
+  table_.clear_blocks(index, kAllBlocks);
+}
+
+void Lineage::set_blocks(RowIndex index, const BlockUpdate& update, std::uint64_t mask,
+                         bool marks_zeros) {
+  auto logged_block = update.logged_blocks.begin();
+  std::uint32_t block = update.first_block;
+  for (const Checksum checksum : update.checksums) {
+    const bool is_selected = (mask >> block & 1U) != 0;
+    if (is_selected && checksum == kZeroBlock && !marks_zeros) {
+      table_.clear_blocks(index, 1ULL << block);
+    } else if (is_selected) {
+      table_.set_block(index,
+                       {block, checksum, has_data(checksum) ? std::move(*logged_block) : Buffer(),
+                        update.batch_number});
+    }
+    if (has_data(checksum)) ++logged_block;
+    ++block;
+  }
+}
+
+Lineage::ChunkRows Lineage::take_chunk_rows(RowMap::const_iterator& entry) const {
+  ChunkRows rows;
+  ImageSet hidden;
+  for (const std::uint32_t chunk_index = entry->first.chunk_index;
+       entry != rows_.end() && entry->first.chunk_index == chunk_index; ++entry) {
+    const ImageSet& viewers = get_layer(entry->first.layer_number).viewers;
+    rows.push_back({entry->first, entry->second, viewers & ~hidden});
+    if (!table_.get_row(entry->second).inherits) hidden |= viewers;
+  }
+  return rows;
+}
+
+Lineage::ChunkRows Lineage::list_chunk_rows(std::uint32_t chunk_index) const {
+  auto entry = rows_.lower_bound({chunk_index});
+  if (entry == rows_.end() || entry->first.chunk_index != chunk_index) return {};
+  return take_chunk_rows(entry);
+}
+
+std::optional<Fold> Lineage::find_fold(std::uint32_t chunk_index) const {
+  return find_fold(list_chunk_rows(chunk_index));
+}
+
+// The readers of a row that inherits also read the next row that any of them reads.
+std::optional<Fold> Lineage::find_fold(const ChunkRows& rows) const {
+  for (const auto* upper = rows.begin(); upper != rows.end(); ++upper) {
+    if (!table_.get_row(upper->index).inherits) continue;
+    const auto* lower = std::find_if(upper + 1, rows.end(), [&](const ChunkRow& row) {
+      return (row.readers & upper->readers).any();
+    });
+    if (lower != rows.end() &&
+        (lower->readers == upper->readers || is_bug_injected("fold_shared_row"))) {
+      return Fold{upper->key.chunk_index, upper->index, lower->index};
+    }
+  }
+  return std::nullopt;
+}
+
+std::uint64_t Lineage::get_folded_blocks(const Fold& fold, bool moves_up) const {
+  const std::uint64_t upper_mask = table_.get_row(fold.upper).written_mask;
+  return moves_up ? table_.get_row(fold.lower).written_mask & ~upper_mask : upper_mask;
+}
+
+// Zeros stay written blocks, so that no image's count of chunks with data changes.
+void Lineage::fold_rows(const Fold& fold, bool moves_up, const BlockUpdate& update) {
+  const RowIndex target = moves_up ? fold.upper : fold.lower;
+  const bool inherits = table_.get_row(fold.lower).inherits;
+  if (table_.get_row(target).written_mask == 0) table_.reuse_row(target);
+  set_blocks(target, update, get_folded_blocks(fold, moves_up), true);
+  table_.set_inherits(target, inherits && table_.get_row(target).written_mask != kAllBlocks);
+  table_.set_version(target, table_.get_row(fold.upper).version);
+  versions_.copy_row(fold.upper, target);
+  free_row(fold.chunk_index, moves_up ? fold.lower : fold.upper);
+  free_unread_rows(fold.chunk_index);
+}
+
+const Layer* Lineage::find_main_layer(const ImageSet& viewers) const {
+  const Layer* main_layer = nullptr;
+  for (const Layer& layer : layers_) {
+    if (layer.viewers == viewers &&
+        (main_layer == nullptr || layer.row_count > main_layer->row_count)) {
+      main_layer = &layer;
+    }
+  }
+  return main_layer;
+}
+
+absl::btree_map<std::uint32_t, std::uint32_t> Lineage::map_redundant_layers() const {
+  absl::btree_map<std::uint32_t, std::uint32_t> numbers;
+  for (const Layer& layer : layers_) {
+    const Layer* main_layer = find_main_layer(layer.viewers);
+    if (main_layer != &layer) numbers[layer.number] = main_layer->number;
+  }
+  return numbers;
+}
+
+Lineage::Garbage Lineage::scan_chunks(ChunkRange chunks, std::size_t row_limit,
+                                      std::size_t fold_limit) const {
+  const auto redundant_layers = map_redundant_layers();
+  Garbage garbage{.end_chunk = chunks.end};
+  std::size_t row_count = 0;
+  for (auto entry = rows_.lower_bound({chunks.first});
+       entry != rows_.end() && entry->first.chunk_index < chunks.end;) {
+    if (row_count >= row_limit || garbage.folds.size() == fold_limit) {
+      garbage.end_chunk = entry->first.chunk_index;
+      break;
+    }
+    const ChunkRows rows = take_chunk_rows(entry);
+    row_count += rows.size();
+    const std::optional<Fold> fold = find_fold(rows);
+    if (fold) garbage.folds.push_back(*fold);
+    for (const ChunkRow& row : rows) {
+      garbage.needs_collection |=
+          row.readers.none() || (!fold && redundant_layers.contains(row.key.layer_number));
+    }
+  }
+  return garbage;
+}
+
+void Lineage::collect_rows(ChunkRange chunks) {
+  const auto redundant_layers = map_redundant_layers();
+  while (true) {
+    const auto entry = rows_.lower_bound({chunks.first});
+    if (entry == rows_.end() || entry->first.chunk_index >= chunks.end) return;
+    const std::uint32_t chunk_index = entry->first.chunk_index;
+    chunks.first = chunk_index + 1;
+    free_unread_rows(chunk_index);
+    // A row must not pass another one with the same viewers, so it waits for their fold.
+    if (redundant_layers.empty() || find_fold(chunk_index)) continue;
+    for (const ChunkRow& row : list_chunk_rows(chunk_index)) {
+      const auto main_number = redundant_layers.find(row.key.layer_number);
+      if (main_number != redundant_layers.end()) move_row(row, main_number->second);
+    }
+  }
+}
+
+void Lineage::move_row(const ChunkRow& row, std::uint32_t layer_number) {
+  const auto layer = std::ranges::lower_bound(layers_, layer_number, {}, &Layer::number);
+  // The layer may have lost its last row in this step.
+  if (layer == layers_.end() || layer->number != layer_number) {
+    return add_unscanned_chunks({row.key.chunk_index, row.key.chunk_index + 1});
+  }
+  ++layer->row_count;
+  table_.set_layer(row.index, layer->id);
+  rows_.erase(row.key);
+  BULKHEAD_CHECK(rows_.emplace(RowKey{row.key.chunk_index, layer_number}, row.index).second);
+  release_layer_row(row.key.layer_number);
+}
+
+void Lineage::free_unread_rows(std::uint32_t chunk_index) {
+  for (const ChunkRow& row : list_chunk_rows(chunk_index)) {
+    if (row.readers.none()) free_row(chunk_index, row.index);
+  }
+}
+
+void Lineage::free_row(std::uint32_t chunk_index, RowIndex index) {
+  auto entry = rows_.lower_bound({chunk_index});
+  while (entry->second != index) ++entry;
+  release_layer_row(entry->first.layer_number);
+  rows_.erase(entry);
+  versions_.clear_row(index);
+  table_.free_row(index);
+}
+
+void Lineage::release_layer_row(std::uint32_t number) {
+  Layer& layer = access_layer(number);
+  if (--layer.row_count == 0) layers_.erase(layers_.begin() + (&layer - layers_.data()));
+}
+
+void Lineage::add_unscanned_chunks(ChunkRange chunks) {
+  if (!unscanned_chunks.is_empty()) {
+    chunks = {std::min(chunks.first, unscanned_chunks.first),
+              std::max(chunks.end, unscanned_chunks.end)};
+  }
+  unscanned_chunks = chunks;
+  owner_.request_scan(id_);
+}
+
+void Lineage::encode(std::string& output) const {
+  append_value(output, origin_.lineage == nullptr ? LineageId() : origin_.lineage->id_);
+  append_value(output, origin_.slot);
+  append_array(output, layers_);
+  append_value(output, static_cast<std::uint32_t>(images_.size()));
+  for (const auto& [slot, image] : images_) {
+    append_value(output, slot);
+    append_value(output, image.counts);
+    if (slot == kHeadSlot) continue;
+    append_value(output, static_cast<std::uint8_t>(image.is_deleted));
+    encode_snapshot(image.snapshot, output);
+  }
+}
+
+bool Lineage::decode(Decoder& decoder) {
+  LineageId origin_id = 0;
+  std::uint32_t image_count = 0;
+  if (!decoder.read_value(origin_id) || !decoder.read_value(origin_.slot) ||
+      !decoder.read_array(layers_) || !decoder.read_value(image_count) ||
+      !std::ranges::is_sorted(layers_, std::less_equal(), &Layer::number)) {
+    return false;
+  }
+  for (; image_count > 0; --image_count) {
+    ImageSlot slot = 0;
+    if (!decoder.read_value(slot) || slot > kMaxSnapshotCount) return false;
+    Image& image = images_[slot];
+    std::uint8_t is_deleted = 0;
+    if (!decoder.read_value(image.counts) ||
+        (slot != kHeadSlot &&
+         !(decoder.read_value(is_deleted) && decode_snapshot(decoder, image.snapshot)))) {
+      return false;
+    }
+    image.is_deleted = is_deleted != 0;
+  }
+  // No clone has a head as its origin.
+  if (origin_.slot == kHeadSlot) return true;
+  origin_.lineage = owner_.find_lineage(origin_id);
+  if (origin_.lineage == nullptr || origin_.lineage == this ||
+      !origin_.lineage->images_.contains(origin_.slot)) {
+    return false;
+  }
+  ++origin_.get_image().clone_count;
+  return true;
+}
+
+// A row of format 2 names its pair, whose id is also that of the lineage.
+void Lineage::adopt_format2_rows() {
+  is_of_format2_ = true;
+  add_head({});
+  layers_.push_back({.id = id_, .viewers = ImageSet().set(kHeadSlot)});
+}
+
+bool Lineage::load_row(std::uint32_t layer_number, RowIndex index, const Row& row) {
+  if (is_of_format2_) {
+    ImageCounts& counts = images_.at(kHeadSlot).counts;
+    layers_.front().row_count = ++counts.row_chunk_count;
+    counts.data_chunk_count += row.written_mask != 0 ? 1 : 0;
+  }
+  return row.chunk_index < kAllChunks.end && (row.written_mask != 0 || !row.inherits) &&
+         rows_.emplace(RowKey{row.chunk_index, layer_number}, index).second;
+}
+
+bool Lineage::finish_loading() {
+  if (std::exchange(is_of_format2_, false) && rows_.empty()) layers_.clear();
+  std::uint64_t row_count = 0;
+  for (const Layer& layer : layers_) row_count += layer.row_count;
+  if (layers_.size() > 1 || (!layers_.empty() && layers_.front().viewers.none())) {
+    add_unscanned_chunks(kAllChunks);
+  }
+  return row_count == rows_.size();
+}
+
+}  // namespace bulkhead::storage

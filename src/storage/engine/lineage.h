@@ -1,0 +1,240 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <bitset>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/engine/block_versions.h"
+#include "storage/engine/chunk_table.h"
+#include "storage/engine/encoding.h"
+
+namespace bulkhead::storage {
+
+class LineageTable;
+
+using LineageId = std::uint64_t;
+// The index of an image in its lineage.
+using ImageSlot = std::uint32_t;
+inline constexpr ImageSlot kHeadSlot = 0;
+using ImageSet = std::bitset<kMaxSnapshotCount + 1>;
+// The version of all that a clone has from its origin.
+inline constexpr Sequence kOriginVersion(1);
+
+struct ImageCounts {
+  Sequence version_floor;             // The last revert, which counts as a write of every chunk.
+  std::uint32_t row_chunk_count = 0;  // The chunks for which it has a row in its own lineage.
+  std::uint32_t data_chunk_count = 0;
+};
+
+struct Image {
+  StoredSnapshot snapshot;  // Unused for the head.
+  ImageCounts counts;
+  std::uint32_t clone_count = 0;
+  bool is_deleted = false;  // Only its clones keep it.
+};
+
+// Rows that the same images see. Among the layers of one image, a higher number is newer, hides the
+// older ones, and has a subset of their viewers.
+struct Layer {
+  std::uint64_t id = 0;  // Unique in the store.
+  std::uint32_t number = 0;
+  std::uint32_t row_count = 0;
+  ImageSet viewers;
+};
+
+struct ChunkRange {
+  std::uint32_t first = 0;
+  std::uint32_t end = 0;
+
+  [[nodiscard]] bool is_empty() const { return first >= end; }
+};
+inline constexpr ChunkRange kAllChunks{0, kMaxVolumeSize / kChunkSize};
+
+// Two rows of a chunk that the same images read, the upper through to the lower. Moving the blocks
+// of either to the other frees a row.
+struct Fold {
+  std::uint32_t chunk_index = 0;
+  RowIndex upper = 0;
+  RowIndex lower = 0;
+
+  bool operator==(const Fold&) const = default;
+};
+
+// The new content of consecutive blocks of one chunk.
+struct BlockUpdate {
+  std::uint32_t chunk_index = 0;
+  std::uint32_t first_block = 0;
+  std::span<const Checksum> checksums;
+  std::span<Buffer> logged_blocks;        // One for each checksum that has data,
+  ExtentIndex direct_extent = kNoExtent;  // unless the whole chunk was written to this extent.
+  std::uint64_t batch_number = kNoBatch;
+
+  [[nodiscard]] std::uint64_t get_mask() const {
+    return kAllBlocks >> (kBlocksPerChunk - checksums.size()) << first_block;
+  }
+};
+
+// The rows of one replica's head and snapshots ("Snapshots and clones" in docs/disk-format.md). It
+// outlives the replica while it has rows or clones. Every change is a function of the durable state
+// and a log record, so replay frees the same extents.
+class Lineage {
+ public:
+  struct RowKey {
+    std::uint32_t chunk_index = 0;
+    std::uint32_t layer_number = ~std::uint32_t{0};
+
+    // The newest row of a chunk comes first.
+    bool operator<(const RowKey& other) const {
+      return chunk_index != other.chunk_index ? chunk_index < other.chunk_index
+                                              : layer_number > other.layer_number;
+    }
+  };
+  using RowMap = absl::btree_map<RowKey, RowIndex>;
+
+  struct View {
+    Lineage* lineage = nullptr;
+    ImageSlot slot = kHeadSlot;
+
+    [[nodiscard]] Image& get_image() const { return lineage->images_.at(slot); }
+    bool operator==(const View&) const = default;
+  };
+
+  // What a scan of some chunks has found.
+  struct Garbage {
+    std::uint32_t end_chunk = 0;
+    bool needs_collection = false;
+    std::vector<Fold> folds;
+  };
+
+  Lineage(LineageId id, LineageTable& owner, ChunkTable& table, BlockVersions& versions)
+      : id_(id), owner_(owner), table_(table), versions_(versions) {}
+
+  [[nodiscard]] LineageId get_id() const { return id_; }
+  [[nodiscard]] const RowMap& get_rows() const { return rows_; }
+  [[nodiscard]] const std::map<ImageSlot, Image>& get_images() const { return images_; }
+  [[nodiscard]] const std::vector<Layer>& get_layers() const { return layers_; }
+  [[nodiscard]] const Layer& get_layer(std::uint32_t number) const;
+  // The snapshot of which this is a clone. Its lineage is null if there is none.
+  [[nodiscard]] const View& get_origin() const { return origin_; }
+  [[nodiscard]] std::size_t compute_clone_depth() const {
+    return origin_.lineage == nullptr ? 0 : 1 + origin_.lineage->compute_clone_depth();
+  }
+  // Its lineage is null if there is no such image.
+  [[nodiscard]] View find_image(SnapshotId id);
+  // The rows that the head's provisioned size does not cover.
+  [[nodiscard]] std::uint64_t count_pinned_rows() const;
+  // An upper bound on what writing or trimming `chunks` adds to those.
+  [[nodiscard]] std::uint64_t count_newly_pinned_rows(ImageSlot slot, ChunkRange chunks) const;
+
+  // Calls `function(lineage, row_index)` for the rows from which the image reads the chunk, newest
+  // first, until it returns false.
+  template <typename Function>
+  void visit_rows(ImageSlot slot, std::uint32_t chunk_index, const Function& function) {
+    for (View view{this, slot}; view.lineage != nullptr; view = view.lineage->origin_) {
+      Lineage& lineage = *view.lineage;
+      for (auto entry = lineage.rows_.lower_bound({chunk_index});
+           entry != lineage.rows_.end() && entry->first.chunk_index == chunk_index; ++entry) {
+        if (!lineage.get_layer(entry->first.layer_number).viewers[view.slot]) continue;
+        if (!function(lineage, entry->second) || !table_.get_row(entry->second).inherits) return;
+      }
+    }
+  }
+  [[nodiscard]] std::uint64_t find_written_blocks(ImageSlot slot, std::uint32_t chunk_index);
+  // 0 if the chunk holds no data.
+  [[nodiscard]] Sequence find_version(ImageSlot slot, std::uint32_t chunk_index);
+
+  void add_head(View origin);
+  // Adds an image that shares everything with `source`. Requires a free slot.
+  void add_snapshot(ImageSlot source, StoredSnapshot snapshot);
+  void revert_head(ImageSlot source, Sequence version);
+  void remove_image(ImageSlot slot);
+  void lower_version_floor(Sequence limit);
+
+  void store_blocks(ImageSlot slot, const BlockUpdate& update, Sequence version);
+  void store_zeros(ByteRange range, std::uint64_t head_size, Sequence version);
+  void free_chunk(ImageSlot slot, std::uint32_t chunk_index, Sequence version);
+  // Replaces blocks in the rows that hold them, and so for all images that share them.
+  void repair_blocks(ImageSlot slot, const BlockUpdate& update);
+
+  // Visits about `row_limit` rows from the start of `chunks`, and finds up to `fold_limit` folds.
+  [[nodiscard]] Garbage scan_chunks(ChunkRange chunks, std::size_t row_limit,
+                                    std::size_t fold_limit) const;
+  // Frees the rows that no image reads, and moves rows between layers with the same viewers.
+  void collect_rows(ChunkRange chunks);
+  [[nodiscard]] std::optional<Fold> find_fold(std::uint32_t chunk_index) const;
+  // The blocks that the fold moves to the upper row, or else to the lower one.
+  [[nodiscard]] std::uint64_t get_folded_blocks(const Fold& fold, bool moves_up) const;
+  void fold_rows(const Fold& fold, bool moves_up, const BlockUpdate& update);
+
+  // The chunks that may have rows to collect or fold. Like the next, it is not durable.
+  ChunkRange unscanned_chunks;
+  // A chunk leaves this set when its content changes without a new version.
+  absl::flat_hash_set<std::uint32_t> watched_chunks;
+
+  void encode(std::string& output) const;
+  // These restore a checkpoint, and return false if it is inconsistent.
+  [[nodiscard]] bool decode(Decoder& decoder);
+  void adopt_format2_rows();
+  [[nodiscard]] bool load_row(std::uint32_t layer_number, RowIndex index, const Row& row);
+  [[nodiscard]] bool finish_loading();
+
+ private:
+  // A row of one chunk, and the images that read it.
+  struct ChunkRow {
+    RowKey key;
+    RowIndex index = 0;
+    ImageSet readers;
+  };
+  using ChunkRows = absl::InlinedVector<ChunkRow, 2>;
+  struct TopRow {
+    std::optional<RowIndex> index;
+    bool is_own = false;        // It is not the origin's.
+    bool is_exclusive = false;  // No other image reads it.
+    bool has_data = false;
+  };
+
+  Layer& access_layer(std::uint32_t number);
+  // Advances `entry` to the next chunk.
+  [[nodiscard]] ChunkRows take_chunk_rows(RowMap::const_iterator& entry) const;
+  [[nodiscard]] ChunkRows list_chunk_rows(std::uint32_t chunk_index) const;
+  [[nodiscard]] std::optional<Fold> find_fold(const ChunkRows& rows) const;
+  // The largest layer with these viewers, which takes the rows of the others.
+  [[nodiscard]] const Layer* find_main_layer(const ImageSet& viewers) const;
+  // The number of that layer, for each layer that is not it.
+  [[nodiscard]] absl::btree_map<std::uint32_t, std::uint32_t> map_redundant_layers() const;
+  TopRow find_top_row(ImageSlot slot, std::uint32_t chunk_index);
+  // Returns a row that only this image reads, after recording the change of `mask` in it.
+  RowIndex begin_change(ImageSlot slot, std::uint32_t chunk_index, const TopRow& top,
+                        std::uint64_t mask, Sequence version);
+  void finish_change(ImageSlot slot, RowIndex index, const TopRow& top);
+  void clear_row(RowIndex index);
+  // Stores the blocks of `update` that are in `mask`. With `marks_zeros`, zeros count as written.
+  void set_blocks(RowIndex index, const BlockUpdate& update, std::uint64_t mask, bool marks_zeros);
+  void move_row(const ChunkRow& row, std::uint32_t layer_number);
+  void free_unread_rows(std::uint32_t chunk_index);
+  void free_row(std::uint32_t chunk_index, RowIndex index);
+  void release_layer_row(std::uint32_t number);
+  void add_unscanned_chunks(ChunkRange chunks);
+
+  LineageId id_;
+  LineageTable& owner_;
+  ChunkTable& table_;
+  BlockVersions& versions_;
+  RowMap rows_;
+  std::vector<Layer> layers_;  // By number. None is empty.
+  std::map<ImageSlot, Image> images_;
+  View origin_;
+  bool is_of_format2_ = false;  // While loading: the counts are not known in advance.
+};
+
+using ImageView = Lineage::View;
+
+}  // namespace bulkhead::storage

@@ -1,0 +1,191 @@
+#include <gtest/gtest.h>
+
+#include "storage/engine/format.h"
+#include "tests/unit/storage/simulated_store.h"
+
+namespace bulkhead::storage {
+namespace {
+
+constexpr PairId kSource(3);
+constexpr std::uint64_t kSourceChunkCount = 8;
+constexpr ByteRange kSourceBlocks{0, kSourceChunkCount* kChunkSize};
+
+ImageId make_snapshot_id(std::uint64_t number) { return {kSource, SnapshotId(number)}; }
+
+// The source is full of blocks with the tag 1, and has the sequence number 8.
+class SnapshotTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(store_.open().ok());
+    ASSERT_TRUE(store_->create_replica(kSource, kSourceBlocks.length, "").ok());
+    for (std::uint64_t index = 0; index < kSourceChunkCount; ++index) {
+      store_.write(kSource, index * kChunkSize, Tags(kBlocksPerChunk, 1));
+    }
+  }
+
+  void create_snapshot(std::uint64_t number) {
+    ASSERT_TRUE(store_->create_snapshot(make_snapshot_id(number), "").ok());
+  }
+
+  void restart_from_checkpoint() {
+    store_.run_until_idle();
+    ASSERT_TRUE(store_.restart().ok());
+  }
+
+  std::vector<ByteRange> list_different_ranges(ImageId id, ImageId other_id) {
+    std::vector<ByteRange> ranges;
+    for (const Change& change : store_.list_differences(id, other_id, kSourceBlocks).changes) {
+      ranges.push_back(change.range);
+    }
+    return ranges;
+  }
+
+  SimulatedStore store_{256 * kMiB};
+};
+
+TEST_F(SnapshotTest, SnapshotTakesASequenceNumberAndPinsOneChunkForEachChangedOne) {
+  create_snapshot(1);
+  EXPECT_EQ(store_->find_snapshot(make_snapshot_id(1))->sequence, 9);
+  EXPECT_EQ(store_->find_replica(kSource)->uncommitted_writes.back().range, ByteRange());
+  EXPECT_EQ(store_->get_pinned_bytes(), 0);
+  EXPECT_EQ(store_->compute_newly_pinned_bytes(kSource, {kBlockSize, kChunkSize}), 2 * kChunkSize);
+  store_.write(kSource, 0, {2});
+  store_->write_zeros(kSource, {kChunkSize, kChunkSize});
+  EXPECT_EQ(store_->compute_newly_pinned_bytes(kSource, {kBlockSize, kChunkSize}), 0);
+  restart_from_checkpoint();
+  EXPECT_EQ(store_->get_pinned_bytes(kSource), 2 * kChunkSize);
+  EXPECT_EQ(store_.read(kSource, 0, 2), (Tags{2, 1}));
+  EXPECT_EQ(store_.read(make_snapshot_id(1), 0, 2), (Tags{1, 1}));
+  EXPECT_EQ(store_.read(make_snapshot_id(1), kChunkSize, 1), Tags{1});
+
+  store_->delete_snapshot(make_snapshot_id(1));
+  EXPECT_EQ(store_->compute_newly_pinned_bytes(kSource, kSourceBlocks), 0);
+  store_.run_until_idle();
+  EXPECT_EQ(store_->get_pinned_bytes(), 0);
+  EXPECT_EQ(store_.read(kSource, 0, 2), (Tags{2, 1}));
+}
+
+TEST_F(SnapshotTest, PinnedSpaceIsNotAdmitted) {
+  create_snapshot(1);
+  store_.write(kSource, 0, {2});
+  const std::uint64_t unprovisioned_bytes = store_->get_capacity() - kSourceBlocks.length;
+  EXPECT_TRUE(
+      absl::IsResourceExhausted(store_->create_replica(PairId(4), unprovisioned_bytes, "")));
+  EXPECT_TRUE(store_->create_replica(PairId(4), unprovisioned_bytes - kChunkSize, "").ok());
+  EXPECT_EQ(store_->get_free_bytes(), 0);
+  EXPECT_EQ(store_->compute_newly_pinned_bytes(kSource, {kChunkSize, kBlockSize}), kChunkSize);
+  EXPECT_DEATH(store_.write(kSource, kChunkSize, {3}), "");
+}
+
+TEST_F(SnapshotTest, DifferencesAreExactAfterARestartARevertAndTheDeletionOfASnapshotBetween) {
+  create_snapshot(1);
+  store_.write(kSource, kBlockSize, {2});
+  create_snapshot(2);
+  store_.write(kSource, 5 * kBlockSize, {3});
+  create_snapshot(3);
+  ASSERT_TRUE(store_->revert_replica(make_snapshot_id(1)).ok());
+  store_.write(kSource, kChunkSize, {4});
+  store_->delete_snapshot(make_snapshot_id(2));
+  restart_from_checkpoint();
+  std::vector<ByteRange> expected{{kBlockSize, kBlockSize}, {5 * kBlockSize, kBlockSize}};
+  EXPECT_EQ(list_different_ranges(make_snapshot_id(3), make_snapshot_id(1)), expected);
+  EXPECT_EQ(list_different_ranges(make_snapshot_id(1), make_snapshot_id(3)), expected);
+  expected.push_back({kChunkSize, kBlockSize});
+  EXPECT_EQ(list_different_ranges(kSource, make_snapshot_id(3)), expected);
+  EXPECT_EQ(store_->get_pinned_bytes(), 2 * kChunkSize);
+}
+
+TEST_F(SnapshotTest, RevertGivesEveryChunkANewVersion) {
+  create_snapshot(1);
+  store_.write(kSource, 0, {2});
+  ASSERT_TRUE(store_->revert_replica(make_snapshot_id(1)).ok());
+  restart_from_checkpoint();
+  const StoredReplica& stored = *store_->find_replica(kSource);
+  EXPECT_EQ(stored.revert_sequence, 11);
+  EXPECT_EQ(stored.revert_snapshot_id, 1);
+  EXPECT_EQ(stored.oldest_listable_sequence, 11);
+  EXPECT_EQ(stored.uncommitted_writes.back().range, kSourceBlocks);
+  EXPECT_EQ(store_.list_changes(kSource, Sequence(), kSourceBlocks).changes,
+            (std::vector<Change>{{kSourceBlocks, Sequence(11)}}));
+  EXPECT_EQ(store_.read(kSource, 0, 1), Tags{1});
+  EXPECT_EQ(store_->get_pinned_bytes(), 0);
+}
+
+TEST_F(SnapshotTest, ClonesOutliveTheirSourceAndPinTheirOriginOnce) {
+  create_snapshot(1);
+  const PairId first(4);
+  const PairId second(5);
+  ASSERT_TRUE(store_->clone_replica(make_snapshot_id(1), first, 4 * kMiB, "").ok());
+  store_->delete_replica(kSource);
+  ASSERT_TRUE(store_->clone_replica({first, kOriginSnapshotId}, second, 2 * kMiB, "").ok());
+  EXPECT_EQ(store_->compute_newly_pinned_bytes(first, kSourceBlocks), 0);
+  store_.write(first, 0, {2});
+  restart_from_checkpoint();
+  EXPECT_EQ(store_->get_pinned_bytes(), kSourceBlocks.length);
+  EXPECT_EQ(store_.read(first, 0, 2), (Tags{2, 1}));
+  EXPECT_EQ(store_.read(second, 0, 2), (Tags{1, 1}));
+  EXPECT_EQ(store_.list_changes(second, Sequence(), kSourceBlocks).changes,
+            (std::vector<Change>{{kSourceBlocks, Sequence(1)}}));
+  store_->delete_replica(first);
+  EXPECT_EQ(store_->get_pinned_bytes(), kSourceBlocks.length);
+  store_->delete_replica(second);
+  EXPECT_EQ(store_->get_free_bytes(), store_->get_capacity());
+}
+
+TEST_F(SnapshotTest, CopyBuildsOlderSnapshotsThatShareWhatIsEqual) {
+  ASSERT_TRUE(store_->add_snapshot(kSource, {.id = SnapshotId(2), .sequence = Sequence(6)}).ok());
+  store_->install_blocks(make_snapshot_id(2), 0, make_content(0, {2}), Sequence(5));
+  store_.write(kSource, kChunkSize, {3});
+  ASSERT_TRUE(store_->add_snapshot(make_snapshot_id(2), {.id = SnapshotId(1)}).ok());
+  store_->install_blocks(make_snapshot_id(1), 2 * kChunkSize, {}, Sequence());
+  store_->set_snapshot_metadata(make_snapshot_id(1), "complete");
+  restart_from_checkpoint();
+  EXPECT_EQ(store_->get_pinned_bytes(), 3 * kChunkSize);
+  EXPECT_EQ(store_.read(make_snapshot_id(1), 0, 2), (Tags{2, 1}));
+  EXPECT_EQ(store_.read(make_snapshot_id(1), 2 * kChunkSize, 1), Tags{0});
+  EXPECT_EQ(store_.read(make_snapshot_id(2), kChunkSize, 1), Tags{1});
+  EXPECT_EQ(store_.read(kSource, 0, 1), Tags{1});
+  EXPECT_EQ(store_->list_snapshots(kSource).front().metadata, "complete");
+}
+
+TEST_F(SnapshotTest, RefusesSnapshotsAndClonesBeyondTheLimits) {
+  for (std::uint64_t number = 1; number <= kMaxSnapshotCount; ++number) {
+    ASSERT_TRUE(store_->create_snapshot(make_snapshot_id(number), std::string(256, 'm')).ok());
+    store_.write(kSource, number * kBlockSize, {number});
+  }
+  EXPECT_TRUE(absl::IsAlreadyExists(store_->create_snapshot(make_snapshot_id(1), "")));
+  EXPECT_TRUE(absl::IsResourceExhausted(store_->create_snapshot(make_snapshot_id(999), "")));
+  restart_from_checkpoint();
+  EXPECT_EQ(store_.read(make_snapshot_id(200), 199 * kBlockSize, 2), (Tags{199, 1}));
+
+  ImageId origin = make_snapshot_id(1);
+  for (PairId id(10); id < 10 + kMaxCloneDepth; ++id) {
+    ASSERT_TRUE(store_->clone_replica(origin, id, kSourceBlocks.length, "").ok());
+    origin = {id, SnapshotId(1)};
+    ASSERT_TRUE(store_->create_snapshot(origin, "").ok());
+  }
+  EXPECT_TRUE(absl::IsResourceExhausted(store_->clone_replica(origin, PairId(9), 4 * kMiB, "")));
+}
+
+// Layers must not accumulate, or the manifest would outgrow its slot.
+TEST_F(SnapshotTest, RotatingSnapshotsKeepsTheManifestSmall) {
+  const PairId id(4);
+  ASSERT_TRUE(store_->create_replica(id, 200 * kChunkSize, "").ok());
+  const auto get_manifest_size = [&] {
+    store_.run_until_idle();
+    const auto& block = *store_.medium.get_image().at(0);
+    return decode_superblock({reinterpret_cast<const char*>(block.data()), block.size()})
+        ->manifest_size;
+  };
+  const std::uint32_t initial_size = get_manifest_size();
+  for (std::uint64_t number = 1; number < 200; ++number) {
+    ASSERT_TRUE(store_->create_snapshot({id, SnapshotId(number)}, "").ok());
+    store_.write(id, number * kChunkSize, {number});
+    store_->commit(id, store_->find_replica(id)->last_sequence);
+    if (number > 1) store_->delete_snapshot({id, SnapshotId(number - 1)});
+  }
+  EXPECT_LT(get_manifest_size(), initial_size + Geometry::kSnapshotEntrySize);
+}
+
+}  // namespace
+}  // namespace bulkhead::storage
