@@ -65,11 +65,23 @@ groups:
         annotations:
           summary: In zone {{ $labels.zone }}, {{ $value }} volumes would fit on no other server after a failure.
       - alert: BulkheadLongStallExpected
-        expr: max by (zone) (bulkhead_zone_long_stall_volumes) > 0
+        expr: max by (zone, volume) (bulkhead_zone_expected_stall_seconds) > 30
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: In zone {{ $labels.zone }}, {{ $value }} volumes would stall over 30 s after a failure.
+          summary: Writes to {{ $labels.volume }} would wait {{ $value | humanizeDuration }} if one of its servers failed.
+      - alert: BulkheadReservedStandbyMissing
+        expr: max by (zone) (bulkhead_zone_missing_standby_volumes) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: In zone {{ $labels.zone }}, {{ $value }} volumes lack their reserved standby.
+      - alert: BulkheadSpreadGroupViolated
+        expr: max by (zone) (bulkhead_zone_spread_violation_volumes) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: In zone {{ $labels.zone }}, {{ $value }} volumes share a server within their spread group.
       - alert: BulkheadRecoveryBudgetExhausted
         expr: >-
           max by (zone) (bulkhead_recovery_queued_volumes{reason="budget"}) > 0

@@ -101,14 +101,20 @@ tests:
     input_series:
       - {series: 'bulkhead_zone_volumes_without_target{zone="a"}', values: 2x70}
       - {series: 'bulkhead_zone_volumes_without_target{zone="b"}', values: 0x50 2x20}
-      - {series: 'bulkhead_zone_long_stall_volumes{zone="a"}', values: 0x70}
-      - {series: 'bulkhead_zone_long_stall_volumes{zone="b"}', values: 1x70}
+      - {series: 'bulkhead_zone_expected_stall_seconds{zone="a",volume="vol-a"}', values: _x30 90x40}
+      - {series: 'bulkhead_zone_expected_stall_seconds{zone="b",volume="vol-b"}', values: 90x70}
+      - {series: 'bulkhead_zone_missing_standby_volumes{zone="a"}', values: 1x70}
+      - {series: 'bulkhead_zone_missing_standby_volumes{zone="b"}', values: 0x50 1x20}
+      - {series: 'bulkhead_zone_spread_violation_volumes{zone="a"}', values: 0x50 1x20}
+      - {series: 'bulkhead_zone_spread_violation_volumes{zone="b"}', values: 1x70}
     promql_expr_test:
-      - expr: count by (alertname, zone) (ALERTS{alertstate="firing",zone!=""})
+      - expr: count by (alertname, zone, volume) (ALERTS{alertstate="firing",zone!=""})
         eval_time: 65m
         exp_samples:
           - {labels: '{alertname="BulkheadVolumesWithoutTarget",zone="a"}', value: 1}
-          - {labels: '{alertname="BulkheadLongStallExpected",zone="b"}', value: 1}
+          - {labels: '{alertname="BulkheadLongStallExpected",zone="b",volume="vol-b"}', value: 1}
+          - {labels: '{alertname="BulkheadReservedStandbyMissing",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadSpreadGroupViolated",zone="b"}', value: 1}
 
   - name: processes
     interval: 1m

@@ -56,6 +56,10 @@ paths:
               properties:
                 name: {$ref: "#/components/schemas/Name"}
                 size_bytes: {$ref: "#/components/schemas/Size"}
+                standby: {$ref: "#/components/schemas/StandbyMode"}
+                spread_group:
+                  description: The tenant's volumes of one group share no server
+                  $ref: "#/components/schemas/Name"
                 limits: {$ref: "#/components/schemas/Limits"}
       responses:
         "201": &volume
@@ -309,7 +313,7 @@ paths:
     put:
       summary: Drain a server, prepare it for maintenance, or return it to service (operators)
       description: The progress is in `servers` of the recovery status.
-      requestBody:
+      requestBody: &mode_body
         required: true
         content:
           application/json:
@@ -325,6 +329,48 @@ paths:
                     In maintenance, move the volumes that were written in the last 30 minutes away, and
                     back once the server is in service. `is_prepared` then says when it may be stopped.
       responses: {"200": *recovery_status, default: *error}
+  /v1/zones/{zone}/servers/{server}/stop-forecast:
+    parameters: [*zone, *server]
+    get:
+      operationId: getServerStopForecast
+      summary: Say what would happen if a server stopped now (operators)
+      responses:
+        "200": &stop_forecast
+          description: The forecast
+          content: {application/json: {schema: {$ref: "#/components/schemas/StopForecast"}}}
+        default: *error
+  /v1/zones/{zone}/racks/{rack}/mode:
+    parameters: [*zone, &rack {name: rack, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: setRackMode
+      summary: Set the mode of all servers that a rack has now, in one step (operators)
+      requestBody: *mode_body
+      responses: {"200": *recovery_status, default: *error}
+  /v1/zones/{zone}/racks/{rack}/stop-forecast:
+    parameters: [*zone, *rack]
+    get:
+      operationId: getRackStopForecast
+      summary: Say what would happen if all servers of a rack stopped now (operators)
+      responses: {"200": *stop_forecast, default: *error}
+  /v1/zones/{zone}/max-volume-size:
+    parameters: [*zone]
+    get:
+      operationId: getMaxVolumeSize
+      summary: Show the largest volume that the caller could create now
+      description: For a volume without segments, a reserved standby or a spread group.
+      responses:
+        "200":
+          description: The size, which is 0 if no volume can be created
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [size_bytes, limited_by]
+                properties:
+                  size_bytes: {$ref: "#/components/schemas/Count"}
+                  limited_by: {enum: [space, quota]}
+        default: *error
   /v1/zones/{zone}/rebuild:
     parameters: [*zone]
     post:
@@ -471,6 +517,8 @@ components:
         tenant: {type: string}
         size_bytes: *count
         epoch: *count
+        standby: {$ref: "#/components/schemas/StandbyMode"}
+        spread_group: {type: [string, "null"]}
         primary: {type: string, description: The server's name}
         mirror: {type: string}
         health: {enum: [healthy, degraded, unavailable]}
@@ -594,12 +642,16 @@ components:
         provisioned_bytes: *count
         degraded_count: *count
         standby_count: *count
+        missing_standby_count: {type: integer, description: Volumes that lack their reserved standby}
+        spread_violation_count:
+          description: Volumes that have to leave a server that they share within their spread group
+          type: integer
         waiting_writer_count: *count
         longest_writer_wait_seconds: {type: number}
         is_failure_correlated: {type: boolean}
         no_target_count: *count
         long_stall_count: *count
-        long_stall_volume_ids: {type: array, items: {type: string}, description: At most 1000}
+        long_stall_volume_ids: {type: array, items: {type: string}, description: The 1000 longest in order}
         reporting_node_count: *count
         remaining_bytes: *count
         settings: {$ref: "#/components/schemas/RecoverySettings"}
@@ -618,6 +670,31 @@ components:
           type: number
           exclusiveMinimum: 0
           maximum: 1
+    StandbyMode:
+      description: >
+        Whether the volume has a lagging third copy: in unused space while that saves more stall than
+        another volume's would, always and counted against the quota, or never.
+      enum: [auto, reserved, "off"]
+      default: auto
+    StopForecast:
+      description: The counts are of pairs. A pair is a volume, or one segment of a volume.
+      type: object
+      additionalProperties: false
+      required: [zone, servers, may_stop, expected_stall_seconds, pair_count, written_count,
+                 long_stall_count, no_target_count, unavailable_count, unavailable_volume_ids]
+      properties:
+        zone: {type: string}
+        servers: {type: array, items: {type: string}}
+        may_stop: {type: boolean, description: Whether the last three counts are all 0}
+        expected_stall_seconds:
+          description: The longest write stall. Null if some pair would wait for the servers' return
+          type: [number, "null"]
+        pair_count: *count
+        written_count: {type: integer, description: Written in the last 30 minutes}
+        long_stall_count: {type: integer, description: Written pairs that would stall over 30 s}
+        no_target_count: {type: integer, description: Written pairs that could not be copied}
+        unavailable_count: {type: integer, description: Pairs that would have no live copy}
+        unavailable_volume_ids: {type: array, items: {type: string}, description: At most 1000}
     ServerMode: {enum: [in_service, maintenance, draining]}
     ServerCondition:
       description: >
@@ -663,6 +740,10 @@ components:
           description: >
             The write stall if one of the volume's servers failed now. Null if the volume is degraded,
             has no target, may not be copied, or if placement does not answer.
+        standby_server: {type: [string, "null"], description: "Of a segmented volume, its first segment's"}
+        violates_spread_group:
+          description: Whether the volume has to leave a server that it shares within its spread group
+          type: [boolean, "null"]
         is_last_detach_forced:
           type: boolean
           description: If so, and the volume has been degraded since, its reads may wait too
@@ -686,6 +767,8 @@ components:
         shard_count: *count
         up_shard_count: *count
         incarnation: {type: integer, description: Changes when the server restarts}
+        version: {type: [string, "null"], description: Null for a server of feature level 1}
+        feature_level: {type: integer, description: The highest that the server's program supports}
         capacity_bytes: *count
         provisioned_bytes: *count
         bandwidth_bytes_per_second: *count

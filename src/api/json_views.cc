@@ -105,6 +105,9 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
           {"tenant", config.tenant()},
           {"size_bytes", config.size_bytes()},
           {"epoch", config.epoch()},
+          {"standby", absl::AsciiStrToLower(
+                          pb::PlacementRules::Standby_Name(config.placement_rules().standby()))},
+          {"spread_group", render_optional_text(config.placement_rules().spread_group())},
           {"primary", config.primary().server_name()},
           {"mirror", config.mirror().server_name()},
           {"health", absl::AsciiStrToLower(pb::Volume::Health_Name(volume.health()))},
@@ -183,6 +186,8 @@ JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatu
           {"degraded_count", status.degraded_count()},
           {"shared_rack_count", status.shared_rack_count()},
           {"standby_count", status.standby_count()},
+          {"missing_standby_count", status.missing_standby_count()},
+          {"spread_violation_count", status.spread_violation_count()},
           {"waiting_writer_count", status.waiting_writer_count()},
           {"longest_writer_wait_seconds", status.longest_writer_wait_seconds()},
           {"no_target_count", status.no_target_count()},
@@ -213,6 +218,24 @@ JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatu
           {"entries", render_array(status.entries(), [&](const pb::RecoveryEntry& entry) {
              return render_recovery_entry(zone, entry);
            })}};
+}
+
+JsonView render_stop_forecast(const std::string& zone, const pb::StopForecast& forecast) {
+  const auto& names = forecast.server_names();
+  const bool is_bounded = forecast.unavailable_count() == 0 && forecast.no_target_count() == 0;
+  return {{"zone", zone},
+          {"servers", std::vector<std::string>(names.begin(), names.end())},
+          {"may_stop", is_bounded && forecast.long_stall_count() == 0},
+          {"expected_stall_seconds",
+           is_bounded ? JsonView(forecast.expected_stall_seconds()) : JsonView()},
+          {"pair_count", forecast.pair_count()},
+          {"written_count", forecast.written_count()},
+          {"long_stall_count", forecast.long_stall_count()},
+          {"no_target_count", forecast.no_target_count()},
+          {"unavailable_count", forecast.unavailable_count()},
+          {"unavailable_volume_ids",
+           render_array(forecast.unavailable_volume_ids(),
+                        [&](std::uint64_t id) { return format_volume_id(zone, VolumeId(id)); })}};
 }
 
 JsonView render_zone_summary(const pb::ZoneStatus& status) {
@@ -247,6 +270,9 @@ JsonView render_server_list(const std::string& zone, const pb::ZoneStatus& statu
             {"shard_count", server.shard_count},
             {"up_shard_count", server.up_shard_count},
             {"incarnation", server.incarnation},
+            {"version", render_optional_text(server.first_node->program_version())},
+            {"feature_level",
+             to_number(to_feature_level(server.first_node->supported_feature_level()))},
             {"capacity_bytes", server.capacity_bytes},
             {"provisioned_bytes", server.provisioned_bytes},
             {"bandwidth_bytes_per_second", server.bandwidth_bytes_per_second},

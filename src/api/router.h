@@ -42,6 +42,7 @@ class Router {
 void add_volume_routes(Router& router);
 void add_listing_routes(Router& router);
 void add_zone_routes(Router& router);
+void add_maintenance_routes(Router& router);
 void add_rebuild_routes(Router& router);
 void add_token_routes(Router& router);
 void add_page_routes(Router& router);

@@ -69,6 +69,7 @@ ApiService::ApiService(Runtime& runtime, Network& network, TokenKeys keys, ApiOp
   add_volume_routes(router_);
   add_listing_routes(router_);
   add_zone_routes(router_);
+  add_maintenance_routes(router_);
   add_rebuild_routes(router_);
   add_token_routes(router_);
   add_page_routes(router_);

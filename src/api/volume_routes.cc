@@ -1,5 +1,6 @@
 // Calls about one volume.
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
 #include "api/json_reader.h"
@@ -91,6 +92,22 @@ pb::IoLimits read_limits(JsonReader& body) {
   return limits;
 }
 
+pb::PlacementRules read_placement_rules(JsonReader& body) {
+  pb::PlacementRules rules;
+  const std::string standby_name = body.get_string("standby", "auto");
+  pb::PlacementRules::Standby standby{};
+  if (!pb::PlacementRules::Standby_Parse(absl::AsciiStrToUpper(standby_name), &standby)) {
+    body.record_error(make_error(StatusCode::kInvalidArgument,
+                                 "standby is '{}', not auto, reserved or off", standby_name));
+  }
+  rules.set_standby(standby);
+  if (body.has_field("spread_group")) {
+    rules.set_spread_group(body.get_string("spread_group"));
+    body.record_error(check_name("spread_group", rules.spread_group()));
+  }
+  return rules;
+}
+
 std::string read_host(JsonReader& body) {
   std::string host = body.get_string("host");
   body.record_error(check_printable("host", host, kMaxHostLength));
@@ -119,6 +136,9 @@ Status create_volume(const CallPointer& call) {
                                  create.name()));
   }
   create.set_size_bytes(read_size(body));
+  if (pb::PlacementRules rules = read_placement_rules(body); rules.ByteSizeLong() != 0) {
+    *create.mutable_placement_rules() = std::move(rules);
+  }
   if (body.has_field("limits")) *create.mutable_limits() = read_limits(body);
   BULKHEAD_RETURN_IF_ERROR(body.finish());
   return send_volume_request(
@@ -196,12 +216,19 @@ void respond_with_explanation(const CallPointer& call, ZoneClient& zone, const p
                          {"is_last_detach_forced", is_last_detach_forced(volume)},
                          {"kept_copies", render_kept_copies(volume)},
                          {"expected_stall_seconds", nullptr},
+                         {"standby_server", nullptr},
+                         {"violates_spread_group", nullptr},
                          {"recovery", nullptr},
                          {"recovery_error", nullptr}};
         if (!reply.ok()) {
           body["recovery_error"] = render_error(to_api_error(reply.status()));
         } else if (const auto& entries = reply->recovery_status().entries(); !entries.empty()) {
           body["recovery"] = render_recovery_entry(zone.get_name(), entries[0]);
+        }
+        if (reply.ok())
+          body["violates_spread_group"] = reply->recovery_status().violates_spread_group();
+        if (reply.ok() && !reply->recovery_status().standby_server().empty()) {
+          body["standby_server"] = reply->recovery_status().standby_server();
         }
         if (reply.ok() && reply->recovery_status().has_expected_stall_seconds()) {
           body["expected_stall_seconds"] = reply->recovery_status().expected_stall_seconds();

@@ -34,6 +34,27 @@ Status show_recovery(const CallPointer& call) {
   return {};
 }
 
+void respond_with_max_size(const CallPointer& call, std::uint64_t space_bytes,
+                           std::uint64_t quota_bytes) {
+  call->respond({{"size_bytes", round_down(std::min(space_bytes, quota_bytes), kBlockSize)},
+                 {"limited_by", quota_bytes < space_bytes ? "quota" : "space"}});
+}
+
+Status show_max_volume_size(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(zone, call->find_path_zone());
+  pb::PlacementRequest request;
+  request.mutable_get_recovery_status();
+  zone->call_placement(
+      std::move(request), call->make_short_ticket(),
+      forward_errors(call, [zone](const CallPointer& call, const pb::PlacementReply& reply) {
+        if (!reply.recovery_status().has_largest_pair_bytes()) {
+          return call->fail(absl::UnavailableError("placement does not know the free space yet"));
+        }
+        respond_with_max_size(call, reply.recovery_status().largest_pair_bytes(), kMaxVolumeSize);
+      }));
+  return {};
+}
+
 Status set_budget(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(zone, call->find_path_zone());
   JsonReader body = JsonReader::parse(call->request.body);
@@ -71,27 +92,6 @@ Result<std::string> get_server_name(const RoutedCall& call) {
   const std::string& name = call.path_parameters.at("server");
   BULKHEAD_RETURN_IF_ERROR(check_printable("the server name", name, kMaxServerNameLength));
   return name;
-}
-
-Status set_server_mode(const CallPointer& call) {
-  BULKHEAD_ASSIGN_OR_RETURN(zone, call->find_path_zone());
-  BULKHEAD_ASSIGN_OR_RETURN(server_name, get_server_name(*call));
-  JsonReader body = JsonReader::parse(call->request.body);
-  const std::string mode_name = body.get_string("mode");
-  const bool moves_written_volumes =
-      body.has_field("moves_written_volumes") && body.get_bool("moves_written_volumes");
-  BULKHEAD_RETURN_IF_ERROR(body.finish());
-  pb::SetServerMode::Mode mode{};
-  if (!pb::SetServerMode::Mode_Parse(absl::AsciiStrToUpper(mode_name), &mode)) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "mode is '{}', not in_service, maintenance or draining", mode_name);
-  }
-  pb::PlacementRequest request;
-  request.mutable_set_server_mode()->set_server_name(server_name);
-  request.mutable_set_server_mode()->set_mode(mode);
-  request.mutable_set_server_mode()->set_moves_written_volumes(moves_written_volumes);
-  send_recovery_request(call, *zone, std::move(request));
-  return {};
 }
 
 Status remove_server(const CallPointer& call) {
@@ -196,7 +196,7 @@ void add_zone_routes(Router& router) {
   router.add_route({"PATCH", zone + "/recovery", Access::kOperator, update_recovery_settings});
   router.add_route({"PUT", zone + "/recovery/budget", Access::kOperator, set_budget});
   router.add_route({"GET", zone + "/servers", Access::kOperator, list_servers});
-  router.add_route({"PUT", zone + "/servers/{server}/mode", Access::kOperator, set_server_mode});
+  router.add_route({"GET", zone + "/max-volume-size", Access::kTenant, show_max_volume_size});
   router.add_route(
       {"DELETE", zone + "/servers/{server}", Access::kOperator, remove_server, {"force"}});
 }

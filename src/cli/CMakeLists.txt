@@ -1,8 +1,6 @@
 bulkhead_add_component(cli DEPENDS
   bulkhead_agent bulkhead_api bulkhead_controller bulkhead_dev bulkhead_etcd_admin
   bulkhead_placement bulkhead_server CLI11::CLI11)
-set_source_files_properties(command_line.cc PROPERTIES
-                            COMPILE_DEFINITIONS BULKHEAD_VERSION="${PROJECT_VERSION}")
 
 add_executable(bulkhead main.cc)
 target_link_libraries(bulkhead PRIVATE bulkhead_cli bulkhead_bugs_disabled)

@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/help.h"
 #include "cli/output.h"
+#include "common/version.h"
 
 namespace bulkhead {
 namespace {
@@ -104,8 +105,8 @@ int dispatch(const CLI::App& root, const CommandList& commands) {
 
   const auto command = std::ranges::find(commands, name, &Command::name);
   if (arguments.has("--version")) {
-    return report_result(
-        print_result(arguments, {{"version", BULKHEAD_VERSION}}, "bulkhead " BULKHEAD_VERSION));
+    return report_result(print_result(arguments, {{"version", get_program_version()}},
+                                      fmt::format("bulkhead {}", get_program_version())));
   }
   if (command == commands.end() || !command->run) {
     print_note(format_help(commands, name));

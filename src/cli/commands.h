@@ -12,6 +12,7 @@ CommandList list_kept_copy_commands();
 CommandList list_recovery_commands();
 CommandList list_status_commands();
 CommandList list_server_commands();
+CommandList list_maintenance_commands();
 CommandList list_etcd_commands();
 CommandList list_rebuild_commands();
 CommandList list_token_commands();

@@ -49,8 +49,11 @@ std::string format_recovery_status(const json& status) {
   if (status.value("shared_rack_count", 0) != 0) {
     rows.push_back({"Both replicas in one rack", format_field(status, "shared_rack_count")});
   }
-  for (const auto& [label, field] : {std::pair("Would fit on no other server", "no_target_count"),
-                                     std::pair("Would stall over 30 s", "long_stall_count")}) {
+  for (const auto& [label, field] :
+       {std::pair("Would fit on no other server", "no_target_count"),
+        std::pair("Would stall over 30 s", "long_stall_count"),
+        std::pair("Lack their reserved standby", "missing_standby_count"),
+        std::pair("Share a server within a spread group", "spread_violation_count")}) {
     if (status.value(field, 0) != 0) rows.push_back({label, format_field(status, field)});
   }
   rows.push_back({"Time left", format_seconds_field(status, "estimated_seconds")});

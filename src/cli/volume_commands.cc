@@ -45,6 +45,8 @@ Status create_volume(const CliSession& session) {
   json body{{"name", arguments.get_text("NAME")}, {"limits", json::object()}};
   BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--size", parse_volume_size, body["size_bytes"]));
   BULKHEAD_RETURN_IF_ERROR(parse_limits_into(arguments, body["limits"]));
+  if (arguments.has("--standby")) body["standby"] = arguments.get_text("--standby");
+  if (arguments.has("--spread-group")) body["spread_group"] = arguments.get_text("--spread-group");
   BULKHEAD_ASSIGN_OR_RETURN(volume,
                             session.api.call({"POST", session.get_zone_target("/volumes"), body}));
   return print_result(arguments, volume, format_volume);
@@ -85,14 +87,23 @@ Status list_volumes(const CliSession& session) {
                       format_volume_list);
 }
 
+Status show_max_size(const CliSession& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(result,
+                            session.api.call({"GET", session.get_zone_target("/max-volume-size")}));
+  return print_result(
+      session.arguments, result,
+      fmt::format("{} ({} bytes), limited by {}", format_size_field(result, "size_bytes"),
+                  format_field(result, "size_bytes"), format_field(result, "limited_by")));
+}
+
 Status show_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kAccept));
   // The forecast comes from placement, on which the API's own reply must not depend.
   const auto explanation = session.api.probe(
       {"GET", "/v1/volumes/" + volume.at("id").get<std::string>() + "/explanation"});
-  volume["expected_stall_seconds"] =
-      explanation.ok() ? explanation->value("expected_stall_seconds", nlohmann::json())
-                       : nlohmann::json();
+  for (const char* key : {"expected_stall_seconds", "standby_server", "violates_spread_group"}) {
+    volume[key] = explanation.ok() ? explanation->value(key, json()) : json();
+  }
   return print_result(session.arguments, volume, format_volume);
 }
 
@@ -188,7 +199,11 @@ CommandList list_volume_commands() {
                          make_zone_parameter(),
                          size,
                          iops,
-                         bandwidth}},
+                         bandwidth,
+                         {"--standby", kOptional, "auto|reserved|off",
+                          "A lagging third copy that shortens write stalls (default: auto)"},
+                         {"--spread-group", kOptional, "GROUP",
+                          "Share no server with your other volumes of this group"}}},
                        create_volume),
       make_api_command(
           {"volume list",
@@ -237,6 +252,11 @@ CommandList list_volume_commands() {
                         "volume delete a/db",
                         {name, zone}},
                        delete_volume),
+      make_api_command({"volume max-size",
+                        "Show the largest size that `volume create` accepts now",
+                        "volume max-size --zone a",
+                        {make_zone_parameter()}},
+                       show_max_size),
       {"volume export",
        "Copy a replica from a stopped server's disk to a raw image",
        "volume export vol-a-0-0000000000000001 --disk /dev/nvme0n1 --output db.raw",

@@ -28,6 +28,19 @@ std::string format_operations(const json& volume) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+std::string format_standby(const json& volume) {
+  const json server = volume.value("standby_server", json());
+  return volume.value("standby", "") +
+         (server.is_null() ? "" : ", on " + format_field(volume, "standby_server"));
+}
+
+std::string format_spread_group(const json& volume) {
+  if (!volume.contains("spread_group")) return "";
+  const bool is_violated = volume.value("violates_spread_group", json()) == json(true);
+  return format_field(volume, "spread_group") +
+         (is_violated ? " (shares a server with another of its volumes)" : "");
+}
+
 // Empty if there are none.
 std::string format_bad_blocks(const json& volume) {
   const auto count = volume.value("bad_block_count", std::uint64_t{0});
@@ -112,6 +125,8 @@ std::string format_volume(const json& volume) {
        {"Health", health},
        {"Primary", format_field(volume, "primary")},
        {"Mirror", format_field(volume, "mirror")},
+       {"Standby", format_standby(volume)},
+       {"Spread group", format_spread_group(volume)},
        {"Epoch", format_field(volume, "epoch")},
        {"Stall on failure", volume.contains("expected_stall_seconds")
                                 ? format_seconds_field(volume, "expected_stall_seconds")

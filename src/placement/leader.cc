@@ -17,6 +17,26 @@ constexpr std::size_t kMaxParkedRequestCount = 4096;
 constexpr double kStatusTokensPerSecond = 10000;
 constexpr std::size_t kMaxUnsentBytes = 16 * kMiB;
 
+// A rack's mode becomes one call for each of its servers.
+Result<std::vector<pb::PlacementRequest>> expand_operator_call(
+    const Scheduler& scheduler, const pb::PlacementRequest& request) {
+  const pb::SetServerMode& change = request.set_server_mode();
+  // The mode of a removed server can still be cleared.
+  if (!request.has_set_server_mode() ||
+      scheduler.get_settings().server_modes.contains(change.server_name())) {
+    return std::vector{request};
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(servers,
+                            scheduler.get_zone().find_servers(change.server_name(), change.rack()));
+  std::vector<pb::PlacementRequest> calls;
+  for (const auto& [name, server] : servers) {
+    pb::SetServerMode& call = *calls.emplace_back(request).mutable_set_server_mode();
+    call.set_server_name(name);
+    call.clear_rack();
+  }
+  return calls;
+}
+
 }  // namespace
 
 Leader::Leader(Runtime& runtime, const Network& network, Etcd& etcd, LeaderElection& election,
@@ -207,16 +227,13 @@ void Leader::serve_operator_call(CallerId caller_id, const pb::PlacementRequest&
     *reply.mutable_recovery_status() = get_status(status_request);
     return send_reply(caller_id, request.request_id(), {}, std::move(reply));
   }
-  const pb::SetServerMode& mode_call = request.set_server_mode();
-  // The mode of a removed server can still be cleared.
-  if (request.has_set_server_mode() && !scheduler_.get_zone().has_server(mode_call.server_name()) &&
-      !scheduler_.get_settings().server_modes.contains(mode_call.server_name())) {
-    return send_reply(caller_id, request.request_id(),
-                      make_error(StatusCode::kNotFound, "the zone has no server named \"{}\"",
-                                 mode_call.server_name()));
-  }
+  auto calls = expand_operator_call(scheduler_, request);
+  if (!calls.ok()) return send_reply(caller_id, request.request_id(), calls.status());
   store_.update_record(
-      [request](pb::PlacementRecord& record) { return apply_operator_call(request, record); },
+      [calls = *std::move(calls)](pb::PlacementRecord& record) -> Status {
+        for (const auto& call : calls) BULKHEAD_RETURN_IF_ERROR(apply_operator_call(call, record));
+        return {};
+      },
       [this, caller_id, request](const Status& status) {
         pb::PlacementReply reply;
         if (status.ok()) {

@@ -22,6 +22,10 @@ void RiskSurvey::advance(Time now) {
   if (surveyed_count_ < server_count) return;
   surveyed_count_ = 0;
   findings_ = std::exchange(partial_findings_, {});
+  findings_.long_stalls.assign(partial_long_stalls_.begin(), partial_long_stalls_.end());
+  std::ranges::stable_sort(findings_.long_stalls, std::greater(),
+                           &std::pair<VolumeId, double>::second);
+  partial_long_stalls_.clear();
 }
 
 std::size_t RiskSurvey::survey_server(std::uint32_t server, Time now) {
@@ -48,7 +52,8 @@ std::size_t RiskSurvey::survey_server(std::uint32_t server, Time now) {
     const VolumeId id = forecast.replica->rules.get_volume_id(forecast.replica->pair_id);
     if (!forecast.has_target) partial_findings_.no_target_ids.insert(id);
     if (forecast.is_written && forecast.stall_seconds > kLongStallSeconds) {
-      partial_findings_.long_stall_ids.insert(id);
+      double& seconds = partial_long_stalls_[id];
+      seconds = std::max(seconds, *forecast.stall_seconds);
     }
   }
   return forecasts.size();

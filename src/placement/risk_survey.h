@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "placement/scheduler.h"
@@ -11,7 +12,7 @@ class RiskSurvey {
  public:
   struct Findings {
     std::set<VolumeId> no_target_ids;
-    std::set<VolumeId> long_stall_ids;
+    std::vector<std::pair<VolumeId, double>> long_stalls;  // In seconds, the longest first.
     std::set<VolumeId> spread_violation_ids;
     std::set<VolumeId> missing_standby_ids;
   };
@@ -32,6 +33,7 @@ class RiskSurvey {
   std::uint32_t surveyed_count_ = 0;
   Time next_step_at_;
   Findings partial_findings_;
+  std::map<VolumeId, double> partial_long_stalls_;
   Findings findings_;
 };
 

@@ -164,8 +164,9 @@ bool Scheduler::move_for_growth(const pb::ReserveGrowth& request, Time now) {
 void Scheduler::move_volume(const pb::MoveVolume& request, Time now) {
   for (const Node& node : zone_.get_nodes()) {
     if (node.get_server_name() != request.server_name()) continue;
-    if (const ReportedReplica* replica = node.find_replica(PairId(request.volume_id()))) {
-      moves_.move_replica(node, *replica, {Priority::kMove, MoveReason::kRequested}, now);
+    for (const ReportedReplica& replica : node.replicas) {
+      if (replica.rules.get_volume_id(replica.pair_id) != request.volume_id()) continue;
+      moves_.move_replica(node, replica, {Priority::kMove, MoveReason::kRequested}, now);
     }
   }
 }

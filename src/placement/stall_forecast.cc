@@ -1,7 +1,5 @@
 #include "placement/stall_forecast.h"
 
-#include <absl/strings/match.h>
-
 #include "placement/rates.h"
 
 namespace bulkhead::placement {
@@ -146,20 +144,16 @@ Result<pb::StopForecast> forecast_stop(const Scheduler& scheduler, const pb::For
   }
   pb::StopForecast result;
   ServerSet servers;
+  BULKHEAD_ASSIGN_OR_RETURN(named_servers,
+                            zone.find_servers(request.server_name(), request.rack()));
+  for (const auto& [name, server] : named_servers) {
+    result.add_server_names(name);
+    servers.insert(server);
+  }
   std::uint64_t free_bytes = 0;
   for (const Node& node : zone.get_nodes()) {
-    const bool is_named = request.rack().empty()
-                              ? node.get_server_name() == request.server_name()
-                              : absl::EqualsIgnoreCase(node.description.rack(), request.rack());
-    if (!is_named && node.is_in_service()) free_bytes += node.space.get_free_bytes();
-    if (is_named && node.is_registered && servers.insert(node.server).second) {
-      result.add_server_names(node.get_server_name());
-    }
-  }
-  if (servers.empty()) {
-    return make_error(StatusCode::kNotFound, "the zone has no {} named \"{}\"",
-                      request.rack().empty() ? "server" : "rack",
-                      request.rack().empty() ? request.server_name() : request.rack());
+    if (node.is_in_service() && !servers.contains(node.server))
+      free_bytes += node.space.get_free_bytes();
   }
   for (const PairForecast& forecast : forecast_failure(scheduler, servers, now)) {
     const ReportedReplica& replica = *forecast.replica;

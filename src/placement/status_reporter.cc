@@ -115,7 +115,9 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
   pb::RecoveryStatus status = summary_;
   survey_.advance(now);
   add_findings(status);
-  status.set_largest_pair_bytes(scheduler_.get_placer().compute_largest_size());
+  if (!scheduler_.is_waiting_for_old_grants()) {
+    status.set_largest_pair_bytes(scheduler_.get_placer().compute_largest_size());
+  }
   status.set_exposure_seconds_total(scheduler_.get_exposure_seconds());
   status.set_granted_bytes_per_second(scheduler_.get_ledger().get_granted_rate());
   status.set_copied_bytes_total(scheduler_.get_totals().copied_bytes);
@@ -126,6 +128,8 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
     if (const auto seconds = forecast_volume_stall(scheduler_, requested_id, now, forecast_cost_)) {
       status.set_expected_stall_seconds(*seconds);
     }
+    status.set_violates_spread_group(
+        survey_.get_findings().spread_violation_ids.contains(get_volume_id(requested_id)));
     if (const Node* node = find_standby_node(scheduler_, requested_id)) {
       status.set_standby_server(node->get_server_name());
     }
@@ -232,11 +236,12 @@ void StatusReporter::summarize_servers(Time now) {
 void StatusReporter::add_findings(pb::RecoveryStatus& status) const {
   const RiskSurvey::Findings& findings = survey_.get_findings();
   status.set_no_target_count(findings.no_target_ids.size());
-  status.set_long_stall_count(findings.long_stall_ids.size());
+  status.set_long_stall_count(findings.long_stalls.size());
   status.set_spread_violation_count(findings.spread_violation_ids.size());
   status.set_missing_standby_count(findings.missing_standby_ids.size());
-  for (const VolumeId id : findings.long_stall_ids | std::views::take(kMaxEntryCount)) {
+  for (const auto& [id, seconds] : findings.long_stalls | std::views::take(kMaxEntryCount)) {
     status.add_long_stall_volume_ids(id);
+    status.add_long_stall_seconds(seconds);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "placement/zone_map.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 #include <set>
@@ -314,10 +315,17 @@ std::vector<NodeIndex> ZoneMap::list_spare_nodes(std::size_t rack_count) const {
   return {};
 }
 
-bool ZoneMap::has_server(const std::string& server_name) const {
-  return std::ranges::any_of(nodes_, [&](const Node& node) {
-    return node.is_registered && node.get_server_name() == server_name;
-  });
+Result<std::map<std::string, std::uint32_t>> ZoneMap::find_servers(const std::string& server_name,
+                                                                   const std::string& rack) const {
+  std::map<std::string, std::uint32_t> servers;
+  for (const Node& node : nodes_) {
+    const bool is_named = rack.empty() ? node.get_server_name() == server_name
+                                       : absl::EqualsIgnoreCase(node.description.rack(), rack);
+    if (is_named && node.is_registered) servers.emplace(node.get_server_name(), node.server);
+  }
+  if (!servers.empty()) return servers;
+  return make_error(StatusCode::kNotFound, "the zone has no {} named \"{}\"",
+                    rack.empty() ? "server" : "rack", rack.empty() ? server_name : rack);
 }
 
 bool ZoneMap::are_all_nodes_reporting() const {

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/status.h"
 #include "placement/group_index.h"
 #include "placement/node.h"
 #include "placement/slow_node_detector.h"
@@ -81,7 +82,9 @@ class ZoneMap {
   [[nodiscard]] const GroupIndex& get_groups() const { return groups_; }
   [[nodiscard]] NameTable& get_tenants() { return tenants_; }
   [[nodiscard]] const NameTable& get_tenants() const { return tenants_; }
-  [[nodiscard]] bool has_server(const std::string& server_name) const;
+  // The servers of `rack`, or else the one named, as Node::server by name. Fails if there is none.
+  [[nodiscard]] Result<std::map<std::string, std::uint32_t>> find_servers(
+      const std::string& server_name, const std::string& rack) const;
   // The replicas of a reporting `node` whose peer is in the same rack.
   [[nodiscard]] std::vector<const ReportedReplica*> list_replicas_in_shared_rack(
       const Node& node) const;

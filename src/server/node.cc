@@ -1,5 +1,7 @@
 #include "server/node.h"
 
+#include "common/version.h"
+
 namespace bulkhead {
 namespace {
 
@@ -166,6 +168,7 @@ pb::NodeDescription Node::describe_node() const {
   member.set_recovery_address(options_.recovery_address);
   description.set_shard_index(options_.shard_index);
   description.set_supported_feature_level(to_number(kNewestFeatureLevel));
+  description.set_program_version(get_program_version());
   description.set_controller_count(options_.controllers.size());
   description.mutable_server_node_ids()->Add(options_.server_node_ids.begin(),
                                              options_.server_node_ids.end());

@@ -1,0 +1,63 @@
+// Calls that prepare the stop of one server, or of all servers of a rack.
+
+#include <absl/strings/ascii.h>
+
+#include "api/json_reader.h"
+#include "api/router.h"
+#include "common/names.h"
+
+namespace bulkhead {
+namespace {
+
+// Copies the path's server or rack to `message`.
+template <typename Message>
+Status select_servers(const RoutedCall& call, Message& message) {
+  constexpr std::size_t kMaxLength = 255;
+  const bool is_rack = call.path_parameters.contains("rack");
+  const std::string& name = call.path_parameters.at(is_rack ? "rack" : "server");
+  is_rack ? message.set_rack(name) : message.set_server_name(name);
+  return check_printable(is_rack ? "the rack name" : "the server name", name, kMaxLength);
+}
+
+Status set_server_mode(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(zone, call->find_path_zone());
+  pb::PlacementRequest request;
+  pb::SetServerMode& change = *request.mutable_set_server_mode();
+  BULKHEAD_RETURN_IF_ERROR(select_servers(*call, change));
+  JsonReader body = JsonReader::parse(call->request.body);
+  const std::string mode_name = body.get_string("mode");
+  change.set_moves_written_volumes(body.get_bool("moves_written_volumes", false));
+  BULKHEAD_RETURN_IF_ERROR(body.finish());
+  pb::SetServerMode::Mode mode{};
+  if (!pb::SetServerMode::Mode_Parse(absl::AsciiStrToUpper(mode_name), &mode)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "mode is '{}', not in_service, maintenance or draining", mode_name);
+  }
+  change.set_mode(mode);
+  send_recovery_request(call, *zone, std::move(request));
+  return {};
+}
+
+Status show_stop_forecast(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(zone, call->find_path_zone());
+  pb::PlacementRequest request;
+  BULKHEAD_RETURN_IF_ERROR(select_servers(*call, *request.mutable_forecast_stop()));
+  zone->call_placement(
+      std::move(request), call->make_short_ticket(),
+      forward_errors(call, [zone](const CallPointer& call, const pb::PlacementReply& reply) {
+        call->respond(render_stop_forecast(zone->get_name(), reply.stop_forecast()));
+      }));
+  return {};
+}
+
+}  // namespace
+
+void add_maintenance_routes(Router& router) {
+  for (const std::string path :
+       {"/v1/zones/{zone}/servers/{server}", "/v1/zones/{zone}/racks/{rack}"}) {
+    router.add_route({"PUT", path + "/mode", Access::kOperator, set_server_mode});
+    router.add_route({"GET", path + "/stop-forecast", Access::kOperator, show_stop_forecast});
+  }
+}
+
+}  // namespace bulkhead
