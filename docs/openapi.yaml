@@ -60,6 +60,9 @@ paths:
                 spread_group:
                   description: The tenant's volumes of one group share no server
                   $ref: "#/components/schemas/Name"
+                segment_size_bytes:
+                  $ref: "#/components/schemas/SegmentSize"
+                  description: If it is absent, the zone's default layout decides.
                 limits: {$ref: "#/components/schemas/Limits"}
       responses:
         "201": &volume
@@ -221,6 +224,7 @@ paths:
               properties:
                 server: {type: string}
                 last_sequence: {type: integer, description: "The kept copy's, as listed"}
+                segment: {type: integer, minimum: 0, default: 0}
       responses: {"200": *volume, default: *error}
   /v1/volumes/{volume_id}/discard-copy:
     parameters: [*volume_id]
@@ -371,6 +375,23 @@ paths:
                   size_bytes: {$ref: "#/components/schemas/Count"}
                   limited_by: {enum: [space, quota]}
         default: *error
+  /v1/zones/{zone}/default-layout:
+    parameters: [*zone]
+    get:
+      operationId: getDefaultLayout
+      summary: Show the layout of new volumes that name none (operators)
+      responses:
+        "200": &default_layout
+          description: The layout
+          content: {application/json: {schema: {$ref: "#/components/schemas/DefaultLayout"}}}
+        default: *error
+    put:
+      operationId: setDefaultLayout
+      summary: Divide the zone's large new volumes into segments (operators)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DefaultLayout"}}}
+      responses: {"200": *default_layout, default: *error}
   /v1/zones/{zone}/rebuild:
     parameters: [*zone]
     post:
@@ -472,6 +493,23 @@ components:
       type: string
       pattern: "^vol-.+-[0-9]+-[0-9a-f]{16}$"
     Size: {type: integer, minimum: 4096, maximum: 17592186044416, multipleOf: 4096}
+    SegmentSize:
+      description: >-
+        Each range of this size is its own pair, and P2 and P3 hold for each, not for the whole volume.
+        0 means one pair. A volume has at most 1,024 segments. See docs/segments.md.
+      type: integer
+      minimum: 0
+      maximum: 17592186044416
+      multipleOf: 1048576
+    DefaultLayout:
+      type: object
+      additionalProperties: false
+      required: [segment_size_bytes]
+      properties:
+        segment_size_bytes: {$ref: "#/components/schemas/SegmentSize"}
+        threshold_bytes:
+          type: integer
+          description: Only larger volumes are segmented. The default is `segment_size_bytes`.
     Limits:
       description: >-
         0 means no limit. In a tenant's request, 0 or an absent field selects the ceiling if there is
@@ -521,7 +559,24 @@ components:
         spread_group: {type: [string, "null"]}
         primary: {type: string, description: The server's name}
         mirror: {type: string}
-        health: {enum: [healthy, degraded, unavailable]}
+        health: &health {enum: [healthy, degraded, unavailable]}
+        segment_size_bytes: {$ref: "#/components/schemas/SegmentSize"}
+        segments:
+          description: >
+            The volume's pairs; one for the default layout. The volume has the `health` of the worst,
+            and the `epoch`, `primary` and `mirror` of the first.
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, offset, epoch, primary, mirror, health]
+            properties:
+              id: {type: string, description: The pair's id in logs and in the recovery queue}
+              offset: *count
+              epoch: *count
+              primary: {type: string}
+              mirror: {type: string}
+              health: *health
         client_wait_seconds:
           description: How long a request has waited, as the client reports it. 0 unless it is stalled.
           type: number
@@ -571,6 +626,8 @@ components:
         agent_id: {type: [string, "null"]}
         size_bytes: *count
         controllers: {type: array, items: {type: string, description: "host:port"}}
+        format_version: {type: integer, description: "Only of a segmented volume, which older clients refuse"}
+        segments: {type: array, items: {type: object}, description: "The config of each segment, like `config`"}
         config:
           description: >
             VolumeConfig of src/protocol/volume.proto in the standard JSON mapping of protobuf, with
@@ -725,6 +782,7 @@ components:
         properties:
           server: {type: string}
           is_up: {type: boolean}
+          segment: {type: integer, description: An index into the volume's `segments`}
           reason: {enum: [unconfirmed, later_writes, other_history, missing_blocks, untrusted_member]}
           member_epoch: {type: integer, description: The last epoch in which the server was a member}
           last_sequence: {type: integer, description: The sequence number of the copy's last write}

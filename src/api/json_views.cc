@@ -6,9 +6,11 @@
 
 #include <map>
 
+#include "api/segment_views.h"
 #include "common/check.h"
 #include "common/volume_id.h"
 #include "protocol/feature_level.h"
+#include "protocol/segment_layout.h"
 
 namespace bulkhead {
 namespace {
@@ -87,6 +89,14 @@ JsonView render_operation(const pb::VolumeOperation& operation) {
   return {{"kind", operation.has_fence() ? "detach" : "unknown"}};
 }
 
+JsonView render_config(const pb::VolumeConfig& config) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  std::string text;
+  BULKHEAD_CHECK(google::protobuf::util::MessageToJsonString(config, &text, options).ok());
+  return JsonView::parse(text);
+}
+
 JsonView render_limits(const pb::IoLimits& limits) {
   return {{"iops", limits.iops()}, {"bytes_per_second", limits.bytes_per_second()}};
 }
@@ -112,6 +122,8 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
           {"mirror", config.mirror().server_name()},
           {"health", absl::AsciiStrToLower(pb::Volume::Health_Name(volume.health()))},
           {"health_reason", volume.health_reason()},
+          {"segment_size_bytes", config.layout().segment_size_bytes()},
+          {"segments", render_segments(zone, volume)},
           {"is_relayed", volume.is_relayed()},
           {"bad_block_count", volume.bad_block_count()},
           {"client_wait_seconds", volume.client_wait_seconds()},
@@ -127,25 +139,29 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
 }
 
 JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume) {
-  google::protobuf::util::JsonPrintOptions options;
-  options.preserve_proto_field_names = true;
-  std::string config;
-  BULKHEAD_CHECK(
-      google::protobuf::util::MessageToJsonString(volume.config(), &config, options).ok());
-  return {{"id", format_volume_id(zone.name, VolumeId(volume.config().volume_id()))},
-          {"name", volume.name()},
-          {"zone", zone.name},
-          {"host", volume.attached_host()},
-          {"agent_id", render_optional_text(volume.agent_id())},
-          {"size_bytes", volume.config().size_bytes()},
-          {"controllers", zone.controllers},
-          {"config", JsonView::parse(config)}};
+  JsonView attachment = {{"id", format_volume_id(zone.name, VolumeId(volume.config().volume_id()))},
+                         {"name", volume.name()},
+                         {"zone", zone.name},
+                         {"host", volume.attached_host()},
+                         {"agent_id", render_optional_text(volume.agent_id())},
+                         {"size_bytes", volume.config().size_bytes()},
+                         {"controllers", zone.controllers},
+                         {"config", render_config(volume.config())}};
+  if (volume.config().has_layout()) {
+    attachment["format_version"] = kSegmentedAttachmentVersion;
+    for (const pb::Volume::Segment& segment : volume.segments()) {
+      if (segment.config().epoch() != 0)
+        attachment["segments"].push_back(render_config(segment.config()));
+    }
+  }
+  return attachment;
 }
 
 JsonView render_kept_copies(const pb::Volume& volume) {
   return render_array(volume.kept_copies(), [](const pb::KeptCopyStatus& status) -> JsonView {
     const pb::KeptCopy& copy = status.copy();
     return {{"server", status.server_name()},
+            {"segment", status.segment_index()},
             {"is_up", status.is_up()},
             {"reason", absl::AsciiStrToLower(pb::KeptCopy::Reason_Name(copy.reason()))},
             {"member_epoch", copy.member_epoch()},

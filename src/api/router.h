@@ -43,6 +43,7 @@ void add_volume_routes(Router& router);
 void add_listing_routes(Router& router);
 void add_zone_routes(Router& router);
 void add_maintenance_routes(Router& router);
+void add_layout_routes(Router& router);
 void add_rebuild_routes(Router& router);
 void add_token_routes(Router& router);
 void add_page_routes(Router& router);

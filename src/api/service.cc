@@ -70,6 +70,7 @@ ApiService::ApiService(Runtime& runtime, Network& network, TokenKeys keys, ApiOp
   add_listing_routes(router_);
   add_zone_routes(router_);
   add_maintenance_routes(router_);
+  add_layout_routes(router_);
   add_rebuild_routes(router_);
   add_token_routes(router_);
   add_page_routes(router_);

@@ -4,7 +4,9 @@
 #include <absl/strings/numbers.h>
 
 #include "api/json_reader.h"
+#include "api/layout_routes.h"
 #include "api/router.h"
+#include "api/segment_views.h"
 #include "common/names.h"
 #include "common/volume_id.h"
 
@@ -139,6 +141,7 @@ Status create_volume(const CallPointer& call) {
   if (pb::PlacementRules rules = read_placement_rules(body); rules.ByteSizeLong() != 0) {
     *create.mutable_placement_rules() = std::move(rules);
   }
+  if (body.has_field("segment_size_bytes")) create.set_segment_size_bytes(read_segment_size(body));
   if (body.has_field("limits")) *create.mutable_limits() = read_limits(body);
   BULKHEAD_RETURN_IF_ERROR(body.finish());
   return send_volume_request(
@@ -176,6 +179,7 @@ Status delete_volume(const CallPointer& call) {
 Status attach_volume(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
   JsonReader body = JsonReader::parse(call->request.body);
+  target.request.mutable_attach_volume()->set_supports_segments(true);
   target.request.mutable_attach_volume()->set_host(read_host(body));
   target.request.mutable_attach_volume()->set_agent_id(read_agent_id(body));
   BULKHEAD_RETURN_IF_ERROR(body.finish());
@@ -207,7 +211,7 @@ bool is_last_detach_forced(const pb::Volume& volume) {
 // Adds placement's entry for the volume, or the reason that it is unavailable.
 void respond_with_explanation(const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
   pb::PlacementRequest request;
-  request.mutable_get_recovery_status()->set_volume_id(volume.config().volume_id());
+  request.mutable_get_recovery_status()->set_volume_id(find_least_healthy_pair(volume));
   request.mutable_get_recovery_status()->set_entry_limit(1);
   zone.call_placement(
       std::move(request), call->make_short_ticket(),
@@ -257,6 +261,7 @@ Status read_copy_selector(const RoutedCall& call, pb::CopySelector& selector) {
   selector.set_server_name(body.get_string("server"));
   body.record_error(check_printable("server", selector.server_name(), kMaxHostLength));
   selector.set_last_sequence(body.get_count("last_sequence"));
+  selector.set_segment_index(body.get_count("segment", 0));
   return body.finish();
 }
 
@@ -309,7 +314,7 @@ Status move_volume(const CallPointer& call) {
       call, std::move(target),
       [server_name](const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
         pb::PlacementRequest request;
-        request.mutable_move_volume()->set_volume_id(volume.config().volume_id());
+        request.mutable_move_volume()->set_volume_id(find_pair_on_server(volume, server_name));
         request.mutable_move_volume()->set_server_name(server_name);
         send_recovery_request(call, zone, std::move(request));
       });

@@ -4,6 +4,7 @@
 #include "cli/output.h"
 #include "cli/volume_resolver.h"
 #include "cli/volume_view.h"
+#include "protocol/segment_layout.h"
 
 namespace bulkhead {
 namespace {
@@ -11,29 +12,37 @@ namespace {
 using nlohmann::json;
 using enum Parameter::Kind;
 
-// The newest kept copy on the server --from.
+// The newest kept copy of --segment on the server --from.
 Result<json> select_copy(const CliSession& session, const json& document) {
   const std::string server = session.arguments.get_text("--from");
+  int segment_index = 0;
+  BULKHEAD_RETURN_IF_ERROR(session.arguments.parse_into(
+      "--segment", make_integer_parser(0, kMaxSegmentCount - 1), segment_index));
   for (const json& copy : document.value("kept_copies", json::array())) {
-    if (copy.at("server") == server) return copy;
+    if (copy.at("server") == server && copy.value("segment", 0) == segment_index) return copy;
   }
   return make_error(StatusCode::kNotFound,
                     "server {:?} has reported no kept copy of {}\nStart the server. `bulkhead "
-                    "volume explain` lists the copies.",
+                    "volume explain` lists the copies, and their --segment if there is one.",
                     server, session.arguments.get_text("NAME"));
 }
 
 json make_selector(const json& copy) {
-  return {{"server", copy.at("server")}, {"last_sequence", copy.at("last_sequence")}};
+  return {{"server", copy.at("server")},
+          {"segment", copy.value("segment", 0)},
+          {"last_sequence", copy.at("last_sequence")}};
 }
 
 std::string describe_promotion_loss(const json& explanation, const json& copy) {
+  const json& segment =
+      explanation.at("volume").at("segments").at(copy.at("segment").get<std::size_t>());
   std::string text = fmt::format(
       "every write after sequence number {}, the last that {} stored as a member in epoch {} (the "
       "volume has reached epoch {})",
       format_field(copy, "last_sequence"), format_field(copy, "server"),
-      format_field(copy, "member_epoch"), format_field(explanation.at("volume"), "epoch"));
-  const json& newest = explanation.at("kept_copies").front();
+      format_field(copy, "member_epoch"), format_field(segment, "epoch"));
+  const json& newest = *std::ranges::find(explanation.at("kept_copies"), copy.at("segment"),
+                                          [](const json& other) { return other.at("segment"); });
   if (newest != copy) {
     text += fmt::format("; the copy on {} is at least as new", format_field(newest, "server"));
   }
@@ -84,6 +93,7 @@ CommandList list_kept_copy_commands() {
       make_volume_parameter(),
       make_zone_filter_parameter(),
       {"--from", kRequired, "SERVER", "The server that keeps the copy; see `volume explain`"},
+      {"--segment", kOptional, "INDEX", "Of a segmented volume; 0 by default"},
       {"--accept-data-loss", kFlag, "", "Without it, only say what would be lost"}};
   return {
       make_api_command(

@@ -8,6 +8,7 @@
 #include "cli/recovery_view.h"
 #include "cli/server_calls.h"
 #include "cli/volume_resolver.h"
+#include "cli/volume_view.h"
 #include "common/units.h"
 
 namespace bulkhead {
@@ -133,9 +134,8 @@ Status move_volume(const CliSession& session) {
   std::string last_progress;
   for (bool is_first = true;; is_first = false) {
     BULKHEAD_ASSIGN_OR_RETURN(volume, session.api.call({"GET", target}));
-    const std::string members =
-        fmt::format("{} and {}", format_field(volume, "primary"), format_field(volume, "mirror"));
-    if (volume.at("primary") != server && volume.at("mirror") != server) {
+    const std::string members = format_servers(volume);
+    if (!has_replica_on(volume, server)) {
       if (!is_first)
         return print_result(session.arguments, volume, "The volume is on " + members + ".");
       return make_error(StatusCode::kFailedPrecondition,

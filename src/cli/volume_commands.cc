@@ -7,6 +7,7 @@
 #include "cli/volume_view.h"
 #include "common/units.h"
 #include "common/volume_id.h"
+#include "protocol/segment_layout.h"
 #include "server/replica_export.h"
 
 namespace bulkhead {
@@ -44,6 +45,10 @@ Status create_volume(const CliSession& session) {
   const Arguments& arguments = session.arguments;
   json body{{"name", arguments.get_text("NAME")}, {"limits", json::object()}};
   BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--size", parse_volume_size, body["size_bytes"]));
+  if (arguments.has("--segment-size")) {
+    BULKHEAD_RETURN_IF_ERROR(
+        arguments.parse_into("--segment-size", parse_size, body["segment_size_bytes"]));
+  }
   BULKHEAD_RETURN_IF_ERROR(parse_limits_into(arguments, body["limits"]));
   if (arguments.has("--standby")) body["standby"] = arguments.get_text("--standby");
   if (arguments.has("--spread-group")) body["spread_group"] = arguments.get_text("--spread-group");
@@ -55,8 +60,7 @@ Status create_volume(const CliSession& session) {
 bool is_selected(const Arguments& arguments, const json& volume) {
   const std::string server = arguments.get_text("--server");
   return (!arguments.has("--unhealthy") || volume.at("health") != "healthy") &&
-         (!arguments.has("--server") || volume.at("primary") == server ||
-          volume.at("mirror") == server);
+         (!arguments.has("--server") || has_replica_on(volume, server));
 }
 
 Status list_volumes(const CliSession& session) {
@@ -117,8 +121,13 @@ Status export_volume(const Arguments& arguments) {
   BULKHEAD_ASSIGN_OR_RETURN(id, parse_volume_id(arguments.get_text("ID")));
   set_logged_zone(id.zone);
   const std::string image = arguments.get_text("--output");
+  std::optional<std::uint64_t> segment_index;
+  BULKHEAD_RETURN_IF_ERROR(arguments.parse_into(
+      "--segment", make_integer_parser(0, kMaxSegmentCount - 1), segment_index));
   BULKHEAD_ASSIGN_OR_RETURN(
-      summary, export_replica(arguments.get_text("--disk"), get_pair_id(id.number), image));
+      summary,
+      export_replica(arguments.get_text("--disk"),
+                     get_pair_id(id.number + segment_index.value_or(0)), image, segment_index));
   if (summary.outdated_reason.empty()) {
     print_note("note: the image is outdated if `bulkhead volume show` no longer names this server");
   } else {
@@ -200,6 +209,8 @@ CommandList list_volume_commands() {
                          size,
                          iops,
                          bandwidth,
+                         {"--segment-size", kOptional, "SIZE",
+                          "A pair for each range, such as 64GiB; P2 and P3 then hold for each"},
                          {"--standby", kOptional, "auto|reserved|off",
                           "A lagging third copy that shortens write stalls (default: auto)"},
                          {"--spread-group", kOptional, "GROUP",
@@ -262,6 +273,8 @@ CommandList list_volume_commands() {
        "volume export vol-a-0-0000000000000001 --disk /dev/nvme0n1 --output db.raw",
        {{"ID", kRequired, "", "The volume's id"},
         {"--disk", kRequired, "PATH", "The server's data_path"},
+        {"--segment", kOptional, "INDEX",
+         "Of a segmented volume, whose images are then concatenated"},
         {"--output", kRequired, "FILE", "The image, which must not exist"}},
        export_volume},
   };

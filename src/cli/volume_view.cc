@@ -1,5 +1,7 @@
 #include "cli/volume_view.h"
 
+#include <set>
+
 #include "cli/output.h"
 #include "cli/recovery_view.h"
 
@@ -47,11 +49,48 @@ std::string format_bad_blocks(const json& volume) {
   return count == 0 ? "" : fmt::format(" with {} bad block{}", count, count == 1 ? "" : "s");
 }
 
+bool is_segmented(const json& volume) { return volume.value("segment_size_bytes", json(0)) != 0; }
+
+// An API of an earlier release lists no segments.
+json list_pairs(const json& volume) { return volume.value("segments", json::array({volume})); }
+
+// `role` is "primary" or "mirror".
+std::string format_members(const json& volume, const char* role) {
+  std::set<std::string> names;
+  for (const json& pair : list_pairs(volume)) names.insert(format_field(pair, role));
+  return names.size() == 1 ? *names.begin() : format_count(names.size(), "server");
+}
+
+// Empty for the default layout.
+std::string format_segments(const json& volume) {
+  if (!is_segmented(volume)) return "";
+  std::vector<Row> rows{{"SEGMENT", "OFFSET", "HEALTH", "PRIMARY", "MIRROR", "EPOCH"}};
+  for (const json& segment : volume.at("segments")) {
+    rows.push_back({std::to_string(rows.size() - 1), format_size_field(segment, "offset"),
+                    format_field(segment, "health"), format_field(segment, "primary"),
+                    format_field(segment, "mirror"), format_field(segment, "epoch")});
+  }
+  return fmt::format("\nSegments of {}:\n{}", format_size_field(volume, "segment_size_bytes"),
+                     format_table(rows));
+}
+
+std::string format_lost_members(const json& volume) {
+  std::set<std::string> choices;
+  for (const json& pair : list_pairs(volume)) {
+    if (pair.at("health") != "unavailable") continue;
+    choices.insert(format_field(pair, "primary") + " or " + format_field(pair, "mirror"));
+  }
+  return fmt::format("{}", fmt::join(choices, ", and "));
+}
+
 std::string format_health(const json& volume) {
   const std::string name = get_qualified_name(volume);
   if (volume.at("health") == "healthy") {
-    return fmt::format("{} is healthy and writable, on {} and {}.\n{}", name,
-                       format_field(volume, "primary"), format_field(volume, "mirror"),
+    return fmt::format("{} is healthy and writable, {}.\n{}", name,
+                       is_segmented(volume)
+                           ? "in " + format_count(volume.at("segments").size(), "segment")
+                           : fmt::format("on {} and {}", format_field(volume, "primary"),
+                                         format_field(volume, "mirror")),
                        volume.value("is_relayed", false)
                            ? "Their link has failed, so they replicate through the client.\n"
                            : "");
@@ -84,6 +123,7 @@ std::string format_recovery(const json& volume, const json& entry) {
 std::string format_kept_copies(const json& volume, const json& copies) {
   std::string text;
   for (const json& copy : copies) {
+    if (is_segmented(volume)) text += fmt::format("Segment {}: ", format_field(copy, "segment"));
     text += fmt::format("{}{} keeps a copy as of epoch {} and sequence number {}. It {}.\n",
                         format_field(copy, "server"), copy.at("is_up") ? "" : " (down)",
                         format_field(copy, "member_epoch"), format_field(copy, "last_sequence"),
@@ -93,7 +133,9 @@ std::string format_kept_copies(const json& volume, const json& copies) {
   return text + fmt::format(
                     "If both members are lost for good, this says what a promotion loses:\n"
                     "  bulkhead volume promote {} --from {}\n",
-                    format_field(volume, "id"), format_field(copies.front(), "server"));
+                    format_field(volume, "id"),
+                    is_segmented(volume) ? "SERVER --segment INDEX"
+                                         : format_field(copies.front(), "server"));
 }
 
 }  // namespace
@@ -112,19 +154,32 @@ std::string get_qualified_name(const json& volume) {
   return format_field(volume, "zone") + "/" + format_field(volume, "name");
 }
 
+bool has_replica_on(const json& volume, const std::string& server_name) {
+  return std::ranges::any_of(list_pairs(volume), [&](const json& pair) {
+    return pair.at("primary") == server_name || pair.at("mirror") == server_name;
+  });
+}
+
+std::string format_servers(const json& volume) {
+  std::set<std::string> names;
+  for (const json& pair : list_pairs(volume))
+    names.insert({format_field(pair, "primary"), format_field(pair, "mirror")});
+  return fmt::format("{}", fmt::join(names, names.size() == 2 ? " and " : ", "));
+}
+
 std::string format_volume(const json& volume) {
   std::string health = format_field(volume, "health") + format_bad_blocks(volume);
   const std::string reason = format_field(volume, "health_reason");
   if (!reason.empty()) health += fmt::format(" ({})", reason);
   if (volume.value("is_relayed", false)) health += " (relayed through its client)";
-  return format_table(
+  const std::string table = format_table(
       {{"Name", get_qualified_name(volume)},
        {"Id", format_field(volume, "id")},
        {"Tenant", format_field(volume, "tenant")},
        {"Size", format_size_field(volume, "size_bytes")},
        {"Health", health},
-       {"Primary", format_field(volume, "primary")},
-       {"Mirror", format_field(volume, "mirror")},
+       {"Primary", format_members(volume, "primary")},
+       {"Mirror", format_members(volume, "mirror")},
        {"Standby", format_standby(volume)},
        {"Spread group", format_spread_group(volume)},
        {"Epoch", format_field(volume, "epoch")},
@@ -136,6 +191,7 @@ std::string format_volume(const json& volume) {
        {"Limits", format_limits(volume.at("limits"))},
        {"Limit ceilings", format_limits(volume.value("limit_ceilings", json::object()))},
        {"Created", format_field(volume, "created_at")}});
+  return table + format_segments(volume);
 }
 
 std::string format_volume_list(const json& list) {
@@ -146,7 +202,7 @@ std::string format_volume_list(const json& list) {
     rows.push_back({format_field(volume, "zone"), format_field(volume, "name"),
                     format_field(volume, "tenant"), format_size_field(volume, "size_bytes"),
                     format_field(volume, "health") + format_bad_blocks(volume),
-                    format_field(volume, "primary"), format_field(volume, "mirror"),
+                    format_members(volume, "primary"), format_members(volume, "mirror"),
                     format_field(volume, "attached_host"), format_field(volume, "id")});
   }
   return format_table(rows);
@@ -167,8 +223,8 @@ std::string format_explanation(const json& explanation) {
                         format_seconds_field(volume, "client_wait_seconds"));
   }
   if (volume.at("health") == "unavailable") {
-    text += fmt::format("Reads wait too. There is no live copy to recover from. Start {} or {}.\n",
-                        format_field(volume, "primary"), format_field(volume, "mirror"));
+    text += fmt::format("Reads wait too. There is no live copy to recover from. Start {}.\n",
+                        format_lost_members(volume));
   } else if (volume.at("health") == "degraded" && explanation.at("is_last_detach_forced")) {
     text +=
         "Its last detach was forced. If the missing member may hold a write of the fenced host,\n"

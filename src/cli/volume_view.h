@@ -9,6 +9,9 @@ namespace bulkhead {
 std::string get_qualified_name(const nlohmann::json& volume);
 
 // The API's objects as text.
+bool has_replica_on(const nlohmann::json& volume, const std::string& server_name);
+// The names of all servers that have a member.
+std::string format_servers(const nlohmann::json& volume);
 std::string format_volume(const nlohmann::json& volume);
 std::string format_volume_list(const nlohmann::json& list);
 // Why a KeptCopy is kept, as a phrase that follows "the copy".

@@ -324,6 +324,11 @@ void AdminService::handle_kept_copy_call(const AdminCallPointer& call) {
   if (!record.ok() && (request.volume().volume_id() == 0 || !absl::IsNotFound(record.status()))) {
     return reply_after_confirmation(call, record.status());
   }
+  if (request.discard_copy().segment_index() >=
+      (record.ok() && (*record)->has_layout() ? kMaxSegmentCount : 1)) {
+    return call->send_reply(make_error(StatusCode::kNotFound, "the volume has no segment {}",
+                                       request.discard_copy().segment_index()));
+  }
   const VolumeId id((record.ok() ? (*record)->volume_id() : request.volume().volume_id()) +
                     request.discard_copy().segment_index());
   if (request.has_list_kept_copies()) {

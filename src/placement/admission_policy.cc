@@ -13,7 +13,8 @@ constexpr std::size_t kToleratedLossCount = 4;
 
 Priority AdmissionPolicy::get_priority(const Task& task) const {
   if (task.is_cutting_over() ||
-      (!task.is_standby() && settings_.prioritized_volume_ids.contains(task.pair_id))) {
+      (!task.is_standby() && settings_.prioritized_volume_ids.contains(
+                                 get_pair_id(task.rules.get_volume_id(task.pair_id))))) {
     return Priority::kPinned;
   }
   if (!task.is_degraded()) return task.move->priority;

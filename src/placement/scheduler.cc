@@ -5,6 +5,7 @@
 #include "common/injected_bug.h"
 #include "placement/saturating.h"
 #include "protocol/error.h"
+#include "protocol/segment_layout.h"
 #include "protocol/timing.h"
 
 namespace bulkhead::placement {
@@ -44,7 +45,10 @@ void Scheduler::set_settings(const Settings& settings, Time now) {
   std::set<PairId> pair_ids = std::exchange(settings_, settings).prioritized_volume_ids;
   pair_ids.insert(settings.prioritized_volume_ids.begin(), settings.prioritized_volume_ids.end());
   for (const PairId pair_id : pair_ids) {
-    if (Task* task = queue_.find_task(pair_id)) tracker_.update_task(*task, now);
+    const std::uint64_t pair_count = pair_id % kMaxSegmentCount == 0 ? kMaxSegmentCount : 1;
+    for (std::uint64_t index = 0; index < pair_count; ++index) {
+      if (Task* task = queue_.find_task(pair_id + index)) tracker_.update_task(*task, now);
+    }
   }
   zone_.set_server_modes(settings.server_modes);
   if (previous_limits != std::pair{get_budget(), get_copy_limit()}) {

@@ -11,6 +11,7 @@
 #include "io/event_loop.h"
 #include "io/file_disk.h"
 #include "io/wait_for_value.h"
+#include "protocol/segment_layout.h"
 #include "replication/replica.h"
 #include "storage/device/disk_label.h"
 #include "storage/store.h"
@@ -73,8 +74,20 @@ std::string find_outdated_reason(const Store& store, const pb::ReplicaRecord& re
   return {};
 }
 
+Status check_segment_index(const pb::VolumeConfig& config, std::optional<std::uint64_t> index) {
+  if (!config.has_layout()) {
+    return index ? absl::InvalidArgumentError("the volume has no segments: leave --segment out")
+                 : Status();
+  }
+  if (index == get_segment_index(config)) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "volume {} has {} segments: export each with that id and --segment",
+                    format_volume_id(get_owner_id(config)), count_segments(config.layout()));
+}
+
 Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
-                                  const std::filesystem::path& output_path) {
+                                  const std::filesystem::path& output_path,
+                                  std::optional<std::uint64_t> segment_index) {
   const StoredReplica& replica = *store.find_replica(pair_id);
   pb::ReplicaRecord record;
   if (!record.ParseFromString(replica.metadata)) {
@@ -87,6 +100,7 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
                       "disk of its primary or its mirror",
                       format_volume_id(pair_id));
   }
+  BULKHEAD_RETURN_IF_ERROR(check_segment_index(record.config(), segment_index));
   // A replica may have reserved space for a resize that did not take effect.
   ExportSummary summary{
       .size = std::min(replica.size, record.config().size_bytes()),
@@ -109,7 +123,8 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
 }  // namespace
 
 Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, PairId pair_id,
-                                     const std::filesystem::path& output_path) {
+                                     const std::filesystem::path& output_path,
+                                     std::optional<std::uint64_t> segment_index) {
   BULKHEAD_ASSIGN_OR_RETURN(file, open_disk_file({.path = disk_path}));
   BULKHEAD_ASSIGN_OR_RETURN(regions, read_shard_regions(*file));
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
@@ -124,7 +139,7 @@ Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, Pai
     if (!store.ok()) {
       error = store.status();
     } else if ((*store)->find_replica(pair_id) != nullptr) {
-      auto summary = write_image(*loop, **store, pair_id, output_path);
+      auto summary = write_image(*loop, **store, pair_id, output_path, segment_index);
       if (summary.status().code() != StatusCode::kFailedPrecondition) return summary;
       error = summary.status();
     }

@@ -355,3 +355,19 @@ def test_full_etcd_is_reported_and_defragmented(start_cluster: Callable[..., Clu
     wait_until_serving(cluster)
     cluster.create_volume("accepted")
     assert read_range(handle, DATA_SIZE) == generate_data(DATA_SIZE, 1)
+
+
+def test_segmented_volume_is_rebuilt_from_its_servers(cluster: Cluster) -> None:
+    cluster.cli.run("volume", "create", "db", "--zone", "a", "--size", "3M", "--segment-size", "1M")
+    volume = cluster.cli.run("volume", "resize", "a/db", "--size", 5 * DATA_SIZE)
+    handle = connect_nbd(cluster.attach_volume("a/db"))
+    data = generate_data(5 * DATA_SIZE)
+    write_range(handle, data)
+    lose_etcd(cluster)
+    cluster.start_processes(*list_names(cluster, "controller", "placement"))
+    wait_until(lambda: "healthy" in cluster.cli.try_run("volume", "show", "a/db").stdout,
+               "the controller has rebuilt the records", 60)
+    rebuilt = cluster.wait_for_health("a/db")
+    assert (rebuilt["id"], len(rebuilt["segments"])) == (volume["id"], 5)
+    assert read_range(handle, len(data)) == data
+    write_range(handle, data[::-1])
