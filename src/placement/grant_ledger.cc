@@ -175,7 +175,8 @@ GrantLedger::Entry* GrantLedger::find_entry(const Grant& grant) {
   for (Entry& entry : accounts_[grant.source].entries) {
     if (entry.grant.pair_id == grant.pair_id && entry.grant.target == grant.target &&
         entry.grant.replaced == grant.replaced &&
-        entry.grant.is_for_rejoin == grant.is_for_rejoin) {
+        entry.grant.is_for_rejoin == grant.is_for_rejoin &&
+        entry.grant.is_for_snapshots == grant.is_for_snapshots) {
       return &entry;
     }
   }

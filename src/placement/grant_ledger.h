@@ -38,6 +38,7 @@ struct Grant {
   std::uint64_t base_rate = 0;
   // For all rejoins and repairs of `source`, and not for a copy.
   bool is_for_rejoin = false;
+  bool is_for_snapshots = false;  // With `is_for_rejoin`: for the snapshots that it sends instead.
 };
 
 // Enforces the budget (P4), whatever the plan says. It accounts for every rate that a node may be

@@ -90,6 +90,7 @@ void Scheduler::handle_report(NodeIndex index, const pb::NodeReport& report, Tim
   }
   ledger_.confirm_grants(index, report.applied_grants_number());
   are_limits_outdated_ |= rejoins_.apply_report(node, report);
+  are_limits_outdated_ |= snapshots_.set_needed_rate(index, report.needed_snapshot_rate());
   tracker_.apply_report(node, report, now);
   standbys_.evict_standbys(node, now);
   // A standby that a cutover has used is replaced as soon as both members have reported that.
@@ -122,6 +123,7 @@ void Scheduler::forget_reports(Node& node, Time now) {
   zone_.mark_silent(node, now);
   tracker_.remove_reports(node, now);
   rejoins_.remove_reports(node);
+  snapshots_.set_needed_rate(node.index, 0);
   are_limits_outdated_ = true;
 }
 
@@ -183,6 +185,7 @@ Time Scheduler::advance(Time now, Duration receive_delay) {
     grants_start_at_.reset();
     are_limits_outdated_ = true;
   }
+  are_limits_outdated_ |= snapshots_.set_writers_waiting(queue_.has_ready_task(Priority::kWriter));
   if (are_limits_outdated_) update_limits();
   // Reports may name nodes that were never described. Their caps are 0.
   limits_.node_caps.resize(zone_.get_nodes().size());
@@ -312,6 +315,7 @@ void Scheduler::update_limits() {
   if (!is_naive_) {
     limits_.zone_peak_rate = settings_.is_paused ? 0 : std::min(limits_.zone_peak_rate, copy_limit);
   }
+  std::ranges::copy(snapshots_.plan_grants(limits_), std::back_inserter(rejoin_plan_));
 
   update_node_caps();
 }
@@ -363,6 +367,10 @@ pb::Grants Scheduler::issue_grants(NodeIndex index, std::uint64_t report_number,
   grants.set_is_relay_stopped(get_budget() == 0);
   grants.set_standing_rejoin_rate(rejoins_.get_standing_rate(zone_.get_node(index)));
   for (const GrantLedger::Entry& entry : ledger_.get_entries(index)) {
+    if (entry.grant.is_for_snapshots) {
+      grants.set_granted_snapshot_rate(entry.grant.rate);
+      continue;
+    }
     if (entry.grant.is_for_rejoin) {
       grants.set_granted_rejoin_rate(entry.grant.rate);
       continue;

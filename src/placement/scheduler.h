@@ -8,6 +8,7 @@
 #include "placement/rebalancer.h"
 #include "placement/reboot_planner.h"
 #include "placement/rejoin_planner.h"
+#include "placement/snapshot_planner.h"
 #include "placement/standby_planner.h"
 #include "placement/volume_placer.h"
 
@@ -91,6 +92,7 @@ class Scheduler {
   TaskTracker tracker_{zone_, queue_, ledger_, policy_, settings_};
   CopyPlanner planner_{zone_, queue_, tracker_, selector_, ledger_, policy_};
   RejoinPlanner rejoins_{zone_};
+  SnapshotPlanner snapshots_;
   MoveRegistry moves_{zone_, queue_, tracker_, outbox_};
   Evacuator evacuator_{zone_, queue_, moves_, selector_, policy_};
   RebootPlanner reboots_{zone_, moves_, settings_};

@@ -33,6 +33,11 @@ std::vector<std::uint64_t> apply_substitutes(const std::map<std::uint64_t, Buffe
   return unchanged_blocks;
 }
 
+const pb::SnapshotRecord* find_snapshot_record(const Replica& replica, Sequence sequence) {
+  const pb::SnapshotRecord& record = replica.get_record().last_snapshot_record();
+  return record.sequence() == sequence ? &record : nullptr;
+}
+
 }  // namespace
 
 CatchUp::CatchUp(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
@@ -160,7 +165,8 @@ void CatchUp::send_pieces() {
 
 void CatchUp::read_content(PairId id, Job& job, ByteRange range) {
   // Only a write of zeros can be this long.
-  if (range.length > kMaxIoSize) {
+  if (range.length > kMaxIoSize ||
+      find_snapshot_record(*replicas_.find_replica(id), job.next_sequence) != nullptr) {
     job.content.emplace();
     return;
   }
@@ -221,6 +227,8 @@ std::uint64_t CatchUp::send_piece(PairId id, Job& job, const UncommittedWrite& w
   piece.set_piece_offset(job.piece_offset);
   piece.mutable_bad_blocks()->Add(content.bad_blocks.begin(), content.bad_blocks.end());
   piece.mutable_unchanged_blocks()->Add(job.unchanged_blocks.begin(), job.unchanged_blocks.end());
+  if (const auto* record = find_snapshot_record(*replicas_.find_replica(id), write.sequence))
+    *piece.mutable_snapshot_record() = *record;
   piece.set_is_last_write(write.sequence == store_.find_replica(id)->last_sequence);
   job.link->send(message, content.data.slice(job.piece_offset, size));
   job.link->expect_reply();
@@ -241,7 +249,9 @@ void CatchUp::handle_write(NodeId sender, const PeerChannel* relay, const pb::Pe
   Replica* replica = replicas_.find_replica(PairId(message.volume_id()));
   if (replica == nullptr || !replica->has_peer(sender) || !replica->can_pair() ||
       replica->is_paired() || replica->get_epoch() != write.epoch() ||
-      write.sequence() != replica->get_stored().last_sequence + 1 || !replica->contains(range) ||
+      write.sequence() != replica->get_stored().last_sequence + 1 ||
+      (write.has_snapshot_record() ? write.snapshot_record().sequence() != write.sequence()
+                                   : !replica->contains(range)) ||
       !are_blocks_in_range(write.bad_blocks(), range) ||
       !are_blocks_in_range(write.unchanged_blocks(), range)) {
     return;
@@ -251,6 +261,8 @@ void CatchUp::handle_write(NodeId sender, const PeerChannel* relay, const pb::Pe
   if (relay != replica->get_relay().get()) return;
   std::optional<Buffer> data = assemble_write(replica->get_id(), write, payload);
   if (!data) return;
+  // The next sync brings it again, unless this member has been replaced by then.
+  if (!write.has_snapshot_record() && !replicas_.make_room_for_write(*replica, range)) return;
   if (is_bug_injected("catch_up_without_data")) data = Buffer();
   // A block has been repaired meanwhile. After the next sync, the sender asks for its content.
   if (!append_write(*replica, write, *std::move(data))) return replicas_.unpair_replica(*replica);
@@ -260,6 +272,8 @@ void CatchUp::handle_write(NodeId sender, const PeerChannel* relay, const pb::Pe
 }
 
 bool CatchUp::append_write(Replica& replica, const pb::CatchUpWrite& write, Buffer data) {
+  if (write.has_snapshot_record())
+    return replicas_.append_snapshot_record(replica, write.snapshot_record());
   std::vector<BadBlock> kept_marks;
   for (const std::uint64_t offset : write.unchanged_blocks()) {
     const auto origin = find_block_origin(store_, replica.get_id(), offset);

@@ -168,6 +168,7 @@ void CopySource::run_step() {
         state_ == State::kSealed && !has_grant() && !has_sent_everything();
     const bool is_standby = grant_.purpose() == pb::CopyGrant::STANDBY;
     if (has_lost_race || is_seal_stranded || replica.get_stored().size != begun_size_ ||
+        replica.get_stored().revert_sequence != begun_revert_sequence_ ||
         (is_standby && !is_begun_as_standby_ && state_ < State::kSealing)) {
       restart_copy(Duration::zero());
     }
@@ -207,6 +208,8 @@ void CopySource::finish_copy(Replica& replica) {
   finish.set_last_sequence(replica.get_stored().last_sequence);
   *finish.mutable_cutover() = replica.get_record().pending_cutover();
   finish.set_writer_number(replica.get_record().writer_number());
+  if (replica.get_record().has_snapshot_progress())
+    *finish.mutable_snapshot_progress() = replica.get_record().snapshot_progress();
   finish.set_is_freshly_read(!is_reusing_data());
   send_message(message);
   set_state(State::kFinishing);
@@ -219,6 +222,7 @@ void CopySource::begin_copy(Replica& replica) {
   if (now < retry_at_) return schedule_step(retry_at_ - now);
   copy_id_ = context_.runtime.get_random();
   begun_size_ = replica.get_stored().size;
+  begun_revert_sequence_ = replica.get_stored().revert_sequence;
   is_begun_as_standby_ = grant_.purpose() == pb::CopyGrant::STANDBY;
   sender_ = std::make_unique<ChunkSender>(context_.runtime, context_.store, pair_id_,
                                           [this] { schedule_step(); });
@@ -231,6 +235,8 @@ void CopySource::begin_copy(Replica& replica) {
   begin.set_last_sequence(replica.get_stored().last_sequence);
   begin.set_committed_sequence(replica.get_stored().committed_sequence);
   begin.set_oldest_listable_sequence(replica.get_stored().oldest_listable_sequence);
+  if (grant_.purpose() == pb::CopyGrant::MOVE)
+    begin.set_pinned_bytes(context_.store.get_pinned_bytes(pair_id_));
   begin.set_has_proof(replica.get_integrity() == Integrity::kProven);
   send_message(message);
   is_list_requested_ = true;

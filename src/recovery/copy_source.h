@@ -108,6 +108,7 @@ class CopySource {
   Time retry_at_ = Time::min();
   std::uint64_t copy_id_ = 0;
   std::uint64_t begun_size_ = 0;
+  Sequence begun_revert_sequence_;
   bool is_begun_as_standby_ = false;
   Epoch sealed_epoch_;
   std::unique_ptr<ChunkSender> sender_;

@@ -151,9 +151,11 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
       range.offset / kChunkSize != (range.get_end() - 1) / kChunkSize ||
       !are_blocks_in_range(data.bad_blocks(), range) ||
       data.origins_size() > data.bad_blocks_size() ||
-      !std::ranges::all_of(data.marks(), [&](const pb::CopiedMark& mark) {
-        return replica.contains({mark.offset(), kBlockSize});
-      })) {
+      !std::ranges::all_of(data.marks(),
+                           [&](const pb::CopiedMark& mark) {
+                             return replica.contains({mark.offset(), kBlockSize});
+                           }) ||
+      !make_room_for_install(replica.get_id(), range)) {
     return false;
   }
   const std::uint64_t index = range.offset / kChunkSize;
@@ -182,6 +184,16 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
   }
   ++candidates_.at(replica.get_id()).received_count;
   acknowledge_data(replica.get_id());
+  return true;
+}
+
+// A candidate's snapshots are left from an earlier membership, and the members have them too.
+bool CopyTarget::make_room_for_install(PairId id, ByteRange range) {
+  SnapshotIndex& index = replicas_.get_snapshots();
+  while (store_.compute_newly_pinned_bytes(id, range) > store_.get_free_bytes()) {
+    if (index.get_snapshots(id).empty()) return false;
+    index.delete_snapshot({id, index.get_snapshots(id).begin()->first});
+  }
   return true;
 }
 

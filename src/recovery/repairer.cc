@@ -295,7 +295,8 @@ bool Repairer::try_offered_blocks(Replica& replica, Repair& repair) {
   const bool is_unread = repair.peer_marked_epoch == replica.get_epoch() &&
                          !may_have_been_read(replica, repair.acknowledged_origin.value_or(origin));
   if (!(is_exact || is_unread) || !replica.is_primary() || !Replicator::can_submit_write(replica) ||
-      range.get_end() > replica.get_writable_size()) {
+      range.get_end() > replica.get_writable_size() ||
+      !replicator_.get_space().can_write(replica, range)) {
     return false;
   }
   ++repaired_count_;

@@ -54,7 +54,9 @@ void Scrubber::load_state() {
     return save_state();
   }
   const auto decode_walk = [](const pb::ScrubCursor& cursor) {
-    return Walk{.id = PairId(cursor.volume_id()), .offset = cursor.offset()};
+    return Walk{.id = PairId(cursor.volume_id()),
+                .snapshot_id = SnapshotId(cursor.snapshot_id()),
+                .offset = cursor.offset()};
   };
   if (state.has_pass_cursor()) pass_ = decode_walk(state.pass_cursor());
   if (state.has_audit_cursor()) audit_ = decode_walk(state.audit_cursor());
@@ -72,6 +74,7 @@ void Scrubber::save_state() {
   pb::ScrubState state;
   const auto encode_walk = [](const Walk& walk, pb::ScrubCursor& cursor) {
     cursor.set_volume_id(walk.id);
+    cursor.set_snapshot_id(walk.snapshot_id);
     cursor.set_offset(walk.offset);
   };
   if (pass_) encode_walk(*pass_, *state.mutable_pass_cursor());
@@ -132,7 +135,10 @@ void Scrubber::advance_pass() {
   for (auto entry = replicas.lower_bound(pass_->id); entry != replicas.end(); ++entry) {
     const auto& [id, replica] = *entry;
     if (id != pass_->id) pass_ = Walk{.id = id};
-    if (is_scrubbed(replica) && advance_walk(*pass_, replica, options_.bytes_per_second)) return;
+    if (!is_scrubbed(replica)) continue;
+    do {
+      if (advance_walk(*pass_, replica, options_.bytes_per_second)) return;
+    } while (replica.is_member() && select_next_snapshot(*pass_));
   }
   pass_.reset();
   next_pass_at_ = runtime_.get_time() + options_.interval;
@@ -141,22 +147,46 @@ void Scrubber::advance_pass() {
   schedule_step(Duration::zero());
 }
 
+bool Scrubber::select_next_snapshot(Walk& walk) const {
+  const SnapshotIndex::Snapshots& snapshots = replicas_.get_snapshots().get_snapshots(walk.id);
+  const auto next = std::find_if(snapshots.upper_bound(walk.snapshot_id), snapshots.end(),
+                                 [](const auto& entry) { return !entry.second.is_partial(); });
+  if (next == snapshots.end()) return false;
+  walk = {.id = walk.id, .snapshot_id = next->first};
+  return true;
+}
+
+// What a snapshot shares with the image before it in the walk has just been read.
+void Scrubber::list_page(Walk& walk, std::uint64_t size) {
+  auto on_page = scope_.wrap([this, &walk](const ChangePage& page) {
+    for (const Change& change : page.changes) {
+      if (!change.is_zero) walk.ranges.push_back(change.range);
+    }
+    walk.listed_end = page.end_offset;
+    schedule_step(Duration::zero());
+  });
+  const ByteRange range{walk.offset, size - walk.offset};
+  if (walk.snapshot_id == 0)
+    return store_.list_changes(walk.id, Sequence(), range, std::move(on_page));
+  ImageId previous(walk.id);
+  for (const auto& [snapshot_id, snapshot] : replicas_.get_snapshots().get_snapshots(walk.id)) {
+    if (snapshot_id < walk.snapshot_id && !snapshot.is_partial())
+      previous.snapshot_id = snapshot_id;
+  }
+  store_.list_differences({walk.id, walk.snapshot_id}, previous, range, std::move(on_page));
+}
+
 bool Scrubber::advance_walk(Walk& walk, const Replica& replica, std::uint64_t bytes_per_second) {
   const PairId id = replica.get_id();
   const std::uint64_t size = replica.get_stored().size;
+  const ImageId image(id, walk.snapshot_id);
+  if (walk.snapshot_id != 0 && store_.find_snapshot(image) == nullptr) return false;
   // A replica that was deleted and created again may be smaller.
   if (!walk.ranges.empty() && walk.ranges.back().get_end() > size) walk.ranges.clear();
   if (walk.ranges.empty()) {
     walk.offset = std::max(walk.offset, walk.listed_end);
     if (walk.offset >= size) return false;
-    store_.list_changes(id, Sequence(), {walk.offset, size - walk.offset},
-                        scope_.wrap([this, &walk](const ChangePage& page) {
-                          for (const Change& change : page.changes) {
-                            if (!change.is_zero) walk.ranges.push_back(change.range);
-                          }
-                          walk.listed_end = page.end_offset;
-                          schedule_step(Duration::zero());
-                        }));
+    list_page(walk, size);
     return true;
   }
   ByteRange& next = walk.ranges.front();
@@ -172,14 +202,15 @@ bool Scrubber::advance_walk(Walk& walk, const Replica& replica, std::uint64_t by
   next = {range.get_end(), next.length - range.length};
   if (next.length == 0) walk.ranges.pop_front();
   walk.offset = range.get_end();
-  store_.read(id, range,
-              scope_.wrap([this, id, ticket = std::move(ticket),
+  store_.read(image, range,
+              scope_.wrap([this, image, ticket = std::move(ticket),
                            instance = replica.get_instance()](const ReadResult& content) mutable {
                 ticket.finish(runtime_.get_time());
-                Replica* scrubbed = replicas_.find_replica(id);
+                Replica* scrubbed = replicas_.find_replica(image.pair_id);
                 if (scrubbed != nullptr && scrubbed->get_instance() == instance &&
                     is_scrubbed(*scrubbed) && !content.bad_blocks.empty()) {
-                  handle_bad_blocks(*scrubbed, content.bad_blocks);
+                  image.snapshot_id == 0 ? handle_bad_blocks(*scrubbed, content.bad_blocks)
+                                         : replicas_.get_snapshots().mark_damaged(image);
                 }
                 schedule_step(Duration::zero());
               }));

@@ -9,9 +9,9 @@
 
 namespace bulkhead {
 
-// Reads every stored block of the node's members and incomplete candidates once in a while, and
-// those of a member at once when it needs an audit. Its progress survives a restart. The reads are
-// local; only repairs use the network.
+// Reads every stored block of the node's members, their snapshots and incomplete candidates once in
+// a while, and those of a member at once when it needs an audit. Its progress survives a restart.
+// The reads are local; only repairs use the network.
 class Scrubber {
  public:
   struct Options {
@@ -30,6 +30,7 @@ class Scrubber {
   // A walk through the data of one replica after another.
   struct Walk {
     PairId id;
+    SnapshotId snapshot_id;    // The head comes first, and then each snapshot.
     std::uint64_t offset = 0;  // Everything before it has been read.
     // Data that has been listed and not read. It ends at or before `listed_end`.
     std::deque<ByteRange> ranges;
@@ -42,6 +43,9 @@ class Scrubber {
   void run_step();
   bool advance_audit();
   void advance_pass();
+  // Moves to the next whole snapshot. Returns false if there is none.
+  bool select_next_snapshot(Walk& walk) const;
+  void list_page(Walk& walk, std::uint64_t size);
   // Starts one listing or read, which schedules the next step. Returns false at the replica's end.
   bool advance_walk(Walk& walk, const Replica& replica, std::uint64_t bytes_per_second);
   void handle_bad_blocks(Replica& replica, const std::vector<std::uint64_t>& offsets);

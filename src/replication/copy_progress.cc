@@ -45,13 +45,14 @@ std::optional<pb::CopyProgress> derive_resumed_progress(const Replica& candidate
     // A committed write need not have been acknowledged.
     return begin.has_proof() ? std::optional(progress) : std::nullopt;
   }
-  watermarks.restrict_to(Sequence(begin.oldest_listable_sequence()),
-                         Sequence(begin.committed_sequence()));
-  if (watermarks.get_highest() == 0) return progress;
-  *progress.mutable_watermarks() = watermarks.encode();
-  progress.set_oldest_listable_sequence(
+  // An earlier source may have sent chunks of a revert that this source lacks.
+  const Sequence oldest_sequence(
       std::max(begin.oldest_listable_sequence(),
                candidate.get_record().copy_progress().oldest_listable_sequence()));
+  watermarks.restrict_to(oldest_sequence, Sequence(begin.committed_sequence()));
+  if (watermarks.get_highest() == 0) return progress;
+  *progress.mutable_watermarks() = watermarks.encode();
+  progress.set_oldest_listable_sequence(oldest_sequence);
   return progress;
 }
 

@@ -58,6 +58,10 @@ Disposal check_member(const DisposalFacts& facts, const std::optional<MemberRepo
     // Its zeros are the acknowledged content of a block whose first write was lost unacknowledged.
     return Disposal::kKeepMissingBlocks;
   }
+  if (!std::ranges::includes(member->cut_ids, facts.cut_ids) &&
+      !is_bug_injected("release_without_snapshots")) {
+    return Disposal::kKeepMissingBlocks;
+  }
   return member->is_usable ? Disposal::kDelete : Disposal::kKeepUnconfirmed;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "replication/pair_history.h"
 
@@ -11,6 +12,7 @@ struct MemberReport {
   ReplicaPosition position;
   bool is_usable = false;
   bool has_missing_blocks = false;
+  std::vector<std::uint64_t> cut_ids;  // Of its whole and undamaged snapshots, sorted.
 };
 
 // All that decides whether one replica may be deleted.
@@ -39,6 +41,7 @@ struct DisposalFacts {
   bool is_retained = false;
   // One member has needed its blocks, so the other, which may yet return, probably does too.
   bool awaits_silent_member = false;
+  std::vector<std::uint64_t> cut_ids;  // Of its whole snapshots, sorted.
   std::optional<MemberReport> primary;
   std::optional<MemberReport> mirror;
 };

@@ -17,6 +17,10 @@ bool have_same_members(const pb::VolumeConfig& left, const pb::VolumeConfig& rig
          names_member(left, NodeId(right.mirror().node_id()));
 }
 
+bool has_pending_revert(const pb::VolumeConfig& config) {
+  return std::ranges::any_of(config.operations(), &pb::VolumeOperation::has_revert);
+}
+
 }  // namespace
 
 bool names_member(const pb::VolumeConfig& config, NodeId node_id) {
@@ -77,6 +81,7 @@ DisposalFacts Replica::collect_disposal_facts(DisposalFacts::Cause cause) const 
           .logged_writer_number = record_.logged_writer_number(),
           .is_commit_exact = has_last_paired_as_primary_,
           .is_retained = get_config().retained_node_id() == node_id_,
+          .cut_ids = cut_ids_,
           .primary = find_report(get_config().primary()),
           .mirror = find_report(get_config().mirror())};
 }
@@ -125,6 +130,8 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
     has_every_write_ = false;
     ++session_generation_;
   }
+  // A revert changes a detached volume, so the detach no longer proves that nothing is missing.
+  if (has_pending_revert(config)) record_.clear_detached_attachment_number();
   *record_.mutable_config() = config;
   role_ = derive_role();
   if (is_member() && get_integrity() == Integrity::kProven) verify();
@@ -185,7 +192,7 @@ bool Replica::verify() {
   has_proof_ = true;
   const std::uint64_t number = get_config().attachment_number();
   const bool is_newly_detached =
-      get_config().attachment_secret().empty() &&
+      get_config().attachment_secret().empty() && !has_pending_revert(get_config()) &&
       (!record_.has_detached_attachment_number() || record_.detached_attachment_number() != number);
   if (!is_newly_detached && get_integrity() == Integrity::kProven) return false;
   if (is_newly_detached) record_.set_detached_attachment_number(number);
@@ -326,9 +333,12 @@ std::uint64_t Replica::get_bad_block_count() const {
 }
 
 bool Replica::needs_former_members() const {
+  return record_.audit() != pb::AUDIT_DONE || has_inherited_marks();
+}
+
+bool Replica::has_inherited_marks() const {
   const auto& counts = stored_.bad_block_counts;
-  return record_.audit() != pb::AUDIT_DONE ||
-         (!counts.empty() && counts.begin()->first < record_.cutover_epoch());
+  return !counts.empty() && counts.begin()->first < record_.cutover_epoch();
 }
 
 bool Replica::update_write_origin() {

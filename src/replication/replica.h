@@ -241,6 +241,10 @@ class Replica {
   [[nodiscard]] std::uint64_t get_bad_block_count() const;
   // Whether it may lack a block that only a former member holds.
   [[nodiscard]] bool needs_former_members() const;
+  // Whether a cutover has carried a bad block into its pair.
+  [[nodiscard]] bool has_inherited_marks() const;
+  // Why this process did not cut the last snapshot.
+  [[nodiscard]] pb::SnapshotRefusal get_snapshot_refusal() const { return snapshot_refusal_; }
 
  private:
   friend class ReplicaTable;
@@ -292,6 +296,8 @@ class Replica {
   std::optional<std::uint64_t> verifying_attachment_number_;
   std::vector<pb::Member> former_members_;
   std::map<NodeId, MemberReport> member_reports_;
+  std::vector<std::uint64_t> cut_ids_;  // See DisposalFacts.
+  pb::SnapshotRefusal snapshot_refusal_ = pb::SNAPSHOT_NOT_REFUSED;
 
   std::shared_ptr<PeerLink> link_;
   std::shared_ptr<PeerChannel> relay_;

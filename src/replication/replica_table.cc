@@ -19,6 +19,8 @@ constexpr Duration kSilentMemberTimeout = std::chrono::minutes(5);
 // A crash of a copy's target loses the progress of this long.
 constexpr Duration kProgressSaveDelay = std::chrono::milliseconds(200);
 
+constexpr Duration kAllocationRetryInterval = std::chrono::seconds(1);
+
 using Cause = DisposalFacts::Cause;
 
 bool is_incomplete_candidate(const Replica& replica) {
@@ -46,11 +48,16 @@ Status ReplicaTable::load_replicas() {
       return make_error(StatusCode::kDataLoss, "the record of volume {} is malformed",
                         format_volume_id(id));
     }
+    if (record.is_staged_origin()) {
+      store_.delete_replica(id);
+      continue;
+    }
     Replica& replica = index_replica(record);
     replica.durable_epoch_ = replica.get_epoch();
     replica.durable_version_ = replica.get_config().version();
     replica.has_proof_ = false;
     if (!is_bug_injected("skip_witness_wait")) replica.witness_wait_ = WitnessWait::kPending;
+    recover_snapshot_record(replica);
     resize_replica(replica, Eviction::kNone);
     if (replica.get_record().has_markers()) import_markers(replica);
     if (damage && damage->affects(id) && !is_bug_injected("trust_damaged_log")) {
@@ -251,7 +258,12 @@ void ReplicaTable::replace_bad_block(Replica& replica, std::uint64_t offset, Rea
                                      Sequence version) {
   BULKHEAD_CHECK(replica.is_intact() && !replica.is_sealed(), "pair {:016x}", replica.get_id());
   replica.announce_write({offset, kBlockSize});
-  store_.install_blocks(replica.get_id(), offset, std::move(content), version);
+  if (make_room_for_write(replica, {offset, kBlockSize})) {
+    store_.install_blocks(replica.get_id(), offset, std::move(content), version);
+  } else if (!replica.has_inherited_marks()) {
+    // The snapshots that share the block have the same content, unless it is undecided.
+    store_.repair_blocks(replica.get_id(), offset, std::move(content));
+  }
   notify_change(replica.get_id());
 }
 
@@ -457,6 +469,11 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
     return make_error(StatusCode::kResourceExhausted, "no space to grow volume {}",
                       format_volume_id(replica->get_id()));
   }
+  if (compute_reserved_bytes() - store_.get_pinned_bytes(id) + begin.pinned_bytes() >
+      store_.get_capacity()) {
+    return make_error(StatusCode::kResourceExhausted, "no space for the snapshots of volume {}",
+                      format_volume_id(id));
+  }
   return replica;
 }
 
@@ -494,6 +511,10 @@ void ReplicaTable::complete_candidate(Replica& replica, NodeId source_id,
   const Sequence oldest_sequence(replica.get_record().copy_progress().oldest_listable_sequence());
   store_.reset_sequence(replica.get_id(), sequence, std::min(sequence, oldest_sequence));
   replica.complete_copy(source_id, finish);
+  replica.record_.clear_last_snapshot_record();
+  replica.record_.clear_snapshot_progress();
+  if (finish.has_snapshot_progress())
+    *replica.record_.mutable_snapshot_progress() = finish.snapshot_progress();
   save_record(replica);
 }
 
@@ -526,8 +547,9 @@ void ReplicaTable::cache_candidate(PairId id) {
 }
 
 std::uint64_t ReplicaTable::compute_reserved_bytes() const {
-  std::uint64_t bytes = store_.get_provisioned_bytes();
-  for (const PairId id : cached_ids_) bytes -= round_up(store_.find_replica(id)->size, kChunkSize);
+  std::uint64_t bytes = store_.get_provisioned_bytes() + store_.get_pinned_bytes();
+  for (const PairId id : cached_ids_)
+    bytes -= round_up(store_.find_replica(id)->size, kChunkSize) + store_.get_pinned_bytes(id);
   return bytes;
 }
 
@@ -560,15 +582,15 @@ Replica& ReplicaTable::index_replica(const pb::ReplicaRecord& record) {
   Replica& replica = entry->second;
   replica_index_[id] = &replica;
   if (replica.is_cached()) cached_ids_.insert(id);
+  snapshots_.load_pair(id, record.config().origin().cut_id());
   notify_change(id);
   return replica;
 }
 
-Result<Replica*> ReplicaTable::create_replica(const pb::ReplicaRecord& record, Eviction eviction) {
-  const PairId id(record.config().volume_id());
+Result<Replica*> ReplicaTable::create_replica(pb::ReplicaRecord record, Eviction eviction) {
   Status status;
   do {
-    status = store_.create_replica(id, record.config().size_bytes(), encode_record(record));
+    status = create_stored_replica(record);
   } while (absl::IsResourceExhausted(status) && evict_one_candidate(eviction));
   BULKHEAD_RETURN_IF_ERROR(status);
   Replica& replica = index_replica(record);
@@ -661,6 +683,7 @@ void ReplicaTable::erase_replica(PairId id) {
   undersized_ids_.erase(id);
   unavailable_ids_.erase(id);
   cached_ids_.erase(id);
+  snapshots_.forget_pair(id);
   replica_index_.erase(id);
   replicas_.erase(id);
 }
@@ -694,6 +717,9 @@ void ReplicaTable::retry_allocations() {
     if (was_undersized && !replica->is_undersized()) unpair_replica(*replica);
   }
   for (const auto& [id, config] : std::exchange(missing_replicas_, {})) create_member(config);
+  // Pinned bytes fall in the background.
+  if ((!missing_replicas_.empty() || !undersized_ids_.empty()) && store_.get_pinned_bytes() > 0)
+    allocation_timer_.start(kAllocationRetryInterval, [this] { retry_allocations(); });
 }
 
 void ReplicaTable::save_record(Replica& replica) {

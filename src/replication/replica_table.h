@@ -9,6 +9,7 @@
 
 #include "io/runtime.h"
 #include "replication/replica.h"
+#include "replication/snapshot_index.h"
 #include "storage/store.h"
 
 namespace bulkhead {
@@ -54,7 +55,7 @@ class ReplicaTable {
   void end_witness_wait();
 
   void apply_config(const pb::VolumeConfig& config, ConfigSource source);
-  // Appends the next write. Empty `data` zeroes the range.
+  // Appends the next write. Empty `data` zeroes the range. Requires make_room_for_write().
   void append_write(Replica& replica, ByteRange range, Buffer data,
                     std::vector<std::uint64_t> bad_blocks = {});
   // `version` is that of the block's chunk afterwards.
@@ -76,6 +77,15 @@ class ReplicaTable {
   // then not be acknowledged; the replica is unpaired.
   void disown_uncommitted_writes(Replica& replica, ByteRange block);
   void mark_stale(Replica& replica);
+
+  [[nodiscard]] SnapshotIndex& get_snapshots() { return snapshots_; }
+  // Appends the next record. Returns false, and marks the replica stale, if it cannot follow a
+  // revert.
+  bool append_snapshot_record(Replica& replica, const pb::SnapshotRecord& record);
+  pb::SnapshotRefusal check_revert(const Replica& replica, const pb::SnapshotRecord& record);
+  // Both return whether the store has the free bytes, and evict caches and standbys for them.
+  bool make_room(std::uint64_t byte_count);
+  bool make_room_for_write(const Replica& member, ByteRange range);
 
   // Evidence about a member, from its client or its peer.
   // The write `sequence` has been acknowledged. A member that lacks it becomes suspect.
@@ -111,7 +121,7 @@ class ReplicaTable {
   void set_volume_available(PairId id, bool is_available);
   [[nodiscard]] bool is_volume_available(PairId id) const { return !unavailable_ids_.contains(id); }
   [[nodiscard]] const absl::btree_set<PairId>& get_cached_ids() const { return cached_ids_; }
-  // The store's provisioned bytes, without those of the cached copies.
+  // The store's provisioned and pinned bytes, without those of the cached copies.
   [[nodiscard]] std::uint64_t compute_reserved_bytes() const;
 
   void notify_change(PairId id);
@@ -121,7 +131,13 @@ class ReplicaTable {
   enum class Eviction { kNone, kCaches, kStandbys, kAllCandidates };
 
   Replica& index_replica(const pb::ReplicaRecord& record);
-  Result<Replica*> create_replica(const pb::ReplicaRecord& record, Eviction eviction);
+  Result<Replica*> create_replica(pb::ReplicaRecord record, Eviction eviction);
+  // Marks the record stale if it is a clone's first member, and the node lacks the origin.
+  Status create_stored_replica(pb::ReplicaRecord& record);
+  pb::SnapshotRefusal cut_snapshot(const Replica& replica, const pb::SnapshotRecord& record);
+  // Finishes or undoes an append_snapshot_record() that a crash has interrupted.
+  void recover_snapshot_record(Replica& replica);
+  void handle_snapshot_change(PairId id);
   void import_markers(Replica& replica);
   void create_member(const pb::VolumeConfig& config);
   void update_config(Replica& replica, const pb::VolumeConfig& config);
@@ -147,6 +163,7 @@ class ReplicaTable {
   NodeId node_id_;
   absl::AnyInvocable<void(PairId)> on_change_;
   std::map<PairId, Replica> replicas_;
+  SnapshotIndex snapshots_{store_, [this](PairId id) { handle_snapshot_change(id); }};
   absl::flat_hash_map<PairId, Replica*> replica_index_;
   std::map<PairId, pb::VolumeConfig> missing_replicas_;
   absl::btree_set<PairId> undersized_ids_;

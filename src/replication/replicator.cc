@@ -24,6 +24,11 @@ Replicator::Replicator(Runtime& runtime, Store& store, ReplicaTable& replicas,
       inbound_(inbound),
       scheduler_(scheduler),
       on_progress_(std::move(on_progress)),
+      space_(runtime, store, replicas,
+             [this](Replica& replica, const pb::PeerMessage& message) {
+               replica.is_primary() ? send_to_mirror(replica, message, {})
+                                    : send_to_primary(replica, message);
+             }),
       flush_timer_(runtime),
       activity_timer_(runtime) {}
 
@@ -41,23 +46,39 @@ bool Replicator::can_submit_write(const Replica& replica) {
          !replica.get_load().write_limit.is_blocked();
 }
 
-Sequence Replicator::submit_write(Replica& replica, ByteRange range, Buffer data) {
+pb::PeerMessage Replicator::make_next_write(Replica& replica) {
   BULKHEAD_CHECK(replica.is_primary() && can_submit_write(replica), "pair {:016x}",
                  replica.get_id());
   const Sequence sequence = replica.get_stored().last_sequence + 1;
   pb::PeerMessage message = make_peer_message(replica.get_id(), replica.get_pairing_id());
   pb::ReplicatedWrite& write = *message.mutable_write();
   write.set_sequence(sequence);
-  write.set_offset(range.offset);
-  write.set_length(range.length);
   write.set_committed_sequence(replica.get_stored().committed_sequence);
   write.set_attachment_number(replica.get_config().attachment_number());
   write.set_is_hot(!get_flow(replica)->is_light(runtime_.get_time()));
   replica.get_progress().announced_sequence = Sequence(write.committed_sequence());
+  return message;
+}
+
+Sequence Replicator::submit_write(Replica& replica, ByteRange range, Buffer data) {
+  pb::PeerMessage message = make_next_write(replica);
+  pb::ReplicatedWrite& write = *message.mutable_write();
+  write.set_offset(range.offset);
+  write.set_length(range.length);
+  write.set_pinned_bytes(store_.compute_newly_pinned_bytes(replica.get_id(), range));
+  space_.consume_grant(replica, write.pinned_bytes());
   send_to_mirror(replica, message, data);
   replicas_.append_write(replica, range, std::move(data));
   add_to_flush_batch(replica);
-  return sequence;
+  return Sequence(write.sequence());
+}
+
+void Replicator::submit_snapshot_record(Replica& replica, pb::SnapshotRecord record) {
+  pb::PeerMessage message = make_next_write(replica);
+  record.set_sequence(message.write().sequence());
+  *message.mutable_write()->mutable_snapshot_record() = record;
+  send_to_mirror(replica, message, {});
+  if (replicas_.append_snapshot_record(replica, record)) add_to_flush_batch(replica);
 }
 
 void Replicator::request_confirmation(Replica& replica) {
@@ -154,6 +175,15 @@ void Replicator::handle_primary_message(const pb::PeerMessage& message, Buffer p
     const pb::ReplicatedWrite& write = message.write();
     if (!is_next_write(*replica, write, payload)) return replicas_.unpair_replica(*replica);
     replicas_.commit_writes(*replica, Sequence(write.committed_sequence()));
+    if (write.has_snapshot_record()) {
+      if (replicas_.append_snapshot_record(*replica, write.snapshot_record()))
+        add_to_flush_batch(*replica);
+      return;
+    }
+    space_.consume_grant(*replica, write.pinned_bytes());
+    // It may hold snapshots that the primary lacks. It is then replaced like a lost member.
+    if (!replicas_.make_room_for_write(*replica, {write.offset(), write.length()}))
+      return replicas_.unpair_replica(*replica);
     unflushed_tickets_.push_back(get_flow(*replica)->start_mirrored_write(
         payload.size(), write.is_hot(), runtime_.get_time()));
     replicas_.append_write(*replica, {write.offset(), write.length()}, std::move(payload));
@@ -161,6 +191,8 @@ void Replicator::handle_primary_message(const pb::PeerMessage& message, Buffer p
       return handle_durable(*replica, Sequence(write.sequence()));
     }
     add_to_flush_batch(*replica);
+  } else if (message.has_space_request()) {
+    space_.handle_message(*replica, message);
   } else if (message.has_confirm()) {
     handle_confirmation(*replica, message.confirm());
   } else {
@@ -171,7 +203,8 @@ void Replicator::handle_primary_message(const pb::PeerMessage& message, Buffer p
 bool Replicator::is_next_write(const Replica& replica, const pb::ReplicatedWrite& write,
                                const Buffer& payload) {
   return write.sequence() == replica.get_stored().last_sequence + 1 &&
-         replica.contains({write.offset(), write.length()}) &&
+         (write.has_snapshot_record() ? write.snapshot_record().sequence() == write.sequence()
+                                      : replica.contains({write.offset(), write.length()})) &&
          (payload.empty() || payload.size() == write.length()) &&
          is_attachment_current(replica, write.attachment_number());
 }
@@ -182,6 +215,8 @@ void Replicator::handle_mirror_message(const pb::PeerMessage& message) {
   if (message.has_confirmed_number()) {
     replica->finish_confirmation(message.confirmed_number());
     on_progress_(*replica);
+  } else if (message.has_space_grant()) {
+    space_.handle_message(*replica, message);
   } else {
     replica->get_progress().mirror_durable_sequence = Sequence(message.durable_sequence());
     if (message.constrains_tenant()) get_flow(*replica)->constrain_tenant(runtime_.get_time());

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "replication/replica_table.h"
+#include "replication/snapshot_space.h"
 #include "transport/inbound_peers.h"
 
 namespace bulkhead {
@@ -20,8 +21,10 @@ class Replicator {
   // False also while the mirror is late: what is not logged meanwhile needs no catch-up.
   [[nodiscard]] static bool can_submit_write(const Replica& replica);
   // The write may be acknowledged once the committed sequence reaches the returned number. Empty
-  // `data` zeroes the range.
+  // `data` zeroes the range. Requires SnapshotSpace::can_write().
   Sequence submit_write(Replica& replica, ByteRange range, Buffer data);
+  // Gives `record` the next sequence number. Every earlier write is committed.
+  void submit_snapshot_record(Replica& replica, pb::SnapshotRecord record);
   // Does nothing if a confirmation is pending or the replica is not paired.
   void request_confirmation(Replica& replica);
   // Moves a primary toward `writer_id`, or 0 for no writer. Returns whether both members have it on
@@ -29,11 +32,14 @@ class Replicator {
   bool record_writer(Replica& replica, std::uint64_t writer_id);
 
   const std::shared_ptr<IoFlow>& get_flow(Replica& replica);
+  [[nodiscard]] IoScheduler& get_scheduler() const { return scheduler_; }
+  [[nodiscard]] SnapshotSpace& get_space() { return space_; }
 
   void handle_primary_message(const pb::PeerMessage& message, Buffer payload);
   void handle_mirror_message(const pb::PeerMessage& message);
 
  private:
+  pb::PeerMessage make_next_write(Replica& replica);
   void send_confirmation(Replica& replica, std::optional<std::uint64_t> writer_id);
   void handle_confirmation(Replica& replica, const pb::Confirmation& confirmation);
   void send_to_mirror(Replica& replica, const pb::PeerMessage& message, Buffer payload);
@@ -52,6 +58,7 @@ class Replicator {
   InboundPeers& inbound_;
   IoScheduler& scheduler_;
   absl::AnyInvocable<void(Replica&)> on_progress_;
+  SnapshotSpace space_;
   std::vector<IoTicket> unflushed_tickets_;  // Of mirrored writes.
   std::vector<PairId> unflushed_ids_;
   std::vector<PairId> active_ids_;

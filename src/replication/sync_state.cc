@@ -43,7 +43,8 @@ ReplicaPosition read_position(const pb::SyncState& state) {
 MemberReport read_member_report(const pb::SyncState& state) {
   return {.position = read_position(state),
           .is_usable = !state.is_unusable() && !state.is_suspect() && !state.is_unverified(),
-          .has_missing_blocks = state.has_markers()};
+          .has_missing_blocks = state.has_markers(),
+          .cut_ids = {state.cut_ids().begin(), state.cut_ids().end()}};
 }
 
 }  // namespace bulkhead

@@ -10,8 +10,8 @@ namespace bulkhead {
 // Starts the disk operations of one class of copies in order, as the scheduler admits them.
 class CopyQueue {
  public:
-  CopyQueue(IoScheduler& scheduler, IoClass io_class, IoKind kind)
-      : flow_(scheduler.open_flow(io_class)), kind_(kind) {
+  CopyQueue(IoScheduler& scheduler, IoClass io_class, IoKind kind, const std::string& tenant = {})
+      : flow_(scheduler.open_flow(io_class, tenant)), kind_(kind) {
     flow_->set_ready_handler([this](Time now) { start_operations(now); });
   }
   CopyQueue(const CopyQueue&) = delete;

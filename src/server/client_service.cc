@@ -63,6 +63,10 @@ void ClientService::handle_frame(ClientId client_id, Frame frame) {
       return connection.send(reply);
     }
     case pb::ClientMessage::kSnapshot:
+      return snapshot_readers_
+          .try_emplace(client_id, context_.runtime, context_.store, context_.replicas,
+                       context_.replicator.get_scheduler(), connection)
+          .first->second.handle_request(request);
     case pb::ClientMessage::kRelay:
     case pb::ClientMessage::BODY_NOT_SET:
       return close_connection(client_id);
@@ -357,12 +361,14 @@ void ClientService::close_connection(ClientId client_id) {
   };
   std::erase_if(sessions_, is_owned);
   std::erase_if(watches_, is_owned);
+  snapshot_readers_.erase(client_id);
   connections_.erase(client_id);
 }
 
 void ClientService::close_connections() {
   sessions_.clear();
   watches_.clear();
+  snapshot_readers_.clear();
   connections_.clear();
 }
 

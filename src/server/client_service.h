@@ -7,6 +7,7 @@
 
 #include "protocol/membership.pb.h"
 #include "server/session.h"
+#include "server/snapshot_reader.h"
 
 namespace bulkhead {
 
@@ -83,6 +84,7 @@ class ClientService {
   absl::btree_map<ClientId, std::unique_ptr<Connection>> connections_;
   std::map<PairId, ActiveSession> sessions_;
   std::multimap<PairId, Watch> watches_;
+  std::map<ClientId, SnapshotReader> snapshot_readers_;
   Timer takeover_timer_{context_.runtime};
 };
 

@@ -252,6 +252,7 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
   for (const std::uint64_t id : update.discarded_volume_ids()) {
     replicas_.discard_former_member(PairId(id));
   }
+  handlers_.on_update(update);
   const bool is_awaited = !update.configs().empty() || !update.discarded_volume_ids().empty() ||
                           (update.down_node_ids().empty() && update.up_node_ids().empty());
   run_after_flush([this, number = update.number(), is_awaited] {

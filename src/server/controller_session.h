@@ -23,6 +23,7 @@ class ControllerSession final : public LeaseSource {
     Callback on_refused;  // The controller does not admit the node. It keeps asking.
     absl::AnyInvocable<bool()> is_resigning;
     absl::AnyInvocable<void(pb::Heartbeat&)> fill_heartbeat;
+    absl::AnyInvocable<void(const pb::ConfigUpdate&)> on_update;  // After its configs.
     absl::AnyInvocable<void(const std::string&)> on_placement_message;
   };
 

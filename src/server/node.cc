@@ -1,6 +1,7 @@
 #include "server/node.h"
 
 #include "common/version.h"
+#include "replication/snapshot_sequencer.h"
 
 namespace bulkhead {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 constexpr Duration kRoleSwapTimeout = std::chrono::milliseconds(500);
 // Also the time that the last messages to clients and to the controller get to leave.
 constexpr Duration kStopStepInterval = std::chrono::milliseconds(10);
+// Snapshots are sent beside the server's cap on copies, with at most this part of the bandwidth.
+constexpr std::uint64_t kSnapshotBandwidthDivisor = 4;
 
 template <typename Message>
 std::unique_ptr<Message> make_pong() {
@@ -45,16 +48,20 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                            [this](PeerLink& link) {
                              catch_up_.handle_link_change(link);
                              copies_.handle_link_change(link);
+                             snapshots_.handle_link_change(link);
                            }}),
       inbound_peers_(store.get_node_id(), PeerPort::kReplication,
                      {.on_message = std::bind_front(&Node::handle_primary_message, this),
                       .on_connected = [this](NodeId id) { peer_links_.retry_peer(id); },
                       .on_disconnected = [this](NodeId id) { pairs_.handle_inbound_closed(id); }}),
-      inbound_recovery_(
-          store.get_node_id(), PeerPort::kRecovery,
-          {.on_message = std::bind_front(&Node::handle_recovery_request, this),
-           .on_connected = [this](NodeId id) { recovery_links_.retry_peer(id); },
-           .on_disconnected = [this](NodeId id) { copy_target_.handle_inbound_closed(id); }}),
+      inbound_recovery_(store.get_node_id(), PeerPort::kRecovery,
+                        {.on_message = std::bind_front(&Node::handle_recovery_request, this),
+                         .on_connected = [this](NodeId id) { recovery_links_.retry_peer(id); },
+                         .on_disconnected =
+                             [this](NodeId id) {
+                               copy_target_.handle_inbound_closed(id);
+                               snapshot_source_.handle_inbound_closed(id);
+                             }}),
       replicas_(runtime, store, [this](PairId id) { update_replica(id); }),
       repairer_(runtime, store, replicas_, recovery_links_, rejoin_allowance_.get_pacer(),
                 replicator_),
@@ -65,7 +72,10 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       pairs_(runtime, store, replicas_, peer_links_, inbound_peers_,
              std::bind_front(&CatchUp::start_sending, &catch_up_)),
       replicator_(runtime, store, replicas_, inbound_peers_, io_dispatcher_.get_scheduler(),
-                  [this](Replica& replica) { clients_.advance_session(replica); }),
+                  [this](Replica& replica) {
+                    sequence_snapshot_records(runtime_, replicator_, replica);
+                    clients_.advance_session(replica);
+                  }),
       former_members_(runtime, replicas_, peer_links_, describe_node().member(),
                       [this](PairId id) { controller_.query_configs({id}); }),
       repair_scheduler_(runtime, store, replicas_, repairer_),
@@ -117,10 +127,16 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                  placement_.start();
                  copies_.repeat_proposals();
                  activity_.restart_session();
+                 snapshot_reporter_.restart_session();
                },
            .on_refused = [this] { placement_.stop(); },
            .is_resigning = [this] { return check_resigning(); },
-           .fill_heartbeat = std::bind_front(&ActivityReporter::fill_heartbeat, &activity_),
+           .fill_heartbeat =
+               [this](pb::Heartbeat& heartbeat) {
+                 activity_.fill_heartbeat(heartbeat);
+                 snapshot_reporter_.fill_heartbeat(heartbeat);
+               },
+           .on_update = std::bind_front(&SnapshotManager::apply_update, &snapshots_),
            .on_placement_message =
                [this](const std::string& message) {
                  placement_.handle_controller_message(message);
@@ -189,6 +205,11 @@ void Node::update_replica(PairId id) {
   scrubber_.update_replica(id);
   copies_.update_replica(id);
   copy_target_.update_replica(id);
+  replicator_.get_space().update_replica(id);
+  if (Replica* replica = replicas_.find_replica(id))
+    sequence_snapshot_records(runtime_, replicator_, *replica);
+  snapshots_.update_replica(id);
+  snapshot_reporter_.update_replica(id);
   clients_.update_replica(id);
   relays_.update_replica(id);
   controller_.update_replica(id);
@@ -213,7 +234,8 @@ void Node::accept_connection(std::unique_ptr<Connection> connection) {
 
 void Node::handle_primary_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   mirrored_bytes_ += payload.size();
-  if (message.has_write() || message.has_committed_sequence() || message.has_confirm()) {
+  if (message.has_write() || message.has_committed_sequence() || message.has_confirm() ||
+      message.has_space_request()) {
     replicator_.handle_primary_message(message, std::move(payload));
   } else if (message.has_sync_request() || message.has_unpaired() || message.has_config()) {
     pairs_.handle_message(sender, message);
@@ -223,7 +245,8 @@ void Node::handle_primary_message(NodeId sender, const pb::PeerMessage& message,
 }
 
 void Node::handle_mirror_message(NodeId sender, const pb::PeerMessage& message) {
-  if (message.has_durable_sequence() || message.has_confirmed_number()) {
+  if (message.has_durable_sequence() || message.has_confirmed_number() ||
+      message.has_space_grant()) {
     replicator_.handle_mirror_message(message);
   } else if (message.has_sync_reply() || message.has_unpaired() || message.has_expected_sync_id()) {
     pairs_.handle_message(sender, message);
@@ -255,6 +278,7 @@ void Node::handle_recovery_request(NodeId sender, const pb::PeerMessage& message
   if (message.has_fetch_block() || message.has_fetch_former_block()) {
     return repair_source_.handle_request(sender, message);
   }
+  if (message.has_cut_request()) return snapshot_source_.handle_request(sender, message);
   copy_target_.handle_message(sender, message, std::move(payload));
 }
 
@@ -262,6 +286,7 @@ void Node::handle_recovery_reply(NodeId sender, const pb::PeerMessage& message, 
   if (message.has_fetched_block()) {
     return repairer_.handle_reply(sender, message, std::move(payload));
   }
+  if (message.has_cut_reply()) return snapshots_.handle_reply(sender, message, std::move(payload));
   copies_.handle_message(sender, message);
 }
 
@@ -279,6 +304,9 @@ void Node::fill_report(pb::NodeReport& report) {
   copy_target_.fill_report(report);
   rejoin_allowance_.fill_report(report);
   relays_.fill_report(report);
+  if (snapshot_source_.is_active())
+    report.set_needed_snapshot_rate(options_.bandwidth_bytes_per_second /
+                                    kSnapshotBandwidthDivisor);
   absl::btree_set<NodeId> unreachable_ids;
   for (const PeerLinks* links : {&peer_links_, &recovery_links_}) {
     for (const NodeId id : links->list_failing_peers()) unreachable_ids.insert(id);
@@ -295,6 +323,7 @@ void Node::apply_grants(const pb::Grants& grants, Time expires_at) {
   copies_.apply_grants(grants, expires_at);
   rejoin_allowance_.apply_grants(grants, expires_at);
   relays_.apply_grants(grants);
+  snapshot_source_.apply_grant(grants.granted_snapshot_rate(), expires_at);
   for (const NodeId id : convert_integers<NodeId>(grants.suspected_node_ids()))
     peer_links_.suspect_peer(id);
   for (const PairId id : convert_integers<PairId>(grants.evicted_volume_ids()))

@@ -11,6 +11,8 @@
 #include "recovery/repair_source.h"
 #include "recovery/repairer.h"
 #include "recovery/scrubber.h"
+#include "recovery/snapshot_manager.h"
+#include "recovery/snapshot_source.h"
 #include "replication/former_member_poller.h"
 #include "replication/pair_manager.h"
 #include "replication/replicator.h"
@@ -20,6 +22,7 @@
 #include "server/placement_session.h"
 #include "server/rejoin_allowance.h"
 #include "server/relay_manager.h"
+#include "server/snapshot_reporter.h"
 #include "server/write_gate.h"
 
 namespace bulkhead {
@@ -68,6 +71,7 @@ class Node {
   [[nodiscard]] const RelayManager& get_relays() const { return relays_; }
   [[nodiscard]] const Repairer& get_repairer() const { return repairer_; }
   [[nodiscard]] const CopyManager& get_copies() const { return copies_; }
+  [[nodiscard]] const SnapshotSource& get_snapshot_source() const { return snapshot_source_; }
 
  private:
   [[nodiscard]] pb::NodeDescription describe_node() const;
@@ -115,6 +119,19 @@ class Node {
   DelayProber delay_prober_;
   CopyManager copies_;
   CopyTarget copy_target_;
+  SnapshotSource snapshot_source_{runtime_,
+                                  store_,
+                                  replicas_.get_snapshots(),
+                                  inbound_recovery_,
+                                  io_dispatcher_.get_scheduler(),
+                                  *bandwidth_account_,
+                                  options_.mtu,
+                                  [this] { placement_.send_report_soon(); }};
+  SnapshotManager snapshots_{runtime_,        store_,
+                             replicas_,       replicator_.get_space(),
+                             recovery_links_, io_dispatcher_.get_scheduler()};
+  SnapshotReporter snapshot_reporter_{runtime_, store_, replicas_, replicator_.get_space(),
+                                      [this] { controller_.send_heartbeat_soon(); }};
   ActivityReporter activity_{runtime_, store_, replicas_};
   ClientService clients_;
   RelayManager relays_;

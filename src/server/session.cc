@@ -4,6 +4,7 @@
 #include "common/injected_bug.h"
 #include "protocol/error.h"
 #include "recovery/bad_blocks.h"
+#include "replication/snapshot_sequencer.h"
 
 namespace bulkhead {
 namespace {
@@ -77,9 +78,12 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
                   .range = {io.offset(), io.length()},
                   .data = std::move(payload),
                   .arrived_at = context_.runtime.get_time(),
-                  .is_base_read = io.is_base_read()};
+                  .is_base_read = io.is_base_read(),
+                  .snapshot_id = SnapshotId(io.snapshot_id())};
   if (!pb::IoRequest::Kind_IsValid(io.kind()) ||
-      !is_block_range(request.range, replica.get_config().size_bytes()) ||
+      (io.kind() == pb::IoRequest::SNAPSHOT_MARKER
+           ? request.range != ByteRange()
+           : !is_block_range(request.range, replica.get_config().size_bytes())) ||
       request.get_transfer_size() > kMaxIoSize ||
       request.data.size() != (io.kind() == pb::IoRequest::WRITE ? io.length() : 0)) {
     return make_error(StatusCode::kInvalidArgument,
@@ -144,6 +148,18 @@ void Session::start_admitted_reads(Replica& replica, Time now) {
 // write enters the log one chunk at a time.
 bool Session::try_sequence_write(Replica& replica, Time now) {
   Request& next = unsequenced_writes_.front();
+  if (!sequence_snapshot_records(context_.runtime, context_.replicator, replica, next.snapshot_id))
+    return false;
+  const bool is_marker = next.kind == pb::IoRequest::SNAPSHOT_MARKER;
+  if (is_marker) {
+    next.sequence = replica.get_stored().last_sequence;
+    context_.replicas.notify_change(pair_id_);  // That may be committed already.
+  }
+  if (is_marker || !context_.replicator.get_space().can_write(replica, next.range)) {
+    (is_marker ? sequenced_writes_ : pinning_writes_).push_back(std::move(next));
+    unsequenced_writes_.pop_front();
+    return true;
+  }
   const bool is_split = next.data.size() > kChunkSize && flow_->is_constrained(now);
   const std::uint64_t offset = next.range.offset + next.split_length;
   const ByteRange range{
@@ -202,6 +218,7 @@ void Session::start_requests(Replica& replica, Time now) {
     if (!write.is_piece) send_reply(write, now);
     sequenced_writes_.pop_front();
   }
+  resume_pinning_writes(replica);
   if (replica.get_writable_size() < replica.get_config().size_bytes() || !oversized_writes_.empty())
     sort_oversized_writes(replica);
   const bool is_writer_established = establish_writer(replica);
@@ -239,6 +256,16 @@ Status Session::accept_writer_number(Replica& replica, std::uint64_t number) {
   }
   advance(replica);
   return {};
+}
+
+void Session::resume_pinning_writes(Replica& replica) {
+  if (pinning_writes_.empty() ||
+      (replica.is_paired() &&
+       !context_.replicator.get_space().can_write(replica, pinning_writes_.front().range))) {
+    return;
+  }
+  for (; !pinning_writes_.empty(); pinning_writes_.pop_back())
+    unsequenced_writes_.push_front(std::move(pinning_writes_.back()));
 }
 
 // A write that a member has no space for waits until it has, and lets the others pass.

@@ -73,6 +73,7 @@ class Session {
     Time arrived_at;
     Time admitted_at;  // By the volume's I/O limits.
     bool is_base_read = false;
+    SnapshotId snapshot_id;  // The pair passes it before this write.
     // A large write may be sequenced in pieces. The request itself is the last one, and the earlier
     // ones, which cover `split_length` bytes, get no reply.
     bool is_piece = false;
@@ -84,7 +85,8 @@ class Session {
     IoTicket ticket;
 
     [[nodiscard]] bool is_write() const {
-      return kind == pb::IoRequest::WRITE || kind == pb::IoRequest::WRITE_ZEROS;
+      return kind == pb::IoRequest::WRITE || kind == pb::IoRequest::WRITE_ZEROS ||
+             kind == pb::IoRequest::SNAPSHOT_MARKER;
     }
     [[nodiscard]] std::uint64_t get_transfer_size() const {
       return kind == pb::IoRequest::READ || kind == pb::IoRequest::WRITE ? range.length : 0;
@@ -105,6 +107,7 @@ class Session {
   void start_admitted_reads(Replica& replica, Time now);
   bool try_sequence_write(Replica& replica, Time now);
   void sort_oversized_writes(const Replica& replica);
+  void resume_pinning_writes(Replica& replica);
   [[nodiscard]] bool can_start_read(const Replica& replica, const Request& request) const;
   void start_read(Replica& replica, Request request);
   void handle_content(Request request, ReadResult content);
@@ -134,6 +137,7 @@ class Session {
   std::deque<Request> unstarted_reads_;
   std::deque<Request> unsequenced_writes_;
   std::deque<Request> oversized_writes_;
+  std::deque<Request> pinning_writes_;  // They wait for space for snapshots, and let others pass.
   std::deque<Request> sequenced_writes_;
   std::list<Request> unproven_reads_;
   std::list<Request> deferred_reads_;

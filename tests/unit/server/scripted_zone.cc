@@ -68,6 +68,14 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
     }
   } else if (message.has_heartbeat()) {
     server.has_announced_stop = message.heartbeat().is_stopped();
+    for (const pb::SnapshotUsage& usage : message.heartbeat().snapshot_usages())
+      server.snapshot_usage = usage;
+    for (const pb::SnapshotReport& report : message.heartbeat().snapshot_reports()) {
+      server.snapshot_reports[PairId(report.volume_id())] = report;
+      pb::ControllerToNode answer;
+      *answer.mutable_update()->add_snapshot_plans() = plan;
+      connection.send(answer);
+    }
     // An empty reply keeps the connection.
     if (server.gets_leases)
       reply.mutable_lease()->set_heartbeat_number(message.heartbeat().number());

@@ -37,6 +37,8 @@ class ScriptedZone {
     bool is_volume_unconfirmed = false;  // In the answers to its registrations.
     pb::Grants grants;
     pb::NodeReport report;
+    std::map<PairId, pb::SnapshotReport> snapshot_reports;
+    pb::SnapshotUsage snapshot_usage;  // The last one.
   };
   // Empty until the request completes.
   using PendingRead = std::shared_ptr<std::optional<Result<Buffer>>>;
@@ -62,6 +64,7 @@ class ScriptedZone {
   // Commits the next epoch, and tells the nodes in `recipients`.
   void commit_epoch(std::size_t primary, std::size_t mirror,
                     std::initializer_list<std::size_t> recipients);
+  void publish_config(std::initializer_list<std::size_t> recipients);
   void force_new_attachment(std::initializer_list<std::size_t> recipients);
   void grant_copy(std::size_t source, std::size_t target, pb::CopyGrant::Purpose purpose,
                   std::uint64_t bytes_per_second);
@@ -86,6 +89,7 @@ class ScriptedZone {
   Scrubber::Options scrub_options{.interval = std::chrono::seconds(60)};  // For later starts.
   bool compresses_copies = false;                                         // Likewise.
   pb::VolumeConfig config;
+  pb::SnapshotPlan plan;  // The answer to every SnapshotReport.
   std::vector<pb::Proposal> proposals;
 
  private:
@@ -104,7 +108,6 @@ class ScriptedZone {
   void handle_controller_message(Server& server, Connection& connection,
                                  const pb::NodeToController& message);
   void handle_report(Server& server, Connection& connection, const pb::NodeToPlacement& message);
-  void publish_config(std::initializer_list<std::size_t> recipients);
 
   Options options_;
   sim::Process controller_{world, {Role::kController, "a", "controller"}};

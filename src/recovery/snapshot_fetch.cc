@@ -1,0 +1,232 @@
+#include "recovery/snapshot_fetch.h"
+
+#include "common/injected_bug.h"
+#include "recovery/block_digest.h"
+#include "recovery/blocks.h"
+#include "recovery/piece_compressor.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::size_t kMaxFetchWindowSize = 16;  // In chunks.
+constexpr std::uint64_t kMaxFetchPageChunkCount = 4096;
+// The holder may be waiting for a grant.
+constexpr Duration kFetchTimeout = std::chrono::seconds(30);
+
+}  // namespace
+
+SnapshotFetch::SnapshotFetch(FetchContext& context, PairId pair_id, pb::HeldSnapshot snapshot,
+                             std::shared_ptr<PeerLink> link,
+                             absl::AnyInvocable<void(bool)> on_finished)
+    : context_(context),
+      image_(pair_id, SnapshotId(snapshot.snapshot_id())),
+      snapshot_(std::move(snapshot)),
+      link_(std::move(link)),
+      on_finished_(std::move(on_finished)),
+      exchange_id_(context.runtime.get_random()),
+      is_repair_(context.index.holds_cut(image_, snapshot_.cut_id())),
+      step_timer_(context.runtime),
+      timeout_timer_(context.runtime) {
+  if (is_repair_) size_ = context.store.find_replica(pair_id)->size;
+  if (!has_image()) choose_base();
+  timeout_timer_.start(kFetchTimeout, [this] { finish(false); });
+  step_timer_.start(Duration::zero(), [this] { handle_link_change(*link_); });
+}
+
+// Ids grow with time, so the nearest one differs least. A later one is preferred.
+void SnapshotFetch::choose_base() {
+  for (const auto& [id, held] : context_.index.get_snapshots(image_.pair_id)) {
+    if (held.is_partial() || held.is_damaged()) continue;
+    base_ = held;
+    if (id > image_.snapshot_id) return;
+  }
+}
+
+bool SnapshotFetch::has_image() const {
+  const pb::HeldSnapshot* held = context_.index.find_snapshot(image_);
+  return held != nullptr && held->cut_id() == snapshot_.cut_id() &&
+         (!size_ || *size_ <= context_.store.find_replica(image_.pair_id)->size);
+}
+
+void SnapshotFetch::handle_link_change(const PeerLink& link) {
+  if (&link != link_.get() || is_finished_) return;
+  if (link.is_failing()) return finish(false);
+  if (link.is_connected()) advance();
+}
+
+void SnapshotFetch::advance() {
+  if (size_ && !has_image()) return finish(false);
+  timeout_timer_.start(kFetchTimeout, [this] { finish(false); });
+  while (!queued_indexes_.empty() && active_indexes_.size() < window_size_) {
+    const std::uint64_t index = queued_indexes_.extract(queued_indexes_.begin()).value();
+    active_indexes_.insert(index);
+    if (context_.store.get_written_blocks(image_, index) == 0) {
+      request_chunk(index, {});
+      continue;
+    }
+    context_.reads.submit_operation(
+        kChunkSize, context_.runtime.get_time(),
+        scope_.wrap([this, index](IoTicket ticket) { read_chunk(index, std::move(ticket)); }));
+  }
+  if (!queued_indexes_.empty() || is_list_pending_) return;
+  if (size_ && listed_end_index_ * kChunkSize >= *size_) {
+    if (active_indexes_.empty()) complete_snapshot();
+  } else if (is_repair_) {
+    queue_written_chunks(listed_end_index_ + kMaxFetchPageChunkCount);
+    step_timer_.start(Duration(1), [this] { advance(); });
+  } else {
+    pb::CutRequest request;
+    request.mutable_list()->set_first_index(listed_end_index_);
+    request.mutable_list()->set_base_cut_id(base_.cut_id());
+    is_list_pending_ = true;
+    send_request(std::move(request));
+  }
+}
+
+void SnapshotFetch::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
+  if (sender != link_->get_node_id() || message.exchange_id() != exchange_id_ || is_finished_)
+    return;
+  const pb::CutReply& reply = message.cut_reply();
+  const bool is_valid = reply.has_list()
+                            ? handle_list(reply.list())
+                            : reply.has_piece() && handle_piece(reply.piece(), std::move(payload));
+  is_valid ? advance() : finish(false);
+}
+
+bool SnapshotFetch::handle_list(const pb::CutReply::List& list) {
+  if (!std::exchange(is_list_pending_, false) || list.end_index() <= listed_end_index_ ||
+      list.end_index() - listed_end_index_ > kMaxFetchPageChunkCount ||
+      (!has_image() && (size_ || !add_image(list)))) {
+    return false;
+  }
+  if (!size_) size_ = context_.store.find_replica(image_.pair_id)->size;
+  for (const std::uint64_t index : list.indexes()) {
+    if (index < listed_end_index_ || index >= list.end_index()) return false;
+    if (index * kChunkSize < *size_) queued_indexes_.insert(index);
+  }
+  if (!list.has_base() && !is_bug_injected("fetch_keeps_later_chunks"))
+    queue_written_chunks(list.end_index());
+  listed_end_index_ = list.end_index();
+  return true;
+}
+
+bool SnapshotFetch::add_image(const pb::CutReply::List& list) {
+  const StoredReplica* stored = context_.store.find_replica(image_.pair_id);
+  const ImageId base(image_.pair_id, SnapshotId(base_.snapshot_id()));
+  if (stored == nullptr || list.size_bytes() == 0 || list.size_bytes() % kBlockSize != 0 ||
+      (base.snapshot_id != 0 && !context_.index.holds_cut(base, base_.cut_id()))) {
+    return false;
+  }
+  snapshot_.set_is_partial(true);
+  // What the holder has beyond this replica was reserved for a resize, and is zero.
+  return context_.index
+      .add_snapshot(base, snapshot_, Sequence(list.sequence()),
+                    std::min(list.size_bytes(), stored->size))
+      .ok();
+}
+
+void SnapshotFetch::queue_written_chunks(std::uint64_t end_index) {
+  for (; listed_end_index_ < end_index && listed_end_index_ * kChunkSize < *size_;
+       ++listed_end_index_) {
+    if (context_.store.get_written_blocks(image_, listed_end_index_) != 0)
+      queued_indexes_.insert(listed_end_index_);
+  }
+}
+
+void SnapshotFetch::read_chunk(std::uint64_t index, IoTicket ticket) {
+  if (!has_image()) return finish(false);
+  context_.store.read(
+      image_, get_chunk_range(index, *size_),
+      scope_.wrap([this, index, ticket = std::move(ticket)](const ReadResult& content) mutable {
+        ticket.finish(context_.runtime.get_time());
+        is_repair_&& content.bad_blocks.empty() ? finish_chunk(index)
+                                                : request_chunk(index, content);
+      }));
+}
+
+void SnapshotFetch::request_chunk(std::uint64_t index, const ReadResult& content) {
+  pb::CutRequest request;
+  pb::CutRequest::Chunk& chunk = *request.mutable_chunk();
+  chunk.set_index(index);
+  chunk.set_is_repair(is_repair_);
+  chunk.set_bad_mask(to_block_mask(content.bad_blocks));
+  for (std::uint64_t start = 0; start < content.data.size() && !is_repair_; start += kBlockSize) {
+    const std::string_view block = content.data.as_string_view().substr(start, kBlockSize);
+    if (storage::is_all_zeros(block)) continue;
+    chunk.set_digest_mask(chunk.digest_mask() | std::uint64_t{1} << (start / kBlockSize));
+    chunk.mutable_digests()->append(compute_block_digest(block));
+  }
+  send_request(std::move(request));
+}
+
+bool SnapshotFetch::handle_piece(const pb::CutReply::Piece& piece, Buffer payload) {
+  const std::uint64_t index = piece.offset() / kChunkSize;
+  if (!active_indexes_.contains(index) || !has_image()) return false;
+  const ByteRange chunk = get_chunk_range(index, *size_);
+  if (piece.uncompressed_size() != 0) {
+    std::optional<Buffer> expanded = decompress_piece(payload, piece.uncompressed_size());
+    if (!expanded) return false;
+    payload = *std::move(expanded);
+  }
+  if (piece.is_chunk_empty() && is_repair_) payload = Buffer::allocate_zeroed(chunk.length);
+  if (piece.offset() % kBlockSize != 0 || payload.size() % kBlockSize != 0) return false;
+  const ByteRange range{
+      piece.offset(),
+      std::min<std::uint64_t>(payload.size(),
+                              chunk.get_end() - std::min(chunk.get_end(), piece.offset()))};
+  if (!are_blocks_in_range(piece.bad_blocks(), range)) return false;
+  has_bad_blocks_ |= !piece.bad_blocks().empty();
+  ReadResult content{payload.slice(0, range.length),
+                     {piece.bad_blocks().begin(), piece.bad_blocks().end()}};
+  if (is_repair_) {
+    if (content.bad_blocks.size() * kBlockSize < range.length)
+      context_.store.repair_blocks(image_, range.offset, std::move(content));
+  } else if (range.length > 0 || piece.is_chunk_empty()) {
+    if (!context_.space.make_room(context_.store.compute_newly_pinned_bytes(image_, chunk)) ||
+        !has_image())
+      return false;
+    // Nothing lists a snapshot by its versions.
+    context_.store.install_blocks(image_, range.offset, std::move(content),
+                                  Sequence(range.length > 0 ? 1 : 0));
+  }
+  // The window thus bounds the store's backlog too.
+  if (piece.is_last()) context_.store.flush(scope_.wrap([this, index] { finish_chunk(index); }));
+  return true;
+}
+
+void SnapshotFetch::finish_chunk(std::uint64_t index) {
+  active_indexes_.erase(index);
+  window_size_ = std::min(window_size_ + 1, kMaxFetchWindowSize);
+  advance();
+}
+
+void SnapshotFetch::send_request(pb::CutRequest request) {
+  pb::PeerMessage message = make_peer_message(image_.pair_id, exchange_id_);
+  request.set_cut_id(snapshot_.cut_id());
+  *message.mutable_cut_request() = std::move(request);
+  link_->send(message);
+  link_->expect_reply();
+}
+
+void SnapshotFetch::complete_snapshot() {
+  pb::HeldSnapshot snapshot = *context_.index.find_snapshot(image_);
+  if (snapshot.is_partial() || !has_bad_blocks_) {
+    snapshot.clear_is_partial();
+    snapshot.set_is_damaged(has_bad_blocks_);
+    context_.index.update_snapshot(image_.pair_id, snapshot);
+  }
+  finish(!has_bad_blocks_);
+}
+
+void SnapshotFetch::finish(bool is_successful) {
+  if (std::exchange(is_finished_, true)) return;
+  scope_.cancel();
+  step_timer_.stop();
+  context_.runtime.schedule(
+      Duration::zero(),
+      scope_.wrap([is_successful, on_finished = std::move(on_finished_)]() mutable {
+        on_finished(is_successful);
+      }));
+}
+
+}  // namespace bulkhead

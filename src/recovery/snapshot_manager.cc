@@ -1,0 +1,197 @@
+#include "recovery/snapshot_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/volume_id.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::size_t kMaxFetchCount = 4;
+constexpr std::size_t kMaxSnapshotLabelSize = 160;  // As snapshot.proto states.
+constexpr Duration kStagedOriginLifetime = std::chrono::minutes(1);
+constexpr Duration kMinFetchRetryDelay = std::chrono::milliseconds(50);
+constexpr Duration kMaxFetchRetryDelay = std::chrono::seconds(10);
+// Each attempt at a repair reads the whole snapshot, and a block may be bad on every holder.
+constexpr Duration kMaxSnapshotRepairDelay = std::chrono::hours(1);
+constexpr std::size_t kMaxFetchRetryDoublings = 20;
+
+}  // namespace
+
+SnapshotManager::SnapshotManager(Runtime& runtime, Store& store, ReplicaTable& replicas,
+                                 SnapshotSpace& space, PeerLinks& links, IoScheduler& scheduler)
+    : context_{runtime, store, replicas.get_snapshots(), space,
+               CopyQueue(scheduler, IoClass::kBackgroundCopy, IoKind::kRead)},
+      replicas_(replicas),
+      links_(links) {}
+
+void SnapshotManager::apply_update(const pb::ConfigUpdate& update) {
+  for (const pb::SnapshotPlan& plan : update.snapshot_plans()) apply_plan(plan);
+  for (const pb::OriginRequest& request : update.origin_requests()) stage_origin(request);
+}
+
+void SnapshotManager::apply_plan(const pb::SnapshotPlan& plan) {
+  const PairId id(plan.volume_id());
+  if (replicas_.find_replica(id) == nullptr) return;
+  const auto delete_snapshot = [&](SnapshotId snapshot_id) {
+    const auto fetch = fetches_.find(id);
+    if (fetch != fetches_.end() && fetch->second.get_snapshot_id() == snapshot_id)
+      fetches_.erase(fetch);
+    context_.index.delete_snapshot({id, snapshot_id});
+  };
+  for (const std::uint64_t snapshot_id : plan.deleted_snapshot_ids())
+    delete_snapshot(SnapshotId(snapshot_id));
+
+  Goal& goal = goals_.try_emplace(id, context_.runtime).first->second;
+  goal.snapshots.clear();
+  for (const pb::SnapshotPlan::Entry& entry : plan.snapshots()) {
+    if (entry.label().ByteSizeLong() > kMaxSnapshotLabelSize) {
+      spdlog::error("volume {}: ignoring snapshot {}, whose label has {} bytes; the limit is {}",
+                    format_volume_id(id), entry.snapshot_id(), entry.label().ByteSizeLong(),
+                    kMaxSnapshotLabelSize);
+      continue;
+    }
+    pb::HeldSnapshot& planned = goal.snapshots.emplace_back();
+    planned.set_snapshot_id(entry.snapshot_id());
+    planned.set_cut_id(entry.cut_id());
+    *planned.mutable_label() = entry.label();
+    const SnapshotId snapshot_id(entry.snapshot_id());
+    const pb::HeldSnapshot* held = context_.index.find_snapshot({id, snapshot_id});
+    if (held == nullptr) continue;
+    if (held->cut_id() != entry.cut_id()) {
+      delete_snapshot(snapshot_id);
+    } else if (held->label().SerializeAsString() != entry.label().SerializeAsString()) {
+      pb::HeldSnapshot labeled = *held;
+      *labeled.mutable_label() = entry.label();
+      context_.index.update_snapshot(id, labeled);
+    }
+  }
+  std::ranges::sort(goal.snapshots, std::greater(), &pb::HeldSnapshot::snapshot_id);
+  update_replica(id);
+}
+
+// The cut lies in a replica of its own, which no service but this one and the reporter knows.
+void SnapshotManager::stage_origin(const pb::OriginRequest& request) {
+  const PairId id(request.cut_id());
+  if (id == 0 || replicas_.find_replica(id) != nullptr || request.size_bytes() > kMaxVolumeSize)
+    return;
+  if (context_.store.find_replica(id) == nullptr) {
+    pb::ReplicaRecord record;
+    record.mutable_config()->set_volume_id(id);
+    record.set_is_candidate(true);
+    record.set_is_staged_origin(true);
+    if (context_.index.find_cut(request.cut_id()) ||
+        !context_.space.make_room(round_up(request.size_bytes(), kChunkSize)) ||
+        !context_.store.create_replica(id, request.size_bytes(), record.SerializeAsString()).ok()) {
+      return;
+    }
+  }
+  Goal& goal = goals_.try_emplace(id, context_.runtime).first->second;
+  goal.origin = request;
+  goal.snapshots.resize(1);
+  goal.snapshots[0].set_snapshot_id(1);
+  goal.snapshots[0].set_cut_id(request.cut_id());
+  goal.expiry_timer.start(kStagedOriginLifetime, [this, id] { drop_origin(id); });
+  update_replica(id);
+}
+
+void SnapshotManager::drop_origin(PairId id) {
+  fetches_.erase(id);
+  context_.index.delete_snapshot({id, SnapshotId(1)});
+  context_.index.forget_pair(id);
+  context_.store.delete_replica(id);
+  replicas_.notify_change(id);
+}
+
+void SnapshotManager::update_replica(PairId id) {
+  const auto found = goals_.find(id);
+  if (found == goals_.end()) return;
+  Goal& goal = found->second;
+  std::vector<NodeId> holder_ids;
+  for (const pb::Member& holder : list_holders(id, goal)) holder_ids.emplace_back(holder.node_id());
+  const Replica* replica = replicas_.find_replica(id);
+  if (holder_ids.empty() || (replica != nullptr && replica->get_instance() != goal.instance))
+    fetches_.erase(id);
+  if (context_.store.find_replica(id) == nullptr) {
+    goals_.erase(found);
+    return start_fetches();
+  }
+  if (std::exchange(goal.holder_ids, holder_ids) != holder_ids) {
+    goal.failure_count = 0;
+    goal.retry_timer.stop();
+  }
+  if (!goal.retry_timer.is_pending()) queue_goal(id, goal);
+}
+
+void SnapshotManager::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
+  const auto fetch = fetches_.find(PairId(message.volume_id()));
+  if (fetch != fetches_.end()) fetch->second.handle_reply(sender, message, std::move(payload));
+}
+
+void SnapshotManager::handle_link_change(const PeerLink& link) {
+  for (auto& [id, fetch] : fetches_) fetch.handle_link_change(link);
+}
+
+std::vector<pb::Member> SnapshotManager::list_holders(PairId id, const Goal& goal) const {
+  if (goal.origin && context_.store.find_replica(id) != nullptr)
+    return {goal.origin->holders().begin(), goal.origin->holders().end()};
+  const Replica* replica = replicas_.find_replica(id);
+  if (replica == nullptr || !replicas_.is_trusted(*replica) || replica->is_undersized()) return {};
+  std::vector<pb::Member> holders{replica->get_peer()};
+  std::ranges::copy(replica->get_former_members(), std::back_inserter(holders));
+  return holders;
+}
+
+std::vector<const pb::HeldSnapshot*> SnapshotManager::list_missing(PairId id,
+                                                                   const Goal& goal) const {
+  std::vector<const pb::HeldSnapshot*> missing;
+  for (const pb::HeldSnapshot& planned : goal.snapshots) {
+    const auto* held = context_.index.find_snapshot({id, SnapshotId(planned.snapshot_id())});
+    if (held == nullptr || held->is_partial() || held->is_damaged()) missing.push_back(&planned);
+  }
+  return missing;
+}
+
+void SnapshotManager::queue_goal(PairId id, Goal& goal) {
+  if (!fetches_.contains(id) && !std::exchange(goal.is_queued, true)) queued_ids_.push_back(id);
+  start_fetches();
+}
+
+void SnapshotManager::start_fetches() {
+  for (; !queued_ids_.empty() && fetches_.size() < kMaxFetchCount; queued_ids_.pop_front()) {
+    const PairId id = queued_ids_.front();
+    const auto found = goals_.find(id);
+    if (found == goals_.end() || !std::exchange(found->second.is_queued, false)) continue;
+    Goal& goal = found->second;
+    const std::vector<const pb::HeldSnapshot*> missing = list_missing(id, goal);
+    const std::vector<pb::Member> holders = list_holders(id, goal);
+    if (missing.empty() || holders.empty()) continue;
+    if (const Replica* replica = replicas_.find_replica(id))
+      goal.instance = replica->get_instance();
+    fetches_.try_emplace(id, context_, id,
+                         *missing[goal.attempt_number / holders.size() % missing.size()],
+                         links_.acquire_link(holders[goal.attempt_number % holders.size()]),
+                         std::bind_front(&SnapshotManager::finish_fetch, this, id));
+  }
+}
+
+void SnapshotManager::finish_fetch(PairId id, bool is_successful) {
+  fetches_.erase(id);
+  Goal& goal = goals_.at(id);
+  if (is_successful) {
+    goal.failure_count = 0;
+    return queue_goal(id, goal);
+  }
+  ++goal.attempt_number;
+  const bool are_all_whole = std::ranges::all_of(goal.snapshots, [&](const auto& planned) {
+    return context_.index.holds_cut({id, SnapshotId(planned.snapshot_id())}, planned.cut_id());
+  });
+  const std::size_t round = goal.failure_count++ / std::max<std::size_t>(goal.holder_ids.size(), 1);
+  const Duration delay =
+      std::min<Duration>(kMinFetchRetryDelay * (1U << std::min(round, kMaxFetchRetryDoublings)),
+                         are_all_whole ? kMaxSnapshotRepairDelay : kMaxFetchRetryDelay);
+  goal.retry_timer.start(delay, [this, id, &goal] { queue_goal(id, goal); });
+  start_fetches();
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "protocol/membership.pb.h"
+#include "recovery/snapshot_fetch.h"
+
+namespace bulkhead {
+
+// Makes the node's snapshots follow the controller's plans: it deletes and labels them, and fetches
+// those that a member lacks or has found damaged. It also fetches the origins of new clones.
+class SnapshotManager {
+ public:
+  SnapshotManager(Runtime& runtime, Store& store, ReplicaTable& replicas, SnapshotSpace& space,
+                  PeerLinks& links, IoScheduler& scheduler);
+
+  void apply_update(const pb::ConfigUpdate& update);
+  void update_replica(PairId id);
+  void handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload);
+  void handle_link_change(const PeerLink& link);
+
+ private:
+  // What the node should hold of one pair, or of one requested origin.
+  struct Goal {
+    explicit Goal(Runtime& runtime) : retry_timer(runtime), expiry_timer(runtime) {}
+
+    std::vector<pb::HeldSnapshot> snapshots;  // Newest first.
+    std::optional<pb::OriginRequest> origin;
+    std::uint64_t instance = 0;  // Of the replica during the fetch.
+    // Failures rotate through the holders, and then through the missing snapshots.
+    std::size_t attempt_number = 0;
+    std::size_t failure_count = 0;  // Since the last success or news.
+    std::vector<NodeId> holder_ids;
+    bool is_queued = false;
+    Timer retry_timer;
+    Timer expiry_timer;
+  };
+
+  void apply_plan(const pb::SnapshotPlan& plan);
+  void stage_origin(const pb::OriginRequest& request);
+  void drop_origin(PairId id);
+  [[nodiscard]] std::vector<pb::Member> list_holders(PairId id, const Goal& goal) const;
+  [[nodiscard]] std::vector<const pb::HeldSnapshot*> list_missing(PairId id,
+                                                                  const Goal& goal) const;
+  void queue_goal(PairId id, Goal& goal);
+  void start_fetches();
+  void finish_fetch(PairId id, bool is_successful);
+
+  FetchContext context_;
+  ReplicaTable& replicas_;
+  PeerLinks& links_;
+  std::map<PairId, Goal> goals_;
+  std::deque<PairId> queued_ids_;
+  std::map<PairId, SnapshotFetch> fetches_;
+};
+
+}  // namespace bulkhead

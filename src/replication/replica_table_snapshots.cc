@@ -1,0 +1,118 @@
+// ReplicaTable's transitions for snapshots, reverts and clones.
+#include <spdlog/spdlog.h>
+
+#include "common/check.h"
+#include "common/volume_id.h"
+#include "replication/replica_record.h"
+#include "replication/replica_table.h"
+
+namespace bulkhead {
+namespace {
+
+void advance_snapshot_progress(pb::ReplicaRecord& record) {
+  const pb::SnapshotRecord& last = record.last_snapshot_record();
+  pb::SnapshotProgress& progress = *record.mutable_snapshot_progress();
+  if (last.revert_number() == 0) return progress.set_last_snapshot_id(last.snapshot_id());
+  progress.set_last_revert_number(last.revert_number());
+  progress.set_revert_refusal(last.refusal());
+}
+
+}  // namespace
+
+bool ReplicaTable::append_snapshot_record(Replica& replica, const pb::SnapshotRecord& record) {
+  const PairId id = replica.get_id();
+  BULKHEAD_CHECK(replica.can_pair() && record.sequence() == replica.get_stored().last_sequence + 1,
+                 "pair {:016x}: sequence={}", id, record.sequence());
+  const bool is_reverting =
+      record.revert_number() != 0 && record.refusal() == pb::SNAPSHOT_NOT_REFUSED;
+  // The peer has reverted, so no rejoin can make the two equal.
+  if (is_reverting && check_revert(replica, record) != pb::SNAPSHOT_NOT_REFUSED) {
+    mark_stale(replica);
+    return false;
+  }
+  commit_writes(replica, replica.get_stored().last_sequence);
+  // The description goes first, so that no crash leaves a sequence number without one.
+  replica.update_write_origin();
+  *replica.record_.mutable_last_snapshot_record() = record;
+  save_record(replica);
+  if (is_reverting) {
+    replica.announce_write({0, replica.get_stored().size});
+    const Status status = store_.revert_replica({id, SnapshotId(record.snapshot_id())});
+    BULKHEAD_CHECK(status.ok(), "pair {:016x}: {}", id, get_message(status));
+  } else if (record.revert_number() == 0) {
+    replica.snapshot_refusal_ = cut_snapshot(replica, record);
+  }
+  // A refusal takes its sequence number too.
+  if (replica.get_stored().last_sequence < record.sequence()) store_.write_zeros(id, {});
+  advance_snapshot_progress(replica.record_);
+  save_record(replica);
+  return true;
+}
+
+pb::SnapshotRefusal ReplicaTable::cut_snapshot(const Replica& replica,
+                                               const pb::SnapshotRecord& record) {
+  if (record.refusal() != pb::SNAPSHOT_NOT_REFUSED) return record.refusal();
+  // The members may hold different contents of such a block.
+  if (replica.has_inherited_marks()) return pb::SNAPSHOT_BAD_BLOCKS;
+  pb::HeldSnapshot snapshot;
+  snapshot.set_snapshot_id(record.snapshot_id());
+  snapshot.set_cut_id(record.cut_id());
+  return snapshots_.create_snapshot(replica.get_id(), snapshot).ok() ? pb::SNAPSHOT_NOT_REFUSED
+                                                                     : pb::SNAPSHOT_NO_SPACE;
+}
+
+pb::SnapshotRefusal ReplicaTable::check_revert(const Replica& replica,
+                                               const pb::SnapshotRecord& record) {
+  const ImageId image(replica.get_id(), SnapshotId(record.snapshot_id()));
+  if (!snapshots_.holds_cut(image, record.cut_id())) return pb::SNAPSHOT_NOT_HELD;
+  return make_room(store_.compute_revert_pinned_bytes(image)) ? pb::SNAPSHOT_NOT_REFUSED
+                                                              : pb::SNAPSHOT_NO_SPACE;
+}
+
+void ReplicaTable::recover_snapshot_record(Replica& replica) {
+  pb::ReplicaRecord& record = replica.record_;
+  if (!record.has_last_snapshot_record()) return;
+  if (record.last_snapshot_record().sequence() <= replica.get_stored().last_sequence) {
+    return advance_snapshot_progress(record);
+  }
+  record.clear_last_snapshot_record();
+  save_record(replica);
+}
+
+bool ReplicaTable::make_room(std::uint64_t byte_count) {
+  while (store_.get_free_bytes() < byte_count) {
+    if (!evict_one_candidate(Eviction::kStandbys)) return false;
+  }
+  return true;
+}
+
+bool ReplicaTable::make_room_for_write(const Replica& member, ByteRange range) {
+  return make_room(store_.compute_newly_pinned_bytes(member.get_id(), range));
+}
+
+Status ReplicaTable::create_stored_replica(pb::ReplicaRecord& record) {
+  const pb::VolumeConfig& config = record.config();
+  const PairId id(config.volume_id());
+  if (config.has_origin() && !record.is_candidate()) {
+    if (const std::optional<ImageId> origin = snapshots_.find_cut(config.origin().cut_id())) {
+      // A cut during a resize includes the reservation.
+      const std::uint64_t size = std::max(config.size_bytes(), store_.find_snapshot(*origin)->size);
+      Status status = store_.clone_replica(*origin, id, size, encode_record(record));
+      if (status.ok() || store_.get_free_bytes() < round_up(size, kChunkSize)) return status;
+    }
+    spdlog::warn("volume {}: this node cannot clone cut {:016x}, so its replica starts as stale",
+                 format_volume_id(id), config.origin().cut_id());
+    record.set_is_stale(true);
+    record.set_is_partial(true);
+  }
+  return store_.create_replica(id, config.size_bytes(), encode_record(record));
+}
+
+void ReplicaTable::handle_snapshot_change(PairId id) {
+  if (Replica* replica = find_replica(id))
+    replica->cut_ids_ = snapshots_.list_cut_ids(id, /*includes_damaged=*/true);
+  notify_change(id);
+  if (store_.get_pinned_bytes() > 0) schedule_allocations();
+}
+
+}  // namespace bulkhead

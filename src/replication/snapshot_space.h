@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "replication/replica_table.h"
+
+namespace bulkhead {
+
+// Sets aside, on both members, the unreserved space that a write pins for snapshots ("Space" in
+// docs/snapshot-protocol.md). The mirror grants it ahead, so that few writes wait for a round trip.
+class SnapshotSpace {
+ public:
+  using PeerSender = absl::AnyInvocable<void(Replica&, const pb::PeerMessage&)>;
+
+  SnapshotSpace(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerSender send_to_peer)
+      : runtime_(runtime),
+        store_(store),
+        replicas_(replicas),
+        send_to_peer_(std::move(send_to_peer)) {}
+
+  // For a paired primary. If either has no positive answer yet, a change of the replica follows.
+  bool can_write(Replica& replica, ByteRange range);
+  std::optional<pb::SnapshotRefusal> check_revert(Replica& replica,
+                                                  const pb::SnapshotRecord& record);
+  // Call on each member when a write uses the mirror's grant.
+  void consume_grant(const Replica& replica, std::uint64_t byte_count);
+
+  // Whether the node has `byte_count` bytes that are not set aside. It evicts caches for them.
+  bool make_room(std::uint64_t byte_count) {
+    return byte_count == 0 || replicas_.make_room(byte_count + set_aside_bytes_);
+  }
+  // False while the unreserved space is low.
+  bool admits_snapshot();
+  [[nodiscard]] bool is_waiting_for_space(PairId id) const;
+
+  // Handles space_request and space_grant.
+  void handle_message(Replica& replica, const pb::PeerMessage& message);
+  void update_replica(PairId id);
+
+ private:
+  // It lasts for one pairing.
+  struct Account {
+    std::uint64_t pairing_id = 0;
+    bool is_mirror = false;
+    std::uint64_t granted_bytes = 0;  // What is left of them.
+    // The rest is the primary's.
+    std::uint64_t low_watermark = 0;  // It asks again below this.
+    bool is_request_pending = false;
+    bool is_retry_pending = false;
+    std::optional<Time> refused_at;
+    pb::SpaceGrant last_grant;
+  };
+
+  Account& get_account(const Replica& replica);
+  void send_request(Replica& replica, Account& account, const pb::SpaceRequest& request);
+  void handle_request(Replica& replica, const pb::SpaceRequest& request);
+  void schedule_retry(const Replica& replica, Account& account);
+
+  Runtime& runtime_;
+  Store& store_;
+  ReplicaTable& replicas_;
+  PeerSender send_to_peer_;
+  std::map<PairId, Account> accounts_;
+  std::uint64_t set_aside_bytes_ = 0;  // The sum of the mirrors' grants.
+  CallbackScope scope_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "io/network.h"
+#include "protocol/data.pb.h"
+#include "replication/replica_table.h"
+#include "scheduling/copy_queue.h"
+
+namespace bulkhead {
+
+// Answers one connection's SnapshotRequests. A cut never changes, so a reply needs no proof of this
+// node's role. Destroying it drops the requests that have no reply yet.
+class SnapshotReader {
+ public:
+  SnapshotReader(Runtime& runtime, Store& store, ReplicaTable& replicas, IoScheduler& scheduler,
+                 Connection& connection)
+      : runtime_(runtime),
+        store_(store),
+        replicas_(replicas),
+        scheduler_(scheduler),
+        connection_(connection) {}
+
+  void handle_request(const pb::ClientMessage& message);
+
+ private:
+  // The ids of the cuts that a request names. They must be the same when it ends.
+  using CutIds = std::pair<std::uint64_t, std::uint64_t>;
+
+  [[nodiscard]] Result<CutIds> check_request(const pb::ClientMessage& message) const;
+  void start_request(const pb::ClientMessage& message, IoTicket ticket);
+  void finish_request(const pb::ClientMessage& message, CutIds cut_ids, Result<pb::IoReply> reply,
+                      Buffer payload = {});
+  void send_reply(const pb::ClientMessage& message, Result<pb::IoReply> reply, Buffer payload = {});
+
+  Runtime& runtime_;
+  Store& store_;
+  ReplicaTable& replicas_;
+  IoScheduler& scheduler_;
+  Connection& connection_;
+  std::map<std::string, CopyQueue> queues_;  // By tenant.
+  std::size_t outstanding_count_ = 0;
+  CallbackScope scope_;
+};
+
+}  // namespace bulkhead

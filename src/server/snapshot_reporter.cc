@@ -1,0 +1,88 @@
+#include "server/snapshot_reporter.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kSnapshotUsageInterval = std::chrono::milliseconds(500);
+constexpr std::size_t kMaxSnapshotReportBytes = 256 * kKiB;  // In one heartbeat.
+
+}  // namespace
+
+std::optional<pb::SnapshotReport> SnapshotReporter::describe_pair(PairId id) const {
+  const SnapshotIndex& index = replicas_.get_snapshots();
+  const Replica* replica = replicas_.find_replica(id);
+  const bool has_progress = replica != nullptr && replica->get_record().has_snapshot_progress();
+  if (!has_progress && index.get_snapshots(id).empty() && index.get_origin_cut_id(id) == 0)
+    return std::nullopt;
+  pb::SnapshotReport report;
+  report.set_volume_id(id);
+  if (replica == nullptr) {  // It is a staged origin.
+    const std::vector<std::uint64_t> cut_ids = index.list_cut_ids(id, /*includes_damaged=*/false);
+    if (cut_ids.empty()) return std::nullopt;
+    report.set_origin_cut_id(cut_ids.front());
+    return report;
+  }
+  report.set_origin_cut_id(index.get_origin_cut_id(id));
+  for (const auto& [snapshot_id, snapshot] : index.get_snapshots(id))
+    *report.add_snapshots() = snapshot;
+  if (replica != nullptr && replicas_.is_trusted(*replica)) {
+    report.set_member_epoch(replica->get_epoch());
+    *report.mutable_progress() = replica->get_record().snapshot_progress();
+    report.set_snapshot_refusal(replica->get_snapshot_refusal());
+  }
+  return report;
+}
+
+void SnapshotReporter::update_replica(PairId id) {
+  if (std::optional<pb::SnapshotReport> report = describe_pair(id)) {
+    if (reports_[id].SerializeAsString() == report->SerializeAsString()) return;
+    queue_report(reports_[id] = *std::move(report));
+    sent_usages_.try_emplace(id);
+  } else if (reports_.erase(id) != 0) {
+    pb::SnapshotReport withdrawal;
+    withdrawal.set_volume_id(id);
+    queue_report(std::move(withdrawal));
+  }
+}
+
+void SnapshotReporter::queue_report(pb::SnapshotReport report) {
+  store_.flush([this, report = std::move(report)] {
+    unsent_reports_[PairId(report.volume_id())] = report;
+    request_heartbeat_();
+  });
+}
+
+void SnapshotReporter::restart_session() {
+  for (const auto& [id, report] : reports_) queue_report(report);
+  for (auto& [id, usage] : sent_usages_) usage.Clear();
+  next_usage_at_ = Time::min();
+}
+
+void SnapshotReporter::fill_heartbeat(pb::Heartbeat& heartbeat) {
+  for (std::size_t size = 0; !unsent_reports_.empty() && size < kMaxSnapshotReportBytes;) {
+    pb::SnapshotReport& report = *heartbeat.add_snapshot_reports();
+    report = std::move(unsent_reports_.extract(unsent_reports_.begin()).mapped());
+    size += report.ByteSizeLong();
+  }
+  if (const Time now = runtime_.get_time(); now >= next_usage_at_) {
+    next_usage_at_ = now + kSnapshotUsageInterval;
+    add_usages(heartbeat);
+  }
+}
+
+void SnapshotReporter::add_usages(pb::Heartbeat& heartbeat) {
+  for (auto& [id, usage] : sent_usages_) {
+    const bool is_held = reports_.contains(id) && store_.find_replica(id) != nullptr;
+    const std::uint64_t pinned_bytes = is_held ? store_.get_pinned_bytes(id) : 0;
+    const bool is_waiting = is_held && space_.is_waiting_for_space(id);
+    if (usage.pinned_bytes() == pinned_bytes && usage.is_waiting_for_space() == is_waiting)
+      continue;
+    usage.set_volume_id(id);
+    usage.set_pinned_bytes(pinned_bytes);
+    usage.set_is_waiting_for_space(is_waiting);
+    *heartbeat.add_snapshot_usages() = usage;
+  }
+  std::erase_if(sent_usages_, [&](const auto& entry) { return !reports_.contains(entry.first); });
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,386 @@
+#include <gtest/gtest.h>
+
+#include "protocol/data.pb.h"
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ServerSnapshotTest : public testing::Test, public ScriptedZone {
+ protected:
+  static constexpr ByteRange kFirst{0, kBlockSize};
+  static constexpr ByteRange kSecond{kMiB, kBlockSize};
+
+  ServerSnapshotTest() : ScriptedZone({.feature_level = FeatureLevel::kLevel2}) {
+    plan.set_volume_id(kVolumeId);
+    set_snapshot_rate(kGiB);
+  }
+
+  void set_snapshot_rate(std::uint64_t rate) {
+    for (Server& server : servers) server.grants.set_granted_snapshot_rate(rate);
+  }
+  Store& get_store(std::size_t index) { return *servers.at(index).shard->get_store(); }
+  pb::SnapshotReport& get_report(std::size_t index) {
+    return servers.at(index).snapshot_reports[kVolumeId];
+  }
+  // 0 unless the node reports the snapshot whole and undamaged.
+  std::uint64_t find_cut_id(std::size_t index, std::uint64_t id) {
+    for (const pb::HeldSnapshot& held : get_report(index).snapshots()) {
+      if (held.snapshot_id() == id && !held.is_partial() && !held.is_damaged())
+        return held.cut_id();
+    }
+    return 0;
+  }
+  void send_update(std::size_t index, const pb::ConfigUpdate& update) {
+    pb::ControllerToNode message;
+    *message.mutable_update() = update;
+    servers.at(index).controller_connection->send(message);
+  }
+  void publish_plan() {
+    pb::ConfigUpdate update;
+    *update.add_snapshot_plans() = plan;
+    for (std::size_t index = 0; index < servers.size(); ++index) send_update(index, update);
+    world.run_for(20ms);
+  }
+  void request_snapshot(std::uint64_t id) {
+    config.clear_operations();
+    config.add_operations()->mutable_snapshot()->set_snapshot_id(id);
+    publish_config({0, 1});
+  }
+  void commit_snapshot(std::uint64_t id) {
+    ASSERT_TRUE(world.run_until(
+        [&] { return find_cut_id(0, id) != 0 && find_cut_id(0, id) == find_cut_id(1, id); }, 10s));
+    config.clear_operations();
+    publish_config({0, 1});
+    pb::SnapshotPlan::Entry& entry = *plan.add_snapshots();
+    entry.set_snapshot_id(id);
+    entry.set_cut_id(find_cut_id(0, id));
+    entry.mutable_label()->set_secret("reader");
+    publish_plan();
+  }
+  void create_snapshot(std::uint64_t id) {
+    request_snapshot(id);
+    commit_snapshot(id);
+  }
+  void delete_snapshots() {
+    for (const auto& entry : plan.snapshots()) plan.add_deleted_snapshot_ids(entry.snapshot_id());
+    plan.clear_snapshots();
+    publish_plan();
+  }
+  // Snapshot 1 has 'a' and zeros, and the head 'b' and 'c'.
+  void diverge_from_snapshot() {
+    ASSERT_TRUE(write_value(volume_, kFirst, 'a'));
+    create_snapshot(1);
+    ASSERT_TRUE(write_value(volume_, kFirst, 'b'));
+    ASSERT_TRUE(write_value(volume_, kSecond, 'c'));
+  }
+  void fill_volume(char value) {
+    for (std::uint64_t offset = 0; offset < kVolumeSize; offset += kMiB)
+      ASSERT_TRUE(write_value(volume_, {offset, kMiB}, value));
+  }
+  void replace_peer(std::size_t source, std::size_t target, pb::CopyGrant::Purpose purpose) {
+    world.run_for(2s);
+    grant_copy(source, target, purpose, kGiB);
+    ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+    servers.at(source).grants.clear_copies();
+    commit_epoch(source, target, {0, 1, 2, 3});
+  }
+  pb::SnapshotRefusal revert_volume(std::size_t mirror) {
+    pb::VolumeOperation& operation = *config.add_operations();
+    const std::uint64_t number = config.version();
+    operation.set_number(number);
+    operation.mutable_revert()->set_snapshot_id(1);
+    operation.mutable_revert()->set_cut_id(plan.snapshots(0).cut_id());
+    publish_config({0, mirror});
+    EXPECT_TRUE(world.run_until(
+        [&] { return get_report(mirror).progress().last_revert_number() == number; }, 10s));
+    config.clear_operations();
+    publish_config({0, mirror});
+    return get_report(mirror).progress().revert_refusal();
+  }
+  // Creates another volume on two nodes.
+  PairId create_pair(std::size_t primary, std::size_t mirror, std::uint64_t size,
+                     std::uint64_t origin_cut_id = 0) {
+    pb::ConfigUpdate update;
+    pb::VolumeConfig& other = *update.add_configs() = config;
+    other.set_volume_id(kVolumeId + ++other_count_);
+    other.set_size_bytes(size);
+    *other.mutable_primary() = servers.at(primary).member;
+    *other.mutable_mirror() = servers.at(mirror).member;
+    if (origin_cut_id != 0) other.mutable_origin()->set_cut_id(origin_cut_id);
+    for (const std::size_t index : {primary, mirror}) send_update(index, update);
+    world.run_for(1s);
+    return PairId(other.volume_id());
+  }
+  Replica& get_replica(std::size_t index, PairId id) {
+    return *servers.at(index).shard->get_node()->get_replicas().find_replica(id);
+  }
+  char read_stored(std::size_t index, ImageId image, ByteRange range) {
+    std::optional<ReadResult> content;
+    get_store(index).read(image, range, [&](ReadResult result) { content = std::move(result); });
+    EXPECT_TRUE(world.run_until([&] { return content.has_value(); }, 1s));
+    return content.value().bad_blocks.empty() ? content->data.as_string_view().front() : '?';
+  }
+
+  // Sends `message` as a client, and returns the node's next message.
+  pb::ServerMessage call_node(std::size_t index, pb::ClientMessage message) {
+    std::unique_ptr<Connection>& connection = connections_[index];
+    if (!connection) {
+      connection = reader_.connect({servers.at(index).member.address(), Role::kServer, "a"});
+      connection->set_handlers({.on_frame =
+                                    [this](const Frame& frame) {
+                                      ASSERT_TRUE(frame.parse_into(reply_.emplace()));
+                                      payload_ = frame.payload.as_string_view();
+                                    },
+                                .on_closed = [](const Status&) {}});
+    }
+    message.set_volume_id(kVolumeId);
+    reply_.reset();
+    connection->send(message);
+    EXPECT_TRUE(world.run_until([&] { return reply_.has_value(); }, 5s));
+    return reply_.value_or(pb::ServerMessage());
+  }
+  static pb::ClientMessage make_request(std::uint64_t id, ByteRange range) {
+    pb::ClientMessage message;
+    pb::SnapshotRequest& request = *message.mutable_snapshot();
+    request.set_snapshot_id(id);
+    request.set_secret("reader");
+    request.set_offset(range.offset);
+    request.set_length(range.length);
+    return message;
+  }
+  StatusCode get_error_code(std::size_t index, const pb::ClientMessage& message) {
+    return static_cast<StatusCode>(call_node(index, message).io().error().code());
+  }
+  std::optional<char> read_snapshot(std::size_t index, std::uint64_t id, ByteRange range) {
+    if (call_node(index, make_request(id, range)).io().has_error()) return std::nullopt;
+    return payload_.at(0);
+  }
+
+  AttachedVolume& volume_ = open_client();
+
+ private:
+  sim::Process reader_{world, {Role::kAgent, "", "reader"}};
+  std::map<std::size_t, std::unique_ptr<Connection>> connections_;
+  std::optional<pb::ServerMessage> reply_;
+  std::string payload_;
+  std::uint64_t other_count_ = 0;
+};
+
+TEST_F(ServerSnapshotTest, BothMembersServeItUntilItIsDeleted) {
+  diverge_from_snapshot();
+  for (const std::size_t index : {0, 1}) {
+    EXPECT_EQ(read_snapshot(index, 1, kFirst), 'a');
+    EXPECT_EQ(read_snapshot(index, 1, kSecond), 0);
+  }
+  EXPECT_EQ(read_value(volume_, kFirst), 'b');
+  world.run_for(1s);
+  EXPECT_EQ(servers[1].snapshot_usage.pinned_bytes(), kChunkSize);
+  delete_snapshots();
+  EXPECT_EQ(get_error_code(0, make_request(1, kFirst)), StatusCode::kUnavailable);
+  EXPECT_TRUE(world.run_until([&] { return servers[1].snapshot_usage.pinned_bytes() == 0; }, 10s));
+}
+
+TEST_F(ServerSnapshotTest, BadRequestsAreRefused) {
+  create_snapshot(1);
+  pb::ClientMessage message = make_request(1, kFirst);
+  message.mutable_snapshot()->set_secret("wrong");
+  EXPECT_EQ(get_error_code(0, message), StatusCode::kPermissionDenied);
+  for (const ByteRange range :
+       {ByteRange{kVolumeSize, kBlockSize}, {1, kBlockSize}, {0, 2 * kMiB}, {0, 0}})
+    EXPECT_EQ(get_error_code(0, make_request(1, range)), StatusCode::kInvalidArgument);
+  EXPECT_EQ(get_error_code(0, make_request(0, kFirst)), StatusCode::kUnavailable);
+}
+
+TEST_F(ServerSnapshotTest, ListsTheChangesBetweenTwoSnapshots) {
+  diverge_from_snapshot();
+  create_snapshot(2);
+  ASSERT_TRUE(write_value(volume_, kSecond, 'd'));
+  create_snapshot(3);
+  pb::ClientMessage message = make_request(3, {0, kVolumeSize});
+  message.mutable_snapshot()->set_kind(pb::SnapshotRequest::LIST_CHANGES);
+  message.mutable_snapshot()->set_base_snapshot_id(2);
+  const pb::IoReply reply = call_node(1, message).io();
+  EXPECT_EQ(reply.described_length(), kVolumeSize);
+  ASSERT_EQ(reply.data_ranges_size(), 1);
+  EXPECT_EQ((ByteRange{reply.data_ranges(0).offset(), reply.data_ranges(0).length()}), kSecond);
+}
+
+TEST_F(ServerSnapshotTest, MarkerOfAClientCutsOnce) {
+  pb::VolumeOperation::Snapshot& operation = *config.add_operations()->mutable_snapshot();
+  operation.set_snapshot_id(1);
+  operation.set_is_cut_by_client(true);
+  publish_config({0, 1});
+  world.run_for(1s);
+  ASSERT_EQ(find_cut_id(0, 1), 0);
+  get_client_process(0).pause();
+  pb::ClientMessage message;
+  message.mutable_open()->set_attachment_number(config.attachment_number());
+  message.mutable_open()->set_attachment_secret(config.attachment_secret());
+  ASSERT_TRUE(call_node(0, message).has_opened());
+  message.mutable_io()->set_kind(pb::IoRequest::SNAPSHOT_MARKER);
+  message.mutable_io()->set_snapshot_id(1);
+  EXPECT_EQ(call_node(0, message).io().sequence(), 1);
+  commit_snapshot(1);
+  delete_snapshots();
+  EXPECT_EQ(call_node(0, message).io().sequence(), 1);
+  EXPECT_TRUE(get_store(0).list_snapshots(kVolumeId).empty());
+}
+
+TEST_F(ServerSnapshotTest, CatchUpDeliversTheRecord) {
+  ASSERT_TRUE(write_value(volume_, kFirst, 'a'));
+  servers[1].process->pause();
+  request_snapshot(1);
+  ASSERT_TRUE(world.run_until([&] { return find_cut_id(0, 1) != 0; }, 1s));
+  for (const std::size_t index : {1, 0}) kill_server(index);
+  for (const std::size_t index : {1, 0}) start_server(index);
+  commit_snapshot(1);
+  ASSERT_TRUE(write_value(volume_, kFirst, 'b'));
+  EXPECT_EQ(read_snapshot(1, 1, kFirst), 'a');
+}
+
+TEST_F(ServerSnapshotTest, NewMemberTakesWritesFirstAndThenOnlyTheDifferences) {
+  constexpr std::uint64_t kCount = 5;
+  fill_volume('a');
+  for (std::uint64_t id = 1; id <= kCount; ++id) {
+    create_snapshot(id);
+    ASSERT_TRUE(write_value(volume_, kFirst, static_cast<char>('a' + id)));
+  }
+  set_snapshot_rate(0);
+  kill_server(1);
+  replace_peer(0, 2, pb::CopyGrant::REMIRROR);
+  ASSERT_TRUE(write_value(volume_, kFirst, 'z'));
+  world.run_for(2s);
+  EXPECT_EQ(find_cut_id(2, kCount), 0);
+  EXPECT_GT(servers[0].report.needed_snapshot_rate(), 0);
+
+  set_snapshot_rate(kGiB);
+  ASSERT_TRUE(world.run_until([&] { return find_cut_id(2, 1) != 0; }, 10s));
+  for (std::uint64_t id = 1; id <= kCount; ++id) {
+    EXPECT_EQ(read_snapshot(2, id, kFirst), static_cast<char>('a' + id - 1));
+    EXPECT_EQ(read_snapshot(2, id, kSecond), 'a');
+  }
+  EXPECT_EQ(servers[0].shard->get_node()->get_snapshot_source().get_sent_bytes(),
+            kCount * kBlockSize);
+  EXPECT_EQ(get_store(2).get_pinned_bytes(), get_store(0).get_pinned_bytes());
+}
+
+TEST_F(ServerSnapshotTest, FetchedSnapshotLacksWhatWasWrittenAfterAResize) {
+  diverge_from_snapshot();
+  config.set_size_bytes(kVolumeSize + kMiB);
+  publish_config({0, 1});
+  world.run_for(1s);
+  ASSERT_TRUE(write_value(volume_, {kVolumeSize, kBlockSize}, 'd'));
+  replace_peer(0, 2, pb::CopyGrant::MOVE);
+  ASSERT_TRUE(world.run_until([&] { return find_cut_id(2, 1) != 0; }, 10s));
+  EXPECT_EQ(read_snapshot(2, 1, kSecond), 0);
+  ASSERT_EQ(revert_volume(2), pb::SNAPSHOT_NOT_REFUSED);
+  EXPECT_EQ(read_stored(2, kVolumeId, {kVolumeSize, kBlockSize}), 0);
+}
+
+TEST_F(ServerSnapshotTest, FormerMemberIsKeptAndSuppliesTheLastCopy) {
+  diverge_from_snapshot();
+  set_snapshot_rate(0);
+  replace_peer(0, 2, pb::CopyGrant::MOVE);
+  world.run_for(20s);
+  ASSERT_FALSE(is_released(1));
+  EXPECT_EQ(revert_volume(2), pb::SNAPSHOT_NOT_HELD);
+  EXPECT_EQ(read_value(volume_, kFirst), 'b');
+  kill_server(0);
+  replace_peer(2, 3, pb::CopyGrant::REMIRROR);
+  set_snapshot_rate(kGiB);
+  ASSERT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
+  for (const std::size_t index : {2, 3}) EXPECT_EQ(read_snapshot(index, 1, kFirst), 'a');
+}
+
+TEST_F(ServerSnapshotTest, RevertReachesBothMembersAndAStandby) {
+  diverge_from_snapshot();
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(3s);
+  ASSERT_EQ(revert_volume(1), pb::SNAPSHOT_NOT_REFUSED);
+  EXPECT_EQ(read_value(volume_, kFirst), 'a');
+  EXPECT_EQ(read_stored(1, kVolumeId, kFirst), 'a');
+  kill_server(1);
+  replace_peer(0, 2, pb::CopyGrant::REMIRROR);
+  EXPECT_EQ(read_stored(2, kVolumeId, kFirst), 'a');
+  EXPECT_EQ(read_stored(2, kVolumeId, kSecond), 0);
+}
+
+TEST_F(ServerSnapshotTest, CloneOutlivesItsSnapshotAndIsNeverBlank) {
+  diverge_from_snapshot();
+  const std::uint64_t cut_id = find_cut_id(0, 1);
+  create_pair(0, 1, kVolumeSize, cut_id);
+  delete_snapshots();
+  const PairId clone_id = create_pair(1, 0, kVolumeSize, cut_id);
+  for (const std::size_t index : {0, 1}) {
+    EXPECT_TRUE(get_replica(index, clone_id).is_paired());
+    EXPECT_EQ(servers.at(index).snapshot_reports[clone_id].origin_cut_id(), cut_id);
+    EXPECT_EQ(read_stored(index, clone_id, kFirst), 'a');
+  }
+  EXPECT_EQ(get_replica(2, create_pair(2, 3, kVolumeSize, cut_id)).get_integrity(),
+            Integrity::kStale);
+}
+
+TEST_F(ServerSnapshotTest, OriginRequestLetsOtherNodesClone) {
+  diverge_from_snapshot();
+  const std::uint64_t cut_id = find_cut_id(0, 1);
+  for (const std::size_t index : {2, 3}) {
+    pb::ConfigUpdate update;
+    pb::OriginRequest& request = *update.add_origin_requests();
+    request.set_cut_id(cut_id);
+    request.set_size_bytes(kVolumeSize);
+    *request.add_holders() = servers.at(index - 1).member;
+    send_update(index, update);
+    ASSERT_TRUE(world.run_until(
+        [&] {
+          return servers.at(index).snapshot_reports[PairId(cut_id)].origin_cut_id() == cut_id;
+        },
+        10s));
+  }
+  const PairId clone_id = create_pair(2, 3, kVolumeSize, cut_id);
+  world.run_for(70s);
+  EXPECT_TRUE(get_replica(3, clone_id).is_paired());
+  EXPECT_EQ(get_store(3).list_replicas(), std::vector{clone_id});
+  EXPECT_EQ(servers[3].snapshot_reports[PairId(cut_id)].origin_cut_id(), 0);
+  EXPECT_EQ(read_stored(3, clone_id, kFirst), 'a');
+}
+
+TEST_F(ServerSnapshotTest, OnlyAWriteThatPinsWaitsForTheMirrorsSpace) {
+  ASSERT_TRUE(write_value(volume_, kFirst, 'a'));
+  create_snapshot(1);
+  create_pair(1, 2, get_store(1).get_free_bytes());
+  const PendingWrite write = start_write(volume_, kFirst, 'b');
+  EXPECT_TRUE(write_value(volume_, kSecond, 'c'));
+  world.run_for(3s);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_TRUE(find_replica(0)->is_paired());
+  EXPECT_TRUE(servers[0].snapshot_usage.is_waiting_for_space());
+  delete_snapshots();
+  EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, 1s));
+}
+
+TEST_F(ServerSnapshotTest, FullPrimaryRefusesASnapshotAndKeepsWriting) {
+  create_pair(0, 2, get_store(0).get_free_bytes());
+  request_snapshot(1);
+  world.run_for(1s);
+  EXPECT_EQ(get_report(1).progress().last_snapshot_id(), 1);
+  EXPECT_EQ(get_report(1).snapshot_refusal(), pb::SNAPSHOT_NO_SPACE);
+  EXPECT_EQ(find_cut_id(1, 1), 0);
+  EXPECT_TRUE(write_value(volume_, kFirst, 'a'));
+}
+
+TEST_F(ServerSnapshotTest, ScrubRepairsABlockThatOnlyASnapshotHolds) {
+  diverge_from_snapshot();
+  world.run_for(10s);
+  corrupt_blocks(1, 'a');
+  const ImageId image(kVolumeId, SnapshotId(1));
+  ASSERT_EQ(read_stored(1, image, kFirst), '?');
+  world.run_for(130s);
+  EXPECT_EQ(read_stored(1, image, kFirst), 'a');
+  EXPECT_NE(find_cut_id(1, 1), 0);
+}
+
+}  // namespace
+}  // namespace bulkhead
