@@ -57,6 +57,7 @@ struct Options {
   std::uint64_t fill_percent = 67;
   double seconds = 5;
   bool writes_runs = true;
+  std::uint64_t snapshot_count = 0;
 };
 
 struct Measurement {
@@ -81,7 +82,8 @@ class Client {
  public:
   Client(const Options& options, int index)
       : size_(options.volume_mib * kMiB),
-        capacity_(size_ * 100 / options.fill_percent),
+        capacity_(size_ * 100 / options.fill_percent +
+                  (options.snapshot_count > 0 ? 2 * size_ : 0)),
         writes_runs_(options.writes_runs),
         random_(index),
         content_(Buffer::allocate(kMaxIoSize)),
@@ -95,11 +97,12 @@ class Client {
     open_store();
     BULKHEAD_CHECK(store_->create_replica(kVolume, size_, "").ok());
     run_job({Pattern::kSequential, kMiB, 1, 8, true}, {});
+    create_snapshots(options.snapshot_count);
   }
 
-  Measurement run_job(const Job& job, Duration duration) {
+  Measurement run_job(const Job& job, Duration duration, std::uint64_t request_limit = ~0ULL) {
     job_ = job;
-    remaining_count_ = job.covers_volume ? size_ / job.io_size : ~0ULL;
+    remaining_count_ = job.covers_volume ? size_ / job.io_size : request_limit;
     disk_->take_counters();
     const Time start = loop_->get_time();
     deadline_ = start + (job.covers_volume ? Duration(std::chrono::hours(24)) : duration);
@@ -125,6 +128,16 @@ class Client {
   }
 
  private:
+  // The writes between them pin up to the volume's size, and the jobs as much again.
+  void create_snapshots(std::uint64_t count) {
+    for (SnapshotId id(1); id <= count; ++id) {
+      run_job({Pattern::kZipf}, std::chrono::hours(1),
+              std::max<std::uint64_t>(size_ / kChunkSize / count, 1));
+      const Status status = store_->create_snapshot({kVolume, id}, "");
+      BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
+    }
+  }
+
   void open_store() {
     const auto on_failure = [](const Status& status) {
       BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
@@ -271,9 +284,11 @@ int main(int argc, char** argv) try {
       ->check(CLI::ExistingDirectory);
   app.add_option("--jobs", options.jobs)->delimiter(',')->check(CLI::IsMember(bulkhead::kJobs));
   app.add_option("--stores", options.store_count)->check(CLI::Range(1, 64));
-  app.add_option("--volume-mib", options.volume_mib)->check(CLI::Range(16, 1 << 24));
+  app.add_option("--volume-mib", options.volume_mib)->check(CLI::Range(64, 1 << 24));
   app.add_option("--fill-percent", options.fill_percent)->check(CLI::Range(1, 100));
   app.add_option("--seconds", options.seconds, "For each job")->check(CLI::PositiveNumber);
+  app.add_option("--snapshots", options.snapshot_count, "Taken before the jobs, in added capacity")
+      ->check(CLI::Range(bulkhead::kMaxSnapshotCount));
   app.add_flag("!--in-place", options.writes_runs, "Write no sorted runs");
   app.footer("The last four columns are the disk's blocks and requests for each job request.");
   CLI11_PARSE(app, argc, argv);
