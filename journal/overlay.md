@@ -131,7 +131,7 @@ rows on a cluster, no server's turn exceeded 33 ms, during the fill or in the 8 
 
 ## Not done
 
-- Changes by block. The overlay forgets them at each merge, and a row has no room for a mask.
+- Durable changes by block ([shared extents](shared-extents.md) keeps them in memory).
 - A paged index, which shards of a TiB need for the full gain; restart and memory at 2 TiB are bounded
   by the entry limit but were not measured.
 - The manifest still lists every page, 3 MiB at 2 TiB. A large trim visits all its rows in one
