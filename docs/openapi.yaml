@@ -722,6 +722,10 @@ components:
         is_paused: {type: boolean, description: Stops all copying and keeps the budget}
         is_rebalancing_enabled: {type: boolean}
         is_standby_enabled: {type: boolean}
+        standby_threshold_bytes:
+          description: The stored bytes from which a busy volume may get a standby. 0 selects the default
+          type: integer
+          minimum: 0
         server_cap:
           description: The fraction of a server's bandwidth that copies may use
           type: number

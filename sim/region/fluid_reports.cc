@@ -68,6 +68,7 @@ void FluidZone::send_report(std::size_t server) {
     entry.set_target_node_id(copy.target + 1);
     entry.set_state(copy.state);
     entry.set_is_listed(copy.has_begun);
+    entry.set_written_bytes_per_second(static_cast<std::uint64_t>(get_dirty_rate(id)));
     entry.set_remaining_bytes(copy.has_begun && candidates.contains(id)
                                   ? static_cast<std::uint64_t>(candidates.at(id).missing_bytes)
                                   : get_volume(id).stored_bytes);

@@ -184,6 +184,8 @@ void FluidZone::end_degradation(PairId id) {
   FluidVolume& volume = volumes_[id - 1];
   if (!volume.degraded_at) return;
   volume.longest_stall = get_longest_stall(volume);
+  volume.last_stall = now_ - std::min(now_, volume.writer_at.value_or(now_));
+  volume.recovered_at = now_;
   volume.degraded_at.reset();
   volume.writer_at.reset();
   --degraded_count_;

@@ -30,6 +30,7 @@ struct ZoneOptions {
   placement::Settings settings;
 };
 
+// A volume of the default layout, or one segment.
 struct FluidVolume {
   std::uint64_t size_bytes = 0;
   std::uint32_t tenant = 0;
@@ -46,6 +47,9 @@ struct FluidVolume {
   double tail_bytes = 0;  // Written to the primary alone. A rejoin sends them.
   std::uint32_t cutover_count = 0;
   std::optional<Duration> longest_stall;  // Of those that have ended.
+  // Of the last degradation that has ended.
+  Duration last_stall{};
+  Time recovered_at;
 };
 
 // A zone of servers that move data as a fluid at their granted rates, under the production
@@ -117,6 +121,9 @@ class FluidZone {
   // While placement is down, reports are lost and grants expire. It returns as a new leader.
   void set_placement_up(bool is_up);
   void set_stored_bytes(PairId id, std::uint64_t stored_bytes);
+  // While set, a new standby is complete at once. A full zone's first passes take hours.
+  void set_standbys_prefilled(bool is_prefilled) { are_standbys_prefilled_ = is_prefilled; }
+  void clear_cached_copies(std::size_t server) { servers_[server].cached_copies.clear(); }
 
   void run_for(Duration duration);
   // Returns whether `condition` held before `timeout` passed.
@@ -127,6 +134,10 @@ class FluidZone {
   [[nodiscard]] const std::deque<Server>& get_servers() const { return servers_; }
   [[nodiscard]] const std::vector<FluidVolume>& get_volumes() const { return volumes_; }
   [[nodiscard]] const FluidVolume& get_volume(PairId id) const { return volumes_[id - 1]; }
+  [[nodiscard]] VolumeId get_owner_id(PairId id) const {
+    return placement::PairRules::decode("", get_volume(id).rules).get_volume_id(id);
+  }
+  [[nodiscard]] const ZoneOptions& get_options() const { return options_; }
   [[nodiscard]] const TrafficMeter& get_meter() const { return meter_; }  // Of copies.
   [[nodiscard]] const TrafficMeter& get_rejoin_meter() const { return rejoin_meter_; }
   [[nodiscard]] std::size_t get_degraded_count() const { return degraded_count_; }
@@ -195,6 +206,7 @@ class FluidZone {
   std::uint64_t last_event_id_ = 0;
   std::unique_ptr<placement::Scheduler> scheduler_;
   bool is_placement_up_ = true;
+  bool are_standbys_prefilled_ = false;
   Time scheduler_due_at_;
   Duration scheduler_time_{};
   Duration longest_scheduler_call_{};

@@ -34,6 +34,18 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--mean-size", options.mean_volume_bytes, "In bytes")->check(CLI::PositiveNumber);
   app.add_option("--size-sigma", options.size_sigma)->check(CLI::Range(0.0, 3.0));
   app.add_option("--fill", options.fill_fraction)->check(fraction);
+  app.add_option("--rack-size", options.zone.servers_per_rack)->check(CLI::Range(1, 20));
+  app.add_option("--written", options.written_fraction, "Fraction of each volume")->check(fraction);
+  const CLI::AsSizeValue size(false);
+  app.add_option("--segment-size", options.segment_bytes, "Of all larger volumes")
+      ->transform(size)
+      ->check(CLI::Range(kGiB, kMaxVolumeSize));
+  app.add_option("--large-volume", options.large_volume_bytes, "The size of the only busy volume")
+      ->transform(size)
+      ->check(CLI::Range(kGiB, kMaxVolumeSize));
+  app.add_flag("--reserved-standby", options.has_reserved_standby, "For the large volume");
+  app.add_flag("--prefill-standbys", options.are_standbys_prefilled, "Before the fault");
+  app.add_option("--standby-threshold", settings.standby_threshold_bytes)->transform(size);
   app.add_option("--writers", options.writer_fraction, "Fraction of volumes")->check(fraction);
   app.add_option("--writer-skew", options.writer_skew, "Zipf exponent")
       ->check(CLI::Range(0.0, 3.0));
@@ -63,6 +75,7 @@ int run_program(int argument_count, char** arguments) {
   add_seconds_option(app, "--correlated-hold-down", policy.correlated_hold_down, "In seconds");
   add_seconds_option(app, "--standby-copy-time", policy.standby_minimum_copy_time, "In seconds");
   add_seconds_option(app, "--warm-up", options.warm_up, "Seconds before the fault");
+  add_seconds_option(app, "--failure-gap", options.failure_gap, "Seconds between failures");
   add_seconds_option(app, "--outage", options.outage, "Seconds until the fault ends");
   add_seconds_option(app, "--expansion-delay", options.expansion_delay,
                      "Seconds until mass-loss adds servers");

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "placement/status_reporter.h"
+#include "sim/region/failure_audit.h"
 #include "sim/region/sick_zone.h"
 #include "sim/region/stall_bound.h"
 
@@ -21,8 +22,6 @@ constexpr std::uint32_t kTenantCount = 2000;
 constexpr double kMaxWritesPerSecond = 2000;
 constexpr double kFailedFraction = 0.3;
 constexpr double kGuestTimeoutSeconds = 30;
-constexpr Duration kPooledOutageLimit = seconds(60);
-constexpr Duration kPooledFailureGap = seconds(20);
 constexpr Duration kFlapStep = milliseconds(100);
 // From a placement leader's failure until its standby leads.
 constexpr Duration kTakeoverTime = seconds(2);
@@ -47,15 +46,44 @@ std::vector<FluidVolume> draw_volumes(const ScenarioOptions& options, std::mt199
     volumes[i].size_bytes =
         round_up(static_cast<std::uint64_t>(std::clamp(size_bytes, 1.0, kMaxVolumeBytes)), kMiB);
     volumes[i].stored_bytes =
-        options.stored_bytes != 0 ? options.stored_bytes : volumes[i].size_bytes;
+        options.stored_bytes != 0
+            ? options.stored_bytes
+            : static_cast<std::uint64_t>(options.written_fraction *
+                                         static_cast<double>(volumes[i].size_bytes));
     // Log-uniform, so that a few tenants own many volumes.
     volumes[i].tenant = static_cast<std::uint32_t>(std::pow(kTenantCount, draw_fraction(random)));
-    if (i < weights.size()) {
+    if (i < weights.size() && options.large_volume_bytes == 0) {
       volumes[i].writes_per_second = std::min(kMaxWritesPerSecond, rate_per_weight * weights[i]);
     }
   }
   std::ranges::shuffle(volumes, random);
+  if (options.large_volume_bytes == 0) return volumes;
+  FluidVolume large{.size_bytes = options.large_volume_bytes,
+                    .writes_per_second = kMaxWritesPerSecond};
+  if (options.has_reserved_standby) large.rules.set_standby(pb::PlacementRules::RESERVED);
+  volumes.insert(volumes.begin(), large);
   return volumes;
+}
+
+// Data and writes are spread evenly over a volume.
+std::vector<FluidVolume> split_volumes(const std::vector<FluidVolume>& volumes,
+                                       std::uint64_t segment_bytes) {
+  if (segment_bytes == 0) return volumes;
+  std::vector<FluidVolume> pairs;
+  for (const FluidVolume& volume : volumes) {
+    const std::uint64_t volume_id = ~pairs.size();  // No pair has this id.
+    for (std::uint64_t offset = 0; offset < volume.size_bytes; offset += segment_bytes) {
+      FluidVolume& pair = pairs.emplace_back(volume);
+      pair.size_bytes = std::min(segment_bytes, volume.size_bytes - offset);
+      const double share =
+          static_cast<double>(pair.size_bytes) / static_cast<double>(volume.size_bytes);
+      pair.stored_bytes =
+          static_cast<std::uint64_t>(share * static_cast<double>(volume.stored_bytes));
+      pair.writes_per_second *= share;
+      if (volume.size_bytes > segment_bytes) pair.rules.set_segmented_volume_id(volume_id);
+    }
+  }
+  return pairs;
 }
 
 class Scenario {
@@ -70,6 +98,8 @@ class Scenario {
     static const std::map<std::string, Definition> kDefinitions{
         {"server-failure", {0, seconds(1800), &Scenario::lose_servers}},
         {"server-failures", {0, seconds(1800), &Scenario::lose_servers_in_turn}},
+        {"second-failure", {0, seconds(1800), &Scenario::lose_second_server}},
+        {"rack-loss", {0, seconds(1800), &Scenario::lose_rack}},
         {"link-flap", {kFailedFraction, seconds(300), &Scenario::flap_links}},
         {"link-cut", {1, seconds(60), &Scenario::cut_links}},
         {"mass-loss", {kFailedFraction, seconds(600), &Scenario::lose_servers}},
@@ -87,6 +117,7 @@ class Scenario {
     fill_zone();
     choose_victims();
     zone_->run_for(options_.warm_up);
+    zone_->set_standbys_prefilled(false);
     measure_quiet_zone();
     fault_at_ = zone_->get_time();
     fault_ends_at_ = fault_at_ + options_.outage.value_or(definition_.outage);
@@ -104,6 +135,7 @@ class Scenario {
         to_seconds(zone_->get_scheduler_time() - scheduler_time) / elapsed_seconds;
     result_.figures["longest_scheduler_seconds"] = to_seconds(zone_->get_longest_scheduler_call());
     measure_stalls();
+    measure_large_volumes();
     check_limits();
     return result_;
   }
@@ -115,12 +147,17 @@ class Scenario {
   }
 
   void fill_zone() {
-    const std::vector<FluidVolume> volumes = draw_volumes(options_, random_);
+    const std::vector<FluidVolume> volumes =
+        split_volumes(draw_volumes(options_, random_), options_.segment_bytes);
     double total_bytes = 0;
-    for (const FluidVolume& volume : volumes) total_bytes += static_cast<double>(volume.size_bytes);
+    for (const FluidVolume& volume : volumes) {
+      const bool has_third_copy = volume.rules.standby() == pb::PlacementRules::RESERVED;
+      total_bytes += static_cast<double>((has_third_copy ? 3 : 2) * volume.size_bytes);
+    }
     options_.zone.server_capacity = static_cast<std::uint64_t>(
-        2 * total_bytes / options_.fill_fraction / static_cast<double>(options_.zone.server_count));
+        total_bytes / options_.fill_fraction / static_cast<double>(options_.zone.server_count));
     zone_.emplace(options_.zone);
+    zone_->set_standbys_prefilled(options_.are_standbys_prefilled);
     result_.figures["refused_creates"] = 0;
     for (std::size_t i = 0; i < volumes.size(); ++i) {
       if (!zone_->create_volume(volumes[i]).ok()) ++result_.figures["refused_creates"];
@@ -157,6 +194,16 @@ class Scenario {
     result_.figures["quiet_budget_use"] =
         (zone_->get_meter().get_total_bytes() - bytes) / get_budget();
     result_.figures["standby_count"] = static_cast<double>(get_status().standby_count());
+    double standby_bytes = 0;
+    for (const FluidZone::Server& server : zone_->get_servers()) {
+      for (const auto& [id, copy] : server.candidates)
+        standby_bytes += copy.is_standby ? copy.stored_bytes : 0;
+    }
+    result_.figures["standby_bytes"] = standby_bytes;
+    placement::RiskSurvey survey(zone_->get_scheduler());
+    survey.complete(zone_->get_time());
+    result_.figures["no_target_count"] =
+        static_cast<double>(survey.get_findings().no_target_ids.size());
     double peer_count = 0;
     for (const placement::Node& node : zone_->get_scheduler().get_zone().get_nodes()) {
       peer_count += static_cast<double>(node.peers.size());
@@ -195,23 +242,51 @@ class Scenario {
     set_victims_up(true);
   }
 
-  // Pools the stalls of many failures. Each server returns once no writer waits for it.
+  // Pools the stalls of many failures. Each server returns once no writer waits for it, without the
+  // cached copies that would shorten later stalls.
   void lose_servers_in_turn() {
+    FailureAudit audit(*zone_);
     for (std::size_t count = 0; count < options_.failure_count; ++count) {
-      const std::size_t server = random_() % options_.zone.server_count;
-      std::vector<PairId> written_ids;
-      for (const PairId id : zone_->get_servers()[server].pair_ids) {
-        if (zone_->get_volume(id).writes_per_second > 0) written_ids.push_back(id);
-      }
+      const std::size_t server = draw_server();
+      audit.begin_failure(server);
       zone_->set_server_up(server, false);
-      const auto is_degraded = [&](PairId id) {
-        return zone_->get_volume(id).degraded_at.has_value();
-      };
-      zone_->run_until([&] { return std::ranges::none_of(written_ids, is_degraded); },
-                       kPooledOutageLimit);
+      zone_->run_until([&] { return audit.are_writers_recovered(); }, fault_ends_at_ - fault_at_);
+      audit.end_failure();
+      zone_->clear_cached_copies(server);
       zone_->set_server_up(server, true);
-      zone_->run_for(kPooledFailureGap);
+      zone_->run_for(options_.failure_gap);
     }
+    audit.add_figures(result_.figures);
+  }
+
+  std::size_t draw_server() {
+    const std::uint64_t size = options_.large_volume_bytes;
+    if (size == 0) return random_() % options_.zone.server_count;
+    const std::uint64_t pair_count =
+        options_.segment_bytes == 0 ? 1 : 1 + (size - 1) / options_.segment_bytes;
+    const FluidVolume& pair = zone_->get_volumes()[random_() % pair_count];
+    return pair.members[random_() % 2];
+  }
+
+  // The second is a peer of the first, so some pairs lose both of their original members.
+  void lose_second_server() {
+    const std::size_t first = victims_[0];
+    const auto members = zone_->get_volume(*zone_->get_servers()[first].pair_ids.begin()).members;
+    zone_->set_server_up(first, false);
+    zone_->run_for(options_.failure_gap);
+    victims_.push_back(members[members[0] == first ? 1 : 0]);
+    zone_->set_server_up(victims_.back(), false);
+    run_while_degraded(fault_ends_at_);
+    set_victims_up(true);
+  }
+
+  void lose_rack() {
+    const std::size_t first = round_down(victims_[0], options_.zone.servers_per_rack);
+    victims_.resize(std::min(options_.zone.servers_per_rack, options_.zone.server_count - first));
+    std::iota(victims_.begin(), victims_.end(), first);
+    set_victims_up(false);
+    run_while_degraded(fault_ends_at_);
+    set_victims_up(true);
   }
 
   void lose_placement() {
@@ -353,16 +428,52 @@ class Scenario {
     result_.figures["stall_over_optimal"] = stall_seconds / std::max(source_bound, zone_bound);
   }
 
+  struct VolumeOutcome {
+    std::optional<Duration> stall;  // The longest of its pairs.
+    double writes_per_second = 0;
+    std::uint64_t size_bytes = 0;
+    bool was_unavailable = false;
+  };
+
+  [[nodiscard]] std::map<VolumeId, VolumeOutcome> collect_outcomes() const {
+    std::map<VolumeId, VolumeOutcome> outcomes;
+    for (PairId id(1); id <= zone_->get_volumes().size(); id = PairId(id + 1)) {
+      const FluidVolume& pair = zone_->get_volume(id);
+      VolumeOutcome& outcome = outcomes[zone_->get_owner_id(id)];
+      outcome.stall = std::max(outcome.stall, zone_->get_longest_stall(pair));
+      outcome.writes_per_second += pair.writes_per_second;
+      outcome.size_bytes += pair.size_bytes;
+      outcome.was_unavailable |= pair.was_unavailable;
+    }
+    return outcomes;
+  }
+
+  // Of the volumes that segments of the recommended size would divide.
+  void measure_large_volumes() {
+    std::vector<double> stalls;
+    double count = 0;
+    double unavailable_count = 0;
+    for (const auto& [id, volume] : collect_outcomes()) {
+      if (volume.size_bytes <= 64 * kGiB) continue;
+      ++count;
+      unavailable_count += volume.was_unavailable ? 1 : 0;
+      if (volume.stall && !volume.was_unavailable) stalls.push_back(to_seconds(*volume.stall));
+    }
+    if (count > 0) result_.figures["large_unavailable_share"] = unavailable_count / count;
+    if (stalls.empty()) return;
+    result_.figures["large_stall_mean"] =
+        std::accumulate(stalls.begin(), stalls.end(), 0.0) / static_cast<double>(stalls.size());
+  }
+
   void measure_stalls() {
     std::vector<double> stalls;
     double unavailable_count = 0;
     double write_rate = 0;
     double timed_out_write_rate = 0;
-    for (const FluidVolume& volume : zone_->get_volumes()) {
-      const std::optional<Duration> stall = zone_->get_longest_stall(volume);
+    for (const auto& [id, volume] : collect_outcomes()) {
       if (volume.was_unavailable) ++unavailable_count;
-      if (!stall || (volume.was_unavailable && definition_.victim_fraction < 1)) continue;
-      stalls.push_back(to_seconds(*stall));
+      if (!volume.stall || (volume.was_unavailable && definition_.victim_fraction < 1)) continue;
+      stalls.push_back(to_seconds(*volume.stall));
       write_rate += volume.writes_per_second;
       if (stalls.back() > kGuestTimeoutSeconds) timed_out_write_rate += volume.writes_per_second;
     }

@@ -19,6 +19,12 @@ struct ScenarioOptions {
   double mean_volume_bytes = 4.8e9;
   double size_sigma = 1.5;
   double fill_fraction = 0.92;
+  double written_fraction = 1;      // Of each volume.
+  std::uint64_t segment_bytes = 0;  // If not 0, larger volumes have segments of this size.
+  // If not 0, one more volume of this size is busy in every segment. "server-failures" then fails
+  // only its servers, and all other volumes are idle.
+  std::uint64_t large_volume_bytes = 0;
+  bool has_reserved_standby = false;  // That volume.
   // If not 0, the bytes that each volume stores, and that each affected one with a writer does.
   std::uint64_t stored_bytes = 0;
   std::uint64_t affected_writer_stored_bytes = 0;
@@ -27,10 +33,12 @@ struct ScenarioOptions {
   double writer_skew = 1;
   double writes_per_second_per_volume = 2.2;
   Duration warm_up = std::chrono::seconds(120);
+  bool are_standbys_prefilled = false;  // Those that begin before the fault skip their first pass.
   Duration timeout = std::chrono::seconds(1800);
   // Until the fault ends. The default depends on the scenario.
   std::optional<Duration> outage;
-  std::size_t failure_count = 5;  // In "server-failures".
+  std::size_t failure_count = 5;                    // In "server-failures".
+  Duration failure_gap = std::chrono::seconds(20);  // There, and in "second-failure".
   // In "mass-loss": when as many servers are added as were lost.
   std::optional<Duration> expansion_delay;
   // In "link-flap": how long all the links are down at first and at last, and the longest period.

@@ -225,6 +225,7 @@ JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatu
            {{"is_paused", settings.is_paused()},
             {"is_rebalancing_enabled", settings.is_rebalancing_enabled()},
             {"is_standby_enabled", settings.is_standby_enabled()},
+            {"standby_threshold_bytes", settings.standby_threshold_bytes()},
             {"server_cap", settings.server_cap()}}},
           {"prioritized_volume_ids", render_array(status.prioritized_volume_ids(),
                                                   [&](std::uint64_t number) {

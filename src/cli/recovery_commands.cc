@@ -99,6 +99,9 @@ std::string format_settings(const json& status) {
   return format_table(
       {{"Rebalancing", format_field(settings, "is_rebalancing_enabled")},
        {"Standby copies", format_field(settings, "is_standby_enabled")},
+       {"Standby threshold", settings.value("standby_threshold_bytes", json(0)) == 0
+                                 ? "default"
+                                 : format_size_field(settings, "standby_threshold_bytes")},
        {"Server cap", fmt::format("{:g}%", 100 * settings.at("server_cap").get<double>())}});
 }
 
@@ -109,6 +112,10 @@ Status configure_recovery(const CliSession& session) {
       arguments.parse_into("--rebalancing", parse_switch, changes["is_rebalancing_enabled"]));
   BULKHEAD_RETURN_IF_ERROR(
       arguments.parse_into("--standby", parse_switch, changes["is_standby_enabled"]));
+  if (arguments.has("--standby-threshold")) {
+    BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--standby-threshold", parse_size,
+                                                  changes["standby_threshold_bytes"]));
+  }
   BULKHEAD_RETURN_IF_ERROR(
       arguments.parse_into("--server-cap", parse_percentage, changes["server_cap"]));
   ApiRequest request{"GET", session.get_zone_target("/recovery")};
@@ -202,6 +209,8 @@ CommandList list_recovery_commands() {
            {zone,
             {"--rebalancing", kOptional, "on|off", "Even out space and primaries"},
             {"--standby", kOptional, "on|off", "Keep lagging third copies of busy volumes"},
+            {"--standby-threshold", kOptional, "SIZE",
+             "The least data of a volume that gets one; 0 for the default"},
             {"--server-cap", kOptional, "PERCENTAGE", "Of one server's bandwidth, for copies"}}},
           configure_recovery),
   };

@@ -23,6 +23,10 @@ struct Settings {
   bool is_paused = false;
   bool is_rebalancing_enabled = true;
   bool is_standby_enabled = true;
+  // If not 0, replaces Policy's two minimums for a standby. A low value shortens the stalls of a
+  // few seconds too, and gives most busy volumes a third write
+  // (journal/planned-moves-and-standbys.md).
+  std::uint64_t standby_threshold_bytes = 0;
   // The fraction of a server's bandwidth, in each direction, that copies may use. The rest is
   // for heartbeats and tenants.
   double server_cap = 0.95;

@@ -19,7 +19,12 @@ void RiskSurvey::advance(Time now) {
     item_count += 1 + survey_server(surveyed_count_++, now);
   }
   next_step_at_ = now + get_work_interval(item_count);
-  if (surveyed_count_ < server_count) return;
+  if (surveyed_count_ == server_count) complete(now);
+}
+
+void RiskSurvey::complete(Time now) {
+  while (surveyed_count_ < scheduler_.get_zone().get_server_count())
+    survey_server(surveyed_count_++, now);
   surveyed_count_ = 0;
   findings_ = std::exchange(partial_findings_, {});
   findings_.long_stalls.assign(partial_long_stalls_.begin(), partial_long_stalls_.end());

@@ -21,6 +21,8 @@ class RiskSurvey {
 
   // Continues the survey or begins the next, unless it is too soon after the last step.
   void advance(Time now);
+  // Surveys all remaining servers at once.
+  void complete(Time now);
   [[nodiscard]] bool is_under_way() const { return surveyed_count_ > 0; }
   // Of the last complete survey.
   [[nodiscard]] const Findings& get_findings() const { return findings_; }

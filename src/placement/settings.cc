@@ -79,6 +79,7 @@ Result<Settings> decode_settings(const pb::PlacementRecord& record,
     settings.is_rebalancing_enabled = stored.is_rebalancing_enabled();
   }
   if (stored.has_is_standby_enabled()) settings.is_standby_enabled = stored.is_standby_enabled();
+  settings.standby_threshold_bytes = stored.standby_threshold_bytes();
   if (stored.has_server_cap()) settings.server_cap = stored.server_cap();
   for (const pb::SetServerMode& entry : record.server_modes()) {
     settings.server_modes[entry.server_name()] = entry.mode();

@@ -51,11 +51,15 @@ double StandbyPlanner::compute_benefit(const Node& node, const ReportedReplica& 
                                        Time now) const {
   if (replica.rules.has_reserved_standby()) return HUGE_VAL;
   const auto stored_bytes = static_cast<double>(replica.stored_bytes);
-  const double copied_bytes = settings_.server_cap * static_cast<double>(node.server_bandwidth) *
-                              to_seconds(policy_.standby_minimum_copy_time);
+  const std::uint64_t threshold_bytes =
+      settings_.standby_threshold_bytes != 0
+          ? settings_.standby_threshold_bytes
+          : std::max(
+                policy_.standby_minimum_bytes,
+                scale_rate(node.server_bandwidth,
+                           settings_.server_cap * to_seconds(policy_.standby_minimum_copy_time)));
   if (replica.rules.standby != pb::PlacementRules::AUTO || !settings_.is_standby_enabled ||
-      replica.stored_bytes < policy_.standby_minimum_bytes || stored_bytes < copied_bytes ||
-      !zone_.is_recently_written(replica, now)) {
+      replica.stored_bytes < threshold_bytes || !zone_.is_recently_written(replica, now)) {
     return 0;
   }
   const std::uint64_t cost = node.space.get_standby_cost(replica.size_bytes, replica.stored_bytes);

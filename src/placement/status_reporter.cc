@@ -255,6 +255,7 @@ void StatusReporter::summarize_settings() {
   message.set_is_paused(settings.is_paused);
   message.set_is_rebalancing_enabled(settings.is_rebalancing_enabled);
   message.set_is_standby_enabled(settings.is_standby_enabled);
+  message.set_standby_threshold_bytes(settings.standby_threshold_bytes);
   message.set_server_cap(settings.server_cap);
   summary_.mutable_prioritized_volume_ids()->Add(settings.prioritized_volume_ids.begin(),
                                                  settings.prioritized_volume_ids.end());
