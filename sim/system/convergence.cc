@@ -38,7 +38,8 @@ std::optional<Violation> check_space(const Zone& zone, const ServerHost& server)
       return Violation{"leaked_space",
                        fmt::format("{} holds volume {}", server.get_name(), record.volume_id())};
     }
-    if (!is_cached) expected_bytes += round_up(store.find_replica(id)->size, kChunkSize);
+    if (!is_cached && (replica == nullptr || !replica->is_evictable_standby()))
+      expected_bytes += round_up(store.find_replica(id)->size, kChunkSize);
   }
   const std::uint64_t reserved_bytes = node->get_replicas().compute_reserved_bytes();
   if (reserved_bytes == expected_bytes) return std::nullopt;

@@ -166,10 +166,11 @@ void CopySource::run_step() {
     const bool has_lost_race = state_ >= State::kSealing && replica.get_epoch() != sealed_epoch_;
     const bool is_seal_stranded =
         state_ == State::kSealed && !has_grant() && !has_sent_everything();
+    // A standby begins again as a candidate, so that it reserves its size before the seal.
     const bool is_standby = grant_.purpose() == pb::CopyGrant::STANDBY;
     if (has_lost_race || is_seal_stranded || replica.get_stored().size != begun_size_ ||
         replica.get_stored().revert_sequence != begun_revert_sequence_ ||
-        (is_standby && !is_begun_as_standby_ && state_ < State::kSealing)) {
+        (is_standby != is_begun_as_standby_ && state_ < State::kSealing)) {
       restart_copy(Duration::zero());
     }
   }

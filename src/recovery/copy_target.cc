@@ -144,6 +144,7 @@ Sequence CopyTarget::choose_version(PairId id, const pb::CopyData& data) const {
 bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
   BULKHEAD_CHECK(replica.get_record().is_candidate() && replica.get_record().completed_epoch() == 0,
                  "pair {:016x}", replica.get_id());
+  if (replica.is_evictable_standby() && !replicas_.make_room_for_standby()) return false;
   const pb::CopyData& data = entry.message.copy_data();
   Buffer payload = std::move(entry.payload);
   const ByteRange range{data.offset(), std::max<std::uint64_t>(payload.size(), kBlockSize)};
@@ -243,7 +244,9 @@ bool CopyTarget::finish_copy(Replica& replica, const pb::FinishCopy& finish) {
   const PairId id = replica.get_id();
   const NodeId source = candidates_.at(id).source;
   const std::uint64_t copy_id = candidates_.at(id).copy_id;
-  if (finish.config().volume_id() != id || finish.config().is_deleted()) return false;
+  if (!replica.get_stored().is_reserved || finish.config().volume_id() != id ||
+      finish.config().is_deleted())
+    return false;
   replicas_.apply_config(finish.config(), ReplicaTable::ConfigSource::kPeer);
   if (replica.get_role() != ReplicaRole::kCandidate ||
       replica.get_epoch() != finish.config().epoch()) {
@@ -359,7 +362,11 @@ void CopyTarget::reclaim_candidates() {
     const Duration idle_time = now - candidate.idle_since;
     if (is_cached && idle_time >= kCacheLifetime && replicas_.is_volume_available(id))
       replicas_.evict_candidate(id);
-    if (!is_cached && idle_time >= kReservationLifetime) release_candidate(id);
+    const Replica* replica = replicas_.find_replica(id);
+    // Placement ends a reserved standby, which has to outlast an outage of placement.
+    const bool is_kept = replica != nullptr && replica->is_reserved_standby();
+    if (!is_cached && idle_time >= (is_kept ? kCacheLifetime : kReservationLifetime))
+      release_candidate(id);
   }
   if (!abandoned_ids.empty()) query_configs_(abandoned_ids);
   if (!candidates_.empty()) {
@@ -378,7 +385,11 @@ void CopyTarget::fill_report(pb::NodeReport& report) const {
     entry.set_size_bytes(replica->get_stored().size);
     entry.set_stored_bytes(store_.get_stored_bytes(id));
     entry.set_is_complete(replica->get_record().completed_epoch() != 0);
-    entry.set_is_standby(replica->get_record().is_standby());
+    entry.set_is_standby(replica->is_evictable_standby());
+    entry.set_is_reserved_standby(replica->is_reserved_standby());
+    // Placement subtracts these sizes again, as it does for a server of feature level 1.
+    if (entry.is_standby())
+      report.set_provisioned_bytes(report.provisioned_bytes() + entry.size_bytes());
     entry.set_watermark(replica->get_watermarks().get_highest());
   }
 }

@@ -144,6 +144,13 @@ class Replica {
   [[nodiscard]] DisposalFacts collect_disposal_facts(DisposalFacts::Cause cause) const;
 
   // Copies.
+  [[nodiscard]] bool is_reserved_standby() const {
+    return record_.is_standby() &&
+           get_config().placement_rules().standby() == pb::PlacementRules::RESERVED;
+  }
+  [[nodiscard]] bool is_evictable_standby() const {
+    return record_.is_standby() && !is_reserved_standby();
+  }
   [[nodiscard]] bool is_cached() const {
     return role_ == ReplicaRole::kCandidate && record_.is_cached();
   }

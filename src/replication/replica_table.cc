@@ -37,7 +37,9 @@ ReplicaTable::ReplicaTable(Runtime& runtime, Store& store,
       on_change_(std::move(on_change)),
       change_timer_(runtime),
       allocation_timer_(runtime),
-      progress_timer_(runtime) {}
+      progress_timer_(runtime) {
+  store_.set_eviction_handler([this] { evict_one_candidate(Eviction::kStandbys); });
+}
 
 Status ReplicaTable::load_replicas() {
   const std::optional<LogDamage> damage = store_.get_log_damage();
@@ -167,6 +169,11 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
   if (config.is_deleted()) {
     try_delete_replica(*replica, Cause::kTombstone);
     return;
+  }
+  // An old disk may hold an incomplete standby that has since become a member.
+  if (is_named_by(config) && !try_reserve_replica(id, Eviction::kAllCandidates)) {
+    BULKHEAD_CHECK(try_delete_replica(*replica, Cause::kEviction), "pair {:016x}", id);
+    return apply_config(config, source);
   }
   update_config(*replica, config);
   if (replica->is_former_member()) try_delete_replica(*replica, Cause::kRelease);
@@ -435,7 +442,11 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
   const bool is_standby = begin.is_standby();
   BULKHEAD_RETURN_IF_ERROR(check_config_size(config));
   apply_config(config, ConfigSource::kPeer);
-  const Eviction eviction = is_standby ? Eviction::kCaches : Eviction::kStandbys;
+  const bool is_evictable =
+      is_standby && config.placement_rules().standby() != pb::PlacementRules::RESERVED;
+  const Eviction eviction = is_evictable ? Eviction::kCaches : Eviction::kStandbys;
+  if (is_evictable && !make_room_for_standby())
+    return absl::ResourceExhaustedError("no unused space for a standby");
   // A cutover that an unused copy has not heard of may have been its own. It was then a member, and
   // may hold blocks that the source has lost, so it must be released like any former member.
   if (const Replica* held = find_replica(id);
@@ -463,7 +474,15 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
     BULKHEAD_ASSIGN_OR_RETURN(created, create_replica(record, eviction));
     replica = created;
   }
+  // A source of feature level 1 seals without beginning its standby again as a candidate.
+  const bool is_reserved = !is_evictable || !begin.has_last_sequence();
+  if (is_reserved && !try_reserve_replica(id, eviction)) {
+    return make_error(StatusCode::kResourceExhausted, "no space to reserve volume {}",
+                      format_volume_id(id));
+  }
   BULKHEAD_RETURN_IF_ERROR(resume_candidate(*replica, begin));
+  // A former member's copy that still has snapshots keeps its reservation.
+  if (!is_reserved) store_.set_replica_reserved(id, false).IgnoreError();
   resize_replica(*replica, eviction);
   if (replica->get_stored().size < get_reserved_size(config)) {
     return make_error(StatusCode::kResourceExhausted, "no space to grow volume {}",
@@ -507,6 +526,7 @@ void ReplicaTable::clear_sequence(PairId id) {
 
 void ReplicaTable::complete_candidate(Replica& replica, NodeId source_id,
                                       const pb::FinishCopy& finish) {
+  BULKHEAD_CHECK(replica.get_stored().is_reserved, "pair {:016x}", replica.get_id());
   const Sequence sequence(finish.last_sequence());
   const Sequence oldest_sequence(replica.get_record().copy_progress().oldest_listable_sequence());
   store_.reset_sequence(replica.get_id(), sequence, std::min(sequence, oldest_sequence));
@@ -548,9 +568,47 @@ void ReplicaTable::cache_candidate(PairId id) {
 
 std::uint64_t ReplicaTable::compute_reserved_bytes() const {
   std::uint64_t bytes = store_.get_provisioned_bytes() + store_.get_pinned_bytes();
-  for (const PairId id : cached_ids_)
-    bytes -= round_up(store_.find_replica(id)->size, kChunkSize) + store_.get_pinned_bytes(id);
+  for (const auto* ids : {&cached_ids_, &standby_ids_}) {
+    for (const PairId id : *ids) {
+      const StoredReplica& stored = *store_.find_replica(id);
+      bytes -= get_provisioned_size(stored.size, stored.is_reserved) + store_.get_pinned_bytes(id);
+    }
+  }
   return bytes;
+}
+
+std::uint64_t ReplicaTable::compute_unwritten_bytes() const {
+  std::uint64_t bytes = compute_reserved_bytes() + store_.get_unused_bytes();
+  for (const auto* ids : {&cached_ids_, &standby_ids_}) {
+    for (const PairId id : *ids) bytes += store_.get_stored_bytes(id);
+  }
+  return bytes - std::min(bytes, store_.get_capacity());
+}
+
+// A message may take several installs into one chunk, and each asks for room for a new one.
+bool ReplicaTable::make_room_for_standby() {
+  while (store_.get_unused_bytes() < 2 * kChunkSize) {
+    if (!evict_one_candidate(Eviction::kCaches)) return false;
+  }
+  return true;
+}
+
+bool ReplicaTable::try_reserve_replica(PairId id, Eviction eviction) {
+  const StoredReplica& stored = *store_.find_replica(id);
+  if (stored.is_reserved) return true;
+  // Unreserved standbys free little, so none is evicted in vain.
+  if (eviction < Eviction::kAllCandidates &&
+      compute_reserved_bytes() + stored.size > store_.get_capacity())
+    return false;
+  while (!store_.set_replica_reserved(id, true).ok()) {
+    if (!evict_one_candidate(eviction, id)) return false;
+  }
+  return true;
+}
+
+void ReplicaTable::index_standby(const Replica& replica) {
+  standby_ids_.erase(replica.get_id());
+  if (replica.is_evictable_standby()) standby_ids_.insert(replica.get_id());
 }
 
 void ReplicaTable::evict_candidate(PairId id) {
@@ -582,6 +640,7 @@ Replica& ReplicaTable::index_replica(const pb::ReplicaRecord& record) {
   Replica& replica = entry->second;
   replica_index_[id] = &replica;
   if (replica.is_cached()) cached_ids_.insert(id);
+  index_standby(replica);
   snapshots_.load_pair(id, record.config().origin().cut_id());
   notify_change(id);
   return replica;
@@ -628,13 +687,15 @@ void ReplicaTable::set_volume_available(PairId id, bool is_available) {
 }
 
 // A copy of an unavailable volume may be all that is left of it.
-bool ReplicaTable::evict_one_candidate(Eviction eviction) {
+bool ReplicaTable::evict_one_candidate(Eviction eviction, PairId spared_id) {
   if (eviction == Eviction::kNone) return false;
   Replica* victim = nullptr;
   std::pair victim_rank(true, Eviction::kAllCandidates);
   const auto consider_replica = [&](Replica& replica, Eviction needed_eviction) {
     const std::pair rank(unavailable_ids_.contains(replica.get_id()), needed_eviction);
-    if (needed_eviction > eviction || (victim != nullptr && rank >= victim_rank)) return;
+    if (needed_eviction > eviction || replica.get_id() == spared_id ||
+        (victim != nullptr && rank >= victim_rank))
+      return;
     victim = &replica;
     victim_rank = rank;
   };
@@ -645,8 +706,8 @@ bool ReplicaTable::evict_one_candidate(Eviction eviction) {
   if (eviction > Eviction::kCaches) {
     for (auto& [id, replica] : replicas_) {
       if (!is_incomplete_candidate(replica) || replica.get_record().is_unused_copy()) continue;
-      consider_replica(replica, replica.get_record().is_standby() ? Eviction::kStandbys
-                                                                  : Eviction::kAllCandidates);
+      consider_replica(
+          replica, replica.is_evictable_standby() ? Eviction::kStandbys : Eviction::kAllCandidates);
     }
   }
   return victim != nullptr && try_delete_replica(*victim, Cause::kEviction);
@@ -684,6 +745,7 @@ void ReplicaTable::erase_replica(PairId id) {
   unavailable_ids_.erase(id);
   cached_ids_.erase(id);
   snapshots_.forget_pair(id);
+  standby_ids_.erase(id);
   replica_index_.erase(id);
   replicas_.erase(id);
 }
@@ -723,6 +785,7 @@ void ReplicaTable::retry_allocations() {
 }
 
 void ReplicaTable::save_record(Replica& replica) {
+  index_standby(replica);
   store_.set_replica_metadata(replica.get_id(), encode_record(replica.get_record()));
   notify_change(replica.get_id());
   if (replica.get_durable_version() == replica.get_config().version()) return;

@@ -121,8 +121,12 @@ class ReplicaTable {
   void set_volume_available(PairId id, bool is_available);
   [[nodiscard]] bool is_volume_available(PairId id) const { return !unavailable_ids_.contains(id); }
   [[nodiscard]] const absl::btree_set<PairId>& get_cached_ids() const { return cached_ids_; }
-  // The store's provisioned and pinned bytes, without those of the cached copies.
+  // The space that cannot be freed by evicting cached copies and standbys.
   [[nodiscard]] std::uint64_t compute_reserved_bytes() const;
+  // The part of that space that holds no data, and that standbys may use meanwhile.
+  [[nodiscard]] std::uint64_t compute_unwritten_bytes() const;
+  // Call before each message for an evictable standby, which must not evict itself or another.
+  [[nodiscard]] bool make_room_for_standby();
 
   void notify_change(PairId id);
 
@@ -142,7 +146,9 @@ class ReplicaTable {
   void create_member(const pb::VolumeConfig& config);
   void update_config(Replica& replica, const pb::VolumeConfig& config);
   void resize_replica(Replica& replica, Eviction eviction);
-  bool evict_one_candidate(Eviction eviction);
+  bool try_reserve_replica(PairId id, Eviction eviction);
+  void index_standby(const Replica& replica);
+  bool evict_one_candidate(Eviction eviction, PairId spared_id = PairId());
   // Returns whether decide_disposal() has permitted the deletion, which invalidates `replica`. The
   // data of a released former member stays, as a cached copy.
   bool try_delete_replica(Replica& replica, DisposalFacts::Cause cause);
@@ -169,6 +175,7 @@ class ReplicaTable {
   absl::btree_set<PairId> undersized_ids_;
   absl::btree_set<PairId> changed_ids_;
   absl::btree_set<PairId> cached_ids_;
+  absl::btree_set<PairId> standby_ids_;      // The evictable ones.
   absl::btree_set<PairId> unavailable_ids_;  // Of replicas that are not members.
   absl::btree_set<PairId> unsaved_progress_ids_;
   // For former members that have supplied blocks: when a copy first asked to overwrite them.

@@ -89,6 +89,7 @@ void PlacementSession::send_report(std::uint64_t number) {
   pb::NodeReport& report = *message.mutable_report();
   report.set_number(number);
   report.set_provisioned_bytes(replicas_.compute_reserved_bytes());
+  report.set_unwritten_bytes(replicas_.compute_unwritten_bytes());
   report.set_pending_write_bytes(store_.get_pending_bytes());
   report.set_applied_grants_number(applied_grants_number_);
   report.set_uptime_ms(to_milliseconds(now - started_at_));

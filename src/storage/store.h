@@ -73,6 +73,11 @@ struct StoredSnapshot {
   bool operator==(const StoredSnapshot&) const = default;
 };
 
+// A replica's part of the provisioned bytes. An unreserved one only keeps its room in the manifest.
+constexpr std::uint64_t get_provisioned_size(std::uint64_t replica_size, bool is_reserved) {
+  return round_up(is_reserved ? replica_size : std::min(replica_size, 4 * kChunkSize), kChunkSize);
+}
+
 struct UncommittedWrite {
   Sequence sequence;
   ByteRange range;
@@ -81,7 +86,8 @@ struct UncommittedWrite {
 // What the store keeps about a replica besides its blocks. All of it survives a restart.
 struct StoredReplica {
   std::uint64_t size = 0;
-  std::string metadata;  // Opaque to the store.
+  bool is_reserved = true;  // See Store::set_replica_reserved().
+  std::string metadata;     // Opaque to the store.
   Sequence last_sequence;
   Sequence committed_sequence;
   // One entry for each sequence number in (committed_sequence, last_sequence], in order.
@@ -193,7 +199,7 @@ class Store {
 
   [[nodiscard]] virtual NodeId get_node_id() const = 0;
   [[nodiscard]] virtual std::uint64_t get_capacity() const = 0;
-  // The sum of the replicas' sizes, as rounded for allocation.
+  // The sum of get_provisioned_size() over the replicas.
   [[nodiscard]] virtual std::uint64_t get_provisioned_bytes() const = 0;
   // What snapshots and the origins of clones hold besides that. The two never exceed the capacity.
   // It falls in the background after a deletion or a revert. Constant time.
@@ -201,6 +207,8 @@ class Store {
   [[nodiscard]] std::uint64_t get_free_bytes() const {
     return get_capacity() - get_provisioned_bytes() - get_pinned_bytes();
   }
+  // The capacity that no chunk of any replica occupies, whether it is provisioned or not.
+  [[nodiscard]] virtual std::uint64_t get_unused_bytes() const = 0;
   // Grows with every durable mutation and never falls, across restarts too, unless the disk was
   // rolled back.
   [[nodiscard]] virtual std::uint64_t get_durable_position() const = 0;
@@ -220,6 +228,13 @@ class Store {
   // Both fail with kResourceExhausted if they need more than get_free_bytes().
   virtual Status create_replica(PairId id, std::uint64_t size, std::string metadata) = 0;
   virtual Status grow_replica(PairId id, std::uint64_t size) = 0;
+  // An unreserved replica lies in space that others have provisioned but not written. It can have
+  // no snapshots (kFailedPrecondition). Reserving its size again fails like grow_replica().
+  virtual Status set_replica_reserved(PairId id, bool is_reserved) = 0;
+  // While there are unreserved replicas, a write, trim or install that may need more than
+  // get_unused_bytes() first calls `evict_replica`, repeatedly. That must delete some other
+  // replica, so no mutation waits or fails because of them.
+  virtual void set_eviction_handler(Callback evict_replica) = 0;
   // Gives up the whole chunks beyond `size` that follow the last one written or trimmed.
   virtual void shrink_replica(PairId id, std::uint64_t size) = 0;
   // Deletes its snapshots too. The id may be created again at once. Reads and listings in flight

@@ -12,6 +12,8 @@ namespace bulkhead::storage {
 namespace {
 
 constexpr std::size_t kMaxScrubStateSize = 256;
+// In a manifest, added to a replica's size.
+constexpr std::uint64_t kUnreservedFlag = 1;
 
 void append_write(StoredReplica& replica, ByteRange range) {
   replica.uncommitted_writes.push_back({++replica.last_sequence, range});
@@ -52,6 +54,13 @@ Status validate_next_sequence(const StoredReplica& replica, Sequence sequence) {
 Status make_image_error(ImageId id) {
   return make_error(StatusCode::kNotFound, "volume {} has no replica with snapshot {}",
                     format_volume_id(id.pair_id), id.snapshot_id);
+}
+
+// Deleting an unreserved replica must free all its rows, and a snapshot may have clones.
+Status make_unreserved_error(PairId id) {
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the replica of volume {} cannot both be unreserved and have snapshots",
+                    format_volume_id(id));
 }
 
 ChunkRange find_chunks(ByteRange range) {
@@ -166,7 +175,9 @@ Status Catalog::validate_record(const Record& record) const {
   const StoredReplica& stored = replica->stored;
   switch (record.type) {
     case RecordType::kGrowReplica:
-      return validate_size(stored.size, record.range.length);
+      if (record.sequence != 0 && replica->lineage->get_images().size() > 1)
+        return make_unreserved_error(record.pair_id);
+      return validate_size(stored, record.range.length, record.sequence == 0);
     case RecordType::kShrinkReplica:
       if (record.range.length % kChunkSize == 0 && record.range.length < stored.size &&
           record.range.length >= replica->get_used_size()) {
@@ -195,7 +206,7 @@ Status Catalog::validate_creation(const Record& record) const {
     return make_error(StatusCode::kAlreadyExists, "volume {} already has a replica",
                       format_volume_id(record.pair_id));
   }
-  if (record.type == RecordType::kCreateReplica) return validate_size(0, record.range.length);
+  if (record.type == RecordType::kCreateReplica) return validate_size({}, record.range.length);
   const ImageId origin_id(PairId(std::uint64_t{record.sequence}), record.snapshot_id);
   const ImageView origin = find_image(origin_id);
   if (origin.slot == kHeadSlot) return make_image_error(origin_id);
@@ -208,7 +219,7 @@ Status Catalog::validate_creation(const Record& record) const {
     return make_error(StatusCode::kInvalidArgument, "size {} is below the snapshot's {}",
                       record.range.length, size);
   }
-  return validate_size(0, record.range.length);
+  return validate_size({}, record.range.length);
 }
 
 Status Catalog::validate_image_record(const Record& record) const {
@@ -250,6 +261,7 @@ Status Catalog::validate_image_record(const Record& record) const {
 
 Status Catalog::validate_new_snapshot(PairId id, const StoredSnapshot& snapshot) const {
   const CatalogEntry& replica = get_replica(id);
+  if (!replica.stored.is_reserved) return make_unreserved_error(id);
   if (snapshot.id == 0 || snapshot.id == kOriginSnapshotId || snapshot.size > replica.stored.size ||
       snapshot.metadata.size() > kMaxSnapshotMetadataSize) {
     return make_error(StatusCode::kInvalidArgument,
@@ -282,15 +294,19 @@ Status Catalog::validate_lineage_record(const Record& record) const {
                     record.pair_id, record.range.offset);
 }
 
-Status Catalog::validate_size(std::uint64_t old_size, std::uint64_t new_size) const {
+Status Catalog::validate_size(const StoredReplica& replica, std::uint64_t new_size,
+                              bool is_reserved) const {
+  const std::uint64_t old_size = replica.size;
   if (new_size < old_size || new_size > kMaxVolumeSize || new_size % kBlockSize != 0) {
     return make_error(StatusCode::kInvalidArgument,
                       "size {} is not a multiple of {} between {} and {}", new_size, kBlockSize,
                       old_size, kMaxVolumeSize);
   }
-  return validate_space(round_up(new_size, kChunkSize) - round_up(old_size, kChunkSize),
-                        Geometry::compute_replica_entry_size(new_size) -
-                            Geometry::compute_replica_entry_size(old_size));
+  const std::uint64_t old_bytes = get_provisioned_size(old_size, replica.is_reserved);
+  return validate_space(
+      std::max(get_provisioned_size(new_size, is_reserved), old_bytes) - old_bytes,
+      Geometry::compute_replica_entry_size(new_size) -
+          Geometry::compute_replica_entry_size(old_size));
 }
 
 // Without snapshots, the entries of the replicas that the capacity admits always fit.
@@ -338,8 +354,9 @@ void Catalog::apply_record(Record record) {
       stored.metadata = std::move(record.metadata);
       return;
     case RecordType::kGrowReplica:
+      return resize_replica(stored, record.range.length, record.sequence == 0);
     case RecordType::kShrinkReplica:
-      return resize_replica(stored, record.range.length);
+      return resize_replica(stored, record.range.length, stored.is_reserved);
     case RecordType::kDeleteReplica:
     case RecordType::kUnlinkReplica:
       return delete_replica(record);
@@ -460,8 +477,11 @@ void Catalog::add_log_damage(const Record& record) {
   }
 }
 
-void Catalog::resize_replica(StoredReplica& replica, std::uint64_t size) {
-  provisioned_bytes_ += round_up(size, kChunkSize) - round_up(replica.size, kChunkSize);
+void Catalog::resize_replica(StoredReplica& replica, std::uint64_t size, bool is_reserved) {
+  provisioned_bytes_ += get_provisioned_size(size, is_reserved) -
+                        get_provisioned_size(replica.size, replica.is_reserved);
+  if (!is_reserved) ++unreserved_count_;
+  if (!std::exchange(replica.is_reserved, is_reserved)) --unreserved_count_;
   replica_entry_bytes_ += Geometry::compute_replica_entry_size(size) -
                           Geometry::compute_replica_entry_size(replica.size);
   replica.size = size;
@@ -495,7 +515,7 @@ EncodedCatalog Catalog::encode() const {
   append_value(output, static_cast<std::uint32_t>(replicas_.size()));
   for (const auto& [id, replica] : replicas_) {
     append_value(output, id);
-    append_value(output, replica.stored.size);
+    append_value(output, replica.stored.size | (replica.stored.is_reserved ? 0 : kUnreservedFlag));
     append_value(output, replica.stored.committed_sequence);
     append_array(output, replica.stored.metadata);
     append_value(output, static_cast<std::uint32_t>(replica.stored.uncommitted_writes.size()));
@@ -519,12 +539,13 @@ bool Catalog::decode_head(Decoder& decoder) {
   for (std::uint32_t i = 0; i < replica_count; ++i) {
     PairId id;
     std::uint64_t size = 0;
-    if (!decoder.read_value(id) || !decoder.read_value(size) || replicas_.contains(id) ||
-        !validate_size(0, size).ok()) {
+    if (!decoder.read_value(id) || !decoder.read_value(size) || replicas_.contains(id))
       return false;
-    }
+    const bool is_reserved = (size & kUnreservedFlag) == 0;
+    size &= ~kUnreservedFlag;
+    if (!validate_size({}, size, is_reserved).ok()) return false;
     StoredReplica& stored = replicas_[id].stored;
-    resize_replica(stored, size);
+    resize_replica(stored, size, is_reserved);
     std::uint32_t write_count = 0;
     if (!decoder.read_value(stored.committed_sequence) || !decoder.read_array(stored.metadata) ||
         !decoder.read_value(write_count)) {

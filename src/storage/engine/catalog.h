@@ -36,6 +36,7 @@ class Catalog {
   [[nodiscard]] const CatalogEntry& get_replica(PairId id) const;
   [[nodiscard]] const std::string& get_node_metadata() const { return node_metadata_; }
   [[nodiscard]] std::uint64_t get_provisioned_bytes() const { return provisioned_bytes_; }
+  [[nodiscard]] bool has_unreserved_replica() const { return unreserved_count_ > 0; }
   [[nodiscard]] const std::string& get_scrub_state() const { return scrub_state_; }
   [[nodiscard]] const std::optional<LogDamage>& get_log_damage() const { return log_damage_; }
   [[nodiscard]] LineageTable& get_lineages() { return lineages_; }
@@ -60,7 +61,8 @@ class Catalog {
   [[nodiscard]] bool decode_lineages(Decoder& decoder);
 
  private:
-  [[nodiscard]] Status validate_size(std::uint64_t old_size, std::uint64_t new_size) const;
+  [[nodiscard]] Status validate_size(const StoredReplica& replica, std::uint64_t new_size,
+                                     bool is_reserved = true) const;
   [[nodiscard]] Status validate_space(std::uint64_t size, std::uint64_t entry_size) const;
   [[nodiscard]] Status validate_creation(const Record& record) const;
   [[nodiscard]] Status validate_image_record(const Record& record) const;
@@ -70,7 +72,7 @@ class Catalog {
   void delete_replica(const Record& record);
   void apply_image_record(CatalogEntry& replica, Record& record);
   void apply_lineage_record(Record& record);
-  void resize_replica(StoredReplica& replica, std::uint64_t size);
+  void resize_replica(StoredReplica& replica, std::uint64_t size, bool is_reserved = true);
   void apply_node_record(Record record);
   void add_log_damage(const Record& record);
 
@@ -81,6 +83,7 @@ class Catalog {
   std::string scrub_state_;
   std::optional<LogDamage> log_damage_;
   std::uint64_t provisioned_bytes_ = 0;
+  std::size_t unreserved_count_ = 0;
   std::uint64_t replica_entry_bytes_ = 0;  // Of a manifest, at most.
 };
 

@@ -80,6 +80,8 @@ std::uint64_t Geometry::get_catalog_size() const {
 }
 
 std::uint64_t Geometry::compute_replica_entry_size(std::uint64_t replica_size) {
+  static_assert(get_provisioned_size(kMaxVolumeSize, false) / kChunkSize * kManifestBytesPerChunk >=
+                kManifestBytesPerReplica);
   return std::min(divide_rounding_up(replica_size, kChunkSize) * kManifestBytesPerChunk,
                   kManifestBytesPerReplica);
 }

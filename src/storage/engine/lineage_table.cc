@@ -55,6 +55,7 @@ void LineageTable::add_to_totals(const Lineage& lineage, int sign) {
   const auto& images = lineage.get_images();
   const bool has_head = !images.empty() && images.begin()->first == kHeadSlot;
   pinned_row_count_ += sign * lineage.count_pinned_rows();
+  if (!images.empty()) live_row_count_ += sign * lineage.get_rows().size();
   snapshot_count_ += sign * (images.size() - (has_head ? 1 : 0));
 }
 

@@ -21,6 +21,8 @@ class LineageTable {
   [[nodiscard]] Lineage* find_lineage(LineageId id) const;
   [[nodiscard]] const BlockVersions& get_block_versions() const { return versions_; }
   [[nodiscard]] std::uint64_t get_pinned_bytes() const { return pinned_row_count_ * kChunkSize; }
+  // Without the rows that make_room_for_row() can free.
+  [[nodiscard]] std::uint64_t get_live_row_count() const { return live_row_count_; }
   // With the deleted ones that clones keep.
   [[nodiscard]] std::uint64_t get_snapshot_count() const { return snapshot_count_; }
 
@@ -68,6 +70,7 @@ class LineageTable {
   absl::btree_set<LineageId> unscanned_ids_;
   std::uint64_t next_id_ = 1;
   std::uint64_t pinned_row_count_ = 0;
+  std::uint64_t live_row_count_ = 0;
   std::uint64_t snapshot_count_ = 0;
   // While loading: the lineage and the number of each layer id.
   absl::flat_hash_map<std::uint64_t, std::pair<Lineage*, std::uint32_t>> loaded_layers_;

@@ -21,7 +21,7 @@ enum class RecordType : std::uint8_t {
   kFreeChunk = 5,
   kResetSequence = 6,
   kCreateReplica = 7,
-  kGrowReplica = 8,
+  kGrowReplica = 8,  // `sequence` is 1 if the replica is unreserved afterwards.
   kDeleteReplica = 9,
   kSetReplicaMetadata = 10,
   kSetNodeMetadata = 11,

@@ -57,6 +57,13 @@ Record make_image_record(RecordType type, ImageId id, std::string metadata = {})
           .snapshot_id = id.snapshot_id};
 }
 
+Record make_growth_record(PairId id, std::uint64_t size, bool is_reserved) {
+  return {.type = RecordType::kGrowReplica,
+          .pair_id = id,
+          .range = {0, size},
+          .sequence = Sequence(is_reserved ? 0 : 1)};
+}
+
 class DiskStore final : public Store, private RowCollector::Log {
  public:
   DiskStore(Runtime& runtime, Disk& disk, StoreOptions options, std::unique_ptr<StoreState> state)
@@ -91,6 +98,10 @@ class DiskStore final : public Store, private RowCollector::Log {
   }
   [[nodiscard]] std::uint64_t get_pinned_bytes() const override {
     return catalog_.get_lineages().get_pinned_bytes();
+  }
+  [[nodiscard]] std::uint64_t get_unused_bytes() const override {
+    return (state_->get_geometry().get_row_count() - catalog_.get_lineages().get_live_row_count()) *
+           kChunkSize;
   }
   [[nodiscard]] std::uint64_t get_durable_position() const override {
     return log_.get_durable_batch();
@@ -133,7 +144,18 @@ class DiskStore final : public Store, private RowCollector::Log {
   }
 
   Status grow_replica(PairId id, std::uint64_t size) override {
-    return try_submit_record({.type = RecordType::kGrowReplica, .pair_id = id, .range = {0, size}});
+    return try_submit_record(
+        make_growth_record(id, size, catalog_.get_replica(id).stored.is_reserved));
+  }
+
+  Status set_replica_reserved(PairId id, bool is_reserved) override {
+    const StoredReplica& replica = catalog_.get_replica(id).stored;
+    if (replica.is_reserved == is_reserved) return {};
+    return try_submit_record(make_growth_record(id, replica.size, is_reserved));
+  }
+
+  void set_eviction_handler(Callback evict_replica) override {
+    evict_replica_ = std::move(evict_replica);
   }
 
   void shrink_replica(PairId id, std::uint64_t size) override {
@@ -163,6 +185,11 @@ class DiskStore final : public Store, private RowCollector::Log {
   }
 
   void write_zeros(PairId id, ByteRange range) override {
+    // Only a trim of shared chunks creates rows.
+    if (const Lineage& lineage = *catalog_.get_replica(id).lineage;
+        lineage.get_images().size() > 1 || lineage.get_origin().lineage != nullptr) {
+      make_room_for_rows(range);
+    }
     make_room_for_blocks(0);  // It may fill the rows at its ends, if they are shared.
     submit_record({.type = RecordType::kWriteZeros,
                    .pair_id = id,
@@ -179,6 +206,7 @@ class DiskStore final : public Store, private RowCollector::Log {
                       Sequence version) override {
     const ByteRange range{offset, content.data.size()};
     if (range.length == 0) {
+      make_room_for_rows({offset, kBlockSize});
       return submit_record({.type = RecordType::kFreeChunk,
                             .pair_id = id.pair_id,
                             .range = range,
@@ -208,6 +236,7 @@ class DiskStore final : public Store, private RowCollector::Log {
   // To the log, this is a direct write that has completed at once.
   void install_chunk(ImageId id, std::uint64_t index, const StagedChunk& chunk,
                      Sequence version) override {
+    make_room_for_rows({index * kChunkSize, kChunkSize});
     make_room_for_blocks(kBlocksPerChunk);
     table_.adopt_reserved_extent();
     append_record({.type = RecordType::kInstallBlocks,
@@ -427,6 +456,7 @@ class DiskStore final : public Store, private RowCollector::Log {
   void submit_blocks(Record record, const Buffer& data, std::span<const std::uint64_t> bad_blocks) {
     BULKHEAD_CHECK(data.size() <= kMaxIoSize, "size={}", data.size());
     ++request_count_;
+    if (record.may_write_directly()) make_room_for_rows(record.range);
     record.checksums = compute_block_checksums<decltype(record.checksums)>(data);
     for (const std::uint64_t offset : bad_blocks) {
       record.checksums.at((offset - record.range.offset) / kBlockSize) = kErrorMarker;
@@ -458,6 +488,17 @@ class DiskStore final : public Store, private RowCollector::Log {
     if (direct_chunks.empty()) return;
     write_directly(batch_number, direct_chunks);
     reclaim_spare_extents();
+  }
+
+  // Without unreserved replicas, admission guarantees a row for every chunk.
+  void make_room_for_rows(ByteRange range) {
+    while (catalog_.has_unreserved_replica() &&
+           get_unused_bytes() <
+               round_up(range.get_end(), kChunkSize) - round_down(range.offset, kChunkSize)) {
+      const std::size_t replica_count = catalog_.get_replicas().size();
+      evict_replica_();
+      BULKHEAD_CHECK(catalog_.get_replicas().size() < replica_count, "no replica was evicted");
+    }
   }
 
   void make_room_for_blocks(std::size_t block_count) {
@@ -555,6 +596,7 @@ class DiskStore final : public Store, private RowCollector::Log {
   Checkpointer checkpointer_;
   BlockReader reader_;
   RowCollector collector_;
+  Callback evict_replica_ = [] {};
   Timer generation_timer_;
   Timer drain_timer_;
   std::uint64_t request_count_ = 0;    // Reads and writes of blocks.
