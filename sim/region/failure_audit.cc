@@ -1,8 +1,13 @@
 #include "sim/region/failure_audit.h"
 
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <cmath>
+#include <cstdio>
 
+#include "common/check.h"
 #include "placement/stall_forecast.h"
 
 namespace bulkhead::region {
@@ -18,42 +23,64 @@ bool is_forecast_accurate(double expected_seconds, double stall_seconds) {
 
 }  // namespace
 
-void FailureAudit::begin_failure(std::size_t server) {
-  failed_at_ = zone_.get_time();
+void FailureAudit::add_failure(std::size_t server, Duration timeout) {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::tmpfile(), std::fclose);
+  BULKHEAD_CHECK(file != nullptr, "tmpfile failed with errno {}", errno);
+  const pid_t child = fork();
+  BULKHEAD_CHECK(child >= 0, "fork failed with errno {}", errno);
+  if (child == 0) {
+    for (const Sample& sample : run_failure(server, timeout)) {
+      BULKHEAD_CHECK(std::fwrite(&sample, sizeof(sample), 1, file.get()) == 1);
+    }
+    std::_Exit(std::fflush(file.get()));
+  }
+  int status = 0;
+  BULKHEAD_CHECK(waitpid(child, &status, 0) == child && status == 0, "wait status {}", status);
+  std::rewind(file.get());
+  for (Sample sample; std::fread(&sample, sizeof(sample), 1, file.get()) == 1;)
+    samples_.push_back(sample);
+}
+
+std::vector<FailureAudit::Sample> FailureAudit::run_failure(std::size_t server, Duration timeout) {
+  const Time failed_at = zone_.get_time();
   const FluidZone::Server& state = zone_.get_servers()[server];
+  std::map<VolumeId, std::vector<PairId>> written_ids;
   for (const PairId id : state.pair_ids) {
     if (zone_.get_volume(id).writes_per_second > 0)
-      written_ids_[zone_.get_owner_id(id)].push_back(id);
+      written_ids[zone_.get_owner_id(id)].push_back(id);
   }
   const placement::Scheduler& scheduler = zone_.get_scheduler();
+  std::map<PairId, std::optional<double>> expected_seconds;
   for (const placement::PairForecast& forecast : placement::forecast_failure(
-           scheduler, {scheduler.get_zone().get_node(state.index).server}, failed_at_)) {
-    expected_seconds_[forecast.replica->pair_id] = forecast.stall_seconds;
+           scheduler, {scheduler.get_zone().get_node(state.index).server}, failed_at)) {
+    expected_seconds[forecast.replica->pair_id] = forecast.stall_seconds;
   }
-}
 
-bool FailureAudit::are_writers_recovered() const {
-  return std::ranges::none_of(written_ids_ | std::views::values | std::views::join, [&](PairId id) {
-    return zone_.get_volume(id).degraded_at.has_value();
-  });
-}
+  zone_.set_server_up(server, false);
+  const auto is_degraded = [&](PairId id) { return zone_.get_volume(id).degraded_at.has_value(); };
+  zone_.run_until(
+      [&] {
+        return std::ranges::none_of(written_ids | std::views::values | std::views::join,
+                                    is_degraded);
+      },
+      timeout);
 
-void FailureAudit::end_failure() {
-  for (const auto& [volume_id, pair_ids] : std::exchange(written_ids_, {})) {
-    Sample sample{.floor_seconds = compute_floor(pair_ids)};
-    bool is_finished = true;
+  std::vector<Sample> samples;
+  for (const auto& [volume_id, pair_ids] : written_ids) {
+    Sample sample{.floor_seconds = compute_floor(pair_ids),
+                  .is_cut_off = std::ranges::any_of(pair_ids, is_degraded)};
     for (const PairId id : pair_ids) {
       const FluidVolume& pair = zone_.get_volume(id);
-      is_finished = is_finished && !pair.degraded_at;
       // That of a writer that never pauses. A late writer's copy became urgent that much later.
       const Duration stall =
-          std::min(pair.recovered_at - failed_at_, pair.last_stall + FluidZone::kDetectionTime);
-      sample.stall_seconds = std::max(sample.stall_seconds, to_seconds(stall));
-      sample.expected_seconds = std::max(sample.expected_seconds, expected_seconds_[id]);
+          std::min(pair.recovered_at - failed_at, pair.last_stall + FluidZone::kDetectionTime);
+      sample.stall_seconds =
+          std::max(sample.stall_seconds, to_seconds(is_degraded(id) ? timeout : stall));
+      sample.expected_seconds = std::max(sample.expected_seconds, expected_seconds[id]);
     }
-    is_finished ? samples_.push_back(sample) : static_cast<void>(++unfinished_count_);
+    samples.push_back(sample);
   }
-  expected_seconds_.clear();
+  return samples;
 }
 
 double FailureAudit::compute_floor(const std::vector<PairId>& pair_ids) const {
@@ -72,9 +99,9 @@ double FailureAudit::compute_floor(const std::vector<PairId>& pair_ids) const {
          (kFloorLinkShare * static_cast<double>(zone_.get_options().server_bandwidth));
 }
 
-void FailureAudit::add_figures(std::map<std::string, double>& figures) const {
-  figures["stalls_cut_off"] = static_cast<double>(unfinished_count_);
+void FailureAudit::add_figures(std::map<std::string, double>& figures) {
   if (samples_.empty()) return;
+  std::ranges::sort(samples_, {}, &Sample::stall_seconds);
   const auto compute_share = [&](auto predicate) {
     return static_cast<double>(std::ranges::count_if(samples_, predicate)) /
            static_cast<double>(samples_.size());
@@ -90,9 +117,15 @@ void FailureAudit::add_figures(std::map<std::string, double>& figures) const {
   figures["share_over_stall_limit"] = compute_share([](const Sample& sample) {
     return sample.stall_seconds > get_stall_limit(sample.floor_seconds);
   });
-  const Sample longest = std::ranges::max(samples_, {}, &Sample::stall_seconds);
-  figures["longest_finished_stall"] = longest.stall_seconds;
-  figures["longest_finished_stall_limit"] = get_stall_limit(longest.floor_seconds);
+  figures["share_cut_off"] = compute_share(&Sample::is_cut_off);
+  figures["share_over_30s"] = compute_share(
+      [](const Sample& sample) { return sample.stall_seconds > placement::kLongStallSeconds; });
+  figures["writer_count"] = static_cast<double>(samples_.size());
+  figures["stall_p50"] = samples_[samples_.size() / 2].stall_seconds;
+  figures["stall_p90"] = samples_[samples_.size() * 9 / 10].stall_seconds;
+  figures["stall_p99"] = samples_[samples_.size() * 99 / 100].stall_seconds;
+  figures["stall_max"] = samples_.back().stall_seconds;
+  figures["stall_max_limit"] = get_stall_limit(samples_.back().floor_seconds);
 }
 
 }  // namespace bulkhead::region

@@ -93,7 +93,7 @@ void FluidZone::begin_copy(std::size_t source, PairId id) {
       candidate->second.missing_bytes = std::min(candidate->second.missing_bytes, dirty_bytes);
       mark_inventory_changed(copy.target);
     }
-    if (are_standbys_prefilled_ && candidate->second.is_standby) {
+    if (are_copies_instant_) {
       candidate->second.stored_bytes = static_cast<double>(get_volume(id).stored_bytes);
       candidate->second.missing_bytes = 0;
     }

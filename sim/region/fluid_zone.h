@@ -121,8 +121,8 @@ class FluidZone {
   // While placement is down, reports are lost and grants expire. It returns as a new leader.
   void set_placement_up(bool is_up);
   void set_stored_bytes(PairId id, std::uint64_t stored_bytes);
-  // While set, a new standby is complete at once. A full zone's first passes take hours.
-  void set_standbys_prefilled(bool is_prefilled) { are_standbys_prefilled_ = is_prefilled; }
+  // While set, a new copy is complete at once. A new zone otherwise takes an hour to settle.
+  void set_copies_instant(bool is_instant) { are_copies_instant_ = is_instant; }
   void clear_cached_copies(std::size_t server) { servers_[server].cached_copies.clear(); }
 
   void run_for(Duration duration);
@@ -206,7 +206,7 @@ class FluidZone {
   std::uint64_t last_event_id_ = 0;
   std::unique_ptr<placement::Scheduler> scheduler_;
   bool is_placement_up_ = true;
-  bool are_standbys_prefilled_ = false;
+  bool are_copies_instant_ = false;
   Time scheduler_due_at_;
   Duration scheduler_time_{};
   Duration longest_scheduler_call_{};

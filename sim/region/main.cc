@@ -44,7 +44,8 @@ int run_program(int argument_count, char** arguments) {
       ->transform(size)
       ->check(CLI::Range(kGiB, kMaxVolumeSize));
   app.add_flag("--reserved-standby", options.has_reserved_standby, "For the large volume");
-  app.add_flag("--prefill-standbys", options.are_standbys_prefilled, "Before the fault");
+  app.add_flag("--instant-warm-up", options.is_warm_up_instant,
+               "Copies before the fault take no time");
   app.add_option("--standby-threshold", settings.standby_threshold_bytes)->transform(size);
   app.add_option("--writers", options.writer_fraction, "Fraction of volumes")->check(fraction);
   app.add_option("--writer-skew", options.writer_skew, "Zipf exponent")
@@ -63,7 +64,7 @@ int run_program(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber)
       ->excludes("--budget");
   app.add_option("--server-cap", settings.server_cap)->check(fraction);
-  app.add_option("--failures", options.failure_count, "Of server-failures, one after another");
+  app.add_option("--failures", options.failure_count, "Of server-failures, each on its own");
   app.add_option("--standby", settings.is_standby_enabled);
   app.add_option("--relay-possible", options.zone.is_relay_possible);
   app.add_option("--shortest-first", policy.is_shortest_first);
@@ -75,7 +76,6 @@ int run_program(int argument_count, char** arguments) {
   add_seconds_option(app, "--correlated-hold-down", policy.correlated_hold_down, "In seconds");
   add_seconds_option(app, "--standby-copy-time", policy.standby_minimum_copy_time, "In seconds");
   add_seconds_option(app, "--warm-up", options.warm_up, "Seconds before the fault");
-  add_seconds_option(app, "--failure-gap", options.failure_gap, "Seconds between failures");
   add_seconds_option(app, "--outage", options.outage, "Seconds until the fault ends");
   add_seconds_option(app, "--expansion-delay", options.expansion_delay,
                      "Seconds until mass-loss adds servers");

@@ -22,6 +22,7 @@ constexpr std::uint32_t kTenantCount = 2000;
 constexpr double kMaxWritesPerSecond = 2000;
 constexpr double kFailedFraction = 0.3;
 constexpr double kGuestTimeoutSeconds = 30;
+constexpr Duration kSecondFailureDelay = seconds(20);
 constexpr Duration kFlapStep = milliseconds(100);
 // From a placement leader's failure until its standby leads.
 constexpr Duration kTakeoverTime = seconds(2);
@@ -97,7 +98,7 @@ class Scenario {
   static const std::map<std::string, Definition>& get_definitions() {
     static const std::map<std::string, Definition> kDefinitions{
         {"server-failure", {0, seconds(1800), &Scenario::lose_servers}},
-        {"server-failures", {0, seconds(1800), &Scenario::lose_servers_in_turn}},
+        {"server-failures", {0, seconds(1800), &Scenario::pool_failures}},
         {"second-failure", {0, seconds(1800), &Scenario::lose_second_server}},
         {"rack-loss", {0, seconds(1800), &Scenario::lose_rack}},
         {"link-flap", {kFailedFraction, seconds(300), &Scenario::flap_links}},
@@ -117,7 +118,7 @@ class Scenario {
     fill_zone();
     choose_victims();
     zone_->run_for(options_.warm_up);
-    zone_->set_standbys_prefilled(false);
+    zone_->set_copies_instant(false);
     measure_quiet_zone();
     fault_at_ = zone_->get_time();
     fault_ends_at_ = fault_at_ + options_.outage.value_or(definition_.outage);
@@ -157,7 +158,7 @@ class Scenario {
     options_.zone.server_capacity = static_cast<std::uint64_t>(
         total_bytes / options_.fill_fraction / static_cast<double>(options_.zone.server_count));
     zone_.emplace(options_.zone);
-    zone_->set_standbys_prefilled(options_.are_standbys_prefilled);
+    zone_->set_copies_instant(options_.is_warm_up_instant);
     result_.figures["refused_creates"] = 0;
     for (std::size_t i = 0; i < volumes.size(); ++i) {
       if (!zone_->create_volume(volumes[i]).ok()) ++result_.figures["refused_creates"];
@@ -242,19 +243,12 @@ class Scenario {
     set_victims_up(true);
   }
 
-  // Pools the stalls of many failures. Each server returns once no writer waits for it, without the
-  // cached copies that would shorten later stalls.
-  void lose_servers_in_turn() {
+  void pool_failures() {
     FailureAudit audit(*zone_);
     for (std::size_t count = 0; count < options_.failure_count; ++count) {
-      const std::size_t server = draw_server();
-      audit.begin_failure(server);
-      zone_->set_server_up(server, false);
-      zone_->run_until([&] { return audit.are_writers_recovered(); }, fault_ends_at_ - fault_at_);
-      audit.end_failure();
-      zone_->clear_cached_copies(server);
-      zone_->set_server_up(server, true);
-      zone_->run_for(options_.failure_gap);
+      audit.add_failure(draw_server(), fault_ends_at_ - fault_at_);
+      // The next failure meets another phase of the reports and of placement's passes.
+      zone_->run_for(Duration(random_() % kReportInterval.count()));
     }
     audit.add_figures(result_.figures);
   }
@@ -273,7 +267,7 @@ class Scenario {
     const std::size_t first = victims_[0];
     const auto members = zone_->get_volume(*zone_->get_servers()[first].pair_ids.begin()).members;
     zone_->set_server_up(first, false);
-    zone_->run_for(options_.failure_gap);
+    zone_->run_for(kSecondFailureDelay);
     victims_.push_back(members[members[0] == first ? 1 : 0]);
     zone_->set_server_up(victims_.back(), false);
     run_while_degraded(fault_ends_at_);

@@ -33,12 +33,11 @@ struct ScenarioOptions {
   double writer_skew = 1;
   double writes_per_second_per_volume = 2.2;
   Duration warm_up = std::chrono::seconds(120);
-  bool are_standbys_prefilled = false;  // Those that begin before the fault skip their first pass.
+  bool is_warm_up_instant = false;  // See FluidZone::set_copies_instant().
   Duration timeout = std::chrono::seconds(1800);
   // Until the fault ends. The default depends on the scenario.
   std::optional<Duration> outage;
-  std::size_t failure_count = 5;                    // In "server-failures".
-  Duration failure_gap = std::chrono::seconds(20);  // There, and in "second-failure".
+  std::size_t failure_count = 5;  // In "server-failures".
   // In "mass-loss": when as many servers are added as were lost.
   std::optional<Duration> expansion_delay;
   // In "link-flap": how long all the links are down at first and at last, and the longest period.
