@@ -1,0 +1,69 @@
+"""The standby modes of a volume, and the space that standbys use."""
+
+from harness import KIB, MIB, connect_nbd, generate_data, wait_until, write_range
+from harness.api import Api
+
+
+def create_volume(cluster, name, size, standby_mode):
+    return cluster.cli.run("volume", "create", name, "--zone", "a", "--size", size,
+                           "--standby", standby_mode)
+
+
+def wait_for_copied_bytes(cluster, byte_count):
+    wait_until(lambda: cluster.get_recovery_status()["copied_bytes_total"] >= byte_count,
+               f"{byte_count} bytes are copied", 60)
+
+
+def read_range(handle, size):
+    return b"".join(handle.pread(MIB, offset) for offset in range(0, size, MIB))
+
+
+def test_reserved_standby_is_charged_promoted_and_replaced(cluster):
+    tenant = Api.load(cluster.config_path).create_tenant("small", quota={"size_bytes": 3 * MIB})
+    body = {"name": "charged", "size_bytes": 2 * MIB, "standby": "reserved"}
+    assert tenant.send("POST", "/v1/zones/a/volumes", body).error_code == "quota_exceeded"
+
+    volume = create_volume(cluster, "volume", 16 * MIB, "reserved")
+    assert volume["standby"] == "reserved"
+    standby = wait_until(lambda: cluster.get_volume("volume")["standby_server"],
+                         "the idle volume has a standby")
+    handle = connect_nbd(cluster.attach_volume("volume"))
+    data = generate_data(16 * MIB)
+    write_range(handle, data)
+    wait_for_copied_bytes(cluster, len(data))
+    wait_until(lambda: cluster.get_recovery_status()["provisioned_bytes"] == 3 * len(data),
+               "the standby's space counts as provisioned")
+
+    cluster.kill_processes(volume["primary"])
+    write_range(handle, data[:4 * KIB])
+    recovered = cluster.wait_for_health("volume", excluded_server=volume["primary"])
+    assert {recovered["primary"], recovered["mirror"]} == {volume["mirror"], standby}
+    wait_until(lambda: cluster.get_volume("volume")["standby_server"] not in (None, standby),
+               "the last server has the next standby")
+    assert read_range(handle, len(data)) == data
+
+
+def test_standbys_use_unwritten_space_and_yield_it_to_writes(start_cluster):
+    # Each server has 96 MiB of members, and 40 MiB in which one whole standby would fit.
+    cluster = start_cluster(servers_per_zone=3, server_capacity="136MiB")
+    cluster.cli.run("recovery", "configure", "--zone", "a", "--standby-threshold", "1MiB",
+                    "--rebalancing", "off")
+    modes = ["off"] + 5 * ["auto"]
+    data = generate_data(24 * MIB)
+    handles = []
+    for index, mode in enumerate(modes):
+        create_volume(cluster, f"volume-{index}", len(data), mode)
+        handles.append(connect_nbd(cluster.attach_volume(f"volume-{index}")))
+        write_range(handles[-1], data[:20 * MIB])
+
+    def list_standby_flags():
+        return [cluster.get_volume(f"volume-{index}")["standby_server"] is not None
+                for index in range(len(modes))]
+
+    wait_until(lambda: list_standby_flags() == [mode == "auto" for mode in modes],
+               "five volumes have a standby", 60)
+    wait_for_copied_bytes(cluster, 5 * 20 * MIB)
+    for handle in handles:
+        write_range(handle, data[20 * MIB:], 20 * MIB)
+    wait_until(lambda: sum(list_standby_flags()) <= 3, "each server keeps at most one standby", 60)
+    assert all(read_range(handle, len(data)) == data for handle in handles)

@@ -1,0 +1,106 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Node 2 holds the standby.
+class StandbySpaceTest : public testing::Test, public ScriptedZone {
+ protected:
+  static constexpr PairId kOtherId{8};
+
+  void complete_standby() {
+    for (std::uint64_t offset = 0; offset < kVolumeSize; offset += kMiB) {
+      ASSERT_TRUE(write_value(volume_, {offset, kMiB}, 'a'));
+    }
+    grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+    world.run_for(5s);
+    ASSERT_EQ(get_store().get_stored_bytes(kVolumeId), kVolumeSize);
+  }
+
+  // Leaves half of the standby's size unprovisioned.
+  void add_other_member() {
+    pb::VolumeConfig other = config;
+    other.set_volume_id(kOtherId);
+    other.set_size_bytes(get_store().get_capacity() - kVolumeSize / 2);
+    other.mutable_primary()->set_node_id(get_store().get_node_id());
+    other.mutable_mirror()->set_node_id(1);
+    other.mutable_mirror()->set_address("absent:1");
+    get_replicas().apply_config(other, ReplicaTable::ConfigSource::kController);
+    ASSERT_NE(get_store().find_replica(kOtherId), nullptr);
+    world.run_for(1s);
+  }
+
+  void fill_other_member() {
+    for (std::uint64_t offset = 0; offset < get_store().find_replica(kOtherId)->size;
+         offset += kChunkSize) {
+      get_store().write(kOtherId, offset, Buffer::copy_from(std::string(kBlockSize, 'b')), {});
+    }
+  }
+
+  Store& get_store() { return *servers[2].shard->get_store(); }
+  ReplicaTable& get_replicas() { return servers[2].shard->get_node()->get_replicas(); }
+
+  AttachedVolume& volume_ = open_client();
+};
+
+TEST_F(StandbySpaceTest, StaysInUnwrittenSpaceUntilAMemberWritesThere) {
+  complete_standby();
+  add_other_member();
+  EXPECT_EQ(get_store().get_stored_bytes(kVolumeId), kVolumeSize);
+  EXPECT_EQ(servers[2].report.unwritten_bytes(), get_store().find_replica(kOtherId)->size);
+  fill_other_member();
+  EXPECT_EQ(find_replica(2), nullptr);
+  EXPECT_TRUE(write_value(volume_, {0, kBlockSize}, 'c'));
+}
+
+TEST_F(StandbySpaceTest, SourceDoesNotSealUntilTheStandbyHasReservedItsSize) {
+  complete_standby();
+  add_other_member();
+  kill_server(1);
+  world.run_for(100ms);
+  servers[0].grants.clear_copies();
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  world.run_for(3s);
+  EXPECT_FALSE(find_replica(0)->is_sealed());
+  ASSERT_EQ(servers[0].report.copies_size(), 1);
+  EXPECT_EQ(servers[0].report.copies(0).state(), pb::CopyReport::TARGET_FULL);
+
+  pb::VolumeConfig tombstone = get_replicas().find_replica(kOtherId)->get_config();
+  tombstone.set_version(tombstone.version() + 1);
+  tombstone.set_is_deleted(true);
+  get_replicas().apply_config(tombstone, ReplicaTable::ConfigSource::kController);
+  EXPECT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+}
+
+TEST_F(StandbySpaceTest, NeverBecomesAMemberWithoutAReservation) {
+  complete_standby();
+  add_other_member();
+  commit_epoch(0, 2, {2});
+  world.run_for(1s);
+  EXPECT_EQ(find_replica(2), nullptr);
+  EXPECT_NE(get_replicas().find_missing_replica(kVolumeId), nullptr);
+}
+
+TEST_F(StandbySpaceTest, ReservedStandbyOutlastsItsGrantAndYieldsToNoCopy) {
+  config.mutable_placement_rules()->set_standby(pb::PlacementRules::RESERVED);
+  commit_epoch(0, 1, {0, 1});
+  complete_standby();
+  servers[0].grants.clear_copies();
+  world.run_for(60s);
+
+  pb::BeginCopy begin;
+  *begin.mutable_config() = config;
+  begin.mutable_config()->set_volume_id(kOtherId);
+  begin.mutable_config()->set_size_bytes(get_store().get_capacity() - kVolumeSize / 2);
+  EXPECT_TRUE(absl::IsResourceExhausted(
+      get_replicas().prepare_candidate(NodeId(config.primary().node_id()), begin).status()));
+  ASSERT_EQ(servers[2].report.candidates_size(), 1);
+  EXPECT_TRUE(servers[2].report.candidates(0).is_reserved_standby());
+}
+
+}  // namespace
+}  // namespace bulkhead
