@@ -11,6 +11,9 @@ from pathlib import Path
 
 NO_STANDBY = "--standby 0 --warm-up 5"
 STALLS = "stall_mean stall_p50 stall_p99 stall_max share_over_30s"
+POOLED = "server-failures --failures 100 --instant-warm-up"
+POOLED_FIGURES = ("stall_p50 stall_p99 stall_max stall_max_limit share_over_30s share_cut_off "
+                  "share_over_stall_limit accurate_forecast_share low_forecast_share")
 SCENARIOS = ["server-failure", "link-flap", "link-cut", "mass-loss", "placement-outage",
              "control-plane-outage", "power-blip", "gray-failure"]
 SCENARIO_FIGURES = (
@@ -50,6 +53,23 @@ COMPARISONS = {
     "standby-mass-loss": Comparison(
         "mass-loss --warm-up 1500", ["", "--standby-copy-time 20"],
         f"standby_count {STALLS} write_share_over_30s peak_budget_use"),
+    "stall-targets": Comparison(
+        POOLED,
+        ["", "--writers 1 --outage 90", "--writers 1 --written 0.5 --outage 10 --warm-up 200",
+         "--writers 1 --written 0.5 --outage 3 --warm-up 400 --standby-threshold 256MiB"],
+        f"standby_count no_target_count {POOLED_FIGURES}"),
+    "segments": Comparison(
+        f"{POOLED} --servers 100 --volumes 20000 --rack-size 4 --budget 1 --segment-size 64GiB",
+        [f"--large-volume {size} {mode}" for mode in ("--reserved-standby", "--standby 0")
+         for size in ("64GiB", "1TiB", "16TiB")],
+        POOLED_FIGURES),
+    "layouts": Comparison(
+        "--instant-warm-up",
+        [f"{scenario} --standby {standby} {layout}"
+         for scenario in ("server-failure", "second-failure", "rack-loss", "mass-loss")
+         for layout in ("", "--segment-size 64GiB") for standby in (0, 1)],
+        f"{STALLS} large_stall_mean exposure_volume_seconds standby_bytes cutover_count "
+        "unavailable_count large_unavailable_share"),
     "region": Comparison("--warm-up 1500", SCENARIOS, SCENARIO_FIGURES),
     "ten-times": Comparison(
         f"--servers 6000 --volumes 1400000 {NO_STANDBY}", SCENARIOS, SCENARIO_FIGURES),

@@ -64,6 +64,11 @@ std::vector<FailureAudit::Sample> FailureAudit::run_failure(std::size_t server, 
                                     is_degraded);
       },
       timeout);
+  BULKHEAD_CHECK(
+      zone_.get_meter().get_peak_bytes_per_second() +
+              static_cast<double>(scheduler.get_rejoin_share()) <=
+          static_cast<double>(std::max(scheduler.get_budget(), scheduler.get_rejoin_share())),
+      "P4: one second exceeded the budget");
 
   std::vector<Sample> samples;
   for (const auto& [volume_id, pair_ids] : written_ids) {

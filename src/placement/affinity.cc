@@ -59,7 +59,8 @@ std::uint32_t Affinity::count_segments(const Node& node, const Node* partner) co
   if (count == segment_counts_.end()) return 0;
   const auto pair_count =
       partner == nullptr ? pair_counts_.end() : pair_counts_.find({node.server, partner->server});
-  return count->second + (pair_count == pair_counts_.end() ? 0 : pair_count->second);
+  return count->second + static_cast<std::uint32_t>(server_limit_) *
+                             (pair_count == pair_counts_.end() ? 0 : pair_count->second);
 }
 
 bool violates_spread_group(const ZoneMap& zone, const Node& node, const ReportedReplica& replica) {

@@ -27,8 +27,8 @@ class Affinity {
   [[nodiscard]] bool exceeds_server_limit(const Node& node) const {
     return segment_counts_.size() >= server_limit_ && !segment_counts_.contains(node.server);
   }
-  // The volume's replicas on the node's server, plus its pairs between that and `partner`'s. Fewer
-  // mean that more links share the copies after a failure.
+  // The volume's replicas on the node's server, plus its pairs between that and `partner`'s. The
+  // pairs weigh more, because after a failure they are copied in turn, over one link.
   [[nodiscard]] std::uint32_t count_segments(const Node& node, const Node* partner) const;
   // By server.
   [[nodiscard]] const auto& get_segment_counts() const { return segment_counts_; }

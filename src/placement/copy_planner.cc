@@ -62,6 +62,7 @@ std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, Time 
   pass_cost_ = 0;
   for (const Priority priority : {Priority::kPinned, Priority::kWriter, Priority::kExposed,
                                   Priority::kMove, Priority::kBackground}) {
+    if (priority == Priority::kBackground) foreground_cost_ = pass_cost_;
     if (queue_.has_ready_task(priority)) plan_class(priority, now);
   }
   return std::exchange(plan_, {});

@@ -27,6 +27,7 @@ class CopyPlanner {
 
   // The number of tasks and nodes that the last pass examined.
   [[nodiscard]] std::size_t get_pass_cost() const { return pass_cost_; }
+  [[nodiscard]] std::size_t get_background_cost() const { return pass_cost_ - foreground_cost_; }
   // Why a task that has no bandwidth waits.
   [[nodiscard]] WaitReason get_wait_reason(const Task& task) const;
 
@@ -81,6 +82,7 @@ class CopyPlanner {
 
   // The state of the current pass.
   std::uint64_t pass_number_ = 0;
+  std::size_t foreground_cost_ = 0;
   std::size_t pass_cost_ = 0;
   const BandwidthLimits* limits_ = nullptr;
   std::uint64_t planned_peak_rate_ = 0;

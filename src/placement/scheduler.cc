@@ -193,16 +193,16 @@ Time Scheduler::advance(Time now, Duration receive_delay) {
   if (now >= next_sweep_step_at_) sweep_nodes(now);
   tracker_.follow_nodes(now);
   // Only just before a pass, so that no task is ready without a known reason to wait.
-  if (now >= next_plan_at_) tracker_.wake_tasks(now);
+  if (now >= get_next_plan_time()) tracker_.wake_tasks(now);
   is_plan_outdated_ |= tracker_.take_change();
-  if (is_plan_outdated_ && now >= next_plan_at_) plan_copies(now);
+  if (is_plan_outdated_ && now >= get_next_plan_time()) plan_copies(now);
   ledger_.raise_rates(limits_);
 
   Time next_time = std::min(next_check_at_, grants_start_at_.value_or(Time::max()));
   if (tracker_.has_outdated_tasks()) next_time = now;
-  if (is_plan_outdated_) next_time = std::min(next_time, next_plan_at_);
+  if (is_plan_outdated_) next_time = std::min(next_time, get_next_plan_time());
   if (const auto& blocked = queue_.get_blocked_tasks(); !blocked.empty()) {
-    next_time = std::min(next_time, std::max(blocked.begin()->first.first, next_plan_at_));
+    next_time = std::min(next_time, std::max(blocked.begin()->first.first, get_next_plan_time()));
   }
   return next_time;
 }
@@ -241,6 +241,12 @@ void Scheduler::plan_copies(Time now) {
   });
   is_plan_outdated_ = false;
   next_plan_at_ = now + get_work_interval(planner_.get_pass_cost());
+}
+
+// A writer waits for only an eighth of the interval that the standbys account for.
+Time Scheduler::get_next_plan_time() const {
+  if (!queue_.has_ready_task(Priority::kWriter)) return next_plan_at_;
+  return next_plan_at_ - get_work_interval(planner_.get_background_cost()) * 7 / 8;
 }
 
 void Scheduler::plan_moves(Time now) {

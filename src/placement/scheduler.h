@@ -80,6 +80,7 @@ class Scheduler {
   void finish_sweep(Time now);
   [[nodiscard]] bool may_rebalance(Time now) const;
   void plan_copies(Time now);
+  [[nodiscard]] Time get_next_plan_time() const;
 
   const bool is_naive_;
   const Policy policy_;

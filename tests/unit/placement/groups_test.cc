@@ -124,7 +124,8 @@ TEST_F(GroupsTest, SegmentsStayWithinTheServerLimitThroughFailures) {
     for (int index = 0; index < 10; ++index) {
       zone.set_server_up(get_primary(ids[index]), false);
       // Eight segments of 1 GiB, side by side.
-      ASSERT_TRUE(wait_until_healthy(seconds(standby == pb::PlacementRules::OFF ? 4 : 2)));
+      ASSERT_TRUE(wait_until_healthy(seconds(standby == pb::PlacementRules::OFF ? 4 : 2)))
+          << "standby=" << standby << " index=" << index;
       EXPECT_LE(count_members(ids).size(), 32);
       zone.run_for(seconds(90));
     }

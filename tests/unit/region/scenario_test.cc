@@ -25,11 +25,20 @@ TEST(ScenarioTest, EveryScenarioKeepsItsPromises) {
   const std::set<std::string> names_without_copies{"link-cut", "control-plane-outage",
                                                    "power-blip"};
   for (const std::string& name : list_scenario_names()) {
-    if (name == "sick-zone") continue;
+    if (name == "sick-zone" || name == "server-failures") continue;
     const ScenarioResult result = run_small_scenario(name);
     EXPECT_THAT(result.violations, testing::IsEmpty()) << name;
     EXPECT_EQ(result.figures.at("cutover_count") == 0, names_without_copies.contains(name)) << name;
   }
+}
+
+// Its copies run in child processes, so the zone itself counts no cutover.
+TEST(ScenarioTest, PooledFailuresRecoverEveryWriterAsForecast) {
+  const ScenarioResult result = run_small_scenario("server-failures");
+  EXPECT_THAT(result.violations, testing::IsEmpty());
+  EXPECT_GT(result.figures.at("writer_count"), 50);
+  EXPECT_EQ(result.figures.at("share_cut_off"), 0);
+  EXPECT_GT(result.figures.at("accurate_forecast_share"), 0.9);
 }
 
 TEST(ScenarioTest, NaivePolicyViolatesTheBudget) {
