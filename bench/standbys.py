@@ -22,9 +22,10 @@ def create_volume(cluster: Cluster, name: str, standby_mode: str) -> None:
 def measure_cost(cluster: Cluster, options: argparse.Namespace) -> None:
     """Alternates under one closed-loop load. A paused recovery sends the standbys nothing."""
     api = Api.load(cluster.config_path)
+    api.call("PATCH", "/v1/zones/a/recovery", {"standby_threshold_bytes": MIB})
     volumes = []
     for index in range(VOLUME_COUNT):
-        create_volume(cluster, f"volume-{index}", "reserved")
+        create_volume(cluster, f"volume-{index}", options.standby)
         volumes.append(api.call("POST", f"/v1/zones/a/volumes/volume-{index}/attach",
                                 {"host": "bench"}))
     phases = []
@@ -85,6 +86,7 @@ def main() -> None:
     parser.add_argument("case", choices=cases)
     parser.add_argument("--directory", type=Path, help="where the data goes")
     parser.add_argument("--repeat-count", type=int, default=3)
+    parser.add_argument("--standby", choices=["auto", "reserved"], default="auto", help="for `cost`")
     parser.add_argument("--seconds", type=int, default=6, help="of each phase of `cost`")
     options = parser.parse_args()
     measure, bandwidth = cases[options.case]

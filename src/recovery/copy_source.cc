@@ -267,9 +267,11 @@ void CopySource::send_data() {
     sender_->read_ahead(std::min(window_size, kMaxReadAheadSize),
                         context_.read_queues.select_queue(is_background));
     if (!next_piece_) {
+      if (now < paused_until_) return schedule_step(std::min(paused_until_ - now, kPollInterval));
       next_piece_ = take_piece();
       if (!next_piece_) return;
       add_origins(next_piece_->header);
+      paused_until_ = charge_standby(next_piece_->payload.size(), now);
       compress_piece(*next_piece_);
       pacer_.charge_message(next_piece_->get_size(), now);
       next_piece_due_at_ =
@@ -295,6 +297,14 @@ void CopySource::send_data() {
     message.mutable_copy_data()->set_is_background(is_background);
     send_message(message, std::move(piece.payload));
   }
+}
+
+Time CopySource::charge_standby(std::uint64_t size, Time now) {
+  const bool is_reserved =
+      find_replica()->get_config().placement_rules().standby() == pb::PlacementRules::RESERVED;
+  return is_begun_as_standby_ && !is_reserved
+             ? context_.read_queues.get_scheduler().charge_standby(size, now)
+             : now;
 }
 
 void CopySource::compress_piece(ChunkSender::Piece& piece) {
@@ -480,6 +490,7 @@ void CopySource::restart_copy(Duration delay) {
   sender_.reset();
   next_piece_.reset();
   next_mark_offset_ = 0;
+  paused_until_ = Time::min();
   is_list_requested_ = false;
   unacknowledged_sizes_.clear();
   unacknowledged_bytes_ = 0;

@@ -76,6 +76,7 @@ class CopySource {
   void begin_copy(Replica& replica);
   [[nodiscard]] std::uint64_t compute_window_size() const;
   void send_data();
+  Time charge_standby(std::uint64_t size, Time now);
   void compress_piece(ChunkSender::Piece& piece);
   void add_origins(pb::CopyData& data);
   void request_dirty_list();
@@ -110,6 +111,7 @@ class CopySource {
   std::uint64_t begun_size_ = 0;
   Sequence begun_revert_sequence_;
   bool is_begun_as_standby_ = false;
+  Time paused_until_ = Time::min();  // See StandbyPacer.
   Epoch sealed_epoch_;
   std::unique_ptr<ChunkSender> sender_;
   CallbackScope attempt_scope_;

@@ -31,6 +31,7 @@ CopyTarget::CopyTarget(Runtime& runtime, Store& store, ReplicaTable& replicas,
       store_(store),
       replicas_(replicas),
       inbound_(inbound),
+      scheduler_(scheduler),
       query_configs_(std::move(query_configs)),
       send_proposal_(std::move(send_proposal)),
       inbox_(runtime, store, scheduler, [this](CopyInbox::Entry& entry) { apply_message(entry); }),
@@ -183,6 +184,10 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
     replicas_.raise_watermarks(replica,
                                {data.progress().end_index(), Sequence(data.progress().sequence())});
   }
+  if (replica.is_evictable_standby()) {
+    candidates_.at(replica.get_id()).paused_until =
+        scheduler_.charge_standby(payload.size(), runtime_.get_time());
+  }
   ++candidates_.at(replica.get_id()).received_count;
   acknowledge_data(replica.get_id());
   return true;
@@ -228,8 +233,8 @@ void CopyTarget::install_payload(PairId id, const pb::CopyData& data, const Buff
 void CopyTarget::acknowledge_data(PairId id) {
   Candidate& candidate = candidates_.at(id);
   if (std::exchange(candidate.is_flush_pending, true)) return;
-  store_.flush([this, id, source = candidate.source, copy_id = candidate.copy_id,
-                count = candidate.received_count] {
+  const auto acknowledge = [this, id, source = candidate.source, copy_id = candidate.copy_id,
+                            count = candidate.received_count] {
     if (find_copy_replica(id, source, copy_id) == nullptr) return;
     pb::PeerMessage message = make_peer_message(id, copy_id);
     message.set_copied_count(count);
@@ -237,7 +242,11 @@ void CopyTarget::acknowledge_data(PairId id) {
     Candidate& current = candidates_.at(id);
     current.is_flush_pending = false;
     if (current.received_count > count) acknowledge_data(id);
-  });
+  };
+  const Time now = runtime_.get_time();
+  if (now >= candidate.paused_until) return store_.flush(acknowledge);
+  runtime_.schedule(candidate.paused_until - now,
+                    callbacks_.wrap([this, acknowledge] { store_.flush(acknowledge); }));
 }
 
 bool CopyTarget::finish_copy(Replica& replica, const pb::FinishCopy& finish) {

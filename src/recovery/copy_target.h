@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/callback_scope.h"
 #include "protocol/membership.pb.h"
 #include "protocol/recovery.pb.h"
 #include "recovery/copy_inbox.h"
@@ -38,6 +39,7 @@ class CopyTarget {
     NodeId source;  // 0 while no copy is running.
     std::uint64_t copy_id = 0;
     std::uint64_t received_count = 0;
+    Time paused_until = Time::min();  // See StandbyPacer. It delays acknowledgements.
     bool is_flush_pending = false;
     bool is_source_of_level1 = false;
     std::shared_ptr<DirtyChunkLister> lister;  // Of the latest list.
@@ -68,12 +70,14 @@ class CopyTarget {
   Store& store_;
   ReplicaTable& replicas_;
   InboundPeers& inbound_;
+  IoScheduler& scheduler_;
   absl::AnyInvocable<void(const std::vector<PairId>&)> query_configs_;
   absl::AnyInvocable<void(const pb::Proposal&)> send_proposal_;
   std::map<PairId, Candidate> candidates_;
   CopyInbox inbox_;
   Time next_cache_query_at_ = Time::min();
   Timer reclaim_timer_;
+  CallbackScope callbacks_;
 };
 
 }  // namespace bulkhead

@@ -49,12 +49,15 @@ class CopyQueue {
 class CopyQueues {
  public:
   CopyQueues(IoScheduler& scheduler, IoKind kind)
-      : urgent_(scheduler, IoClass::kUrgentCopy, kind),
+      : scheduler_(scheduler),
+        urgent_(scheduler, IoClass::kUrgentCopy, kind),
         background_(scheduler, IoClass::kBackgroundCopy, kind) {}
 
+  IoScheduler& get_scheduler() { return scheduler_; }
   CopyQueue& select_queue(bool is_background) { return is_background ? background_ : urgent_; }
 
  private:
+  IoScheduler& scheduler_;
   CopyQueue urgent_;
   CopyQueue background_;
 };

@@ -119,6 +119,11 @@ void IoScheduler::schedule_dispatch(DispatchState state) {
   request_dispatch_(state == DispatchState::kDue ? kDispatchDelay : kStallCheckInterval);
 }
 
+void IoScheduler::add_tenant_cost(std::uint64_t cost, Time now) {
+  standby_pacer_.record_tenant_request(cost, tenant_cost_, now);
+  tenant_cost_ += cost;
+}
+
 IoFlow::IoFlow(std::shared_ptr<IoScheduler> scheduler, IoScheduler::Accounts::iterator account)
     : scheduler_(std::move(scheduler)),
       account_(account),
@@ -220,6 +225,7 @@ IoTicket IoFlow::try_start(IoKind kind, std::uint64_t size, Time now) {
                                 .cost = IoScheduler::kRequestCost + size,
                                 .number = lane.window.record_start(is_deep),
                                 .started_at = now};
+  if (get_account().io_class == IoClass::kTenant) scheduler_->add_tenant_cost(charge.cost, now);
   if (lane.turn_flow == this) lane.turn_cost += charge.cost;
   if (state.admitted_cost == 0) state.progressed_at = now;
   set_admitted_cost(kind, state.admitted_cost + charge.cost, state.is_stalled);
@@ -274,6 +280,7 @@ void IoFlow::record_completion(const IoTicket::Charge& charge, Time now) {
 
 void IoFlow::release_charge(const IoTicket::Charge& charge) {
   IoScheduler::Lane& lane = scheduler_->lanes_.get(charge.kind);
+  if (get_account().io_class == IoClass::kTenant) scheduler_->tenant_cost_ -= charge.cost;
   if (charge.is_mirrored) {
     mirrored_cost_ -= charge.cost;
     get_account().shares.get(charge.kind).mirrored_cost -= charge.cost;
@@ -292,6 +299,7 @@ IoTicket IoFlow::start_mirrored_write(std::uint64_t size, bool is_hot, Time now)
   IoScheduler::Lane& lane = scheduler_->lanes_.get(IoKind::kWrite);
   const std::uint64_t cost = IoScheduler::kRequestCost + size;
   mirrored_cost_ += cost;
+  scheduler_->add_tenant_cost(cost, now);
   get_account().shares.get(IoKind::kWrite).mirrored_cost += cost;
   lane.running_cost += cost;
   if (is_hot || mirrored_cost_ > IoScheduler::kMaxLightCost) mark_hot(now);

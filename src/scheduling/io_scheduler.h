@@ -14,6 +14,7 @@
 #include "common/token_bucket.h"
 #include "common/types.h"
 #include "scheduling/latency_window.h"
+#include "scheduling/standby_pacer.h"
 
 namespace bulkhead {
 
@@ -82,6 +83,10 @@ class IoScheduler : public std::enable_shared_from_this<IoScheduler> {
   std::shared_ptr<IoFlow> open_flow(IoClass io_class, const std::string& tenant = "");
   // Calls the ready handlers of the flows whose turn it is.
   void dispatch(Time now);
+  // For a read or write of an evictable standby. Returns the time until which it has to pause.
+  [[nodiscard]] Time charge_standby(std::uint64_t size, Time now) {
+    return standby_pacer_.charge_standby(kRequestCost + size, now);
+  }
 
  private:
   friend class IoFlow;
@@ -138,12 +143,15 @@ class IoScheduler : public std::enable_shared_from_this<IoScheduler> {
   void exclude_stalled_flows(IoKind kind, Time now);
   bool give_turn(IoKind kind, Time now);
   void schedule_dispatch(DispatchState state);
+  void add_tenant_cost(std::uint64_t cost, Time now);
 
   absl::AnyInvocable<void(Duration)> request_dispatch_;
   DispatchState dispatch_state_ = DispatchState::kIdle;
   Time next_stall_check_at_;
   Accounts accounts_;
   ByKind<Lane> lanes_;
+  StandbyPacer standby_pacer_;
+  std::uint64_t tenant_cost_ = 0;   // Of the running requests, reads and writes.
   std::list<IoFlow*> light_flows_;  // The most recently active comes first.
 };
 
