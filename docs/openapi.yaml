@@ -33,8 +33,13 @@ paths:
         skipped and named. Continue until `next_page_token` is null; a page may be short or empty.
       parameters:
         - {name: zone, in: query, schema: {type: string}}
-        - {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
-        - {name: page_token, in: query, schema: {type: string}}
+        - &page_size {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - &page_token {name: page_token, in: query, schema: {type: string}}
+        - &tenant {$ref: "#/components/parameters/Tenant"}
+        - {name: host, in: query, description: Only volumes attached to this host, schema: {type: string}}
+        - {name: server, in: query, description: Only volumes with a replica on this server, schema: {type: string}}
+        - {name: search, in: query, description: "Part of the name, tenant or host", schema: {type: string}}
+        - {name: unhealthy, in: query, description: Only degraded and unavailable volumes, schema: {const: true}}
       responses:
         "200":
           description: One page
@@ -44,7 +49,7 @@ paths:
     parameters: [&zone {$ref: "#/components/parameters/Zone"}]
     post:
       summary: Create a volume
-      parameters: [&idempotency_key {$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [&idempotency_key {$ref: "#/components/parameters/IdempotencyKey"}, *tenant]
       requestBody:
         required: true
         content:
@@ -73,6 +78,7 @@ paths:
     parameters: [&volume_id {$ref: "#/components/parameters/VolumeId"}]
     get: &get_volume
       summary: Show a volume
+      parameters: [*tenant]
       responses: {"200": *volume, default: *error}
     patch: &update_volume
       summary: Grow a volume or replace its I/O limits
@@ -262,6 +268,58 @@ paths:
   /v1/zones/{zone}/volumes/{name}/discard-copy:
     parameters: [*zone, *name]
     post: *discard_copy
+  /v1/zones/{zone}/events:
+    parameters: [*zone]
+    get:
+      summary: List a zone's failovers, copies and stalls, the latest first (operators)
+      parameters: &event_parameters
+        - {name: since, in: query, schema: {type: string, format: date-time}}
+        - *page_size
+        - *page_token
+      responses: &event_responses
+        "200":
+          description: One page
+          content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
+        default: *error
+  /v1/volumes/{volume_id}/events:
+    parameters: [*volume_id]
+    get: &list_volume_events
+      summary: List a volume's failovers, copies and stalls, the latest first
+      parameters: *event_parameters
+      responses: *event_responses
+  /v1/zones/{zone}/volumes/{name}/events:
+    parameters: [*zone, *name]
+    get: *list_volume_events
+  /v1/zones/{zone}/top-volumes:
+    parameters: [*zone]
+    get:
+      summary: List the busiest volumes, or those that have waited longest (operators)
+      parameters:
+        - {name: order, in: query, schema: {enum: [iops, bandwidth, wait], default: iops}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
+        - {name: server, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The volumes, the highest first
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [volumes]
+                properties:
+                  volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
+        default: *error
+  /v1/zones/{zone}/usage:
+    parameters: [*zone]
+    get:
+      summary: Show a tenant's totals. An operator who names no tenant gets those of all.
+      parameters: [*tenant, *page_token]
+      responses:
+        "200":
+          description: One page
+          content: {application/json: {schema: {$ref: "#/components/schemas/UsagePage"}}}
+        default: *error
   /v1/zones/{zone}/recovery:
     parameters: [*zone]
     get:
@@ -465,6 +523,11 @@ components:
     Zone: {name: zone, in: path, required: true, schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     VolumeId: {name: volume_id, in: path, required: true, schema: {$ref: "#/components/schemas/VolumeId"}}
+    Tenant:
+      name: tenant
+      in: query
+      description: The tenant for which an operator acts. A tenant's token that names another gets 403.
+      schema: {type: string, minLength: 1}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -554,6 +617,8 @@ components:
         zone: {type: string}
         tenant: {type: string}
         size_bytes: *count
+        used_bytes: {type: [integer, "null"], description: "Written and not trimmed, in units of 256 KiB. Null until the primary has reported"}
+        activity: {$ref: "#/components/schemas/Activity"}
         epoch: *count
         standby: {$ref: "#/components/schemas/StandbyMode"}
         spread_group: {type: [string, "null"]}
@@ -605,6 +670,66 @@ components:
         limits: {$ref: "#/components/schemas/Limits"}
         limit_ceilings: {$ref: "#/components/schemas/Limits"}
         created_at: {type: string, format: date-time}
+    Activity:
+      description: Means over the last few seconds, as the primary measures them
+      type: object
+      additionalProperties: false
+      required: [read_iops, write_iops, read_bytes_per_second, write_bytes_per_second,
+                 read_latency_seconds, write_latency_seconds, throttled_seconds, is_throttled]
+      properties:
+        read_iops: {type: number}
+        write_iops: {type: number}
+        read_bytes_per_second: *count
+        write_bytes_per_second: *count
+        read_latency_seconds: {type: number}
+        write_latency_seconds: {type: number}
+        throttled_seconds: {type: number, description: The part of a request's latency that the I/O limits cause}
+        is_throttled: {type: boolean, description: Whether that is more than half}
+    EventPage:
+      type: object
+      additionalProperties: false
+      required: [events, next_page_token]
+      properties:
+        next_page_token: &optional_text {type: [string, "null"]}
+        events:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [time, zone, kind, cause, volume_id, volume_name, tenant, segment_index, server,
+                       other_server, duration_seconds, description]
+            properties:
+              time: {type: string, format: date-time}
+              zone: {type: string}
+              kind: {type: string, examples: [failover, copy, stall, wait, server_down, server_up]}
+              cause: {type: [string, "null"], examples: [member_down, out_of_sync, planned, slow_member]}
+              volume_id: *optional_text
+              volume_name: *optional_text
+              tenant: *optional_text
+              segment_index: *count
+              server: {type: string}
+              other_server: *optional_text
+              duration_seconds: {type: number}
+              description: {type: string}
+    UsagePage:
+      type: object
+      additionalProperties: false
+      required: [tenants, next_page_token]
+      properties:
+        next_page_token: *optional_text
+        tenants:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [tenant, volume_count, size_bytes, used_bytes, charged_bytes, unmeasured_pair_count]
+            properties:
+              tenant: {type: string}
+              volume_count: *count
+              size_bytes: *count
+              used_bytes: *count
+              charged_bytes: {type: integer, description: What counts against the quota}
+              unmeasured_pair_count: {type: integer, description: "Pairs that have not reported yet, and are missing from `used_bytes`"}
     VolumePage:
       type: object
       additionalProperties: false
@@ -663,6 +788,7 @@ components:
         purpose: {type: string, examples: [remirror, drain, rebalance]}
         reason: {type: string, description: "Why the volume waits, as a stable identifier"}
         explanation: {type: string, description: "The reason as a sentence, with the remedy"}
+        suggested_command: {type: [string, "null"], description: A command that shortens the wait}
         has_waiting_writer: {type: boolean}
         remaining_bytes: *count
         bytes_per_second: *count
@@ -826,6 +952,7 @@ components:
         rack: {type: string}
         address: {type: string}
         is_up: {type: boolean, description: Whether all of its shards are up}
+        is_resigning: {type: boolean, description: "It is stopping, or its disk is slow or hung"}
         shard_count: *count
         up_shard_count: *count
         incarnation: {type: integer, description: Changes when the server restarts}

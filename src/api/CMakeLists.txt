@@ -1,4 +1,6 @@
 bulkhead_add_component(api DEPENDS
   bulkhead_daemon bulkhead_http bulkhead_protocol bulkhead_security nlohmann_json::nlohmann_json
+  absl::time
   TEST_DEPENDS bulkhead_sim)
-bulkhead_embed_files(bulkhead_api page/index.html page/page.css page/page.js)
+file(GLOB page_files CONFIGURE_DEPENDS page/*)
+bulkhead_embed_files(bulkhead_api ${page_files})

@@ -6,6 +6,8 @@ namespace bulkhead {
 namespace {
 
 constexpr Duration kShortTimeout = std::chrono::milliseconds(1500);
+constexpr std::uint32_t kDefaultPageSize = 100;
+constexpr std::uint32_t kMaxPageSize = 1000;
 
 }  // namespace
 
@@ -48,6 +50,10 @@ Result<std::uint32_t> RoutedCall::get_query_count(std::string_view key, std::uin
                     parameter->second, minimum, maximum);
 }
 
+Result<std::uint32_t> RoutedCall::get_page_size() const {
+  return get_query_count("page_size", 1, kMaxPageSize, kDefaultPageSize);
+}
+
 pb::ControllerRequest RoutedCall::make_controller_request() const {
   pb::ControllerRequest result;
   result.set_tenant(claims.tenant);
@@ -63,6 +69,20 @@ pb::ControllerRequest RoutedCall::make_controller_request() const {
                                    ? fmt::format("{:016x}", context.runtime.get_random())
                                    : idempotency_key);
   }
+  return result;
+}
+
+Result<pb::ControllerRequest> RoutedCall::make_tenant_request() const {
+  pb::ControllerRequest result = make_controller_request();
+  const auto tenant = query.find("tenant");
+  if (tenant == query.end() || tenant->second == claims.tenant) return result;
+  if (!claims.is_operator) {
+    return absl::PermissionDeniedError("only an operator may act for another tenant");
+  }
+  // More likely an unset variable than a request for the operator's own volumes.
+  if (tenant->second.empty()) return absl::InvalidArgumentError("tenant is empty");
+  result.set_tenant(tenant->second);
+  result.clear_quota();
   return result;
 }
 

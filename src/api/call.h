@@ -51,8 +51,11 @@ struct RoutedCall {
   [[nodiscard]] Result<std::uint32_t> get_query_count(std::string_view key, std::uint32_t minimum,
                                                       std::uint32_t maximum,
                                                       std::uint32_t default_value) const;
+  [[nodiscard]] Result<std::uint32_t> get_page_size() const;
   // Has the caller's tenant, role and quota.
   [[nodiscard]] pb::ControllerRequest make_controller_request() const;
+  // As above, but an operator acts for the tenant of the query parameter `tenant`.
+  [[nodiscard]] Result<pb::ControllerRequest> make_tenant_request() const;
   [[nodiscard]] CallTicket make_ticket(CallPriority priority = CallPriority::kNormal) const;
   // For one of several zones, so that a zone that hangs leaves time to report on the others.
   [[nodiscard]] CallTicket make_short_ticket() const;

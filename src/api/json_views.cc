@@ -19,6 +19,7 @@ namespace {
 struct ServerTotals {
   const pb::NodeDescription* first_node = nullptr;
   bool is_up = true;
+  bool is_resigning = false;
   std::uint64_t shard_count = 0;
   std::uint64_t up_shard_count = 0;
   std::uint64_t incarnation = 0;
@@ -39,6 +40,7 @@ std::map<std::string_view, ServerTotals> group_nodes_by_server(const pb::ZoneSta
       server.first_node = &description;
     }
     server.is_up = server.is_up && node.is_up();
+    server.is_resigning |= node.is_resigning();
     ++server.shard_count;
     server.up_shard_count += node.is_up() ? 1 : 0;
     server.incarnation += node.incarnation();
@@ -70,17 +72,6 @@ JsonView render_server_condition(const pb::ServerCondition& server) {
           {"stored_bytes", server.stored_bytes()}};
 }
 
-template <typename Range, typename Render>
-JsonView render_array(const Range& range, Render render) {
-  JsonView array = JsonView::array();
-  for (const auto& element : range) array.push_back(render(element));
-  return array;
-}
-
-JsonView render_optional_text(const std::string& text) {
-  return text.empty() ? JsonView() : JsonView(text);
-}
-
 JsonView render_operation(const pb::VolumeOperation& operation) {
   if (operation.has_resize()) {
     return {{"kind", "resize"}, {"size_bytes", operation.resize().size_bytes()}};
@@ -101,6 +92,34 @@ JsonView render_limits(const pb::IoLimits& limits) {
   return {{"iops", limits.iops()}, {"bytes_per_second", limits.bytes_per_second()}};
 }
 
+JsonView render_activity(const pb::IoRates& rates) {
+  const auto compute_mean = [](double wait, double iops) { return iops > 0 ? wait / iops : 0; };
+  return {{"read_iops", rates.read_iops()},
+          {"write_iops", rates.write_iops()},
+          {"read_bytes_per_second", std::llround(rates.read_bytes_per_second())},
+          {"write_bytes_per_second", std::llround(rates.write_bytes_per_second())},
+          {"read_latency_seconds", compute_mean(rates.read_wait(), rates.read_iops())},
+          {"write_latency_seconds", compute_mean(rates.write_wait(), rates.write_iops())},
+          {"throttled_seconds",
+           compute_mean(rates.throttled_wait(), rates.read_iops() + rates.write_iops())},
+          {"is_throttled", 2 * rates.throttled_wait() > rates.read_wait() + rates.write_wait()}};
+}
+
+// Empty if no command shortens the wait.
+std::string suggest_command(const std::string& zone, const pb::RecoveryEntry& entry) {
+  const std::string& reason = entry.reason();
+  if (reason == "paused") return "bulkhead recovery resume --zone " + zone;
+  if (reason == "zero_budget")
+    return fmt::format("bulkhead recovery set-budget --zone {} 20%", zone);
+  if (reason == "no_space" || reason == "space_reserved" || reason == "no_target") {
+    return "bulkhead server list --zone " + zone;
+  }
+  if (reason == "hold_down" || reason == "migration_limit" || reason == "budget") {
+    return "bulkhead recovery prioritize " + format_volume_id(zone, VolumeId(entry.volume_id()));
+  }
+  return "";
+}
+
 }  // namespace
 
 JsonView render_error(const ApiError& error) {
@@ -114,6 +133,8 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
           {"zone", zone},
           {"tenant", config.tenant()},
           {"size_bytes", config.size_bytes()},
+          {"used_bytes", volume.has_used_bytes() ? JsonView(volume.used_bytes()) : JsonView()},
+          {"activity", render_activity(volume.rates())},
           {"epoch", config.epoch()},
           {"standby", absl::AsciiStrToLower(
                           pb::PlacementRules::Standby_Name(config.placement_rules().standby()))},
@@ -177,6 +198,7 @@ JsonView render_recovery_entry(const std::string& zone, const pb::RecoveryEntry&
           {"is_active", entry.is_active()},
           {"reason", entry.reason()},
           {"explanation", entry.explanation()},
+          {"suggested_command", render_optional_text(suggest_command(zone, entry))},
           {"has_waiting_writer", entry.has_waiting_writer()},
           {"remaining_bytes", entry.remaining_bytes()},
           {"bytes_per_second", entry.bytes_per_second()},
@@ -260,7 +282,14 @@ JsonView render_zone_summary(const pb::ZoneStatus& status) {
   std::uint64_t up_server_count = 0;
   std::uint64_t capacity_bytes = 0;
   std::uint64_t provisioned_bytes = 0;
+  std::vector<std::string> notices(status.notices().begin(), status.notices().end());
   for (const auto& [name, server] : servers) {
+    if (server.is_resigning) {
+      notices.push_back(
+          fmt::format("server {} has a slow or hung disk, or is stopping: if that lasts, check the "
+                      "disk and drain the server",
+                      name));
+    }
     up_server_count += server.is_up ? 1 : 0;
     capacity_bytes += server.capacity_bytes;
     provisioned_bytes += server.provisioned_bytes;
@@ -274,7 +303,7 @@ JsonView render_zone_summary(const pb::ZoneStatus& status) {
           {"stalled_count", status.stalled_count()},
           {"unavailable_count", status.unavailable_count()},
           {"feature_level", to_number(to_feature_level(status.feature_level()))},
-          {"notices", std::vector<std::string>(status.notices().begin(), status.notices().end())}};
+          {"notices", notices}};
 }
 
 JsonView render_server_list(const std::string& zone, const pb::ZoneStatus& status) {
@@ -284,6 +313,7 @@ JsonView render_server_list(const std::string& zone, const pb::ZoneStatus& statu
             {"rack", server.first_node->rack()},
             {"address", server.first_node->member().address()},
             {"is_up", server.is_up},
+            {"is_resigning", server.is_resigning},
             {"shard_count", server.shard_count},
             {"up_shard_count", server.up_shard_count},
             {"incarnation", server.incarnation},

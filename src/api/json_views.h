@@ -14,6 +14,17 @@ namespace bulkhead {
 // Keeps fields in the documented order.
 using JsonView = nlohmann::ordered_json;
 
+template <typename Range, typename Render>
+JsonView render_array(const Range& range, Render render) {
+  JsonView array = JsonView::array();
+  for (const auto& element : range) array.push_back(render(element));
+  return array;
+}
+
+inline JsonView render_optional_text(const std::string& text) {
+  return text.empty() ? JsonView() : JsonView(text);
+}
+
 JsonView render_error(const ApiError& error);
 JsonView render_volume(const std::string& zone, const pb::Volume& volume);
 JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume);

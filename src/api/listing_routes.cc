@@ -1,14 +1,12 @@
-// Lists volumes, one zone after another.
+// Lists volumes, one zone after another, and the busiest volumes and the totals of a zone.
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
 #include "api/router.h"
 
 namespace bulkhead {
 namespace {
-
-constexpr std::uint32_t kDefaultPageSize = 100;
-constexpr std::uint32_t kMaxPageSize = 1000;
 
 // Where a listing continues.
 struct Cursor {
@@ -32,11 +30,29 @@ Result<Cursor> decode_cursor(const std::string& page_token) {
   return Cursor{fields[0], fields[1]};
 }
 
+// For the page of a controller of feature level 1, which has no segments.
+bool matches_filter(const pb::Volume& volume, const pb::VolumeFilter& filter) {
+  const pb::VolumeConfig& config = volume.config();
+  const auto matches_text = [](const std::string& expected, const std::string& text) {
+    return expected.empty() || expected == text;
+  };
+  const std::string names = volume.name() + "\n" + config.tenant() + "\n" + volume.attached_host();
+  return matches_text(filter.tenant(), config.tenant()) &&
+         matches_text(filter.host(), volume.attached_host()) &&
+         (matches_text(filter.server_name(), config.primary().server_name()) ||
+          matches_text(filter.server_name(), config.mirror().server_name())) &&
+         (!filter.is_unhealthy() || volume.health() != pb::Volume::HEALTHY) &&
+         absl::AsciiStrToLower(names).find(absl::AsciiStrToLower(filter.search())) !=
+             std::string::npos;
+}
+
 // Collects one page.
 class Listing : public std::enable_shared_from_this<Listing> {
  public:
-  Listing(CallPointer call, Cursor start, std::uint32_t page_size, bool is_single_zone)
+  Listing(CallPointer call, pb::VolumeFilter filter, Cursor start, std::uint32_t page_size,
+          bool is_single_zone)
       : call_(std::move(call)),
+        filter_(std::move(filter)),
         cursor_(std::move(start)),
         page_size_(page_size),
         is_single_zone_(is_single_zone) {}
@@ -47,6 +63,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
     pb::ControllerRequest request = call_->make_controller_request();
     request.mutable_list_volumes()->set_page_token(cursor_->zone_page_token);
     request.mutable_list_volumes()->set_page_size(page_size_ - volumes_.size());
+    *request.mutable_list_volumes()->mutable_filter() = filter_;
     (*zone)->call_controller(std::move(request), call_->make_short_ticket(),
                              [self = shared_from_this()](const Result<pb::ControllerReply>& reply) {
                                self->handle_reply(reply);
@@ -57,6 +74,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
   void handle_reply(const Result<pb::ControllerReply>& reply) {
     if (reply.ok()) {
       for (const pb::Volume& volume : reply->page().volumes()) {
+        if (!reply->page().is_filtered() && !matches_filter(volume, filter_)) continue;
         volumes_.push_back(render_volume(cursor_->zone, volume));
       }
       if (reply->page().is_incomplete()) unreachable_zones_.push_back(cursor_->zone);
@@ -87,6 +105,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
   }
 
   CallPointer call_;
+  pb::VolumeFilter filter_;
   std::optional<Cursor> cursor_;  // Empty after the last zone.
   std::uint32_t page_size_;
   bool is_single_zone_;
@@ -94,9 +113,28 @@ class Listing : public std::enable_shared_from_this<Listing> {
   std::vector<std::string> unreachable_zones_;
 };
 
+Result<pb::VolumeFilter> read_filter(RoutedCall& call) {
+  BULKHEAD_RETURN_IF_ERROR(call.make_tenant_request().status());
+  pb::VolumeFilter filter;
+  for (const auto& [key, field] :
+       {std::pair("tenant", filter.mutable_tenant()), std::pair("host", filter.mutable_host()),
+        std::pair("server", filter.mutable_server_name())}) {
+    if (!call.query.contains(key)) continue;
+    *field = call.query[key];
+    // A script that evacuates the host of an unset variable must not get every volume.
+    if (field->empty()) return make_error(StatusCode::kInvalidArgument, "{} is empty", key);
+  }
+  filter.set_search(call.query["search"]);
+  filter.set_is_unhealthy(call.query.contains("unhealthy"));
+  if (filter.is_unhealthy() && call.query["unhealthy"] != "true") {
+    return absl::InvalidArgumentError("unhealthy must be 'true' or absent");
+  }
+  return filter;
+}
+
 Status list_volumes(const CallPointer& call) {
-  BULKHEAD_ASSIGN_OR_RETURN(page_size,
-                            call->get_query_count("page_size", 1, kMaxPageSize, kDefaultPageSize));
+  BULKHEAD_ASSIGN_OR_RETURN(page_size, call->get_page_size());
+  BULKHEAD_ASSIGN_OR_RETURN(filter, read_filter(*call));
   const std::string zone = call->query["zone"];
   Cursor start{zone.empty() ? call->context.zones.begin()->first : zone};
   if (const std::string& page_token = call->query["page_token"]; !page_token.empty()) {
@@ -107,7 +145,55 @@ Status list_volumes(const CallPointer& call) {
     }
     start = std::move(cursor);
   }
-  std::make_shared<Listing>(call, std::move(start), page_size, !zone.empty())->read_zone();
+  std::make_shared<Listing>(call, std::move(filter), std::move(start), page_size, !zone.empty())
+      ->read_zone();
+  return {};
+}
+
+Status list_top_volumes(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(zone, call->find_path_zone());
+  BULKHEAD_ASSIGN_OR_RETURN(limit, call->get_query_count("limit", 1, 100, 20));
+  pb::ListTopVolumes::Order order = pb::ListTopVolumes::IOPS;
+  if (const std::string& text = call->query["order"];
+      !text.empty() && !pb::ListTopVolumes::Order_Parse(absl::AsciiStrToUpper(text), &order)) {
+    return make_error(StatusCode::kInvalidArgument, "order is '{}', not iops, bandwidth or wait",
+                      text);
+  }
+  pb::ControllerRequest request = call->make_controller_request();
+  request.mutable_list_top_volumes()->set_order(order);
+  request.mutable_list_top_volumes()->set_limit(limit);
+  request.mutable_list_top_volumes()->set_server_name(call->query["server"]);
+  zone->call_controller(
+      std::move(request), call->make_ticket(),
+      forward_errors(call, [zone](const CallPointer& call, const pb::ControllerReply& reply) {
+        call->respond(JsonView::object(
+            {{"volumes", render_array(reply.page().volumes(),
+                                      std::bind_front(render_volume, zone->get_name()))}}));
+      }));
+  return {};
+}
+
+JsonView render_usage(const pb::UsagePage::Entry& entry) {
+  return {{"tenant", entry.tenant()},
+          {"volume_count", entry.volume_count()},
+          {"size_bytes", entry.size_bytes()},
+          {"used_bytes", entry.used_bytes()},
+          {"charged_bytes", entry.charged_bytes()},
+          {"unmeasured_pair_count", entry.unmeasured_pair_count()}};
+}
+
+Status list_usage(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(zone, call->find_path_zone());
+  BULKHEAD_ASSIGN_OR_RETURN(request, call->make_tenant_request());
+  request.mutable_list_usage()->set_tenant(call->query["tenant"]);
+  request.mutable_list_usage()->set_page_token(call->query["page_token"]);
+  zone->call_controller(
+      std::move(request), call->make_ticket(),
+      forward_errors(call, [](const CallPointer& call, const pb::ControllerReply& reply) {
+        const pb::UsagePage& page = reply.usage_page();
+        call->respond({{"tenants", render_array(page.entries(), render_usage)},
+                       {"next_page_token", render_optional_text(page.next_page_token())}});
+      }));
   return {};
 }
 
@@ -115,7 +201,18 @@ Status list_volumes(const CallPointer& call) {
 
 void add_listing_routes(Router& router) {
   router.add_route(
-      {"GET", "/v1/volumes", Access::kTenant, list_volumes, {"zone", "page_size", "page_token"}});
+      {"GET",
+       "/v1/volumes",
+       Access::kTenant,
+       list_volumes,
+       {"zone", "page_size", "page_token", "tenant", "host", "server", "search", "unhealthy"}});
+  router.add_route({"GET",
+                    "/v1/zones/{zone}/top-volumes",
+                    Access::kOperator,
+                    list_top_volumes,
+                    {"order", "limit", "server"}});
+  router.add_route(
+      {"GET", "/v1/zones/{zone}/usage", Access::kTenant, list_usage, {"tenant", "page_token"}});
 }
 
 }  // namespace bulkhead

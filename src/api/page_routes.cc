@@ -1,34 +1,51 @@
 // Serves the files of the operator page. They hold no data: the page calls the API with a token.
 
+#include <array>
+
 #include "api/router.h"
 
 namespace bulkhead {
 namespace {
 
 struct PageFile {
+  std::string_view path;
   const char* content_type;
   const char* content;
 };
 
-constexpr PageFile kDocument = {
-    "text/html; charset=utf-8",
+constexpr const char* kScriptType = "text/javascript; charset=utf-8";
+// clang-format off
+constexpr auto kPageFiles = std::to_array<PageFile>({
+    {"/", "text/html; charset=utf-8",
 #include "embedded/index.html.inc"
-};
-constexpr PageFile kStyleSheet = {
-    "text/css; charset=utf-8",
+    }, {"/page.css", "text/css; charset=utf-8",
 #include "embedded/page.css.inc"
-};
-constexpr PageFile kScript = {
-    "text/javascript; charset=utf-8",
+    }, {"/page.js", kScriptType,
 #include "embedded/page.js.inc"
-};
+    }, {"/dom.js", kScriptType,
+#include "embedded/dom.js.inc"
+    }, {"/format.js", kScriptType,
+#include "embedded/format.js.inc"
+    }, {"/feed.js", kScriptType,
+#include "embedded/feed.js.inc"
+    }, {"/tables.js", kScriptType,
+#include "embedded/tables.js.inc"
+    }, {"/traffic.js", kScriptType,
+#include "embedded/traffic.js.inc"
+    }, {"/zone.js", kScriptType,
+#include "embedded/zone.js.inc"
+    }, {"/views.js", kScriptType,
+#include "embedded/views.js.inc"
+    }});
+// clang-format on
 
 constexpr const char* kContentSecurityPolicy =
     "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors "
     "'none'";
 
-template <const PageFile& kFile>
+template <std::size_t kIndex>
 Status serve_file(const CallPointer& call) {
+  constexpr const PageFile& kFile = kPageFiles[kIndex];
   call->on_finished(*call,
                     HttpResponse{.headers = {{"Content-Type", kFile.content_type},
                                              {"Content-Security-Policy", kContentSecurityPolicy},
@@ -41,9 +58,12 @@ Status serve_file(const CallPointer& call) {
 }  // namespace
 
 void add_page_routes(Router& router) {
-  router.add_route({"GET", "/", Access::kPublic, serve_file<kDocument>});
-  router.add_route({"GET", "/page.css", Access::kPublic, serve_file<kStyleSheet>});
-  router.add_route({"GET", "/page.js", Access::kPublic, serve_file<kScript>});
+  [&]<std::size_t... kIndexes>(std::index_sequence<kIndexes...>) {
+    (router.add_route(
+         {"GET", std::string(kPageFiles[kIndexes].path), Access::kPublic, serve_file<kIndexes>}),
+     ...);
+  }
+  (std::make_index_sequence<kPageFiles.size()>());
 }
 
 }  // namespace bulkhead

@@ -1,12 +1,12 @@
 // Calls about one volume.
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 
 #include "api/json_reader.h"
 #include "api/layout_routes.h"
 #include "api/router.h"
 #include "api/segment_views.h"
+#include "api/volume_request.h"
 #include "common/names.h"
 #include "common/volume_id.h"
 
@@ -15,56 +15,6 @@ namespace {
 
 constexpr std::size_t kMaxHostLength = 255;
 constexpr std::size_t kMaxAgentIdLength = 64;
-
-// A request for the volume of the call's path, and the zone that has it.
-struct VolumeRequest {
-  ZoneClient* zone = nullptr;
-  pb::ControllerRequest request;
-};
-
-Result<VolumeRequest> make_volume_request(const RoutedCall& call) {
-  pb::ControllerRequest request = call.make_controller_request();
-  if (const auto text = call.query.find("revision"); text != call.query.end()) {
-    std::uint64_t revision = 0;
-    if (!absl::SimpleHexAtoi(text->second, &revision) || revision == 0) {
-      return make_error(StatusCode::kInvalidArgument,
-                        "revision is '{}', not the field 'revision' of a volume", text->second);
-    }
-    request.set_revision(revision);
-  }
-  Result<ZoneClient*> zone;
-  if (const auto text = call.path_parameters.find("volume_id");
-      text != call.path_parameters.end()) {
-    BULKHEAD_ASSIGN_OR_RETURN(id, parse_volume_id(text->second));
-    request.mutable_volume()->set_volume_id(id.number);
-    zone = call.context.find_zone(id.zone);
-  } else {
-    const std::string& name = call.path_parameters.at("name");
-    BULKHEAD_RETURN_IF_ERROR(check_name("volume name", name));
-    request.mutable_volume()->set_name(name);
-    zone = call.find_path_zone();
-  }
-  if (!zone.ok()) return zone.status();
-  return VolumeRequest{*zone, std::move(request)};
-}
-
-// Passes the volume of the reply to `on_volume`.
-template <typename Function>
-Status send_volume_request(const CallPointer& call, VolumeRequest&& target, Function on_volume) {
-  const bool frees_resources =
-      target.request.has_detach_volume() || target.request.has_delete_volume();
-  target.zone->call_controller(
-      std::move(target.request),
-      call->make_ticket(frees_resources ? CallPriority::kHigh : CallPriority::kNormal),
-      forward_errors(call, [zone = target.zone, on_volume](const CallPointer& call,
-                                                           const pb::ControllerReply& reply) {
-        if (const VolumeId number(reply.volume().config().volume_id()); number != 0) {
-          call->subject_id = format_volume_id(zone->get_name(), number);
-        }
-        on_volume(call, *zone, reply.volume());
-      }));
-  return {};
-}
 
 void respond_with_volume(const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
   call->respond(render_volume(zone.get_name(), volume));
@@ -126,7 +76,11 @@ std::string read_agent_id(JsonReader& body) {
 
 Status create_volume(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(zone, call->find_path_zone());
-  VolumeRequest target{zone, call->make_controller_request()};
+  BULKHEAD_ASSIGN_OR_RETURN(request, call->make_tenant_request());
+  if (request.tenant() != call->claims.tenant) {
+    BULKHEAD_RETURN_IF_ERROR(check_name("tenant", request.tenant()));
+  }
+  VolumeRequest target{zone, std::move(request)};
   pb::CreateVolume& create = *target.request.mutable_create_volume();
   JsonReader body = JsonReader::parse(call->request.body);
   create.set_name(body.get_string("name"));
@@ -323,9 +277,10 @@ Status move_volume(const CallPointer& call) {
 }  // namespace
 
 void add_volume_routes(Router& router) {
-  router.add_route({"POST", "/v1/zones/{zone}/volumes", Access::kTenant, create_volume});
-  for (const std::string path : {"/v1/volumes/{volume_id}", "/v1/zones/{zone}/volumes/{name}"}) {
-    router.add_route({"GET", path, Access::kTenant, show_volume});
+  router.add_route(
+      {"POST", "/v1/zones/{zone}/volumes", Access::kTenant, create_volume, {"tenant"}});
+  for (const std::string path : kVolumePaths) {
+    router.add_route({"GET", path, Access::kTenant, show_volume, {"tenant"}});
     router.add_route({"PATCH", path, Access::kTenant, update_volume, {"revision"}});
     router.add_route({"DELETE", path, Access::kTenant, delete_volume, {"revision"}});
     router.add_route({"POST", path + "/attach", Access::kTenant, attach_volume, {"revision"}});

@@ -46,7 +46,8 @@ void ZoneClient::call_controller(pb::ControllerRequest request, const CallTicket
   Lane<ControllerClient>* lane = &volume_lane_;
   if (request.has_create_volume() || request.update_volume().has_size_bytes()) {
     lane = &allocation_lane_;
-  } else if (request.has_list_volumes() || request.has_list_nodes()) {
+  } else if (request.has_list_volumes() || request.has_list_nodes() || request.has_list_events() ||
+             request.has_list_top_volumes() || request.has_list_usage()) {
     lane = &listing_lane_;
   }
   call_lane(*lane, std::move(request), ticket, std::move(completion));

@@ -41,22 +41,22 @@ std::string format_table(const std::vector<Row>& rows) {
 }
 
 std::string format_field(const json& object, const char* key) {
-  const json& value = object.at(key);
+  const json value = object.value(key, json());
   if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
   if (value.is_null()) return "";
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
 std::string format_size_field(const json& object, const char* key) {
-  return object.at(key).is_null() ? "" : format_size(object.at(key));
+  return object.value(key, json()).is_null() ? "" : format_size(object.at(key));
 }
 
 std::string format_rate_field(const json& object, const char* key) {
-  return object.at(key).is_null() ? "" : format_size(object.at(key)) + "/s";
+  return object.value(key, json()).is_null() ? "" : format_size(object.at(key)) + "/s";
 }
 
 std::string format_seconds_field(const json& object, const char* key) {
-  return object.at(key).is_null() ? "" : format_duration(from_seconds(object.at(key)));
+  return object.value(key, json()).is_null() ? "" : format_duration(from_seconds(object.at(key)));
 }
 
 std::string format_count(std::size_t count, std::string_view noun) {

@@ -17,7 +17,7 @@ std::string sanitize_text(std::string_view text);
 // Aligns the columns. An empty cell shows as "-".
 std::string format_table(const std::vector<Row>& rows);
 
-// The field `key` of an API object for display. Each is empty if the field is null.
+// The field `key` of an API object for display. Each is empty if the field is null or absent.
 std::string format_field(const nlohmann::json& object, const char* key);
 std::string format_size_field(const nlohmann::json& object, const char* key);
 std::string format_rate_field(const nlohmann::json& object, const char* key);

@@ -42,6 +42,15 @@ std::string CliSession::get_zone_target(std::string_view suffix) const {
   return make_zone_target(get_zone(), suffix);
 }
 
+std::string CliSession::format_query(std::initializer_list<std::string> keys) const {
+  std::string query;
+  for (const std::string& key : keys) {
+    if (!arguments.has("--" + key)) continue;
+    query += fmt::format("&{}={}", key, encode_url_component(arguments.get_text("--" + key)));
+  }
+  return query;
+}
+
 Command make_api_command(Command command, std::function<Status(const CliSession&)> run) {
   using enum Parameter::Kind;
   command.parameters.insert(

@@ -19,6 +19,8 @@ struct CliSession {
   [[nodiscard]] std::string get_zone() const;
   // The target of the zone that --zone names, followed by `suffix`.
   [[nodiscard]] std::string get_zone_target(std::string_view suffix) const;
+  // "&KEY=VALUE" for each option --KEY that is given.
+  [[nodiscard]] std::string format_query(std::initializer_list<std::string> keys) const;
 };
 
 // Completes `command` with the parameters that all API commands share, and with a run function

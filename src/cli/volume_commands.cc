@@ -52,28 +52,24 @@ Status create_volume(const CliSession& session) {
   BULKHEAD_RETURN_IF_ERROR(parse_limits_into(arguments, body["limits"]));
   if (arguments.has("--standby")) body["standby"] = arguments.get_text("--standby");
   if (arguments.has("--spread-group")) body["spread_group"] = arguments.get_text("--spread-group");
-  BULKHEAD_ASSIGN_OR_RETURN(volume,
-                            session.api.call({"POST", session.get_zone_target("/volumes"), body}));
+  BULKHEAD_ASSIGN_OR_RETURN(
+      volume,
+      session.api.call(
+          {"POST", session.get_zone_target("/volumes" + format_tenant_query(session)), body}));
   return print_result(arguments, volume, format_volume);
 }
 
-bool is_selected(const Arguments& arguments, const json& volume) {
-  const std::string server = arguments.get_text("--server");
-  return (!arguments.has("--unhealthy") || volume.at("health") != "healthy") &&
-         (!arguments.has("--server") || has_replica_on(volume, server));
-}
-
 Status list_volumes(const CliSession& session) {
-  std::string target = "/v1/volumes?page_size=1000";
+  std::string target =
+      "/v1/volumes?page_size=1000" + session.format_query({"server", "host", "tenant", "search"});
+  if (session.arguments.has("--unhealthy")) target += "&unhealthy=true";
   if (session.arguments.has("--zone"))
     target += "&zone=" + encode_url_component(session.get_zone());
   json volumes = json::array();
   std::set<std::string> unreachable_zones;
   for (std::string page_query;;) {
     BULKHEAD_ASSIGN_OR_RETURN(page, session.api.call({"GET", target + page_query}));
-    for (json& volume : page.at("volumes")) {
-      if (is_selected(session.arguments, volume)) volumes.push_back(std::move(volume));
-    }
+    for (json& volume : page.at("volumes")) volumes.push_back(std::move(volume));
     unreachable_zones.merge(page.at("unreachable_zones").get<std::set<std::string>>());
     if (page.at("next_page_token").is_null()) break;
     page_query = "&page_token=" + encode_url_component(format_field(page, "next_page_token"));
@@ -194,6 +190,7 @@ Status delete_volume(const CliSession& session) {
 CommandList list_volume_commands() {
   const Parameter name = make_volume_parameter();
   const Parameter zone = make_zone_filter_parameter();
+  const Parameter tenant = make_tenant_parameter();
   const Parameter size{"--size", kRequired, "SIZE", "Size, such as 64MiB or 1.5 TiB"};
   const Parameter iops{"--iops", kOptional, "COUNT",
                        "Operations per second; 0 for the most allowed"};
@@ -206,6 +203,7 @@ CommandList list_volume_commands() {
                         "volume create db --zone a --size 10GiB",
                         {{"NAME", kRequired, "", "Unique per tenant and zone"},
                          make_zone_parameter(),
+                         tenant,
                          size,
                          iops,
                          bandwidth,
@@ -221,23 +219,26 @@ CommandList list_volume_commands() {
            "List the volumes of the reachable zones",
            "volume list --zone a --unhealthy",
            {zone,
+            tenant,
+            {"--host", kOptional, "HOST", "Only volumes that are attached to this host"},
+            {"--search", kOptional, "TEXT", "Only volumes with this in their name, tenant or host"},
             {"--unhealthy", kFlag, "", "Only degraded and unavailable volumes"},
             {"--server", kOptional, "SERVER", "Only volumes with a replica on this server"}}},
           list_volumes),
       make_api_command({"volume show",
                         "Show a volume's replicas and health",
                         "volume show a/db --json",
-                        {name, zone}},
+                        {name, zone, tenant}},
                        show_volume),
       make_api_command({"volume explain",
                         "Say why a volume is not writable, and what would fix it",
                         "volume explain db",
-                        {name, zone}},
+                        {name, zone, tenant}},
                        explain_volume),
       make_api_command({"volume attach",
                         "Attach a volume to this host's agent and print its NBD URI",
                         "volume attach db",
-                        {name, zone}},
+                        {name, zone, tenant}},
                        attach_volume),
       make_api_command(
           {"volume detach",
@@ -245,23 +246,24 @@ CommandList list_volume_commands() {
            "volume detach db",
            {name,
             zone,
+            tenant,
             {"--force", kFlag, "", "Fence the attached host, without its agent"},
             {"--host", kOptional, "HOST", "With --force: fail unless HOST has the volume"}}},
           detach_volume),
       make_api_command({"volume resize",
                         "Grow a volume, attached or not",
                         "volume resize db --size 20GiB",
-                        {name, zone, size}},
+                        {name, zone, tenant, size}},
                        resize_volume),
       make_api_command({"volume set-limits",
                         "Limit a volume's IOPS or bandwidth",
                         "volume set-limits db --iops 3000 --bandwidth 125MiB/s",
-                        {name, zone, iops, bandwidth}},
+                        {name, zone, tenant, iops, bandwidth}},
                        set_volume_limits),
       make_api_command({"volume delete",
                         "Delete a detached volume and its data",
                         "volume delete a/db",
-                        {name, zone}},
+                        {name, zone, tenant}},
                        delete_volume),
       make_api_command({"volume max-size",
                         "Show the largest size that `volume create` accepts now",

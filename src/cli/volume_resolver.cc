@@ -13,7 +13,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::string_view kNotFoundRemedy =
-    "`bulkhead volume list` shows the volumes. Another tenant's volume needs its id.";
+    "`bulkhead volume list` shows the volumes. Another tenant's volume needs its id or --tenant.";
 
 // Each mismatch of the revision means that another caller's change has succeeded.
 constexpr int kMaxChangeAttemptCount = 32;
@@ -24,17 +24,20 @@ struct NameSearch {
   Status last_error;
 };
 
-std::string make_name_target(std::string_view zone, std::string_view name) {
-  return make_zone_target(zone, "/volumes/" + encode_url_component(name));
+std::string make_name_target(const CliSession& session, std::string_view zone,
+                             std::string_view name) {
+  return make_zone_target(zone,
+                          "/volumes/" + encode_url_component(name) + format_tenant_query(session));
 }
 
-Status ask_unanswered_zones(ApiClient& api, const std::string& name, const RetryLimits& limits,
-                            NameSearch& search) {
+Status ask_unanswered_zones(const CliSession& session, const std::string& name,
+                            const RetryLimits& limits, NameSearch& search) {
   const std::vector<std::string> zones = std::exchange(search.unanswered_zones, {});
   std::vector<ApiRequest> calls;
   calls.reserve(zones.size());
-  for (const std::string& zone : zones) calls.push_back({"GET", make_name_target(zone, name)});
-  const auto results = api.call_in_parallel(calls, limits);
+  for (const std::string& zone : zones)
+    calls.push_back({"GET", make_name_target(session, zone, name)});
+  const auto results = session.api.call_in_parallel(calls, limits);
   for (std::size_t index = 0; index < zones.size(); ++index) {
     const Status& status = results[index].status();
     if (status.ok()) {
@@ -49,16 +52,17 @@ Status ask_unanswered_zones(ApiClient& api, const std::string& name, const Retry
   return {};
 }
 
-Result<json> search_zones(ApiClient& api, const std::string& name, UncertainName uncertain_name) {
-  BULKHEAD_ASSIGN_OR_RETURN(zone_list, api.call({"GET", "/v1/zones"}));
+Result<json> search_zones(const CliSession& session, const std::string& name,
+                          UncertainName uncertain_name) {
+  BULKHEAD_ASSIGN_OR_RETURN(zone_list, session.api.call({"GET", "/v1/zones"}));
   NameSearch search{.unanswered_zones = zone_list.at("zones")};
   // An unresponsive zone only briefly delays a command for the volume of another zone.
-  BULKHEAD_RETURN_IF_ERROR(ask_unanswered_zones(api, name, ApiClient::kProbeLimits, search));
+  BULKHEAD_RETURN_IF_ERROR(ask_unanswered_zones(session, name, ApiClient::kProbeLimits, search));
   const auto needs_all_zones = [&] {
     return search.matches.empty() || uncertain_name == UncertainName::kRefuse;
   };
   if (needs_all_zones()) {
-    BULKHEAD_RETURN_IF_ERROR(ask_unanswered_zones(api, name, api.get_limits(), search));
+    BULKHEAD_RETURN_IF_ERROR(ask_unanswered_zones(session, name, session.api.get_limits(), search));
   }
   if (search.matches.size() > 1) {
     std::vector<std::string> names;
@@ -85,16 +89,15 @@ Result<json> search_zones(ApiClient& api, const std::string& name, UncertainName
 }
 
 // Empty for a bare name without --zone.
-Result<std::string> find_direct_target(const CliSession& session) {
-  const std::string name = session.arguments.get_text("NAME");
+Result<std::string> find_direct_target(const CliSession& session, const std::string& name) {
   std::string zone = session.get_zone();
-  std::string target = zone.empty() ? "" : make_name_target(zone, name);
+  std::string target = zone.empty() ? "" : make_name_target(session, zone, name);
   if (const auto id = parse_volume_id(name); id.ok()) {
     zone = id->zone;
     target = "/v1/volumes/" + encode_url_component(name);
   } else if (const std::size_t slash = name.find('/'); slash != std::string::npos) {
     zone = absl::AsciiStrToLower(name.substr(0, slash));
-    target = make_name_target(zone, name.substr(slash + 1));
+    target = make_name_target(session, zone, name.substr(slash + 1));
   }
   if (session.arguments.has("--zone") && session.get_zone().empty()) {
     return absl::InvalidArgumentError("--zone is empty\nName a zone, or leave the option out.");
@@ -118,19 +121,35 @@ Parameter make_zone_filter_parameter() {
   return {"--zone", Parameter::Kind::kOptional, "ZONE", "Look only in this zone"};
 }
 
+Parameter make_tenant_parameter() {
+  return {"--tenant", Parameter::Kind::kOptional, "TENANT", "As an operator, act for this tenant"};
+}
+
+std::string format_tenant_query(const CliSession& session) {
+  std::string query = session.format_query({"tenant"});
+  if (!query.empty()) query.front() = '?';
+  return query;
+}
+
 Result<std::string> resolve_volume(const CliSession& session, UncertainName uncertain_name) {
-  BULKHEAD_ASSIGN_OR_RETURN(target, find_direct_target(session));
-  if (!target.empty()) return target;
+  BULKHEAD_ASSIGN_OR_RETURN(target,
+                            find_direct_target(session, session.arguments.get_text("NAME")));
+  if (!target.empty() && !session.arguments.has("--tenant")) return target;
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, uncertain_name));
   return get_volume_target(volume);
 }
 
 Result<json> fetch_volume(const CliSession& session, UncertainName uncertain_name) {
-  BULKHEAD_ASSIGN_OR_RETURN(target, find_direct_target(session));
+  return fetch_named_volume(session, session.arguments.get_text("NAME"), uncertain_name);
+}
+
+Result<json> fetch_named_volume(const CliSession& session, const std::string& name,
+                                UncertainName uncertain_name) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, find_direct_target(session, name));
   if (!target.empty()) {
     return add_remedy(session.api.call({"GET", target}), StatusCode::kNotFound, kNotFoundRemedy);
   }
-  return search_zones(session.api, session.arguments.get_text("NAME"), uncertain_name);
+  return search_zones(session, name, uncertain_name);
 }
 
 Result<json> change_volume(const CliSession& session, const json& volume, const std::string& method,

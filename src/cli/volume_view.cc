@@ -99,24 +99,10 @@ std::string format_health(const json& volume) {
                      format_field(volume, "health_reason"));
 }
 
-// Empty if no command shortens the wait.
-std::string suggest_command(const json& volume, const std::string& reason) {
-  const std::string zone = format_field(volume, "zone");
-  if (reason == "paused") return "recovery resume --zone " + zone;
-  if (reason == "zero_budget") return fmt::format("recovery set-budget --zone {} 20%", zone);
-  if (reason == "no_space" || reason == "space_reserved" || reason == "no_target") {
-    return "server list --zone " + zone;
-  }
-  if (reason == "hold_down" || reason == "migration_limit" || reason == "budget") {
-    return "recovery prioritize " + format_field(volume, "id");
-  }
-  return "";
-}
-
-std::string format_recovery(const json& volume, const json& entry) {
+std::string format_recovery(const json& entry) {
   std::string text = format_field(entry, "explanation") + "\n";
-  const std::string command = suggest_command(volume, entry.at("reason"));
-  if (!command.empty()) text += fmt::format("  bulkhead {}\n", command);
+  const std::string command = format_field(entry, "suggested_command");
+  if (!command.empty()) text += fmt::format("  {}\n", command);
   return text + "\n" + format_recovery_entries(json::array({entry}));
 }
 
@@ -167,7 +153,16 @@ std::string format_servers(const json& volume) {
   return fmt::format("{}", fmt::join(names, names.size() == 2 ? " and " : ", "));
 }
 
+std::string format_requests(const json& activity, const std::string& kind) {
+  const double iops = activity.value(kind + "_iops", 0.0);
+  if (iops == 0) return "";
+  return fmt::format("{:.0f} IOPS, {}, {:.2f} ms", iops,
+                     format_rate_field(activity, (kind + "_bytes_per_second").c_str()),
+                     1000 * activity.value(kind + "_latency_seconds", 0.0));
+}
+
 std::string format_volume(const json& volume) {
+  const json activity = volume.value("activity", json::object());
   std::string health = format_field(volume, "health") + format_bad_blocks(volume);
   const std::string reason = format_field(volume, "health_reason");
   if (!reason.empty()) health += fmt::format(" ({})", reason);
@@ -177,6 +172,9 @@ std::string format_volume(const json& volume) {
        {"Id", format_field(volume, "id")},
        {"Tenant", format_field(volume, "tenant")},
        {"Size", format_size_field(volume, "size_bytes")},
+       {"Used", format_size_field(volume, "used_bytes")},
+       {"Reads", format_requests(activity, "read")},
+       {"Writes", format_requests(activity, "write")},
        {"Health", health},
        {"Primary", format_members(volume, "primary")},
        {"Mirror", format_members(volume, "mirror")},
@@ -211,6 +209,14 @@ std::string format_volume_list(const json& list) {
 std::string format_explanation(const json& explanation) {
   const json& volume = explanation.at("volume");
   std::string text = format_health(volume);
+  if (const json activity = volume.value("activity", json::object());
+      activity.value("is_throttled", false)) {
+    text += fmt::format(
+        "Its I/O limits hold it back ({}): a request waits {:.0f} ms for them on average.\n"
+        "  bulkhead volume set-limits {} --iops COUNT --bandwidth RATE\n",
+        format_limits(volume.at("limits")), 1000 * activity.value("throttled_seconds", 0.0),
+        format_field(volume, "id"));
+  }
   if (const std::string bad_blocks = format_bad_blocks(volume); !bad_blocks.empty()) {
     text += fmt::format(
         "It has a replica{}. Each is repaired once the other member or a former member that "
@@ -238,7 +244,7 @@ std::string format_explanation(const json& explanation) {
     text +=
         fmt::format("The state of its recovery is unknown: {}.\n", format_field(error, "cause"));
   } else if (const json& entry = explanation.at("recovery"); !entry.is_null()) {
-    text += format_recovery(volume, entry);
+    text += format_recovery(entry);
   }
   return text + format_kept_copies(volume, explanation.value("kept_copies", json::array()));
 }

@@ -8,6 +8,9 @@ namespace bulkhead {
 // "ZONE/NAME".
 std::string get_qualified_name(const nlohmann::json& volume);
 
+// The rates and the latency of an Activity's requests of `kind`, "read" or "write".
+std::string format_requests(const nlohmann::json& activity, const std::string& kind);
+
 // The API's objects as text.
 bool has_replica_on(const nlohmann::json& volume, const std::string& server_name);
 // The names of all servers that have a member.

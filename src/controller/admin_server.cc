@@ -12,7 +12,8 @@ constexpr std::size_t kMaxUnsentBytes = 2 * kMaxMessageSize;
 constexpr std::size_t kMaxRequestSize = 4 * kKiB;
 
 bool needs_operator(const pb::ControllerRequest& request) {
-  return request.has_list_nodes() || request.has_remove_server() ||
+  return request.has_list_top_volumes() || (request.has_list_events() && !request.has_volume()) ||
+         request.has_list_nodes() || request.has_remove_server() ||
          request.has_list_kept_copies() || request.has_promote_copy() ||
          request.has_discard_copy() || request.has_set_default_layout();
 }
@@ -34,7 +35,8 @@ Status check_request(const pb::ControllerRequest& request, std::size_t size, Rol
 // Executing these late does no harm.
 bool is_order_independent(const pb::ControllerRequest& request) {
   return request.has_get_volume() || request.has_list_volumes() || request.has_locate_volume() ||
-         request.has_list_nodes() || request.has_list_kept_copies() ||
+         request.has_list_nodes() || request.has_list_kept_copies() || request.has_list_events() ||
+         request.has_list_top_volumes() || request.has_list_usage() ||
          request.has_sync_revocations();
 }
 

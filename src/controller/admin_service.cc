@@ -3,9 +3,11 @@
 #include "common/units.h"
 #include "controller/completion_counter.h"
 #include "controller/etcd_keys.h"
+#include "controller/event_recording.h"
 #include "controller/kept_copies.h"
 #include "controller/rebuild_rules.h"
 #include "controller/segment_rules.h"
+#include "controller/volume_queries.h"
 #include "controller/volume_rules.h"
 #include "controller/zone_views.h"
 #include "protocol/volume_operation.h"
@@ -76,8 +78,25 @@ void AdminService::handle_call(const AdminCallPointer& call) {
     }
     case Request::kListVolumes:
       *reply.mutable_page() = list_volumes(zone_, request);
-      reply.mutable_page()->set_is_incomplete(zone_.may_lack_volumes());
       break;
+    case Request::kListTopVolumes:
+      *reply.mutable_page() = list_top_volumes(zone_, request.list_top_volumes());
+      break;
+    case Request::kListUsage:
+      *reply.mutable_usage_page() = list_usage(zone_, request);
+      break;
+    case Request::kListEvents: {
+      VolumeId id;
+      if (request.has_volume()) {
+        const auto record = find_volume(request);
+        if (!record.ok()) return reply_after_confirmation(call, record.status());
+        id = get_owner_id(**record);
+      }
+      Result<pb::EventPage> page = list_events(zone_, id, request.list_events());
+      if (!page.ok()) return call->send_reply(page.status());
+      *reply.mutable_event_page() = *std::move(page);
+      break;
+    }
     case Request::kListNodes:
       *reply.mutable_zone_status() = describe_zone(zone_);
       break;
@@ -302,8 +321,10 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
     return call->send_reply(absl::UnavailableError("etcd has no record of this segment"));
   }
   if (record != nullptr && is_current_attachment(*record, request.locate_volume())) {
-    zone_.stalls.apply_report(*record, request.locate_volume(),
-                              are_members_healthy(zone_, *record));
+    if (zone_.stalls.apply_report(*record, request.locate_volume(),
+                                  are_members_healthy(zone_, *record))) {
+      record_client_wait(zone_, *record, request.locate_volume());
+    }
     return call->send_reply(make_volume_reply(request, *record));
   }
   // A refusal ends the attachment for good, and only a node's registration reveals a loss of etcd.

@@ -1,14 +1,12 @@
 #include "controller/config_manager.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "common/check.h"
 #include "common/injected_bug.h"
-#include "common/volume_id.h"
 #include "controller/completion_counter.h"
 #include "controller/etcd_keys.h"
+#include "controller/event_recording.h"
 #include "controller/volume_policy.h"
 
 namespace bulkhead {
@@ -90,7 +88,10 @@ void ConfigManager::publish_record(pb::VolumeRecord record, Callback on_publishe
   }
   push_config(NodeId(record.primary_node_id()), id);
   push_config(NodeId(record.mirror_node_id()), id);
-  if (record.is_deleted()) tombstones_.add_tombstone(record);
+  if (record.is_deleted()) {
+    tombstones_.add_tombstone(record);
+    zone_.activity.erase_pair(record);
+  }
   const pb::VolumeRecord& published = zone_.volumes.publish(std::move(record));
   for (Observer& observer : observers_) observer(published);
   if (on_published) on_published();
@@ -178,11 +179,19 @@ void ConfigManager::commit_next_epoch(pb::VolumeRecord record, Callback on_publi
   commit_record(std::move(record), Priority::kReconfiguration, std::move(on_published));
 }
 
-void ConfigManager::commit_swap(const pb::VolumeRecord& current) {
+void ConfigManager::commit_swap(const pb::VolumeRecord& current,
+                                std::optional<pb::Event::Cause> cause) {
+  pb::Event event =
+      make_replacement_event(zone_, pb::Event::FAILOVER, current, NodeId(current.mirror_node_id()),
+                             NodeId(current.primary_node_id()));
+  if (cause) event.set_cause(*cause);
   pb::VolumeRecord record = current;
   record.set_primary_node_id(current.mirror_node_id());
   record.set_mirror_node_id(current.primary_node_id());
-  commit_next_epoch(std::move(record), [this] { ++counters_.failover_count; });
+  commit_next_epoch(std::move(record), [this, event] {
+    ++counters_.failover_count;
+    record_pair_event(zone_, event);
+  });
 }
 
 // A primary that is silent here too is left to the failure detector, which paces a mass failover.
@@ -193,10 +202,10 @@ void ConfigManager::handle_takeover(const pb::VolumeRecord& current, NodeId send
       !can_become_primary(id, zone_.nodes.get_node(sender_id))) {
     return;
   }
-  spdlog::info("volume {}: its client cannot reach the primary, so the mirror takes over",
-               format_volume_id(id));
   takeovers_.record_takeover(id, runtime_.get_time());
-  commit_swap(current);
+  // A client may notice a crash before the failure detector's verdict.
+  const bool is_connected = nodes_.get_channel(NodeId(current.primary_node_id())).is_open();
+  commit_swap(current, is_connected ? pb::Event::CLIENT_CUT_OFF : pb::Event::MEMBER_DOWN);
 }
 
 void ConfigManager::commit_cutover(const pb::VolumeRecord& current, NodeId source_id,
@@ -221,7 +230,12 @@ void ConfigManager::commit_cutover(const pb::VolumeRecord& current, NodeId sourc
       removed_id != candidate_id) {
     record.set_retained_node_id(removed_id);
   }
-  commit_next_epoch(std::move(record), [this] { ++counters_.cutover_count; });
+  const pb::Event event =
+      make_replacement_event(zone_, pb::Event::COPY, current, candidate_id, removed_id);
+  commit_next_epoch(std::move(record), [this, event] {
+    ++counters_.cutover_count;
+    record_pair_event(zone_, event);
+  });
   changes_.at(VolumeId(current.volume_id())).cutover_source_id = source_id;
 }
 

@@ -55,7 +55,8 @@ class ConfigManager {
   void publish_record(pb::VolumeRecord record, Callback on_published);
   void finish_change(VolumeId id);
   void commit_next_epoch(pb::VolumeRecord record, Callback on_published = {});
-  void commit_swap(const pb::VolumeRecord& current);
+  // Without `cause`, the state of the members tells it.
+  void commit_swap(const pb::VolumeRecord& current, std::optional<pb::Event::Cause> cause = {});
   void handle_takeover(const pb::VolumeRecord& current, NodeId sender_id);
   void commit_cutover(const pb::VolumeRecord& current, NodeId source_id,
                       const pb::Proposal& proposal);

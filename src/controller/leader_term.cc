@@ -115,6 +115,7 @@ void LeaderTerm::start_services() {
   admin_.emplace(runtime_, network_, placement_, election_, zone_, *nodes_, *configs_);
   feature_level_raiser_.emplace(runtime_, etcd_, zone_, placement_.addresses.size(),
                                 [this] { nodes_->announce_feature_level(); });
+  zone_.events.start_loading();
   nodes_->start();
 }
 

@@ -25,6 +25,7 @@ class NodeChannel {
   // the stream is closed are dropped, since the next call covers them.
   void open(Connection& connection, const pb::Register& registration, pb::Registered registered);
   void close();
+  [[nodiscard]] bool is_open() const { return connection_ != nullptr; }
   // The stream must be open.
   [[nodiscard]] std::string get_client_address() const { return connection_->get_client_address(); }
 

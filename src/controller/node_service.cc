@@ -4,6 +4,7 @@
 
 #include "common/injected_bug.h"
 #include "controller/completion_counter.h"
+#include "controller/event_recording.h"
 #include "controller/kept_copies.h"
 #include "controller/node_admission.h"
 #include "controller/volume_policy.h"
@@ -229,6 +230,7 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   resigning_node_count_ += (node.is_resigning ? 1 : 0) - (was_resigning ? 1 : 0);
   const std::vector<VolumeId> changed_ids = update_conditions(node, heartbeat);
   if (update_kept_copies(node, heartbeat, is_first)) zone_.nodes.store_record(node.get_id());
+  for (const auto& report : heartbeat.activities()) record_activity(zone_, node.get_id(), report);
   node.undersized_ids.clear();
   for (const std::uint64_t id : heartbeat.undersized_volume_ids()) node.undersized_ids.emplace(id);
   if (!node.is_up()) {
@@ -304,6 +306,7 @@ void NodeService::set_liveness(Session& session, Liveness liveness) {
   if (previous == liveness) return;
   if (previous == Liveness::kDown || liveness == Liveness::kDown) {
     spdlog::info("server {} is {}", node.get_member().server_name(), node.is_up() ? "up" : "down");
+    record_server_event(zone_, node);
   }
   if (!was_presumed_down && node.is_presumed_down()) {
     const VolumeTable::NodeUsage& usage = zone_.volumes.get_node_usage(node.get_id());

@@ -57,6 +57,11 @@ class NodeTable {
   // Adds an entry, in memory only, if there is none.
   NodeState& get_node(NodeId id);
   [[nodiscard]] const NodeState* find(NodeId id) const;
+  // Empty for an unknown node.
+  [[nodiscard]] std::string get_server_name(NodeId id) const {
+    const NodeState* node = find(id);
+    return node != nullptr ? node->get_member().server_name() : "";
+  }
   // Whether the node has registered, and has been neither replaced nor removed.
   [[nodiscard]] bool is_in_service(NodeId id) const;
   [[nodiscard]] const std::map<NodeId, NodeState>& get_nodes() const { return nodes_; }

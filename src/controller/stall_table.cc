@@ -10,7 +10,7 @@ constexpr Duration kReportLifetime = std::chrono::seconds(30);
 
 }  // namespace
 
-void StallTable::apply_report(const pb::VolumeRecord& record, const pb::LocateVolume& report,
+bool StallTable::apply_report(const pb::VolumeRecord& record, const pb::LocateVolume& report,
                               bool are_members_healthy) {
   const VolumeId id(record.volume_id());
   const bool has_limits = record.iops_limit() != 0 || record.bytes_per_second_limit() != 0;
@@ -18,9 +18,12 @@ void StallTable::apply_report(const pb::VolumeRecord& record, const pb::LocateVo
       has_limits && are_members_healthy && !report.is_primary_unreachable();
   if (report.wait_ms() == 0 || may_be_throttled) {
     stalls_.erase(id);
-    return;
+    return false;
   }
   const Time now = runtime_.get_time();
+  const auto previous = stalls_.find(id);
+  const bool is_new = previous == stalls_.end() ||
+                      previous->second.reported_at < now - to_duration(report.wait_ms());
   stalls_[id] = {.attachment_number = report.attachment_number(),
                  .started_at = now - to_duration(report.wait_ms()),
                  .reported_at = now,
@@ -28,6 +31,7 @@ void StallTable::apply_report(const pb::VolumeRecord& record, const pb::LocateVo
                  .is_primary_unreachable = report.is_primary_unreachable(),
                  .were_members_healthy = are_members_healthy};
   if (!expiry_timer_.is_pending()) remove_expired_stalls();
+  return is_new;
 }
 
 const StallTable::Stall* StallTable::find_stall(const pb::VolumeRecord& record,

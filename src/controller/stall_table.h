@@ -25,7 +25,8 @@ class StallTable {
 
   explicit StallTable(Runtime& runtime) : runtime_(runtime), expiry_timer_(runtime) {}
 
-  void apply_report(const pb::VolumeRecord& record, const pb::LocateVolume& report,
+  // Returns whether it is the first report of a stall.
+  bool apply_report(const pb::VolumeRecord& record, const pb::LocateVolume& report,
                     bool are_members_healthy);
   // Returns null unless the volume's client is stalled, as far as can be known.
   [[nodiscard]] const Stall* find_stall(const pb::VolumeRecord& record,

@@ -184,6 +184,8 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
   if (!record.operations().empty()) operation_ids_.insert(id);
   TenantUsage& tenant = tenants_[record.tenant()];
   tenant.size_bytes += get_charged_size(record, get_reserved_size(record));
+  tenant.provisioned_bytes += record.size_bytes();
+  ++tenant.pair_count;
   const auto index = static_cast<std::uint16_t>(get_segment_index(record));
   if (record.has_layout()) {
     Segments& segments = segments_[id - index];
@@ -225,6 +227,8 @@ void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
   TenantUsage& tenant = tenants_[record.tenant()];
   tenant.names_and_ids.erase({record.name(), VolumeId(record.volume_id())});
   tenant.size_bytes -= get_charged_size(record, get_reserved_size(record));
+  tenant.provisioned_bytes -= record.size_bytes();
+  --tenant.pair_count;
   if (tenant.names_and_ids.empty() && tenant.size_bytes == 0) tenants_.erase(record.tenant());
   if (!record.has_layout()) return;
   const auto index = static_cast<std::uint16_t>(get_segment_index(record));

@@ -55,6 +55,8 @@ class VolumeTable {
     // A name can occur twice while a follower or a rebuild is part of the way through.
     absl::btree_set<std::pair<std::string, VolumeId>> names_and_ids;
     std::uint64_t size_bytes = 0;  // See get_charged_size().
+    std::uint64_t provisioned_bytes = 0;
+    std::uint64_t pair_count = 0;
   };
 
   // Replaces the volume's published and withheld records. The reference lasts until erase().

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "controller/activity_table.h"
+#include "controller/event_log.h"
 #include "controller/node_table.h"
 #include "controller/notice_list.h"
 #include "controller/record_writer.h"
@@ -17,7 +19,9 @@ struct ZoneState {
         nodes(writer),
         revocations(writer),
         notices(runtime),
-        stalls(runtime) {}
+        stalls(runtime),
+        activity(runtime),
+        events(runtime, etcd, writer) {}
 
   // Whether a volume without a record may be on a server that has not reported.
   [[nodiscard]] bool may_lack_volumes() const {
@@ -36,6 +40,8 @@ struct ZoneState {
   RevocationSet revocations;
   NoticeList notices;
   StallTable stalls;
+  ActivityTable activity;
+  EventLog events;
   pb::ZoneIdentity identity;
   pb::DefaultLayout default_layout;
   FeatureLevel feature_level = kNewestFeatureLevel;  // The committed one.

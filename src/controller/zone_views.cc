@@ -13,11 +13,6 @@
 namespace bulkhead {
 namespace {
 
-constexpr int kDefaultPageSize = 100;
-constexpr std::uint32_t kMaxPageSize = 1000;
-// A page ends early once it has this many segments.
-constexpr int kMaxPageSegmentCount = 4096;
-
 std::pair<const NodeState&, const NodeState&> get_members(const ZoneState& zone,
                                                           const pb::VolumeRecord& record) {
   static const NodeState kUnknownNode;
@@ -131,12 +126,25 @@ pb::Volume describe_segment(const ZoneState& zone, const pb::VolumeRecord& volum
   return segment;
 }
 
+void add_rates(const pb::IoRates& rates, pb::IoRates& sum) {
+  sum.set_read_iops(sum.read_iops() + rates.read_iops());
+  sum.set_write_iops(sum.write_iops() + rates.write_iops());
+  sum.set_read_bytes_per_second(sum.read_bytes_per_second() + rates.read_bytes_per_second());
+  sum.set_write_bytes_per_second(sum.write_bytes_per_second() + rates.write_bytes_per_second());
+  sum.set_read_wait(sum.read_wait() + rates.read_wait());
+  sum.set_write_wait(sum.write_wait() + rates.write_wait());
+  sum.set_throttled_wait(sum.throttled_wait() + rates.throttled_wait());
+}
+
 // Adds what a segment's state means for its volume.
 void merge_segment(const pb::Volume& segment, int index, pb::Volume& volume) {
   if (segment.health() > volume.health()) {
     volume.set_health(segment.health());
     volume.set_health_reason(fmt::format("segment {}: {}", index, segment.health_reason()));
   }
+  if (segment.has_rates()) add_rates(segment.rates(), *volume.mutable_rates());
+  if (!segment.has_used_bytes()) volume.clear_used_bytes();
+  if (volume.has_used_bytes()) volume.set_used_bytes(volume.used_bytes() + segment.used_bytes());
   volume.set_is_relayed(volume.is_relayed() || segment.is_relayed());
   volume.set_bad_block_count(volume.bad_block_count() + segment.bad_block_count());
   volume.set_client_wait_seconds(
@@ -188,6 +196,12 @@ pb::Volume describe_pair(const ZoneState& zone, const pb::VolumeRecord& record,
     volume.set_health_reason(get_message(make_unconfirmed_error(zone, record)));
   }
   describe_stall(zone, record, volume);
+  if (const auto size = zone.activity.find_stored_bytes(VolumeId(record.volume_id()))) {
+    volume.set_used_bytes(*size);
+  }
+  if (const auto* pair = zone.activity.find_active_pair(VolumeId(record.volume_id()))) {
+    *volume.mutable_rates() = pair->rates;
+  }
   volume.set_is_relayed(volume.health() == pb::Volume::HEALTHY &&
                         primary.relayed_ids.contains(VolumeId(record.volume_id())));
   for (const NodeState* member : {&primary, &mirror}) {
@@ -221,6 +235,8 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
   }
   if (!record.is_unconfirmed()) volume.clear_health();
   volume.clear_bad_block_count();
+  volume.clear_rates();
+  volume.set_used_bytes(0);
   for (int index = 0; std::cmp_less(index, count_segments(layout)); ++index) {
     const pb::Volume segment = describe_segment(zone, record, index, includes_secret);
     merge_segment(segment, index, volume);
@@ -230,37 +246,6 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
         includes_secret ? segment.config() : summarize_config(segment.config());
   }
   return volume;
-}
-
-pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& request) {
-  const pb::ListVolumes& list = request.list_volumes();
-  const int page_size = list.page_size() == 0
-                            ? kDefaultPageSize
-                            : static_cast<int>(std::min(list.page_size(), kMaxPageSize));
-  // The token is "<name>:<tenant>" of the next volume; a name has no colon.
-  const std::size_t colon = list.page_token().find(':');
-  const std::string first_name = list.page_token().substr(0, colon);
-  std::string first_tenant = colon == std::string::npos ? "" : list.page_token().substr(colon + 1);
-  if (!request.is_operator()) first_tenant = request.tenant();
-
-  pb::VolumePage page;
-  int segment_count = 0;
-  const auto& tenants = zone.volumes.get_tenants();
-  for (auto tenant = tenants.lower_bound(first_tenant); tenant != tenants.end(); ++tenant) {
-    const bool is_first = tenant->first == first_tenant;
-    if (!is_first && !request.is_operator()) break;
-    const auto& ids = tenant->second.names_and_ids;
-    for (auto entry = ids.lower_bound({is_first ? first_name : "", VolumeId()}); entry != ids.end();
-         ++entry) {
-      if (page.volumes_size() == page_size || segment_count >= kMaxPageSegmentCount) {
-        page.set_next_page_token(entry->first + ":" + tenant->first);
-        return page;
-      }
-      *page.add_volumes() = describe_volume(zone, *zone.volumes.find(entry->second), false);
-      segment_count += page.volumes().rbegin()->segments_size();
-    }
-  }
-  return page;
 }
 
 std::string explain_retention(const ZoneState& zone, const NodeState& node,
@@ -311,6 +296,7 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
         node.record.is_replaced() ? replaced_nodes.emplace_back() : *status.add_nodes();
     *entry.mutable_description() = node.record.description();
     entry.set_is_up(node.is_up());
+    entry.set_is_resigning(node.is_up() && node.is_resigning);
     entry.set_incarnation(node.record.mark().incarnation());
     entry.set_primary_count(usage.primary_count);
     entry.set_mirror_count(usage.volume_ids.size() - usage.primary_count);

@@ -15,8 +15,6 @@ pb::Volume describe_pair(const ZoneState& zone, const pb::VolumeRecord& record,
 // A volume is as healthy as its worst segment.
 pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record,
                            bool includes_secret);
-// In order of tenant and name. An operator sees all tenants.
-pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& request);
 // Visits only the volumes that have a member in trouble.
 pb::ZoneStatus describe_zone(const ZoneState& zone);
 // Why the node's disk may hold data that the zone needs, apart from its member replicas, as a

@@ -1,85 +1,168 @@
-"""The operator page in Chromium."""
+"""The operator page in Chromium, which trusts only the region's CA."""
 
-import base64
-import hashlib
-import shutil
-import ssl
-import subprocess
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from typing import Any
+import os
 
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
-
-from harness import Cluster, connect_nbd, wait_until
+from harness import KIB, MIB, connect_nbd, wait_until, write_range
 from harness.api import Api
+from harness.browser import open_page
+
+# Returns the lowest WCAG contrast ratio of any visible text against its background.
+CONTRAST_SCRIPT = """
+const parseColor = (text) => text.match(/[\\d.]+/g).map(Number);
+const getLuminance = (color) => [0.2126, 0.7152, 0.0722].reduce((sum, weight, index) => {
+  const value = color[index] / 255;
+  return sum + weight * (value <= 0.04045 ? value / 12.92 : ((value + 0.055) / 1.055) ** 2.4);
+}, 0);
+const hasText = (element) => [...element.childNodes].some((node) => node.data?.trim());
+return Math.min(...[...document.querySelectorAll("body *")].filter(hasText).map((element) => {
+  let opacity = 1, background;
+  for (let node = element; node; node = node.parentElement) {
+    const style = getComputedStyle(node);
+    opacity *= style.opacity;
+    if (parseColor(style.backgroundColor)[3] !== 0) background ??= parseColor(style.backgroundColor);
+  }
+  const color = parseColor(getComputedStyle(element).color)
+    .map((value, index) => opacity * value + (1 - opacity) * background[index]);
+  const luminances = [color, background].map(getLuminance);
+  return (Math.max(...luminances) + 0.05) / (Math.min(...luminances) + 0.05);
+}));
+"""
 
 
-def compute_public_key_pin(api: Api) -> str:
-    host, _, port = api.address.rpartition(":")
-    certificate = ssl.get_server_certificate((host, int(port)), ca_certs=str(api.ca_path))
-    public_key = subprocess.check_output(
-        ["openssl", "x509", "-pubkey", "-noout"], input=certificate, text=True)
-    key_bytes = base64.b64decode("".join(public_key.splitlines()[1:-1]))
-    return base64.b64encode(hashlib.sha256(key_bytes).digest()).decode()
+def test_browser_refuses_the_page_until_it_trusts_the_ca(shared_cluster):
+    with open_page(Api.load(shared_cluster.config_path), trusts_ca=False) as page:
+        page.wait_for_text("body", "ERR_CERT_AUTHORITY_INVALID")
 
 
-@contextmanager
-def open_page(api: Api) -> Iterator[Any]:
-    options = webdriver.ChromeOptions()
-    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    for argument in (
-        "--headless", "--no-sandbox", "--window-size=1500,1000", "--disable-dev-shm-usage",
-        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
-        f"--ignore-certificate-errors-spki-list={compute_public_key_pin(api)}",
-    ):
-        options.add_argument(argument)
-    with webdriver.Chrome(options=options, service=Service(shutil.which("chromedriver"))) as page:
-        page.get(f"https://{api.address}/")
-        yield page
-
-
-def sign_in(page: Any, token: str) -> None:
-    page.find_element("id", "token").send_keys(token + "\n")
-
-
-def wait_for_text(page: Any, selector: str, expected_text: str) -> None:
-    script = "return document.querySelector(arguments[0])?.innerText ?? ''"
-    wait_until(lambda: expected_text in page.execute_script(script, selector),
-               f"{selector} shows {expected_text!r}")
-
-
-def test_page_requires_an_operator(shared_cluster: Cluster) -> None:
-    api = Api.load(shared_cluster.config_path)
+def test_page_says_why_it_has_no_access(cluster):
+    api = Api.load(cluster.config_path)
     with open_page(api) as page:
-        sign_in(page, "wrong")
-        wait_for_text(page, "#sign-in-error", "the token is not")
-        sign_in(page, api.create_tenant("acme").token)
-        wait_for_text(page, "#sign-in-error", "requires an operator")
-        assert not page.find_elements("css selector", ".zone")
+        page.type_line("token", "wrong")
+        page.wait_for_text("#sign-in-error", "the token is not")
+        page.type_line("token", api.create_tenant("acme").token)
+        page.wait_for_text("#sign-in-error", "requires an operator")
+        assert page.count_elements("[data-zone]") == 0
+
+        issued = api.call("POST", "/v1/tokens", {"tenant": "on-call", "role": "operator"})
+        page.type_line("token", issued["token"])
+        page.wait_for_text("#region-summary", "1 of 1 zones answer")
+        cluster.cli.run("token", "revoke", issued["claims"]["id"])
+        page.wait_for_text("#sign-in-error", "is revoked")
+
+        page.type_line("token", api.token)
+        page.wait_for_text("#region-summary", "1 of 1 zones answer")
+        cluster.stop_processes(*(process.name for process in cluster.list_processes("api")))
+        page.wait_for_text("#region-summary", f"the API at {api.address} does not answer")
+        page.driver.find_element("id", "sign-out").click()
+        page.type_line("token", api.token)
+        page.wait_for_text("#sign-in-error", f"the API at {api.address} does not answer")
 
 
-def test_page_follows_failures_with_one_zone_dark(start_cluster: Callable[..., Cluster]) -> None:
+def test_page_follows_failures_with_one_zone_dark(start_cluster):
     cluster = start_cluster(zones=2)
     api = Api.load(cluster.config_path)
-    volume = cluster.create_volume("v")
+    volume = cluster.create_volume("orders")
     cluster.set_budget("0")
-    handle = connect_nbd(cluster.attach_volume("v"))
+    handle = connect_nbd(cluster.attach_volume("orders"))
     handle.pwrite(bytes(4096), 0)
     with open_page(api) as page:
-        sign_in(page, api.token)
-        wait_for_text(page, "#region-summary", "2 of 2 zones answer, with 8 of 8 servers up")
+        page.type_line("token", api.token)
+        page.wait_for_text("#region-summary", "2 of 2 zones answer, with 8 of 8 servers up")
+        page.wait_for_text("[data-zone=a] .traffic", "the budget is 0")
 
         dark_names = [process.name for process in cluster.list_processes(zone="b")]
         cluster.pause_processes(*dark_names)
-        wait_for_text(page, "[data-zone=b] .zone-state", "not answering")
-        cluster.kill_processes(volume["mirror"])
+        page.wait_for_text("[data-zone=b] h2", "not answering")
+        page.wait_for_text("[data-zone=b] .stalls", "unknown")
+        volume = cluster.get_volume("a/orders")
+        cluster.kill_processes(volume["mirror"], volume["primary"])
         handle.aio_pwrite(bytes(4096), 0)
-        wait_for_text(page, "[data-zone=a] .zone-state", "volumes degraded")
-        wait_for_text(page, "[data-zone=a] .stalls", volume["id"])
-        assert len(page.find_elements("css selector", "[data-zone=a] .racks .down")) == 1
+        page.wait_for_text("[data-zone=a] h2", "volumes unavailable")
+        page.wait_for_text("[data-zone=a] .stalls", "orders")
+        page.wait_for_text("[data-zone=a] .flagged", f"{volume['mirror']}\tdown\tStart it")
+        assert page.count_elements("[data-zone=a] .racks .down") == 2
+        # The servers that are up hold nothing.
+        assert "Spare\n100%" in page.get_text("[data-zone=a] .figures")
+        for scheme in ("light", "dark"):
+            page.driver.execute_cdp_cmd("Emulation.setEmulatedMedia", {
+                "features": [{"name": "prefers-color-scheme", "value": scheme}]})
+            assert page.driver.execute_script(CONTRAST_SCRIPT) >= 4.5
 
         cluster.resume_processes(*dark_names)
-        wait_for_text(page, "[data-zone=b] .zone-state", "healthy")
-        assert [entry for entry in page.get_log("browser") if entry["source"] != "network"] == []
+        page.wait_for_text("[data-zone=b] h2", "healthy")
+        assert page.list_script_errors() == []
+
+
+def test_search_leads_to_a_volume_its_server_and_its_tenant(cluster):
+    api = Api.load(cluster.config_path)
+    cluster.cli.run("volume", "create", "orders-db", "--zone", "a", "--size", "64MiB",
+                    "--tenant", "acme")
+    volume = cluster.cli.run("volume", "show", "a/orders-db", "--tenant", "acme")
+    handle = connect_nbd(cluster.attach_volume(volume["id"]))
+    write_range(handle, os.urandom(4 * MIB))
+    cluster.set_budget("0")
+    with open_page(api) as page:
+        page.type_line("token", api.token)
+        page.wait_for_text("#region-summary", "1 of 1 zones answer")
+        page.type_line("query", "DERS")
+        page.follow_link("orders-db")
+        page.wait_for_text("#volume", "4.0 MiB of 64 MiB")
+
+        mirror = cluster.get_volume(volume["id"])["mirror"]
+        cluster.kill_processes(mirror)
+        handle.aio_pwrite(bytes(4 * KIB), 0)
+        page.wait_for_text("#volume .explanation", "It is not writable")
+        page.wait_for_text("#volume .recovery", "bulkhead recovery set-budget --zone a 20%")
+        cluster.cli.run("recovery", "set-budget", "--zone", "a", "20%", "--copy-limit", "300KiB/s")
+        wait_until(lambda: page.count_elements("#volume progress"), "the copy's progress is shown")
+        cluster.set_budget("20%")
+        page.wait_for_text("#volume .events", f"replaced {mirror}, because {mirror} was down")
+
+        page.follow_link(cluster.get_volume(volume["id"])["primary"])
+        page.wait_for_text("#server .volumes", "orders-db")
+        page.follow_link("acme")
+        page.wait_for_text("#tenant", "Provisioned\n64 MiB")
+        assert page.list_script_errors() == []
+
+
+def test_many_stalls_of_a_long_tenant_name_fit_a_phone_and_keep_the_selection(start_cluster):
+    cluster = start_cluster(servers_per_zone=2)
+    api = Api.load(cluster.config_path)
+    tenant = api.create_tenant("t" * 63)
+    volumes = [tenant.call("POST", "/v1/zones/a/volumes", {"name": f"v{index}", "size_bytes": MIB})
+               for index in range(10)]
+    handles = [connect_nbd(cluster.attach_volume(volume["id"])) for volume in volumes]
+    cluster.kill_processes(volumes[0]["mirror"])
+    for handle in handles:
+        handle.aio_pwrite(bytes(4 * KIB), 0)
+    with open_page(api) as page:
+        page.type_line("token", api.token)
+        page.wait_for_text(".stalls h3", "8 of 10 shown")
+        page.follow_link("8 of 10 shown")
+        wait_until(lambda: page.count_elements(".stalls tbody tr") == 10, "all stalls are listed")
+        page.wait_for_text(".volumes", "v9")
+
+        page.driver.execute_script(
+            "getSelection().selectAllChildren(document.querySelector('.flagged td a'))")
+        stalls = page.get_text(".stalls")
+        wait_until(lambda: page.get_text(".stalls") != stalls, "a poll has changed the page")
+        assert page.driver.execute_script("return `${getSelection()}`") == volumes[0]["mirror"]
+
+        for width in (1500, 700, 360):
+            page.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
+                "width": width, "height": 800, "deviceScaleFactor": 1, "mobile": False})
+            assert page.driver.execute_script(
+                "return document.documentElement.scrollWidth") <= width
+
+
+def test_server_mode_is_not_guessed_while_placement_is_down(cluster):
+    api = Api.load(cluster.config_path)
+    api.call("PUT", "/v1/zones/a/servers/a-server-1/mode", {"mode": "draining"})
+    with open_page(api) as page:
+        page.type_line("token", api.token)
+        page.wait_for_text(".flagged", "a-server-1\tdraining")
+        cluster.kill_processes(*(process.name for process in cluster.list_processes("placement")))
+        page.wait_for_text(".stalls", "unknown")
+        assert "a-server-1\tdraining" in page.get_text(".flagged")
+        page.driver.refresh()
+        wait_until(lambda: page.count_elements(".racks .unknown") == 4, "no server is drawn as up")

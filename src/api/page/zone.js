@@ -1,0 +1,140 @@
+// A zone's state, which is polled whatever the view, and its card.
+
+import {
+  createCard, createElement, createFigures, createLink, createSection, createStatus, createTable, createText,
+  formatRoute, linkServer, linkTenant, linkVolume,
+} from "./dom.js";
+import { Feed, fetchJson, formatPath } from "./feed.js";
+import { compareNames, formatBytes, formatCount, formatIdentifier, formatSeconds, sumField } from "./format.js";
+import { describeServer } from "./tables.js";
+import { TrafficChart } from "./traffic.js";
+
+export const DETAIL_ROW_LIMIT = 100;
+const MAX_SPARSE_SERVER_COUNT = 60;
+const LEGEND = {
+  up: "up, darker when fuller", down: "down", impaired: "slow or flapping",
+  withdrawn: "draining or maintenance", unknown: "up, mode unknown",
+};
+
+export class Zone {
+  traffic = new TrafficChart();
+
+  constructor(name, signal) {
+    this.name = name;
+    this.controller = new Feed("controller", signal, () => this.fetchResource("servers"));
+    this.waits = new Feed("stall", signal,
+      () => this.fetchResource("top-volumes", { order: "wait", limit: DETAIL_ROW_LIMIT }));
+    this.placement = new Feed("placement", signal, async () => {
+      const status = await this.fetchResource("recovery", { entry_limit: DETAIL_ROW_LIMIT });
+      this.traffic.addSample(status);
+      return status;
+    });
+  }
+
+  fetchResource(resource, query) {
+    return fetchJson(formatPath("zones", this.name, resource), query);
+  }
+
+  // Each has the fields of describeServer() too. While placement is away, its last answer applies.
+  listServers() {
+    const conditions = this.placement.data && new Map(this.placement.data.servers.map((entry) => [entry.name, entry]));
+    return (this.controller.data?.servers ?? [])
+      .map((server) => ({ ...server, ...describeServer(this.name, server, conditions && conditions.get(server.name)) }))
+      .sort((left, right) => compareNames(left.rack, right.rack) || compareNames(left.name, right.name));
+  }
+
+  classifyState() {
+    const summary = this.controller.data?.summary;
+    if (this.controller.error?.status === 0) return ["", "unknown"];
+    if (this.controller.error) return ["bad", "not answering"];
+    if (!summary) return ["", "loading"];
+    if (summary.unavailable_count > 0) return ["bad", "volumes unavailable"];
+    if (summary.degraded_count > 0) return ["warning", "volumes degraded"];
+    if (this.placement.error) return ["warning", "placement not answering"];
+    if (summary.up_server_count < summary.server_count) return ["warning", "servers down"];
+    return summary.notices.length > 0 ? ["warning", "needs attention"] : ["good", "healthy"];
+  }
+
+  renderCard(rowLimit) {
+    return createCard({ "data-zone": this.name }, createLink(`Zone ${this.name}`, "zone", this.name),
+      createStatus(...this.classifyState()),
+      this.controller.render(({ summary }) => this.renderServers(summary, rowLimit)),
+      this.renderStalls(rowLimit),
+      this.placement.render((status) => [this.traffic.render(status), renderQueue(status)]));
+  }
+
+  renderServers(summary, rowLimit) {
+    const servers = this.listServers();
+    const upServers = servers.filter((server) => server.is_up);
+    const capacity = sumField(upServers, "capacity_bytes");
+    const spareFraction = (capacity - sumField(upServers, "provisioned_bytes")) / Math.max(capacity, 1);
+    const flaggedServers = servers.filter((server) => server.remedy.length > 0);
+    const racks = new Map(servers.map((server) => [server.rack, []]));
+    for (const server of servers) racks.get(server.rack).push(this.renderServerCell(server));
+    return [
+      createFigures([
+        ["Servers up", `${upServers.length}/${servers.length}`, upServers.length < servers.length ? "warning" : ""],
+        ["Healthy", formatCount(summary.healthy_count)],
+        ["Degraded", formatCount(summary.degraded_count), summary.degraded_count ? "warning" : ""],
+        ["Unavailable", formatCount(summary.unavailable_count), summary.unavailable_count ? "bad" : ""],
+        ["Spare", `${Math.floor(100 * spareFraction)}%`]]),
+      createElement("div", {}, summary.notices.map((notice) => createText("notice", notice))),
+      createSection("", "Servers by rack", null,
+        createElement("div", { class: `racks ${servers.length <= MAX_SPARSE_SERVER_COUNT ? "sparse" : ""}` },
+          [...racks].map(([name, cells]) => createElement("div", { class: "rack" }, name, createElement("div", {}, cells)))),
+        createText("legend", Object.entries(LEGEND).map(([className, text]) =>
+          createElement("span", {}, createElement("i", { class: `server ${className}` }), text)))),
+      flaggedServers.length > 0 && createSection("flagged", "Servers to look at",
+        this.describeRowCount(Math.min(rowLimit, flaggedServers.length), flaggedServers.length),
+        createTable(["Server", "State", "What to do"], flaggedServers.slice(0, rowLimit)
+          .map((server) => [linkServer(this.name, server.name), server.label, server.remedy]))),
+    ];
+  }
+
+  // The keyboard skips these. The zone's view has a table of all servers.
+  renderServerCell(server) {
+    const fullness = Math.min(3, Math.floor(4 * server.provisioned_bytes / server.capacity_bytes));
+    return createElement("a", {
+      class: `server ${server.className} fullness-${fullness}`, href: formatRoute("server", this.name, server.name),
+      title: `${server.name}: ${server.label}`, tabindex: -1,
+    });
+  }
+
+  describeRowCount(rowCount, totalCount) {
+    if (rowCount >= totalCount) return formatCount(totalCount);
+    return createLink(`${formatCount(rowCount)} of ${formatCount(totalCount)} shown`, "zone", this.name);
+  }
+
+  // Placement hears of a waiting writer first, but only from a live member. The controller hears of
+  // every stall from the client. Neither alone can say that there is none.
+  renderStalls(rowLimit) {
+    const recovery = this.placement.currentData;
+    const summary = this.controller.currentData?.summary;
+    const waits = this.waits.currentData;
+    const entries = new Map(recovery?.entries.filter((entry) => entry.has_waiting_writer)
+      .map((entry) => [entry.volume_id, entry]));
+    const volumes = new Map(waits?.volumes.map((volume) => [volume.id, volume]));
+    const ids = [...new Set([...volumes.keys(), ...entries.keys()])];
+    const count = Math.max(ids.length, summary?.stalled_count ?? 0, recovery?.waiting_writer_count ?? 0);
+    const rows = ids.slice(0, rowLimit).map((id) => {
+      const [volume, entry] = [volumes.get(id), entries.get(id)];
+      return [linkVolume(id, volume?.name), linkTenant((volume ?? entry).tenant),
+        formatSeconds(volume?.client_wait_seconds ?? entry.degraded_seconds),
+        entry?.is_active ? `Copying, ${formatBytes(entry.remaining_bytes)} left` : entry?.explanation ?? volume.health_reason];
+    });
+    const isKnown = recovery && summary && waits;
+    const unavailableNote = summary?.unavailable_count > 0 ? " reported, but some volumes are unavailable" : "";
+    return createSection("stalls", "Stalled volumes",
+      count > 0 ? this.describeRowCount(rows.length, count) : isKnown ? `none${unavailableNote}` : "unknown",
+      createTable(["Volume", "Tenant", "Waiting", "Reason"], rows));
+  }
+}
+
+function renderQueue(status) {
+  const estimate = status.estimated_seconds ? `, about ${formatSeconds(status.estimated_seconds)}` : "";
+  return createSection("queue", "Recovery queue",
+    `${status.settings.is_paused ? "paused: " : ""}${formatCount(status.active_count)} copying, ` +
+    `${formatCount(status.queued_count)} queued${estimate}`,
+    createTable(["Waits for", "Volumes"], Object.entries(status.queued_count_by_reason)
+      .filter(([, count]) => count > 0).map(([reason, count]) => [formatIdentifier(reason), formatCount(count)])));
+}

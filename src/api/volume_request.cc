@@ -1,0 +1,35 @@
+#include "api/volume_request.h"
+
+#include <absl/strings/numbers.h>
+
+#include "common/names.h"
+
+namespace bulkhead {
+
+Result<VolumeRequest> make_volume_request(const RoutedCall& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(request, call.make_tenant_request());
+  if (const auto text = call.query.find("revision"); text != call.query.end()) {
+    std::uint64_t revision = 0;
+    if (!absl::SimpleHexAtoi(text->second, &revision) || revision == 0) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "revision is '{}', not the field 'revision' of a volume", text->second);
+    }
+    request.set_revision(revision);
+  }
+  Result<ZoneClient*> zone;
+  if (const auto text = call.path_parameters.find("volume_id");
+      text != call.path_parameters.end()) {
+    BULKHEAD_ASSIGN_OR_RETURN(id, parse_volume_id(text->second));
+    request.mutable_volume()->set_volume_id(id.number);
+    zone = call.context.find_zone(id.zone);
+  } else {
+    const std::string& name = call.path_parameters.at("name");
+    BULKHEAD_RETURN_IF_ERROR(check_name("volume name", name));
+    request.mutable_volume()->set_name(name);
+    zone = call.find_path_zone();
+  }
+  if (!zone.ok()) return zone.status();
+  return VolumeRequest{*zone, std::move(request)};
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+
+#include "api/call.h"
+#include "common/volume_id.h"
+
+namespace bulkhead {
+
+// The two ways in which a path names a volume.
+inline constexpr std::array kVolumePaths{"/v1/volumes/{volume_id}",
+                                         "/v1/zones/{zone}/volumes/{name}"};
+
+// A request, and the zone that it goes to.
+struct VolumeRequest {
+  ZoneClient* zone = nullptr;
+  pb::ControllerRequest request;
+};
+
+// For the volume of the call's path.
+Result<VolumeRequest> make_volume_request(const RoutedCall& call);
+
+// Passes the volume of the reply to `on_volume`.
+template <typename Function>
+Status send_volume_request(const CallPointer& call, VolumeRequest&& target, Function on_volume) {
+  const bool frees_resources =
+      target.request.has_detach_volume() || target.request.has_delete_volume();
+  target.zone->call_controller(
+      std::move(target.request),
+      call->make_ticket(frees_resources ? CallPriority::kHigh : CallPriority::kNormal),
+      forward_errors(call, [zone = target.zone, on_volume](const CallPointer& call,
+                                                           const pb::ControllerReply& reply) {
+        if (const VolumeId number(reply.volume().config().volume_id()); number != 0) {
+          call->subject_id = format_volume_id(zone->get_name(), number);
+        }
+        on_volume(call, *zone, reply.volume());
+      }));
+  return {};
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,61 @@
+#include "controller/activity_table.h"
+
+#include "protocol/segment_layout.h"
+#include "protocol/timing.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kRateLifetime = 3 * kActivityInterval;
+
+}  // namespace
+
+void ActivityTable::apply_report(const pb::VolumeRecord& pair, const pb::PairActivity& report) {
+  const VolumeId id(pair.volume_id());
+  // The store counts whole chunks, and the last one may end beyond the pair.
+  const std::uint64_t stored_bytes = std::min(report.stored_bytes(), pair.size_bytes());
+  const auto [entry, is_new] = stored_bytes_.try_emplace(id, 0);
+  TenantTotals& totals = tenants_[pair.tenant()];
+  totals.pair_count += is_new ? 1 : 0;
+  totals.stored_bytes += stored_bytes - std::exchange(entry->second, stored_bytes);
+  if (report.has_rates()) {
+    active_pairs_[id] = {get_owner_id(pair), report.rates(), runtime_.get_time()};
+  } else {
+    active_pairs_.erase(id);
+  }
+}
+
+void ActivityTable::erase_pair(const pb::VolumeRecord& pair) {
+  const auto entry = stored_bytes_.extract(VolumeId(pair.volume_id()));
+  if (entry.empty()) return;
+  active_pairs_.erase(entry.key());
+  TenantTotals& totals = tenants_.at(pair.tenant());
+  totals.stored_bytes -= entry.mapped();
+  if (--totals.pair_count == 0) tenants_.erase(pair.tenant());
+}
+
+std::optional<std::uint64_t> ActivityTable::find_stored_bytes(VolumeId pair_id) const {
+  const auto entry = stored_bytes_.find(pair_id);
+  return entry != stored_bytes_.end() ? std::optional(entry->second) : std::nullopt;
+}
+
+ActivityTable::TenantTotals ActivityTable::get_tenant_totals(const std::string& tenant) const {
+  const auto entry = tenants_.find(tenant);
+  return entry != tenants_.end() ? entry->second : TenantTotals();
+}
+
+const ActivityTable::ActivePair* ActivityTable::find_active_pair(VolumeId pair_id) const {
+  const auto entry = active_pairs_.find(pair_id);
+  const bool is_current = entry != active_pairs_.end() &&
+                          entry->second.reported_at > runtime_.get_time() - kRateLifetime;
+  return is_current ? &entry->second : nullptr;
+}
+
+void ActivityTable::visit_active_pairs(absl::FunctionRef<void(const ActivePair&)> visit) const {
+  const Time oldest = runtime_.get_time() - kRateLifetime;
+  for (const auto& [id, pair] : active_pairs_) {
+    if (pair.reported_at > oldest) visit(pair);
+  }
+}
+
+}  // namespace bulkhead
