@@ -123,6 +123,10 @@ paths:
                   type: string
                   minLength: 1
                   maxLength: 64
+                migrate:
+                  description: Adds the host as the destination of a live migration. It needs `agent_id`.
+                  type: boolean
+                  default: false
       responses:
         "200":
           description: The attachment, which the agent's control socket accepts as it is
@@ -148,6 +152,24 @@ paths:
                 host: *host
                 agent_id: *agent_id
                 force: {type: boolean, default: false}
+      responses: {"200": *volume, default: *error}
+  /v1/volumes/{volume_id}/hand-back:
+    parameters: [*volume_id]
+    post: &hand_back_volume
+      summary: Return a volume to the source of a failed live migration
+      description: The body names the source. Succeeds once the destination is detached and fenced.
+      parameters: [*idempotency_key, *revision]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [host]
+              properties:
+                host: *host
+                agent_id: *agent_id
       responses: {"200": *volume, default: *error}
   /v1/volumes/{volume_id}/explanation:
     parameters: [*volume_id]
@@ -250,6 +272,9 @@ paths:
   /v1/zones/{zone}/volumes/{name}/detach:
     parameters: [*zone, *name]
     post: *detach_volume
+  /v1/zones/{zone}/volumes/{name}/hand-back:
+    parameters: [*zone, *name]
+    post: *hand_back_volume
   /v1/zones/{zone}/volumes/{name}/explanation:
     parameters: [*zone, *name]
     get: *explain_volume
@@ -654,6 +679,15 @@ components:
           description: Blocks that a member cannot read and has not yet repaired. Reads of them may wait or fail
         attached_host: {type: [string, "null"], description: Null once the last attachment is fenced}
         attached_agent_id: {type: [string, "null"]}
+        migration:
+          description: The second host of a live migration. `attached_host` is the one that may write.
+          type: [object, "null"]
+          additionalProperties: false
+          required: [read_only_host, read_only_agent_id, is_handed_over]
+          properties:
+            read_only_host: {type: string}
+            read_only_agent_id: {type: [string, "null"]}
+            is_handed_over: {type: boolean}
         pending_operations:
           description: Changes that are recorded, and that the members have not confirmed yet
           type: array

@@ -41,6 +41,22 @@ void Guest::replace_client() {
   writer_number_ = ++context_.writer_count;
 }
 
+void Guest::stop_writing() {
+  replace_client();
+  is_migrating_ = may_have_other_writer_ = true;
+  may_write_ = false;
+}
+
+void Guest::resume_writing() {
+  writer_number_ = ++context_.writer_count;
+  may_write_ = true;
+}
+
+void Guest::finish_migration(std::uint64_t attachment_number) {
+  is_migrating_ = false;
+  migrated_attachment_number_ = attachment_number;
+}
+
 void Guest::set_active(bool is_active) {
   is_active_ = is_active;
   if (!timer_) return;
@@ -69,7 +85,8 @@ void Guest::schedule_operation() {
   timer_->start(delay, [this, &profile] {
     // Reads have their own slots, so they go on while the writes to a degraded volume wait.
     if (pending_count_ >= 2 * profile.queue_depth) return;
-    if (pending_count_ < profile.queue_depth && random_.draw_chance(profile.write_probability)) {
+    if (may_write_ && pending_count_ < profile.queue_depth &&
+        random_.draw_chance(profile.write_probability)) {
       start_write(draw_range(), random_.draw_chance(profile.zeros_probability));
     } else {
       start_read(draw_range());
@@ -105,10 +122,12 @@ void Guest::start_read(ByteRange range) {
                 range.offset, range.length);
   volume_->read(range, [this, read = context_.model.begin_read(range, writer_number_),
                         writer_number = writer_number_,
+                        settling_number = may_have_other_writer_ ? 0 : writer_number_,
                         was_fenced = is_fenced()](const Result<Buffer>& data) {
     if (!complete_operation(data.status(), was_fenced) || writer_number != writer_number_) return;
     ++context_.counters.read_count;
-    if (const auto violation = context_.model.complete_read(read, writer_number, data->as_span())) {
+    if (const auto violation =
+            context_.model.complete_read(read, settling_number, data->as_span())) {
       context_.verdict.report(*violation);
     }
   });
@@ -122,10 +141,16 @@ void Guest::start_write(ByteRange range, bool is_zeros) {
                 config_.volume_id(), writer_number_, range.offset, range.length,
                 is_zeros ? " zeros" : "");
   auto on_done = [this, &write, start_time = context_.world.get_time()](const Status& status) {
+    if (absl::IsAborted(status) && write.order.writer_number != writer_number_ &&
+        (is_migrating_ || migrated_attachment_number_ != 0)) {
+      --pending_count_;
+      return schedule_operation();
+    }
     if (!complete_operation(status, write.is_fenced) || write.order.writer_number != writer_number_)
       return;
     spdlog::debug("ACKNOWLEDGED #{} volume {}", write.order.write_number, config_.volume_id());
     ++context_.counters.write_count;
+    may_have_other_writer_ = false;
     context_.model.complete_write(write);
     context_.durability.check_acknowledgement(VolumeId(config_.volume_id()), write, start_time);
   };
@@ -152,6 +177,8 @@ bool Guest::complete_operation(const Status& status, bool was_fenced) {
   return true;
 }
 
-bool Guest::is_fenced() const { return get_attachment_number() < context_.min_attachment_number; }
+bool Guest::is_fenced() const {
+  return !is_migrating_ && get_attachment_number() < context_.min_attachment_number;
+}
 
 }  // namespace bulkhead::sim

@@ -60,6 +60,11 @@ class Guest {
   void close();
   // The NBD client exits with its operations pending, and another connects to the same agent.
   void replace_client();
+  // In a live migration, the guest abandons its pending operations and only reads.
+  void stop_writing();
+  // It replaces the other host's guest as the writer.
+  void resume_writing();
+  void finish_migration(std::uint64_t attachment_number);
   void set_active(bool is_active);
   void fill_volume();
   void read_whole_volume();
@@ -67,7 +72,9 @@ class Guest {
   void expect_end() { is_end_expected_ = true; }
 
   [[nodiscard]] VolumeId get_volume_id() const { return VolumeId(config_.volume_id()); }
-  [[nodiscard]] std::uint64_t get_attachment_number() const { return config_.attachment_number(); }
+  [[nodiscard]] std::uint64_t get_attachment_number() const {
+    return std::max(config_.attachment_number(), migrated_attachment_number_);
+  }
   [[nodiscard]] std::size_t get_pending_count() const { return pending_count_; }
 
  private:
@@ -89,6 +96,10 @@ class Guest {
   std::size_t pending_count_ = 0;
   bool is_active_ = true;
   bool is_end_expected_ = false;
+  bool is_migrating_ = false;
+  bool may_write_ = true;
+  bool may_have_other_writer_ = false;  // Until its first write after a migration.
+  std::uint64_t migrated_attachment_number_ = 0;
 };
 
 }  // namespace bulkhead::sim

@@ -109,7 +109,8 @@ TenantProfile draw_tenant_profile(Random& random, const Scale& scale) {
           .delete_weight = draw_weight() / 2,
           .second_attach_weight = draw_weight() / 2,
           .late_evacuation_weight = draw_weight() / 2,
-          .client_exit_weight = draw_weight()};
+          .client_exit_weight = draw_weight(),
+          .migration_weight = draw_weight()};
 }
 
 class Simulation {

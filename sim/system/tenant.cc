@@ -103,21 +103,70 @@ void Tenant::repeat_evacuation() {
   call_controller(request, [this](const auto&) { schedule_action(); });
 }
 
-void Tenant::schedule_action() {
-  pending_action_.clear();
+// Unlike a hypervisor, the source does not wait for its pending writes.
+void Tenant::begin_migration() {
+  const std::string host = fmt::format("host-{}", request_count_);
+  pb::ControllerRequest request;
+  request.mutable_attach_volume()->set_host(host);
+  request.mutable_attach_volume()->set_agent_id("agent-of-" + host);
+  request.mutable_attach_volume()->set_is_migration(true);
+  call_controller(request, [this, host](const Result<pb::ControllerReply>& reply) {
+    pending_action_ = "live migration";
+    // One client cannot open a volume twice.
+    auto agent = std::make_shared<Agent>(
+        workload_.world, random_.draw_element(workload_.agents)->process.get_identity().name);
+    destination_guest_ =
+        std::make_unique<Guest>(contexts_.back(), std::move(agent), reply->volume().config());
+    destination_guest_->stop_writing();
+    workload_.world.schedule(draw_action_delay(), [this, host] {
+      guest_->stop_writing();
+      destination_guest_->resume_writing();
+      workload_.world.schedule(draw_action_delay(), [this, host] { finish_migration(host); });
+    });
+  });
+}
+
+void Tenant::finish_migration(const std::string& destination_host) {
+  pb::ControllerRequest request;
+  pb::DetachVolume& detach = *request.mutable_detach_volume();
+  const bool is_hand_back = random_.draw_chance(0.5);
+  if (is_hand_back) {
+    detach.mutable_hand_back()->set_host(attached_host_);
+  } else {
+    detach.set_host(attached_host_);
+    previous_host_ = std::exchange(attached_host_, destination_host);
+    std::swap(guest_, destination_guest_);
+  }
+  destination_guest_->expect_end();
+  call_controller(request, [this, is_hand_back](const auto&) {
+    destination_guest_.reset();
+    guest_->finish_migration(get_history().back().attachment_number());
+    if (is_hand_back) guest_->resume_writing();
+    guest_->set_active(!is_draining_);
+    schedule_action();
+  });
+}
+
+Duration Tenant::draw_action_delay() {
   Duration delay = random_.draw_duration({}, workload_.tenant_profile.max_action_interval);
   // Some calls follow each other before the servers have reported the first one's effect.
   if (random_.draw_chance(0.25)) delay /= 100;
-  workload_.world.schedule(delay, [this] { run_action(); });
+  return delay;
+}
+
+void Tenant::schedule_action() {
+  pending_action_.clear();
+  workload_.world.schedule(draw_action_delay(), [this] { run_action(); });
 }
 
 void Tenant::run_action() {
   if (is_draining_) return;
   const TenantProfile& profile = workload_.tenant_profile;
-  const std::size_t action = random_.draw_weighted_index(std::array{
-      profile.detach_weight, profile.delete_weight, profile.force_detach_weight,
-      profile.resize_weight, profile.second_attach_weight, profile.late_evacuation_weight,
-      profile.reopen_weight, profile.client_exit_weight, profile.idle_weight});
+  const std::size_t action = random_.draw_weighted_index(
+      std::array{profile.detach_weight, profile.delete_weight, profile.force_detach_weight,
+                 profile.resize_weight, profile.second_attach_weight,
+                 profile.late_evacuation_weight, profile.reopen_weight, profile.client_exit_weight,
+                 profile.migration_weight, profile.idle_weight});
   if (action <= 1) return begin_detach(/*is_deleting=*/action == 1);
   if (action == 2) return detach_volume(/*is_forced=*/true, /*is_deleting=*/false);
   if (action == 3) return resize_volume();
@@ -125,6 +174,7 @@ void Tenant::run_action() {
   if (action == 5) return repeat_evacuation();
   if (action == 6) reopen_volume();
   if (action == 7) guest_->replace_client();
+  if (action == 8) return begin_migration();
   schedule_action();
 }
 
@@ -221,8 +271,8 @@ void Tenant::call_controller(pb::ControllerRequest request, const Continuation& 
 }
 
 bool Tenant::is_refusal_allowed(const pb::ControllerRequest& request, const Status& status) const {
-  if (request.revision() != 0 ||
-      (request.has_detach_volume() && request.detach_volume().host() != attached_host_)) {
+  if (request.revision() != 0 || (!request.detach_volume().host().empty() &&
+                                  request.detach_volume().host() != attached_host_)) {
     return absl::IsFailedPrecondition(status) || absl::IsAborted(status);
   }
   if (!request.has_update_volume()) return false;

@@ -22,6 +22,7 @@ struct TenantProfile {
   std::uint64_t second_attach_weight = 1;
   std::uint64_t late_evacuation_weight = 1;
   std::uint64_t client_exit_weight = 1;
+  std::uint64_t migration_weight = 1;
   std::uint64_t idle_weight = 1;
 };
 
@@ -61,6 +62,9 @@ class Tenant {
   void attach_volume();
   void attach_on_second_agent();
   void repeat_evacuation();
+  void begin_migration();
+  void finish_migration(const std::string& destination_host);
+  Duration draw_action_delay();
   void schedule_action();
   void run_action();
   void begin_detach(bool is_deleting);
@@ -88,6 +92,7 @@ class Tenant {
   std::uint64_t request_count_ = 0;
   std::deque<GuestContext> contexts_;  // The last is the current volume's.
   std::unique_ptr<Guest> guest_;
+  std::unique_ptr<Guest> destination_guest_;
   // Force-detached guests, which keep issuing I/O until they learn of it.
   std::vector<std::unique_ptr<Guest>> former_guests_;
   std::string pending_action_;

@@ -63,7 +63,11 @@ Result<ExportedVolume> AttachmentTable::save_and_export(pb::AttachmentDocument a
   const pb::VolumeConfig& existing_config = existing != entries_.end()
                                                 ? existing->second.attachment.config()
                                                 : pb::VolumeConfig::default_instance();
-  if (config.attachment_number() < existing_config.attachment_number()) {
+  // A live migration changes the number of an attachment, and gives its peer the holder's.
+  const bool is_same = config.attachment_secret() == existing_config.attachment_secret();
+  if (!is_same &&
+      std::pair(config.attachment_number(), config.change_count()) <
+          std::pair(existing_config.attachment_number(), existing_config.change_count())) {
     return make_error(StatusCode::kFailedPrecondition,
                       "attachment {} of volume {} has ended; the current one is {}",
                       config.attachment_number(), id, existing_config.attachment_number());
@@ -72,10 +76,7 @@ Result<ExportedVolume> AttachmentTable::save_and_export(pb::AttachmentDocument a
     thread->add_controllers(attachment.zone(),
                             {attachment.controllers().begin(), attachment.controllers().end()});
   }
-  if (config.attachment_number() == existing_config.attachment_number() &&
-      config.attachment_secret() == existing_config.attachment_secret()) {
-    return describe(existing->second.attachment);
-  }
+  if (is_same) return describe(existing->second.attachment);
   // The earlier attachment has ended, whatever becomes of this one.
   if (existing != entries_.end()) stop_export(existing, Duration::zero(), [] {});
   attachment.set_socket_name(derive_socket_name(attachment));

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kMaxConnectionCount = 128;
 constexpr Duration kRefreshTimeout = std::chrono::seconds(1);
+constexpr Duration kSessionCheckInterval = std::chrono::seconds(5);
 
 StreamListenOptions make_listen_options(const std::filesystem::path& socket_path) {
   return {.address = make_unix_address(socket_path), .max_stream_count = kMaxConnectionCount};
@@ -24,7 +25,17 @@ VolumeExport::VolumeExport(EventLoop& loop, BlockClient& client, nbd::MemoryPool
               client.open_volume(to_volume_attachment(attachment), std::move(handlers)),
               {attachment.name(), attachment.id()}),
       refresh_timer_(loop),
-      drain_timer_(loop) {}
+      session_timer_(loop),
+      drain_timer_(loop) {
+  schedule_session_check();
+}
+
+void VolumeExport::schedule_session_check() {
+  session_timer_.start(kSessionCheckInterval + draw_jitter(loop_, kSessionCheckInterval), [this] {
+    server_.get_volume().restore_idle_session();
+    schedule_session_check();
+  });
+}
 
 Status VolumeExport::listen(const std::filesystem::path& socket_path) {
   socket_path_ = socket_path;

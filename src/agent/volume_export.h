@@ -36,6 +36,7 @@ class VolumeExport {
  private:
   void accept_connection(std::unique_ptr<Stream> stream);
   void refresh_config();
+  void schedule_session_check();
 
   EventLoop& loop_;
   nbd::VolumeServer server_;
@@ -43,6 +44,7 @@ class VolumeExport {
   std::unique_ptr<StreamListener> listener_;
   bool is_refreshing_ = false;
   Timer refresh_timer_;
+  Timer session_timer_;
   Callback on_drained_;
   Timer drain_timer_;
 };

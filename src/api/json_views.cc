@@ -120,6 +120,14 @@ std::string suggest_command(const std::string& zone, const pb::RecoveryEntry& en
   return "";
 }
 
+JsonView render_migration(const pb::Volume& volume) {
+  if (!volume.config().attachment().has_peer()) return nullptr;
+  const pb::Attachment::Peer& peer = volume.config().attachment().peer();
+  return {{"read_only_host", peer.host()},
+          {"read_only_agent_id", render_optional_text(peer.agent_id())},
+          {"is_handed_over", peer.is_source()}};
+}
+
 }  // namespace
 
 JsonView render_error(const ApiError& error) {
@@ -150,6 +158,7 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
           {"client_wait_seconds", volume.client_wait_seconds()},
           {"attached_host", volume.is_attached() ? JsonView(volume.attached_host()) : JsonView()},
           {"attached_agent_id", render_optional_text(volume.agent_id())},
+          {"migration", render_migration(volume)},
           {"pending_operations", render_array(config.operations(), render_operation)},
           {"revision", volume.revision() != 0 ? JsonView(fmt::format("{:016x}", volume.revision()))
                                               : JsonView()},
@@ -174,6 +183,12 @@ JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume) 
       if (segment.config().epoch() != 0)
         attachment["segments"].push_back(render_config(segment.config()));
     }
+  }
+  if (volume.config().attachment().is_read_only()) {
+    const pb::Attachment::Peer& peer = volume.config().attachment().peer();
+    attachment["host"] = peer.host();
+    attachment["agent_id"] = peer.agent_id();
+    attachment["format_version"] = kSegmentedAttachmentVersion;  // An agent of 0.2.0 refuses it.
   }
   return attachment;
 }

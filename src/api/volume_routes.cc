@@ -136,6 +136,7 @@ Status attach_volume(const CallPointer& call) {
   target.request.mutable_attach_volume()->set_supports_segments(true);
   target.request.mutable_attach_volume()->set_host(read_host(body));
   target.request.mutable_attach_volume()->set_agent_id(read_agent_id(body));
+  target.request.mutable_attach_volume()->set_is_migration(body.get_bool("migrate", false));
   BULKHEAD_RETURN_IF_ERROR(body.finish());
   return send_volume_request(
       call, std::move(target),
@@ -151,6 +152,16 @@ Status detach_volume(const CallPointer& call) {
   detach.set_is_forced(body.get_bool("force", false));
   // An empty host is refused: it is more likely an unset variable than a request to fence any host.
   if (!detach.is_forced() || body.has_field("host")) detach.set_host(read_host(body));
+  detach.set_agent_id(read_agent_id(body));
+  BULKHEAD_RETURN_IF_ERROR(body.finish());
+  return send_volume_request(call, std::move(target), respond_with_volume);
+}
+
+Status hand_back_volume(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  pb::DetachVolume& detach = *target.request.mutable_detach_volume()->mutable_hand_back();
+  JsonReader body = JsonReader::parse(call->request.body);
+  detach.set_host(read_host(body));
   detach.set_agent_id(read_agent_id(body));
   BULKHEAD_RETURN_IF_ERROR(body.finish());
   return send_volume_request(call, std::move(target), respond_with_volume);
@@ -285,6 +296,8 @@ void add_volume_routes(Router& router) {
     router.add_route({"DELETE", path, Access::kTenant, delete_volume, {"revision"}});
     router.add_route({"POST", path + "/attach", Access::kTenant, attach_volume, {"revision"}});
     router.add_route({"POST", path + "/detach", Access::kTenant, detach_volume, {"revision"}});
+    router.add_route(
+        {"POST", path + "/hand-back", Access::kTenant, hand_back_volume, {"revision"}});
     router.add_route({"GET", path + "/explanation", Access::kTenant, explain_volume});
     router.add_route({"PUT", path + "/priority", Access::kOperator, prioritize_volume});
     router.add_route({"POST", path + "/move", Access::kOperator, move_volume});

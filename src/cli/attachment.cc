@@ -14,6 +14,8 @@ namespace {
 
 using nlohmann::json;
 
+bool is_migrating(const json& volume) { return volume.value("migration", json()).is_object(); }
+
 Result<std::unique_ptr<AgentClient>> connect_to_agent(const CliSession& session) {
   if (session.config.agent_socket.empty()) {
     return make_error(StatusCode::kFailedPrecondition,
@@ -23,13 +25,17 @@ Result<std::unique_ptr<AgentClient>> connect_to_agent(const CliSession& session)
   return std::make_unique<AgentClient>(session.api.get_loop(), session.config.agent_socket);
 }
 
-// `suffix` is "/attach" or "/detach".
+// `suffix` is "/attach", "/detach" or "/hand-back".
 Result<json> call_for_agent(const CliSession& session, const json& volume, std::string_view suffix,
                             const AgentIdentity& identity) {
   json body{{"host", identity.host}};
   if (!identity.agent_id.empty()) body["agent_id"] = identity.agent_id;
+  const bool is_migration = suffix == "/attach" && session.arguments.has("--migrate");
+  if (is_migration) body["migrate"] = true;
+  Result<json> reply = change_volume(session, volume, "POST", suffix, body);
+  if (is_migration || suffix == "/hand-back" || is_migrating(volume)) return reply;
   return add_remedy(
-      change_volume(session, volume, "POST", suffix, body), StatusCode::kFailedPrecondition,
+      std::move(reply), StatusCode::kFailedPrecondition,
       fmt::format("Run `bulkhead volume detach {}` on that host. If the host is dead, run it here "
                   "with --force.",
                   quote_for_shell(session.arguments.get_text("NAME"))));
@@ -93,6 +99,14 @@ Result<json> detach_by_force(const CliSession& session) {
   if (session.arguments.has("--host")) {
     body["host"] = session.arguments.get_text("--host");
   } else {
+    if (is_migrating(volume)) {
+      json& migration = volume["migration"];
+      json peer{{"force", true}, {"host", migration["read_only_host"]}};
+      if (migration["read_only_agent_id"].is_string())
+        peer["agent_id"] = migration["read_only_agent_id"];
+      BULKHEAD_ASSIGN_OR_RETURN(remaining, change_volume(session, volume, "POST", "/detach", peer));
+      volume["revision"] = remaining["revision"];
+    }
     // A retry after another caller's change must not fence a later holder.
     if (volume["attached_host"].is_string()) body["host"] = volume["attached_host"];
     if (volume["attached_agent_id"].is_string()) body["agent_id"] = volume["attached_agent_id"];
@@ -126,6 +140,16 @@ Status detach_volume(const CliSession& session) {
                             is_forced ? detach_by_force(session) : detach_from_this_host(session));
   return print_result(session.arguments, volume,
                       fmt::format("Detached {}.", get_qualified_name(volume)));
+}
+
+Status hand_back_volume(const CliSession& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kRefuse));
+  BULKHEAD_ASSIGN_OR_RETURN(agent, connect_to_agent(session));
+  BULKHEAD_ASSIGN_OR_RETURN(identity, agent->get_identity());
+  BULKHEAD_ASSIGN_OR_RETURN(result, call_for_agent(session, volume, "/hand-back", identity));
+  return print_result(
+      session.arguments, result,
+      fmt::format("{} is attached to {} alone.", get_qualified_name(result), identity.host));
 }
 
 }  // namespace bulkhead

@@ -124,6 +124,15 @@ std::string format_kept_copies(const json& volume, const json& copies) {
                                          : format_field(copies.front(), "server"));
 }
 
+std::string format_attached_hosts(const json& volume) {
+  std::string host = format_field(volume, "attached_host");
+  const json migration = volume.value("migration", json());
+  if (migration.is_null()) return host;
+  return fmt::format("{}, migrating {} {}", host,
+                     migration.at("is_handed_over") == true ? "from" : "to",
+                     format_field(migration, "read_only_host"));
+}
+
 }  // namespace
 
 std::string describe_kept_copy(const json& copy) {
@@ -184,7 +193,7 @@ std::string format_volume(const json& volume) {
        {"Stall on failure", volume.contains("expected_stall_seconds")
                                 ? format_seconds_field(volume, "expected_stall_seconds")
                                 : ""},
-       {"Attached to", format_field(volume, "attached_host")},
+       {"Attached to", format_attached_hosts(volume)},
        {"Pending", format_operations(volume)},
        {"Limits", format_limits(volume.at("limits"))},
        {"Limit ceilings", format_limits(volume.value("limit_ceilings", json::object()))},

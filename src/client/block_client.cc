@@ -117,6 +117,7 @@ class SplittingVolume final : public ResumableVolume {
     Callback report = [this, on_settled = std::move(on_settled)]() mutable {
       session_.report_settled(std::move(on_settled));
     };
+    session_.withdraw_held_writes();
     IoQueue& queue = session_.get_queue();
     queue.has_write() ? queue.push_barrier(std::move(report)) : deferred_.add(std::move(report));
   }
@@ -127,6 +128,8 @@ class SplittingVolume final : public ResumableVolume {
   }
 
   void resume(const pb::SavedVolume& saved) override { session_.resume(saved); }
+
+  void restore_idle_session() override { session_.restore_if_idle(); }
 
   void wait_for_writes(ByteRange range, WriteCallback on_done) override {
     if (!overlaps_pending_write(range)) return deferred_.add(Status(), std::move(on_done));

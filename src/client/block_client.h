@@ -43,6 +43,7 @@ struct BlockStatus {
 //   OUT_OF_RANGE       the request ends past get_size()
 //   DATA_LOSS          a block is unreadable on both replicas
 //   PERMISSION_DENIED  the attachment has ended or the volume was deleted; final
+//   ABORTED            a live migration's handover overtook the write, which may have applied
 //
 // Callbacks run from the event loop, never from inside a call. They may start requests, but must
 // not destroy the volume. Destroying it drops the pending callbacks. Each of their writes either
@@ -82,6 +83,9 @@ class ResumableVolume : public AttachedVolume {
   virtual void resume(const pb::SavedVolume& saved) = 0;
   // Completes after the unfinished writes that overlap `range`, with their first error.
   virtual void wait_for_writes(ByteRange range, WriteCallback on_done) = 0;
+  // An idle volume that has lost its session does not hear of a detach. Call this every few seconds
+  // to restore the session. It sends nothing otherwise.
+  virtual void restore_idle_session() = 0;
 };
 
 // Each is optional.

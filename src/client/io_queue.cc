@@ -32,6 +32,7 @@ void IoQueue::Operation::apply_patches() {
     std::memcpy(data.data() + patch.offset, patch.data.data(), patch.data.size());
   }
   patches.clear();
+  has_base_data = false;
 }
 
 void IoQueue::push_read(ByteRange range, Completion completion) {
@@ -58,6 +59,7 @@ void IoQueue::push_write(std::uint64_t offset, Buffer data, Completion completio
     write->patches.push_back({offset - range.offset, std::move(data)});
   } else {
     write->patches.clear();
+    write->has_base_data = false;
     write->data = std::move(data);
   }
   write->completions.push_back(std::move(completion));
@@ -78,7 +80,7 @@ void IoQueue::push_query(pb::IoRequest::Kind kind, ByteRange range, Completion c
   const bool is_overlapping = overlaps_write(range);
   const auto query = add_operation(kind, range, is_overlapping ? kOverlappingReads : kReads);
   query->completions.push_back(std::move(completion));
-  if (is_overlapping && barriers_.size() > 1) {
+  if (is_overlapping && has_barrier()) {
     OperationList& waiting = std::prev(barriers_.end(), 2)->reads;
     waiting.splice(waiting.end(), windows_[kOverlappingReads].ready, query);
   }
@@ -187,8 +189,8 @@ IoQueue::IntervalMap::iterator IoQueue::find_first_interval_after(std::uint64_t 
   return previous->second.end > offset ? previous : next;
 }
 
-std::optional<IoQueue::Request> IoQueue::start_next(std::uint64_t request_id) {
-  for (Window& window : windows_) {
+std::optional<IoQueue::Request> IoQueue::start_next(std::uint64_t request_id, bool may_write) {
+  for (Window& window : std::span(windows_).subspan(may_write ? kWrites : kReads)) {
     if (window.ready.empty() || window.request_count == window.max_request_count) continue;
     const auto operation = window.ready.begin();
     if (window.payload_size + operation->get_payload_size() > window.max_payload_size) continue;
@@ -230,6 +232,7 @@ bool IoQueue::handle_reply(std::uint64_t request_id, const pb::IoReply& reply,
 
   if (status.ok() && operation->needs_base_read()) {
     operation->data = payload;
+    operation->has_base_data = true;
     operation->request_id = 0;
     OperationList& ready = windows_[kWrites].ready;
     ready.splice(ready.begin(), in_flight_, operation);
@@ -278,6 +281,30 @@ void IoQueue::requeue_in_flight() {
     ready.splice(ready.begin(), in_flight_, operation);
   }
   in_flight_by_id_.clear();
+  for (Operation& write : windows_[kWrites].ready) {
+    if (std::exchange(write.has_base_data, false)) write.data = {};
+  }
+}
+
+void IoQueue::withdraw_writes() {
+  BULKHEAD_CHECK(windows_[kWrites].request_count == 0);
+  withdrawn_writes_.splice(withdrawn_writes_.end(), windows_[kWrites].ready);
+  withdrawn_writes_.splice(withdrawn_writes_.end(), blocked_);
+  latest_writes_.clear();
+  sent_write_count_ = 0;
+  for (Barrier& barrier : barriers_) barrier.write_count = 0;
+}
+
+void IoQueue::fail_withdrawn_writes() {
+  const Status status =
+      absl::AbortedError("a live migration has given the write access to another host");
+  for (Operation& write : std::exchange(withdrawn_writes_, {})) {
+    --operation_count_;
+    for (Completion& completion : write.completions) {
+      completion(status, pb::IoReply::default_instance(), Buffer());
+    }
+  }
+  pass_barriers();
 }
 
 // Ready writes do not overlap each other, and blocked ones are in the order of their pushes.
@@ -298,7 +325,7 @@ void IoQueue::save_writes(pb::SavedSession& saved) {
       }
     }
   }
-  saved.set_has_barrier(barriers_.size() > 1);
+  saved.set_has_barrier(has_barrier());
 }
 
 void IoQueue::restore_writes(const pb::SavedSession& saved) {
@@ -325,6 +352,7 @@ void IoQueue::add_write_completions(ByteRange range,
 }
 
 void IoQueue::fail_all(const Status& status) {
+  fail_withdrawn_writes();
   requeue_in_flight();
   OperationList failed;
   for (Window& window : windows_) failed.splice(failed.end(), window.ready);

@@ -46,7 +46,7 @@ class IoQueue {
   void push_barrier(Callback on_passed);
 
   // Returns the next request that fits its window, which is then in flight as `request_id`.
-  std::optional<Request> start_next(std::uint64_t request_id);
+  std::optional<Request> start_next(std::uint64_t request_id, bool may_write = true);
   // Ignores a `request_id` that is not in flight. Returns false, and leaves the request in flight,
   // if the reply does not match it.
   [[nodiscard]] bool handle_reply(std::uint64_t request_id, const pb::IoReply& reply,
@@ -54,6 +54,9 @@ class IoQueue {
   // The requests in flight will get no reply: queues them again, ahead of the others.
   void requeue_in_flight();
   void fail_all(const Status& status);
+  // Removes the unfinished writes, none of which may be in flight. It runs no completion.
+  void withdraw_writes();
+  void fail_withdrawn_writes();
 
   // Pass the unfinished writes, without their completions, to an empty queue in another process.
   void save_writes(pb::SavedSession& saved);
@@ -64,6 +67,7 @@ class IoQueue {
   [[nodiscard]] bool is_empty() const { return operation_count_ == 0; }
   [[nodiscard]] std::ptrdiff_t get_in_flight_count() const { return std::ssize(in_flight_); }
   [[nodiscard]] bool has_write() const { return !latest_writes_.empty(); }
+  [[nodiscard]] bool has_barrier() const { return barriers_.size() > 1; }
   [[nodiscard]] bool overlaps_write(ByteRange range) const;
   // Whether a server may hold a write that it has not acknowledged.
   [[nodiscard]] bool has_sent_write() const { return sent_write_count_ > 0; }
@@ -95,6 +99,7 @@ class IoQueue {
     // A write's content is `data` overlaid with `patches`. Empty `data` has yet to be read.
     Buffer data;
     std::vector<Patch> patches;
+    bool has_base_data = false;  // `data` was read in the current session.
     // Once the content has been sent it must not change, because it may have been applied.
     bool is_content_sent = false;
     std::uint64_t request_id = 0;  // 0 unless in flight.
@@ -147,6 +152,7 @@ class IoQueue {
   // The sums are the limits of a session in data.proto.
   std::array<Window, kWindowCount> windows_{{{512, 8 * kMiB}, {384, 16 * kMiB}, {128, 8 * kMiB}}};
   OperationList blocked_;
+  OperationList withdrawn_writes_;
   OperationList in_flight_;  // In the order of sending.
   absl::flat_hash_map<std::uint64_t, Handle> in_flight_by_id_;
   // For each block with unfinished writes, the last of them: disjoint intervals, keyed by offset.

@@ -17,6 +17,10 @@ void SegmentGroup::end_sessions(const Status& status) {
   for (VolumeSession* session : sessions_) session->end_attachment(status);
 }
 
+void SegmentGroup::grant_write_access(std::uint64_t attachment_number) {
+  for (VolumeSession* session : sessions_) session->grant_write_access(attachment_number);
+}
+
 // The burst is one second's worth, as on a server.
 void SegmentGroup::set_limits(const pb::IoLimits& limits) {
   const auto set_rate = [this](TokenBucket& bucket, std::uint64_t rate) {

@@ -12,7 +12,7 @@ namespace bulkhead {
 
 class VolumeSession;
 
-// What the sessions of one volume's segments share: the end of the attachment, and the I/O limits.
+// What the sessions of one volume's segments share: the attachment's state, and the I/O limits.
 // A server sees only its own segments, so it can bound each of them but not their sum.
 class SegmentGroup {
  public:
@@ -21,6 +21,7 @@ class SegmentGroup {
   // The session must live as long as the group's event loop may run its timers.
   void add_session(VolumeSession& session);
   void end_sessions(const Status& status);
+  void grant_write_access(std::uint64_t attachment_number);
 
   void set_limits(const pb::IoLimits& limits);
   // Whether `session` may send a request now. If not, it is advanced in its turn.

@@ -25,6 +25,9 @@ class SegmentedVolume final : public ResumableVolume {
   void settle_requests(Callback on_settled) override;
   void suspend(absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override;
   void resume(const pb::SavedVolume& saved) override;
+  void restore_idle_session() override {
+    for (const auto& segment : segments_) segment->restore_idle_session();
+  }
   void wait_for_writes(ByteRange range, WriteCallback on_done) override;
   [[nodiscard]] bool overlaps_pending_write(ByteRange range) const override;
   [[nodiscard]] std::uint64_t get_size() const override { return size_; }

@@ -58,6 +58,8 @@ void VolumeLocator::send_query(const std::shared_ptr<Query>& query) {
                      const auto answered = weak_query.lock();
                      if (answered == nullptr) return;
                      if (!reply.ok()) return answered->on_done(reply.status());
+                     answered->is_volume_available =
+                         reply->volume().health() != pb::Volume::UNAVAILABLE;
                      answered->on_done(reply->volume().config());
                    });
 }

@@ -18,6 +18,7 @@ class VolumeLocator {
     VolumeId volume_id;
     pb::LocateVolume credentials;
     std::uint64_t known_version = 0;
+    bool is_volume_available = false;  // Set by the reply.
     absl::AnyInvocable<void(const Result<pb::VolumeConfig>&)> on_done;
   };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
+#include <limits>
 
 #include "client/client_log.h"
 #include "common/injected_bug.h"
@@ -22,6 +24,7 @@ constexpr std::uint64_t kMaxLocateDoublings = 3;
 // A stall is logged after this many intervals, and again whenever its length has doubled.
 constexpr std::uint64_t kFirstLoggedInterval = 4;
 constexpr std::size_t kMaxControllerCount = 8;
+constexpr Duration kRefusedAccessInterval = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -41,6 +44,7 @@ VolumeSession::VolumeSession(ClientContext& context, VolumeAttachment attachment
         absl::PermissionDeniedError("the volume was opened again in the same client"));
   }
   context_.sessions.emplace(key, this);
+  if (!is_migration_peer()) writable_number_ = attachment_.config.attachment_number();
   // Now, so that the segment's first request does not depend on the controller.
   attachment_.config.has_primary() ? prefetch_mirror_address() : locate_members();
   if (group_ != nullptr) group_->add_session(*this);
@@ -58,6 +62,7 @@ void VolumeSession::advance() {
     return;
   }
   if (!attachment_.config.has_primary()) return locate_members();
+  if (!can_write()) request_write_access();
   advance_primary();
   report_request_count(queue_.get_in_flight_count());
   advance_mirror();
@@ -131,6 +136,103 @@ void VolumeSession::resume(const pb::SavedVolume& saved) {
   advance();
 }
 
+// The request also tells a new primary that no write is outstanding. On an unavailable volume it
+// would count as a stall.
+void VolumeSession::restore_if_idle() {
+  if (!end_status_.ok() || !has_opened_ || !queue_.is_empty() || idle_query_ != nullptr ||
+      attachment_.controllers.empty() ||
+      (primary_ != nullptr && primary_->get_state() == State::kOpen)) {
+    return;
+  }
+  idle_query_ = make_query();
+  idle_query_->on_done = [this](const Result<pb::VolumeConfig>& config) {
+    const bool is_available = std::exchange(idle_query_, nullptr)->is_volume_available;
+    apply_location(config);
+    if (is_available && end_status_.ok() && queue_.is_empty()) {
+      queue_.push_block_status({0, kBlockSize},
+                               [](const Status&, const pb::IoReply&, const Buffer&) {});
+    }
+    advance();
+  };
+  context_.get_locator(attachment_.zone, attachment_.controllers)
+      .locate(idle_query_, /*is_urgent=*/false);
+}
+
+// The destination asks with its first write. The source hears of a hand-back from the servers.
+void VolumeSession::request_write_access() {
+  if (access_query_ != nullptr || access_retry_timer_.is_pending() ||
+      attachment_.controllers.empty() || (is_migration_peer() && !queue_.has_write())) {
+    return;
+  }
+  access_query_ = make_query();
+  access_query_->volume_id = get_volume_id();
+  access_query_->known_version = std::numeric_limits<std::uint64_t>::max();  // Counts as fruitless.
+  access_query_->credentials.set_requests_write_access(true);
+  access_query_->on_done = std::bind_front(&VolumeSession::handle_write_access, this);
+  context_.get_locator(attachment_.zone, attachment_.controllers)
+      .locate(access_query_, /*is_urgent=*/true);
+}
+
+void VolumeSession::handle_write_access(const Result<pb::VolumeConfig>& config) {
+  access_query_.reset();
+  apply_location(config);
+  if (!config.ok() || config->attachment().is_read_only()) {
+    access_retry_timer_.start(config.ok() ? kRefusedAccessInterval : kProgressInterval,
+                              [this] { advance(); });
+  } else if (group_ != nullptr) {
+    group_->grant_write_access(config->attachment_number());
+  } else {
+    grant_write_access(config->attachment_number());
+  }
+  advance();
+}
+
+void VolumeSession::grant_write_access(std::uint64_t attachment_number) {
+  if (!end_status_.ok() || attachment_number <= writable_number_) return;
+  writable_number_ = attachment_number;
+  access_query_.reset();
+  pb::VolumeConfig& config = attachment_.config;
+  if (config.attachment_number() < attachment_number) {
+    restart_as_new_writer();
+    config.set_attachment_number(attachment_number);
+  }
+  if (can_write()) config.mutable_attachment()->clear_is_read_only();
+  if (config.has_primary()) report_config();
+  advance();
+}
+
+// Another host may have written since this client's last attachment number. So what the client knew
+// is no evidence any more, and a resent write could undo one of that host's.
+void VolumeSession::restart_as_new_writer() {
+  for (MemberRoute* route : {primary_.get(), mirror_.get()}) {
+    if (route == nullptr) continue;
+    route->release();
+    route->reset_backoff();
+  }
+  is_primary_refusing_ = false;
+  access_retry_timer_.stop();
+  queue_.requeue_in_flight();
+  if ((queue_.has_sent_write() || queue_.has_barrier()) &&
+      !is_bug_injected("resend_after_handover"))
+    withdraw_writes();
+  writer_id_ = context_.runtime.get_random() | 1;
+  writer_number_ = 0;
+  acknowledged_sequence_ = Sequence();
+}
+
+void VolumeSession::withdraw_held_writes() {
+  if (!can_write() && is_migration_peer() && queue_.has_write() && !queue_.has_sent_write())
+    withdraw_writes();
+}
+
+void VolumeSession::withdraw_writes() {
+  queue_.withdraw_writes();
+  withdrawal_timer_.start(Duration::zero(), [this] {
+    queue_.fail_withdrawn_writes();
+    advance();
+  });
+}
+
 // A failover must not wait for DNS.
 void VolumeSession::prefetch_mirror_address() {
   context_.network.prefetch_address(attachment_.config.mirror().address());
@@ -149,7 +251,7 @@ void VolumeSession::advance_primary() {
   primary_->set_waiting(true);
   if (primary_->get_state() == State::kOpen) {
     while (group_ == nullptr || group_->admit_request(*this)) {
-      auto request = queue_.start_next(context_.last_request_id + 1);
+      auto request = queue_.start_next(context_.last_request_id + 1, can_write());
       if (!request) break;
       if (group_ != nullptr) {
         const bool is_read = request->kind == pb::IoRequest::READ;
@@ -225,10 +327,10 @@ void VolumeSession::log_stall() const {
   const std::uint64_t count = stalled_interval_count_;
   if (count < kFirstLoggedInterval || !std::has_single_bit(count)) return;
   get_client_logger().warn(
-      "volume {}: a request has waited {} ms; primary {}{}",
+      "volume {}: a request has waited {} ms{}; primary {}{}",
       format_volume_id(attachment_.zone, VolumeId(attachment_.config.volume_id())),
       to_milliseconds(context_.runtime.get_time() - *progress_.get_stalled_since()),
-      primary_->describe_state(),
+      can_write() ? "" : " in a live migration, without write access", primary_->describe_state(),
       mirror_ != nullptr ? "; mirror " + mirror_->describe_state() : "");
 }
 
@@ -291,12 +393,16 @@ void VolumeSession::handle_located(const Result<pb::VolumeConfig>& config) {
   query_.reset();
   ++locate_count_;
   last_locate_interval_ = stalled_interval_count_;
+  apply_location(config);
+  advance();
+}
+
+void VolumeSession::apply_location(const Result<pb::VolumeConfig>& config) {
   if (config.ok()) {
     apply_config(*config, /*is_from_controller=*/true);
   } else if (absl::IsPermissionDenied(config.status())) {
     end_attachment(absl::PermissionDeniedError(config.status().message()));
   }
-  advance();
 }
 
 void VolumeSession::handle_link_change(NodeLink& link) {
@@ -345,6 +451,7 @@ void VolumeSession::handle_io_reply(const pb::ServerMessage& message, const Buff
 void VolumeSession::handle_control_message(MemberRoute& route, const pb::ServerMessage& message) {
   const bool is_current = route.is_about_exchange(message);
   if (message.has_opened()) {
+    has_opened_ = true;
     if (is_current && route.get_state() == State::kOpening) route.mark_open();
     add_controllers({message.opened().controllers().begin(), message.opened().controllers().end()});
     apply_config(message.opened().config());
@@ -415,7 +522,12 @@ void VolumeSession::apply_config(const pb::VolumeConfig& config, bool is_from_co
     return end_attachment(absl::PermissionDeniedError("the volume was deleted"));
   }
   if (config.attachment_number() != current.attachment_number()) {
-    return end_attachment(absl::PermissionDeniedError("the volume was detached"));
+    if (config.attachment_secret() != current.attachment_secret()) {
+      return end_attachment(absl::PermissionDeniedError("the volume was detached"));
+    }
+    // Another segment, or the previous process, may have heard of a handover first.
+    if (config.attachment_number() < current.attachment_number()) return;
+    restart_as_new_writer();
   }
   const bool is_new_epoch = config.epoch() != current.epoch();
   std::string secret = std::move(*current.mutable_attachment_secret());
@@ -441,7 +553,14 @@ void VolumeSession::apply_config(const pb::VolumeConfig& config, bool is_from_co
     if (mirror_ != nullptr) mirror_->reset_backoff();
     stalled_interval_count_ = locate_count_ = last_locate_interval_ = 0;
   }
-  if (handlers_.on_config_changed) handlers_.on_config_changed(current);
+  report_config();
+}
+
+void VolumeSession::report_config() {
+  if (!handlers_.on_config_changed) return;
+  pb::VolumeConfig config = attachment_.config;
+  if (!can_write()) config.mutable_attachment()->set_is_read_only(true);
+  handlers_.on_config_changed(config);
 }
 
 void VolumeSession::end_attachment(Status status) {
@@ -451,6 +570,8 @@ void VolumeSession::end_attachment(Status status) {
   primary_.reset();
   mirror_.reset();
   relay_.reset();
+  access_query_.reset();
+  idle_query_.reset();
   query_.reset();
   progress_timer_.stop();
   advance();
@@ -481,6 +602,7 @@ pb::Open VolumeSession::make_open() const {
   open.set_acknowledged_sequence(acknowledged_sequence_);
   open.set_writer_id(writer_id_);
   open.set_supports_relay(true);
+  if (is_migration_peer()) open.set_change_count(attachment_.config.change_count());
   open.set_is_settled(!queue_.has_sent_write());
   if (const std::optional<Time> since = progress_.get_write_waiting_since()) {
     open.set_writer_wait_ms(to_milliseconds(context_.runtime.get_time() - *since));

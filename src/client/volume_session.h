@@ -38,6 +38,13 @@ class VolumeSession final : private NodeLink::Subscriber {
   // See ResumableVolume. suspend() runs completions, so call it from the event loop.
   pb::SavedVolume suspend();
   void resume(const pb::SavedVolume& saved);
+  void restore_if_idle();
+
+  // In a live migration, the controller has fenced the writer before `attachment_number`.
+  void grant_write_access(std::uint64_t attachment_number);
+  // Fails the writes that wait while another host has the write access. That host would not wait
+  // for them before it reads their blocks.
+  void withdraw_held_writes();
 
   // An idle segment may not have heard that it has grown, so its volume checks the range.
   [[nodiscard]] std::uint64_t get_size() const {
@@ -58,6 +65,11 @@ class VolumeSession final : private NodeLink::Subscriber {
   void handle_relay_request();
   void handle_refusal(MemberRoute& route);
   void apply_config(const pb::VolumeConfig& config, bool is_from_controller = false);
+  void restart_as_new_writer();
+  void withdraw_writes();
+  void request_write_access();
+  void handle_write_access(const Result<pb::VolumeConfig>& config);
+  void report_config();
   void report_end();
 
   void prefetch_mirror_address();
@@ -72,10 +84,17 @@ class VolumeSession final : private NodeLink::Subscriber {
   void locate_members();
   [[nodiscard]] std::shared_ptr<VolumeLocator::Query> make_query() const;
   void report_end_of_stall();
+  void apply_location(const Result<pb::VolumeConfig>& config);
   void handle_located(const Result<pb::VolumeConfig>& config);
 
   std::unique_ptr<MemberRoute> create_route(const pb::Member& member);
   MemberRoute& get_route(const NodeLink& link);
+  [[nodiscard]] bool can_write() const {
+    return attachment_.config.attachment_number() == writable_number_;
+  }
+  [[nodiscard]] bool is_migration_peer() const {
+    return attachment_.config.attachment().is_read_only();
+  }
   [[nodiscard]] bool needs_mirror_watch() const;
   [[nodiscard]] bool is_mirror_routable() const;
   [[nodiscard]] pb::Open make_open() const;
@@ -91,12 +110,19 @@ class VolumeSession final : private NodeLink::Subscriber {
   Sequence acknowledged_sequence_;
   std::uint64_t settled_write_count_ = 0;  // The answered writes at the last report_settled().
 
+  std::optional<std::uint64_t> writable_number_;  // The attachment number with write access.
+  std::shared_ptr<VolumeLocator::Query> access_query_;
+  Timer access_retry_timer_{context_.runtime};
+  Timer withdrawal_timer_{context_.runtime};
+
   // Created on first use.
   std::unique_ptr<MemberRoute> primary_;
   std::unique_ptr<MemberRoute> mirror_;
   std::unique_ptr<RelayForwarder> relay_;
   // The primary refused the last Open, so it is watched until it can serve.
   bool is_primary_refusing_ = false;
+  bool has_opened_ = false;
+  std::shared_ptr<VolumeLocator::Query> idle_query_;
 
   std::ptrdiff_t reported_request_count_ = 0;
 

@@ -5,6 +5,7 @@
 #include "controller/etcd_keys.h"
 #include "controller/event_recording.h"
 #include "controller/kept_copies.h"
+#include "controller/migration_rules.h"
 #include "controller/rebuild_rules.h"
 #include "controller/segment_rules.h"
 #include "controller/volume_queries.h"
@@ -27,7 +28,8 @@ Duration get_wait_timeout(const AdminCall& call) {
 Status require_second_feature_level(const ZoneState& zone) {
   if (zone.feature_level >= FeatureLevel::kLevel2) return {};
   return absl::FailedPreconditionError(
-      "segments, standby modes and spread groups need feature level 2: finish the zone's upgrade");
+      "segments, standby modes, spread groups and live migration need feature level 2: finish the "
+      "zone's upgrade");
 }
 
 }  // namespace
@@ -204,6 +206,10 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
     return segments_.run_when_propagated(id, [this, call] { change_volume(call); });
   }
 
+  if (request.attach_volume().is_migration()) {
+    if (Status status = require_second_feature_level(zone_); !status.ok())
+      return call->send_reply(status);
+  }
   auto planned = plan_change(current, request, request.has_attach_volume() ? draw_secret() : "");
   if (!planned.ok()) return reply_after_confirmation(call, planned.status());
   if (!planned->has_value()) return complete_change(call, id, false);
@@ -275,7 +281,7 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
                   : reply_after_confirmation(call, std::move(reply));
   };
   const Request& request = call->get_request();
-  if (request.has_detach_volume()) {
+  if (request.has_detach_volume() || request.attach_volume().is_migration()) {
     wait_for_operation(call, id, pb::VolumeOperation::kFence, std::move(send));
   } else if (request.has_promote_copy()) {
     wait_for_operation(call, id, pb::VolumeOperation::kPromotion, std::move(send));
@@ -320,7 +326,14 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
   if (record == nullptr && zone_.volumes.count_segment_records(owner_id) > 0) {
     return call->send_reply(absl::UnavailableError("etcd has no record of this segment"));
   }
-  if (record != nullptr && is_current_attachment(*record, request.locate_volume())) {
+  const ClientRole role =
+      record != nullptr ? find_caller_role(*record, request) : ClientRole::kNone;
+  if (role != ClientRole::kNone && request.locate_volume().requests_write_access()) {
+    return grant_write_access(call, *record);
+  }
+  if (role == ClientRole::kMigrationPeer)
+    return call->send_reply(make_volume_reply(request, *record));
+  if (role == ClientRole::kHolder) {
     if (zone_.stalls.apply_report(*record, request.locate_volume(),
                                   are_members_healthy(zone_, *record))) {
       record_client_wait(zone_, *record, request.locate_volume());
@@ -336,6 +349,34 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
     return call->send_reply(absl::UnavailableError("etcd has no record of this attachment"));
   }
   reply_after_confirmation(call, absl::PermissionDeniedError("the attachment has ended"));
+}
+
+void AdminService::grant_write_access(const AdminCallPointer& call,
+                                      const pb::VolumeRecord& current) {
+  if (call->is_abandoned()) return;
+  const VolumeId id(current.volume_id());
+  if (id != get_owner_id(current)) {
+    return call->send_reply(
+        absl::InvalidArgumentError("write access is granted for a volume, not a segment"));
+  }
+  if (const pb::VolumeRecord* pair = find_unconfirmed_pair(zone_.volumes, current)) {
+    return call->send_reply(make_unconfirmed_error(zone_, *pair));
+  }
+  const auto locate_again = [this, call] { locate_volume(call); };
+  if (configs_.is_changing(id)) return configs_.run_when_idle(id, locate_again);
+  if (!is_propagated(zone_.volumes, current))
+    return segments_.run_when_propagated(id, locate_again);
+  if (find_caller_role(current, call->get_request()) == ClientRole::kMigrationPeer &&
+      !current.attachment().peer().is_source()) {
+    pb::VolumeRecord record = current;
+    record.set_change_count(current.change_count() + 1);
+    swap_migration_roles(record);
+    return commit_volume(std::move(record), Priority::kRequest, locate_again);
+  }
+  if (has_pending_operation(zone_.volumes, current, pb::VolumeOperation::kFence)) {
+    return wait_for_operation(call, id, pb::VolumeOperation::kFence, locate_again);
+  }
+  call->send_reply(make_volume_reply(call->get_request(), current));
 }
 
 // A server may keep a copy of a volume that has no record, so an id needs none.
@@ -505,9 +546,9 @@ void AdminService::remove_reservation(const std::string& tenant, Reservation res
 pb::ControllerReply AdminService::make_volume_reply(const Request& request,
                                                     const pb::VolumeRecord& record) const {
   pb::ControllerReply reply;
-  *reply.mutable_volume() = request.has_locate_volume()
-                                ? describe_pair(zone_, record, /*includes_secret=*/true)
-                                : describe_volume(zone_, record, request.has_attach_volume());
+  const ClientRole role = find_caller_role(record, request);
+  *reply.mutable_volume() = request.has_locate_volume() ? describe_pair(zone_, record, role)
+                                                        : describe_volume(zone_, record, role);
   return reply;
 }
 

@@ -42,6 +42,8 @@ class AdminService {
   void wait_for_operation(const AdminCallPointer& call, VolumeId id, OperationReconciler::Kind kind,
                           Callback on_done);
   void locate_volume(const AdminCallPointer& call);
+  // Takes one step, and then locates the volume again.
+  void grant_write_access(const AdminCallPointer& call, const pb::VolumeRecord& current);
   void handle_kept_copy_call(const AdminCallPointer& call);
   void remove_server(const AdminCallPointer& call);
   void set_default_layout(const AdminCallPointer& call);

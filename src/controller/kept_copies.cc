@@ -118,7 +118,7 @@ Result<NodeId> plan_discard(const ZoneState& zone, VolumeId id, const pb::Volume
                       selector.server_name(), format_volume_id(id));
   }
   if (record != nullptr && !record->is_deleted() &&
-      describe_pair(zone, *record, false).health() == pb::Volume::UNAVAILABLE) {
+      describe_pair(zone, *record, ClientRole::kNone).health() == pb::Volume::UNAVAILABLE) {
     return make_error(StatusCode::kFailedPrecondition,
                       "volume {} is unavailable, so this may be its last copy: promote it, or "
                       "delete the volume",

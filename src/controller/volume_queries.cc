@@ -143,7 +143,7 @@ pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& 
       }
       const pb::VolumeRecord& record = *zone.volumes.find(entry->second);
       if (!matcher.matches(record)) continue;
-      *page.add_volumes() = describe_volume(zone, record, false);
+      *page.add_volumes() = describe_volume(zone, record, ClientRole::kNone);
       segment_count += page.volumes().rbegin()->segments_size();
     }
   }
@@ -161,7 +161,7 @@ pb::VolumePage list_top_volumes(const ZoneState& zone, const pb::ListTopVolumes&
   for (const auto& [id, score] : top) {
     const pb::VolumeRecord* record = zone.volumes.find(id);
     if (record == nullptr || record->is_deleted()) continue;
-    *page.add_volumes() = describe_volume(zone, *record, false);
+    *page.add_volumes() = describe_volume(zone, *record, ClientRole::kNone);
   }
   return page;
 }

@@ -1,7 +1,5 @@
 #include "controller/volume_rules.h"
 
-#include <openssl/crypto.h>
-
 #include <algorithm>
 
 #include "common/injected_bug.h"
@@ -9,6 +7,7 @@
 #include "common/types.h"
 #include "common/units.h"
 #include "controller/fingerprint.h"
+#include "controller/migration_rules.h"
 #include "controller/segment_rules.h"
 #include "protocol/error.h"
 #include "protocol/volume_operation.h"
@@ -131,7 +130,8 @@ Status apply_attach(pb::VolumeRecord& record, const pb::AttachVolume& attach,
     record.set_attached_host(attach.host());
     record.mutable_attachment()->set_number(record.attachment_number());
     record.mutable_attachment()->set_agent_id(attach.agent_id());
-  } else if (!is_holder(record, attach)) {
+  } else if (!is_holder(record, attach) && !is_migration_peer(record, attach)) {
+    if (attach.is_migration()) return add_migration_peer(record, attach, new_secret);
     return make_attached_error(
         record, record.attached_host() == attach.host()
                     ? "the request does not have that attachment's agent_id, and may come from "
@@ -149,14 +149,45 @@ void end_attachment(pb::VolumeRecord& record, bool is_forced) {
   record.clear_attachment();
 }
 
+Status apply_hand_back(pb::VolumeRecord& record, const pb::DetachVolume& detach) {
+  const bool is_handed_over = record.attachment().peer().is_source();
+  if (is_handed_over ? !is_migration_peer(record, detach) : !is_target(record, detach)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "host {} is not the source of a live migration of volume {}", detach.host(),
+                      record.name());
+  }
+  if (is_handed_over) swap_migration_roles(record);
+  if (record.attachment().has_peer()) remove_migration_peer(record);
+  return {};
+}
+
 Status apply_detach(pb::VolumeRecord& record, const pb::DetachVolume& detach) {
+  if (detach.has_hand_back()) return apply_hand_back(record, detach.hand_back());
   if (!is_attached(record)) return {};
+  if (!is_target(record, detach) && is_migration_peer(record, detach)) {
+    remove_migration_peer(record);
+    return {};
+  }
   if (!is_target(record, detach)) {
     return make_attached_error(
         record, detach.is_forced()
                     ? "the request names another host or agent, so nothing was fenced"
                     : "the request names another host or agent; detach it there, or force the "
                       "detach");
+  }
+  if (const pb::Attachment::Peer& peer = record.attachment().peer(); peer.is_source()) {
+    if (!detach.is_forced()) {
+      return make_error(
+          StatusCode::kFailedPrecondition,
+          "volume {} is in a live migration from host {}: detach it there first, or hand it back",
+          record.name(), peer.host());
+    }
+  } else if (record.attachment().has_peer() &&
+             (!detach.host().empty() || !detach.agent_id().empty())) {
+    // The source leaves before the destination has written.
+    swap_migration_roles(record);
+    remove_migration_peer(record);
+    return {};
   }
   start_operation(record, pb::VolumeOperation::kFence)
       .mutable_fence()
@@ -271,14 +302,27 @@ Status check_repeated_change(const pb::VolumeRecord& record, const pb::Controlle
   BULKHEAD_RETURN_IF_ERROR(check_same_body(record, request));
   if (request.has_attach_volume()) {
     const auto* applied = find_applied_request(record, compute_request_fingerprint(request));
-    if (applied != nullptr ? applied->attachment_number() != record.attachment_number()
-                           : record.attached_host() != request.attach_volume().host()) {
+    const pb::AttachVolume& attach = request.attach_volume();
+    // The peer of a live migration comes and goes within one attachment number.
+    const bool has_left = !attach.agent_id().empty() && !is_holder(record, attach) &&
+                          !is_migration_peer(record, attach);
+    if (applied != nullptr ? has_left || applied->attachment_number() != record.attachment_number()
+                           : record.attached_host() != attach.host()) {
       return make_error(StatusCode::kAborted,
                         "the idempotency key's attachment of volume {} has ended: use a new key",
                         record.name());
     }
   }
-  if (request.has_detach_volume() && is_target(record, request.detach_volume())) {
+  if (request.detach_volume().has_hand_back()) {
+    if (!record.attachment().has_peer() && is_target(record, request.detach_volume().hand_back()))
+      return {};
+    return make_error(StatusCode::kAborted,
+                      "the attachment of volume {} has changed since the idempotency key's "
+                      "hand-back: use a new key",
+                      record.name());
+  }
+  if (request.has_detach_volume() && (is_target(record, request.detach_volume()) ||
+                                      is_migration_peer(record, request.detach_volume()))) {
     return make_error(StatusCode::kAborted,
                       "volume {} was attached to host {} after the idempotency key's detach: use a "
                       "new key to end that attachment",
@@ -421,11 +465,16 @@ bool has_applied_request(const pb::VolumeRecord& record, std::uint64_t fingerpri
   return std::ranges::count(record.request_fingerprints(), fingerprint) > 0;
 }
 
-bool is_current_attachment(const pb::VolumeRecord& record, const pb::LocateVolume& attachment) {
-  const std::string& secret = record.attachment_secret();
-  return is_attached(record) && record.attachment_number() == attachment.attachment_number() &&
-         secret.size() == attachment.attachment_secret().size() &&
-         CRYPTO_memcmp(secret.data(), attachment.attachment_secret().data(), secret.size()) == 0;
+ClientRole find_caller_role(const pb::VolumeRecord& record, const pb::ControllerRequest& request) {
+  if (request.has_attach_volume()) {
+    const pb::AttachVolume& attach = request.attach_volume();
+    if (is_migration_peer(record, attach)) return ClientRole::kMigrationPeer;
+    return attach.host() == record.attached_host() ? ClientRole::kHolder : ClientRole::kNone;
+  }
+  const pb::LocateVolume& locate = request.locate_volume();
+  return locate.attachment_number() <= record.attachment_number()
+             ? find_client_role(record, locate.attachment_secret())
+             : ClientRole::kNone;
 }
 
 }  // namespace bulkhead

@@ -6,6 +6,7 @@
 #include "common/status.h"
 #include "common/types.h"
 #include "protocol/admin.pb.h"
+#include "protocol/client_config.h"
 #include "protocol/controller_record.pb.h"
 
 namespace bulkhead {
@@ -45,6 +46,7 @@ std::uint64_t compute_revision(const pb::VolumeRecord& record);
 // Empty if the volume is detached, or was attached without an agent id.
 std::string get_agent_id(const pb::VolumeRecord& record);
 bool has_applied_request(const pb::VolumeRecord& record, std::uint64_t fingerprint);
-bool is_current_attachment(const pb::VolumeRecord& record, const pb::LocateVolume& attachment);
+// For a locate, or an attach that has been applied. kNone for any other request.
+ClientRole find_caller_role(const pb::VolumeRecord& record, const pb::ControllerRequest& request);
 
 }  // namespace bulkhead

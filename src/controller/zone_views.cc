@@ -114,9 +114,9 @@ void describe_stall(const ZoneState& zone, const pb::VolumeRecord& record, pb::V
 }
 
 pb::Volume describe_segment(const ZoneState& zone, const pb::VolumeRecord& volume,
-                            std::uint64_t index, bool includes_secret) {
+                            std::uint64_t index, ClientRole caller_role) {
   const pb::VolumeRecord* record = zone.volumes.find(get_owner_id(volume) + index);
-  if (record != nullptr) return describe_pair(zone, *record, includes_secret);
+  if (record != nullptr) return describe_pair(zone, *record, caller_role);
   pb::Volume segment;
   segment.mutable_config()->set_volume_id(volume.volume_id() + index);
   segment.set_health(pb::Volume::UNAVAILABLE);
@@ -183,10 +183,10 @@ bool is_volume_unavailable(const ZoneState& zone, const pb::VolumeRecord& record
 }
 
 pb::Volume describe_pair(const ZoneState& zone, const pb::VolumeRecord& record,
-                         bool includes_secret) {
+                         ClientRole caller_role) {
   pb::Volume volume;
   zone.nodes.fill_config(record, *volume.mutable_config());
-  if (!includes_secret) volume.mutable_config()->clear_attachment_secret();
+  *volume.mutable_config() = make_client_config(std::move(*volume.mutable_config()), caller_role);
   volume.set_name(record.name());
   const auto [primary, mirror] = get_members(zone, record);
   volume.set_health(get_health(VolumeId(record.volume_id()), primary, mirror));
@@ -223,8 +223,8 @@ pb::Volume describe_pair(const ZoneState& zone, const pb::VolumeRecord& record,
 }
 
 pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record,
-                           bool includes_secret) {
-  pb::Volume volume = describe_pair(zone, record, includes_secret);
+                           ClientRole caller_role) {
+  pb::Volume volume = describe_pair(zone, record, caller_role);
   if (!record.has_layout() || record.is_deleted()) return volume;
   const pb::SegmentLayout& layout = record.layout();
   pb::VolumeConfig& config = *volume.mutable_config();
@@ -238,12 +238,12 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
   volume.clear_rates();
   volume.set_used_bytes(0);
   for (int index = 0; std::cmp_less(index, count_segments(layout)); ++index) {
-    const pb::Volume segment = describe_segment(zone, record, index, includes_secret);
+    const pb::Volume segment = describe_segment(zone, record, index, caller_role);
     merge_segment(segment, index, volume);
     pb::Volume::Segment& entry = *volume.add_segments();
     entry.set_health(segment.health());
     *entry.mutable_config() =
-        includes_secret ? segment.config() : summarize_config(segment.config());
+        caller_role != ClientRole::kNone ? segment.config() : summarize_config(segment.config());
   }
   return volume;
 }

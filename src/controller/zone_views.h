@@ -2,6 +2,7 @@
 
 #include "controller/zone_state.h"
 #include "protocol/admin.pb.h"
+#include "protocol/client_config.h"
 
 namespace bulkhead {
 
@@ -11,10 +12,10 @@ namespace bulkhead {
 bool are_members_healthy(const ZoneState& zone, const pb::VolumeRecord& record);
 bool is_volume_unavailable(const ZoneState& zone, const pb::VolumeRecord& record);
 pb::Volume describe_pair(const ZoneState& zone, const pb::VolumeRecord& record,
-                         bool includes_secret);
+                         ClientRole caller_role);
 // A volume is as healthy as its worst segment.
 pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record,
-                           bool includes_secret);
+                           ClientRole caller_role);
 // Visits only the volumes that have a member in trouble.
 pb::ZoneStatus describe_zone(const ZoneState& zone);
 // Why the node's disk may hold data that the zone needs, apart from its member replicas, as a

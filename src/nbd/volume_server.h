@@ -34,7 +34,7 @@ class VolumeServer {
 
   // The connections whose client has neither exited nor asked to disconnect.
   std::size_t count_clients();
-  [[nodiscard]] AttachedVolume& get_volume() const { return *volume_; }
+  [[nodiscard]] ResumableVolume& get_volume() const { return *volume_; }
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
 
  private:

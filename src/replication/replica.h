@@ -76,7 +76,6 @@ struct LastSync {
 // client gains nothing by opening another.
 struct ReplicaLoad {
   std::uint64_t reading_bytes = 0;  // Of the sessions' reads that the store has not completed.
-  std::uint64_t session_count = 0;
   std::uint64_t write_count = 0;
   std::shared_ptr<IoFlow> flow;  // Null until Replicator::get_flow().
   bool is_in_flush_batch = false;

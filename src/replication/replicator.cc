@@ -34,8 +34,12 @@ Replicator::Replicator(Runtime& runtime, Store& store, ReplicaTable& replicas,
 
 const std::shared_ptr<IoFlow>& Replicator::get_flow(Replica& replica) {
   std::shared_ptr<IoFlow>& flow = replica.get_load().flow;
-  if (!flow) flow = scheduler_.open_flow(IoClass::kTenant, replica.get_config().tenant());
+  if (!flow) flow = open_flow(replica);
   return flow;
+}
+
+std::shared_ptr<IoFlow> Replicator::open_flow(const Replica& replica) {
+  return scheduler_.open_flow(IoClass::kTenant, replica.get_config().tenant());
 }
 
 bool Replicator::can_submit_write(const Replica& replica) {

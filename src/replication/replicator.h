@@ -34,6 +34,8 @@ class Replicator {
   const std::shared_ptr<IoFlow>& get_flow(Replica& replica);
   [[nodiscard]] IoScheduler& get_scheduler() const { return scheduler_; }
   [[nodiscard]] SnapshotSpace& get_space() { return space_; }
+  // A further flow of the replica's tenant.
+  std::shared_ptr<IoFlow> open_flow(const Replica& replica);
 
   void handle_primary_message(const pb::PeerMessage& message, Buffer payload);
   void handle_mirror_message(const pb::PeerMessage& message);

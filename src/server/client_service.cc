@@ -2,7 +2,6 @@
 
 #include "common/injected_bug.h"
 #include "protocol/timing.h"
-#include "security/crypto.h"
 
 namespace bulkhead {
 namespace {
@@ -18,6 +17,10 @@ pb::ServerMessage make_reply(const pb::ClientMessage& request) {
   reply.set_volume_id(request.volume_id());
   reply.set_request_id(request.request_id());
   return reply;
+}
+
+pb::VolumeConfig make_config_for(const Replica& replica, const std::string& secret) {
+  return make_client_config(replica.get_config(), find_client_role(replica.get_config(), secret));
 }
 
 // Whether the replica may have lost acknowledged writes of a client other than that of `open`. A
@@ -55,7 +58,8 @@ void ClientService::handle_frame(ClientId client_id, Frame frame) {
       return handle_watch(client_id, request);
     case pb::ClientMessage::kRelease:
       remove_watch(client_id, PairId(request.volume_id()));
-      if (find_session(client_id, request) != nullptr) sessions_.erase(PairId(request.volume_id()));
+      if (SessionMap* sessions = find_session_map(client_id, request))
+        sessions->erase(PairId(request.volume_id()));
       return;
     case pb::ClientMessage::kPing: {
       pb::ServerMessage reply = make_reply(request);
@@ -82,13 +86,13 @@ ClientService::Access ClientService::compare_credentials(const Replica& replica,
                                                          const pb::Open& open) {
   const pb::VolumeConfig& config = replica.get_config();
   if (open.attachment_number() > config.attachment_number()) return Access::kNotYetKnown;
-  const bool is_current =
-      open.attachment_number() == config.attachment_number() &&
-      !config.attachment_secret().empty() &&
-      is_equal_in_constant_time(open.attachment_secret(), config.attachment_secret());
-  if (!is_current) return Access::kFenced;
-  return WriterClaim::is_superseded(replica, open.writer_number()) ? Access::kSuperseded
-                                                                   : Access::kGranted;
+  const ClientRole role = find_client_role(config, open.attachment_secret());
+  if (role == ClientRole::kNone) {
+    return open.change_count() > config.change_count() ? Access::kNotYetKnown : Access::kFenced;
+  }
+  if (open.attachment_number() < config.attachment_number()) return Access::kOutdated;
+  if (WriterClaim::is_superseded(replica, open.writer_number())) return Access::kSuperseded;
+  return role == ClientRole::kHolder ? Access::kGranted : Access::kReadOnly;
 }
 
 // A superseded client ends for good, and an old disk may have a number that was never offered.
@@ -147,10 +151,12 @@ void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& req
   Replica* replica = find_member(id);
   const Access access = replica ? check_access(*replica, request.open()) : Access::kNotYetKnown;
   if (access == Access::kGranted) weigh_evidence(*replica, request.open());
-  if (access != Access::kGranted || !can_open(*replica, request.open())) {
+  if ((access != Access::kGranted && access != Access::kReadOnly) ||
+      !can_open(*replica, request.open())) {
     return refuse_request(client_id, request, replica, access);
   }
-  end_session(id, pb::Closed::REPLACED, "a later session has opened the volume");
+  SessionMap& sessions = access == Access::kGranted ? sessions_ : read_only_sessions_;
+  end_session(sessions, id, pb::Closed::REPLACED, "a later session has opened the volume");
   context_.replicas.prove_cutovers(
       *replica, {context_.replicas.get_node_id(), Epoch(request.open().epoch()),
                  request.open().writer_number(), Sequence(request.open().acknowledged_sequence())});
@@ -159,16 +165,17 @@ void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& req
     context_.replicas.commit_writes(*replica, Sequence(request.open().acknowledged_sequence()));
   }
   Connection& connection = *connections_.at(client_id);
-  sessions_[id] = {client_id,
-                   std::make_unique<Session>(context_, *replica, connection, request.request_id(),
-                                             request.open()),
-                   request.open().supports_relay()};
+  sessions[id] = {client_id,
+                  std::make_unique<Session>(context_, *replica, connection, request.request_id(),
+                                            request.open()),
+                  request.open().supports_relay()};
   if (const std::uint64_t wait_ms = request.open().writer_wait_ms(); wait_ms != 0) {
-    sessions_[id].session->inherit_writer_wait(context_.runtime.get_time() - to_duration(wait_ms));
+    sessions[id].session->inherit_writer_wait(context_.runtime.get_time() - to_duration(wait_ms));
   }
   pb::ServerMessage reply = make_reply(request);
   reply.set_session_id(request.request_id());
-  *reply.mutable_opened()->mutable_config() = replica->get_config();
+  *reply.mutable_opened()->mutable_config() =
+      make_config_for(*replica, request.open().attachment_secret());
   reply.mutable_opened()->mutable_controllers()->Add(context_.controllers.begin(),
                                                      context_.controllers.end());
   connection.send(reply);
@@ -188,7 +195,10 @@ void ClientService::refuse_request(ClientId client_id, const pb::ClientMessage& 
     closed.set_message("this node does not serve the volume now");
   }
   closed.mutable_controllers()->Add(context_.controllers.begin(), context_.controllers.end());
-  if (access == Access::kGranted) *closed.mutable_config() = replica->get_config();
+  if (access == Access::kGranted || access == Access::kReadOnly || access == Access::kOutdated) {
+    const pb::Open& open = request.has_watch() ? request.watch().open() : request.open();
+    *closed.mutable_config() = make_config_for(*replica, open.attachment_secret());
+  }
   connections_.at(client_id)->send(reply);
 }
 
@@ -240,19 +250,21 @@ bool ClientService::try_answer_watch(const Watch& watch) {
   const pb::Open& open = watch.request.watch().open();
   Replica* replica = find_member(PairId(watch.request.volume_id()));
   const Access access = replica ? check_access(*replica, open) : Access::kNotYetKnown;
-  if (replica == nullptr || access == Access::kFenced || access == Access::kSuperseded) {
+  if (replica == nullptr || access == Access::kFenced || access == Access::kSuperseded ||
+      access == Access::kOutdated) {
     refuse_request(watch.client_id, watch.request, replica, access);
     return true;
   }
-  if (access != Access::kGranted) return false;
-  weigh_evidence(*replica, open);
+  if (access == Access::kNotYetKnown) return false;
+  if (access == Access::kGranted) weigh_evidence(*replica, open);
   // A new primary answers once it can serve, which spares the client a refused Open.
   const bool is_becoming_ready = can_serve(*replica) && !replica->is_epoch_durable();
   if (!can_open(*replica, open) && (replica->get_epoch() <= open.epoch() || is_becoming_ready)) {
     return false;
   }
   pb::ServerMessage reply = make_reply(watch.request);
-  *reply.mutable_config_changed()->mutable_config() = replica->get_config();
+  *reply.mutable_config_changed()->mutable_config() =
+      make_config_for(*replica, open.attachment_secret());
   connections_.at(watch.client_id)->send(reply);
   return true;
 }
@@ -265,39 +277,50 @@ void ClientService::remove_watch(ClientId client_id, PairId id) {
   }
 }
 
-Session* ClientService::find_session(ClientId client_id, const pb::ClientMessage& request) {
-  const auto found = sessions_.find(PairId(request.volume_id()));
-  if (found == sessions_.end()) return nullptr;
-  Session* session = found->second.session.get();
-  const bool is_owner =
-      found->second.client_id == client_id && session->get_id() == request.session_id();
-  return is_owner || is_bug_injected("accept_delayed_write") ? session : nullptr;
+ClientService::SessionMap* ClientService::find_session_map(ClientId client_id,
+                                                           const pb::ClientMessage& request) {
+  for (SessionMap* sessions : {&sessions_, &read_only_sessions_}) {
+    const auto found = sessions->find(PairId(request.volume_id()));
+    if (found == sessions->end()) continue;
+    const bool is_owner = found->second.client_id == client_id &&
+                          found->second.session->get_id() == request.session_id();
+    if (is_owner || is_bug_injected("accept_delayed_write")) return sessions;
+  }
+  return nullptr;
 }
 
 // The client of an ended session has been told so, or will be by update_replica().
 void ClientService::handle_session_message(ClientId client_id, const pb::ClientMessage& request,
                                            Buffer payload) {
-  Session* session = find_session(client_id, request);
-  Replica* replica = session != nullptr ? session->find_replica() : nullptr;
+  SessionMap* sessions = find_session_map(client_id, request);
+  if (sessions == nullptr) return;
+  Session* session = sessions->at(PairId(request.volume_id())).session.get();
+  Replica* replica = session->find_replica();
   if (replica == nullptr) return;
   const Status status =
       request.has_io() ? session->submit_request(*replica, request.request_id(), request.io(),
                                                  std::move(payload))
                        : session->accept_writer_number(*replica, request.accepted_writer_number());
-  if (!status.ok()) end_session(replica->get_id(), pb::Closed::INVALID, get_message(status));
+  if (!status.ok())
+    end_session(*sessions, replica->get_id(), pb::Closed::INVALID, get_message(status));
 }
 
 void ClientService::update_replica(PairId id) {
-  if (const auto found = sessions_.find(id); found != sessions_.end()) {
+  const bool has_holder = sessions_.contains(id);
+  for (SessionMap* sessions : {&sessions_, &read_only_sessions_}) {
+    const auto found = sessions->find(id);
+    if (found == sessions->end()) continue;
     Session& session = *found->second.session;
     Replica* replica = session.find_replica();
     if (replica != nullptr && can_serve(*replica)) {
       session.update_config(*replica);
       session.advance(*replica);
     } else {
-      end_session(id, pb::Closed::NOT_SERVING, "this node no longer serves the volume");
+      end_session(*sessions, id, pb::Closed::NOT_SERVING, "this node no longer serves the volume");
     }
-  } else if (Replica* replica = find_member(id); replica != nullptr && replica->is_primary()) {
+  }
+  if (Replica* replica = has_holder ? nullptr : find_member(id);
+      replica != nullptr && replica->is_primary()) {
     context_.replicator.record_writer(*replica, 0);
   }
   for (auto [watch, end] = watches_.equal_range(id); watch != end;) {
@@ -312,16 +335,23 @@ void ClientService::advance_session(Replica& replica) {
   } else if (found->second.session->find_replica() != nullptr) {
     found->second.session->advance(replica);
   }
-}
-
-void ClientService::advance_all_sessions() {
-  for (auto& [id, active] : sessions_) {
-    if (Replica* replica = active.session->find_replica()) active.session->advance(*replica);
+  if (const auto peer = read_only_sessions_.find(replica.get_id());
+      peer != read_only_sessions_.end() && peer->second.session->find_replica() != nullptr) {
+    peer->second.session->advance(replica);
   }
 }
 
-void ClientService::end_session(PairId id, pb::Closed::Reason reason, const std::string& message) {
-  const auto node = sessions_.extract(id);
+void ClientService::advance_all_sessions() {
+  for (SessionMap* sessions : {&sessions_, &read_only_sessions_}) {
+    for (auto& [id, active] : *sessions) {
+      if (Replica* replica = active.session->find_replica()) active.session->advance(*replica);
+    }
+  }
+}
+
+void ClientService::end_session(SessionMap& sessions, PairId id, pb::Closed::Reason reason,
+                                const std::string& message) {
+  const auto node = sessions.extract(id);
   if (!node) return;
   const Session& session = *node.mapped().session;
   pb::ServerMessage notice;
@@ -331,8 +361,8 @@ void ClientService::end_session(PairId id, pb::Closed::Reason reason, const std:
   closed.set_reason(reason);
   closed.set_message(message);
   if (const Replica* replica = find_member(id)) {
-    if (replica->get_config().attachment_number() == session.get_attachment_number()) {
-      *closed.mutable_config() = replica->get_config();
+    if (find_client_role(replica->get_config(), session.get_secret()) != ClientRole::kNone) {
+      *closed.mutable_config() = make_config_for(*replica, session.get_secret());
     } else {
       closed.set_reason(pb::Closed::FENCED);
       closed.set_message("the attachment has ended");
@@ -360,6 +390,7 @@ void ClientService::close_connection(ClientId client_id) {
     return entry.second.client_id == client_id;
   };
   std::erase_if(sessions_, is_owned);
+  std::erase_if(read_only_sessions_, is_owned);
   std::erase_if(watches_, is_owned);
   snapshot_readers_.erase(client_id);
   connections_.erase(client_id);
@@ -367,6 +398,7 @@ void ClientService::close_connection(ClientId client_id) {
 
 void ClientService::close_connections() {
   sessions_.clear();
+  read_only_sessions_.clear();
   watches_.clear();
   snapshot_readers_.clear();
   connections_.clear();

@@ -52,7 +52,9 @@ class ClientService {
     pb::ClientMessage request;
     std::optional<Time> writer_arrived_at;
   };
-  enum class Access { kGranted, kNotYetKnown, kFenced, kSuperseded };
+  using SessionMap = std::map<PairId, ActiveSession>;
+  // The last two occur in a live migration. An outdated client has missed a change of the writer.
+  enum class Access { kGranted, kNotYetKnown, kFenced, kSuperseded, kReadOnly, kOutdated };
 
   static Access compare_credentials(const Replica& replica, const pb::Open& open);
   [[nodiscard]] Access check_access(const Replica& replica, const pb::Open& open) const;
@@ -69,11 +71,12 @@ class ClientService {
   void propose_takeover(const Watch& watch);
   void repeat_takeover_proposals();
   void handle_session_message(ClientId client_id, const pb::ClientMessage& request, Buffer payload);
-  Session* find_session(ClientId client_id, const pb::ClientMessage& request);
+  SessionMap* find_session_map(ClientId client_id, const pb::ClientMessage& request);
   // Returns whether the watch was answered.
   bool try_answer_watch(const Watch& watch);
   void remove_watch(ClientId client_id, PairId id);
-  void end_session(PairId id, pb::Closed::Reason reason, const std::string& message);
+  void end_session(SessionMap& sessions, PairId id, pb::Closed::Reason reason,
+                   const std::string& message);
   void refuse_request(ClientId client_id, const pb::ClientMessage& request, const Replica* replica,
                       Access access);
   void close_connection(ClientId client_id);
@@ -82,7 +85,8 @@ class ClientService {
   ProposalSender send_proposal_;
   ClientId last_client_id_ = 0;
   absl::btree_map<ClientId, std::unique_ptr<Connection>> connections_;
-  std::map<PairId, ActiveSession> sessions_;
+  SessionMap sessions_;
+  SessionMap read_only_sessions_;
   std::multimap<PairId, Watch> watches_;
   std::map<ClientId, SnapshotReader> snapshot_readers_;
   Timer takeover_timer_{context_.runtime};

@@ -28,9 +28,12 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
       instance_(replica.get_instance()),
       generation_(replica.get_session_generation()),
       attachment_number_(replica.get_config().attachment_number()),
+      secret_(open.attachment_secret()),
+      role_(find_client_role(replica.get_config(), secret_)),
       config_version_(replica.get_config().version()),
       inherited_sequence_(replica.get_stored().last_sequence),
-      flow_(context.replicator.get_flow(replica)),
+      volume_flow_(context.replicator.get_flow(replica)),
+      flow_(role_ == ClientRole::kHolder ? volume_flow_ : context.replicator.open_flow(replica)),
       totals_(context.activity.get_totals(pair_id_)),
       prover_(context.runtime, context.proofs, [this] { advance_if_current(); }),
       throttle_timer_(context.runtime) {
@@ -39,7 +42,6 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
                      open.acknowledged_sequence() <= inherited_sequence_,
                  "pair {:016x}: attachment_number={} acknowledged_sequence={}", pair_id_,
                  open.attachment_number(), open.acknowledged_sequence());
-  ++replica.get_load().session_count;
   flow_->set_ready_handler(scope_.wrap([this](Time) { advance_if_current(); }));
   update_config(replica);
 }
@@ -56,6 +58,8 @@ Replica* Session::find_replica() const {
                           replica->get_session_generation() == generation_ &&
                           replica->is_primary() && context_.replicas.is_trusted(*replica) &&
                           !claim_.is_superseded(*replica) &&
+                          (role_ == ClientRole::kHolder ||
+                           replica->get_config().attachment().peer().secret() == secret_) &&
                           (replica->get_config().attachment_number() == attachment_number_ ||
                            is_bug_injected("keep_fenced_session"));
   return is_current ? replica : nullptr;
@@ -63,11 +67,11 @@ Replica* Session::find_replica() const {
 
 void Session::update_config(Replica& replica) {
   const pb::VolumeConfig& config = replica.get_config();
-  flow_->set_limits(config.limits().iops(), config.limits().bytes_per_second(), kLimitBurst,
-                    context_.runtime.get_time());
+  volume_flow_->set_limits(config.limits().iops(), config.limits().bytes_per_second(), kLimitBurst,
+                           context_.runtime.get_time());
   if (std::exchange(config_version_, config.version()) == config.version()) return;
   pb::ServerMessage message = make_message(0);
-  *message.mutable_config_changed()->mutable_config() = config;
+  *message.mutable_config_changed()->mutable_config() = make_client_config(config, role_);
   connection_.send(message);
 }
 
@@ -91,6 +95,11 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
                       static_cast<int>(io.kind()), io.offset(), io.length(), request.data.size(),
                       replica.get_config().size_bytes());
   }
+  if (role_ != ClientRole::kHolder &&
+      (request.is_base_read ||
+       (io.kind() != pb::IoRequest::READ && io.kind() != pb::IoRequest::BLOCK_STATUS))) {
+    return absl::PermissionDeniedError("the other host of the live migration has the write access");
+  }
   outstanding_bytes_ += request.get_transfer_size();
   if (++outstanding_count_ > kMaxOutstandingCount || outstanding_bytes_ > kMaxOutstandingBytes) {
     return make_error(StatusCode::kResourceExhausted,
@@ -112,7 +121,7 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
 void Session::admit_requests(Replica& replica, Time now) {
   while (!throttled_requests_.empty()) {
     Request& next = throttled_requests_.front();
-    if (const Duration delay = flow_->charge_limits(next.get_transfer_size(), now);
+    if (const Duration delay = volume_flow_->charge_limits(next.get_transfer_size(), now);
         delay > Duration::zero()) {
       return throttle_timer_.start(delay, [this] { advance_if_current(); });
     }
@@ -136,7 +145,7 @@ void Session::start_admitted_reads(Replica& replica, Time now) {
       context_.replicas.notify_change(pair_id_);
       continue;
     }
-    // Only the reads of ended sessions can cause this.
+    // Only the reads of other sessions can cause this.
     if (replica.get_load().reading_bytes + next.get_transfer_size() > kMaxOutstandingBytes) return;
     next.ticket = flow_->try_start(IoKind::kRead, next.get_work_size(), now);
     if (!next.ticket) return;
@@ -221,7 +230,7 @@ void Session::start_requests(Replica& replica, Time now) {
   resume_pinning_writes(replica);
   if (replica.get_writable_size() < replica.get_config().size_bytes() || !oversized_writes_.empty())
     sort_oversized_writes(replica);
-  const bool is_writer_established = establish_writer(replica);
+  const bool is_writer_established = role_ == ClientRole::kHolder && establish_writer(replica);
   if (unsequenced_writes_.empty()) return;
   now = context_.runtime.get_time();  // A lease must be checked against the present.
   // A write needs proof too: once it is logged, a rejoin applies it even if its client is fenced.
@@ -307,12 +316,11 @@ void Session::start_read(Replica& replica, Request request) {
   context_.store.read(
       pair_id_, range,
       replica.get_scope().wrap([&replicas = context_.replicas, &replica, range,
-                                session_number = replica.get_load().session_count,
                                 on_content = std::move(on_content)](ReadResult content) mutable {
-        replica.get_load().reading_bytes -= range.length;
-        // A later session may be waiting for these bytes.
-        if (session_number != replica.get_load().session_count)
+        // Another session may be waiting for these bytes.
+        if (replica.get_load().reading_bytes + kMaxIoSize > kMaxOutstandingBytes)
           replicas.notify_change(replica.get_id());
+        replica.get_load().reading_bytes -= range.length;
         on_content(std::move(content));
       }));
 }

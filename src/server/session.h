@@ -4,6 +4,7 @@
 #include <list>
 #include <optional>
 
+#include "protocol/client_config.h"
 #include "protocol/data.pb.h"
 #include "recovery/repairer.h"
 #include "replication/replica_table.h"
@@ -62,7 +63,7 @@ class Session {
   [[nodiscard]] std::optional<Time> get_writer_arrival(const Replica& replica) const;
   [[nodiscard]] Connection& get_connection() const { return connection_; }
   [[nodiscard]] std::uint64_t get_id() const { return id_; }
-  [[nodiscard]] std::uint64_t get_attachment_number() const { return attachment_number_; }
+  [[nodiscard]] const std::string& get_secret() const { return secret_; }
 
  private:
   struct Request {
@@ -130,6 +131,8 @@ class Session {
   std::uint64_t instance_;
   std::uint64_t generation_;
   std::uint64_t attachment_number_;
+  std::string secret_;
+  ClientRole role_;
   std::uint64_t config_version_;
   Sequence inherited_sequence_;  // The last write of the earlier sessions.
 
@@ -144,7 +147,8 @@ class Session {
   std::size_t outstanding_count_ = 0;
   std::uint64_t outstanding_bytes_ = 0;
   std::uint64_t outstanding_work_size_ = 0;
-  std::shared_ptr<IoFlow> flow_;
+  std::shared_ptr<IoFlow> volume_flow_;  // Has the I/O limits.
+  std::shared_ptr<IoFlow> flow_;         // The same one, except for the peer of a live migration.
 
   std::shared_ptr<ActivityReporter::Totals> totals_;
   Time write_acknowledged_at_ = Time::min();

@@ -54,7 +54,8 @@ RC_GTEST_PROP(ZoneViewsProperty, ZoneCountsAgreeWithTheHealthOfEachVolume, ()) {
   std::map<pb::Volume::Health, std::uint64_t> expected_counts;
   for (VolumeId id = VolumeId(1); id <= kViewedVolumeCount; ++id) {
     const pb::VolumeRecord& record = zone.volumes.publish(generate_record(id));
-    if (!record.is_deleted()) ++expected_counts[describe_volume(zone, record, false).health()];
+    if (!record.is_deleted())
+      ++expected_counts[describe_volume(zone, record, ClientRole::kNone).health()];
   }
   const pb::ZoneStatus status = describe_zone(zone);
   RC_ASSERT(status.healthy_count() == expected_counts[pb::Volume::HEALTHY]);

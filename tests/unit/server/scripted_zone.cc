@@ -148,6 +148,7 @@ void ScriptedZone::commit_epoch(std::size_t primary, std::size_t mirror,
 void ScriptedZone::force_new_attachment(std::initializer_list<std::size_t> recipients) {
   config.set_forced_detach_number(config.attachment_number() + 1);
   config.set_attachment_number(config.attachment_number() + 2);
+  config.set_attachment_secret(fmt::format("secret {}", config.attachment_number()));
   publish_config(recipients);
 }
 
