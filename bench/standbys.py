@@ -6,7 +6,8 @@ import time
 from pathlib import Path
 
 from bench.measurement import format_range, print_header, print_row
-from harness import KIB, MIB, Cluster, TenantLoad, connect_nbd, generate_data, wait_until, write_range
+from harness import (
+    KIB, MIB, Cluster, TenantLoad, connect_nbd, generate_data, wait_until, write_range)
 from harness.api import Api
 
 VOLUME_COUNT = 4
@@ -86,7 +87,8 @@ def main() -> None:
     parser.add_argument("case", choices=cases)
     parser.add_argument("--directory", type=Path, help="where the data goes")
     parser.add_argument("--repeat-count", type=int, default=3)
-    parser.add_argument("--standby", choices=["auto", "reserved"], default="auto", help="for `cost`")
+    parser.add_argument("--standby", choices=["auto", "reserved"], default="auto",
+                        help="for `cost`")
     parser.add_argument("--seconds", type=int, default=6, help="of each phase of `cost`")
     options = parser.parse_args()
     measure, bandwidth = cases[options.case]

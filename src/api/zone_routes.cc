@@ -1,7 +1,5 @@
 // Calls about zones, their servers and their recovery.
 
-#include <absl/strings/ascii.h>
-
 #include "api/json_reader.h"
 #include "api/router.h"
 #include "common/names.h"
@@ -40,6 +38,27 @@ void respond_with_max_size(const CallPointer& call, std::uint64_t space_bytes,
                  {"limited_by", quota_bytes < space_bytes ? "quota" : "space"}});
 }
 
+void apply_quota_to_max_size(const CallPointer& call, ZoneClient& zone, std::uint64_t space_bytes) {
+  pb::ControllerRequest request = call->make_controller_request();
+  request.mutable_list_usage()->set_tenant(call->claims.tenant);
+  zone.call_controller(
+      std::move(request), call->make_ticket(),
+      forward_errors(call, [space_bytes](const CallPointer& call,
+                                         const pb::ControllerReply& reply) {
+        const TokenClaims& claims = call->claims;
+        pb::UsagePage::Entry usage;
+        if (!reply.usage_page().entries().empty()) usage = reply.usage_page().entries(0);
+        std::uint64_t quota_bytes = kMaxVolumeSize;
+        if (claims.quota_volume_count != 0 && usage.volume_count() >= claims.quota_volume_count) {
+          quota_bytes = 0;
+        } else if (claims.quota_size_bytes != 0) {
+          quota_bytes =
+              claims.quota_size_bytes - std::min(claims.quota_size_bytes, usage.charged_bytes());
+        }
+        respond_with_max_size(call, space_bytes, quota_bytes);
+      }));
+}
+
 Status show_max_volume_size(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(zone, call->find_path_zone());
   pb::PlacementRequest request;
@@ -50,7 +69,7 @@ Status show_max_volume_size(const CallPointer& call) {
         if (!reply.recovery_status().has_largest_pair_bytes()) {
           return call->fail(absl::UnavailableError("placement does not know the free space yet"));
         }
-        respond_with_max_size(call, reply.recovery_status().largest_pair_bytes(), kMaxVolumeSize);
+        apply_quota_to_max_size(call, *zone, reply.recovery_status().largest_pair_bytes());
       }));
   return {};
 }

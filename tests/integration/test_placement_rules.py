@@ -68,7 +68,8 @@ def test_check_stop_refuses_the_last_live_copy_and_a_long_stall(cluster):
 def test_rack_is_prepared_drained_and_resumed_as_a_whole(start_cluster):
     # The first rack of a local cluster gets a second server only after 16 racks have one.
     cluster = start_cluster(servers_per_zone=17, server_capacity="256MiB")
-    names = {server.name for server in cluster.list_processes("server") if server.rack == "a-rack-1"}
+    names = {server.name for server in cluster.list_processes("server")
+             if server.rack == "a-rack-1"}
     assert len(names) == 2
 
     def list_servers():
@@ -108,6 +109,8 @@ def test_max_size_is_the_largest_that_a_create_accepts(start_cluster):
     tenant = Api.load(cluster.config_path).create_tenant("small", quota={"size_bytes": GIB // 2})
     tenant.call("POST", "/v1/zones/a/volumes", {"name": "volume", "size_bytes": 300 * MIB})
     assert cluster.cli.run("volume", "max-size", "--zone", "a")["size_bytes"] == GIB
+    assert tenant.call("GET", "/v1/zones/a/max-volume-size") == {
+        "size_bytes": 212 * MIB, "limited_by": "quota"}
     # First a server's space is the limit, and then the zone's reserve.
     for name in ("first", "second"):
         size = cluster.cli.run("volume", "max-size", "--zone", "a")["size_bytes"]
