@@ -1,4 +1,4 @@
-"""Prints the I/O pause of an agent upgrade."""
+"""Prints the I/O pauses of an agent upgrade and of a live migration."""
 
 import argparse
 import tempfile
@@ -41,8 +41,6 @@ def measure_upgrades(cluster: Cluster, idle_volume_count: int) -> None:
 
     volume = cluster.create_volume("data", 128 * MIB)
     handle = connect_nbd(cluster.attach_volume("data"))
-    print_upgrade_pauses("one volume", partial(handle.pwrite, BLOCK, 0))
-
     idle_handles = []
     for index in range(idle_volume_count):
         cluster.create_volume(f"idle-{index}", MIB)
@@ -60,6 +58,28 @@ def measure_upgrades(cluster: Cluster, idle_volume_count: int) -> None:
                              partial(handle.pread, len(BLOCK), 0))
 
 
+def measure_handovers(cluster: Cluster, name: str, *layout: str) -> None:
+    clis = [cluster.cli, cluster.create_cli_for_agent("agent-2")]
+    cluster.cli.run("volume", "create", name, "--zone", "a", "--size", "64MiB", *layout)
+    handles = [connect_nbd(cluster.attach_volume(name))]
+
+    def measure_first_write() -> float:
+        handles.append(connect_nbd(clis[1].run("volume", "attach", name, "--migrate")["nbd_uri"]))
+        handles[0].pwrite(BLOCK, 0)
+        start = time.monotonic()
+        handles[1].pwrite(BLOCK, 0)
+        pause_seconds = time.monotonic() - start
+        handles.pop(0).shutdown()
+        clis[0].run("volume", "detach", name)
+        clis.reverse()
+        return pause_seconds * 1000
+
+    print_pauses(f"handover, {name}", measure_first_write)
+    print_pauses(f"upgrade, {name}", partial(
+        measure_longest_request, partial(handles[0].pwrite, BLOCK, 0),
+        partial(cluster.restart_processes, "agent-1", "agent-2")))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--data-directory", type=Path, default=Path(tempfile.gettempdir()))
@@ -67,6 +87,8 @@ def main() -> None:
     options = parser.parse_args()
     with (tempfile.TemporaryDirectory(dir=options.data_directory) as directory,
           Cluster(Path(directory, "cluster"), zones=1, servers_per_zone=2, agents=2) as cluster):
+        measure_handovers(cluster, "one-pair")
+        measure_handovers(cluster, "16-segments", "--segment-size", "4MiB")
         measure_upgrades(cluster, options.idle_volume_count)
 
 

@@ -20,7 +20,10 @@ install(DIRECTORY docs deploy TYPE DOC COMPONENT runtime
 set(include_directory ${CMAKE_INSTALL_INCLUDEDIR}/bulkhead)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Bulkhead)
 foreach(name api_client http client protocol io security common bugs_disabled)
-  set_target_properties(bulkhead_${name} PROPERTIES EXPORT_NAME ${name})
+  set_target_properties(bulkhead_${name} PROPERTIES EXPORT_NAME ${name}
+                        POSITION_INDEPENDENT_CODE ON)
+  # Otherwise position-independent code would inline no exported function.
+  target_compile_options(bulkhead_${name} PRIVATE -fno-semantic-interposition)
   install(TARGETS bulkhead_${name} EXPORT BulkheadTargets
           ARCHIVE COMPONENT development
           OBJECTS DESTINATION ${CMAKE_INSTALL_LIBDIR}/bulkhead COMPONENT development

@@ -4,13 +4,19 @@ info:
   version: "1"
   description: >
     Manages volumes and zones over HTTPS and JSON. docs/api.md explains authentication, retries and
-    limits. Every call may carry `Bulkhead-Timeout-Ms` (default 5000, capped at 10000), the time that
-    the caller will wait. A request body with an unknown field is refused.
+    limits. A request body with an unknown field is refused.
+servers:
+  - url: https://{address}
+    variables:
+      address:
+        description: The host and port of an API instance, from the client configuration
+        default: api.example.com
 security:
   - token: []
 paths:
   /healthz:
     get:
+      operationId: check_health
       summary: Whether this instance is serving
       security: []
       responses:
@@ -18,7 +24,9 @@ paths:
           description: Done
           content: {application/json: {schema: {type: object, additionalProperties: false}}}
   /v1/zones:
+    parameters: [&timeout {$ref: "#/components/parameters/Timeout"}]
     get:
+      operationId: list_zones
       summary: List the zones. Calls no zone.
       responses:
         "200":
@@ -26,7 +34,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/ZoneList"}}}
         default: &error {$ref: "#/components/responses/Error"}
   /v1/volumes:
+    parameters: [*timeout]
     get:
+      operationId: list_volumes
       summary: List volumes, by zone
       description: >
         A tenant sees its own volumes and an operator sees all. A zone that does not answer is
@@ -46,8 +56,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/VolumePage"}}}
         default: *error
   /v1/zones/{zone}/volumes:
-    parameters: [&zone {$ref: "#/components/parameters/Zone"}]
+    parameters: [*timeout, &zone {$ref: "#/components/parameters/Zone"}]
     post:
+      operationId: create_volume
       summary: Create a volume
       parameters: [&idempotency_key {$ref: "#/components/parameters/IdempotencyKey"}, *tenant]
       requestBody:
@@ -75,12 +86,14 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Volume"}}}
         default: *error
   /v1/volumes/{volume_id}:
-    parameters: [&volume_id {$ref: "#/components/parameters/VolumeId"}]
+    parameters: [*timeout, &volume_id {$ref: "#/components/parameters/VolumeId"}]
     get: &get_volume
+      operationId: get_volume
       summary: Show a volume
       parameters: [*tenant]
       responses: {"200": *volume, default: *error}
     patch: &update_volume
+      operationId: update_volume
       summary: Grow a volume or replace its I/O limits
       description: >
         A resize succeeds once both members have reserved the space. It replaces a pending one, and
@@ -99,12 +112,14 @@ paths:
                 limits: {$ref: "#/components/schemas/Limits"}
       responses: {"200": *volume, default: *error}
     delete: &delete_volume
+      operationId: delete_volume
       summary: Delete a detached volume
       parameters: [*idempotency_key, *revision]
       responses: {"200": *empty, default: *error}
   /v1/volumes/{volume_id}/attach:
-    parameters: [*volume_id]
+    parameters: [*timeout, *volume_id]
     post: &attach_volume
+      operationId: attach_volume
       summary: Attach a volume to a host
       description: Returns the existing attachment if it has the same `host` and the same `agent_id`.
       parameters: [*idempotency_key, *revision]
@@ -133,8 +148,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Attachment"}}}
         default: *error
   /v1/volumes/{volume_id}/detach:
-    parameters: [*volume_id]
+    parameters: [*timeout, *volume_id]
     post: &detach_volume
+      operationId: detach_volume
       summary: End an attachment
       description: >
         Succeeds once the attachment is fenced. Without `force`, `host` is required. If the request
@@ -154,8 +170,9 @@ paths:
                 force: {type: boolean, default: false}
       responses: {"200": *volume, default: *error}
   /v1/volumes/{volume_id}/hand-back:
-    parameters: [*volume_id]
+    parameters: [*timeout, *volume_id]
     post: &hand_back_volume
+      operationId: hand_back_volume
       summary: Return a volume to the source of a failed live migration
       description: The body names the source. Succeeds once the destination is detached and fenced.
       parameters: [*idempotency_key, *revision]
@@ -172,8 +189,9 @@ paths:
                 agent_id: *agent_id
       responses: {"200": *volume, default: *error}
   /v1/volumes/{volume_id}/explanation:
-    parameters: [*volume_id]
+    parameters: [*timeout, *volume_id]
     get: &explain_volume
+      operationId: explain_volume
       summary: Say why a volume is not writable, and what its recovery waits for
       responses:
         "200":
@@ -181,8 +199,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
         default: *error
   /v1/volumes/{volume_id}/priority:
-    parameters: [*volume_id]
+    parameters: [*timeout, *volume_id]
     put: &prioritize_volume
+      operationId: prioritize_volume
       summary: Recover a volume before all others (operators)
       description: The priority lasts until it is cleared. Clearing it by id also works after a delete.
       requestBody:
@@ -201,8 +220,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryStatus"}}}
         default: *error
   /v1/volumes/{volume_id}/move:
-    parameters: [*volume_id]
+    parameters: [*timeout, *volume_id]
     post: &move_volume
+      operationId: move_volume
       summary: Start to replace the volume's replica on a server (operators)
       description: >
         Repeat the call every few seconds until the volume no longer names the server. It does nothing
@@ -219,8 +239,9 @@ paths:
                 from: {type: string, description: The server's name}
       responses: {"200": *recovery_status, default: *error}
   /v1/volumes/{volume_id}/kept-copies:
-    parameters: [*volume_id]
+    parameters: [*timeout, *volume_id]
     get: &list_kept_copies
+      operationId: list_kept_copies
       summary: List the copies that servers keep of a volume (operators)
       description: By id, it also works for a volume that the zone has no record of.
       responses:
@@ -236,8 +257,9 @@ paths:
                   kept_copies: {$ref: "#/components/schemas/KeptCopies"}
         default: *error
   /v1/volumes/{volume_id}/promote:
-    parameters: [*volume_id]
+    parameters: [*timeout, *volume_id]
     post: &promote_copy
+      operationId: promote_copy
       summary: Continue an unavailable volume from a kept copy (operators)
       description: Loses every write after `last_sequence`, and ends the attachment.
       parameters: [*idempotency_key, *revision]
@@ -255,47 +277,49 @@ paths:
                 segment: {type: integer, minimum: 0, default: 0}
       responses: {"200": *volume, default: *error}
   /v1/volumes/{volume_id}/discard-copy:
-    parameters: [*volume_id]
+    parameters: [*timeout, *volume_id]
     post: &discard_copy
+      operationId: discard_copy
       summary: Delete a former member's kept copy (operators)
       description: Fails while the volume is unavailable.
       requestBody: *copy_selector
       responses: {"200": *empty, default: *error}
   /v1/zones/{zone}/volumes/{name}:
-    parameters: [*zone, &name {$ref: "#/components/parameters/Name"}]
-    get: *get_volume
-    patch: *update_volume
-    delete: *delete_volume
+    parameters: [*timeout, *zone, &name {$ref: "#/components/parameters/Name"}]
+    get: {<<: *get_volume, operationId: get_volume_by_name}
+    patch: {<<: *update_volume, operationId: update_volume_by_name}
+    delete: {<<: *delete_volume, operationId: delete_volume_by_name}
   /v1/zones/{zone}/volumes/{name}/attach:
-    parameters: [*zone, *name]
-    post: *attach_volume
+    parameters: [*timeout, *zone, *name]
+    post: {<<: *attach_volume, operationId: attach_volume_by_name}
   /v1/zones/{zone}/volumes/{name}/detach:
-    parameters: [*zone, *name]
-    post: *detach_volume
+    parameters: [*timeout, *zone, *name]
+    post: {<<: *detach_volume, operationId: detach_volume_by_name}
   /v1/zones/{zone}/volumes/{name}/hand-back:
-    parameters: [*zone, *name]
-    post: *hand_back_volume
+    parameters: [*timeout, *zone, *name]
+    post: {<<: *hand_back_volume, operationId: hand_back_volume_by_name}
   /v1/zones/{zone}/volumes/{name}/explanation:
-    parameters: [*zone, *name]
-    get: *explain_volume
+    parameters: [*timeout, *zone, *name]
+    get: {<<: *explain_volume, operationId: explain_volume_by_name}
   /v1/zones/{zone}/volumes/{name}/priority:
-    parameters: [*zone, *name]
-    put: *prioritize_volume
+    parameters: [*timeout, *zone, *name]
+    put: {<<: *prioritize_volume, operationId: prioritize_volume_by_name}
   /v1/zones/{zone}/volumes/{name}/move:
-    parameters: [*zone, *name]
-    post: *move_volume
+    parameters: [*timeout, *zone, *name]
+    post: {<<: *move_volume, operationId: move_volume_by_name}
   /v1/zones/{zone}/volumes/{name}/kept-copies:
-    parameters: [*zone, *name]
-    get: *list_kept_copies
+    parameters: [*timeout, *zone, *name]
+    get: {<<: *list_kept_copies, operationId: list_kept_copies_by_name}
   /v1/zones/{zone}/volumes/{name}/promote:
-    parameters: [*zone, *name]
-    post: *promote_copy
+    parameters: [*timeout, *zone, *name]
+    post: {<<: *promote_copy, operationId: promote_copy_by_name}
   /v1/zones/{zone}/volumes/{name}/discard-copy:
-    parameters: [*zone, *name]
-    post: *discard_copy
+    parameters: [*timeout, *zone, *name]
+    post: {<<: *discard_copy, operationId: discard_copy_by_name}
   /v1/zones/{zone}/events:
-    parameters: [*zone]
+    parameters: [*timeout, *zone]
     get:
+      operationId: list_zone_events
       summary: List a zone's failovers, copies and stalls, the latest first (operators)
       parameters: &event_parameters
         - {name: since, in: query, schema: {type: string, format: date-time}}
@@ -307,17 +331,19 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
         default: *error
   /v1/volumes/{volume_id}/events:
-    parameters: [*volume_id]
+    parameters: [*timeout, *volume_id]
     get: &list_volume_events
+      operationId: list_volume_events
       summary: List a volume's failovers, copies and stalls, the latest first
       parameters: *event_parameters
       responses: *event_responses
   /v1/zones/{zone}/volumes/{name}/events:
-    parameters: [*zone, *name]
-    get: *list_volume_events
+    parameters: [*timeout, *zone, *name]
+    get: {<<: *list_volume_events, operationId: list_volume_events_by_name}
   /v1/zones/{zone}/top-volumes:
-    parameters: [*zone]
+    parameters: [*timeout, *zone]
     get:
+      operationId: list_top_volumes
       summary: List the busiest volumes, or those that have waited longest (operators)
       parameters:
         - {name: order, in: query, schema: {enum: [iops, bandwidth, wait], default: iops}}
@@ -336,8 +362,9 @@ paths:
                   volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
         default: *error
   /v1/zones/{zone}/usage:
-    parameters: [*zone]
+    parameters: [*timeout, *zone]
     get:
+      operationId: get_usage
       summary: Show a tenant's totals. An operator who names no tenant gets those of all.
       parameters: [*tenant, *page_token]
       responses:
@@ -346,8 +373,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/UsagePage"}}}
         default: *error
   /v1/zones/{zone}/recovery:
-    parameters: [*zone]
+    parameters: [*timeout, *zone]
     get:
+      operationId: get_recovery_status
       summary: Show the recovery queue (operators)
       parameters:
         - {name: entry_limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 20}}
@@ -355,14 +383,16 @@ paths:
         "200": *recovery_status
         default: *error
     patch:
+      operationId: update_recovery_settings
       summary: Pause or resume recovery, or change its other settings (operators)
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RecoverySettings"}}}
       responses: {"200": *recovery_status, default: *error}
   /v1/zones/{zone}/recovery/budget:
-    parameters: [*zone]
+    parameters: [*timeout, *zone]
     put:
+      operationId: set_recovery_budget
       summary: Set the recovery budget (operators)
       requestBody:
         required: true
@@ -379,8 +409,9 @@ paths:
                   type: string
       responses: {"200": *recovery_status, default: *error}
   /v1/zones/{zone}/servers:
-    parameters: [*zone]
+    parameters: [*timeout, *zone]
     get:
+      operationId: list_servers
       summary: List a zone's servers (operators)
       responses:
         "200":
@@ -388,16 +419,18 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/ServerList"}}}
         default: *error
   /v1/zones/{zone}/servers/{server}:
-    parameters: [*zone, &server {name: server, in: path, required: true, schema: {type: string}}]
+    parameters: [*timeout, *zone, &server {name: server, in: path, required: true, schema: {type: string}}]
     delete:
+      operationId: remove_server
       summary: Remove a stopped server (operators)
       description: Without `force`, fails while the server has a replica or a `retention_reason`.
       parameters:
         - {name: force, in: query, schema: {type: boolean, default: false}}
       responses: {"200": *empty, default: *error}
   /v1/zones/{zone}/servers/{server}/mode:
-    parameters: [*zone, *server]
+    parameters: [*timeout, *zone, *server]
     put:
+      operationId: set_server_mode
       summary: Drain a server, prepare it for maintenance, or return it to service (operators)
       description: The progress is in `servers` of the recovery status.
       requestBody: &mode_body
@@ -417,8 +450,9 @@ paths:
                     back once the server is in service. `is_prepared` then says when it may be stopped.
       responses: {"200": *recovery_status, default: *error}
   /v1/zones/{zone}/servers/{server}/stop-forecast:
-    parameters: [*zone, *server]
+    parameters: [*timeout, *zone, *server]
     get:
+      operationId: get_server_stop_forecast
       operationId: getServerStopForecast
       summary: Say what would happen if a server stopped now (operators)
       responses:
@@ -427,21 +461,24 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/StopForecast"}}}
         default: *error
   /v1/zones/{zone}/racks/{rack}/mode:
-    parameters: [*zone, &rack {name: rack, in: path, required: true, schema: {type: string}}]
+    parameters: [*timeout, *zone, &rack {name: rack, in: path, required: true, schema: {type: string}}]
     put:
+      operationId: set_rack_mode
       operationId: setRackMode
       summary: Set the mode of all servers that a rack has now, in one step (operators)
       requestBody: *mode_body
       responses: {"200": *recovery_status, default: *error}
   /v1/zones/{zone}/racks/{rack}/stop-forecast:
-    parameters: [*zone, *rack]
+    parameters: [*timeout, *zone, *rack]
     get:
+      operationId: get_rack_stop_forecast
       operationId: getRackStopForecast
       summary: Say what would happen if all servers of a rack stopped now (operators)
       responses: {"200": *stop_forecast, default: *error}
   /v1/zones/{zone}/max-volume-size:
-    parameters: [*zone]
+    parameters: [*timeout, *zone]
     get:
+      operationId: get_max_volume_size
       operationId: getMaxVolumeSize
       summary: Show the largest volume that the caller could create now
       description: For a volume without segments, a reserved standby or a spread group.
@@ -459,8 +496,9 @@ paths:
                   limited_by: {enum: [space, quota]}
         default: *error
   /v1/zones/{zone}/default-layout:
-    parameters: [*zone]
+    parameters: [*timeout, *zone]
     get:
+      operationId: get_default_layout
       operationId: getDefaultLayout
       summary: Show the layout of new volumes that name none (operators)
       responses:
@@ -469,6 +507,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/DefaultLayout"}}}
         default: *error
     put:
+      operationId: set_default_layout
       operationId: setDefaultLayout
       summary: Divide the zone's large new volumes into segments (operators)
       requestBody:
@@ -476,8 +515,9 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/DefaultLayout"}}}
       responses: {"200": *default_layout, default: *error}
   /v1/zones/{zone}/rebuild:
-    parameters: [*zone]
+    parameters: [*timeout, *zone]
     post:
+      operationId: rebuild_zone
       summary: Start a rebuild of the zone's records, or decide what it left in doubt (operators)
       description: >
         `accept` without `volume_id` declares that all of the zone's servers have reported. `accept`
@@ -495,7 +535,9 @@ paths:
                 volume_id: {type: string}
       responses: {"200": *empty, default: *error}
   /v1/status:
+    parameters: [*timeout]
     get:
+      operationId: get_status
       summary: Summarize every zone (operators)
       responses:
         "200":
@@ -503,7 +545,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/RegionStatus"}}}
         default: *error
   /v1/tokens:
+    parameters: [*timeout]
     post:
+      operationId: issue_token
       summary: Issue a token (operators)
       requestBody:
         required: true
@@ -524,7 +568,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/IssuedToken"}}}
         default: *error
   /v1/tokens/self:
+    parameters: [*timeout]
     get:
+      operationId: get_own_token
       summary: Show the claims of the caller's token
       responses:
         "200":
@@ -533,8 +579,10 @@ paths:
         default: *error
   /v1/tokens/{token_id}:
     parameters:
+      - *timeout
       - {name: token_id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{24}$"}}
     delete:
+      operationId: revoke_token
       summary: Revoke a token (operators)
       responses:
         "200":
@@ -545,6 +593,11 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    Timeout:
+      name: Bulkhead-Timeout-Ms
+      in: header
+      description: The time that the caller will wait. A value above 10000 counts as 10000.
+      schema: {type: integer, minimum: 1, default: 5000}
     Zone: {name: zone, in: path, required: true, schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     VolumeId: {name: volume_id, in: path, required: true, schema: {$ref: "#/components/schemas/VolumeId"}}

@@ -42,8 +42,9 @@ def encode_reply(cookie):
 
 @pytest.mark.sanitize
 def test_verifying_clients_see_no_error_through_repeated_upgrades(cluster):
-    for name in ("blocks", "sectors"):
-        cluster.create_volume(name)
+    cluster.create_volume("sectors")
+    cluster.cli.run("volume", "create", "blocks", "--zone", "a", "--size", "64MiB",
+                    "--segment-size", "8MiB")
     options = {"time_based": 1, "runtime": 600}
     with (FioJob(cluster.attach_volume("blocks"), bsrange="4k-2m", **options) as blocks,
           FioJob(cluster.attach_volume("sectors"), bsrange="512-9k", size="1m", **options)

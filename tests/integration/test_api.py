@@ -122,6 +122,15 @@ def test_server_refuses_another_tenants_attachment_secret(cluster: Cluster, tmp_
     assert handle.pread(MIB, 0) == b"p" * MIB
 
 
+def test_every_documented_operation_has_a_unique_id_and_the_timeout_header() -> None:
+    paths = load_openapi_document()["paths"]
+    ids = [item[method]["operationId"]
+           for item in paths.values() for method in item.keys() - {"parameters"}]
+    assert len(ids) == len(set(ids))
+    for template in paths.keys() - {"/healthz"}:
+        assert {"$ref": "#/components/parameters/Timeout"} in paths[template]["parameters"]
+
+
 def test_every_documented_operation_checks_the_token(tenant: Api) -> None:
     for template, operations in load_openapi_document()["paths"].items():
         path = re.sub(r"\{\w+\}", "x", template)
