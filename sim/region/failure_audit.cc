@@ -60,8 +60,9 @@ std::vector<FailureAudit::Sample> FailureAudit::run_failure(std::size_t server, 
   const auto is_degraded = [&](PairId id) { return zone_.get_volume(id).degraded_at.has_value(); };
   zone_.run_until(
       [&] {
-        return std::ranges::none_of(written_ids | std::views::values | std::views::join,
-                                    is_degraded);
+        return std::ranges::none_of(written_ids, [&](const auto& entry) {
+          return std::ranges::any_of(entry.second, is_degraded);
+        });
       },
       timeout);
   BULKHEAD_CHECK(

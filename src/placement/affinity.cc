@@ -15,8 +15,10 @@ std::size_t visit_group(const ZoneMap& zone, const RecoveryQueue& queue, GroupId
                         absl::FunctionRef<void(const GroupReplica&)> visit) {
   if (group == 0) return 0;
   absl::flat_hash_set<std::pair<PairId, NodeIndex>> visited;
-  for (const auto& [key, member] : zone.get_groups().list_members(group)) {
-    const auto& [group_id, pair_id, index] = key;
+  for (const auto& entry : zone.get_groups().list_members(group)) {
+    const auto pair_id = std::get<PairId>(entry.first);
+    const auto index = std::get<NodeIndex>(entry.first);
+    const GroupIndex::Member& member = entry.second;
     // A silent node's inventory is out of date, but its peers still name it.
     if (!member.expires_at && !zone.get_node(index).is_reporting) continue;
     const auto visit_once = [&](NodeIndex node, NodeIndex peer, bool is_standby) {

@@ -23,6 +23,13 @@ class GroupIndex {
     bool is_standby = false;         // A reserved one, which has no task yet.
   };
   using Members = absl::btree_map<Key, Member>;
+  struct MemberRange {
+    Members::const_iterator first;
+    Members::const_iterator last;
+
+    [[nodiscard]] auto begin() const { return first; }
+    [[nodiscard]] auto end() const { return last; }
+  };
 
   // Call when `node.replicas` has replaced `previous`.
   void apply_inventory(const Node& node, std::span<const ReportedReplica> previous);
@@ -30,10 +37,9 @@ class GroupIndex {
                      Time now, bool is_standby = false);
   void expire_members(Time now);
 
-  [[nodiscard]] auto list_members(GroupId group) const {
-    return std::ranges::subrange(
-        members_.lower_bound({group, PairId(), 0}),
-        members_.upper_bound({group, PairId(~std::uint64_t{0}), ~NodeIndex{0}}));
+  [[nodiscard]] MemberRange list_members(GroupId group) const {
+    return {members_.lower_bound({group, PairId(), 0}),
+            members_.upper_bound({group, PairId(~std::uint64_t{0}), ~NodeIndex{0}})};
   }
 
  private:

@@ -239,7 +239,8 @@ void StatusReporter::add_findings(pb::RecoveryStatus& status) const {
   status.set_long_stall_count(findings.long_stalls.size());
   status.set_spread_violation_count(findings.spread_violation_ids.size());
   status.set_missing_standby_count(findings.missing_standby_ids.size());
-  for (const auto& [id, seconds] : findings.long_stalls | std::views::take(kMaxEntryCount)) {
+  for (const auto& [id, seconds] : findings.long_stalls) {
+    if (std::cmp_equal(status.long_stall_seconds_size(), kMaxEntryCount)) break;
     status.add_long_stall_volume_ids(id);
     status.add_long_stall_seconds(seconds);
   }
