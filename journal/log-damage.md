@@ -55,3 +55,15 @@ not large. It has not been measured on an idle one.
 
 `crash_test.cc` fails if any crash is reported as damage, or if a flipped log bit loses a flushed
 mutation silently. `log_damage_test.cc` goes through the bytes and sectors of one batch.
+
+## A later audit
+
+- A last batch's data block that read as zeros passed for a tear whenever it lay over an earlier batch's
+  records, because their padding is zeros. That dropped an acknowledged write silently. A block of zeros now
+  counts as old only if all of it was zeros. A single zeroed sector over padding is still identical to a tear.
+- One damaged data block in the middle of the log cost the shard. The next batch's header proves that the
+  batch was complete, so the block now becomes a bad block.
+- One damaged table page or manifest cost the shard too. Opening without a table page is not safe, because nothing
+  else says which chunks it described, and they would read as zeros. Only `volume export` does that. Instead, a
+  checkpoint copies both to the slots that it has just made unused. That takes no space and no format change,
+  and costs one more block for each merged table page and a second write of the manifest.

@@ -44,6 +44,10 @@ class Medium {
     bool is_hung = false;
     // Only flushes wait. Durable writes, which bypass the cache, go on.
     bool is_flush_hung = false;
+    // Discarded blocks become zeros at once.
+    bool can_discard = false;
+    // Writes wait while this is set, as on a full file system.
+    bool is_full = false;
   };
   struct Counters {
     std::uint64_t read_count = 0;
@@ -51,6 +55,7 @@ class Medium {
     std::uint64_t write_count = 0;
     std::uint64_t written_bytes = 0;
     std::uint64_t flush_count = 0;
+    std::uint64_t discarded_bytes = 0;
   };
 
   Medium(World& world, std::uint64_t size) : random_(world.get_random().draw()), size_(size) {}

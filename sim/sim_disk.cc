@@ -49,6 +49,14 @@ void SimDisk::flush(Completion completion) {
   submit({Kind::kFlush, 0, {}, medium_.get_write_mark(), std::move(completion)});
 }
 
+void SimDisk::discard(std::vector<ByteRange> ranges, DiscardCompletion completion) {
+  const std::uint64_t end = ranges.back().get_end();
+  submit({.kind = Kind::kDiscard,
+          .completion =
+              [end, completion = std::move(completion)](const Status&) mutable { completion(end); },
+          .discarded_ranges = std::move(ranges)});
+}
+
 void SimDisk::submit(Operation operation) {
   if (process_.is_crashed()) return;
   const std::uint64_t size = get_total_size(operation.buffers);
@@ -74,7 +82,9 @@ void SimDisk::schedule_execution(std::uint64_t id, Duration delay) {
     if (process_.is_crashed()) return;
     Operation& operation = operations_.at(id);
     const Medium::Options& options = medium_.get_options();
-    if (options.is_hung || (options.is_flush_hung && operation.kind == Kind::kFlush)) {
+    const bool is_write = operation.kind == Kind::kWrite || operation.kind == Kind::kDurableWrite;
+    if (options.is_hung || (options.is_full && is_write) ||
+        (options.is_flush_hung && operation.kind == Kind::kFlush)) {
       return schedule_execution(id,
                                 random_.draw_duration(kHangPollInterval, 2 * kHangPollInterval));
     }
@@ -98,6 +108,13 @@ Status SimDisk::execute(const Operation& operation) {
     const bool is_read = !random_.draw_chance(options.read_error_probability) &&
                          medium_.read(operation.offset, buffer.as_span());
     return is_read ? absl::OkStatus() : absl::DataLossError("read: Input/output error");
+  }
+  if (operation.kind == Kind::kDiscard) {
+    for (const ByteRange& range : operation.discarded_ranges) {
+      counters.discarded_bytes += range.length;
+      medium_.write(range.offset, Buffer::allocate_zeroed(range.length).as_span());
+    }
+    return absl::OkStatus();
   }
   if (operation.kind != Kind::kFlush) return execute_write(operation);
   ++counters.flush_count;

@@ -24,11 +24,14 @@ class SimDisk final : public Disk {
   void write(std::uint64_t offset, std::vector<Buffer> buffers, Durability durability,
              Completion completion) override;
   void flush(Completion completion) override;
+  [[nodiscard]] bool can_discard() const override { return medium_.get_options().can_discard; }
+  void discard(std::vector<ByteRange> ranges, DiscardCompletion completion) override;
+  [[nodiscard]] bool is_full() const override { return medium_.get_options().is_full; }
 
   [[nodiscard]] std::size_t get_pending_count() const { return operations_.size(); }
 
  private:
-  enum class Kind { kRead, kWrite, kDurableWrite, kFlush };
+  enum class Kind { kRead, kWrite, kDurableWrite, kFlush, kDiscard };
   struct Operation {
     Kind kind = Kind::kRead;
     std::uint64_t offset = 0;
@@ -37,6 +40,7 @@ class SimDisk final : public Disk {
     Completion completion;
     Scheduler::EventId event_id = 0;
     bool is_executed = false;
+    std::vector<ByteRange> discarded_ranges = {};
   };
 
   void submit(Operation operation);

@@ -135,11 +135,18 @@ Status export_volume(const Arguments& arguments) {
        {"stored_bytes", summary.stored_bytes},
        {"epoch", std::uint64_t{summary.epoch}},
        {"last_sequence", std::uint64_t{summary.last_sequence}},
-       {"may_be_outdated", !summary.outdated_reason.empty()},
+       {"may_be_outdated", !summary.outdated_reason.empty() || !summary.metadata_losses.empty()},
+       {"metadata_losses", summary.metadata_losses},
        {"bad_block_offsets", summary.bad_blocks}},
       fmt::format("Wrote {} ({}, of which {} is data), as of epoch {} and sequence {}.", image,
                   format_size(summary.size), format_size(summary.stored_bytes), summary.epoch,
                   summary.last_sequence)));
+  if (!summary.metadata_losses.empty()) {
+    return make_error(StatusCode::kDataLoss,
+                      "the image may have zeros or older data at unknown offsets, because "
+                      "{}\nExport the other replica too. --json lists all losses.",
+                      summary.metadata_losses.front());
+  }
   if (summary.bad_blocks.empty()) return {};
   return make_error(StatusCode::kDataLoss,
                     "the image has zeros for {}, the first at offset {}\nExport the other replica "

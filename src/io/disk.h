@@ -30,6 +30,18 @@ class Disk {
                      Completion completion) = 0;
   // Makes durable every write that completed before this call.
   virtual void flush(Completion completion) = 0;
+
+  // The rest is for a disk that takes space only for what is written, such as a sparse file.
+  using DiscardCompletion = absl::AnyInvocable<void(Result<std::uint64_t>)>;
+  [[nodiscard]] virtual bool can_discard() const { return false; }
+  // Leaves the sorted `ranges` with unspecified content. One call is in flight at a time. The
+  // result is the first offset after them that may take space, or kUnimplemented.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param)
+  virtual void discard(std::vector<ByteRange> /*ranges*/, DiscardCompletion /*completion*/) {}
+  // From now on, a write that finds no space is repeated until it does, instead of failing.
+  virtual void enable_waiting_for_space() {}
+  // Whether a write is waiting for space.
+  [[nodiscard]] virtual bool is_full() const { return false; }
 };
 
 }  // namespace bulkhead

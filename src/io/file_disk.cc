@@ -1,11 +1,15 @@
 #include "io/file_disk.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/uio.h>
 
 #include <algorithm>
 #include <climits>
+#include <optional>
+#include <thread>
 
 #include "common/check.h"
+#include "io/discard.h"
 #include "io/ring.h"
 
 namespace bulkhead {
@@ -14,12 +18,17 @@ namespace {
 // On tmpfs, io_uring hands every operation to a kernel thread, and the two wakeups take longer than
 // copying this much on the loop's thread (journal/event-loop.md).
 constexpr std::size_t kMaxInlineSize = 256 * kKiB;
+constexpr Duration kSpaceRetryInterval = std::chrono::milliseconds(100);
+constexpr Duration kSpaceWarningInterval = std::chrono::seconds(10);
 
 // What a disk shares with its operations in flight.
 struct DiskState {
   EventLoop& loop;
   std::shared_ptr<const DiskFile> file;
   bool is_destroyed = false;
+  bool waits_for_space = false;
+  std::optional<Time> full_at = {};  // When a write last found no space.
+  Time next_warning_at = {};
 };
 
 struct Operation {
@@ -58,11 +67,28 @@ struct Operation {
 
 void start_operation(std::unique_ptr<Operation> operation);
 
+void wait_for_space(std::unique_ptr<Operation> operation, int error_number) {
+  DiskState& disk = *operation->disk;
+  disk.full_at = disk.loop.get_time();
+  if (*disk.full_at >= disk.next_warning_at) {
+    disk.next_warning_at = *disk.full_at + kSpaceWarningInterval;
+    spdlog::error("{}; waiting until space is freed or a volume is deleted",
+                  get_message(operation->describe_failure(error_number)));
+  }
+  disk.loop.schedule(kSpaceRetryInterval, [operation = std::move(operation)]() mutable {
+    if (!operation->disk->is_destroyed) start_operation(std::move(operation));
+  });
+}
+
 void handle_result(std::unique_ptr<Operation> operation, int result) {
   if (operation->disk->is_destroyed) return;
   // None of these is an I/O error, so a repeated flush cannot hide one.
   if (result == -EINTR || result == -EAGAIN || result == -ECANCELED) {
     return start_operation(std::move(operation));
+  }
+  if ((result == -ENOSPC || result == -EDQUOT) && operation->kind == Operation::Kind::kWrite &&
+      operation->disk->waits_for_space) {
+    return wait_for_space(std::move(operation), -result);
   }
   if (result == 0 && operation->remaining_size > 0) result = -ENODATA;  // The file was truncated.
   if (result < 0) return operation->completion(operation->describe_failure(-result));
@@ -136,6 +162,32 @@ class FileDisk final : public Disk {
     start_transfer(Operation::Kind::kFlush, 0, 0, {}, std::move(completion));
   }
 
+  [[nodiscard]] bool can_discard() const override { return state_->file->discards; }
+
+  // io_uring can neither discard on a device nor find a file's holes, so this takes a thread.
+  void discard(std::vector<ByteRange> ranges, DiscardCompletion completion) override {
+    for (ByteRange& range : ranges) {
+      BULKHEAD_CHECK(range.get_end() <= get_size(), "end={} disk size={}", range.get_end(),
+                     get_size());
+      range.offset += range_.offset;
+    }
+    discard_completion_ = std::move(completion);
+    discard_thread_ = std::jthread([this, ranges = std::move(ranges)] {
+      state_->loop.post(
+          [this, state = state_, offset = discard_ranges(*state_->file, ranges)]() mutable {
+            if (state->is_destroyed) return;
+            if (offset.ok()) *offset -= range_.offset;
+            std::exchange(discard_completion_, nullptr)(std::move(offset));
+          });
+    });
+  }
+
+  // A device reports ENOSPC when it has shrunk, which is a failure.
+  void enable_waiting_for_space() override { state_->waits_for_space = !state_->file->is_device; }
+  [[nodiscard]] bool is_full() const override {
+    return state_->full_at && state_->loop.get_time() < *state_->full_at + 3 * kSpaceRetryInterval;
+  }
+
  private:
   void start_transfer(Operation::Kind kind, int flags, std::uint64_t offset,
                       std::vector<Buffer> buffers, Completion completion) {
@@ -161,6 +213,8 @@ class FileDisk final : public Disk {
 
   std::shared_ptr<DiskState> state_;
   ByteRange range_;
+  DiscardCompletion discard_completion_;
+  std::jthread discard_thread_;
 };
 
 }  // namespace

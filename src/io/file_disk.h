@@ -18,6 +18,7 @@ struct DiskFileOptions {
   // An existing file or device keeps its size.
   std::uint64_t creation_size = 0;
   bool preallocate = true;
+  bool discards = false;  // See DiskFile.
 };
 
 // A file or block device, opened with O_DIRECT and locked against other processes.
@@ -27,10 +28,14 @@ struct DiskFile {
   std::uint64_t size = 0;  // A multiple of kBlockSize.
   bool is_device = false;
   bool is_in_memory = false;  // On tmpfs.
+  bool discards = false;      // For Disk::can_discard().
 };
 
 // Blocks. The result may be shared between threads.
 Result<std::shared_ptr<const DiskFile>> open_disk_file(const DiskFileOptions& options);
+
+// Allocates the holes of a file, and fails unless overwriting it then needs no more space. Blocks.
+Status preallocate_disk_file(const DiskFile& file);
 
 // A Disk over the block-aligned `range` of `file`, so that each shard has its own.
 std::unique_ptr<Disk> create_file_disk(EventLoop& loop, std::shared_ptr<const DiskFile> file,

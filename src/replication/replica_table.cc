@@ -730,7 +730,7 @@ bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
   }
   if (progress.watermarks().empty()) {
     erase_replica(id);
-    store_.delete_replica(id);
+    cause == Cause::kTombstone ? store_.purge_replica(id) : store_.delete_replica(id);
   } else {
     cache_former_member(replica, std::move(progress));
   }

@@ -86,6 +86,7 @@ void collect_shard_metrics(Shard& shard, Time now, MetricSet& metrics) {
   metrics.raise_gauge("server_longest_disk_wait_seconds",
                       "The age of the oldest disk operation that has not completed.",
                       to_seconds(shard.get_disk().get_longest_wait(now)));
+  if (shard.get_disk().is_full()) metrics.add_problem("the disk's file system is full");
   if (shard.get_disk().is_slow(now)) metrics.add_problem("the disk is slow");
   Node* node = shard.get_node();
   if (node == nullptr) return metrics.add_problem("the store is being opened");

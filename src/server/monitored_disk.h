@@ -32,6 +32,12 @@ class MonitoredDisk final : public Disk {
   void write(std::uint64_t offset, std::vector<Buffer> buffers, Durability durability,
              Completion completion) override;
   void flush(Completion completion) override;
+  [[nodiscard]] bool can_discard() const override { return disk_.can_discard(); }
+  void discard(std::vector<ByteRange> ranges, DiscardCompletion completion) override {
+    disk_.discard(std::move(ranges), std::move(completion));
+  }
+  void enable_waiting_for_space() override { disk_.enable_waiting_for_space(); }
+  [[nodiscard]] bool is_full() const override { return disk_.is_full(); }
 
  private:
   struct Operation {

@@ -132,16 +132,22 @@ Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, Pai
                             disk_path.string(), format_volume_id(pair_id));
   for (const ByteRange& region : regions) {
     const std::unique_ptr<Disk> disk = create_file_disk(*loop, file, region);
+    std::vector<std::string> losses;
     const auto store = wait_for_value<Result<std::unique_ptr<Store>>>(*loop, [&](auto completion) {
-      Store::open(*loop, *disk, {.is_read_only = true}, completion);
+      Store::open(*loop, *disk, {.is_read_only = true, .salvage_losses = &losses}, completion);
     });
     // Another shard may hold the replica, so an error counts only if none does.
     if (!store.ok()) {
       error = store.status();
     } else if ((*store)->find_replica(pair_id) != nullptr) {
       auto summary = write_image(*loop, **store, pair_id, output_path, segment_index);
+      if (summary.ok()) summary->metadata_losses = losses;
       if (summary.status().code() != StatusCode::kFailedPrecondition) return summary;
       error = summary.status();
+    } else if (!losses.empty()) {
+      error = make_error(StatusCode::kDataLoss,
+                         "the readable part of {} has no replica of volume {}: {}",
+                         disk_path.string(), format_volume_id(pair_id), losses.front());
     }
   }
   return error;

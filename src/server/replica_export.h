@@ -22,6 +22,8 @@ struct ExportSummary {
   std::string outdated_reason;
   // The offsets of the blocks that could not be read. They are zeros in the image.
   std::vector<std::uint64_t> bad_blocks;
+  // The metadata that could not be read. With any, the image may have zeros or older data anywhere.
+  std::vector<std::string> metadata_losses;
 };
 
 // Writes a replica on a stopped server's disk to a new sparse raw image, without changing the

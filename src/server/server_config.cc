@@ -16,6 +16,7 @@ ServerOptions read_server_options(ConfigReader& config) {
       std::max<std::int64_t>(1, config.get_integer("shard_count", 1, kMaxShardCount, 1));
   disk.shard_capacity = round_down(capacity / disk.shard_count, kMiB);
   disk.preallocate = config.get_bool("preallocate", disk.preallocate);
+  disk.discards = config.get_bool("discard", disk.discards);
   disk.allows_memory = config.get_bool("allow_memory_disk", disk.allows_memory);
   disk.log_size_limit = config.get_size("log_size_limit", disk.log_size_limit);
   disk.zone_name = config.get_string("zone");

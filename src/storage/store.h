@@ -164,6 +164,9 @@ struct StoreOptions {
   absl::AnyInvocable<void(const Status&)> on_failure;
   // Never writes to the disk, and refuses a blank one. The caller makes no mutation.
   bool is_read_only = false;
+  // With this, a read-only store opens without the table pages and log batches that it cannot read,
+  // and describes each here. Its replicas may then have zeros or older data anywhere.
+  std::vector<std::string>* salvage_losses = nullptr;
   // The limit of the checksum cache, which covers 1,024 times as much data.
   std::uint64_t checksum_cache_size = 32 * kMiB;
   // Bounds the overlay's memory and a restart's work, in changed blocks. 0 disables the overlay.
@@ -240,6 +243,9 @@ class Store {
   // Deletes its snapshots too. The id may be created again at once. Reads and listings in flight
   // of any deleted image complete with unspecified content.
   virtual void delete_replica(PairId id) = 0;
+  // The same, for a volume that is deleted for good. A full file system gets the space back before
+  // the deletion is durable, so a crash may leave the replica with bad blocks.
+  virtual void purge_replica(PairId id) = 0;
   virtual void set_replica_metadata(PairId id, std::string metadata) = 0;
 
   // Both append the write with the sequence number last_sequence + 1. `data` is at most

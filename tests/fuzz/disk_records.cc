@@ -21,7 +21,10 @@ bool replay_batch(StoreState& state, std::string_view records, std::size_t block
   log_area.append(block_count * kBlockSize, 'x');
   if (log_area.size() > kSuperblock.geometry.log_area_size) return false;
   state.log_end.log_area_offset = 0;
-  return LogReplayer(state).replay_log_area(state.log_end.generation, log_area).ok();
+  LogReplayer replayer(state);
+  const std::uint64_t generation = state.log_end.generation;
+  return replayer.replay_log_area(generation, log_area).ok() &&
+         replayer.check_for_later_batches(generation, log_area).ok();
 }
 
 // Builds records from small values, which are often valid and sometimes just out of range.
@@ -49,7 +52,7 @@ void replay_plausible_records(std::string_view input) {
     if (!state.catalog.validate_record(*record).ok()) continue;
     std::string encoded;
     encode_record(*record, encoded);
-    if (!replay_batch(state, encoded, list_logged_checksums(*record).size())) return;
+    if (!replay_batch(state, encoded, list_logged_indexes(*record).size())) return;
   }
   // Whatever replay accepts must also survive checkpoints.
   for (; state.table.get_sealed_generation_count() > 0; state.table.drop_oldest_generation()) {

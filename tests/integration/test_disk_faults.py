@@ -124,11 +124,34 @@ def test_server_with_a_full_file_system_stays_out_until_space_is_freed(start_clu
         with start_load(cluster, volumes) as load:
             with (directory / "filler").open("wb", buffering=0) as filler:
                 filler.write(bytes(shutil.disk_usage(directory).total))
-            assert os.strerror(errno.ENOSPC) in wait_for_exit(cluster, server)
+            wait_until(lambda: os.strerror(errno.ENOSPC) in cluster.read_logs()[server],
+                       f"{server} reports the full file system")
             for index in range(6):
                 cluster.wait_for_health(f"volume-{index}", excluded_server=server)
 
             (directory / "filler").unlink()
-            cluster.start_processes(server)
-            wait_until(lambda: list_servers(cluster)[server]["is_up"], f"{server} is up")
+            wait_until(lambda: list_servers(cluster)[server]["state"] == "up", f"{server} is up", 120)
             verify_load(load)
+
+
+def test_export_salvages_a_disk_whose_log_has_a_gap(start_cluster, tmp_path):
+    cluster, volume, handle = start_cluster_with_data(start_cluster)
+    server = volume["primary"]
+    path = get_disk_path(cluster, server)
+    export = ("volume", "export", volume["id"], "--disk", path, "--output", tmp_path / "image")
+
+    def try_export_with_gap():
+        """A checkpoint may precede the kill, and the damaged batch is then not needed."""
+        cluster.start()
+        blocks = [os.urandom(BLOCK_SIZE) for _ in range(2)]
+        for block in blocks:
+            write_range(handle, block)
+        cluster.kill_processes(server)
+        records_offset = path.read_bytes().index(blocks[0]) - BLOCK_SIZE
+        overwrite_disk(cluster, server, records_offset, bytes(BLOCK_SIZE))
+        (tmp_path / "image").unlink(missing_ok=True)
+        result = cluster.cli.try_run(*export)
+        return result.returncode != 0 and result.stderr
+
+    assert "older data at unknown offsets" in wait_until(try_export_with_gap, "a gap remains", 60)
+    assert (tmp_path / "image").read_bytes()[BLOCK_SIZE:] == DATA[BLOCK_SIZE:]

@@ -97,18 +97,21 @@ Result<DiskLabel> convert_copy(const DiskFile& file, const LabelCopy& copy) {
 
 // For a disk without a valid copy.
 Result<DiskLabel> read_header(const DiskFile& file) {
-  BULKHEAD_ASSIGN_OR_RETURN(area, read_disk_range(file, {0, kDiskLabelSize}));
-  const std::string_view bytes = area.as_string_view();
-  if (storage::is_all_zeros(bytes)) return DiskLabel();
+  BULKHEAD_ASSIGN_OR_RETURN(first_block, read_disk_range(file, {0, kBlockSize}));
   LabelHeader header;
-  std::memcpy(&header, bytes.data(), sizeof(header));
+  std::memcpy(&header, first_block.data(), sizeof(header));
   if (header.magic != kHeaderMagic) {
+    BULKHEAD_ASSIGN_OR_RETURN(area, read_disk_range(file, {0, kDiskLabelSize}));
+    if (storage::is_all_zeros(area.as_string_view())) return DiskLabel();
     return make_error(StatusCode::kFailedPrecondition,
                       "{} holds data that is not a Bulkhead disk; check the path",
                       file.path.string());
   }
   // An interrupted migration may have torn the first copy, but has not touched the second.
-  if (header.version != 1 || !storage::is_all_zeros(bytes.substr(kLabelCopyOffsets[1]))) {
+  // In version 1 both are padding, which may be unreadable.
+  const Result<Buffer> second_copy = read_disk_range(file, {kLabelCopyOffsets[1], kBlockSize});
+  if (header.version != 1 ||
+      (second_copy.ok() && !storage::is_all_zeros(second_copy->as_string_view()))) {
     return make_error(StatusCode::kDataLoss, "both copies of the label of {} are damaged",
                       file.path.string());
   }

@@ -1,6 +1,7 @@
 #include "storage/device/server_disk.h"
 
 #include <linux/magic.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
@@ -65,7 +66,8 @@ Result<std::shared_ptr<const DiskFile>> open_existing_file(const DiskSpec& spec)
   }
   if (size == 0) return make_unformatted_error(spec, "is not formatted");
   BULKHEAD_RETURN_IF_ERROR(check_medium(spec));
-  return open_disk_file({.path = spec.path});
+  const bool is_sparse = !spec.preallocate || fs::is_block_file(spec.path, error);
+  return open_disk_file({.path = spec.path, .discards = spec.discards && is_sparse});
 }
 
 // One readable copy is enough.
@@ -190,6 +192,7 @@ Result<ServerDisk> open_server_disk(const DiskSpec& spec) {
   BULKHEAD_RETURN_IF_ERROR(check_shard_count(spec, label));
   BULKHEAD_ASSIGN_OR_RETURN(node_ids, read_node_ids(*file, label));
   BULKHEAD_ASSIGN_OR_RETURN(superblock, read_superblock(*file, kDiskLabelSize));
+  if (spec.preallocate) BULKHEAD_RETURN_IF_ERROR(preallocate_disk_file(*file));
   if (label.state == LabelState::kWithoutIds) {
     label = create_label(spec, label.region_size);
     label.node_ids = node_ids;
@@ -201,7 +204,9 @@ Result<ServerDisk> open_server_disk(const DiskSpec& spec) {
                       spec.path.string(), fmt::join(node_ids, ", "),
                       fmt::join(label.node_ids, ", "), kKeepDiskAdvice);
   }
-  BULKHEAD_RETURN_IF_ERROR(write_disk_label(*file, label));
+  if (const Status status = write_disk_label(*file, label); !status.ok()) {
+    spdlog::warn("a copy of the label stays damaged: {}", get_message(status));
+  }
   return ServerDisk{file, label, superblock.geometry.capacity};
 }
 
@@ -238,6 +243,7 @@ Result<DiskLabel> format_disk(const DiskSpec& spec) {
                       kDiskLabelSize + spec.shard_count * geometry.get_disk_size());
   }
 
+  if (spec.preallocate) BULKHEAD_RETURN_IF_ERROR(preallocate_disk_file(*file));
   BULKHEAD_RETURN_IF_ERROR(write_disk_label(*file, {.state = LabelState::kUnfinished}));
   BULKHEAD_RETURN_IF_ERROR(write_label_header(*file));
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());

@@ -19,10 +19,11 @@ struct DiskSpec {
   std::string zone_name;
   std::uint32_t shard_count = 1;
   bool allows_memory = false;
+  bool preallocate = true;
+  bool discards = true;  // Never in a preallocated file.
   // Used only when formatting.
   std::uint64_t shard_capacity = 0;
   std::uint64_t log_size_limit = kMaxLogSize;
-  bool preallocate = true;
 };
 
 struct ServerDisk {

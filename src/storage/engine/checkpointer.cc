@@ -28,7 +28,8 @@ Checkpointer::Checkpointer(Runtime& runtime, FailStopDisk& disk, StoreState& sta
 void Checkpointer::try_start(std::uint64_t durable_batch) {
   durable_batch_ = durable_batch;
   ChunkTable& table = state_.table;
-  if (generation_ != nullptr || !state_.overlay.try_release_extents()) return;
+  if (generation_ != nullptr || is_writing_second_copies_ || !state_.overlay.try_release_extents())
+    return;
   if (table.get_sealed_generation_count() == 0) return;
   Generation& oldest = table.get_oldest_generation();
   if (oldest.last_batch > durable_batch || oldest.active_read_count > 0) return;
@@ -43,6 +44,7 @@ void Checkpointer::try_start(std::uint64_t durable_batch) {
 }
 
 void Checkpointer::advance() {
+  if (is_writing_second_copies_) return write_second_copies();
   do {
     queue_.start_operations(compute_queue_depth());
   } while (!queue_.has_queued_operations() && merger_.queue_operations(get_end_batch()));
@@ -89,7 +91,9 @@ void Checkpointer::write_manifest() {
   superblock.last_batch = generation_->last_batch;
   superblock.manifest_size = static_cast<std::uint32_t>(manifest.size());
   superblock.manifest_checksum = compute_checksum(manifest);
-  disk_.write(geometry.get_manifest_offset(superblock.generation), {pad_to_blocks(manifest)},
+  const Buffer blocks = pad_to_blocks(manifest);
+  state_.second_copies[geometry.get_manifest_offset(superblock.generation + 1)] = blocks;
+  disk_.write(geometry.get_manifest_offset(superblock.generation), {blocks},
               Disk::Durability::kCached, [this, superblock] {
                 if (is_bug_injected("skip_checkpoint_flush")) return write_superblock(superblock);
                 disk_.flush([this, superblock] { write_superblock(superblock); });
@@ -99,13 +103,45 @@ void Checkpointer::write_manifest() {
 void Checkpointer::write_superblock(const Superblock& superblock) {
   disk_.write(0, {encode_superblock(superblock)}, Disk::Durability::kDurable, [this, superblock] {
     state_.superblock = superblock;
+    // On a busy store, the next checkpoint's flush follows soon.
+    flushes_second_copies_ = generation_->is_light;
     state_.table.drop_oldest_generation();
     state_.overlay.finish_checkpoint();
     checksums_.unpin_pages();
     state_.checkpoint_progress = 0;
     generation_ = nullptr;
-    on_finished_();
+    is_writing_second_copies_ = true;
+    queue_second_copies();
+    write_second_copies();
+    on_progress_();
   });
+}
+
+// Adjacent pages share a request.
+void Checkpointer::queue_second_copies() {
+  const auto copies = std::exchange(state_.second_copies, {});
+  for (auto copy = copies.begin(); copy != copies.end();) {
+    const std::uint64_t offset = copy->first;
+    std::string bytes;
+    for (;
+         copy != copies.end() && copy->first == offset + bytes.size() && bytes.size() < kChunkSize;
+         ++copy) {
+      bytes += copy->second.as_string_view();
+    }
+    queue_.add_write(offset, Buffer::copy_from(bytes), 0);
+  }
+}
+
+// The next checkpoint writes to the same slots, so it waits for these writes.
+void Checkpointer::write_second_copies() {
+  queue_.start_operations(kMaxQueueDepth);
+  if (!queue_.is_idle()) return;
+  flushes_second_copies_ ? disk_.flush([this] { finish_checkpoint(); }) : finish_checkpoint();
+}
+
+void Checkpointer::finish_checkpoint() {
+  is_writing_second_copies_ = false;
+  on_finished_();
 }
 
 }  // namespace bulkhead::storage

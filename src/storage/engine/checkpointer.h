@@ -13,6 +13,7 @@ namespace bulkhead::storage {
 
 // Writes the oldest generation's blocks and metadata, flushes, and then replaces the superblock.
 // Until then, the log or the previous checkpoint's overlay has every block that it changes.
+// Afterwards it copies the manifest and the table pages to the slots that have become unused.
 // It skips the blocks that the log will redo anyway, because a later generation overwrites them.
 // It works in small steps between disk completions, so that it never stalls the event loop.
 class Checkpointer {
@@ -31,6 +32,9 @@ class Checkpointer {
   [[nodiscard]] std::size_t compute_queue_depth() const;
   void write_manifest();
   void write_superblock(const Superblock& superblock);
+  void queue_second_copies();
+  void write_second_copies();
+  void finish_checkpoint();
 
   FailStopDisk& disk_;
   StoreState& state_;
@@ -44,6 +48,8 @@ class Checkpointer {
   std::uint64_t durable_batch_ = 0;
   Generation* generation_ = nullptr;  // Null between checkpoints.
   Cost total_cost_ = 0;
+  bool is_writing_second_copies_ = false;
+  bool flushes_second_copies_ = false;
 };
 
 }  // namespace bulkhead::storage

@@ -63,6 +63,7 @@ bool ChunkTable::load_page(const TablePage& page) {
 
 RowIndex ChunkTable::create_row(std::uint64_t layer_id, std::uint32_t chunk_index, bool inherits) {
   const RowIndex index = rows_.allocate();
+  for (Generation& generation : generations_) generation.abandoned_rows.erase(index);
   if (index / kRowsPerTablePage == pages_.size()) pages_.push_back(std::make_shared<TablePage>());
   Row& row = modify_row(index);
   row = {
@@ -75,6 +76,7 @@ void ChunkTable::free_row(RowIndex index) {
   Row& row = modify_row(index);
   row = {.extent = row.extent};
   rows_.release(index);
+  if (abandons_freed_rows_) get_open_generation().abandoned_rows.insert(index);
 }
 
 void ChunkTable::set_version(RowIndex index, Sequence version) {
@@ -138,6 +140,37 @@ void ChunkTable::adopt_reserved_extent() {
 void ChunkTable::release_reserved_extent(ExtentIndex extent) {
   --reserved_extent_count_;
   extents_.release(extent);
+}
+
+ExtentIndex ChunkTable::reserve_idle_extent() {
+  const std::optional<ExtentIndex> extent = extents_.find_idle_extent();
+  if (!extent || !has_free_spare_extent()) return kNoExtent;
+  BULKHEAD_CHECK(extents_.claim(*extent), "idle extent {} is in use", *extent);
+  ++reserved_extent_count_;
+  return *extent;
+}
+
+void ChunkTable::release_discarded_extent(ExtentIndex extent) {
+  --reserved_extent_count_;
+  extents_.release_discarded(extent);
+}
+
+std::vector<ExtentIndex> ChunkTable::list_abandoned_extents(RowIndex& cursor,
+                                                            std::size_t limit) const {
+  std::vector<ExtentIndex> extents;
+  // Rows without an extent count too, which bounds the work.
+  for (std::size_t count = 0; count < limit; ++count) {
+    std::optional<RowIndex> next;
+    for (const Generation& generation : generations_) {
+      const auto row = generation.abandoned_rows.lower_bound(cursor);
+      if (row != generation.abandoned_rows.end()) next = std::min(*row, next.value_or(*row));
+    }
+    cursor = next ? *next + 1 : 0;
+    if (!next) break;
+    const ExtentIndex extent = locate_block(*next, 0).extent;
+    if (extent != kNoExtent) extents.push_back(extent);
+  }
+  return extents;
 }
 
 bool ChunkTable::claim_direct_extent(ExtentIndex extent) {

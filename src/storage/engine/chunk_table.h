@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -14,6 +15,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/engine/extent_allocator.h"
 #include "storage/engine/format.h"
 #include "storage/engine/index_allocator.h"
 
@@ -81,6 +83,7 @@ struct Generation {
   absl::flat_hash_map<RowIndex, DirtyChunk> chunks;
   absl::btree_map<std::uint32_t, ChangedPage> table_pages;
   std::vector<ExtentIndex> superseded_extents;
+  absl::btree_set<RowIndex> abandoned_rows;  // See set_abandons_freed_rows().
   std::uint64_t direct_extent_count = 0;
   std::uint64_t stored_block_count = 0;  // At least the number of dirty blocks.
   std::uint64_t filled_row_count = 0;    // How often an empty row received data.
@@ -146,6 +149,16 @@ class ChunkTable {
   [[nodiscard]] bool claim_direct_extent(ExtentIndex extent);
   [[nodiscard]] bool has_free_spare_extent() const;
 
+  // For the Discarder. The first is like reserve_extent(), for the lowest idle extent.
+  ExtentIndex reserve_idle_extent();
+  void release_discarded_extent(ExtentIndex extent);
+  [[nodiscard]] ExtentAllocator& get_extents() { return extents_; }
+  // Whether the data of the rows that are freed next may be lost before that is durable.
+  void set_abandons_freed_rows(bool abandons) { abandons_freed_rows_ = abandons; }
+  // The extents of up to `limit` such rows, which no checkpoint has released. Advances `cursor` in
+  // a cycle.
+  std::vector<ExtentIndex> list_abandoned_extents(RowIndex& cursor, std::size_t limit) const;
+
   // The extents that rows have as of the current checkpoint.
   [[nodiscard]] std::uint64_t get_row_extent_count() const { return row_extent_count_; }
   // A generation must end once it has filled this many rows.
@@ -194,7 +207,8 @@ class ChunkTable {
   std::uint64_t row_extent_count_ = 0;
   std::vector<std::shared_ptr<TablePage>> pages_;
   IndexAllocator rows_;
-  IndexAllocator extents_;
+  ExtentAllocator extents_;
+  bool abandons_freed_rows_ = true;     // Whatever recovery frees is durable.
   std::deque<Generation> generations_;  // Never empty. All but the last are sealed.
 };
 

@@ -15,6 +15,10 @@ class IndexAllocator {
   explicit IndexAllocator(std::uint64_t limit) : limit_(limit) {}
 
   [[nodiscard]] bool is_full() const { return used_count_ == limit_; }
+  // One bit for each of 64 indexes, set if it is in use.
+  [[nodiscard]] std::uint64_t get_word(std::size_t index) const {
+    return index < words_.size() ? words_[index] : 0;
+  }
 
   std::uint32_t allocate() {
     while (first_free_word_ < words_.size() && ~words_[first_free_word_] == 0) ++first_free_word_;

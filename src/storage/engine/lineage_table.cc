@@ -115,12 +115,13 @@ bool LineageTable::load_row(RowIndex index, const Row& row) {
 
 bool LineageTable::finish_loading() {
   loaded_layers_ = {};
+  bool has_all_rows = true;
   for (const auto& [id, lineage] : lineages_) {
-    if (!lineage->finish_loading()) return false;
+    has_all_rows &= lineage->finish_loading();
     add_to_totals(*lineage, 1);
     if (lineage->get_images().empty()) unlinked_ids_.insert(id);
   }
-  return true;
+  return has_all_rows;
 }
 
 }  // namespace bulkhead::storage

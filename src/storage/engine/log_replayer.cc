@@ -35,15 +35,31 @@ std::optional<std::vector<Record>> decode_records(const BatchHeader& header,
   return records;
 }
 
-// Returns whether all data blocks of the batch are intact.
+// A batch is written only once its predecessor is durable.
+bool is_followed_by_batch(const BatchHeader& header, std::string_view bytes) {
+  const auto next = decode_batch_header(
+      bytes.substr(compute_batch_size(header.records_size, header.block_count)), header.log_salt);
+  return next && next->number == header.number + 1;
+}
+
+// Returns false if a data block is invalid and the batch may be torn. In a batch that was once
+// complete, it becomes a bad block.
 bool load_blocks(const BatchHeader& header, std::string_view bytes, std::vector<Record>& records) {
   std::string_view blocks =
       bytes.substr(compute_batch_size(header.records_size, 0), header.block_count * kBlockSize);
   for (Record& record : records) {
-    for (const Checksum checksum : list_logged_checksums(record)) {
+    for (const std::size_t index : list_logged_indexes(record)) {
       const std::string_view block = blocks.substr(0, kBlockSize);
-      if (block.empty() || compute_checksum(block) != checksum) return false;
-      record.logged_blocks.push_back(Buffer::copy_from(block));
+      if (block.empty()) return false;
+      if (compute_checksum(block) == record.checksums[index]) {
+        record.logged_blocks.push_back(Buffer::copy_from(block));
+      } else if (is_followed_by_batch(header, bytes)) {
+        spdlog::warn("a data block of log batch {} is damaged, and is now a bad block",
+                     header.number);
+        record.checksums[index] = kErrorMarker;
+      } else {
+        return false;
+      }
       blocks.remove_prefix(kBlockSize);
     }
   }
@@ -82,13 +98,11 @@ Status LogReplayer::replay_log_area(std::uint64_t generation, std::string_view l
     BULKHEAD_RETURN_IF_ERROR(apply_batch(
         *std::move(records), compute_batch_size(header->records_size, header->block_count)));
   }
-  if (end.generation > generation) return {};
   if (end.generation == generation) {
     is_tail_unreadable_ = std::ranges::binary_search(unreadable_offsets, end.log_area_offset);
     examine_tail(log_area.substr(end.log_area_offset));
   }
-  if (is_bug_injected("treat_corruption_as_torn_tail")) return {};
-  return check_for_later_batches(generation, log_area);
+  return {};
 }
 
 Status LogReplayer::apply_batch(std::vector<Record> records, std::uint64_t batch_size) {
@@ -124,6 +138,7 @@ Status LogReplayer::apply_batch(std::vector<Record> records, std::uint64_t batch
 // proves that the first invalid one was complete, and may have been acknowledged.
 Status LogReplayer::check_for_later_batches(std::uint64_t generation, std::string_view log_area) {
   const LogPosition& end = state_.log_end;
+  if (end.generation > generation || is_bug_injected("treat_corruption_as_torn_tail")) return {};
   for (std::uint64_t offset = 0; offset < log_area.size(); offset += kBlockSize) {
     const auto header = decode_batch_header(log_area.substr(offset), state_.superblock.log_salt);
     if (!header || header->number == kErasedBatchNumber) continue;

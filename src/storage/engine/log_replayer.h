@@ -26,12 +26,13 @@ class LogReplayer {
   // Call it for each of the kLogAreaCount generations after the checkpoint, in order.
   Status replay_log_area(std::uint64_t generation, std::string_view log_area,
                          std::span<const std::uint64_t> unreadable_offsets = {});
+  // Call it after each replay_log_area(). Fails if replay has stopped at a batch that was durable.
+  Status check_for_later_batches(std::uint64_t generation, std::string_view log_area);
   // Call it last. The state then assumes that the patch, if there is one, is written.
   Result<std::optional<LogPatch>> finish_replay();
 
  private:
   Status apply_batch(std::vector<Record> records, std::uint64_t batch_size);
-  Status check_for_later_batches(std::uint64_t generation, std::string_view log_area);
   void examine_tail(std::string_view tail);
   [[nodiscard]] bool is_tail_header_damaged() const;
   Result<Buffer> apply_damage_batch(const LogDamage& damage);

@@ -131,11 +131,21 @@ Buffer LogSectors::encode_head(const LogPosition& position, std::string_view rec
 // The entry of the first unwritten sector lies in an earlier, and therefore written, sector.
 bool has_unwritten_sector(const BatchHeader& header, std::string_view batch) {
   const std::uint64_t size = compute_batch_size(header.records_size, header.block_count);
-  for (std::uint64_t sector = 1; sector < std::min(size, batch.size()) / kSectorSize; ++sector) {
-    if (find_entry(header, batch, sector) ==
-        compute_checksum(batch.substr(sector * kSectorSize, kSectorSize))) {
-      return true;
+  for (std::uint64_t offset = 0; offset < std::min(size, batch.size()); offset += kBlockSize) {
+    bool has_old_sector = false;
+    bool has_other_sector = false;
+    for (std::uint64_t sector = std::max<std::uint64_t>(offset / kSectorSize, 1);
+         sector < (offset + kBlockSize) / kSectorSize; ++sector) {
+      const std::optional<Checksum> entry = find_entry(header, batch, sector);
+      if (!entry) continue;
+      const bool is_old =
+          entry == compute_checksum(batch.substr(sector * kSectorSize, kSectorSize));
+      (is_old ? has_old_sector : has_other_sector) = true;
     }
+    // A disk that loses a block often returns zeros, and much of the old log is zero padding. A
+    // block of zeros is therefore old only if all of it was zeros.
+    const bool is_zeroed = has_other_sector && is_all_zeros(batch.substr(offset, kBlockSize));
+    if (has_old_sector && !is_zeroed) return true;
   }
   return false;
 }

@@ -29,6 +29,9 @@ class PageDirectory {
   [[nodiscard]] std::uint64_t get_slot_offset(std::uint32_t page, std::uint32_t slot) const {
     return area_offset_ + (slot * page_limit_ + page) * kBlockSize;
   }
+  [[nodiscard]] std::uint64_t get_unused_slot_offset(std::uint32_t page) const {
+    return get_slot_offset(page, 1 - get_slot(page));
+  }
   [[nodiscard]] bool verify_page(std::uint32_t page, std::string_view content) const {
     return entries_[page] == make_entry(content, get_slot(page));
   }

@@ -130,6 +130,7 @@ void PageMerger::add_page(std::uint32_t page, std::uint64_t end_batch) {
   }
   const Buffer data = Buffer::copy_from(view_bytes(rows));
   page_writes_.push_back({state_.table_directory.replace_page(page, data.as_string_view()), data});
+  state_.second_copies[state_.table_directory.get_unused_slot_offset(page)] = data;
 }
 
 void PageMerger::add_row(RowIndex index, const Row& row, const RowEntries& entries,

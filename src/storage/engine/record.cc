@@ -77,17 +77,18 @@ std::optional<Record> decode_record(Decoder& decoder) {
   return record;
 }
 
-std::vector<Checksum> list_logged_checksums(const Record& record) {
-  std::vector<Checksum> checksums;
-  if (!record.has_blocks()) return checksums;
+std::vector<std::size_t> list_logged_indexes(const Record& record) {
+  std::vector<std::size_t> indexes;
+  if (!record.has_blocks()) return indexes;
   const auto spans = split_into_chunks(record.range);
   for (std::size_t i = 0; i < spans.size(); ++i) {
     if (record.extents[i] != kNoExtent) continue;
-    std::ranges::copy_if(
-        std::span(record.checksums).subspan(spans[i].range_block, spans[i].block_count),
-        std::back_inserter(checksums), has_data);
+    for (std::size_t index = spans[i].range_block;
+         index < spans[i].range_block + spans[i].block_count; ++index) {
+      if (has_data(record.checksums[index])) indexes.push_back(index);
+    }
   }
-  return checksums;
+  return indexes;
 }
 
 void encode_snapshot(const StoredSnapshot& snapshot, std::string& output) {

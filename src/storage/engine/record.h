@@ -97,8 +97,8 @@ absl::InlinedVector<ChunkSpan, 2> split_into_chunks(ByteRange range);
 void encode_record(const Record& record, std::string& output);
 // Returns nothing if the input is truncated or the record contradicts itself.
 std::optional<Record> decode_record(Decoder& decoder);
-// The expected checksums of the record's logged blocks.
-std::vector<Checksum> list_logged_checksums(const Record& record);
+// The indexes in `checksums` of the record's logged blocks.
+std::vector<std::size_t> list_logged_indexes(const Record& record);
 
 void encode_snapshot(const StoredSnapshot& snapshot, std::string& output);
 [[nodiscard]] bool decode_snapshot(Decoder& decoder, StoredSnapshot& snapshot);

@@ -1,5 +1,7 @@
 #include "storage/engine/recovery.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -28,6 +30,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         log_size_limit_(options.log_size_limit),
         prewrites_log_(options.prewrites_log),
         is_read_only_(options.is_read_only),
+        salvage_losses_(is_read_only_ ? options.salvage_losses : nullptr),
         completion_(std::move(completion)) {}
 
   // A killed process may have left writes in the disk's cache, and recovery is about to use them.
@@ -42,14 +45,18 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Disk::Completion continue_with(Step step) {
     return [self = shared_from_this(), step](Status status) {
       if (status.ok()) status = (*self.*step)();
-      if (status.code() == StatusCode::kDataLoss) {
-        status = make_error(
-            StatusCode::kDataLoss,
-            "{}; keep the disk until its volumes are healthy, because it may hold a last copy",
-            get_message(status));
-      }
-      if (!status.ok()) self->completion_(status);
+      self->report_failure(std::move(status));
     };
+  }
+
+  void report_failure(Status status) {
+    if (status.code() == StatusCode::kDataLoss) {
+      status = make_error(
+          StatusCode::kDataLoss,
+          "{}; keep the disk until its volumes are healthy, because it may hold a last copy",
+          get_message(status));
+    }
+    if (!status.ok()) completion_(status);
   }
 
   Status read_then(std::uint64_t offset, std::uint64_t size, Step step) {
@@ -68,6 +75,34 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   Status write_then(std::uint64_t offset, Buffer data, Step step) {
     disk_.write(offset, {std::move(data)}, Disk::Durability::kDurable, continue_with(step));
+    return {};
+  }
+
+  // Writes `content` to those of two slots that differ from it. Sectors that are intact keep their
+  // content, so a torn write loses nothing. A failure only leaves the copy missing: the file system
+  // may be full.
+  Status restore_copies(const Buffer& content, std::vector<std::pair<std::uint64_t, Buffer>> slots,
+                        Step step) {
+    std::erase_if(slots, [&](const auto& slot) {
+      return slot.second.as_string_view() == content.as_string_view();
+    });
+    if (is_read_only_ || slots.empty()) return (this->*step)();
+    const std::uint64_t offset = slots.back().first;
+    slots.pop_back();
+    disk_.write(offset, {content}, Disk::Durability::kDurable,
+                [self = shared_from_this(), content, slots = std::move(slots),
+                 step](const Status& status) mutable {
+                  if (!status.ok())
+                    spdlog::warn("metadata keeps one copy: {}", get_message(status));
+                  self->report_failure(self->restore_copies(content, std::move(slots), step));
+                });
+    return {};
+  }
+
+  // Returns `loss` unless the store is being salvaged.
+  Status accept_loss(const Status& loss) {
+    if (salvage_losses_ == nullptr) return loss;
+    salvage_losses_->emplace_back(get_message(loss));
     return {};
   }
 
@@ -90,9 +125,23 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     BULKHEAD_RETURN_IF_ERROR(check_disk_size(superblock.geometry.get_disk_size()));
     state_ = std::make_unique<StoreState>(superblock);
     replayer_.emplace(*state_);
-    if (superblock.manifest_size == 0) return read_next_log_area();
-    return read_then(superblock.geometry.get_manifest_offset(superblock.generation),
-                     round_up(superblock.manifest_size, kBlockSize), &Recovery::load_manifest);
+    // This comes first, because an older copy names the slots that are overwritten next.
+    return restore_copies(encode_superblock(superblock),
+                          {{0, buffer_.slice(0, kSuperblockAreaSize)}},
+                          &Recovery::read_first_manifest_slot);
+  }
+
+  Status read_first_manifest_slot() {
+    if (state_->superblock.manifest_size == 0) return read_next_log_area();
+    return read_then(state_->get_geometry().get_manifest_offset(0),
+                     round_up(state_->superblock.manifest_size, kBlockSize),
+                     &Recovery::read_second_manifest_slot);
+  }
+
+  Status read_second_manifest_slot() {
+    first_slots_ = std::exchange(buffer_, {});
+    return read_then(state_->get_geometry().get_manifest_offset(1), first_slots_.size(),
+                     &Recovery::load_manifest);
   }
 
   Status format_disk() {
@@ -121,7 +170,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   Status load_manifest() {
-    const auto manifest = buffer_.as_string_view().substr(0, state_->superblock.manifest_size);
+    auto manifest = first_slots_.as_string_view().substr(0, state_->superblock.manifest_size);
+    if (compute_checksum(manifest) != state_->superblock.manifest_checksum) {
+      manifest = buffer_.as_string_view().substr(0, manifest.size());
+    }
     Decoder decoder(manifest);
     if (compute_checksum(manifest) != state_->superblock.manifest_checksum ||
         !state_->catalog.decode_head(decoder) || !state_->table_directory.decode(decoder) ||
@@ -132,7 +184,11 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     }
     summary_replayer_.emplace(state_->overlay);
     next_summary_ = state_->overlay.get_summaries().begin();
-    return read_next_summary();
+    const Geometry& geometry = state_->get_geometry();
+    return restore_copies(pad_to_blocks(manifest),
+                          {{geometry.get_manifest_offset(0), first_slots_},
+                           {geometry.get_manifest_offset(1), buffer_}},
+                          &Recovery::read_next_summary);
   }
 
   Status read_next_summary() {
@@ -184,7 +240,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     const PageDirectory& directory = state_->table_directory;
     const std::uint32_t count =
         std::min(kTablePagesPerRead, directory.get_page_count() - next_table_page_);
-    if (count == 0 && !state_->catalog.get_lineages().finish_loading()) {
+    if (count == 0 && !state_->catalog.get_lineages().finish_loading() &&
+        (salvage_losses_ == nullptr || salvage_losses_->empty())) {
       return make_error(StatusCode::kDataLoss, "the chunk table of checkpoint {} lacks rows",
                         state_->superblock.generation);
     }
@@ -200,21 +257,34 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   Status load_table_pages() {
+    const PageDirectory& directory = state_->table_directory;
+    const std::uint32_t first_page = next_table_page_;
+    const Buffer intact_pages = Buffer::allocate(buffer_.size());
     for (std::size_t offset = 0; offset < buffer_.size(); offset += kBlockSize) {
       const std::uint32_t page = next_table_page_++;
-      const Buffer& slots = state_->table_directory.get_slot(page) == 0 ? first_slots_ : buffer_;
-      if (!load_table_page(page, slots.as_string_view().substr(offset, kBlockSize))) {
+      std::string_view content = first_slots_.as_string_view().substr(offset, kBlockSize);
+      if (!directory.verify_page(page, content))
+        content = buffer_.as_string_view().substr(offset, kBlockSize);
+      if (!directory.verify_page(page, content)) {
+        BULKHEAD_RETURN_IF_ERROR(accept_loss(make_error(
+            StatusCode::kDataLoss, "page {} of the chunk table has no intact copy", page)));
+        static const TablePage kEmptyPage;
+        content = view_bytes(kEmptyPage);
+      }
+      if (!load_table_page(page, content)) {
         return make_error(StatusCode::kDataLoss, "page {} of the chunk table is corrupt", page);
       }
+      std::memcpy(intact_pages.data() + offset, content.data(), kBlockSize);
     }
-    return read_first_table_slots();
+    return restore_copies(intact_pages,
+                          {{directory.get_slot_offset(first_page, 0), first_slots_},
+                           {directory.get_slot_offset(first_page, 1), buffer_}},
+                          &Recovery::read_first_table_slots);
   }
 
   bool load_table_page(std::uint32_t page, std::string_view content) {
     TablePage rows;
-    if (!state_->table_directory.verify_page(page, content) || !Decoder(content).read_value(rows)) {
-      return false;
-    }
+    if (!Decoder(content).read_value(rows)) return false;
     summary_replayer_->patch_table_page(page, rows);
     if (!state_->table.load_page(rows)) return false;
     if (const OverlayPage* overlay_page = state_->overlay.find_page(page)) {
@@ -243,6 +313,12 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Status replay_log_area() {
     BULKHEAD_RETURN_IF_ERROR(replayer_->replay_log_area(
         get_replayed_generation(), buffer_.as_string_view(), unreadable_offsets_));
+    if (const Status gap =
+            replayer_->check_for_later_batches(get_replayed_generation(), buffer_.as_string_view());
+        !gap.ok()) {
+      BULKHEAD_RETURN_IF_ERROR(accept_loss(gap));
+      return finish();
+    }
     return read_next_log_area();
   }
 
@@ -271,6 +347,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   std::uint64_t log_size_limit_;
   bool prewrites_log_;
   bool is_read_only_;
+  std::vector<std::string>* salvage_losses_;
   RecoveryCompletion completion_;
   std::unique_ptr<StoreState> state_;
   std::optional<LogReplayer> replayer_;

@@ -38,10 +38,12 @@ void RowCollector::schedule_step() {
 }
 
 void RowCollector::run_step() {
-  // Tenants' writes must not wait for a checkpoint that these steps have caused.
-  if (state_.table.get_sealed_generation_count() > 1) return;
-  if (state_.table.get_open_generation().changed_row_count >=
-      kMaxGenerationStepCount * row_limit_) {
+  // Tenants' writes must not wait for a checkpoint that these steps have caused. On a full disk,
+  // the checkpoint waits for these steps instead.
+  const bool is_paced = !log_.is_disk_full();
+  if (is_paced && state_.table.get_sealed_generation_count() > 1) return;
+  if (is_paced && state_.table.get_open_generation().changed_row_count >=
+                      kMaxGenerationStepCount * row_limit_) {
     if (state_.table.get_sealed_generation_count() == 0) log_.end_generation();
     return;
   }

@@ -22,6 +22,7 @@ class RowCollector {
     // `content` is empty unless the record has blocks.
     virtual void submit_collection(Record record, const ReadResult& content) = 0;
     virtual void end_generation() = 0;
+    [[nodiscard]] virtual bool is_disk_full() const = 0;
 
    protected:
     ~Log() = default;

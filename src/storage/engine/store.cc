@@ -11,6 +11,7 @@
 #include "storage/engine/change_listing.h"
 #include "storage/engine/checkpointer.h"
 #include "storage/engine/checksum_cache.h"
+#include "storage/engine/discarder.h"
 #include "storage/engine/fail_stop_disk.h"
 #include "storage/engine/log_writer.h"
 #include "storage/engine/recovery.h"
@@ -81,9 +82,15 @@ class DiskStore final : public Store, private RowCollector::Log {
             [this] { log_.schedule_write(); }, [this] { finish_checkpoint(); }),
         reader_(runtime, disk_, *state_, checksums_, direct_writes_, [this] { try_checkpoint(); }),
         collector_(runtime, *state_, reader_, *this),
+        discarder_(runtime, disk, *state_,
+                   [this] {
+                     try_checkpoint();
+                     collector_.schedule_step();
+                   }),
         generation_timer_(runtime),
         drain_timer_(runtime) {
     if (is_read_only_) return;
+    discarder_.start();
     if (state_->log_end.log_area_offset > 0 || has_overlay()) start_generation_timer();
     try_checkpoint();
     collector_.schedule_step();
@@ -166,6 +173,12 @@ class DiskStore final : public Store, private RowCollector::Log {
   }
 
   void delete_replica(PairId id) override {
+    discarder_.protect_lineage(*catalog_.get_replica(id).lineage);
+    purge_replica(id);
+    log_.flush([this] { discarder_.end_oldest_protection(); });
+  }
+
+  void purge_replica(PairId id) override {
     submit_record({.type = RecordType::kUnlinkReplica, .pair_id = id});
   }
 
@@ -426,6 +439,8 @@ class DiskStore final : public Store, private RowCollector::Log {
                       limit);
   }
 
+  [[nodiscard]] bool is_disk_full() const override { return discarder_.is_disk_full(); }
+
   void submit_collection(Record record, const ReadResult& content) override {
     if (!record.has_blocks()) return submit_record(std::move(record));
     submit_blocks(std::move(record), content.data, content.bad_blocks);
@@ -446,6 +461,7 @@ class DiskStore final : public Store, private RowCollector::Log {
     BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
     const std::uint64_t batch_number = log_.append_record(record);
     record.batch_number = batch_number;
+    table_.set_abandons_freed_rows(discarder_.may_abandon_rows(record));
     catalog_.apply_record(std::move(record));
     if (!generation_timer_.is_pending()) start_generation_timer();
     collector_.schedule_step();
@@ -581,7 +597,9 @@ class DiskStore final : public Store, private RowCollector::Log {
     });
   }
 
-  void try_checkpoint() { checkpointer_.try_start(log_.get_durable_batch()); }
+  void try_checkpoint() {
+    if (!discarder_.delays_checkpoints()) checkpointer_.try_start(log_.get_durable_batch());
+  }
 
   Runtime& runtime_;
   bool is_read_only_;
@@ -597,6 +615,7 @@ class DiskStore final : public Store, private RowCollector::Log {
   BlockReader reader_;
   RowCollector collector_;
   Callback evict_replica_ = [] {};
+  Discarder discarder_;
   Timer generation_timer_;
   Timer drain_timer_;
   std::uint64_t request_count_ = 0;    // Reads and writes of blocks.
@@ -615,6 +634,7 @@ void Store::open(Runtime& runtime, Disk& disk, StoreOptions options,
                  absl::AnyInvocable<void(Result<std::unique_ptr<Store>>)> completion) {
   const StoreOptions recovery_options{.capacity = options.capacity,
                                       .is_read_only = options.is_read_only,
+                                      .salvage_losses = options.salvage_losses,
                                       .log_size_limit = options.log_size_limit,
                                       .prewrites_log = options.prewrites_log};
   storage::recover_state(

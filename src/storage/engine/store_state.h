@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 
 #include "storage/engine/catalog.h"
 #include "storage/engine/chunk_table.h"
@@ -34,6 +35,8 @@ struct StoreState {
   Catalog catalog;
   LogSectors log_sectors;
   LogPosition log_end;  // Where the next batch goes.
+  // What the running checkpoint writes to the unused slots once it is durable, by disk offset.
+  std::map<std::uint64_t, Buffer> second_copies;
   // The share of its work that the running checkpoint has done; 0 between checkpoints.
   double checkpoint_progress = 0;
 };

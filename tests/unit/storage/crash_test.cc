@@ -84,6 +84,7 @@ class Workload {
         large_write_probability_(random_.draw_fraction() * 0.5),
         pause_probability_(random_.draw_fraction()),
         store_(capacity_, seed) {
+    store_.medium.get_options().can_discard = seed % 2 == 0;
     store_.medium.get_options().latency.spike_probability = 0.02;
     store_.medium.get_options().latency.max_spike = microseconds(20'000);
   }

@@ -79,7 +79,8 @@ TEST_F(OverlayTest, SaturatedDiskGetsWritesOfSeveralBlocksInRuns) {
       ASSERT_TRUE(i % 256 != 0 || store_->flush());
     }
   }
-  EXPECT_LT(take_counters().write_count, write_count * 3 / 4);
+  // This includes the second copies of the metadata, which frequent checkpoints write.
+  EXPECT_LT(take_counters().write_count, write_count * 4 / 5);
   verify_content();
 }
 

@@ -78,8 +78,8 @@ class ServerDiskTest : public testing::Test {
                  .zone_name = "a",
                  .shard_count = 2,
                  .allows_memory = true,
-                 .shard_capacity = kMiB,
-                 .preallocate = false};
+                 .preallocate = false,
+                 .shard_capacity = kMiB};
   DiskLabel label_ = format_disk(spec_).value();
 };
 

@@ -98,7 +98,8 @@ TEST_F(StoreTest, SparseChunksTouchFewBlocks) {
   sparse_chunk[9] = 2;
   store_->install_blocks(kVolume, kChunkSize, make_content(kChunkSize, sparse_chunk), Sequence(4));
   store_.run_until_idle();
-  EXPECT_LT(take_counters().written_bytes, 16 * kBlockSize);
+  // Two blocks are the second copies of the manifest and of the table page.
+  EXPECT_LT(take_counters().written_bytes, 18 * kBlockSize);
   EXPECT_EQ(store_.read(kVolume, kChunkSize, kBlocksPerChunk), sparse_chunk);
   EXPECT_EQ(store_->get_stored_bytes(kVolume), 2 * kChunkSize);
   EXPECT_EQ(store_->get_chunk_version(kVolume, 1), 4);
@@ -177,7 +178,7 @@ TEST_F(StoreTest, RefusesAnInvalidBatchBeforeAValidOne) {
     store_.write(kVolume, 0, {tag});
     ASSERT_TRUE(store_.flush());
   }
-  store_.medium.corrupt_block(store_.find_blocks(1).front());
+  store_.medium.make_unreadable(store_.find_blocks(1).front() - kBlockSize);  // Its records.
   const Status status = store_.restart();
   EXPECT_EQ(status.code(), StatusCode::kDataLoss);
   EXPECT_THAT(get_message(status), HasSubstr("log batch 2 is corrupt"));

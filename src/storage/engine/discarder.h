@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "common/callback_scope.h"
+#include "io/disk.h"
+#include "io/runtime.h"
+#include "storage/engine/store_state.h"
+
+namespace bulkhead::storage {
+
+// Returns the space of free extents to the disk at a bounded rate, and lets a store on a full file
+// system make progress ("Returning space" in docs/disk-format.md).
+class Discarder {
+ public:
+  // `resume_work` runs whenever delays_checkpoints() ends, and periodically on a full disk.
+  Discarder(Runtime& runtime, Disk& disk, StoreState& state, Callback resume_work);
+
+  // Does nothing if the disk cannot discard.
+  void start();
+  // Extents that a checkpoint would release are being discarded.
+  [[nodiscard]] bool delays_checkpoints() const { return delays_checkpoints_; }
+  [[nodiscard]] bool is_disk_full() const { return disk_.is_full(); }
+
+  // Whether `record` frees only rows whose data may be lost before the record is durable.
+  [[nodiscard]] bool may_abandon_rows(const Record& record) const;
+  // A crash brings back a replica whose deletion is not durable, and a copy may then build on it.
+  // These keep its data, and that of its origins, meanwhile.
+  void protect_lineage(const Lineage& lineage);
+  void end_oldest_protection() { protected_ids_.pop_front(); }
+
+ private:
+  void schedule_step(Duration delay);
+  void run_step();
+  bool discard_idle_extents();
+  bool discard_abandoned_extents();
+  void discard_extents(std::vector<ExtentIndex> extents,
+                       absl::AnyInvocable<void(std::uint64_t)> completion);
+
+  Disk& disk_;
+  const Geometry& geometry_;
+  ChunkTable& table_;
+  const LineageTable& lineages_;
+  Callback resume_work_;
+  std::deque<std::vector<LineageId>> protected_ids_;
+  RowIndex next_abandoned_row_ = 0;
+  bool delays_checkpoints_ = false;
+  Timer timer_;
+  CallbackScope callbacks_;
+};
+
+}  // namespace bulkhead::storage

@@ -1,0 +1,89 @@
+#include <gtest/gtest.h>
+
+#include "storage/engine/format.h"
+#include "tests/unit/storage/simulated_store.h"
+
+namespace bulkhead::storage {
+namespace {
+
+class DiscardTest : public testing::Test {
+ protected:
+  static constexpr PairId kLargeId{1};
+  static constexpr PairId kSmallId{2};
+  static constexpr std::uint64_t kLargeSize = 16 * kMiB;
+
+  void SetUp() override {
+    store_.medium.get_options().can_discard = true;
+    ASSERT_TRUE(store_.open().ok());
+    ASSERT_TRUE(store_->create_replica(kLargeId, kLargeSize, "").ok());
+    ASSERT_TRUE(store_->create_replica(kSmallId, kMiB, "").ok());
+    store_.write(kSmallId, 0, Tags(kBlocksPerChunk, 2));
+    for (std::uint64_t offset = 0; offset < kLargeSize; offset += kChunkSize) {
+      store_.write(kLargeId, offset, Tags(kBlocksPerChunk, 1));
+    }
+    store_.run_until_idle();
+    ASSERT_EQ(count_large_bytes(), kLargeSize);
+  }
+
+  // Also makes the discards durable, with the flush of a restart.
+  std::uint64_t count_large_bytes() {
+    store_.run_until_idle();
+    store_.kill();
+    store_.medium.get_options().is_full = false;
+    EXPECT_TRUE(store_.open().ok());
+    EXPECT_EQ(store_.read(kSmallId, 0, kBlocksPerChunk), Tags(kBlocksPerChunk, 2));
+    return store_.find_blocks(1).size() * kBlockSize;
+  }
+
+  SimulatedStore store_{512 * kMiB};
+};
+
+TEST_F(DiscardTest, ReturnsTrimmedAndDeletedChunks) {
+  store_->write_zeros(kLargeId, {0, kLargeSize / 2});
+  EXPECT_EQ(count_large_bytes(), kLargeSize / 2);
+  store_->delete_replica(kLargeId);
+  EXPECT_EQ(count_large_bytes(), 0);
+}
+
+TEST_F(DiscardTest, DiscardsEachFreeExtentOnceAtABoundedRate) {
+  const std::uint64_t& total = store_.medium.get_counters().discarded_bytes;
+  const std::uint64_t initial = total;
+  store_.world.run_for(std::chrono::seconds(1));
+  EXPECT_LE(total - initial, 320 * kMiB);
+  store_.run_until_idle();
+  const std::uint64_t after_pass = total;
+  EXPECT_GE(after_pass - initial, 480 * kMiB);
+  store_.run_until_idle();
+  EXPECT_EQ(total, after_pass);
+}
+
+TEST_F(DiscardTest, FullDiskGetsBackAPurgedReplicaWithoutAnyWrite) {
+  store_.medium.get_options().is_full = true;
+  for (int i = 0; i < 3; ++i) {  // Each leaves a generation that awaits its checkpoint.
+    store_.write(kSmallId, kChunkSize, {3});
+    store_.run_until_idle();
+  }
+  store_->purge_replica(kLargeId);
+  EXPECT_EQ(count_large_bytes(), 0);
+}
+
+TEST_F(DiscardTest, FullDiskKeepsAnEvictedReplicaUntilTheDeletionIsDurable) {
+  store_.medium.get_options().is_full = true;
+  store_->delete_replica(kLargeId);
+  EXPECT_EQ(count_large_bytes(), kLargeSize);
+}
+
+TEST_F(DiscardTest, FullDiskKeepsWhatACloneOfAPurgedReplicaReads) {
+  const ImageId snapshot(kLargeId, SnapshotId(1));
+  ASSERT_TRUE(store_->create_snapshot(snapshot, "").ok());
+  ASSERT_TRUE(store_->clone_replica(snapshot, PairId(3), kLargeSize, "").ok());
+  store_.run_until_idle();
+  store_.medium.get_options().is_full = true;
+  store_->purge_replica(kLargeId);
+  store_.run_until_idle();
+  store_->delete_replica(PairId(3));
+  EXPECT_EQ(count_large_bytes(), kLargeSize);
+}
+
+}  // namespace
+}  // namespace bulkhead::storage
