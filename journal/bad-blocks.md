@@ -102,3 +102,10 @@ if the source loses the block again and its chunk was written meanwhile, nothing
 And if the source is lost during the copy, the silent member returns to an incomplete candidate, which supplies nothing.
 Removing the wait safely needs a mark that outlives the repair until both members have the block, and candidates that
 supply blocks. Until then, the stall is the price of not losing a block to the faults of one server.
+
+## The five `leaked_space` seeds of the million
+
+They were replayed at cd7484b. Seeds 30229075, 30913034 and 30920748 end with an idle, incomplete candidate, and pass
+with the fix for starved moves (6d466d2) applied. In 30087274 and 30352297, a former member is kept because both members
+still lack blocks: the refusal that copying every mark has removed. With
+`--faults scattered_rot,disturbed_relay,kill,drain,many_bad_blocks,isolation`, 0 of 6,000 seeds fail at 54ef779.

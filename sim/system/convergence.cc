@@ -39,7 +39,8 @@ std::optional<Violation> check_space(const Zone& zone, const ServerHost& server)
                        fmt::format("{} holds volume {}", server.get_name(), record.volume_id())};
     }
     if (!is_cached && (replica == nullptr || !replica->is_evictable_standby()))
-      expected_bytes += round_up(store.find_replica(id)->size, kChunkSize);
+      expected_bytes +=
+          round_up(store.find_replica(id)->size, kChunkSize) + store.get_pinned_bytes(id);
   }
   const std::uint64_t reserved_bytes = node->get_replicas().compute_reserved_bytes();
   if (reserved_bytes == expected_bytes) return std::nullopt;

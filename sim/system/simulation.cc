@@ -110,7 +110,10 @@ TenantProfile draw_tenant_profile(Random& random, const Scale& scale) {
           .second_attach_weight = draw_weight() / 2,
           .late_evacuation_weight = draw_weight() / 2,
           .client_exit_weight = draw_weight(),
-          .migration_weight = draw_weight()};
+          .migration_weight = draw_weight(),
+          // On smaller servers, snapshots could rightly make a write wait for space for good.
+          .snapshot_probability =
+              scale.server_capacity >= 32 * kMiB ? draw_choice(random, {0.0, 0.5}) : 0};
 }
 
 class Simulation {
@@ -184,6 +187,10 @@ class Simulation {
     if (!wait_until_clear([this] { return find_waiting_tenant(); }) ||
         !wait_until_clear([this] { return find_unconverged_state(zone_); })) {
       return;
+    }
+    for (const auto& tenant : tenants_) {
+      if (!wait_until_clear([&] { return tenant->get_snapshots().find_missing_copy(); })) return;
+      tenant->get_snapshots().audit_copies();
     }
     for (const auto& tenant : tenants_) tenant->get_guest().read_whole_volume();
     wait_until_clear([this] { return find_waiting_tenant(); });

@@ -162,6 +162,8 @@ void Tenant::schedule_action() {
 void Tenant::run_action() {
   if (is_draining_) return;
   const TenantProfile& profile = workload_.tenant_profile;
+  if (profile.snapshot_probability > 0 && random_.draw_chance(profile.snapshot_probability))
+    return change_snapshots(/*reverts=*/false, [this] { schedule_action(); });
   const std::size_t action = random_.draw_weighted_index(
       std::array{profile.detach_weight, profile.delete_weight, profile.force_detach_weight,
                  profile.resize_weight, profile.second_attach_weight,
@@ -207,6 +209,10 @@ void Tenant::detach_volume(bool is_forced, bool is_deleting) {
       former_guests_.push_back(std::move(guest_));
     }
     guest_.reset();
+    if (const double probability = workload_.tenant_profile.snapshot_probability;
+        probability > 0 && !is_deleting && random_.draw_chance(probability)) {
+      return change_snapshots(/*reverts=*/true, [this] { attach_volume(); });
+    }
     // The fence has to hold without the help of the next attachment.
     pending_action_ = "wait after detach";
     const Duration delay = random_.draw_duration({}, random_.draw_chance(0.7) ? 1ms : 8000ms);
@@ -275,6 +281,10 @@ bool Tenant::is_refusal_allowed(const pb::ControllerRequest& request, const Stat
                                   request.detach_volume().host() != attached_host_)) {
     return absl::IsFailedPrecondition(status) || absl::IsAborted(status);
   }
+  // A restore of etcd may have lost the snapshot's record, or the request's idempotency key.
+  if (request.has_change_snapshot())
+    return absl::IsAborted(status) || absl::IsNotFound(status) || absl::IsAlreadyExists(status) ||
+           absl::IsFailedPrecondition(status);
   if (!request.has_update_volume()) return false;
   // A resize needs room on both members, which may be gone for good. An earlier one that timed out
   // may have overtaken or replaced it.

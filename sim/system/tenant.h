@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sim/system/guest.h"
+#include "sim/system/snapshot_checker.h"
 
 namespace bulkhead::sim {
 
@@ -24,6 +25,7 @@ struct TenantProfile {
   std::uint64_t client_exit_weight = 1;
   std::uint64_t migration_weight = 1;
   std::uint64_t idle_weight = 1;
+  double snapshot_probability = 0;  // Before each action, and after each detach.
 };
 
 // What the tenants of one run share.
@@ -54,6 +56,7 @@ class Tenant {
   [[nodiscard]] std::string describe_state() const;
   // Valid once drained.
   Guest& get_guest() { return *guest_; }
+  SnapshotChecker& get_snapshots() { return snapshots_; }
 
  private:
   using Continuation = std::function<void(const Result<pb::ControllerReply>&)>;
@@ -74,6 +77,7 @@ class Tenant {
   void check_member_sizes(std::uint64_t size);
   void delete_volume();
   void reopen_volume();
+  void change_snapshots(bool reverts, const std::function<void()>& on_done);
 
   // Repeats the request, with one idempotency key, until it has a definite result.
   void call_controller(pb::ControllerRequest request, const Continuation& continuation);
@@ -85,6 +89,7 @@ class Tenant {
 
   Workload& workload_;
   Random random_;
+  SnapshotChecker snapshots_{workload_.verdict, workload_.zone};
   std::string name_;
   VolumeId volume_id_;
   std::string attached_host_;

@@ -162,6 +162,20 @@ std::optional<Violation> VolumeModel::check_content(ByteRange range,
   return match_writes(begin_read(range, 0), data, matches);
 }
 
+std::optional<Violation> VolumeModel::check_snapshot(Read read, std::uint32_t write_count,
+                                                     std::span<const std::uint8_t> data) const {
+  if (may_be_outdated_) std::ranges::fill(read.oldest_allowed, Order());
+  for (std::size_t index = 0; index < read.oldest_allowed.size(); ++index) {
+    const std::uint64_t offset = read.range.offset + index * kSectorSize;
+    const std::uint64_t word = load_word(data, index * kSectorSize);
+    const Write* write = find_write(offset, word, read.oldest_allowed[index]);
+    if (write == nullptr || write->order.write_number >= write_count)
+      return make_violation("wrong_snapshot", offset, word, read.oldest_allowed[index]);
+  }
+  std::vector<const Write*> matches;
+  return match_writes(read, data, matches);
+}
+
 bool VolumeModel::holds_acknowledged_write(std::uint64_t offset,
                                            std::span<const std::uint8_t> data) const {
   return find_write(offset, load_word(data, 0), get_sector(offset).newest_acknowledged) != nullptr;

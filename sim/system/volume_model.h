@@ -66,6 +66,10 @@ class VolumeModel {
   // For data that no client has seen, such as the content of a disk. Changes nothing.
   [[nodiscard]] std::optional<Violation> check_content(ByteRange range,
                                                        std::span<const std::uint8_t> data) const;
+  // For a snapshot whose call began with `read`, and returned when `write_count` writes had begun.
+  [[nodiscard]] std::optional<Violation> check_snapshot(Read read, std::uint32_t write_count,
+                                                        std::span<const std::uint8_t> data) const;
+  [[nodiscard]] std::uint32_t get_write_count() const { return writes_.size(); }
   // Whether `data` has the sector's newest acknowledged write or a later one.
   [[nodiscard]] bool holds_acknowledged_write(std::uint64_t offset,
                                               std::span<const std::uint8_t> data) const;

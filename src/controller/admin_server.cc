@@ -34,8 +34,9 @@ Status check_request(const pb::ControllerRequest& request, std::size_t size, Rol
 
 // Executing these late does no harm.
 bool is_order_independent(const pb::ControllerRequest& request) {
-  return request.has_get_volume() || request.has_list_volumes() || request.has_locate_volume() ||
-         request.has_list_nodes() || request.has_list_kept_copies() || request.has_list_events() ||
+  return request.has_get_volume() || request.has_list_snapshots() || request.has_list_volumes() ||
+         request.has_locate_volume() || request.has_list_nodes() ||
+         request.has_list_kept_copies() || request.has_list_events() ||
          request.has_list_top_volumes() || request.has_list_usage() ||
          request.has_sync_revocations();
 }

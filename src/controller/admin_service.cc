@@ -8,6 +8,7 @@
 #include "controller/migration_rules.h"
 #include "controller/rebuild_rules.h"
 #include "controller/segment_rules.h"
+#include "controller/snapshot_rules.h"
 #include "controller/volume_queries.h"
 #include "controller/volume_rules.h"
 #include "controller/zone_views.h"
@@ -28,7 +29,8 @@ Duration get_wait_timeout(const AdminCall& call) {
 Status require_second_feature_level(const ZoneState& zone) {
   if (zone.feature_level >= FeatureLevel::kLevel2) return {};
   return absl::FailedPreconditionError(
-      "segments, standby modes, spread groups and live migration need feature level 2: finish the "
+      "snapshots, segments, standby modes, spread groups and live migration need feature level 2: "
+      "finish the "
       "zone's upgrade");
 }
 
@@ -58,6 +60,12 @@ void AdminService::handle_call(const AdminCallPointer& call) {
     case Request::kDeleteVolume:
     case Request::kPromoteCopy:
       return change_volume(call);
+    case Request::kChangeSnapshot:
+      if (Status status = require_second_feature_level(zone_); !status.ok())
+        return call->send_reply(status);
+      return change_volume(call);
+    case Request::kListSnapshots:
+      return reply_with_snapshots(call);
     case Request::kListKeptCopies:
     case Request::kDiscardCopy:
       return handle_kept_copy_call(call);
@@ -134,7 +142,12 @@ void AdminService::create_volume(const AdminCallPointer& call) {
       return segments_.run_when_propagated(get_owner_id(*existing),
                                            [this, call] { create_volume(call); });
     }
-    return reply_after_confirmation(call, make_volume_reply(request, *existing));
+    return snapshots_.wait_for_outcome(
+        call, get_owner_id(*existing),
+        [this, call, reply = make_volume_reply(request, *existing)](const Status& outcome) {
+          reply_after_confirmation(call,
+                                   outcome.ok() ? Result<pb::ControllerReply>(reply) : outcome);
+        });
   }
   // A late server may hold a volume of this name, which a blank one would hide.
   if (zone_.may_lack_volumes()) return call->send_reply(make_unconfirmed_error(zone_));
@@ -142,9 +155,11 @@ void AdminService::create_volume(const AdminCallPointer& call) {
   Status quota_status = check_quota(request.quota(), request.tenant(), reservation);
   quota_status.Update(configs_.get_tombstones().check_quota(request.quota(), request.tenant()));
   if (!quota_status.ok()) return reply_after_confirmation(call, quota_status);
+  record->set_volume_id(draw_volume_id(record->has_layout()));
+  if (Status status = set_clone_origin(request, *record); !status.ok())
+    return reply_after_confirmation(call, status);
   add_reservation(request.tenant(), reservation);
   creates_.try_emplace(name);
-  record->set_volume_id(draw_volume_id(record->has_layout()));
   if (record->has_layout())
     record->mutable_placement_rules()->set_segmented_volume_id(record->volume_id());
   record->set_created_unix_seconds(std::chrono::system_clock::to_time_t(runtime_.get_wall_time()));
@@ -168,11 +183,40 @@ void AdminService::place_volume(const AdminCallPointer& call, const pb::VolumeRe
         std::move(record), Priority::kBulk,
         [this, call, id, reservation, release_space = *std::move(release_space)]() mutable {
           release_space();
-          call->send_reply(make_volume_reply(call->get_request(), *zone_.volumes.find(id)));
+          snapshots_.wait_for_outcome(call, id, [this, call, id](const Status& outcome) {
+            if (!outcome.ok()) return call->send_reply(outcome);
+            call->send_reply(make_volume_reply(call->get_request(), *zone_.volumes.find(id)));
+          });
           finish_create(*call, reservation);
         });
   };
+  if (call->get_request().create_volume().has_source_volume()) {
+    return on_placed(SpacePlanner::Plan{
+        {.id = VolumeId(record.volume_id()),
+         .size_bytes = record.size_bytes(),
+         .node_ids = {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}}});
+  }
   space_.request_plan(record, get_wait_timeout(*call), std::move(on_placed));
+}
+
+Status AdminService::set_clone_origin(const Request& request, pb::VolumeRecord& record) const {
+  if (!request.create_volume().has_source_volume()) return {};
+  Request lookup;
+  lookup.set_tenant(request.tenant());
+  lookup.set_is_operator(request.is_operator());
+  *lookup.mutable_volume() = request.create_volume().source_volume();
+  BULKHEAD_ASSIGN_OR_RETURN(source, find_volume(lookup));
+  return plan_clone(zone_, *source, request.create_volume().source_snapshot_name(), record);
+}
+
+void AdminService::reply_with_snapshots(const AdminCallPointer& call) {
+  const auto record = find_volume(call->get_request());
+  if (!record.ok()) return reply_after_confirmation(call, record.status());
+  pb::ControllerReply reply;
+  *reply.mutable_snapshot_list() = list_snapshots(zone_, **record);
+  *reply.mutable_snapshot_list()->mutable_config() =
+      describe_volume(zone_, **record, ClientRole::kNone).config();
+  reply_after_confirmation(call, std::move(reply));
 }
 
 void AdminService::finish_create(const AdminCall& call, Reservation reservation) {
@@ -210,7 +254,9 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
     if (Status status = require_second_feature_level(zone_); !status.ok())
       return call->send_reply(status);
   }
-  auto planned = plan_change(current, request, request.has_attach_volume() ? draw_secret() : "");
+  auto planned = plan_change(
+      current, request,
+      request.has_attach_volume() || request.has_change_snapshot() ? draw_secret() : "");
   if (!planned.ok()) return reply_after_confirmation(call, planned.status());
   if (!planned->has_value()) return complete_change(call, id, false);
   if (request.has_attach_volume() &&
@@ -283,6 +329,10 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
   const Request& request = call->get_request();
   if (request.has_detach_volume() || request.attach_volume().is_migration()) {
     wait_for_operation(call, id, pb::VolumeOperation::kFence, std::move(send));
+  } else if (request.has_change_snapshot()) {
+    snapshots_.wait_for_outcome(call, id, [this, call](const Status& outcome) {
+      outcome.ok() ? reply_with_snapshots(call) : reply_after_confirmation(call, outcome);
+    });
   } else if (request.has_promote_copy()) {
     wait_for_operation(call, id, pb::VolumeOperation::kPromotion, std::move(send));
   } else if (request.update_volume().size_bytes() > get_volume_size(*zone_.volumes.find(id))) {

@@ -8,6 +8,7 @@
 #include "controller/config_manager.h"
 #include "controller/operation_reconciler.h"
 #include "controller/segment_reconciler.h"
+#include "controller/snapshot_reconciler.h"
 #include "controller/space_planner.h"
 
 namespace bulkhead {
@@ -33,6 +34,8 @@ class AdminService {
   void create_volume(const AdminCallPointer& call);
   void place_volume(const AdminCallPointer& call, const pb::VolumeRecord& record,
                     Reservation reservation);
+  Status set_clone_origin(const pb::ControllerRequest& request, pb::VolumeRecord& record) const;
+  void reply_with_snapshots(const AdminCallPointer& call);
   void finish_create(const AdminCall& call, Reservation reservation);
   void change_volume(const AdminCallPointer& call, const SpacePlanner::Plan& plan = {});
   // Commits a volume's record, and calls back once its segments' records have followed it.
@@ -69,6 +72,8 @@ class AdminService {
   SpacePlanner space_;
   OperationReconciler operations_;
   SegmentReconciler segments_;
+  SnapshotReconciler snapshots_{runtime_, zone_, nodes_, configs_,
+                                [this] { return draw_secret(); }};
   // For each create under way, the later changes that address its name.
   std::map<VolumeName, std::vector<AdminCallPointer>> creates_;
   std::map<std::string, Reservation> reservations_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/snapshot_rules.h"
 #include "controller/zone_views.h"
 #include "protocol/timing.h"
 
@@ -124,6 +125,10 @@ void NodeChannel::send_update() {
     const pb::VolumeRecord* record = zone_.volumes.find_for_node(id, node_id_);
     if (record == nullptr) continue;
     zone_.nodes.fill_config(*record, *update.add_configs());
+    if (record->has_snapshots()) {
+      *update.add_snapshot_plans() =
+          plan_snapshots(*record, zone_.snapshots.get_report(id, node_id_));
+    }
     if (is_member(*record, node_id_)) {
       push_liveness(zone_.nodes.get_node(get_peer_id(*record, node_id_)));
     } else if (!record->is_deleted() && is_volume_unavailable(zone_, *record)) {

@@ -185,6 +185,8 @@ void OperationReconciler::complete_waiter(VolumeId id, std::list<Waiter>::iterat
 bool OperationReconciler::is_blocked(const pb::VolumeRecord& record, Kind kind) const {
   // A later release may have written a kind that this one does not know.
   if (kind == Kind::KIND_NOT_SET || record.is_unconfirmed()) return true;
+  // SnapshotReconciler completes these.
+  if (kind == Operation::kSnapshot || kind == Operation::kRevert) return true;
   if (kind == Operation::kPromotion) {
     return zone_.nodes.get_node(NodeId(record.primary_node_id())).liveness == Liveness::kDown;
   }

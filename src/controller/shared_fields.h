@@ -25,6 +25,8 @@ void copy_shared_fields(const Source& source, Target& target) {
   if (source.has_limit_ceilings()) *target.mutable_limit_ceilings() = source.limit_ceilings();
   target.clear_placement_rules();
   if (source.has_placement_rules()) *target.mutable_placement_rules() = source.placement_rules();
+  target.clear_origin();
+  if (source.has_origin()) *target.mutable_origin() = source.origin();
   target.clear_layout();
   if (source.has_layout()) *target.mutable_layout() = source.layout();
 

@@ -9,6 +9,7 @@
 #include "controller/fingerprint.h"
 #include "controller/migration_rules.h"
 #include "controller/segment_rules.h"
+#include "controller/snapshot_rules.h"
 #include "protocol/error.h"
 #include "protocol/volume_operation.h"
 
@@ -44,7 +45,8 @@ Status check_segment_count(const pb::SegmentLayout& layout) {
 Status set_layout(pb::VolumeRecord& record, const pb::CreateVolume& create,
                   const pb::DefaultLayout& default_layout) {
   std::uint64_t segment_size = create.segment_size_bytes();
-  if (!create.has_segment_size_bytes() && default_layout.segment_size_bytes() != 0 &&
+  if (!create.has_segment_size_bytes() && !create.has_source_volume() &&
+      default_layout.segment_size_bytes() != 0 &&
       create.size_bytes() > default_layout.threshold_bytes()) {
     // The tenant has not chosen the size, so it must not make the create fail.
     segment_size = default_layout.segment_size_bytes();
@@ -116,6 +118,7 @@ bool is_target(const pb::VolumeRecord& record, const pb::DetachVolume& detach) {
 Status apply_attach(pb::VolumeRecord& record, const pb::AttachVolume& attach,
                     const std::string& new_secret) {
   BULKHEAD_RETURN_IF_ERROR(check_label("host", attach.host()));
+  BULKHEAD_RETURN_IF_ERROR(check_no_revert(record));
   if (record.has_layout() && !attach.supports_segments()) {
     return make_error(StatusCode::kUnimplemented,
                       "volume {} has segments, which this API instance does not know: upgrade it",
@@ -242,6 +245,7 @@ Status start_promotion(pb::VolumeRecord& record) {
 
 Status apply_request(pb::VolumeRecord& record, const pb::ControllerRequest& request,
                      const std::string& new_secret) {
+  if (request.has_change_snapshot()) return apply_snapshot_change(record, request, new_secret);
   if (request.has_attach_volume()) return apply_attach(record, request.attach_volume(), new_secret);
   if (request.has_detach_volume()) return apply_detach(record, request.detach_volume());
   if (request.has_update_volume()) return apply_update(record, request);

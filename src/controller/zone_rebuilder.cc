@@ -455,6 +455,10 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
       // Every segment then takes the volume's fields again.
       if (has_segments) record.set_change_count(counter_floor_);
     }
+    if (record.has_snapshots()) {
+      record.mutable_snapshots()->clear_first_known_id();
+      record.mutable_snapshots()->clear_pending_label();
+    }
     operation.value = record.SerializeAsString();
   }
   zone_.writer.write(kPriority, std::move(operation), writes_->add_callback());

@@ -6,6 +6,7 @@
 #include "controller/notice_list.h"
 #include "controller/record_writer.h"
 #include "controller/revocation_set.h"
+#include "controller/snapshot_table.h"
 #include "controller/stall_table.h"
 #include "controller/volume_table.h"
 #include "protocol/feature_level.h"
@@ -42,6 +43,7 @@ struct ZoneState {
   StallTable stalls;
   ActivityTable activity;
   EventLog events;
+  SnapshotTable snapshots;
   pb::ZoneIdentity identity;
   pb::DefaultLayout default_layout;
   FeatureLevel feature_level = kNewestFeatureLevel;  // The committed one.

@@ -1,0 +1,123 @@
+#include "controller/snapshot_reconciler.h"
+
+#include "controller/snapshot_rules.h"
+#include "controller/volume_rules.h"
+#include "protocol/error.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kSnapshotPollInterval = std::chrono::milliseconds(10);
+// Leaves time for the error to reach the caller before its own timeout.
+constexpr Duration kSnapshotReplyMargin = std::chrono::milliseconds(100);
+
+}  // namespace
+
+SnapshotReconciler::SnapshotReconciler(Runtime& runtime, ZoneState& zone, NodeService& nodes,
+                                       ConfigManager& configs,
+                                       std::function<std::string()> draw_secret)
+    : runtime_(runtime), zone_(zone), configs_(configs), draw_secret_(std::move(draw_secret)) {
+  // A node's plan accompanies the volume's config.
+  zone.snapshots.set_observer(scope_.wrap([this, &nodes](NodeId node_id, VolumeId id) {
+    nodes.get_channel(node_id).push_config(id);
+    schedule_reconciliation(id);
+  }));
+  configs.add_observer(scope_.wrap([this, &nodes](const pb::VolumeRecord& record) {
+    const VolumeId id(record.volume_id());
+    for (const auto& [node_id, report] : zone_.snapshots.get_reports(id)) {
+      nodes.get_channel(node_id).push_config(id);
+      schedule_reconciliation(id);
+    }
+  }));
+}
+
+void SnapshotReconciler::schedule_reconciliation(VolumeId id) {
+  if (!scheduled_ids_.insert(id).second) return;
+  runtime_.schedule(Duration::zero(), scope_.wrap([this, id] {
+    configs_.run_when_idle(id, scope_.wrap([this, id] { reconcile_volume(id); }));
+  }));
+}
+
+void SnapshotReconciler::reconcile_volume(VolumeId id) {
+  scheduled_ids_.erase(id);
+  const pb::VolumeRecord* current = zone_.volumes.find(id);
+  if (current == nullptr || current->is_deleted() || current->is_unconfirmed()) return;
+  pb::VolumeRecord record = *current;
+  if (record.snapshots().has_pending_label()) {
+    record.mutable_snapshots()->mutable_pending_label()->set_created_unix_seconds(
+        std::chrono::system_clock::to_time_t(runtime_.get_wall_time()));
+  }
+  if (apply_snapshot_reports(record, zone_.snapshots, draw_secret_))
+    configs_.commit_record(std::move(record), RecordWriter::Priority::kRequest, {});
+}
+
+void SnapshotReconciler::wait_for_outcome(const AdminCallPointer& call, VolumeId id,
+                                          const Completion& completion) {
+  const pb::ControllerRequest& request = call->get_request();
+  if (request.has_create_volume() && !request.create_volume().has_source_volume())
+    return completion({});
+  const pb::VolumeRecord* record = zone_.volumes.find(id);
+  if (record == nullptr || record->is_deleted())
+    return completion(absl::AbortedError("the volume was deleted"));
+  if (const std::optional<Status> outcome = find_outcome(request, *record))
+    return completion(*outcome);
+  // A blocked call fails at once, so that it does not occupy one of the API's slots for the zone.
+  if (call->get_remaining_time() < kSnapshotReplyMargin ||
+      zone_.nodes.get_node(NodeId(record->primary_node_id())).liveness == Liveness::kDown ||
+      zone_.nodes.get_node(NodeId(record->mirror_node_id())).liveness == Liveness::kDown) {
+    return completion(add_reason(make_error(StatusCode::kUnavailable,
+                                            "the change of volume {} is recorded, and completes "
+                                            "when both of its replicas have confirmed it",
+                                            record->name()),
+                                 pb::Error::OPERATION_PENDING));
+  }
+  runtime_.schedule(kSnapshotPollInterval, scope_.wrap([this, call, id, completion] {
+    wait_for_outcome(call, id, completion);
+  }));
+}
+
+std::optional<Status> SnapshotReconciler::find_outcome(const pb::ControllerRequest& request,
+                                                       const pb::VolumeRecord& record) const {
+  if (request.has_create_volume())
+    return is_clone_created(zone_.snapshots, record) ? std::optional(Status()) : std::nullopt;
+  const pb::ChangeSnapshot& change = request.change_snapshot();
+  const pb::SnapshotCatalog& catalog = record.snapshots();
+  if (change.action() == pb::ChangeSnapshot::DELETE) return Status();
+  pb::SnapshotRefusal refusal = pb::SNAPSHOT_NOT_REFUSED;
+  if (change.action() == pb::ChangeSnapshot::CREATE) {
+    const pb::SnapshotList list = list_snapshots(zone_, record);
+    for (const pb::SnapshotList::Snapshot& snapshot : list.snapshots()) {
+      if (snapshot.label().name() == change.name())
+        return snapshot.copy_count() == 2 ? std::optional(Status()) : std::nullopt;
+    }
+    refusal = catalog.last_snapshot_refusal();
+  } else if (!check_no_revert(record).ok()) {
+    return std::nullopt;
+  } else if (catalog.reverted_fingerprint() == compute_request_fingerprint(request)) {
+    refusal = catalog.last_revert_refusal();
+    if (refusal == pb::SNAPSHOT_NOT_REFUSED) return Status();
+  }
+  switch (refusal) {
+    case pb::SNAPSHOT_NO_SPACE:
+      return make_error(
+          StatusCode::kFailedPrecondition,
+          "a server of volume {} has too little unreserved space: delete snapshots or volumes",
+          record.name());
+    case pb::SNAPSHOT_BAD_BLOCKS:
+      return make_error(StatusCode::kAborted,
+                        "volume {} has bad blocks that are being repaired: repeat the request with "
+                        "a new idempotency key",
+                        record.name());
+    case pb::SNAPSHOT_NOT_HELD:
+      return make_error(StatusCode::kAborted,
+                        "snapshot {} is degraded: repeat the request with a new idempotency key "
+                        "once it has two copies",
+                        change.name());
+    default:
+      return absl::AbortedError(
+          "a later change has replaced the request's outcome: repeat it with a new idempotency "
+          "key");
+  }
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "controller/admin_server.h"
+#include "controller/config_manager.h"
+
+namespace bulkhead {
+
+// Commits what the nodes report of snapshots, sends them their plans, and holds each call until
+// its outcome is known. The records are its only durable state.
+class SnapshotReconciler {
+ public:
+  using Completion = std::function<void(const Status&)>;
+
+  SnapshotReconciler(Runtime& runtime, ZoneState& zone, NodeService& nodes, ConfigManager& configs,
+                     std::function<std::string()> draw_secret);
+
+  // For a committed ChangeSnapshot, or the create of a clone. Any other create completes at once.
+  void wait_for_outcome(const AdminCallPointer& call, VolumeId id, const Completion& completion);
+
+ private:
+  void schedule_reconciliation(VolumeId id);
+  void reconcile_volume(VolumeId id);
+  // Empty while it is pending.
+  [[nodiscard]] std::optional<Status> find_outcome(const pb::ControllerRequest& request,
+                                                   const pb::VolumeRecord& record) const;
+
+  Runtime& runtime_;
+  ZoneState& zone_;
+  ConfigManager& configs_;
+  std::function<std::string()> draw_secret_;
+  absl::btree_set<VolumeId> scheduled_ids_;
+  CallbackScope scope_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,300 @@
+#include "controller/snapshot_rules.h"
+
+#include "common/names.h"
+#include "common/units.h"
+#include "controller/volume_rules.h"
+#include "protocol/volume_operation.h"
+
+namespace bulkhead {
+namespace {
+
+// The stores hold 255, which includes failed ones and deleted ones that have clones.
+constexpr int kMaxListedSnapshotCount = 250;
+
+std::array<const pb::SnapshotReport*, 2> get_member_reports(const SnapshotTable& table,
+                                                            const pb::VolumeRecord& record) {
+  const VolumeId id(record.volume_id());
+  return {&table.get_report(id, NodeId(record.primary_node_id())),
+          &table.get_report(id, NodeId(record.mirror_node_id()))};
+}
+
+const pb::HeldSnapshot& get_held_snapshot(const pb::SnapshotReport& report, std::uint64_t id) {
+  const auto found = std::ranges::find(report.snapshots(), id, &pb::HeldSnapshot::snapshot_id);
+  return found != report.snapshots().end() ? *found : pb::HeldSnapshot::default_instance();
+}
+
+// 0 if there is none.
+std::uint64_t get_pending_snapshot_id(const pb::VolumeRecord& record) {
+  const auto* operation = find_operation(record, pb::VolumeOperation::kSnapshot);
+  return operation != nullptr ? operation->snapshot().snapshot_id() : 0;
+}
+
+bool is_snapshot_live(const pb::VolumeRecord& record, std::uint64_t id) {
+  return id == get_pending_snapshot_id(record) ||
+         std::ranges::count(record.snapshots().entries(), id,
+                            &pb::SnapshotPlan::Entry::snapshot_id) > 0;
+}
+
+bool is_snapshot_id_known(const pb::SnapshotCatalog& catalog, std::uint64_t id) {
+  return (catalog.first_known_id() != 0 && id >= catalog.first_known_id()) ||
+         std::ranges::count(catalog.deleted_ids(), id) > 0;
+}
+
+// The next version is the id, because a rebuild of etcd raises versions above all earlier ones.
+void start_snapshot(pb::VolumeRecord& record) {
+  const std::uint64_t id = record.version() + 1;
+  start_operation(record, pb::VolumeOperation::kSnapshot).mutable_snapshot()->set_snapshot_id(id);
+  if (record.snapshots().first_known_id() == 0) record.mutable_snapshots()->set_first_known_id(id);
+}
+
+void add_snapshot_entry(pb::VolumeRecord& record, const pb::HeldSnapshot& held,
+                        pb::SnapshotLabel label, absl::FunctionRef<std::string()> draw_secret) {
+  if (label.name().empty() || find_snapshot(record, label.name()) != nullptr ||
+      label.name() == record.snapshots().pending_label().name()) {
+    label.set_name(fmt::format("recovered-{}", held.snapshot_id()));
+  }
+  if (label.secret().empty()) label.set_secret(draw_secret());
+  if (label.volume_size_bytes() == 0) label.set_volume_size_bytes(record.size_bytes());
+  pb::SnapshotPlan::Entry& entry = *record.mutable_snapshots()->add_entries();
+  entry.set_snapshot_id(held.snapshot_id());
+  entry.set_cut_id(held.cut_id());
+  *entry.mutable_label() = std::move(label);
+}
+
+Status apply_snapshot_create(pb::VolumeRecord& record, const std::string& name,
+                             const std::string& secret) {
+  if (record.has_layout()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "volume {} has segments, and only a volume without them can have snapshots",
+                      record.name());
+  }
+  if (find_snapshot(record, name) != nullptr) {
+    return make_error(StatusCode::kAlreadyExists,
+                      "volume {} already has a snapshot {}: choose another name", record.name(),
+                      name);
+  }
+  if (record.snapshots().entries_size() >= kMaxListedSnapshotCount) {
+    return make_error(StatusCode::kOutOfRange,
+                      "volume {} has its limit of {} snapshots: delete one", record.name(),
+                      kMaxListedSnapshotCount);
+  }
+  if (get_pending_snapshot_id(record) != 0) {
+    return make_error(StatusCode::kUnavailable,
+                      "snapshot {} of volume {} is being created: wait, or delete it",
+                      record.snapshots().pending_label().name(), record.name());
+  }
+  pb::SnapshotLabel& label = *record.mutable_snapshots()->mutable_pending_label();
+  label.set_name(name);
+  label.set_secret(secret);
+  record.mutable_snapshots()->clear_last_snapshot_refusal();
+  start_snapshot(record);
+  return {};
+}
+
+Status apply_snapshot_delete(pb::VolumeRecord& record, const std::string& name) {
+  pb::SnapshotCatalog& catalog = *record.mutable_snapshots();
+  if (catalog.pending_label().name() == name) {
+    catalog.clear_pending_label();
+    remove_operation(record, pb::VolumeOperation::kSnapshot);
+    return {};
+  }
+  const pb::SnapshotPlan::Entry* entry = find_snapshot(record, name);
+  if (entry == nullptr) return make_missing_snapshot_error(record, name);
+  const std::uint64_t id = entry->snapshot_id();
+  if (!is_snapshot_id_known(catalog, id)) catalog.add_deleted_ids(id);
+  catalog.mutable_entries()->erase(
+      std::ranges::find(catalog.entries(), id, &pb::SnapshotPlan::Entry::snapshot_id));
+  return {};
+}
+
+Status apply_snapshot_revert(pb::VolumeRecord& record, const pb::ControllerRequest& request) {
+  const pb::SnapshotPlan::Entry* entry = find_snapshot(record, request.change_snapshot().name());
+  if (entry == nullptr)
+    return make_missing_snapshot_error(record, request.change_snapshot().name());
+  if (!record.attachment_secret().empty()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "volume {} is attached to host {}: detach it first", record.name(),
+                      record.attached_host());
+  }
+  if (!record.operations().empty()) {
+    return make_error(StatusCode::kUnavailable, "volume {} has a pending operation: retry",
+                      record.name());
+  }
+  pb::VolumeOperation& operation = start_operation(record, pb::VolumeOperation::kRevert);
+  operation.set_number(record.version() + 1);  // As in start_snapshot().
+  operation.mutable_revert()->set_snapshot_id(entry->snapshot_id());
+  operation.mutable_revert()->set_cut_id(entry->cut_id());
+  record.mutable_snapshots()->set_pending_revert_fingerprint(compute_request_fingerprint(request));
+  // It stays so if a promotion withdraws the operation.
+  record.mutable_snapshots()->set_last_revert_refusal(pb::SNAPSHOT_NOT_HELD);
+  record.mutable_snapshots()->clear_reverted_fingerprint();
+  return {};
+}
+
+bool finish_snapshot_operations(pb::VolumeRecord& record, const SnapshotTable& table,
+                                absl::FunctionRef<std::string()> draw_secret) {
+  const auto [primary, mirror] = get_member_reports(table, record);
+  if (primary->member_epoch() != record.epoch() || mirror->member_epoch() != record.epoch())
+    return false;
+  if (const auto* revert = find_operation(record, pb::VolumeOperation::kRevert);
+      revert != nullptr && primary->progress().last_revert_number() == revert->number() &&
+      mirror->progress().last_revert_number() == revert->number()) {
+    pb::SnapshotCatalog& catalog = *record.mutable_snapshots();
+    catalog.set_last_revert_refusal(primary->progress().revert_refusal());
+    catalog.set_reverted_fingerprint(catalog.pending_revert_fingerprint());
+    remove_operation(record, pb::VolumeOperation::kRevert);
+    return true;
+  }
+  const std::uint64_t id = get_pending_snapshot_id(record);
+  if (id == 0 || primary->progress().last_snapshot_id() < id ||
+      mirror->progress().last_snapshot_id() < id)
+    return false;
+  const pb::HeldSnapshot& held = get_held_snapshot(*primary, id);
+  const bool is_created =
+      held.cut_id() != 0 && held.cut_id() == get_held_snapshot(*mirror, id).cut_id();
+  const auto refusal = std::max(primary->snapshot_refusal(), mirror->snapshot_refusal());
+  // A cutover has come between. The caller still waits, so a later cut is as good.
+  if (!is_created && refusal == pb::SNAPSHOT_NOT_REFUSED) {
+    start_snapshot(record);
+    return true;
+  }
+  pb::SnapshotLabel label = record.snapshots().pending_label();
+  record.mutable_snapshots()->clear_pending_label();
+  record.mutable_snapshots()->set_last_snapshot_refusal(refusal);
+  remove_operation(record, pb::VolumeOperation::kSnapshot);
+  if (is_created) add_snapshot_entry(record, held, std::move(label), draw_secret);
+  return true;
+}
+
+std::uint32_t count_snapshot_copies(const ZoneState& zone, const pb::VolumeRecord& record,
+                                    const pb::SnapshotPlan::Entry& entry) {
+  std::uint32_t count = 0;
+  for (const NodeId node_id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
+    const pb::HeldSnapshot& held = get_held_snapshot(
+        zone.snapshots.get_report(VolumeId(record.volume_id()), node_id), entry.snapshot_id());
+    const NodeState* node = zone.nodes.find(node_id);
+    if (node != nullptr && node->is_up() && held.cut_id() == entry.cut_id() && held.has_label() &&
+        !held.is_partial() && !held.is_damaged()) {
+      ++count;
+    }
+  }
+  return count;
+}
+
+}  // namespace
+
+const pb::SnapshotPlan::Entry* find_snapshot(const pb::VolumeRecord& record,
+                                             const std::string& name) {
+  for (const pb::SnapshotPlan::Entry& entry : record.snapshots().entries()) {
+    if (entry.label().name() == name) return &entry;
+  }
+  return nullptr;
+}
+
+Status make_missing_snapshot_error(const pb::VolumeRecord& record, const std::string& name) {
+  return make_error(StatusCode::kNotFound, "volume {} has no snapshot {}", record.name(), name);
+}
+
+Status check_no_revert(const pb::VolumeRecord& record) {
+  if (find_operation(record, pb::VolumeOperation::kRevert) == nullptr) return {};
+  return make_error(StatusCode::kUnavailable,
+                    "volume {} is being reverted, which needs both of its replicas: retry",
+                    record.name());
+}
+
+Status apply_snapshot_change(pb::VolumeRecord& record, const pb::ControllerRequest& request,
+                             const std::string& new_secret) {
+  const pb::ChangeSnapshot& change = request.change_snapshot();
+  BULKHEAD_RETURN_IF_ERROR(check_name("snapshot name", change.name()));
+  BULKHEAD_RETURN_IF_ERROR(check_no_revert(record));
+  switch (change.action()) {
+    case pb::ChangeSnapshot::CREATE:
+      return apply_snapshot_create(record, change.name(), new_secret);
+    case pb::ChangeSnapshot::DELETE:
+      return apply_snapshot_delete(record, change.name());
+    case pb::ChangeSnapshot::REVERT:
+      return apply_snapshot_revert(record, request);
+    default:
+      return absl::UnimplementedError("the controller does not know the snapshot action");
+  }
+}
+
+bool apply_snapshot_reports(pb::VolumeRecord& record, const SnapshotTable& table,
+                            absl::FunctionRef<std::string()> draw_secret) {
+  bool is_changed = finish_snapshot_operations(record, table, draw_secret);
+  for (const auto& [node_id, report] : table.get_reports(VolumeId(record.volume_id()))) {
+    for (const pb::HeldSnapshot& held : report.snapshots()) {
+      if (is_snapshot_id_known(record.snapshots(), held.snapshot_id()) ||
+          is_snapshot_live(record, held.snapshot_id()))
+        continue;
+      add_snapshot_entry(record, held, held.label(), draw_secret);
+      is_changed = true;
+    }
+  }
+  return is_changed;
+}
+
+pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, const pb::SnapshotReport& report) {
+  pb::SnapshotPlan plan;
+  plan.set_volume_id(record.volume_id());
+  *plan.mutable_snapshots() = record.snapshots().entries();
+  for (const pb::HeldSnapshot& held : report.snapshots()) {
+    const std::uint64_t id = held.snapshot_id();
+    // An id above the version shows that this record is outdated.
+    if (id <= record.version() && is_snapshot_id_known(record.snapshots(), id) &&
+        !is_snapshot_live(record, id))
+      plan.add_deleted_snapshot_ids(id);
+  }
+  return plan;
+}
+
+pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& record) {
+  pb::SnapshotList list;
+  for (const pb::SnapshotPlan::Entry& entry : record.snapshots().entries()) {
+    pb::SnapshotList::Snapshot& snapshot = *list.add_snapshots();
+    snapshot.set_snapshot_id(entry.snapshot_id());
+    snapshot.set_cut_id(entry.cut_id());
+    *snapshot.mutable_label() = entry.label();
+    snapshot.set_copy_count(count_snapshot_copies(zone, record, entry));
+  }
+  if (const std::uint64_t id = get_pending_snapshot_id(record); id != 0) {
+    pb::SnapshotList::Snapshot& snapshot = *list.add_snapshots();
+    snapshot.set_snapshot_id(id);
+    *snapshot.mutable_label() = record.snapshots().pending_label();
+  }
+  return list;
+}
+
+Status plan_clone(const ZoneState& zone, const pb::VolumeRecord& source, const std::string& name,
+                  pb::VolumeRecord& clone) {
+  const pb::SnapshotPlan::Entry* entry = find_snapshot(source, name);
+  if (entry == nullptr) return make_missing_snapshot_error(source, name);
+  if (clone.has_layout() || !clone.placement_rules().spread_group().empty()) {
+    return absl::InvalidArgumentError(
+        "a clone starts on its snapshot's servers, so it cannot have segments or a spread group");
+  }
+  if (clone.size_bytes() < entry->label().volume_size_bytes()) {
+    return make_error(StatusCode::kInvalidArgument, "size_bytes is {}, and snapshot {} has {}",
+                      format_size(clone.size_bytes()), name,
+                      format_size(entry->label().volume_size_bytes()));
+  }
+  if (count_snapshot_copies(zone, source, *entry) < 2) {
+    return make_error(StatusCode::kUnavailable,
+                      "snapshot {} is degraded: retry once it has two copies", name);
+  }
+  clone.mutable_origin()->set_cut_id(entry->cut_id());
+  // The clones of one snapshot share the work of the primary between its servers.
+  const bool is_swapped = clone.volume_id() % 2 == 0;
+  clone.set_primary_node_id(is_swapped ? source.mirror_node_id() : source.primary_node_id());
+  clone.set_mirror_node_id(is_swapped ? source.primary_node_id() : source.mirror_node_id());
+  return {};
+}
+
+bool is_clone_created(const SnapshotTable& table, const pb::VolumeRecord& record) {
+  return record.were_replicas_created() ||
+         std::ranges::all_of(get_member_reports(table, record), [&](const auto* report) {
+           return report->origin_cut_id() == record.origin().cut_id();
+         });
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "common/status.h"
+#include "controller/zone_state.h"
+#include "protocol/admin.pb.h"
+
+// What requests and the nodes' reports do to a volume's SnapshotCatalog.
+namespace bulkhead {
+
+// Null if the volume has no created snapshot of this name.
+const pb::SnapshotPlan::Entry* find_snapshot(const pb::VolumeRecord& record,
+                                             const std::string& name);
+Status make_missing_snapshot_error(const pb::VolumeRecord& record, const std::string& name);
+// Fails while a revert is pending.
+Status check_no_revert(const pb::VolumeRecord& record);
+
+Status apply_snapshot_change(pb::VolumeRecord& record, const pb::ControllerRequest& request,
+                             const std::string& new_secret);
+// Ends the operations whose outcome both members report, and lists the snapshots that etcd has
+// lost. Returns whether `record` has changed.
+bool apply_snapshot_reports(pb::VolumeRecord& record, const SnapshotTable& table,
+                            absl::FunctionRef<std::string()> draw_secret);
+
+pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, const pb::SnapshotReport& report);
+pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& record);
+// Makes the new volume `clone` start as a snapshot of `source`, on the members of `source`.
+Status plan_clone(const ZoneState& zone, const pb::VolumeRecord& source, const std::string& name,
+                  pb::VolumeRecord& clone);
+// Whether both first members have started from the origin, or a copy has replaced one.
+bool is_clone_created(const SnapshotTable& table, const pb::VolumeRecord& record);
+
+}  // namespace bulkhead

@@ -1,0 +1,39 @@
+#include "controller/snapshot_table.h"
+
+namespace bulkhead {
+
+void SnapshotTable::apply_heartbeat(NodeId node_id, const pb::Heartbeat& heartbeat, bool is_first) {
+  if (is_first) {
+    for (const VolumeId id : std::exchange(ids_by_node_[node_id], {})) erase_report(id, node_id);
+  }
+  for (const pb::SnapshotReport& report : heartbeat.snapshot_reports()) {
+    const VolumeId id(report.volume_id());
+    if (report.snapshots().empty() && !report.has_progress() && report.origin_cut_id() == 0) {
+      if (ids_by_node_[node_id].erase(id) != 0) erase_report(id, node_id);
+      continue;
+    }
+    ids_by_node_[node_id].insert(id);
+    reports_[id][node_id] = report;
+    if (observer_) observer_(node_id, id);
+  }
+}
+
+const SnapshotTable::Reports& SnapshotTable::get_reports(VolumeId id) const {
+  static const Reports kNoReports;
+  const auto found = reports_.find(id);
+  return found != reports_.end() ? found->second : kNoReports;
+}
+
+const pb::SnapshotReport& SnapshotTable::get_report(VolumeId id, NodeId node_id) const {
+  const Reports& reports = get_reports(id);
+  const auto found = reports.find(node_id);
+  return found != reports.end() ? found->second : pb::SnapshotReport::default_instance();
+}
+
+void SnapshotTable::erase_report(VolumeId id, NodeId node_id) {
+  Reports& reports = reports_.at(id);
+  reports.erase(node_id);
+  if (reports.empty()) reports_.erase(id);
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <map>
+
+#include "common/types.h"
+#include "protocol/membership.pb.h"
+
+namespace bulkhead {
+
+// The nodes' latest SnapshotReports in this term.
+class SnapshotTable {
+ public:
+  using Reports = std::map<NodeId, pb::SnapshotReport>;
+
+  void set_observer(std::function<void(NodeId, VolumeId)> observer) {
+    observer_ = std::move(observer);
+  }
+  void apply_heartbeat(NodeId node_id, const pb::Heartbeat& heartbeat, bool is_first);
+
+  [[nodiscard]] const Reports& get_reports(VolumeId id) const;
+  // Empty if the node has none.
+  [[nodiscard]] const pb::SnapshotReport& get_report(VolumeId id, NodeId node_id) const;
+
+ private:
+  void erase_report(VolumeId id, NodeId node_id);
+
+  std::map<VolumeId, Reports> reports_;
+  std::map<NodeId, absl::btree_set<VolumeId>> ids_by_node_;
+  std::function<void(NodeId, VolumeId)> observer_;
+};
+
+}  // namespace bulkhead
