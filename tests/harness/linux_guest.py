@@ -50,15 +50,20 @@ def download_kernel() -> None:
             (directory / "kernel").rename(KERNEL_DIRECTORY)
 
 
+def copy_programs(paths: Sequence[str], root: Path) -> None:
+    libraries = subprocess.run(["ldd", *paths], capture_output=True, text=True).stdout
+    for path in {*paths, *re.findall(r"(/\S+) \(0x", libraries)}:
+        subprocess.run(["cp", "--dereference", "--parents", path, root], check=True)
+
+
 def build_initramfs(directory: Path) -> Path:
+    """Includes the files that are already in `directory`/initramfs."""
     root = directory / "initramfs"
     shutil.copytree(KERNEL_DIRECTORY / "modules", root / "modules")
     shutil.copy(REPOSITORY_ROOT / "tests/integration/guest/init", root)
     for name in ("dev", "proc", "sys", "mnt"):
         (root / name).mkdir()
-    libraries = subprocess.run(["ldd", *PROGRAM_PATHS], capture_output=True, text=True).stdout
-    for path in {*PROGRAM_PATHS, *re.findall(r"(/\S+) \(0x", libraries)}:
-        subprocess.run(["cp", "--dereference", "--parents", path, root], check=True)
+    copy_programs(PROGRAM_PATHS, root)
     subprocess.run("find . | busybox cpio -o -H newc > ../initramfs.cpio",
                    shell=True, cwd=root, check=True)
     return directory / "initramfs.cpio"

@@ -1,0 +1,40 @@
+# Agent upgrades and live migration
+
+## Problem
+
+An agent's restart closed every NBD connection: PostgreSQL panicked, and ext4 on the kernel's client aborted its journal.
+Live migration was impossible, because the destination's attach was refused.
+
+## Upgrade
+
+The agent cannot drain, because a degraded volume never settles. It saves its unanswered writes and protocol state, queues
+them with its sockets in a socket pair, and leaves that in systemd's descriptor store. Reading empties the queue, so no later
+process can replay a write, and a successor that fails before reading loses nothing.
+
+The pause is 68 ms for one volume and 216 ms for 200, at a load average of 70. With 63 MiB of waiting writes it was 711 ms,
+above the target of 500 ms. Those bytes are copied four times: into a message, a memory file, a message and a buffer.
+
+## Live migration
+
+The options were compared by reasoning, and only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| When does the attachment number rise? | At every step, as the first draft of the messages had it. Each rise ends the writer's session, and needs a second number to say which writes may be sent again | Only when the writer changes. Any rise then means "send no earlier write again" |
+| How does a server tell the hosts apart? | One secret and a flag from the client, which cannot fence one host alone | A secret for each, which stays with the host, and so keeps its socket path |
+| When may the new holder write? | As soon as its primary has the config. Another segment might still take the source's writes | When the controller says that every segment has stored the fence |
+| What happens to the source's unanswered writes? | Holding them for ever, or sending them after the hand-back | They fail. With the resend injected, 10 of 405 simulated seeds lose a write of the destination |
+
+A client that changes its number forgets its writer number and acknowledged sequence. It would otherwise vouch for a replica
+that has lost the other host's writes.
+
+The first version answered `attach --migrate` once etcd had it. In 1 of 2,000 seeds etcd was lost before any member knew the
+destination, and the source's detach then ended the guest's only attachment. The call now waits for a member.
+
+The first write after a migration takes 22 ms, or 38 ms with 16 segments, on the same loaded machine.
+
+## Idle volumes
+
+An idle client without a session hears of no detach, and does not tell a new primary that its writes are settled, which holds
+up a destination's reads on a degraded volume. Probing every volume would load the servers, and report stalls for unavailable
+volumes that nobody uses. So only a volume that has lost its session asks the controller, and reopens if it is available.
