@@ -31,6 +31,10 @@ that has lost the other host's writes.
 The first version answered `attach --migrate` once etcd had it. In 1 of 2,000 seeds etcd was lost before any member knew the
 destination, and the source's detach then ended the guest's only attachment. The call now waits for a member.
 
+One fault remains, which the simulator reports as `io_error`: a source that has not heard of the handover sends a new write in
+its old session, and must then fail it, even after the hand-back. Avoiding that needs a server's statement that the write was
+never sequenced.
+
 The first write after a migration takes 22 ms, or 38 ms with 16 segments, on the same loaded machine.
 
 ## Idle volumes

@@ -100,7 +100,8 @@ def test_cancelled_migration_leaves_the_source_and_a_finished_one_the_destinatio
     cluster.kill_processes(*(process.name for process in cluster.list_processes("controller")))
     cluster.restart_processes("agent-2")
     write_range(destination, b"D", LAST_SEGMENT)
-    assert read_range(destination, 7) + read_range(destination, 7, LAST_SEGMENT) == b"DourcelDnitial"
+    assert read_range(destination, 7) == b"Dourcel"
+    assert read_range(destination, 7, LAST_SEGMENT) == b"Dnitial"
 
 
 @pytest.mark.sanitize
@@ -124,7 +125,7 @@ def test_source_never_repeats_a_write_from_before_the_handover(start_cluster, is
     Api.load(cluster.config_path).call(
         "POST", f"/v1/volumes/{cluster.get_volume('data')['id']}/hand-back", {"host": "agent-1"})
     cluster.resume_processes("agent-1")
-    with contextlib.suppress(nbd.Error):  # Unless the acknowledgement was received, the write fails.
+    with contextlib.suppress(nbd.Error):  # The write fails unless it was acknowledged.
         assert poll_command(source, cookie, 60)
     write_range(source, b"s")
     assert read_range(source, 4096) == b"s" + b"D" * 4095
@@ -194,8 +195,8 @@ def call_qmp(path, command, **arguments):
     with socket.socket(socket.AF_UNIX) as connection:
         connection.settimeout(120)
         wait_until(lambda: connection.connect_ex(str(path)) == 0, "QEMU listens")
-        connection.sendall(json.dumps({"execute": "qmp_capabilities"}).encode()
-                           + json.dumps({"execute": command, "arguments": arguments, "id": 1}).encode())
+        request = json.dumps({"execute": command, "arguments": arguments, "id": 1})
+        connection.sendall(b'{"execute": "qmp_capabilities"}' + request.encode())
         with connection.makefile() as lines:
             reply = next(reply for reply in map(json.loads, lines) if "id" in reply)
     assert "return" in reply, reply
