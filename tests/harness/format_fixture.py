@@ -111,6 +111,7 @@ def write_fixture(archive_path: Path, directory: Path) -> None:
         cluster.kill_processes(*(process.name for process in cluster.list_processes()))
         for name, data_directory in list_data_directories(cluster).items():
             data_directory.rename(content_directory / name)
+        shutil.copy(cluster.directory / "pki/a.id", content_directory)
     (content_directory / "manifest.json").write_text(json.dumps({"budget": BUDGET, "volumes": {
         volume.name: {"id": volume.id, "size_bytes": len(volume.content),
                       "is_attached": volume.name != "detached",
@@ -129,6 +130,12 @@ def install_fixture(archive_path: Path, cluster: Cluster, directory: Path) -> An
     for name, data_directory in list_data_directories(cluster).items():
         shutil.rmtree(data_directory)
         shutil.move(directory / name, data_directory)
+        (data_directory / "agent.origin").unlink(missing_ok=True)  # The agent's state has moved.
+    if (directory / "a.id").exists():
+        # The disks name their zone. A process without a configuration gets a new certificate.
+        shutil.copy(directory / "a.id", cluster.directory / "pki")
+        for process in cluster.list_processes():
+            process.config_path.unlink()
     return json.loads((directory / "manifest.json").read_text())
 
 
