@@ -130,7 +130,8 @@ def test_server_with_a_full_file_system_stays_out_until_space_is_freed(start_clu
                 cluster.wait_for_health(f"volume-{index}", excluded_server=server)
 
             (directory / "filler").unlink()
-            wait_until(lambda: list_servers(cluster)[server]["state"] == "up", f"{server} is up", 120)
+            wait_until(lambda: list_servers(cluster)[server]["state"] == "up",
+                       f"{server} is up", 120)
             verify_load(load)
 
 

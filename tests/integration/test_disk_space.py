@@ -152,7 +152,8 @@ def test_preallocated_file_is_overwritten_on_a_full_btrfs(start_cluster, tmp_pat
     server = cluster.get_process("a-server-1")
     cluster.stop_processes(server.name)
     enable_preallocation(server)
-    with move_disk(server, mount_btrfs(server.data_directory, tmp_path / "btrfs"), tmp_path) as path:
+    mount = mount_btrfs(server.data_directory, tmp_path / "btrfs")
+    with move_disk(server, mount, tmp_path) as path:
         assert "copy-on-write" in get_start_error(cluster, server)
         path.unlink()
         cluster.cli.run("disk", "format", "--config", server.config_path)
