@@ -72,6 +72,14 @@ paths:
               properties:
                 name: {$ref: "#/components/schemas/Name"}
                 size_bytes: {$ref: "#/components/schemas/Size"}
+                source:
+                  description: Makes a clone of this snapshot, which must be in the same zone and no larger
+                  type: object
+                  additionalProperties: false
+                  required: [volume_id, snapshot]
+                  properties:
+                    volume_id: {$ref: "#/components/schemas/VolumeId"}
+                    snapshot: {$ref: "#/components/schemas/Name"}
                 standby: {$ref: "#/components/schemas/StandbyMode"}
                 spread_group:
                   description: The tenant's volumes of one group share no server
@@ -340,6 +348,79 @@ paths:
   /v1/zones/{zone}/volumes/{name}/events:
     parameters: [*timeout, *zone, *name]
     get: {<<: *list_volume_events, operationId: list_volume_events_by_name}
+  /v1/volumes/{volume_id}/snapshots:
+    parameters: [*timeout, *volume_id]
+    get: &list_snapshots
+      operationId: list_snapshots
+      summary: List a volume's snapshots
+      responses:
+        "200":
+          description: The snapshots
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [snapshots]
+                properties:
+                  snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}
+        default: *error
+    post: &create_snapshot
+      operationId: create_snapshot
+      summary: Take a snapshot. Succeeds once both members hold it.
+      parameters: [*idempotency_key, *revision]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name]
+              properties:
+                name: {$ref: "#/components/schemas/Name"}
+      responses:
+        "201":
+          description: The snapshot
+          content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}
+        default: *error
+  /v1/volumes/{volume_id}/snapshots/{snapshot}:
+    parameters: [*timeout, *volume_id, &snapshot {name: snapshot, in: path, required: true, schema: {type: string}}]
+    delete: &delete_snapshot
+      operationId: delete_snapshot
+      summary: Delete a snapshot, or cancel its creation
+      parameters: [*idempotency_key, *revision]
+      responses: {"200": *empty, default: *error}
+  /v1/volumes/{volume_id}/snapshots/{snapshot}/revert:
+    parameters: [*timeout, *volume_id, *snapshot]
+    post: &revert_volume
+      operationId: revert_volume
+      summary: Replace a detached volume's content by that of the snapshot
+      parameters: [*idempotency_key, *revision]
+      responses: {"200": *empty, default: *error}
+  /v1/volumes/{volume_id}/snapshots/{snapshot}/attach:
+    parameters: [*timeout, *volume_id, *snapshot]
+    post: &attach_snapshot
+      operationId: attach_snapshot
+      summary: Get a read-only attachment, which any number of hosts may use until the snapshot is deleted
+      responses:
+        "200":
+          description: The attachment
+          content: {application/json: {schema: {$ref: "#/components/schemas/Attachment"}}}
+        default: *error
+  /v1/zones/{zone}/volumes/{name}/snapshots:
+    parameters: [*timeout, *zone, *name]
+    get: {<<: *list_snapshots, operationId: list_snapshots_by_name}
+    post: {<<: *create_snapshot, operationId: create_snapshot_by_name}
+  /v1/zones/{zone}/volumes/{name}/snapshots/{snapshot}:
+    parameters: [*timeout, *zone, *name, *snapshot]
+    delete: {<<: *delete_snapshot, operationId: delete_snapshot_by_name}
+  /v1/zones/{zone}/volumes/{name}/snapshots/{snapshot}/revert:
+    parameters: [*timeout, *zone, *name, *snapshot]
+    post: {<<: *revert_volume, operationId: revert_volume_by_name}
+  /v1/zones/{zone}/volumes/{name}/snapshots/{snapshot}/attach:
+    parameters: [*timeout, *zone, *name, *snapshot]
+    post: {<<: *attach_snapshot, operationId: attach_snapshot_by_name}
   /v1/zones/{zone}/top-volumes:
     parameters: [*timeout, *zone]
     get:
@@ -817,6 +898,15 @@ components:
               used_bytes: *count
               charged_bytes: {type: integer, description: What counts against the quota}
               unmeasured_pair_count: {type: integer, description: "Pairs that have not reported yet, and are missing from `used_bytes`"}
+    Snapshot:
+      type: object
+      additionalProperties: false
+      required: [name, size_bytes, health, created_at]
+      properties:
+        name: {type: string}
+        size_bytes: *count
+        health: {enum: [healthy, degraded, unavailable, pending], description: "Whether two, one or no members hold it"}
+        created_at: {type: string, format: date-time}
     VolumePage:
       type: object
       additionalProperties: false
@@ -831,14 +921,15 @@ components:
       additionalProperties: false
       required: [id, name, zone, host, agent_id, size_bytes, controllers, config]
       properties:
-        id: {$ref: "#/components/schemas/VolumeId"}
+        id: {type: string, description: "The volume's id, with a suffix for a snapshot"}
+        snapshot_id: {type: integer, description: Only of a snapshot}
         name: {type: string}
         zone: {type: string}
         host: {type: string}
         agent_id: {type: [string, "null"]}
         size_bytes: *count
         controllers: {type: array, items: {type: string, description: "host:port"}}
-        format_version: {type: integer, description: "Only of a segmented volume, which older clients refuse"}
+        format_version: {type: integer, description: "Only of a segmented volume or a snapshot, which older clients refuse"}
         segments: {type: array, items: {type: object}, description: "The config of each segment, like `config`"}
         config:
           description: >

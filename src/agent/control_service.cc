@@ -40,6 +40,7 @@ absl::AnyInvocable<void(Result<Value>)> make_replier(const char* key, HttpRespon
 Result<pb::AttachmentDocument> parse_own_attachment(const std::string& json,
                                                     const AgentIdentity& identity) {
   BULKHEAD_ASSIGN_OR_RETURN(attachment, parse_attachment_document(json));
+  if (attachment.snapshot_id() != 0) return attachment;  // Any host may read it.
   if (attachment.agent_id().empty() ? attachment.host() == identity.host
                                     : attachment.agent_id() == identity.agent_id) {
     return attachment;

@@ -178,7 +178,7 @@ JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume) 
                          {"controllers", zone.controllers},
                          {"config", render_config(volume.config())}};
   if (volume.config().has_layout()) {
-    attachment["format_version"] = kSegmentedAttachmentVersion;
+    attachment["format_version"] = kExtendedAttachmentVersion;
     for (const pb::Volume::Segment& segment : volume.segments()) {
       if (segment.config().epoch() != 0)
         attachment["segments"].push_back(render_config(segment.config()));
@@ -188,7 +188,7 @@ JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume) 
     const pb::Attachment::Peer& peer = volume.config().attachment().peer();
     attachment["host"] = peer.host();
     attachment["agent_id"] = peer.agent_id();
-    attachment["format_version"] = kSegmentedAttachmentVersion;  // An agent of 0.2.0 refuses it.
+    attachment["format_version"] = kExtendedAttachmentVersion;  // An agent of 0.2.0 refuses it.
   }
   return attachment;
 }

@@ -74,6 +74,22 @@ std::string read_agent_id(JsonReader& body) {
   return agent_id;
 }
 
+void read_clone_source(JsonReader& body, const std::string& zone, pb::CreateVolume& create) {
+  JsonReader source = body.get_object("source");
+  const auto id = parse_volume_id(source.get_string("volume_id"));
+  create.set_source_snapshot_name(source.get_string("snapshot"));
+  body.record_error(source.finish());
+  body.record_error(check_name("snapshot name", create.source_snapshot_name()));
+  body.record_error(id.status());
+  if (!id.ok()) return;
+  create.mutable_source_volume()->set_volume_id(id->number);
+  create.set_segment_size_bytes(0);  // Overrides the zone's default layout.
+  if (id->zone == zone) return;
+  body.record_error(make_error(StatusCode::kInvalidArgument,
+                               "the source is in zone {}, and a clone must be in the same zone",
+                               id->zone));
+}
+
 Status create_volume(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(zone, call->find_path_zone());
   BULKHEAD_ASSIGN_OR_RETURN(request, call->make_tenant_request());
@@ -92,6 +108,7 @@ Status create_volume(const CallPointer& call) {
                                  create.name()));
   }
   create.set_size_bytes(read_size(body));
+  if (body.has_field("source")) read_clone_source(body, zone->get_name(), create);
   if (pb::PlacementRules rules = read_placement_rules(body); rules.ByteSizeLong() != 0) {
     *create.mutable_placement_rules() = std::move(rules);
   }

@@ -38,7 +38,8 @@ Result<std::string> parse_start_time(const std::string& text) {
 Result<json> fetch_all_pages(ApiClient& api, const std::string& target, const char* key) {
   json elements = json::array();
   for (std::string token;;) {
-    BULKHEAD_ASSIGN_OR_RETURN(page, api.call({"GET", target + "&page_token=" + token}));
+    BULKHEAD_ASSIGN_OR_RETURN(page,
+                              api.call({"GET", fmt::format("{}&page_token={}", target, token)}));
     for (json& element : page.at(key)) elements.push_back(std::move(element));
     token = encode_url_component(format_field(page, "next_page_token"));
     if (token.empty()) return elements;

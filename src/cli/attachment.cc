@@ -6,6 +6,7 @@
 #include "agent/control_client.h"
 #include "cli/output.h"
 #include "cli/shell.h"
+#include "cli/snapshot_resolver.h"
 #include "cli/volume_resolver.h"
 #include "cli/volume_view.h"
 
@@ -114,13 +115,8 @@ Result<json> detach_by_force(const CliSession& session) {
   return change_volume(session, volume, "POST", "/detach", body);
 }
 
-}  // namespace
-
-Status attach_volume(const CliSession& session) {
-  BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kAccept));
-  BULKHEAD_ASSIGN_OR_RETURN(agent, connect_to_agent(session));
-  BULKHEAD_ASSIGN_OR_RETURN(identity, agent->get_identity());
-  BULKHEAD_ASSIGN_OR_RETURN(exported, attach_to_agent(session, *agent, identity, volume));
+Status print_export(const CliSession& session, const ExportedVolume& exported,
+                    const AgentIdentity& identity, const json& volume) {
   const json result{{"id", exported.id},
                     {"name", exported.name},
                     {"zone", exported.zone},
@@ -130,7 +126,62 @@ Status attach_volume(const CliSession& session) {
   return print_result(session.arguments, result, exported.nbd_uri);
 }
 
+bool names_snapshot(const CliSession& session) {
+  return session.arguments.get_text("NAME").find('@') != std::string::npos;
+}
+
+Status attach_snapshot(const CliSession& session) {
+  if (!session.arguments.has("--read-only") || session.arguments.has("--migrate")) {
+    return absl::InvalidArgumentError(
+        "a snapshot cannot be written\nPass --read-only alone, or make a clone with `bulkhead "
+        "volume create --from-snapshot`.");
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(snapshot,
+                            resolve_snapshot(session, session.arguments.get_text("NAME")));
+  BULKHEAD_ASSIGN_OR_RETURN(agent, connect_to_agent(session));
+  BULKHEAD_ASSIGN_OR_RETURN(identity, agent->get_identity());
+  BULKHEAD_ASSIGN_OR_RETURN(attachment, fetch_snapshot_attachment(session, snapshot));
+  BULKHEAD_ASSIGN_OR_RETURN(exported, agent->add_attachment(attachment.dump()));
+  return print_export(session, exported, identity, attachment);
+}
+
+// Only the agent knows of the attachment, which may have outlived its snapshot.
+Status detach_snapshot(const CliSession& session) {
+  if (session.arguments.has("--host")) {
+    return absl::InvalidArgumentError(
+        "--host does not apply to a snapshot\nRun the command on that host.");
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(snapshot,
+                            resolve_snapshot(session, session.arguments.get_text("NAME")));
+  BULKHEAD_ASSIGN_OR_RETURN(agent, connect_to_agent(session));
+  BULKHEAD_ASSIGN_OR_RETURN(exports, agent->list_attachments());
+  for (const ExportedVolume& exported : exports) {
+    if (!exported.id.starts_with(format_field(snapshot.volume, "id")) ||
+        !exported.name.ends_with("@" + snapshot.name))
+      continue;
+    if (!session.arguments.has("--force"))
+      BULKHEAD_RETURN_IF_ERROR(agent->settle_attachment(exported));
+    BULKHEAD_RETURN_IF_ERROR(agent->remove_attachment(exported));
+  }
+  return print_result(
+      session.arguments, {{"volume_id", snapshot.volume.at("id")}, {"name", snapshot.name}},
+      fmt::format("Detached {}@{}.", get_qualified_name(snapshot.volume), snapshot.name));
+}
+
+}  // namespace
+
+Status attach_volume(const CliSession& session) {
+  if (names_snapshot(session) || session.arguments.has("--read-only"))
+    return attach_snapshot(session);
+  BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kAccept));
+  BULKHEAD_ASSIGN_OR_RETURN(agent, connect_to_agent(session));
+  BULKHEAD_ASSIGN_OR_RETURN(identity, agent->get_identity());
+  BULKHEAD_ASSIGN_OR_RETURN(exported, attach_to_agent(session, *agent, identity, volume));
+  return print_export(session, exported, identity, volume);
+}
+
 Status detach_volume(const CliSession& session) {
+  if (names_snapshot(session)) return detach_snapshot(session);
   const bool is_forced = session.arguments.has("--force");
   if (session.arguments.has("--host") && !is_forced) {
     return absl::InvalidArgumentError(

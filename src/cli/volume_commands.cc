@@ -3,6 +3,7 @@
 #include "cli/attachment.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/snapshot_resolver.h"
 #include "cli/volume_resolver.h"
 #include "cli/volume_view.h"
 #include "common/units.h"
@@ -41,9 +42,31 @@ Status parse_limits_into(const Arguments& arguments, json& limits) {
   return arguments.parse_into("--bandwidth", parse_rate, limits["bytes_per_second"]);
 }
 
+// The size defaults to the snapshot's.
+Status add_clone_source(const CliSession& session, json& body) {
+  BULKHEAD_ASSIGN_OR_RETURN(
+      source, resolve_snapshot(session, session.arguments.get_text("--from-snapshot")));
+  BULKHEAD_ASSIGN_OR_RETURN(
+      list, session.api.call({"GET", get_volume_target(source.volume) + "/snapshots"}));
+  for (const json& snapshot : list.at("snapshots")) {
+    if (snapshot.at("name") != source.name) continue;
+    body["source"] = {{"volume_id", source.volume.at("id")}, {"snapshot", source.name}};
+    body["size_bytes"] = snapshot.at("size_bytes");
+    return {};
+  }
+  return make_error(StatusCode::kNotFound,
+                    "volume {} has no snapshot {:?}\n`bulkhead snapshot list` shows them.",
+                    get_qualified_name(source.volume), source.name);
+}
+
 Status create_volume(const CliSession& session) {
   const Arguments& arguments = session.arguments;
   json body{{"name", arguments.get_text("NAME")}, {"limits", json::object()}};
+  if (arguments.has("--from-snapshot")) {
+    BULKHEAD_RETURN_IF_ERROR(add_clone_source(session, body));
+  } else if (!arguments.has("--size")) {
+    return absl::InvalidArgumentError("--size is required\nPass it, as in --size 10GiB.");
+  }
   BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--size", parse_volume_size, body["size_bytes"]));
   if (arguments.has("--segment-size")) {
     BULKHEAD_RETURN_IF_ERROR(
@@ -205,22 +228,25 @@ CommandList list_volume_commands() {
                             "Such as 50MiB/s; 0 for the most allowed"};
   return {
       {"volume", "Create, attach, inspect and delete volumes", "volume list"},
-      make_api_command({"volume create",
-                        "Create a volume with two replicas in one zone",
-                        "volume create db --zone a --size 10GiB",
-                        {{"NAME", kRequired, "", "Unique per tenant and zone"},
-                         make_zone_parameter(),
-                         tenant,
-                         size,
-                         iops,
-                         bandwidth,
-                         {"--segment-size", kOptional, "SIZE",
-                          "A pair for each range, such as 64GiB; P2 and P3 then hold for each"},
-                         {"--standby", kOptional, "auto|reserved|off",
-                          "A lagging third copy that shortens write stalls (default: auto)"},
-                         {"--spread-group", kOptional, "GROUP",
-                          "Share no server with your other volumes of this group"}}},
-                       create_volume),
+      make_api_command(
+          {"volume create",
+           "Create a volume with two replicas in one zone",
+           "volume create db --zone a --size 10GiB",
+           {{"NAME", kRequired, "", "Unique per tenant and zone"},
+            make_zone_parameter(),
+            tenant,
+            {"--size", kOptional, "SIZE", "Such as 64MiB or 1.5 TiB; optional only for a clone"},
+            {"--from-snapshot", kOptional, "VOLUME@SNAPSHOT",
+             "Make a clone, which starts with this content"},
+            iops,
+            bandwidth,
+            {"--segment-size", kOptional, "SIZE",
+             "A pair for each range, such as 64GiB; P2 and P3 then hold for each"},
+            {"--standby", kOptional, "auto|reserved|off",
+             "A lagging third copy that shortens write stalls (default: auto)"},
+            {"--spread-group", kOptional, "GROUP",
+             "Share no server with your other volumes of this group"}}},
+          create_volume),
       make_api_command(
           {"volume list",
            "List the volumes of the reachable zones",
@@ -242,15 +268,17 @@ CommandList list_volume_commands() {
                         "volume explain db",
                         {name, zone, tenant}},
                        explain_volume),
-      make_api_command({"volume attach",
-                        "Attach a volume to this host's agent and print its NBD URI",
-                        "volume attach db",
-                        {name,
-                         zone,
-                         tenant,
-                         {"--migrate", kFlag, "",
-                          "Attach as a live migration's destination; its first write takes over"}}},
-                       attach_volume),
+      make_api_command(
+          {"volume attach",
+           "Attach a volume to this host's agent and print its NBD URI",
+           "volume attach db",
+           {name,
+            zone,
+            tenant,
+            {"--read-only", kFlag, "", "Attach a snapshot; NAME is then VOLUME@SNAPSHOT"},
+            {"--migrate", kFlag, "",
+             "Attach as a live migration's destination; its first write takes over"}}},
+          attach_volume),
       make_api_command({"volume hand-back",
                         "Return a volume to this host after a failed live migration",
                         "volume hand-back db",

@@ -58,11 +58,11 @@ Result<pb::AttachmentDocument> parse_attachment_document(std::string_view json) 
         "the attachment is not JSON of the Attachment schema; pass the API's attach reply "
         "unchanged");
   }
-  if (document.format_version() > kSegmentedAttachmentVersion) {
+  if (document.format_version() > kExtendedAttachmentVersion) {
     return make_error(StatusCode::kInvalidArgument,
                       "the attachment has format_version {}, but this program reads only {}; "
                       "upgrade it",
-                      document.format_version(), kSegmentedAttachmentVersion);
+                      document.format_version(), kExtendedAttachmentVersion);
   }
   if (const std::string_view field = find_invalid_field(document); !field.empty()) {
     return make_error(StatusCode::kInvalidArgument,
@@ -74,8 +74,9 @@ Result<pb::AttachmentDocument> parse_attachment_document(std::string_view json) 
 }
 
 std::string format_attachment_document(pb::AttachmentDocument document) {
-  document.set_format_version(document.config().has_layout() ? kSegmentedAttachmentVersion
-                                                             : kFormatVersion);
+  document.set_format_version(document.config().has_layout() || document.snapshot_id() != 0
+                                  ? kExtendedAttachmentVersion
+                                  : kFormatVersion);
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
   std::string json;
@@ -106,7 +107,8 @@ VolumeAttachment to_volume_attachment(const pb::AttachmentDocument& document) {
   return {.zone = document.zone(),
           .controllers = {document.controllers().begin(), document.controllers().end()},
           .config = document.config(),
-          .segments = {document.segments().begin(), document.segments().end()}};
+          .segments = {document.segments().begin(), document.segments().end()},
+          .snapshot_id = document.snapshot_id()};
 }
 
 }  // namespace bulkhead

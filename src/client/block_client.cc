@@ -4,9 +4,11 @@
 #include <cstring>
 #include <set>
 
+#include "client/block_ranges.h"
 #include "client/client_context.h"
 #include "client/request_completion.h"
 #include "client/segmented_volume.h"
+#include "client/snapshot_volume.h"
 #include "client/volume_session.h"
 
 namespace bulkhead {
@@ -14,17 +16,6 @@ namespace {
 
 // Bounds the work that one request without a payload gives a server.
 constexpr std::uint64_t kMaxMetadataRangeLength = kGiB;
-
-ByteRange expand_to_blocks(ByteRange range) {
-  const std::uint64_t offset = round_down(range.offset, kBlockSize);
-  return {offset, round_up(range.get_end(), kBlockSize) - offset};
-}
-
-ByteRange intersect_ranges(ByteRange left, ByteRange right) {
-  const std::uint64_t offset = std::max(left.offset, right.offset);
-  const std::uint64_t end = std::min(left.get_end(), right.get_end());
-  return {offset, end > offset ? end - offset : 0};
-}
 
 // The prefix of `range` that one operation writes: a part of one block, or whole blocks.
 ByteRange get_first_piece(ByteRange range, std::uint64_t max_length) {
@@ -37,17 +28,6 @@ ByteRange get_first_piece(ByteRange range, std::uint64_t max_length) {
 
 ByteRange remove_prefix(ByteRange range, std::uint64_t length) {
   return {range.offset + length, range.length - length};
-}
-
-BlockStatus clip_block_status(const pb::IoReply& reply, ByteRange requested, ByteRange aligned) {
-  const ByteRange described = intersect_ranges(
-      requested, {aligned.offset, std::min(aligned.length, reply.described_length())});
-  BlockStatus status{.described_length = described.length};
-  for (const pb::DataRange& data_range : reply.data_ranges()) {
-    const ByteRange range = intersect_ranges(described, {data_range.offset(), data_range.length()});
-    if (range.length > 0) status.data_ranges.push_back(range);
-  }
-  return status;
 }
 
 // Turns byte ranges into the operations of an IoQueue.
@@ -232,6 +212,10 @@ StallSummary BlockClient::summarize_stalls() const {
 
 std::unique_ptr<ResumableVolume> BlockClient::open_volume(VolumeAttachment attachment,
                                                           VolumeHandlers handlers) {
+  if (attachment.snapshot_id != 0) {
+    return open_snapshot(context_->runtime, context_->network, std::move(attachment),
+                         std::move(handlers));
+  }
   if (!attachment.config.has_layout()) {
     return std::make_unique<SplittingVolume>(*context_, std::move(attachment), std::move(handlers));
   }

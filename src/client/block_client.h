@@ -26,6 +26,8 @@ struct VolumeAttachment {
   pb::VolumeConfig config;
   // For a volume with `config.layout`. The controller is asked for any segment that is missing.
   std::vector<pb::VolumeConfig> segments{};
+  // If it is not 0, `config` has the size and the secret of this snapshot, which is opened instead.
+  std::uint64_t snapshot_id = 0;
 };
 
 struct BlockStatus {
@@ -71,6 +73,7 @@ class AttachedVolume {
   [[nodiscard]] virtual bool overlaps_pending_write(ByteRange range) const = 0;
   // The latest size seen. An idle volume learns of a resize with its next request.
   [[nodiscard]] virtual std::uint64_t get_size() const = 0;
+  [[nodiscard]] virtual bool is_read_only() const { return false; }
 };
 
 // A volume that another process can continue as the same writer, also while writes wait.

@@ -376,6 +376,9 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
   if (record == nullptr && zone_.volumes.count_segment_records(owner_id) > 0) {
     return call->send_reply(absl::UnavailableError("etcd has no record of this segment"));
   }
+  if (record != nullptr && request.locate_volume().snapshot_id() != 0) {
+    return reply_after_confirmation(call, locate_snapshot(zone_, *record, request.locate_volume()));
+  }
   const ClientRole role =
       record != nullptr ? find_caller_role(*record, request) : ClientRole::kNone;
   if (role != ClientRole::kNone && request.locate_volume().requests_write_access()) {

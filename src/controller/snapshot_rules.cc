@@ -4,6 +4,7 @@
 #include "common/units.h"
 #include "controller/volume_rules.h"
 #include "protocol/volume_operation.h"
+#include "security/crypto.h"
 
 namespace bulkhead {
 namespace {
@@ -263,6 +264,28 @@ pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& r
     *snapshot.mutable_label() = record.snapshots().pending_label();
   }
   return list;
+}
+
+Result<pb::ControllerReply> locate_snapshot(const ZoneState& zone, const pb::VolumeRecord& record,
+                                            const pb::LocateVolume& request) {
+  const auto& entries = record.snapshots().entries();
+  const auto entry =
+      std::ranges::find(entries, request.snapshot_id(), &pb::SnapshotPlan::Entry::snapshot_id);
+  // After a loss of etcd, a member may yet report it.
+  if (!record.is_deleted() && entry == entries.end() &&
+      !is_snapshot_id_known(record.snapshots(), request.snapshot_id())) {
+    return absl::UnavailableError("etcd has no record of this snapshot");
+  }
+  if (record.is_deleted() || entry == entries.end() ||
+      !is_equal_in_constant_time(entry->label().secret(), request.attachment_secret())) {
+    return absl::PermissionDeniedError("the snapshot was deleted");
+  }
+  pb::VolumeConfig config;
+  zone.nodes.fill_config(record, config);
+  pb::ControllerReply reply;
+  *reply.mutable_volume()->mutable_config()->mutable_primary() = config.primary();
+  *reply.mutable_volume()->mutable_config()->mutable_mirror() = config.mirror();
+  return reply;
 }
 
 Status plan_clone(const ZoneState& zone, const pb::VolumeRecord& source, const std::string& name,

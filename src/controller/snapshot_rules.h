@@ -25,6 +25,9 @@ bool apply_snapshot_reports(pb::VolumeRecord& record, const SnapshotTable& table
 
 pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, const pb::SnapshotReport& report);
 pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& record);
+// Tells a snapshot's reader the members, and nothing else of the volume.
+Result<pb::ControllerReply> locate_snapshot(const ZoneState& zone, const pb::VolumeRecord& record,
+                                            const pb::LocateVolume& request);
 // Makes the new volume `clone` start as a snapshot of `source`, on the members of `source`.
 Status plan_clone(const ZoneState& zone, const pb::VolumeRecord& source, const std::string& name,
                   pb::VolumeRecord& clone);

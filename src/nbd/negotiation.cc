@@ -160,7 +160,7 @@ bool Negotiation::has_name(std::string_view name) const {
 
 std::uint16_t Negotiation::get_export_flags() const {
   return kExportHasFlags | kExportFlush | kExportFua | kExportTrim | kExportWriteZeroes |
-         kExportMultiConnection | kExportFastZero |
+         kExportMultiConnection | kExportFastZero | (is_read_only_ ? kExportReadOnly : 0) |
          (has_structured_replies_ ? kExportDontFragment : 0);
 }
 

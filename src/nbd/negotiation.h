@@ -17,6 +17,7 @@ class Negotiation {
 
   static std::string make_greeting();
   void handle_client_flags(ClientFlags flags) { omits_zeroes_ = flags.omits_zeroes; }
+  void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
   // Appends the replies to `output`.
   Outcome handle_option(const Option& option, std::uint64_t export_size, std::string& output);
 
@@ -38,6 +39,7 @@ class Negotiation {
   [[nodiscard]] std::uint16_t get_export_flags() const;
 
   std::vector<std::string> names_;
+  bool is_read_only_ = false;
   bool omits_zeroes_ = false;
   bool has_structured_replies_ = false;
   bool has_allocation_context_ = false;

@@ -47,6 +47,7 @@ enum class OptionReply : std::uint32_t {
 enum class InfoType : std::uint16_t { kExport = 0, kBlockSize = 3 };
 
 inline constexpr std::uint16_t kExportHasFlags = 1 << 0;
+inline constexpr std::uint16_t kExportReadOnly = 1 << 1;
 inline constexpr std::uint16_t kExportFlush = 1 << 2;
 inline constexpr std::uint16_t kExportFua = 1 << 3;
 inline constexpr std::uint16_t kExportTrim = 1 << 5;

@@ -170,6 +170,7 @@ void ServerConnection::handle_data(Buffer bytes) {
 }
 
 void ServerConnection::handle_option(const Option& option) {
+  negotiation_.set_read_only(server_.volume_->is_read_only());
   const auto outcome = negotiation_.handle_option(option, server_.volume_->get_size(), output_);
   flush_output();
   if (outcome == Negotiation::Outcome::kTransmit) parser_.start_transmission();

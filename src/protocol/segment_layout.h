@@ -12,9 +12,9 @@ namespace bulkhead {
 // A segmented volume's id is a multiple of this, and segment N has that id plus N.
 inline constexpr std::uint64_t kMaxSegmentCount = 1024;
 
-// AttachmentDocument.format_version of a segmented volume. It makes a client that would see only
-// the first segment refuse the attachment.
-inline constexpr std::uint32_t kSegmentedAttachmentVersion = 3;
+// AttachmentDocument.format_version of a segmented volume or a snapshot. It makes a client that
+// knows neither refuse the attachment.
+inline constexpr std::uint32_t kExtendedAttachmentVersion = 3;
 
 // The volume that `pair_id` belongs to, provided that it is a segment.
 constexpr VolumeId get_segmented_volume_id(std::uint64_t pair_id) {

@@ -1,0 +1,143 @@
+// Calls about the snapshots of one volume.
+
+#include "api/json_reader.h"
+#include "api/router.h"
+#include "api/volume_request.h"
+#include "common/names.h"
+#include "protocol/segment_layout.h"
+
+namespace bulkhead {
+namespace {
+
+using ListedSnapshot = pb::SnapshotList::Snapshot;
+
+const char* get_snapshot_health(const ListedSnapshot& snapshot) {
+  if (snapshot.cut_id() == 0) return "pending";
+  if (snapshot.copy_count() == 0) return "unavailable";
+  return snapshot.copy_count() == 1 ? "degraded" : "healthy";
+}
+
+JsonView render_snapshot(const ListedSnapshot& snapshot) {
+  const pb::SnapshotLabel& label = snapshot.label();
+  return {{"name", label.name()},
+          {"size_bytes", label.volume_size_bytes()},
+          {"health", get_snapshot_health(snapshot)},
+          {"created_at",
+           format_wall_time(WallTime(std::chrono::seconds(label.created_unix_seconds())))}};
+}
+
+Result<ListedSnapshot> find_created_snapshot(const pb::SnapshotList& list,
+                                             const std::string& name) {
+  for (const ListedSnapshot& snapshot : list.snapshots()) {
+    if (snapshot.label().name() == name && snapshot.cut_id() != 0) return snapshot;
+  }
+  return make_error(StatusCode::kNotFound, "the volume has no snapshot {}", name);
+}
+
+// Responds with the result of `render_list`, which receives the zone and the reply's SnapshotList.
+template <typename Function>
+Status send_snapshot_request(const CallPointer& call, VolumeRequest target, Function render_list,
+                             int http_status = 200) {
+  target.zone->call_controller(
+      std::move(target.request), call->make_ticket(),
+      forward_errors(call, [zone = target.zone, render_list, http_status](
+                               const CallPointer& call, const pb::ControllerReply& reply) {
+        const Result<JsonView> body = render_list(*zone, reply.snapshot_list());
+        body.ok() ? call->respond(*body, http_status) : call->fail(body.status());
+      }));
+  return {};
+}
+
+Result<VolumeRequest> make_snapshot_change(const RoutedCall& call,
+                                           pb::ChangeSnapshot::Action action,
+                                           const std::string& name) {
+  BULKHEAD_RETURN_IF_ERROR(check_name("snapshot name", name));
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(call));
+  target.request.mutable_change_snapshot()->set_action(action);
+  target.request.mutable_change_snapshot()->set_name(name);
+  return target;
+}
+
+Status create_snapshot(const CallPointer& call) {
+  JsonReader body = JsonReader::parse(call->request.body);
+  const std::string name = body.get_string("name");
+  BULKHEAD_RETURN_IF_ERROR(body.finish());
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_snapshot_change(*call, pb::ChangeSnapshot::CREATE, name));
+  const auto render_created = [name](const ZoneClient&,
+                                     const pb::SnapshotList& list) -> Result<JsonView> {
+    BULKHEAD_ASSIGN_OR_RETURN(snapshot, find_created_snapshot(list, name));
+    return render_snapshot(snapshot);
+  };
+  return send_snapshot_request(call, std::move(target), render_created, 201);
+}
+
+template <pb::ChangeSnapshot::Action kAction>
+Status change_snapshot(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(
+      target, make_snapshot_change(*call, kAction, call->path_parameters.at("snapshot")));
+  return send_snapshot_request(
+      call, std::move(target),
+      [](const ZoneClient&, const pb::SnapshotList&) { return JsonView::object(); });
+}
+
+Status list_snapshots(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  target.request.set_list_snapshots(true);
+  return send_snapshot_request(
+      call, std::move(target), [](const ZoneClient&, const pb::SnapshotList& list) {
+        return JsonView::object({{"snapshots", render_array(list.snapshots(), render_snapshot)}});
+      });
+}
+
+// Changes nothing, so any number of hosts may read a snapshot.
+Status attach_snapshot(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  target.request.set_list_snapshots(true);
+  const auto render_reader = [name = call->path_parameters.at("snapshot")](
+                                 const ZoneClient& zone,
+                                 const pb::SnapshotList& list) -> Result<JsonView> {
+    BULKHEAD_ASSIGN_OR_RETURN(snapshot, find_created_snapshot(list, name));
+    pb::Volume volume;
+    volume.set_name(list.config().name() + "@" + name);
+    pb::VolumeConfig& config = *volume.mutable_config();
+    config.set_volume_id(list.config().volume_id());
+    config.set_version(list.config().version());
+    config.set_epoch(list.config().epoch());
+    config.set_tenant(list.config().tenant());
+    config.set_attachment_number(1);
+    *config.mutable_primary() = list.config().primary();
+    *config.mutable_mirror() = list.config().mirror();
+    config.set_size_bytes(snapshot.label().volume_size_bytes());
+    config.set_attachment_secret(snapshot.label().secret());
+    JsonView attachment = render_attachment(zone.get_addresses(), volume);
+    attachment["id"] =
+        fmt::format("{}_{}", attachment["id"].get<std::string>(), snapshot.snapshot_id());
+    attachment["snapshot_id"] = snapshot.snapshot_id();
+    attachment["format_version"] = kExtendedAttachmentVersion;
+    return attachment;
+  };
+  return send_snapshot_request(call, std::move(target), render_reader);
+}
+
+}  // namespace
+
+void add_snapshot_routes(Router& router) {
+  for (const std::string volume_path : kVolumePaths) {
+    const std::string path = volume_path + "/snapshots";
+    router.add_route({"GET", path, Access::kTenant, list_snapshots});
+    router.add_route({"POST", path, Access::kTenant, create_snapshot, {"revision"}});
+    router.add_route({"DELETE",
+                      path + "/{snapshot}",
+                      Access::kTenant,
+                      change_snapshot<pb::ChangeSnapshot::DELETE>,
+                      {"revision"}});
+    router.add_route({"POST",
+                      path + "/{snapshot}/revert",
+                      Access::kTenant,
+                      change_snapshot<pb::ChangeSnapshot::REVERT>,
+                      {"revision"}});
+    router.add_route({"POST", path + "/{snapshot}/attach", Access::kTenant, attach_snapshot});
+  }
+}
+
+}  // namespace bulkhead

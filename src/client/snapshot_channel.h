@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "client/block_client.h"
+#include "protocol/admin.pb.h"
+#include "protocol/data.pb.h"
+#include "protocol/rpc_client.h"
+
+namespace bulkhead {
+
+// Sends the requests of one snapshot's reader to whichever member answers. A snapshot never
+// changes, so it needs no session, and a request may be repeated anywhere.
+class SnapshotChannel {
+ public:
+  using Completion = absl::AnyInvocable<void(const Status&, const pb::IoReply&, const Buffer&)>;
+
+  SnapshotChannel(Runtime& runtime, Network& network, VolumeAttachment attachment,
+                  VolumeHandlers handlers);
+
+  // Fails only with DATA_LOSS from both members, or once the snapshot is gone.
+  void submit_request(pb::SnapshotRequest::Kind kind, ByteRange range, Completion completion);
+  // Fails the pending requests now, and all later ones.
+  void fail_requests(const Status& status);
+
+ private:
+  struct Request {
+    pb::ClientMessage message;
+    Completion completion;
+    std::set<NodeId> damaged_node_ids;
+  };
+
+  [[nodiscard]] const pb::Member& get_member() const;
+  void send_requests();
+  void handle_frame(const Frame& frame);
+  void switch_member();
+  void locate_members();
+  void end_attachment(const Status& reason);
+
+  Network& network_;
+  VolumeAttachment attachment_;
+  VolumeHandlers handlers_;
+  RpcClient<pb::ControllerRequest, pb::ControllerReply> controller_;
+  bool uses_mirror_;
+  std::unique_ptr<Connection> connection_;
+  std::map<std::uint64_t, Request> requests_;
+  std::uint64_t last_request_id_ = 0;
+  std::uint64_t last_sent_id_ = 0;  // On this connection, like `sent_count_`.
+  std::size_t sent_count_ = 0;
+  int failure_count_ = 0;  // Since the last completion.
+  Status end_status_;
+  Timer send_timer_;
+  Timer reply_timer_;
+};
+
+}  // namespace bulkhead

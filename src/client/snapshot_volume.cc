@@ -1,0 +1,117 @@
+#include "client/snapshot_volume.h"
+
+#include <cstring>
+
+#include "client/block_ranges.h"
+#include "client/request_completion.h"
+#include "client/snapshot_channel.h"
+#include "protocol/saved_state.pb.h"
+
+namespace bulkhead {
+namespace {
+
+class SnapshotVolume final : public ResumableVolume {
+ public:
+  SnapshotVolume(Runtime& runtime, Network& network, VolumeAttachment attachment,
+                 VolumeHandlers handlers)
+      : size_(attachment.config.size_bytes()),
+        channel_(runtime, network, std::move(attachment), std::move(handlers)),
+        deferred_(runtime) {}
+
+  void read(ByteRange range, ReadCallback on_done) override {
+    if (Status status = check_request_range(range, size_); !status.ok() || range.length == 0) {
+      return deferred_.add(status.ok() ? Result<Buffer>(Buffer()) : status, std::move(on_done));
+    }
+    const Buffer data = Buffer::allocate(range.length);
+    const auto joiner = std::make_shared<PieceJoiner>(
+        [data, on_done = std::move(on_done)](const Status& status) mutable {
+          on_done(status.ok() ? Result<Buffer>(data) : status);
+        });
+    read_pieces({range, data, joiner}, expand_to_blocks(range), kMaxIoSize);
+  }
+
+  void get_block_status(ByteRange range, BlockStatusCallback on_done) override {
+    const Status status = range.length == 0
+                              ? absl::OutOfRangeError("the block status range is empty")
+                              : check_request_range(range, size_);
+    if (!status.ok()) return deferred_.add(Result<BlockStatus>(status), std::move(on_done));
+    const ByteRange aligned = expand_to_blocks(range);
+    channel_.submit_request(
+        pb::SnapshotRequest::LIST_CHANGES, aligned,
+        [range, aligned, on_done = std::move(on_done)](
+            const Status& reply_status, const pb::IoReply& reply, const Buffer&) mutable {
+          if (!reply_status.ok()) return on_done(reply_status);
+          on_done(clip_block_status(reply, range, aligned));
+        });
+  }
+
+  void write(std::uint64_t, Buffer, WriteCallback on_done) override {
+    refuse_write(std::move(on_done));
+  }
+  void write_zeros(ByteRange, WriteCallback on_done) override { refuse_write(std::move(on_done)); }
+  void settle_requests(Callback on_settled) override { deferred_.add(std::move(on_settled)); }
+  void wait_for_writes(ByteRange, WriteCallback on_done) override {
+    refuse_write(std::move(on_done));
+  }
+
+  void suspend(absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override {
+    deferred_.add([this, on_saved = std::move(on_saved)]() mutable {
+      channel_.fail_requests(absl::CancelledError("the volume is suspended"));
+      on_saved({});
+    });
+  }
+  // A reader has no state, and no session.
+  void resume(const pb::SavedVolume&) override {}
+  void restore_idle_session() override {}
+
+  [[nodiscard]] bool overlaps_pending_write(ByteRange) const override { return false; }
+  [[nodiscard]] std::uint64_t get_size() const override { return size_; }
+  [[nodiscard]] bool is_read_only() const override { return true; }
+
+ private:
+  struct PendingRead {
+    ByteRange range;
+    Buffer data;
+    std::shared_ptr<PieceJoiner> joiner;
+  };
+
+  void read_pieces(const PendingRead& read, ByteRange blocks, std::uint64_t max_length) {
+    for (std::uint64_t offset = blocks.offset; offset < blocks.get_end(); offset += max_length) {
+      const ByteRange piece = intersect_ranges(blocks, {offset, max_length});
+      read.joiner->add_piece();
+      channel_.submit_request(
+          pb::SnapshotRequest::READ, piece,
+          [this, read, piece](const Status& status, const pb::IoReply&, const Buffer& data) {
+            // The members may have lost different blocks of it.
+            if (absl::IsDataLoss(status) && piece.length > kBlockSize) {
+              read_pieces(read, piece, kBlockSize);
+              return read.joiner->complete_piece({});
+            }
+            if (const ByteRange used = intersect_ranges(read.range, piece); status.ok()) {
+              std::memcpy(read.data.data() + (used.offset - read.range.offset),
+                          data.data() + (used.offset - piece.offset), used.length);
+            }
+            read.joiner->complete_piece(status);
+          });
+    }
+  }
+
+  void refuse_write(WriteCallback on_done) {
+    deferred_.add(absl::PermissionDeniedError("a snapshot is read-only"), std::move(on_done));
+  }
+
+  const std::uint64_t size_;
+  SnapshotChannel channel_;
+  DeferredCompletions deferred_;
+};
+
+}  // namespace
+
+std::unique_ptr<ResumableVolume> open_snapshot(Runtime& runtime, Network& network,
+                                               VolumeAttachment attachment,
+                                               VolumeHandlers handlers) {
+  return std::make_unique<SnapshotVolume>(runtime, network, std::move(attachment),
+                                          std::move(handlers));
+}
+
+}  // namespace bulkhead
