@@ -192,7 +192,7 @@ void SegmentReconciler::notify_waiters(VolumeId id) {
   std::vector<std::pair<Completion, Status>> results;
   active_volumes_.at(id).waiters.remove_if([&](Waiter& waiter) {
     std::optional<Status> outcome = get_outcome(*zone_.volumes.find(id), waiter);
-    if (outcome) results.emplace_back(std::move(waiter.completion), *std::move(outcome));
+    if (outcome) results.emplace_back(std::move(waiter.completion), *outcome);
     return outcome.has_value();
   });
   for (auto& [completion, status] : results) completion(status);

@@ -58,7 +58,8 @@ def test_throttled_volume_is_explained_and_listed_among_the_busiest(cluster):
         cookies = [handle.aio_pwrite(bytes(4 * KIB), index * 4 * KIB) for index in range(200)]
         assert poll_command(handle, cookies[149], 60)
         volume = cluster.get_volume("slow")
-        return volume["activity"]["is_throttled"] and volume["activity"]["write_iops"] > 40 and volume
+        activity = volume["activity"]
+        return activity["is_throttled"] and activity["write_iops"] > 40 and volume
 
     volume = wait_until(find_throttled_volume, "the limit is reported", 60)
     assert volume["activity"]["write_latency_seconds"] > 0.5

@@ -197,11 +197,11 @@ RowIndex Lineage::begin_change(ImageSlot slot, std::uint32_t chunk_index, const 
     owner_.make_room_for_row();
     const ImageSet viewers = ImageSet().set(slot);
     const Layer* main_layer = find_main_layer(viewers);
-    Layer& layer =
-        main_layer != nullptr
-            ? access_layer(main_layer->number)
-            : layers_.emplace_back(owner_.allocate_id(),
-                                   layers_.empty() ? 0 : layers_.back().number + 1, 0, viewers);
+    Layer& layer = main_layer != nullptr
+                       ? access_layer(main_layer->number)
+                       : layers_.emplace_back(Layer{owner_.allocate_id(),
+                                                    layers_.empty() ? 0 : layers_.back().number + 1,
+                                                    0, viewers});
     index = table_.create_row(layer.id, chunk_index, top.has_data);
     ++layer.row_count;
     rows_.emplace(RowKey{chunk_index, layer.number}, index);
