@@ -10,6 +10,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, help="where the data goes; /dev/shm for tmpfs")
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=8, help="of each run")
+    parser.add_argument("--aging-seconds", type=int, default=0,
+                        help="ends aging through NBD early; 0 overwrites every block")
     parser.add_argument("--jobs", nargs="+", default=[job.name for job in JOBS],
                         choices=[job.name for job in JOBS + EXTRA_JOBS])
     parser.add_argument("--interfaces", nargs="+", default=["file", "nbd", "library"],

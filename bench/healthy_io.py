@@ -139,10 +139,10 @@ def prefill_volumes(cluster: Cluster, volumes: list[Any], options: argparse.Name
         prefill.wait_for_report()
 
 
-def age_volumes(uris: list[str]) -> None:
+def age_volumes(uris: list[str], timeout_seconds: int) -> None:
     """Overwrites each block once, in random order."""
     command = ["fio", "--thread", "--ioengine=nbd", "--rw=randwrite", "--bs=4k", "--iodepth=32",
-               "--random_generator=lfsr"]
+               "--random_generator=lfsr", f"--runtime={timeout_seconds}"]
     for index, uri in enumerate(uris):
         command += [f"--name=job{index}", f"--uri={uri}"]
     subprocess.run(command, check=True, capture_output=True)
@@ -158,7 +158,7 @@ def measure_cluster(
     pids = [process.pid for process in cluster.list_processes("server") if process.pid]
     if "nbd" in options.interfaces:
         prefill_volumes(cluster, [{"nbd_uri": uri} for uri in uris], options)
-        age_volumes(uris)
+        age_volumes(uris, options.aging_seconds)
 
     resident_mib = 0.0
     for job in jobs if "nbd" in options.interfaces else []:

@@ -10,15 +10,13 @@ namespace {
 // See journal/overlay.md for these values.
 // A page with this many changed blocks is written efficiently in place.
 constexpr std::uint64_t kDensePageBlockCount = kRowsPerTablePage * kBlocksPerChunk / 4;
-// So is a contiguous write of this many blocks, unless the disk is saturated and the overlay holds
-// enough of each chunk that such writes share their requests in a merge.
+// So is a contiguous write of this many blocks.
 constexpr int kMinInPlaceBlockCount = 4;
-constexpr int kMinSaturatedInPlaceBlockCount = 32;
+// A large overlay holds enough of each chunk that such writes share their requests in a merge. It
+// saves requests at the price of bytes, because bandwidth varies far less between disks.
 constexpr std::uint64_t kLargeOverlayDivisor = 5;
-// The disk counts as saturated for this many checkpoints after one that began late. A request is
-// then valued as on a disk whose random writes are slow, at the price of more written bytes.
-constexpr int kSaturatedCheckpointCount = 32;
-constexpr Cost kSaturatedRequestCost = 16;
+constexpr int kLargeOverlayMinInPlaceBlockCount = 32;
+constexpr Cost kLargeOverlayRequestCost = 16;
 // Merging starts at this share of the overlay's target, and is twice as fast as the writes at the
 // target.
 constexpr double kMergeStartFullness = 0.85;
@@ -71,14 +69,10 @@ CheckpointPlan CheckpointPlanner::plan_checkpoint(Generation& generation, std::u
   step_.end_batch = end_batch;
   count_changes();
   const Limits limits = compute_limits();
-  if (state_.table.get_sealed_generation_count() > 1) saturated_count_ = kSaturatedCheckpointCount;
-  saturated_count_ = generation.is_light ? 0 : std::max(saturated_count_ - 1, 0);
-  const bool is_saturated = saturated_count_ > 0 && options_.writes_runs;
-  step_.plan.request_cost = is_saturated ? kSaturatedRequestCost : kRequestCost;
-  step_.min_in_place_count = is_saturated && compute_block_capacity(limits) >=
-                                                 get_stored_block_count() / kLargeOverlayDivisor
-                                 ? kMinSaturatedInPlaceBlockCount
-                                 : kMinInPlaceBlockCount;
+  const bool is_large = options_.writes_runs && compute_block_capacity(limits) >=
+                                                    get_stored_block_count() / kLargeOverlayDivisor;
+  step_.plan.request_cost = is_large ? kLargeOverlayRequestCost : kRequestCost;
+  step_.min_in_place_count = is_large ? kLargeOverlayMinInPlaceBlockCount : kMinInPlaceBlockCount;
   merge_credit_ += generation.is_light ? kIdleMergeBlockCount : compute_merge_quota(limits);
   while (merge_credit_ > 0 && merge_next_page()) {
   }

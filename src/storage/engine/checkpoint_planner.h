@@ -74,7 +74,6 @@ class CheckpointPlanner {
   OverlayOptions options_;
   std::uint32_t cursor_ = 0;  // The next page to merge.
   double merge_credit_ = 0;   // In blocks.
-  int saturated_count_ = 0;   // The checkpoints for which the disk still counts as saturated.
 
   // The state of one call.
   struct Step {

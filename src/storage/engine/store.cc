@@ -23,9 +23,12 @@ namespace {
 
 // Bounds the memory, and the touched part of the log, of a lightly loaded store.
 constexpr Duration kMaxGenerationAge = std::chrono::seconds(3);
-// A store that receives at most this many reads and writes in this interval is idle.
-constexpr Duration kDrainInterval = std::chrono::milliseconds(20);
+// A store that receives at most this many reads and writes during a pause is idle.
+constexpr Duration kMinDrainPause = std::chrono::milliseconds(20);
 constexpr std::uint64_t kMaxIdleRequestCount = 4;
+// An idle store shares its disk with shards that may be busy, so it pauses this many times as long
+// as each draining checkpoint took.
+constexpr int kDrainPauseFactor = 15;
 // Bounds the work of a checkpoint after large trims.
 constexpr std::uint64_t kMaxChangedRowCount = 96 * 1024;
 // A whole chunk with fewer nonzero blocks goes through the log, which keeps it sparse.
@@ -573,6 +576,7 @@ class DiskStore final : public Store, private RowCollector::Log {
   void end_generation() override {
     generation_timer_.stop();
     was_generation_light_ = table_.get_open_generation().is_light;
+    generation_end_time_ = runtime_.get_time();
     arena_ = {};
     const std::uint64_t batch_number = log_.append_record({.type = RecordType::kEndGeneration});
     table_.seal_generation(catalog_.encode(), batch_number);
@@ -589,7 +593,9 @@ class DiskStore final : public Store, private RowCollector::Log {
     if (!has_overlay() || table_.get_sealed_generation_count() > 0) return;
     if (!generation_timer_.is_pending()) start_generation_timer();
     if (!was_generation_light_) return;
-    drain_timer_.start(kDrainInterval, [this, earlier_count = request_count_] {
+    const Duration pause =
+        std::max(kMinDrainPause, kDrainPauseFactor * (runtime_.get_time() - generation_end_time_));
+    drain_timer_.start(pause, [this, earlier_count = request_count_] {
       if (request_count_ - earlier_count <= kMaxIdleRequestCount &&
           table_.get_sealed_generation_count() == 0) {
         end_old_generation();
@@ -620,6 +626,7 @@ class DiskStore final : public Store, private RowCollector::Log {
   Timer drain_timer_;
   std::uint64_t request_count_ = 0;    // Reads and writes of blocks.
   bool was_generation_light_ = false;  // The last one that ended.
+  Time generation_end_time_;
   CallbackScope callbacks_;
 };
 
