@@ -168,25 +168,32 @@ def measure_cluster(
                    for _ in range(options.repeat_count)]
         print_samples(job, "NBD", samples, roofline.get(job))
         resident_mib = max(resident_mib, *map(get_resident_mib, pids))
+    if "library" in options.interfaces:
+        measure_library(cluster, names, jobs, roofline, options)
+    if resident_mib:
+        print(f"\nLargest server after any NBD job: {resident_mib:.0f} MiB resident", flush=True)
+
+
+def measure_library(
+    cluster: Cluster, names: list[str], jobs: list[Job], roofline: dict[Job, float],
+    options: argparse.Namespace,
+) -> None:
     for name in names:
         cluster.cli.run("volume", "detach", name)
     api = Api.load(cluster.config_path)
     attachments = [api.call("POST", f"/v1/zones/a/volumes/{name}/attach", {"host": "bench"})
                    for name in names]
-    if "library" in options.interfaces:
-        # The load generator verifies every block, and accepts only those that it has written.
-        prefill_volumes(cluster, attachments, options)
-        remaining_count: float = VOLUME_COUNT * options.volume_mib * MIB / JOBS[0].request_size
-        while remaining_count > 0:
-            sample = run_library_job(cluster, attachments, JOBS[0], options)
-            remaining_count -= sample.iops * options.seconds
-    for job in jobs if "library" in options.interfaces else []:
+    # The load generator verifies every block, and accepts only those that it has written.
+    prefill_volumes(cluster, attachments, options)
+    remaining_count: float = VOLUME_COUNT * options.volume_mib * MIB / JOBS[0].request_size
+    while remaining_count > 0:
+        sample = run_library_job(cluster, attachments, JOBS[0], options)
+        remaining_count -= sample.iops * options.seconds
+    for job in jobs:
         if job.is_portable:
             samples = [run_library_job(cluster, attachments, job, options)
                        for _ in range(options.repeat_count)]
             print_samples(job, "library", samples, roofline.get(job))
-    if resident_mib:
-        print(f"\nLargest server after any NBD job: {resident_mib:.0f} MiB resident", flush=True)
 
 
 def measure_healthy_io(options: argparse.Namespace) -> None:

@@ -99,12 +99,25 @@ The first series' 52,400 uniform writes a second did not recur, but its
 rate during aging did. The depth-1 jobs shared the disk with the merges of idle stores, which wrote
 34 to 235 blocks for each read. The second run with the overlay waited 185 s for the host's processors.
 
+### A third series: no saturation state, and a paced drain
+
+- **A large overlay always takes writes of up to 124 KiB.** The earlier rule needed a late checkpoint to begin, and
+  ended 32 checkpoints later, so its own success switched it off.
+- **An idle store pauses 15 times as long as its last draining checkpoint took.** It cannot see the other shards'
+  load on the disk, and its pause of 20 ms had left it merging most of the time. Draining takes that much longer.
+
+Through NBD, 16 KiB writes then ran at 6,300 (5,800-6,700) a second with 0.47 requests each, and the mix at 6,700
+(6,700-7,100). A read at depth 1 took 220 us (215-228), beside 2 to 3.5 merged blocks instead of 34 to 235. The two
+changes were timed together, but the second acts only on idle stores. Commit 48ff492 ran alternately, and its figures were
+lost: after the jobs, the benchmark checked its API against today's schema, and the error displaced the output. So the
+comparison is across machines. The targets of twice Ceph are still missed.
+
 ## What failed, and wrong guesses
 
 - **16 KiB writes in place** were the cheapest by the prototype's cost model, and lost two thirds of
   their rate above, with fewer requests than before. A small write took about 300 us after a minute of
-  large ones, against 55 us. The cause is unknown, and probably in the host. Such writes now go to runs
-  while checkpoints fall behind. That change has the counts above, but **did not restore the rate**.
+  large ones, against 55 us. The cause is unknown, and probably in the host. Such writes then went to runs
+  while checkpoints fell behind. That change has the counts above, but **did not restore the rate**.
   It has a price: on a busy machine whose random writes were fast, two stores of 1.5 GiB with full
   overlays did 12,000 to 19,000 such writes a second in runs, against 18,000 to 28,000 in place. Runs were
   kept because their rate depends on bandwidth, which varied far less between the disks. Choosing by

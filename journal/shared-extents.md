@@ -29,6 +29,12 @@ A version for each block would take 2 GiB for each TiB, and a row has no room fo
 one version each take 80 bytes for each row, and only in memory. After a restart, earlier changes are listed as whole
 chunks, which is a correct superset. Differences between images come from the rows' masks and survive a restart.
 
+## Cost
+
+With 100 snapshots, no job's median was more than 4% below that with none ([figures](../docs/methods/io.md#snapshots)).
+A sequential read of 1 MiB takes 5.3 requests instead of 1 before aging, and 51 instead of 32 after it. One run on a
+busy machine showed that as 958 MiB/s against 1,641. Nothing copies a chunk's inherited blocks together again.
+
 ## What failed
 
 The crash test passed its 100 seeds, and failed 4 of 700 with bad blocks after recovery. A partial trim of an

@@ -66,7 +66,7 @@ TEST_F(OverlayTest, FullOverlayNeedsFewRequestsForEachWrite) {
   verify_content();
 }
 
-TEST_F(OverlayTest, SaturatedDiskGetsWritesOfSeveralBlocksInRuns) {
+TEST_F(OverlayTest, LargeOverlayTakesWritesOfSeveralBlocksInRuns) {
   fill_store(kOverlaidSize * 3 / 2);
   const std::uint64_t write_count = tags_.size() / 4;
   for (int pass = 0; pass < 2; ++pass) {
@@ -76,11 +76,12 @@ TEST_F(OverlayTest, SaturatedDiskGetsWritesOfSeveralBlocksInRuns) {
       for (Tag& tag : std::span(first, 4)) tag += tags_.size();
       store_->write(kOverlaidPair, (first - tags_.data()) * kBlockSize, Tags(first, first + 4));
       (*store_)->commit(kOverlaidPair, (*store_)->find_replica(kOverlaidPair)->last_sequence);
-      ASSERT_TRUE(i % 256 != 0 || store_->flush());
+      ASSERT_TRUE(i % 4 != 0 || store_->flush());
     }
   }
   // This includes the second copies of the metadata, which frequent checkpoints write.
-  EXPECT_LT(take_counters().write_count, write_count * 4 / 5);
+  const std::uint64_t log_write_count = write_count / 4;
+  EXPECT_LT(take_counters().write_count - log_write_count, write_count * 4 / 5);
   verify_content();
 }
 
