@@ -212,6 +212,7 @@ paths:
       operationId: prioritize_volume
       summary: Recover a volume before all others (operators)
       description: The priority lasts until it is cleared. Clearing it by id also works after a delete.
+      parameters: [{$ref: "#/components/parameters/SettingsRevision"}]
       requestBody:
         required: true
         content:
@@ -466,6 +467,7 @@ paths:
     patch:
       operationId: update_recovery_settings
       summary: Pause or resume recovery, or change its other settings (operators)
+      parameters: [{$ref: "#/components/parameters/SettingsRevision"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RecoverySettings"}}}
@@ -475,6 +477,7 @@ paths:
     put:
       operationId: set_recovery_budget
       summary: Set the recovery budget (operators)
+      parameters: [{$ref: "#/components/parameters/SettingsRevision"}]
       requestBody:
         required: true
         content:
@@ -514,6 +517,7 @@ paths:
       operationId: set_server_mode
       summary: Drain a server, prepare it for maintenance, or return it to service (operators)
       description: The progress is in `servers` of the recovery status.
+      parameters: [{$ref: "#/components/parameters/SettingsRevision"}]
       requestBody: &mode_body
         required: true
         content:
@@ -630,6 +634,7 @@ paths:
     post:
       operationId: issue_token
       summary: Issue a token (operators)
+      parameters: [*idempotency_key]
       requestBody:
         required: true
         content:
@@ -692,6 +697,11 @@ components:
       in: header
       description: Makes the call safe to repeat after a timeout or a 5xx response.
       schema: {type: string, minLength: 1, maxLength: 128}
+    SettingsRevision:
+      name: settings_revision
+      in: query
+      description: The `settings_revision` of the recovery status that the caller last read. Any other gives 412.
+      schema: {type: string, pattern: "^[0-9a-f]{16}$"}
     Revision:
       name: revision
       in: query
@@ -985,6 +995,7 @@ components:
                  remaining_bytes, settings, prioritized_volume_ids, servers, entries]
       properties:
         zone: {type: string}
+        settings_revision: {type: [string, "null"], description: Null while placement is not upgraded}
         budget: {type: string, description: As the operator set it}
         budget_bytes_per_second: *count
         copy_limit_bytes_per_second: {type: [integer, "null"]}

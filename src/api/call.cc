@@ -54,6 +54,15 @@ Result<std::uint32_t> RoutedCall::get_page_size() const {
   return get_query_count("page_size", 1, kMaxPageSize, kDefaultPageSize);
 }
 
+Result<std::uint64_t> RoutedCall::get_query_revision(std::string_view key) const {
+  const auto parameter = query.find(key);
+  std::uint64_t revision = 0;
+  if (parameter == query.end()) return revision;
+  if (absl::SimpleHexAtoi(parameter->second, &revision) && revision != 0) return revision;
+  return make_error(StatusCode::kInvalidArgument, "{0} is '{1}', not the field '{0}' of a response",
+                    key, parameter->second);
+}
+
 pb::ControllerRequest RoutedCall::make_controller_request() const {
   pb::ControllerRequest result;
   result.set_tenant(claims.tenant);
@@ -98,6 +107,9 @@ CallTicket RoutedCall::make_short_ticket() const {
 
 void send_recovery_request(const CallPointer& call, ZoneClient& zone,
                            pb::PlacementRequest request) {
+  const Result<std::uint64_t> revision = call->get_query_revision("settings_revision");
+  if (!revision.ok()) return call->fail(revision.status());
+  request.set_settings_revision(*revision);
   const CallTicket ticket = request.has_get_recovery_status()
                                 ? call->make_short_ticket()
                                 : call->make_ticket(CallPriority::kHigh);

@@ -52,6 +52,8 @@ struct RoutedCall {
                                                       std::uint32_t maximum,
                                                       std::uint32_t default_value) const;
   [[nodiscard]] Result<std::uint32_t> get_page_size() const;
+  // Returns 0 if the query has no parameter `key`.
+  [[nodiscard]] Result<std::uint64_t> get_query_revision(std::string_view key) const;
   // Has the caller's tenant, role and quota.
   [[nodiscard]] pb::ControllerRequest make_controller_request() const;
   // As above, but an operator acts for the tenant of the query parameter `tenant`.

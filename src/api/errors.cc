@@ -18,7 +18,7 @@ ApiError to_api_error(const Status& status) {
   }
   if (get_reason(status) == pb::Error::REVISION_MISMATCH) {
     return {412, "revision_mismatch", std::move(cause),
-            "Read the volume again, and repeat the call with its revision if it still applies."};
+            "Read the current revision, and repeat the call with it if the call still applies."};
   }
   switch (status.code()) {
     case StatusCode::kInvalidArgument:

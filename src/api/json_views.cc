@@ -227,6 +227,9 @@ JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatu
   const auto& counts = status.queued_count_by_reason();
   const pb::UpdateRecoverySettings& settings = status.settings();
   return {{"zone", zone},
+          {"settings_revision", status.settings_revision() != 0
+                                    ? JsonView(fmt::format("{:016x}", status.settings_revision()))
+                                    : JsonView()},
           {"budget", status.budget()},
           {"budget_bytes_per_second", status.budget_bytes_per_second()},
           {"copy_limit_bytes_per_second", status.has_copy_limit_bytes_per_second()

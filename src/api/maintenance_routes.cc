@@ -55,7 +55,8 @@ Status show_stop_forecast(const CallPointer& call) {
 void add_maintenance_routes(Router& router) {
   for (const std::string path :
        {"/v1/zones/{zone}/servers/{server}", "/v1/zones/{zone}/racks/{rack}"}) {
-    router.add_route({"PUT", path + "/mode", Access::kOperator, set_server_mode});
+    router.add_route(
+        {"PUT", path + "/mode", Access::kOperator, set_server_mode, {"settings_revision"}});
     router.add_route({"GET", path + "/stop-forecast", Access::kOperator, show_stop_forecast});
   }
 }

@@ -70,6 +70,11 @@ std::string generate_token_id() {
   return absl::BytesToHexString(generate_random_bytes(kTokenIdSize));
 }
 
+std::string derive_token_id(const std::string& issuer_id, std::string_view request_text) {
+  return absl::BytesToHexString(
+      compute_hmac_sha256(issuer_id, request_text).substr(0, kTokenIdSize));
+}
+
 Status check_token_id(std::string_view id) {
   if (id.size() == 2 * kTokenIdSize && id.find_first_not_of("0123456789abcdef") == id.npos)
     return {};

@@ -34,6 +34,8 @@ inline constexpr char kOperatorTenant[] = "operator";
 Status check_tenant_role(const TokenClaims& claims);
 
 std::string generate_token_id();
+// Equal for equal `request_text` from the holder of the token `issuer_id`, on every API instance.
+std::string derive_token_id(const std::string& issuer_id, std::string_view request_text);
 Status check_token_id(std::string_view id);
 // The offset of the first token in `text`, or npos.
 std::size_t find_token(std::string_view text);

@@ -14,9 +14,18 @@ constexpr std::uint64_t kMaxLifetimeSeconds = 3650 * kSecondsPerDay;
 constexpr std::uint64_t kDefaultQuotaVolumeCount = 5000;
 constexpr std::uint64_t kDefaultQuotaSize = 32 * kTiB;
 
+// The API stores no tokens. All repetitions of a call get one id, so one revocation also ends a
+// token whose response was lost.
+std::string choose_token_id(const RoutedCall& call, const TokenClaims& claims,
+                            std::uint64_t lifetime_seconds) {
+  if (call.idempotency_key.empty()) return generate_token_id();
+  return derive_token_id(call.claims.id, fmt::format("{} {} {}", render_claims(claims).dump(),
+                                                     lifetime_seconds, call.idempotency_key));
+}
+
 Result<TokenClaims> read_claims(const RoutedCall& call) {
   JsonReader body = JsonReader::parse(call.request.body);
-  TokenClaims claims{.id = generate_token_id(), .tenant = body.get_string("tenant")};
+  TokenClaims claims{.tenant = body.get_string("tenant")};
   body.record_error(check_name("tenant", claims.tenant));
   const std::string role = body.get_string("role", "tenant");
   const std::uint64_t lifetime_seconds =
@@ -44,6 +53,7 @@ Result<TokenClaims> read_claims(const RoutedCall& call) {
     return make_error(StatusCode::kInvalidArgument, "lifetime_seconds is {}, not from 1 to {}",
                       lifetime_seconds, kMaxLifetimeSeconds);
   }
+  claims.id = choose_token_id(call, claims, lifetime_seconds);
   claims.expires_at =
       std::chrono::ceil<std::chrono::seconds>(call.context.runtime.get_wall_time()) +
       std::chrono::seconds(lifetime_seconds);

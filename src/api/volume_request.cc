@@ -1,21 +1,13 @@
 #include "api/volume_request.h"
 
-#include <absl/strings/numbers.h>
-
 #include "common/names.h"
 
 namespace bulkhead {
 
 Result<VolumeRequest> make_volume_request(const RoutedCall& call) {
   BULKHEAD_ASSIGN_OR_RETURN(request, call.make_tenant_request());
-  if (const auto text = call.query.find("revision"); text != call.query.end()) {
-    std::uint64_t revision = 0;
-    if (!absl::SimpleHexAtoi(text->second, &revision) || revision == 0) {
-      return make_error(StatusCode::kInvalidArgument,
-                        "revision is '{}', not the field 'revision' of a volume", text->second);
-    }
-    request.set_revision(revision);
-  }
+  BULKHEAD_ASSIGN_OR_RETURN(revision, call.get_query_revision("revision"));
+  if (revision != 0) request.set_revision(revision);
   Result<ZoneClient*> zone;
   if (const auto text = call.path_parameters.find("volume_id");
       text != call.path_parameters.end()) {

@@ -316,7 +316,8 @@ void add_volume_routes(Router& router) {
     router.add_route(
         {"POST", path + "/hand-back", Access::kTenant, hand_back_volume, {"revision"}});
     router.add_route({"GET", path + "/explanation", Access::kTenant, explain_volume});
-    router.add_route({"PUT", path + "/priority", Access::kOperator, prioritize_volume});
+    router.add_route(
+        {"PUT", path + "/priority", Access::kOperator, prioritize_volume, {"settings_revision"}});
     router.add_route({"POST", path + "/move", Access::kOperator, move_volume});
     router.add_route({"GET", path + "/kept-copies", Access::kOperator, list_kept_copies});
     router.add_route({"POST", path + "/promote", Access::kOperator, promote_copy, {"revision"}});

@@ -215,8 +215,13 @@ void add_zone_routes(Router& router) {
   router.add_route({"GET", "/v1/zones", Access::kTenant, list_zones});
   router.add_route({"GET", "/v1/status", Access::kOperator, show_region});
   router.add_route({"GET", zone + "/recovery", Access::kOperator, show_recovery, {"entry_limit"}});
-  router.add_route({"PATCH", zone + "/recovery", Access::kOperator, update_recovery_settings});
-  router.add_route({"PUT", zone + "/recovery/budget", Access::kOperator, set_budget});
+  router.add_route({"PATCH",
+                    zone + "/recovery",
+                    Access::kOperator,
+                    update_recovery_settings,
+                    {"settings_revision"}});
+  router.add_route(
+      {"PUT", zone + "/recovery/budget", Access::kOperator, set_budget, {"settings_revision"}});
   router.add_route({"GET", zone + "/servers", Access::kOperator, list_servers});
   router.add_route({"GET", zone + "/max-volume-size", Access::kTenant, show_max_volume_size});
   router.add_route(

@@ -123,7 +123,8 @@ Status change_mode(const CliSession& session, const json& body, const std::strin
   const ServerSelection selection(session);
   const std::string mode = body.at("mode");
   BULKHEAD_ASSIGN_OR_RETURN(servers, selection.fetch_servers());
-  BULKHEAD_RETURN_IF_ERROR(session.api.call({"PUT", selection.get_target("/mode"), body}).status());
+  BULKHEAD_RETURN_IF_ERROR(
+      change_zone_settings(session, {"PUT", selection.get_target("/mode"), body}).status());
   const bool should_wait = !session.arguments.has("--no-wait");
   if (mode != "in_service" && should_wait) {
     if (body.value("moves_written_volumes", false)) {

@@ -42,7 +42,8 @@ Status set_recovery_budget(const CliSession& session) {
     body["copy_limit"] = session.arguments.get_text("--copy-limit");
   }
   BULKHEAD_ASSIGN_OR_RETURN(
-      status, session.api.call({"PUT", session.get_zone_target("/recovery/budget"), body}));
+      status,
+      change_zone_settings(session, {"PUT", session.get_zone_target("/recovery/budget"), body}));
   if (body.contains("copy_limit") && !has_copy_limit(status)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the budget is set, but zone {}'s placement service ignored --copy-limit\n"
@@ -67,7 +68,8 @@ Status set_recovery_budget(const CliSession& session) {
 
 Status change_settings(const CliSession& session, const json& settings, const std::string& text) {
   BULKHEAD_ASSIGN_OR_RETURN(
-      status, session.api.call({"PATCH", session.get_zone_target("/recovery"), settings}));
+      status,
+      change_zone_settings(session, {"PATCH", session.get_zone_target("/recovery"), settings}));
   return print_result(session.arguments, status, text);
 }
 
@@ -118,9 +120,11 @@ Status configure_recovery(const CliSession& session) {
   }
   BULKHEAD_RETURN_IF_ERROR(
       arguments.parse_into("--server-cap", parse_percentage, changes["server_cap"]));
-  ApiRequest request{"GET", session.get_zone_target("/recovery")};
-  if (!std::ranges::all_of(changes, &json::is_null)) request = {"PATCH", request.target, changes};
-  BULKHEAD_ASSIGN_OR_RETURN(status, session.api.call(request));
+  const std::string target = session.get_zone_target("/recovery");
+  BULKHEAD_ASSIGN_OR_RETURN(status,
+                            std::ranges::all_of(changes, &json::is_null)
+                                ? session.api.call({"GET", target})
+                                : change_zone_settings(session, {"PATCH", target, changes}));
   return print_result(arguments, status, format_settings);
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cli/output.h"
+
 namespace bulkhead {
 
 using nlohmann::json;
@@ -16,8 +18,26 @@ std::string get_server_target(const CliSession& session, const std::string& name
   return session.get_zone_target("/servers/" + encode_url_component(name));
 }
 
+Result<json> change_zone_settings(const CliSession& session, const ApiRequest& request) {
+  // Each mismatch means that another caller's change has succeeded, and a script may change all
+  // servers of a rack at once.
+  constexpr int kMaxAttemptCount = 100;
+  for (int attempt_count = 1;; ++attempt_count) {
+    BULKHEAD_ASSIGN_OR_RETURN(
+        status, session.api.call({"GET", session.get_zone_target("/recovery?entry_limit=0")}));
+    ApiRequest ordered = request;
+    // An older API or placement service has no revision.
+    if (status.value("settings_revision", json()).is_string()) {
+      ordered.target += "?settings_revision=" + format_field(status, "settings_revision");
+    }
+    Result<json> result = session.api.call(ordered);
+    if (!absl::IsAborted(result.status()) || attempt_count == kMaxAttemptCount) return result;
+  }
+}
+
 Status set_mode(const CliSession& session, const std::string& name, const std::string& mode) {
-  return session.api.call({"PUT", get_server_target(session, name) + "/mode", {{"mode", mode}}})
+  return change_zone_settings(session,
+                              {"PUT", get_server_target(session, name) + "/mode", {{"mode", mode}}})
       .status();
 }
 

@@ -14,6 +14,9 @@ inline constexpr Duration kServerPollInterval = std::chrono::milliseconds(250);
 const nlohmann::json* find_by_name(const nlohmann::json& objects, const std::string& name);
 
 std::string get_server_target(const CliSession& session, const std::string& name);
+// Sends a change with the zone's settings revision, so that it cannot undo a later one if it is
+// delayed. Returns the recovery status.
+Result<nlohmann::json> change_zone_settings(const CliSession& session, const ApiRequest& request);
 Status set_mode(const CliSession& session, const std::string& name, const std::string& mode);
 
 // The recovery queue by reason, as the end of a line of progress. Empty if the queue is.

@@ -68,6 +68,7 @@ Status Leader::apply_record(const pb::PlacementRecord& record) {
   if (default_budget.empty() && record.budget().empty()) return {};
   BULKHEAD_ASSIGN_OR_RETURN(settings, decode_settings(record, default_budget));
   budget_ = record.budget().empty() ? default_budget : record.budget();
+  settings_revision_ = get_settings_revision(record);
   if (record.default_budget() != default_budget) {
     store_.update_record(
         [default_budget](pb::PlacementRecord& stored) {
@@ -248,6 +249,7 @@ void Leader::serve_operator_call(CallerId caller_id, const pb::PlacementRequest&
 pb::RecoveryStatus Leader::get_status(const pb::GetRecoveryStatus& request) {
   pb::RecoveryStatus status = reporter_.get_status(request, runtime_.get_time());
   status.set_budget(budget_);
+  status.set_settings_revision(settings_revision_);
   if (!survey_timer_.is_pending()) continue_survey();
   return status;
 }

@@ -66,6 +66,7 @@ class Leader {
   bool has_nodes_ = false;
   bool is_warm_ = false;
   std::string budget_;
+  std::uint64_t settings_revision_ = 0;
   Scheduler::Totals saved_totals_;
 
   std::map<CallerId, std::unique_ptr<Connection>> callers_;

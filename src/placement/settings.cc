@@ -1,7 +1,10 @@
 #include "placement/settings.h"
 
+#include <isa-l/crc64.h>
+
 #include <algorithm>
 
+#include "protocol/error.h"
 #include "protocol/feature_level.h"
 
 namespace bulkhead::placement {
@@ -57,6 +60,30 @@ Status prioritize_volume(const pb::PrioritizeVolume& call, pb::PlacementRecord& 
   return {};
 }
 
+Status change_record(const pb::PlacementRequest& request, pb::PlacementRecord& record) {
+  switch (request.body_case()) {
+    case pb::PlacementRequest::kSetBudget:
+      return set_budget(request.set_budget(), record);
+    case pb::PlacementRequest::kUpdateSettings:
+      return update_settings(request.update_settings(), record);
+    case pb::PlacementRequest::kSetServerMode:
+      return set_server_mode(request.set_server_mode(), record);
+    case pb::PlacementRequest::kPrioritizeVolume:
+      return prioritize_volume(request.prioritize_volume(), record);
+    default:
+      return make_error(StatusCode::kUnimplemented, "the call is unknown; upgrade placement");
+  }
+}
+
+std::uint64_t compute_next_revision(pb::PlacementRequest request, std::uint64_t revision) {
+  request.clear_request_id();
+  request.clear_timeout_ms();
+  request.clear_deadline_ms();
+  request.set_settings_revision(revision);
+  const std::string text = request.SerializeAsString();
+  return crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(text.data()), text.size()) | 1;
+}
+
 }  // namespace
 
 Result<Settings> decode_settings(const pb::PlacementRecord& record,
@@ -90,19 +117,25 @@ Result<Settings> decode_settings(const pb::PlacementRecord& record,
   return settings;
 }
 
+std::uint64_t get_settings_revision(const pb::PlacementRecord& record) {
+  return record.settings_revision() | 1;
+}
+
 Status apply_operator_call(const pb::PlacementRequest& request, pb::PlacementRecord& record) {
-  switch (request.body_case()) {
-    case pb::PlacementRequest::kSetBudget:
-      return set_budget(request.set_budget(), record);
-    case pb::PlacementRequest::kUpdateSettings:
-      return update_settings(request.update_settings(), record);
-    case pb::PlacementRequest::kSetServerMode:
-      return set_server_mode(request.set_server_mode(), record);
-    case pb::PlacementRequest::kPrioritizeVolume:
-      return prioritize_volume(request.prioritize_volume(), record);
-    default:
-      return make_error(StatusCode::kUnimplemented, "the call is unknown; upgrade placement");
+  const std::uint64_t revision = get_settings_revision(record);
+  const std::uint64_t expected = request.settings_revision();
+  if (expected != 0 && expected != revision) {
+    // A repetition of the latest call.
+    if (compute_next_revision(request, expected) == revision) return {};
+    return add_reason(
+        make_error(StatusCode::kAborted, "the zone has settings_revision {:016x}, not {:016x}",
+                   revision, expected),
+        pb::Error::REVISION_MISMATCH);
   }
+  BULKHEAD_RETURN_IF_ERROR(change_record(request, record));
+  // A call without effect counts too, so that it voids the earlier calls that are still in transit.
+  record.set_settings_revision(compute_next_revision(request, revision));
+  return {};
 }
 
 }  // namespace bulkhead::placement

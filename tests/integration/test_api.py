@@ -218,6 +218,24 @@ def test_operator_calls(cluster: Cluster) -> None:
     assert api.send("DELETE", f"/v1/zones/a/servers/{name}").error_code == "conflict"
 
 
+def test_late_drain_does_not_undo_a_later_resume(cluster: Cluster) -> None:
+    api = Api.load(cluster.config_path)
+    name = api.call("GET", "/v1/zones/a/servers")["servers"][0]["name"]
+    revision = api.call("GET", "/v1/zones/a/recovery")["settings_revision"]
+    target = f"/v1/zones/a/servers/{name}/mode?settings_revision="
+    # The resume changes nothing, because the drain has not arrived yet.
+    resumed = api.call("PUT", target + revision, {"mode": "in_service"})
+    response = api.send("PUT", target + revision, {"mode": "draining"})
+    assert (response.status, response.error_code) == (412, "revision_mismatch")
+    budget_target = "/v1/zones/a/recovery/budget?settings_revision=" + revision
+    assert api.send("PUT", budget_target, {"budget": "0"}).status == 412
+
+    repeated = api.call("PUT", target + revision, {"mode": "in_service"})
+    assert repeated["settings_revision"] == resumed["settings_revision"]
+    assert "draining" not in [server["mode"] for server in repeated["servers"]]
+    assert api.send("PUT", target + "0", {"mode": "draining"}).status == 400
+
+
 def test_examples_in_the_documentation_run(cluster: Cluster, tmp_path: Path) -> None:
     blocks = re.findall(r"```sh\n(.*?)```", (REPOSITORY_ROOT / "docs/api.md").read_text(), re.S)
     result = subprocess.run(

@@ -195,6 +195,25 @@ TEST_F(ApiServiceTest, TenantHasAQuotaUnlessItIsLifted) {
   EXPECT_EQ(issue_quota(R"({"tenant": "t", "role": "operator"})")["size_bytes"], 0);
 }
 
+TEST_F(ApiServiceTest, RepeatedTokenIssueHasOneRevocableId) {
+  const auto issue_token = [&](const std::string& key, const std::string& body) {
+    HttpRequest request = make_request("POST", "/v1/tokens", body);
+    request.headers.emplace_back("Idempotency-Key", key);
+    return send_request(request).body;
+  };
+  const json first = issue_token("key-1", R"({"tenant": "acme"})");
+  instances_.clear();
+  start_instance();
+  const std::string id = issue_token("key-1", R"({"tenant":"acme"})")["claims"]["id"];
+  EXPECT_NE(issue_token("key-2", R"({"tenant": "acme"})")["claims"]["id"], id);
+  EXPECT_NE(issue_token("key-1", R"({"tenant": "other"})")["claims"]["id"], id);
+
+  const HttpRequest use_token = make_request("GET", "/v1/tokens/self", "", first["token"]);
+  EXPECT_EQ(send_request(use_token).response.status, 200);
+  send_request(make_request("DELETE", "/v1/tokens/" + id));
+  EXPECT_EQ(send_request(use_token).response.status, 401);
+}
+
 TEST_F(ApiServiceTest, PassesDeadlineKeyAndQuotaToTheZone) {
   const Outcome issued = send_request(
       make_request("POST", "/v1/tokens", R"({"tenant": "acme", "quota": {"volume_count": 7}})"));
