@@ -70,8 +70,8 @@ starts within 30 s. Its control therefore uses the script.
 
 ## A million seeds
 
-Seeds 30,000,000 to 30,999,999 ran at commit cd7484b, with the default faults. Eleven failed, and none has been
-diagnosed. They replay only on that commit.
+Seeds 30,000,000 to 30,999,999 ran at commit cd7484b, with the default faults. Eleven failed.
+They replay only on that commit.
 
 | Check | Seeds |
 |---|---|
@@ -83,3 +83,16 @@ diagnosed. They replay only on that commit.
 No check of a lost write or a wrong read failed. That does not clear the five `leaked_space` seeds: two of the three
 earlier ones turned out to hide the loss of a block. Two earlier sweeps of 240,000 seeds had 5 failures at 76658c1
 and 9 at 7f87e40, whose causes are fixed.
+
+The six seeds that did not fail with `leaked_space` have four causes. A fix renumbers the seeds, so a pass on a later
+commit proves nothing. Where possible, the fix was applied to cd7484b and enabled only after the faults had stopped,
+so that it met the same state.
+
+| Seeds | Cause | Fix | Evidence |
+|---|---|---|---|
+| 30352262 | An old disk brought back writer number 5, which no client had been offered, and ended the live writer with number 4 | d7483c3 | The trace; `IncompleteClaimOnAStaleDiskDoesNotEndTheWriter` |
+| 30270710 | After a loss of etcd the controller answered without a config. An old disk then rejoined its former peer in an outdated epoch and committed a write, which made both real members stale | d7483c3 | The trace; `DoesNotRejoinItsFormerPeerWhileTheVolumeIsUnconfirmed` |
+| 30577903, 30840884 | A catch-up waited for a block on which the peer had an inherited mark, and only a pair can repair such a block | 43ee474 | Both pass with the fix enabled after 100 s |
+| 30310977, 30356703 | Of three servers, the only target held a kept copy. That is a documented limit, but the simulated operator waited for a repair that could not happen, instead of discarding the copy or adding a server | afdd313 | Both pass with the fix |
+
+Seed 30270710 failed only a check of liveness, but its cause had forked the volume's history.
