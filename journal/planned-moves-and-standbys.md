@@ -41,7 +41,30 @@ Standbys still used 46% of the budget at the end of the warm-up. The earlier ord
 The first version crashed in 3 of 2,000 simulator seeds: after a change of roles, two inventories can
 each name a primary, and the pair was listed twice.
 
-Standbys still reserve their whole size, so they cannot use space that is provisioned but unwritten.
+Failures in a row distorted the model, because the zone did not settle between them. A segmented 16 TiB volume stalled for up
+to 1,050 s in ten failures in a row, and 136 s in ten independent ones. Each failure now runs in a forked copy of the settled
+zone. [The stall page](../docs/methods/stall.md#region-size) has those figures.
+
+The half-written zone misses its target of 1.5 s. By default only volumes over 3 GB get a standby, and a source copies its
+seven or so smaller ones in turn. We expected a threshold of 128 MiB to fix that. On 100 servers, with standbys for 20,500 of
+23,333 volumes, the median was 1.05 s, but 28% of the stalls exceeded 3 s and 26% exceeded their forecast. The cause is
+not known. At full size, a pass over 123,000 standbys delayed the next by 1 s, so a waiting writer now skips seven eighths
+of that delay. That changed the fully written zone's median from 1.60 to 1.56 s. A full-size run with a low threshold did
+not end in 28 minutes. The default threshold stays.
+
+## Standbys in unwritten space
+
+The store used to guarantee a free row for every write by admission alone. With unreserved replicas it calls the replica
+table before a mutation that could lack one, and that deletes a cache or a standby in the same call. Checking in each caller
+instead would have to cover writes, trims of shared chunks, repairs and installs. An unreserved replica still counts with 1 MiB,
+which keeps the manifest's bound. A promotion now restarts the copy, so that the target reserves its size before the seal.
+
+## What standbys cost tenants
+
+Standbys that kept up with a closed-loop load cost it 25% of its throughput. The background class did not prevent that: it
+always may run 512 KiB, and a target queues only whole chunks. With 8% of the tenants' cost while they keep a standing queue, the
+medians of six alternations differed by under 1%, within a spread of 7% on a loaded machine. Such a standby falls behind for as
+long as the saturation lasts, so reserved standbys are exempt and still cost 25%.
 
 ## Spare space
 
