@@ -36,7 +36,7 @@ Result<ListedSnapshot> find_created_snapshot(const pb::SnapshotList& list,
 
 // Responds with the result of `render_list`, which receives the zone and the reply's SnapshotList.
 template <typename Function>
-Status send_snapshot_request(const CallPointer& call, VolumeRequest target, Function render_list,
+Status send_snapshot_request(const CallPointer& call, VolumeRequest&& target, Function render_list,
                              int http_status = 200) {
   target.zone->call_controller(
       std::move(target.request), call->make_ticket(),

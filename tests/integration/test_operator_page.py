@@ -19,8 +19,8 @@ return Math.min(...[...document.querySelectorAll("body *")].filter(hasText).map(
   for (let node = element; node; node = node.parentElement) {
     const style = getComputedStyle(node);
     opacity *= style.opacity;
- 
-        if (parseColor(style.backgroundColor)[3] !== 0) background ??= parseColor(style.backgroundColor);
+    const color = parseColor(style.backgroundColor);
+    if (color[3] !== 0) background ??= color;
   }
   const color = parseColor(getComputedStyle(element).color)
     .map((value, index) => opacity * value + (1 - opacity) * background[index]);

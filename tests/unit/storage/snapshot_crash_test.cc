@@ -409,6 +409,13 @@ class SnapshotWorkload {
   SimulatedStore store_;
 };
 
+// A seed takes twenty times as long under the sanitizers, which check memory use, not the logic.
+#ifdef __SANITIZE_ADDRESS__
+constexpr bool kIsSanitized = true;
+#else
+constexpr bool kIsSanitized = false;
+#endif
+
 using SnapshotScenario = std::string (SnapshotWorkload::*)();
 
 // Returns the first violation among the seeds, or an empty string.
@@ -425,7 +432,8 @@ std::string find_snapshot_violation(SnapshotScenario scenario,
 }
 
 TEST(SnapshotCrashTest, RecoversAPrefixOfAllImagesAndFreesTheirSpace) {
-  EXPECT_EQ(find_snapshot_violation(&SnapshotWorkload::run_with_crashes, 250), "");
+  EXPECT_EQ(find_snapshot_violation(&SnapshotWorkload::run_with_crashes, kIsSanitized ? 50 : 250),
+            "");
 }
 
 TEST(SnapshotCrashTest, FoldsLoseNothingToTransientReadErrors) {
@@ -437,6 +445,7 @@ TEST(SnapshotCrashTest, OneRepairHealsEveryImageThatSharesADamagedBlock) {
 }
 
 TEST(SnapshotCrashTest, CatchesEveryInjectedBug) {
+  if (kIsSanitized) GTEST_SKIP() << "The release build runs this control.";
   for (const char* bug : {"write_shared_row", "fold_shared_row", "fold_stale_blocks"}) {
     set_injected_bugs(bug);
     EXPECT_NE(find_snapshot_violation(&SnapshotWorkload::run_with_crashes, 2000), "") << bug;
