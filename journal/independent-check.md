@@ -305,3 +305,19 @@ One counted a read that waits for the absent member as a changed read. Comparing
 One of 4,300 simulator seeds failed: 1542 with `--faults unwitnessed_old_disk,pair_crash,drain`, in `leaked_space`. Two
 caught-up standbys took the whole background share of a small budget, so a background move that had begun kept a rate of 0
 and its reserved space. No data was at risk. At fd00add that seed passes, as do 3,000 others, but the rates of standbys are unchanged.
+
+## The runs of version 0.2.0
+
+Seeds 3001 to 3014 ran three at a time at 6b02327, on a 32-core machine that other tests loaded. The
+healthy zone's API p99 was 14 to 37 ms. Seed 3011 first exceeded the budget, because the checker's meter
+counted replication ports; it passed with the corrected meter. Seeds 4011 to 4013 ran for 240 s at fd9ddfc,
+one of them with only `etcd_loss`: 598,000 more operations under 531 faults, without a violation.
+
+The fuzz targets ran for 15 minutes on one 8-core machine at 22a7ff3, without a failure.
+
+| Target | Cores | Inputs |
+|---|---|---|
+| `frames` | 1 | 6.6 million |
+| `nbd_connection` | 2 | 3.0 million |
+| `disk_records` | 1 | 1.0 million |
+| `node_messages` | 4 | 221,000, of at most about 50 bytes |

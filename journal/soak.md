@@ -109,3 +109,19 @@ evacuated rather than taken as overloaded. They no longer count.
   Two runs had 10 and then 12, which is 25.6% an hour. The check now compares the means of the lowest
   quarters, and still divides by the minimum, so the same leak gives the same figure. Those runs then
   give 11% and 9%.
+
+## The runs of version 0.2.0
+
+Each run had 24 servers for 90 minutes. They shared six cores of a 32-core AMD EPYC, whose other cores
+ran other tests. All zones had the same priority (`healthy_zone_niceness` was 0).
+
+| Seed | Commit | Rounds of faults | Disks lost |
+|---|---|---|---|
+| 1 | d6a60a5 | 1,322 | 225 |
+| 2 | ec2f395 | 1,375 | 218 |
+
+The record of a replaced disk is never erased, because the disk may return. With over 200 of them, the
+faulty zone's controller ends at 4.0 MiB and its `placement` at 3.6 MiB.
+
+The write p99 of volumes that no fault touches is 7 ms in the quiet period of seed 1, and 21 ms under
+faults. All servers share the six cores with the restarts and copies.
