@@ -200,6 +200,8 @@ Each of these passed 1,000 seeds at first.
 | `skip_grant_wait` | Volumes of 1 MiB end before two leaders' grants fill a second | Add up the grants in force; a leader handover that a source misses | 1 in 110 |
 
 `skip_seal` is tested by the liveness check that it fails; `forget_seal` covers the seal's safety.
+That bug first skipped one save of the record. It stopped failing when the source began to save the record again before
+every proposal, so it now leaves the seal out of every saved record.
 
 ## Runs
 

@@ -1,6 +1,7 @@
 #include "replication/replica_record.h"
 
 #include "common/check.h"
+#include "common/injected_bug.h"
 #include "common/volume_id.h"
 #include "storage/store.h"
 
@@ -15,6 +16,11 @@ Status check_config_size(const pb::VolumeConfig& config) {
 }
 
 std::string encode_record(const pb::ReplicaRecord& record) {
+  if (record.sealed_epoch() != 0 && is_bug_injected("forget_seal")) {
+    pb::ReplicaRecord unsealed = record;
+    unsealed.clear_sealed_epoch();
+    return encode_record(unsealed);
+  }
   std::string bytes = record.SerializeAsString();
   // An undersized replica may be smaller than its config says.
   constexpr std::size_t kLimit = get_replica_metadata_limit(kBlockSize);

@@ -318,7 +318,7 @@ void ReplicaTable::set_writer_number(Replica& replica, std::uint64_t writer_numb
 void ReplicaTable::seal_replica(Replica& replica) {
   if (is_bug_injected("skip_seal")) return;
   replica.seal();
-  if (!is_bug_injected("forget_seal")) save_record(replica);
+  save_record(replica);
   unpair_replica(replica);
 }
 
