@@ -209,8 +209,9 @@ bool Scrubber::advance_walk(Walk& walk, const Replica& replica, std::uint64_t by
                 Replica* scrubbed = replicas_.find_replica(image.pair_id);
                 if (scrubbed != nullptr && scrubbed->get_instance() == instance &&
                     is_scrubbed(*scrubbed) && !content.bad_blocks.empty()) {
-                  image.snapshot_id == 0 ? handle_bad_blocks(*scrubbed, content.bad_blocks)
-                                         : replicas_.get_snapshots().mark_damaged(image);
+                  image.snapshot_id == 0
+                      ? handle_bad_blocks(*scrubbed, content.bad_blocks)
+                      : replicas_.get_snapshots().mark_damaged(image, content.bad_blocks);
                 }
                 schedule_step(Duration::zero());
               }));

@@ -17,11 +17,13 @@ constexpr Duration kFetchTimeout = std::chrono::seconds(30);
 
 SnapshotFetch::SnapshotFetch(FetchContext& context, PairId pair_id, pb::HeldSnapshot snapshot,
                              std::shared_ptr<PeerLink> link,
+                             std::optional<Epoch> former_member_epoch,
                              absl::AnyInvocable<void(bool)> on_finished)
     : context_(context),
       image_(pair_id, SnapshotId(snapshot.snapshot_id())),
       snapshot_(std::move(snapshot)),
       link_(std::move(link)),
+      former_member_epoch_(former_member_epoch),
       on_finished_(std::move(on_finished)),
       exchange_id_(context.runtime.get_random()),
       is_repair_(context.index.holds_cut(image_, snapshot_.cut_id())),
@@ -175,7 +177,7 @@ bool SnapshotFetch::handle_piece(const pb::CutReply::Piece& piece, Buffer payloa
       std::min<std::uint64_t>(payload.size(),
                               chunk.get_end() - std::min(chunk.get_end(), piece.offset()))};
   if (!are_blocks_in_range(piece.bad_blocks(), range)) return false;
-  has_bad_blocks_ |= !piece.bad_blocks().empty();
+  bad_offsets_.insert(piece.bad_blocks().begin(), piece.bad_blocks().end());
   ReadResult content{payload.slice(0, range.length),
                      {piece.bad_blocks().begin(), piece.bad_blocks().end()}};
   if (is_repair_) {
@@ -210,12 +212,17 @@ void SnapshotFetch::send_request(pb::CutRequest request) {
 
 void SnapshotFetch::complete_snapshot() {
   pb::HeldSnapshot snapshot = *context_.index.find_snapshot(image_);
-  if (snapshot.is_partial() || !has_bad_blocks_) {
+  if (snapshot.is_partial() || bad_offsets_.empty()) {
     snapshot.clear_is_partial();
-    snapshot.set_is_damaged(has_bad_blocks_);
+    snapshot.set_is_damaged(!bad_offsets_.empty());
     context_.index.update_snapshot(image_.pair_id, snapshot);
   }
-  finish(!has_bad_blocks_);
+  // Only a repair reads every block.
+  if (is_repair_ && former_member_epoch_ && !bad_offsets_.empty()) {
+    context_.index.record_shared_damage(image_, *former_member_epoch_, link_->get_node_id(),
+                                        bad_offsets_);
+  }
+  finish(bad_offsets_.empty());
 }
 
 void SnapshotFetch::finish(bool is_successful) {

@@ -23,9 +23,11 @@ struct FetchContext {
 class SnapshotFetch {
  public:
   // It must be destroyed before the snapshot is deleted. `on_finished` runs from the event loop,
-  // with whether the snapshot is now whole and undamaged, and may destroy it.
+  // with whether the snapshot is now whole and undamaged, and may destroy it. If the holder is a
+  // former member, `former_member_epoch` is the pair's present epoch.
   SnapshotFetch(FetchContext& context, PairId pair_id, pb::HeldSnapshot snapshot,
-                std::shared_ptr<PeerLink> link, absl::AnyInvocable<void(bool)> on_finished);
+                std::shared_ptr<PeerLink> link, std::optional<Epoch> former_member_epoch,
+                absl::AnyInvocable<void(bool)> on_finished);
 
   void handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void handle_link_change(const PeerLink& link);
@@ -53,6 +55,7 @@ class SnapshotFetch {
   ImageId image_;
   pb::HeldSnapshot snapshot_;
   std::shared_ptr<PeerLink> link_;
+  std::optional<Epoch> former_member_epoch_;
   absl::AnyInvocable<void(bool)> on_finished_;
   std::uint64_t exchange_id_;
   bool is_repair_ = false;
@@ -66,7 +69,7 @@ class SnapshotFetch {
   absl::btree_set<std::uint64_t> active_indexes_;
   // Requests are paid for when they are answered, so the window grows with the answers.
   std::size_t window_size_ = 1;
-  bool has_bad_blocks_ = false;
+  SnapshotIndex::BlockOffsets bad_offsets_;  // Of the blocks that the holder lacks too.
   bool is_finished_ = false;
   Timer step_timer_;
   Timer timeout_timer_;

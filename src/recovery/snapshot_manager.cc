@@ -166,11 +166,15 @@ void SnapshotManager::start_fetches() {
     const std::vector<const pb::HeldSnapshot*> missing = list_missing(id, goal);
     const std::vector<pb::Member> holders = list_holders(id, goal);
     if (missing.empty() || holders.empty()) continue;
-    if (const Replica* replica = replicas_.find_replica(id))
+    const pb::Member& holder = holders[goal.attempt_number % holders.size()];
+    std::optional<Epoch> former_member_epoch;
+    if (const Replica* replica = replicas_.find_replica(id)) {
       goal.instance = replica->get_instance();
+      if (!replica->has_peer(NodeId(holder.node_id()))) former_member_epoch = replica->get_epoch();
+    }
     fetches_.try_emplace(id, context_, id,
                          *missing[goal.attempt_number / holders.size() % missing.size()],
-                         links_.acquire_link(holders[goal.attempt_number % holders.size()]),
+                         links_.acquire_link(holder), former_member_epoch,
                          std::bind_front(&SnapshotManager::finish_fetch, this, id));
   }
 }
@@ -186,7 +190,10 @@ void SnapshotManager::finish_fetch(PairId id, bool is_successful) {
   const bool are_all_whole = std::ranges::all_of(goal.snapshots, [&](const auto& planned) {
     return context_.index.holds_cut({id, SnapshotId(planned.snapshot_id())}, planned.cut_id());
   });
-  const std::size_t round = goal.failure_count++ / std::max<std::size_t>(goal.holder_ids.size(), 1);
+  // A round asks each holder for each snapshot.
+  const std::size_t round =
+      goal.failure_count++ /
+      std::max<std::size_t>(goal.holder_ids.size() * list_missing(id, goal).size(), 1);
   const Duration delay =
       std::min<Duration>(kMinFetchRetryDelay * (1U << std::min(round, kMaxFetchRetryDoublings)),
                          are_all_whole ? kMaxSnapshotRepairDelay : kMaxFetchRetryDelay);

@@ -137,7 +137,7 @@ void SnapshotSource::start_read(const std::shared_ptr<Job>& job, IoTicket ticket
                 ticket.finish(runtime_.get_time());
                 const pb::CutRequest& asked = finished->request.cut_request();
                 if (!index_.holds_cut(image, asked.cut_id())) return finish_job(*finished, {});
-                if (!content.bad_blocks.empty()) index_.mark_damaged(image);
+                if (!content.bad_blocks.empty()) index_.mark_damaged(image, content.bad_blocks);
                 pad_to_chunk(content.data);
                 finished->unsent_mask = find_differing_blocks(asked.chunk(), content);
                 finished->content = std::move(content);

@@ -12,7 +12,7 @@ struct MemberReport {
   ReplicaPosition position;
   bool is_usable = false;
   bool has_missing_blocks = false;
-  std::vector<std::uint64_t> cut_ids;  // Of its whole and undamaged snapshots, sorted.
+  std::vector<std::uint64_t> cut_ids;  // Of its whole snapshots that need no block, sorted.
 };
 
 // All that decides whether one replica may be deleted.

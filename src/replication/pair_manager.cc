@@ -152,8 +152,8 @@ void PairManager::refuse_sync(NodeId sender, const pb::PeerMessage& request, con
   state.set_can_pair(false);
   state.set_is_paired(false);
   if (!request.sync_request().has_former_member()) return send_reply(sender, relay, reply);
-  const std::vector<std::uint64_t> cut_ids = replicas_.get_snapshots().list_cut_ids(
-      PairId(request.volume_id()), /*includes_damaged=*/false);
+  const std::vector<std::uint64_t> cut_ids = replicas_.get_snapshots().list_covered_cut_ids(
+      PairId(request.volume_id()), Epoch(state.config().epoch()), sender);
   state.mutable_cut_ids()->Add(cut_ids.begin(), cut_ids.end());
   // The former member may delete itself on this answer, so a crash must not undo what it states.
   store_.flush([this, sender, reply = std::move(reply)] { inbound_.send(sender, reply); });

@@ -22,8 +22,10 @@ void SnapshotIndex::load_pair(PairId id, std::uint64_t origin_cut_id) {
 }
 
 void SnapshotIndex::forget_pair(PairId id) {
-  for (const auto& [snapshot_id, snapshot] : get_snapshots(id))
+  for (const auto& [snapshot_id, snapshot] : get_snapshots(id)) {
     whole_cuts_.erase({snapshot.cut_id(), {id, snapshot_id}});
+    shared_damages_.erase({id, snapshot_id});
+  }
   whole_cuts_.erase({get_origin_cut_id(id), {id, kOriginSnapshotId}});
   snapshots_.erase(id);
   origin_cut_ids_.erase(id);
@@ -67,6 +69,20 @@ std::vector<std::uint64_t> SnapshotIndex::list_cut_ids(PairId id, bool includes_
   return cut_ids;
 }
 
+std::vector<std::uint64_t> SnapshotIndex::list_covered_cut_ids(PairId id, Epoch epoch,
+                                                               NodeId former_id) const {
+  std::vector<std::uint64_t> cut_ids = list_cut_ids(id, /*includes_damaged=*/false);
+  for (const auto& [snapshot_id, snapshot] : get_snapshots(id)) {
+    const auto damage = shared_damages_.find({id, snapshot_id});
+    if (damage != shared_damages_.end() && damage->second.epoch == epoch &&
+        damage->second.former_offsets.contains(former_id)) {
+      cut_ids.push_back(snapshot.cut_id());
+    }
+  }
+  std::ranges::sort(cut_ids);
+  return cut_ids;
+}
+
 Status SnapshotIndex::create_snapshot(PairId id, const pb::HeldSnapshot& snapshot) {
   BULKHEAD_RETURN_IF_ERROR(store_.create_snapshot({id, SnapshotId(snapshot.snapshot_id())},
                                                   snapshot.SerializeAsString()));
@@ -98,11 +114,18 @@ void SnapshotIndex::delete_snapshot(ImageId id) {
   if (snapshot == nullptr) return;
   store_.delete_snapshot(id);
   whole_cuts_.erase({snapshot->cut_id(), id});
+  shared_damages_.erase(id);
   snapshots_.at(id.pair_id).erase(id.snapshot_id);
   on_change_(id.pair_id);
 }
 
-void SnapshotIndex::mark_damaged(ImageId id) {
+void SnapshotIndex::mark_damaged(ImageId id, const std::vector<std::uint64_t>& offsets) {
+  if (const auto damage = shared_damages_.find(id); damage != shared_damages_.end()) {
+    std::erase_if(damage->second.former_offsets, [&](const auto& entry) {
+      return !std::ranges::all_of(offsets,
+                                  [&](auto offset) { return entry.second.contains(offset); });
+    });
+  }
   const pb::HeldSnapshot* held = find_snapshot(id);
   if (held == nullptr || held->is_damaged()) return;
   spdlog::warn("volume {}: snapshot {} has a bad block", format_volume_id(id.pair_id),
@@ -112,8 +135,18 @@ void SnapshotIndex::mark_damaged(ImageId id) {
   update_snapshot(id.pair_id, snapshot);
 }
 
+void SnapshotIndex::record_shared_damage(ImageId id, Epoch epoch, NodeId former_id,
+                                         BlockOffsets offsets) {
+  mark_damaged(id, {offsets.begin(), offsets.end()});
+  SharedDamage& damage = shared_damages_[id];
+  // A node may have been a member in between, and have repaired its copy.
+  if (std::exchange(damage.epoch, epoch) != epoch) damage.former_offsets.clear();
+  damage.former_offsets[former_id] = std::move(offsets);
+}
+
 void SnapshotIndex::index_snapshot(PairId id, const pb::HeldSnapshot& snapshot) {
   const SnapshotId snapshot_id(snapshot.snapshot_id());
+  if (!snapshot.is_damaged()) shared_damages_.erase({id, snapshot_id});
   snapshots_[id][snapshot_id] = snapshot;
   if (!snapshot.is_partial()) whole_cuts_.insert({snapshot.cut_id(), {id, snapshot_id}});
 }

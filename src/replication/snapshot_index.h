@@ -14,6 +14,7 @@ namespace bulkhead {
 class SnapshotIndex {
  public:
   using Snapshots = std::map<SnapshotId, pb::HeldSnapshot>;
+  using BlockOffsets = absl::btree_set<std::uint64_t>;
 
   SnapshotIndex(Store& store, absl::AnyInvocable<void(PairId)> on_change)
       : store_(store), on_change_(std::move(on_change)) {}
@@ -36,16 +37,29 @@ class SnapshotIndex {
   // Of the pair's whole snapshots, sorted.
   [[nodiscard]] std::vector<std::uint64_t> list_cut_ids(PairId id, bool includes_damaged) const;
 
+  // Of the pair's whole snapshots for which `former_id` has no block that this node lacks, sorted.
+  [[nodiscard]] std::vector<std::uint64_t> list_covered_cut_ids(PairId id, Epoch epoch,
+                                                                NodeId former_id) const;
+
   // See the Store's functions of these names.
   Status create_snapshot(PairId id, const pb::HeldSnapshot& snapshot);
   Status add_snapshot(ImageId base, const pb::HeldSnapshot& snapshot, Sequence sequence,
                       std::uint64_t size);
   void update_snapshot(PairId id, const pb::HeldSnapshot& snapshot);
   void delete_snapshot(ImageId id);
-  // Does nothing unless the image is a snapshot.
-  void mark_damaged(ImageId id);
+  // Does nothing unless the image is a snapshot. `offsets` are those of the bad blocks.
+  void mark_damaged(ImageId id, const std::vector<std::uint64_t>& offsets);
+  // A repair has read the whole snapshot, and `former_id`, a former member in `epoch`, also lacks
+  // each of its bad blocks.
+  void record_shared_damage(ImageId id, Epoch epoch, NodeId former_id, BlockOffsets offsets);
 
  private:
+  // The former members that lack every known bad block of a snapshot.
+  struct SharedDamage {
+    Epoch epoch;
+    std::map<NodeId, BlockOffsets> former_offsets;
+  };
+
   void index_snapshot(PairId id, const pb::HeldSnapshot& snapshot);
 
   Store& store_;
@@ -53,6 +67,7 @@ class SnapshotIndex {
   std::map<PairId, Snapshots> snapshots_;
   std::map<PairId, std::uint64_t> origin_cut_ids_;
   absl::btree_set<std::pair<std::uint64_t, ImageId>> whole_cuts_;
+  std::map<ImageId, SharedDamage> shared_damages_;
 };
 
 }  // namespace bulkhead

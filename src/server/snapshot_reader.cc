@@ -90,7 +90,7 @@ void SnapshotReader::start_request(const pb::ClientMessage& message, IoTicket ti
       ticket.finish(runtime_.get_time());
       if (content.bad_blocks.empty())
         return finish_request(message, cut_ids, pb::IoReply(), std::move(content.data));
-      replicas_.get_snapshots().mark_damaged(get_requested_image(message));
+      replicas_.get_snapshots().mark_damaged(get_requested_image(message), content.bad_blocks);
       finish_request(message, cut_ids,
                      make_error(StatusCode::kDataLoss, "the block at offset {} is bad on this node",
                                 content.bad_blocks.front()));

@@ -295,6 +295,27 @@ TEST_F(ServerSnapshotTest, FormerMemberIsKeptAndSuppliesTheLastCopy) {
   for (const std::size_t index : {2, 3}) EXPECT_EQ(read_snapshot(index, 1, kFirst), 'a');
 }
 
+TEST_F(ServerSnapshotTest, FormerMemberIsReleasedOnceItHasNoBlockThatTheMembersLack) {
+  ASSERT_TRUE(write_value(volume_, kFirst, 'x'));
+  ASSERT_TRUE(write_value(volume_, kSecond, 'y'));
+  create_snapshot(1);
+  fill_volume('b');
+  world.run_for(10s);
+  for (const std::size_t index : {0, 1}) corrupt_blocks(index, 'x');
+  corrupt_blocks(0, 'y');
+  set_snapshot_rate(0);
+  replace_peer(0, 2, pb::CopyGrant::MOVE);
+  world.run_for(5s);
+  ASSERT_FALSE(is_released(1));
+
+  set_snapshot_rate(kGiB);
+  ASSERT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
+  for (const std::size_t index : {0, 2}) {
+    EXPECT_EQ(read_stored(index, {kVolumeId, SnapshotId(1)}, kFirst), '?');
+    EXPECT_EQ(read_stored(index, {kVolumeId, SnapshotId(1)}, kSecond), 'y');
+  }
+}
+
 TEST_F(ServerSnapshotTest, RevertReachesBothMembersAndAStandby) {
   diverge_from_snapshot();
   grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
