@@ -4,9 +4,22 @@
 
 #include "common/check.h"
 #include "protocol/membership.pb.h"
+#include "protocol/segment_layout.h"
 
 namespace bulkhead::sim {
 namespace {
+
+ByteRange get_volume_range(const pb::VolumeRecord& pair) {
+  return {get_segment_offset(pair), pair.size_bytes()};
+}
+
+// `range` and the offsets of the bad blocks count from the start of the volume.
+ReadResult read_volume_range(RecoveredDisk& disk, const pb::VolumeRecord& pair, ByteRange range) {
+  ReadResult content =
+      disk.read(PairId(pair.volume_id()), {range.offset - get_segment_offset(pair), range.length});
+  for (std::uint64_t& offset : content.bad_blocks) offset += get_segment_offset(pair);
+  return content;
+}
 
 std::optional<Violation> check_readable_blocks(const VolumeModel& model, ByteRange range,
                                                const ReadResult& content) {
@@ -48,16 +61,18 @@ void DurabilityChecker::expect_outdated_members() {
 void DurabilityChecker::audit_last_copies() {
   std::deque<RecoveredDisk> disks;
   for (const auto& server : zone_.get_servers()) disks.emplace_back(world_, *server);
-  for (const auto& [id, model] : models_) {
-    const pb::VolumeRecord& record = zone_.get_volumes().at(id).back();
-    if (record.is_deleted()) continue;
-    for (const ByteRange range : model.list_checked_ranges(record.size_bytes())) {
+  for (const auto& [id, history] : zone_.get_volumes()) {
+    const pb::VolumeRecord& record = history.back();
+    if (record.is_deleted() || !models_.contains(get_owner_id(record))) continue;
+    const VolumeModel& model = models_.at(get_owner_id(record));
+    for (const ByteRange range : model.list_checked_ranges(get_volume_range(record))) {
       std::vector<Buffer> copies;
       copies.reserve(disks.size());
-      for (RecoveredDisk& disk : disks) copies.push_back(disk.read(get_pair_id(id), range).data);
+      for (RecoveredDisk& disk : disks)
+        copies.push_back(read_volume_range(disk, record, range).data);
       for (std::uint64_t position = 0; position < range.length; position += kSectorSize) {
         const std::uint64_t offset = range.offset + position;
-        if (std::ranges::none_of(copies, [&, &model = model](const Buffer& copy) {
+        if (std::ranges::none_of(copies, [&](const Buffer& copy) {
               return model.holds_acknowledged_write(offset, copy.as_span().subspan(position));
             })) {
           return verdict_.report("deleted_last_copy",
@@ -69,12 +84,20 @@ void DurabilityChecker::audit_last_copies() {
   }
 }
 
-void DurabilityChecker::check_acknowledgement(VolumeId id, const VolumeModel::Write& write,
+void DurabilityChecker::check_acknowledgement(const pb::VolumeConfig& volume,
+                                              const VolumeModel::Write& write,
                                               Duration start_time) {
-  acknowledgement_observer_(id);
-  paired_times_[id] = std::max(paired_times_[id], start_time);
-  const Zone::RecordHistory& history = zone_.get_volumes().at(id);
-  const auto is_on_two_members = [&](std::uint64_t word) {
+  const VolumeId id(volume.volume_id());
+  const auto find_pair = [&](std::uint64_t offset) {
+    return volume.has_layout() ? id + offset / volume.layout().segment_size_bytes() : id;
+  };
+  for (VolumeId pair_id = find_pair(write.range.offset);
+       pair_id <= find_pair(write.range.get_end() - 1); ++pair_id) {
+    acknowledgement_observer_(pair_id);
+    paired_times_[pair_id] = std::max(paired_times_[pair_id], start_time);
+  }
+  const auto is_on_two_members = [&](VolumeId pair_id, std::uint64_t word) {
+    const Zone::RecordHistory& history = zone_.get_volumes().at(pair_id);
     return std::any_of(history.rbegin(), history.rend(), [&](const pb::VolumeRecord& record) {
       const auto [primary, mirror] = zone_.get_members(record);
       return primary->has_stored_word(word) && mirror->has_stored_word(word);
@@ -82,7 +105,8 @@ void DurabilityChecker::check_acknowledgement(VolumeId id, const VolumeModel::Wr
   };
   for (std::uint64_t offset = write.range.offset; offset < write.range.get_end();
        offset = round_down(offset + kBlockSize, kBlockSize)) {
-    if (!models_.at(id).is_write_stored(write, offset, is_on_two_members)) {
+    if (!models_.at(id).is_write_stored(write, offset,
+                                        std::bind_front(is_on_two_members, find_pair(offset)))) {
       verdict_.report("early_acknowledgement",
                       "volume {}: write #{} at offset {} is not durable on two members", id,
                       write.order.write_number, offset);
@@ -196,7 +220,7 @@ void DurabilityChecker::audit_server(ServerHost& server) {
   }
   for (const auto& [id, history] : zone_.get_volumes()) {
     const pb::VolumeRecord& record = history.back();
-    if (!record.is_deleted() && models_.contains(id) &&
+    if (!record.is_deleted() && models_.contains(get_owner_id(record)) &&
         std::ranges::count(zone_.get_members(record), &server) > 0) {
       audit_replica(disk, server, record);
     }
@@ -205,7 +229,7 @@ void DurabilityChecker::audit_server(ServerHost& server) {
 
 void DurabilityChecker::audit_replica(RecoveredDisk& disk, const ServerHost& server,
                                       const pb::VolumeRecord& record) {
-  const VolumeModel& model = models_.at(VolumeId(record.volume_id()));
+  const VolumeModel& model = models_.at(get_owner_id(record));
   const PairId pair_id(record.volume_id());
   const auto stored = disk.read_record(pair_id);
   if (reinstated_members_.contains({VolumeId(record.volume_id()), server.get_name()}) &&
@@ -222,8 +246,8 @@ void DurabilityChecker::audit_replica(RecoveredDisk& disk, const ServerHost& ser
   // A copy from a damaged disk has error markers until it is repaired.
   const bool may_have_markers =
       may_have_bad_blocks_ || std::ranges::any_of(zone_.get_servers(), &ServerHost::is_damaged);
-  for (const ByteRange range : model.list_checked_ranges(record.size_bytes())) {
-    const ReadResult content = disk.read(pair_id, range);
+  for (const ByteRange range : model.list_checked_ranges(get_volume_range(record))) {
+    const ReadResult content = read_volume_range(disk, record, range);
     std::optional<Violation> violation = check_readable_blocks(model, range, content);
     if (!content.bad_blocks.empty() && !may_have_markers) {
       violation = {"bad_block", fmt::format("volume {} offset {}", record.volume_id(),

@@ -18,7 +18,8 @@ class DurabilityChecker {
   VolumeModel& add_volume(VolumeId id);
 
   // The write's data must have reached the durable media of both members of a committed config.
-  void check_acknowledgement(VolumeId id, const VolumeModel::Write& write, Duration start_time);
+  void check_acknowledgement(const pb::VolumeConfig& volume, const VolumeModel::Write& write,
+                             Duration start_time);
   void set_acknowledgement_observer(std::function<void(VolumeId)> observer) {
     acknowledgement_observer_ = std::move(observer);
   }
@@ -56,7 +57,7 @@ class DurabilityChecker {
   Verdict& verdict_;
   Zone& zone_;
   std::function<void(VolumeId)> acknowledgement_observer_;
-  std::map<VolumeId, VolumeModel> models_;
+  std::map<VolumeId, VolumeModel> models_;  // By volume. The other members are by pair.
   // The number of restores of etcd before each volume's latest record.
   std::map<VolumeId, std::uint64_t> restore_counts_;
   // Removed members that a rebuild has named again, because the victim had lost their replacement.

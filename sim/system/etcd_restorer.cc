@@ -5,6 +5,7 @@
 #include "controller/etcd_keys.h"
 #include "coordination/feature_level_monitor.h"
 #include "coordination/prefix_reader.h"
+#include "protocol/segment_layout.h"
 
 namespace bulkhead::sim {
 
@@ -62,7 +63,7 @@ bool EtcdRestorer::is_last_call_stored(const Zone::RecordHistory& history) const
   if (latest.is_deleted()) return true;
   const auto first = std::ranges::find_if(history, [&](const pb::VolumeRecord& record) {
     return record.attachment_number() == latest.attachment_number() &&
-           record.size_bytes() == latest.size_bytes();
+           get_volume_size(record) == get_volume_size(latest);
   });
   return std::ranges::any_of(zone_.get_members(latest), [&](const ServerHost* server) {
     Node* node = server != &victim_ ? server->get_node() : nullptr;
@@ -83,7 +84,7 @@ void EtcdRestorer::decide_rebuild() {
   for (const Etcd::Entry& entry : reply->entries) {
     pb::VolumeRecord record;
     if (!record.ParseFromString(entry.value) || !record.is_unconfirmed()) continue;
-    const VolumeId id(record.volume_id());
+    const VolumeId id = get_owner_id(record);
     return send_decision(zone_.was_deleted_before_restore(id) ? pb::ControlRebuild::DISCARD
                                                               : pb::ControlRebuild::ACCEPT,
                          id);
@@ -118,6 +119,7 @@ void EtcdRestorer::send_decision(pb::ControlRebuild::Action action, VolumeId id)
 
 // Each call commits a record, which leads to the next call.
 void EtcdRestorer::delete_volume(const pb::VolumeRecord& record) {
+  if (get_segment_index(record) != 0) return;
   pb::ControllerRequest request;
   request.set_tenant(record.tenant());
   request.mutable_volume()->set_volume_id(record.volume_id());

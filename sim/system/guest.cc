@@ -13,8 +13,13 @@ constexpr double kIdleProbability = 0.004;
 
 }  // namespace
 
-Guest::Guest(GuestContext& context, std::shared_ptr<Agent> agent, const pb::VolumeConfig& config)
-    : context_(context), random_(context.world.get_random().draw()), config_(config) {
+Guest::Guest(GuestContext& context, std::shared_ptr<Agent> agent, const pb::Volume& volume)
+    : context_(context), random_(context.world.get_random().draw()) {
+  attachment_.set_zone(kZoneName);
+  for (const std::string& address : Zone::list_controller_addresses())
+    attachment_.add_controllers(address);
+  *attachment_.mutable_config() = volume.config();
+  for (const auto& segment : volume.segments()) *attachment_.add_segments() = segment.config();
   reopen(std::move(agent));
 }
 
@@ -29,9 +34,11 @@ void Guest::reopen(std::shared_ptr<Agent> agent) {
   writer_number_ = ++context_.writer_count;
   agent_ = std::move(agent);
   timer_.emplace(agent_->process);
-  volume_ = agent_->client.open_volume(
-      {kZoneName, Zone::list_controller_addresses(), config_},
-      {.on_config_changed = [this](const pb::VolumeConfig& config) { config_ = config; }});
+  volume_ =
+      agent_->client.open_volume(to_volume_attachment(attachment_),
+                                 {.on_config_changed = [this](const pb::VolumeConfig& config) {
+                                   store_config(attachment_, config);
+                                 }});
   schedule_operation();
 }
 
@@ -72,7 +79,7 @@ void Guest::fill_volume() {
 }
 
 void Guest::read_whole_volume() {
-  for (const ByteRange range : context_.model.list_checked_ranges(volume_->get_size()))
+  for (const ByteRange range : context_.model.list_checked_ranges({0, volume_->get_size()}))
     start_read(range);
 }
 
@@ -152,7 +159,7 @@ void Guest::start_write(ByteRange range, bool is_zeros) {
     ++context_.counters.write_count;
     may_have_other_writer_ = false;
     context_.model.complete_write(write);
-    context_.durability.check_acknowledgement(VolumeId(config_.volume_id()), write, start_time);
+    context_.durability.check_acknowledgement(config_, write, start_time);
   };
   if (is_zeros) return volume_->write_zeros(range, on_done);
   volume_->write(range.offset, context_.model.make_data(write), on_done);

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "client/block_client.h"
+#include "client/attachment_document.h"
 #include "sim/system/durability_checker.h"
 
 namespace bulkhead::sim {
@@ -52,7 +52,7 @@ struct GuestContext {
 // Issues random I/O on one attachment and checks every result.
 class Guest {
  public:
-  Guest(GuestContext& context, std::shared_ptr<Agent> agent, const pb::VolumeConfig& config);
+  Guest(GuestContext& context, std::shared_ptr<Agent> agent, const pb::Volume& volume);
 
   // Abandons the pending operations and opens the volume again, like a restarted agent.
   void reopen(std::shared_ptr<Agent> agent);
@@ -88,7 +88,8 @@ class Guest {
 
   GuestContext& context_;
   Random random_;
-  pb::VolumeConfig config_;
+  pb::AttachmentDocument attachment_;
+  const pb::VolumeConfig& config_ = *attachment_.mutable_config();
   std::shared_ptr<Agent> agent_;
   std::unique_ptr<AttachedVolume> volume_;
   std::optional<Timer> timer_;

@@ -32,6 +32,7 @@ struct Scale {
   std::uint64_t max_created_size;
   std::uint64_t max_volume_size;
   std::uint64_t initial_write_count = 0;
+  std::uint64_t segment_size = 0;
 };
 
 constexpr std::array kScales{
@@ -43,6 +44,8 @@ constexpr std::array kScales{
     Scale{"many_chunks", 2, 2 * kGiB, 192 * kMiB, 256 * kMiB, 500},
     // Offsets beyond 32 bits.
     Scale{"huge", 4, 32 * kGiB, 5 * kGiB, 6 * kGiB},
+    Scale{"segments", 8, 32 * kMiB, 960 * kKiB, 1280 * kKiB, 0, 320 * kKiB},
+    Scale{"full_segments", 4, 2 * kMiB, 1 * kMiB, 2560 * kKiB, 0, 512 * kKiB},
 };
 
 const Scale& draw_scale(Random& random, const SimulationOptions& options) {
@@ -101,6 +104,7 @@ TenantProfile draw_tenant_profile(Random& random, const Scale& scale) {
   const auto draw_weight = [&] { return draw_choice<std::uint64_t>(random, {0, 0, 1, 4}); };
   return {.max_created_size = scale.max_created_size,
           .max_size = scale.max_volume_size,
+          .segment_size = scale.segment_size,
           .max_action_interval = draw_choice<Duration>(random, {2s, 8s}),
           .detach_weight = draw_weight(),
           .force_detach_weight = draw_weight(),

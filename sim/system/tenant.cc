@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/segment_layout.h"
+
 namespace bulkhead::sim {
 namespace {
 
@@ -50,6 +52,7 @@ void Tenant::create_volume() {
   // After a restore of etcd, a deleted volume may be back under its name.
   request.mutable_create_volume()->set_name(
       fmt::format("volume-{}", workload_.zone.get_etcd().get_erase_count()));
+  request.mutable_create_volume()->set_segment_size_bytes(workload_.tenant_profile.segment_size);
   request.mutable_create_volume()->set_size_bytes(random_.draw_between(1, max_block_count) *
                                                   kBlockSize);
   call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
@@ -65,10 +68,11 @@ void Tenant::attach_volume() {
   previous_host_ = std::exchange(attached_host_, fmt::format("host-{}", request_count_));
   pb::ControllerRequest request;
   request.mutable_attach_volume()->set_host(attached_host_);
+  request.mutable_attach_volume()->set_supports_segments(true);
   request.mutable_attach_volume()->set_agent_id("agent-of-" + attached_host_);
   call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
     guest_ = std::make_unique<Guest>(contexts_.back(), random_.draw_element(workload_.agents),
-                                     reply->volume().config());
+                                     reply->volume());
     guest_->set_active(!is_draining_);
     if (contexts_.back().writer_count == 1) guest_->fill_volume();
     schedule_action();
@@ -83,6 +87,7 @@ void Tenant::attach_on_second_agent() {
   call_controller(request, [this, request](const Result<pb::ControllerReply>& current) mutable {
     request.set_revision(current->volume().revision());
     request.mutable_attach_volume()->set_host(attached_host_);
+    request.mutable_attach_volume()->set_supports_segments(true);
     request.mutable_attach_volume()->set_agent_id("second-agent");
     call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
       if (reply.ok()) {
@@ -223,30 +228,36 @@ void Tenant::detach_volume(bool is_forced, bool is_deleting) {
 
 void Tenant::resize_volume() {
   const std::uint64_t size =
-      kBlockSize * random_.draw_between(get_history().back().size_bytes() / kBlockSize,
+      kBlockSize * random_.draw_between(get_volume_size(get_history().back()) / kBlockSize,
                                         workload_.tenant_profile.max_size / kBlockSize);
   pb::ControllerRequest request;
   request.mutable_update_volume()->set_size_bytes(size);
   call_controller(request, [this, size](const Result<pb::ControllerReply>& reply) {
-    if (reply.ok()) check_member_sizes(size);
+    if (!reply.ok()) return schedule_action();
+    const pb::VolumeConfig& config = reply->volume().config();
+    if (!config.has_layout()) check_member_sizes(volume_id_, size);
+    for (std::uint64_t index = 0; std::cmp_less(index, reply->volume().segments_size()); ++index) {
+      check_member_sizes(volume_id_ + index, get_segment_size(config.layout(), index, size));
+    }
     schedule_action();
   });
 }
 
 // The members may have changed while the reply was on its way, so any config with `size` will do.
-void Tenant::check_member_sizes(std::uint64_t size) {
+void Tenant::check_member_sizes(VolumeId pair_id, std::uint64_t size) {
   const auto is_too_small = [&](const ServerHost* server) {
     const Store* store = server->is_damaged() ? nullptr : server->get_store();
     const StoredReplica* replica =
-        store != nullptr ? store->find_replica(get_pair_id(volume_id_)) : nullptr;
+        store != nullptr ? store->find_replica(get_pair_id(pair_id)) : nullptr;
     return replica != nullptr && replica->size < size;
   };
-  if (std::ranges::none_of(get_history(), [&](const pb::VolumeRecord& record) {
-        return record.size_bytes() >= size &&
-               std::ranges::none_of(workload_.zone.get_members(record), is_too_small);
-      })) {
+  if (std::ranges::none_of(
+          workload_.zone.get_volumes().at(pair_id), [&](const pb::VolumeRecord& record) {
+            return record.size_bytes() >= size &&
+                   std::ranges::none_of(workload_.zone.get_members(record), is_too_small);
+          })) {
     workload_.verdict.report("unconfirmed_resize",
-                             "volume {}: a member has less than the reported {} bytes", volume_id_,
+                             "volume {}: a member has less than the reported {} bytes", pair_id,
                              size);
   }
 }
@@ -289,7 +300,7 @@ bool Tenant::is_refusal_allowed(const pb::ControllerRequest& request, const Stat
   // A resize needs room on both members, which may be gone for good. An earlier one that timed out
   // may have overtaken or replaced it.
   return is_transient(status) || absl::IsAborted(status) ||
-         get_history().back().size_bytes() > request.update_volume().size_bytes();
+         get_volume_size(get_history().back()) > request.update_volume().size_bytes();
 }
 
 // It may overtake the original, or arrive after later calls.

@@ -14,6 +14,7 @@ namespace bulkhead::sim {
 struct TenantProfile {
   std::uint64_t max_created_size = 0;
   std::uint64_t max_size = 0;
+  std::uint64_t segment_size = 0;  // 0 for one pair.
   Duration max_action_interval = std::chrono::seconds(5);
   std::uint64_t detach_weight = 1;
   std::uint64_t force_detach_weight = 1;
@@ -74,7 +75,7 @@ class Tenant {
   void drain_and_detach(bool is_deleting);
   void detach_volume(bool is_forced, bool is_deleting);
   void resize_volume();
-  void check_member_sizes(std::uint64_t size);
+  void check_member_sizes(VolumeId pair_id, std::uint64_t size);
   void delete_volume();
   void reopen_volume();
   void change_snapshots(bool reverts, const std::function<void()>& on_done);

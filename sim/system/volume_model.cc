@@ -39,14 +39,14 @@ VolumeModel::Sector* VolumeModel::find_sector(std::uint64_t offset) {
   return block != blocks_.end() ? &block->second[offset % kBlockSize / kSectorSize] : nullptr;
 }
 
-std::vector<ByteRange> VolumeModel::list_checked_ranges(std::uint64_t volume_size) const {
+std::vector<ByteRange> VolumeModel::list_checked_ranges(ByteRange span) const {
   std::vector<std::uint64_t> offsets;
-  if (volume_size <= kMaxFullyCheckedSize) {
-    for (std::uint64_t offset = 0; offset < volume_size; offset += kBlockSize)
+  if (span.length <= kMaxFullyCheckedSize) {
+    for (std::uint64_t offset = span.offset; offset < span.get_end(); offset += kBlockSize)
       offsets.push_back(offset);
   } else {
     for (const auto& [index, sectors] : blocks_) {
-      if (index * kBlockSize < volume_size) offsets.push_back(index * kBlockSize);
+      if (span.overlaps({index * kBlockSize, kBlockSize})) offsets.push_back(index * kBlockSize);
     }
     std::ranges::sort(offsets);
   }

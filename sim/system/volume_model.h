@@ -77,9 +77,9 @@ class VolumeModel {
   // From now on a read may miss any write that was not acknowledged to its own writer.
   void expect_outdated_reads() { may_be_outdated_ = true; }
 
-  // Sorted ranges of at most kMaxIoSize bytes that cover a small volume, and every block of a large
+  // Sorted ranges of at most kMaxIoSize bytes that cover a small `span`, and every block of a large
   // one that a write has touched.
-  [[nodiscard]] std::vector<ByteRange> list_checked_ranges(std::uint64_t volume_size) const;
+  [[nodiscard]] std::vector<ByteRange> list_checked_ranges(ByteRange span) const;
 
  private:
   struct Sector {

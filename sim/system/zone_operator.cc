@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/segment_layout.h"
+
 namespace bulkhead::sim {
 
 namespace {
@@ -136,18 +138,24 @@ void ZoneOperator::promote_newest_copies() {
     if (history.back().is_deleted()) continue;
     pb::ControllerRequest request;
     request.set_is_operator(true);
-    request.mutable_volume()->set_volume_id(id);
+    request.mutable_volume()->set_volume_id(get_owner_id(history.back()));
     request.mutable_list_kept_copies();
-    zone_.get_controller_client().call(request, 5s, [this, request](const auto& reply) mutable {
-      if (!reply.ok()) return;
-      const auto& copies = reply->volume().kept_copies();
-      const auto newest = std::ranges::find_if(copies, &pb::KeptCopyStatus::is_up);
-      if (newest == copies.end()) return;
-      spdlog::debug("PROMOTE volume {} on {}", request.volume().volume_id(), newest->server_name());
-      request.mutable_promote_copy()->set_server_name(newest->server_name());
-      request.mutable_promote_copy()->set_last_sequence(newest->copy().last_sequence());
-      zone_.get_controller_client().call(request, 5s, [](const auto&) {});
-    });
+    const std::uint64_t index = get_segment_index(history.back());
+    zone_.get_controller_client().call(
+        request, 5s, [this, request, index](const auto& reply) mutable {
+          if (!reply.ok()) return;
+          const auto& copies = reply->volume().kept_copies();
+          const auto newest = std::ranges::find_if(copies, [&](const pb::KeptCopyStatus& copy) {
+            return copy.is_up() && copy.segment_index() == index;
+          });
+          if (newest == copies.end()) return;
+          spdlog::debug("PROMOTE volume {} on {}", request.volume().volume_id(),
+                        newest->server_name());
+          request.mutable_promote_copy()->set_segment_index(index);
+          request.mutable_promote_copy()->set_server_name(newest->server_name());
+          request.mutable_promote_copy()->set_last_sequence(newest->copy().last_sequence());
+          zone_.get_controller_client().call(request, 5s, [](const auto&) {});
+        });
   }
   world_.schedule(10s, [this] { promote_newest_copies(); });
 }

@@ -85,7 +85,7 @@ TEST_F(VolumeModelTest, OutdatedVolumeStillOwesEachWriterItsOwnWrites) {
 TEST_F(VolumeModelTest, LargeVolumeIsCheckedWhereItWasWritten) {
   model_.begin_write(1, {5 * kGiB + kSectorSize, kBlockSize}, /*is_zeros=*/false,
                      /*is_fenced=*/false);
-  const std::vector<ByteRange> ranges = model_.list_checked_ranges(8 * kGiB);
+  const std::vector<ByteRange> ranges = model_.list_checked_ranges({0, 8 * kGiB});
   ASSERT_EQ(ranges.size(), 1);
   EXPECT_EQ(ranges[0].offset, 5 * kGiB);
   EXPECT_EQ(ranges[0].length, 2 * kBlockSize);
