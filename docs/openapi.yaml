@@ -84,6 +84,8 @@ paths:
                 spread_group:
                   description: The tenant's volumes of one group share no server
                   $ref: "#/components/schemas/Name"
+                labels: &labels {$ref: "#/components/schemas/Labels"}
+                is_protected: &is_protected {type: boolean, description: A delete is refused}
                 segment_size_bytes:
                   $ref: "#/components/schemas/SegmentSize"
                   description: If it is absent, the zone's default layout decides.
@@ -102,7 +104,7 @@ paths:
       responses: {"200": *volume, default: *error}
     patch: &update_volume
       operationId: update_volume
-      summary: Grow a volume or replace its I/O limits
+      summary: Grow, rename or protect a volume, or replace its labels or I/O limits
       description: >
         A resize succeeds once both members have reserved the space. It replaces a pending one, and
         a resize to the present size cancels that. Limits apply at once, even if the resize fails.
@@ -116,14 +118,82 @@ paths:
               additionalProperties: false
               minProperties: 1
               properties:
+                name: {$ref: "#/components/schemas/Name"}
+                labels: *labels
+                is_protected: *is_protected
                 size_bytes: {$ref: "#/components/schemas/Size"}
                 limits: {$ref: "#/components/schemas/Limits"}
       responses: {"200": *volume, default: *error}
     delete: &delete_volume
       operationId: delete_volume
       summary: Delete a detached volume
+      parameters:
+        - *idempotency_key
+        - *revision
+        - name: purge
+          in: query
+          description: Destroys the data now. By id, it also applies to a volume that is already deleted.
+          schema: {type: boolean, default: false}
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                properties:
+                  restorable_until: &restorable_until
+                    description: Of a deleted volume, unless its space is needed earlier. Otherwise null
+                    type: [string, "null"]
+                    format: date-time
+        default: *error
+  /v1/volumes/{volume_id}/undelete:
+    parameters: [*timeout, *volume_id]
+    post:
+      operationId: undelete_volume
+      summary: Restore a deleted volume
       parameters: [*idempotency_key, *revision]
-      responses: {"200": *empty, default: *error}
+      requestBody: &undelete_body
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                name: {$ref: "#/components/schemas/Name", description: Its new name}
+      responses: {"200": *volume, default: *error}
+  /v1/zones/{zone}/volumes/{name}/undelete:
+    parameters: [*timeout, *zone, {$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: undelete_volume_by_name
+      summary: Restore the most recently deleted volume of this name
+      parameters: [*idempotency_key, *revision]
+      requestBody: *undelete_body
+      responses: {"200": *volume, default: *error}
+  /v1/zones/{zone}/deleted-volumes:
+    parameters: [*timeout, *zone]
+    get:
+      operationId: list_deleted_volumes
+      summary: List the volumes that can be restored, the most recently deleted first
+      description: Without `name` and `tenant`, an operator gets those of all tenants.
+      parameters:
+        - {name: name, in: query, schema: {type: string}}
+        - {name: tenant, in: query, schema: {type: string}}
+        - {name: page_token, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [volumes, next_page_token]
+                properties:
+                  volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
+                  next_page_token: {type: [string, "null"]}
+        default: *error
   /v1/volumes/{volume_id}/attach:
     parameters: [*timeout, *volume_id]
     post: &attach_volume
@@ -725,6 +795,11 @@ components:
       type: string
       pattern: "^vol-.+-[0-9]+-[0-9a-f]{16}$"
     Size: {type: integer, minimum: 4096, maximum: 17592186044416, multipleOf: 4096}
+    Labels:
+      type: object
+      maxProperties: 16
+      propertyNames: {$ref: "#/components/schemas/Name"}
+      additionalProperties: {type: string, minLength: 1, maxLength: 128}
     SegmentSize:
       description: >-
         Each range of this size is its own pair, and P2 and P3 hold for each, not for the whole volume.
@@ -846,6 +921,9 @@ components:
           description: Changes with every applied call. Null while the controller is an earlier release
           type: [string, "null"]
         limits: {$ref: "#/components/schemas/Limits"}
+        labels: *labels
+        is_protected: *is_protected
+        restorable_until: *restorable_until
         limit_ceilings: {$ref: "#/components/schemas/Limits"}
         created_at: {type: string, format: date-time}
     Activity:

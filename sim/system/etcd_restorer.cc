@@ -6,6 +6,7 @@
 #include "coordination/feature_level_monitor.h"
 #include "coordination/prefix_reader.h"
 #include "protocol/segment_layout.h"
+#include "protocol/volume_attributes.h"
 
 namespace bulkhead::sim {
 
@@ -63,6 +64,7 @@ bool EtcdRestorer::is_last_call_stored(const Zone::RecordHistory& history) const
   if (latest.is_deleted()) return true;
   const auto first = std::ranges::find_if(history, [&](const pb::VolumeRecord& record) {
     return record.attachment_number() == latest.attachment_number() &&
+           is_soft_deleted(record) == is_soft_deleted(latest) && record.name() == latest.name() &&
            get_volume_size(record) == get_volume_size(latest);
   });
   return std::ranges::any_of(zone_.get_members(latest), [&](const ServerHost* server) {

@@ -116,8 +116,11 @@ TenantProfile draw_tenant_profile(Random& random, const Scale& scale) {
           .client_exit_weight = draw_weight(),
           .migration_weight = draw_weight(),
           // On smaller servers, snapshots could rightly make a write wait for space for good.
-          .snapshot_probability =
-              scale.server_capacity >= 32 * kMiB ? draw_choice(random, {0.0, 0.5}) : 0};
+          // A segmented volume has none.
+          .snapshot_probability = scale.segment_size != 0 ? 0
+                                  : scale.server_capacity >= 32 * kMiB
+                                      ? draw_choice(random, {0.0, 0.5})
+                                      : 0};
 }
 
 class Simulation {

@@ -4,7 +4,7 @@ namespace bulkhead::sim {
 
 void SnapshotChecker::begin_snapshot(VolumeId id, const VolumeModel& model, std::uint64_t size) {
   pending_ = {.volume_id = id, .model = &model};
-  for (const ByteRange range : model.list_checked_ranges(size))
+  for (const ByteRange range : model.list_checked_ranges({0, size}))
     pending_.reads.push_back(model.begin_read(range, 0));
 }
 

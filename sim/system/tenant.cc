@@ -121,7 +121,7 @@ void Tenant::begin_migration() {
     auto agent = std::make_shared<Agent>(
         workload_.world, random_.draw_element(workload_.agents)->process.get_identity().name);
     destination_guest_ =
-        std::make_unique<Guest>(contexts_.back(), std::move(agent), reply->volume().config());
+        std::make_unique<Guest>(contexts_.back(), std::move(agent), reply->volume());
     destination_guest_->stop_writing();
     workload_.world.schedule(draw_action_delay(), [this, host] {
       guest_->stop_writing();
@@ -265,7 +265,21 @@ void Tenant::check_member_sizes(VolumeId pair_id, std::uint64_t size) {
 void Tenant::delete_volume() {
   pb::ControllerRequest request;
   request.mutable_delete_volume();
-  call_controller(request, [this](const auto&) { create_volume(); });
+  // In a full zone, the volume may be purged at any time.
+  if (workload_.zone.get_options().is_nearly_full || random_.draw_chance(0.5)) {
+    return call_controller(request, [this](const auto&) { create_volume(); });
+  }
+  request.mutable_delete_volume()->set_is_restorable(true);
+  call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
+    if (reply->volume().config().is_deleted()) return create_volume();
+    workload_.world.schedule(random_.draw_duration({}, 5s), [this] { undelete_volume(); });
+  });
+}
+
+void Tenant::undelete_volume() {
+  pb::ControllerRequest request;
+  request.mutable_undelete_volume()->set_new_name(fmt::format("restored-{}", request_count_));
+  call_controller(request, [this](const auto&) { attach_volume(); });
 }
 
 void Tenant::reopen_volume() {

@@ -77,6 +77,7 @@ class Tenant {
   void resize_volume();
   void check_member_sizes(VolumeId pair_id, std::uint64_t size);
   void delete_volume();
+  void undelete_volume();
   void reopen_volume();
   void change_snapshots(bool reverts, const std::function<void()>& on_done);
 

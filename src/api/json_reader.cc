@@ -44,6 +44,14 @@ bool JsonReader::has_field(const std::string& key) const {
   return field != unread_fields_.end() && !field->is_null();
 }
 
+std::vector<std::string> JsonReader::list_keys() const {
+  std::vector<std::string> keys;
+  for (const auto& [key, value] : unread_fields_.items()) {
+    if (!value.is_null()) keys.push_back(key);
+  }
+  return keys;
+}
+
 template <typename Value>
 Value JsonReader::take_field(const std::string& key, std::optional<Value> default_value,
                              bool (json::*has_type)() const, std::string_view type_name) {

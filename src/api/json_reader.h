@@ -18,6 +18,8 @@ class JsonReader {
   static JsonReader parse(std::string_view text);
 
   [[nodiscard]] bool has_field(const std::string& key) const;
+  // Of the unread fields, sorted.
+  [[nodiscard]] std::vector<std::string> list_keys() const;
   // A field is required unless it has a default.
   std::string get_string(const std::string& key, std::optional<std::string> default_value = {});
   std::uint64_t get_count(const std::string& key, std::optional<std::uint64_t> default_value = {});

@@ -11,6 +11,7 @@
 #include "common/volume_id.h"
 #include "protocol/feature_level.h"
 #include "protocol/segment_layout.h"
+#include "protocol/volume_attributes.h"
 
 namespace bulkhead {
 namespace {
@@ -80,12 +81,19 @@ JsonView render_operation(const pb::VolumeOperation& operation) {
   return {{"kind", operation.has_fence() ? "detach" : "unknown"}};
 }
 
-JsonView render_config(const pb::VolumeConfig& config) {
+JsonView render_config(pb::VolumeConfig config) {
+  config.clear_attributes();
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
   std::string text;
   BULKHEAD_CHECK(google::protobuf::util::MessageToJsonString(config, &text, options).ok());
   return JsonView::parse(text);
+}
+
+JsonView render_labels(const pb::VolumeAttributes& attributes) {
+  JsonView labels = JsonView::object();
+  for (const auto& label : attributes.labels().entries()) labels[label.key()] = label.value();
+  return labels;
 }
 
 JsonView render_limits(const pb::IoLimits& limits) {
@@ -134,6 +142,12 @@ JsonView render_error(const ApiError& error) {
   return {{"code", error.code}, {"cause", error.cause}, {"remedy", error.remedy}};
 }
 
+JsonView render_purge_time(const pb::VolumeConfig& config) {
+  if (!is_soft_deleted(config)) return {};
+  const std::chrono::microseconds deleted_at(config.attributes().deleted_unix_microseconds());
+  return format_wall_time(WallTime(deleted_at) + kUndeletePeriod);
+}
+
 JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
   const pb::VolumeConfig& config = volume.config();
   return {{"id", format_volume_id(zone, VolumeId(config.volume_id()))},
@@ -162,6 +176,9 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
           {"pending_operations", render_array(config.operations(), render_operation)},
           {"revision", volume.revision() != 0 ? JsonView(fmt::format("{:016x}", volume.revision()))
                                               : JsonView()},
+          {"labels", render_labels(config.attributes())},
+          {"is_protected", config.attributes().is_protected()},
+          {"restorable_until", render_purge_time(config)},
           {"limits", render_limits(config.limits())},
           {"limit_ceilings", render_limits(config.limit_ceilings())},
           {"created_at",

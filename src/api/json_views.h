@@ -26,6 +26,8 @@ inline JsonView render_optional_text(const std::string& text) {
 }
 
 JsonView render_error(const ApiError& error);
+// Null unless the volume is soft-deleted.
+JsonView render_purge_time(const pb::VolumeConfig& config);
 JsonView render_volume(const std::string& zone, const pb::Volume& volume);
 JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume);
 JsonView render_kept_copies(const pb::Volume& volume);

@@ -118,6 +118,7 @@ Result<pb::VolumeFilter> read_filter(RoutedCall& call) {
   pb::VolumeFilter filter;
   for (const auto& [key, field] :
        {std::pair("tenant", filter.mutable_tenant()), std::pair("host", filter.mutable_host()),
+        std::pair("label", filter.mutable_label()),
         std::pair("server", filter.mutable_server_name())}) {
     if (!call.query.contains(key)) continue;
     *field = call.query[key];
@@ -200,12 +201,12 @@ Status list_usage(const CallPointer& call) {
 }  // namespace
 
 void add_listing_routes(Router& router) {
-  router.add_route(
-      {"GET",
-       "/v1/volumes",
-       Access::kTenant,
-       list_volumes,
-       {"zone", "page_size", "page_token", "tenant", "host", "server", "search", "unhealthy"}});
+  router.add_route({"GET",
+                    "/v1/volumes",
+                    Access::kTenant,
+                    list_volumes,
+                    {"zone", "page_size", "page_token", "tenant", "host", "server", "search",
+                     "label", "unhealthy"}});
   router.add_route({"GET",
                     "/v1/zones/{zone}/top-volumes",
                     Access::kOperator,

@@ -40,6 +40,7 @@ class Router {
 };
 
 void add_volume_routes(Router& router);
+void add_deletion_routes(Router& router);
 void add_listing_routes(Router& router);
 void add_snapshot_routes(Router& router);
 void add_event_routes(Router& router);

@@ -67,6 +67,7 @@ ApiService::ApiService(Runtime& runtime, Network& network, TokenKeys keys, ApiOp
   }
   context_.revocations = std::make_unique<RevocationList>(runtime, context_.zones);
   add_volume_routes(router_);
+  add_deletion_routes(router_);
   add_listing_routes(router_);
   add_snapshot_routes(router_);
   add_event_routes(router_);

@@ -6,6 +6,7 @@
 #include "api/layout_routes.h"
 #include "api/router.h"
 #include "api/segment_views.h"
+#include "api/volume_fields.h"
 #include "api/volume_request.h"
 #include "common/names.h"
 #include "common/volume_id.h"
@@ -99,14 +100,9 @@ Status create_volume(const CallPointer& call) {
   VolumeRequest target{zone, std::move(request)};
   pb::CreateVolume& create = *target.request.mutable_create_volume();
   JsonReader body = JsonReader::parse(call->request.body);
-  create.set_name(body.get_string("name"));
-  body.record_error(check_name("volume name", create.name()));
-  // Commands take a name or an id in the same argument.
-  if (parse_volume_id(create.name()).ok()) {
-    body.record_error(make_error(StatusCode::kInvalidArgument,
-                                 "volume name '{}' is invalid: it has the form of a volume id",
-                                 create.name()));
-  }
+  create.set_name(read_volume_name(body));
+  if (body.has_field("labels")) *create.mutable_labels() = read_labels(body);
+  create.set_is_protected(body.get_bool("is_protected", false));
   create.set_size_bytes(read_size(body));
   if (body.has_field("source")) read_clone_source(body, zone->get_name(), create);
   if (pb::PlacementRules rules = read_placement_rules(body); rules.ByteSizeLong() != 0) {
@@ -134,17 +130,15 @@ Status update_volume(const CallPointer& call) {
   JsonReader body = JsonReader::parse(call->request.body);
   if (body.has_field("size_bytes")) update.set_size_bytes(read_size(body));
   if (body.has_field("limits")) *update.mutable_limits() = read_limits(body);
+  if (body.has_field("name")) update.set_name(read_volume_name(body));
+  if (body.has_field("labels")) *update.mutable_labels() = read_labels(body);
+  if (body.has_field("is_protected")) update.set_is_protected(body.get_bool("is_protected"));
   BULKHEAD_RETURN_IF_ERROR(body.finish());
-  if (!update.has_size_bytes() && !update.has_limits()) {
-    return absl::InvalidArgumentError("field 'size_bytes' or 'limits' is required");
+  if (update.ByteSizeLong() == 0) {
+    return absl::InvalidArgumentError(
+        "field 'name', 'labels', 'is_protected', 'size_bytes' or 'limits' is required");
   }
   return send_volume_request(call, std::move(target), respond_with_volume);
-}
-
-Status delete_volume(const CallPointer& call) {
-  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
-  target.request.mutable_delete_volume();
-  return send_volume_request(call, std::move(target), respond_with_empty_object);
 }
 
 Status attach_volume(const CallPointer& call) {
@@ -310,7 +304,6 @@ void add_volume_routes(Router& router) {
   for (const std::string path : kVolumePaths) {
     router.add_route({"GET", path, Access::kTenant, show_volume, {"tenant"}});
     router.add_route({"PATCH", path, Access::kTenant, update_volume, {"revision"}});
-    router.add_route({"DELETE", path, Access::kTenant, delete_volume, {"revision"}});
     router.add_route({"POST", path + "/attach", Access::kTenant, attach_volume, {"revision"}});
     router.add_route({"POST", path + "/detach", Access::kTenant, detach_volume, {"revision"}});
     router.add_route(

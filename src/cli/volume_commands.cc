@@ -2,6 +2,7 @@
 
 #include "cli/attachment.h"
 #include "cli/commands.h"
+#include "cli/lifecycle_commands.h"
 #include "cli/output.h"
 #include "cli/snapshot_resolver.h"
 #include "cli/volume_resolver.h"
@@ -73,6 +74,11 @@ Status create_volume(const CliSession& session) {
         arguments.parse_into("--segment-size", parse_size, body["segment_size_bytes"]));
   }
   BULKHEAD_RETURN_IF_ERROR(parse_limits_into(arguments, body["limits"]));
+  if (arguments.has("--label")) {
+    BULKHEAD_RETURN_IF_ERROR(
+        apply_label_assignments(arguments.get_list("--label"), body["labels"]));
+  }
+  if (arguments.has("--protect")) body["is_protected"] = true;
   if (arguments.has("--standby")) body["standby"] = arguments.get_text("--standby");
   if (arguments.has("--spread-group")) body["spread_group"] = arguments.get_text("--spread-group");
   BULKHEAD_ASSIGN_OR_RETURN(
@@ -83,8 +89,8 @@ Status create_volume(const CliSession& session) {
 }
 
 Status list_volumes(const CliSession& session) {
-  std::string target =
-      "/v1/volumes?page_size=1000" + session.format_query({"server", "host", "tenant", "search"});
+  std::string target = "/v1/volumes?page_size=1000" +
+                       session.format_query({"server", "host", "tenant", "search", "label"});
   if (session.arguments.has("--unhealthy")) target += "&unhealthy=true";
   if (session.arguments.has("--zone"))
     target += "&zone=" + encode_url_component(session.get_zone());
@@ -202,19 +208,6 @@ Status set_volume_limits(const CliSession& session) {
   return print_result(session.arguments, volume, format_volume);
 }
 
-Status delete_volume(const CliSession& session) {
-  BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kRefuse));
-  const std::string remedy =
-      fmt::format("Run `bulkhead volume detach {}` on that host.", format_field(volume, "id"));
-  BULKHEAD_RETURN_IF_ERROR(add_remedy(change_volume(session, volume, "DELETE", "", nullptr),
-                                      StatusCode::kFailedPrecondition, remedy)
-                               .status());
-  const json result{
-      {"id", volume.at("id")}, {"name", volume.at("name")}, {"zone", volume.at("zone")}};
-  return print_result(session.arguments, result,
-                      fmt::format("Deleted {}.", get_qualified_name(volume)));
-}
-
 }  // namespace
 
 CommandList list_volume_commands() {
@@ -240,6 +233,8 @@ CommandList list_volume_commands() {
              "Make a clone, which starts with this content"},
             iops,
             bandwidth,
+            {"--label", kRepeated, "KEY=VALUE", "Up to 16"},
+            {"--protect", kFlag, "", "Refuse its deletion"},
             {"--segment-size", kOptional, "SIZE",
              "A pair for each range, such as 64GiB; P2 and P3 then hold for each"},
             {"--standby", kOptional, "auto|reserved|off",
@@ -255,6 +250,7 @@ CommandList list_volume_commands() {
             tenant,
             {"--host", kOptional, "HOST", "Only volumes that are attached to this host"},
             {"--search", kOptional, "TEXT", "Only volumes with this in their name, tenant or host"},
+            {"--label", kOptional, "KEY[=VALUE]", "Only volumes with this label"},
             {"--unhealthy", kFlag, "", "Only degraded and unavailable volumes"},
             {"--server", kOptional, "SERVER", "Only volumes with a replica on this server"}}},
           list_volumes),
@@ -304,11 +300,6 @@ CommandList list_volume_commands() {
                         "volume set-limits db --iops 3000 --bandwidth 125MiB/s",
                         {name, zone, tenant, iops, bandwidth}},
                        set_volume_limits),
-      make_api_command({"volume delete",
-                        "Delete a detached volume and its data",
-                        "volume delete a/db",
-                        {name, zone, tenant}},
-                       delete_volume),
       make_api_command({"volume max-size",
                         "Show the largest size that `volume create` accepts now",
                         "volume max-size --zone a",

@@ -163,7 +163,10 @@ Result<json> change_volume_with(const CliSession& session, json volume, const st
   for (int attempt_count = 1;; ++attempt_count) {
     BULKHEAD_ASSIGN_OR_RETURN(body, build_body(volume));
     std::string target = fmt::format("{}{}", get_volume_target(volume), suffix);
-    if (volume["revision"].is_string()) target += "?revision=" + format_field(volume, "revision");
+    if (volume["revision"].is_string()) {
+      target += suffix.starts_with('?') ? "&revision=" : "?revision=";
+      target += format_field(volume, "revision");
+    }
     Result<json> result = session.api.call({method, target, body});
     if (!absl::IsAborted(result.status()) || attempt_count == kMaxChangeAttemptCount) return result;
     BULKHEAD_ASSIGN_OR_RETURN(current, session.api.call({"GET", get_volume_target(volume)}));

@@ -19,6 +19,13 @@ std::string format_limits(const json& limits) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+std::string format_labels(const json& labels) {
+  std::vector<std::string> parts;
+  for (const auto& [key, value] : labels.items())
+    parts.push_back(key + "=" + value.get<std::string>());
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
 std::string format_operations(const json& volume) {
   std::vector<std::string> parts;
   for (const json& operation : volume.value("pending_operations", json::array())) {
@@ -194,6 +201,8 @@ std::string format_volume(const json& volume) {
                                 ? format_seconds_field(volume, "expected_stall_seconds")
                                 : ""},
        {"Attached to", format_attached_hosts(volume)},
+       {"Labels", format_labels(volume.value("labels", json::object()))},
+       {"Protected", volume.value("is_protected", false) ? "yes" : "no"},
        {"Pending", format_operations(volume)},
        {"Limits", format_limits(volume.at("limits"))},
        {"Limit ceilings", format_limits(volume.value("limit_ceilings", json::object()))},

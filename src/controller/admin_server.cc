@@ -38,7 +38,7 @@ bool is_order_independent(const pb::ControllerRequest& request) {
          request.has_locate_volume() || request.has_list_nodes() ||
          request.has_list_kept_copies() || request.has_list_events() ||
          request.has_list_top_volumes() || request.has_list_usage() ||
-         request.has_sync_revocations();
+         request.has_list_deleted_volumes() || request.has_sync_revocations();
 }
 
 }  // namespace

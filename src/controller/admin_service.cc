@@ -2,6 +2,7 @@
 
 #include "common/units.h"
 #include "controller/completion_counter.h"
+#include "controller/deleted_volumes.h"
 #include "controller/etcd_keys.h"
 #include "controller/event_recording.h"
 #include "controller/kept_copies.h"
@@ -29,9 +30,15 @@ Duration get_wait_timeout(const AdminCall& call) {
 Status require_second_feature_level(const ZoneState& zone) {
   if (zone.feature_level >= FeatureLevel::kLevel2) return {};
   return absl::FailedPreconditionError(
-      "snapshots, segments, standby modes, spread groups and live migration need feature level 2: "
-      "finish the "
-      "zone's upgrade");
+      "the request needs feature level 2: finish the zone's upgrade");
+}
+
+Status check_free_name(const ZoneState& zone, const std::string& tenant, const std::string& name) {
+  if (zone.volumes.find_by_name(tenant, name) != nullptr) {
+    return make_error(StatusCode::kAlreadyExists,
+                      "volume {} already exists in this zone: choose another name", name);
+  }
+  return zone.may_lack_volumes() ? make_unconfirmed_error(zone) : Status();
 }
 
 }  // namespace
@@ -44,7 +51,8 @@ AdminService::AdminService(Runtime& runtime, Network& network, LeaderOptions pla
       zone_(zone),
       nodes_(nodes),
       configs_(configs),
-      space_(runtime, network, std::move(placement), zone),
+      purger_(runtime, network, placement, zone, configs),
+      space_(runtime, network, std::move(placement), zone, purger_),
       operations_(runtime, zone, nodes, configs),
       segments_(runtime, zone, configs, operations_) {}
 
@@ -58,6 +66,7 @@ void AdminService::handle_call(const AdminCallPointer& call) {
     case Request::kDetachVolume:
     case Request::kUpdateVolume:
     case Request::kDeleteVolume:
+    case Request::kUndeleteVolume:
     case Request::kPromoteCopy:
       return change_volume(call);
     case Request::kChangeSnapshot:
@@ -107,6 +116,10 @@ void AdminService::handle_call(const AdminCallPointer& call) {
       *reply.mutable_event_page() = *std::move(page);
       break;
     }
+    case Request::kListDeletedVolumes:
+      if (zone_.may_lack_volumes()) return call->send_reply(make_unconfirmed_error(zone_));
+      *reply.mutable_page() = list_soft_deleted_volumes(zone_, request);
+      break;
     case Request::kListNodes:
       *reply.mutable_zone_status() = describe_zone(zone_);
       break;
@@ -121,13 +134,13 @@ void AdminService::create_volume(const AdminCallPointer& call) {
   const Request& request = call->get_request();
   Result<pb::VolumeRecord> record = plan_create(request, zone_.default_layout);
   if (!record.ok()) return call->send_reply(record.status());
-  if (record->has_layout() || record->has_placement_rules()) {
+  if (record->has_layout() || record->has_placement_rules() || record->has_attributes()) {
     if (Status status = require_second_feature_level(zone_); !status.ok())
       return call->send_reply(status);
   }
 
   const VolumeName name{record->tenant(), record->name()};
-  if (const auto pending = creates_.find(name); pending != creates_.end()) {
+  if (const auto pending = claimed_names_.find(name); pending != claimed_names_.end()) {
     return pending->second.push_back(call);
   }
   const pb::VolumeRecord* existing =
@@ -159,7 +172,7 @@ void AdminService::create_volume(const AdminCallPointer& call) {
   if (Status status = set_clone_origin(request, *record); !status.ok())
     return reply_after_confirmation(call, status);
   add_reservation(request.tenant(), reservation);
-  creates_.try_emplace(name);
+  claimed_names_.try_emplace(name);
   if (record->has_layout())
     record->mutable_placement_rules()->set_segmented_volume_id(record->volume_id());
   record->set_created_unix_seconds(std::chrono::system_clock::to_time_t(runtime_.get_wall_time()));
@@ -222,7 +235,11 @@ void AdminService::reply_with_snapshots(const AdminCallPointer& call) {
 void AdminService::finish_create(const AdminCall& call, Reservation reservation) {
   const Request& request = call.get_request();
   remove_reservation(request.tenant(), reservation);
-  const auto pending = creates_.extract({request.tenant(), request.create_volume().name()});
+  release_name({request.tenant(), request.create_volume().name()});
+}
+
+void AdminService::release_name(const VolumeName& name) {
+  const auto pending = claimed_names_.extract(name);
   for (const AdminCallPointer& waiter : pending.mapped()) handle_call(waiter);
 }
 
@@ -232,8 +249,8 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
   const Request& request = call->get_request();
   // A create whose caller has timed out must not take effect after a later delete has found
   // nothing.
-  if (const auto pending = creates_.find({request.tenant(), request.volume().name()});
-      pending != creates_.end()) {
+  if (const auto pending = claimed_names_.find({request.tenant(), request.volume().name()});
+      pending != claimed_names_.end()) {
     return pending->second.push_back(call);
   }
   const auto found = find_volume(request);
@@ -269,7 +286,26 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
       return reply_after_confirmation(call, status);
     }
   }
+  if (request.delete_volume().is_restorable() && zone_.feature_level >= FeatureLevel::kLevel2) {
+    soften_deletion(current, runtime_.get_wall_time(), **planned);
+  }
+  if (Status status = require_second_feature_level(zone_);
+      !status.ok() && (*planned)->has_attributes()) {
+    return call->send_reply(status);
+  }
+  std::optional<VolumeName> new_name;
+  if (request.has_undelete_volume() || (*planned)->name() != current.name()) {
+    new_name.emplace(current.tenant(), (*planned)->name());
+    if (const auto pending = claimed_names_.find(*new_name); pending != claimed_names_.end()) {
+      return pending->second.push_back(call);
+    }
+    if (Status status = check_free_name(zone_, current.tenant(), new_name->second); !status.ok()) {
+      return reply_after_confirmation(call, status);
+    }
+  }
   Reservation growth;
+  if (request.has_undelete_volume())
+    growth = {1, get_charged_size(current, get_volume_size(current))};
   for (const SpacePlanner::Growth& pair : space_.list_growth(**planned)) {
     // A late server may hold a segment that a blank one would hide.
     if (pair.previous_size_bytes == 0 && zone_.may_lack_volumes()) {
@@ -294,13 +330,16 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
   Result<Callback> release_space = space_.apply_plan(plan, **planned);
   if (!release_space.ok()) return reply_after_confirmation(call, release_space.status());
   add_reservation(current.tenant(), growth);
-  commit_volume(**std::move(planned), Priority::kRequest,
-                [this, call, id, growth, release_space = *std::move(release_space)]() mutable {
-                  release_space();
-                  remove_reservation(zone_.volumes.find(id)->tenant(), growth);
-                  operations_.reconcile_volume(id);
-                  complete_change(call, id, true);
-                });
+  if (new_name) claimed_names_.try_emplace(*new_name);
+  commit_volume(
+      **std::move(planned), Priority::kRequest,
+      [this, call, id, growth, new_name, release_space = *std::move(release_space)]() mutable {
+        release_space();
+        remove_reservation(zone_.volumes.find(id)->tenant(), growth);
+        operations_.reconcile_volume(id);
+        complete_change(call, id, true);
+        if (new_name) release_name(*new_name);
+      });
 }
 
 void AdminService::commit_volume(pb::VolumeRecord record, Priority priority, Callback on_done) {
@@ -338,21 +377,45 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
   } else if (request.update_volume().size_bytes() > get_volume_size(*zone_.volumes.find(id))) {
     wait_for_operation(call, id, pb::VolumeOperation::kResize, std::move(send));
   } else if (request.has_delete_volume()) {
-    space_.record_deletion();
+    const pb::VolumeRecord& record = *zone_.volumes.find(id);
+    if (record.is_deleted()) space_.record_deletion();
+    if (request.tenant() == record.tenant())
+      purger_.enforce_count_limit(record.tenant(), request.quota());
     // The deletion then outlives a loss of etcd. A volume on lost servers can still be deleted.
-    CompletionCounter members(std::move(send));
-    for (const pb::VolumeRecord* pair : list_pairs(zone_.volumes, *zone_.volumes.find(id))) {
-      for (const std::uint64_t node_id : {pair->primary_node_id(), pair->mirror_node_id()}) {
-        if (node_id == 0) continue;  // See ZoneRebuilder::link_segment().
-        nodes_.get_channel(NodeId(node_id))
-            .fence(VolumeId(pair->volume_id()),
-                   [count_down = members.add_callback()](bool) mutable { count_down(); });
-      }
-    }
-    members.finish();
+    push_to_members(id, [send = std::move(send)](bool) { send(); });
+  } else if (request.has_undelete_volume()) {
+    // A rebuild that lost the undelete would purge the volume.
+    push_to_members(id, [call, send = std::move(send)](bool is_stored) {
+      if (is_stored) return send();
+      call->send_reply(
+          add_reason(absl::UnavailableError("the undelete is recorded, and the volume's servers "
+                                            "have not confirmed it: start them"),
+                     pb::Error::OPERATION_PENDING));
+    });
   } else {
     send();
   }
+}
+
+void AdminService::push_to_members(VolumeId id, absl::AnyInvocable<void(bool)> on_done) {
+  const auto unconfirmed_ids = std::make_shared<std::set<VolumeId>>();
+  CompletionCounter members([unconfirmed_ids, on_done = std::move(on_done)]() mutable {
+    on_done(unconfirmed_ids->empty());
+  });
+  for (const pb::VolumeRecord* pair : list_pairs(zone_.volumes, *zone_.volumes.find(id))) {
+    const VolumeId pair_id(pair->volume_id());
+    unconfirmed_ids->insert(pair_id);
+    for (const std::uint64_t node_id : {pair->primary_node_id(), pair->mirror_node_id()}) {
+      if (node_id == 0) continue;  // See ZoneRebuilder::link_segment().
+      auto on_fenced = [unconfirmed_ids, pair_id,
+                        count_down = members.add_callback()](bool is_acknowledged) mutable {
+        if (is_acknowledged) unconfirmed_ids->erase(pair_id);
+        count_down();
+      };
+      nodes_.get_channel(NodeId(node_id)).fence(pair_id, std::move(on_fenced));
+    }
+  }
+  members.finish();
 }
 
 void AdminService::wait_for_operation(const AdminCallPointer& call, VolumeId id,
@@ -395,8 +458,7 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
   }
   // A refusal ends the attachment for good, and only a node's registration reveals a loss of etcd.
   const auto is_up = [](const auto& entry) { return entry.second.is_up(); };
-  const bool has_no_records =
-      zone_.volumes.get_volume_count() == 0 && zone_.volumes.get_tombstone_ids().empty();
+  const bool has_no_records = zone_.volumes.get_record_count() == 0;
   if (record != nullptr ? record->attachment_number() < request.locate_volume().attachment_number()
                         : has_no_records || std::ranges::none_of(zone_.nodes.get_nodes(), is_up)) {
     return call->send_reply(absl::UnavailableError("etcd has no record of this attachment"));
@@ -526,7 +588,7 @@ void AdminService::synchronize_revocations(const AdminCallPointer& call) {
                                 });
 }
 
-// Finds a tombstone only for a delete by id, or a detach or delete that was already applied to it.
+// Finds a deleted volume only for an undelete, a delete by id, or a repeated detach or delete.
 Result<const pb::VolumeRecord*> AdminService::find_volume(const Request& request) const {
   const pb::VolumeReference& reference = request.volume();
   const std::uint64_t fingerprint = compute_request_fingerprint(request);
@@ -541,14 +603,19 @@ Result<const pb::VolumeRecord*> AdminService::find_volume(const Request& request
   } else {
     record = zone_.volumes.find_by_fingerprint(fingerprint);
     if (record == nullptr || record->tenant() != request.tenant() ||
-        record->name() != reference.name()) {
-      record = zone_.volumes.find_by_name(request.tenant(), reference.name());
+        !has_had_name(*record, reference.name())) {
+      record = request.has_undelete_volume()
+                   ? find_soft_deleted_volume(zone_.volumes, request.tenant(), reference.name())
+                   : zone_.volumes.find_by_name(request.tenant(), reference.name());
     }
   }
   if (record != nullptr && (record->tenant() == request.tenant() || request.is_operator())) {
     const bool is_repeated_detach =
         request.has_detach_volume() && has_applied_request(*record, fingerprint);
-    if (!record->is_deleted() || request.has_delete_volume() || is_repeated_detach) return record;
+    const bool is_visible = is_soft_deleted(*record)
+                                ? request.has_undelete_volume() || record->is_unconfirmed()
+                                : !record->is_deleted();
+    if (is_visible || request.has_delete_volume() || is_repeated_detach) return record;
   }
   // Another tenant's volume gets the same answer as one without a record.
   if (zone_.may_lack_volumes()) return make_unconfirmed_error(zone_);

@@ -37,10 +37,13 @@ class AdminService {
   Status set_clone_origin(const pb::ControllerRequest& request, pb::VolumeRecord& record) const;
   void reply_with_snapshots(const AdminCallPointer& call);
   void finish_create(const AdminCall& call, Reservation reservation);
+  void release_name(const VolumeName& name);
   void change_volume(const AdminCallPointer& call, const SpacePlanner::Plan& plan = {});
   // Commits a volume's record, and calls back once its segments' records have followed it.
   void commit_volume(pb::VolumeRecord record, RecordWriter::Priority priority, Callback on_done);
   void complete_change(const AdminCallPointer& call, VolumeId id, bool has_committed);
+  // Calls back with whether a member of every pair has stored the volume's record.
+  void push_to_members(VolumeId id, absl::AnyInvocable<void(bool)> on_done);
   // Replies with the error if the operation fails or stays pending.
   void wait_for_operation(const AdminCallPointer& call, VolumeId id, OperationReconciler::Kind kind,
                           Callback on_done);
@@ -69,13 +72,14 @@ class AdminService {
   ZoneState& zone_;
   NodeService& nodes_;
   ConfigManager& configs_;
+  VolumePurger purger_;
   SpacePlanner space_;
   OperationReconciler operations_;
   SegmentReconciler segments_;
   SnapshotReconciler snapshots_{runtime_, zone_, nodes_, configs_,
                                 [this] { return draw_secret(); }};
-  // For each create under way, the later changes that address its name.
-  std::map<VolumeName, std::vector<AdminCallPointer>> creates_;
+  // For each name that a create, rename or undelete is taking, the later changes that address it.
+  std::map<VolumeName, std::vector<AdminCallPointer>> claimed_names_;
   std::map<std::string, Reservation> reservations_;
   bool is_storing_default_layout_ = false;
 };

@@ -83,7 +83,7 @@ void record_client_wait(ZoneState& zone, const pb::VolumeRecord& pair,
 
 void record_activity(ZoneState& zone, NodeId sender_id, const pb::PairActivity& report) {
   const pb::VolumeRecord* pair = zone.volumes.find(VolumeId(report.pair_id()));
-  if (pair == nullptr || pair->is_deleted()) return;
+  if (pair == nullptr || pair->is_deleted() || is_soft_deleted(*pair)) return;
   if (sender_id == pair->primary_node_id()) zone.activity.apply_report(*pair, report);
   if (!report.has_stall()) return;
   pb::Event event = make_pair_event(pb::Event::STALL, *pair, sender_id);

@@ -27,6 +27,8 @@ void copy_shared_fields(const Source& source, Target& target) {
   if (source.has_placement_rules()) *target.mutable_placement_rules() = source.placement_rules();
   target.clear_origin();
   if (source.has_origin()) *target.mutable_origin() = source.origin();
+  target.clear_attributes();
+  if (source.has_attributes()) *target.mutable_attributes() = source.attributes();
   target.clear_layout();
   if (source.has_layout()) *target.mutable_layout() = source.layout();
 

@@ -24,8 +24,11 @@ bool covers_growth(const SpacePlanner::Growth& planned, const SpacePlanner::Grow
 }  // namespace
 
 SpacePlanner::SpacePlanner(Runtime& runtime, Network& network, LeaderOptions placement,
-                           const ZoneState& zone)
-    : runtime_(runtime), zone_(zone), placement_(runtime, network, std::move(placement)) {}
+                           const ZoneState& zone, VolumePurger& purger)
+    : runtime_(runtime),
+      zone_(zone),
+      purger_(purger),
+      placement_(runtime, network, std::move(placement)) {}
 
 SpacePlanner::Plan SpacePlanner::list_growth(const pb::VolumeRecord& volume) const {
   const VolumeId id(volume.volume_id());
@@ -58,7 +61,7 @@ SpacePlanner::Plan SpacePlanner::list_growth(const pb::VolumeRecord& volume) con
 pb::PlacementRequest SpacePlanner::make_request(const pb::VolumeRecord& volume,
                                                 const Growth& growth) const {
   pb::PlacementRequest request;
-  request.set_is_space_settled(runtime_.get_time() - deleted_at_ > 3 * kReportInterval);
+  request.set_is_space_settled(is_space_settled(runtime_.get_time()));
   if (growth.previous_size_bytes == 0) {
     pb::PlaceVolume& place = *request.mutable_place_volume();
     place.set_volume_id(growth.id);
@@ -77,7 +80,64 @@ pb::PlacementRequest SpacePlanner::make_request(const pb::VolumeRecord& volume,
 }
 
 void SpacePlanner::request_plan(const pb::VolumeRecord& volume, Duration timeout,
-                                absl::AnyInvocable<void(Result<Plan>)> on_done) {
+                                PlanCallback on_done) {
+  const Time sent_at = runtime_.get_time();
+  if (!purger_.has_candidates()) return ask_placement(volume, timeout, std::move(on_done));
+  auto on_answered = [this, volume, sent_at, deadline = sent_at + timeout,
+                      on_done = std::move(on_done)](Result<Plan> plan) mutable {
+    const Status status = plan.ok() ? check_plan(*plan, volume) : plan.status();
+    if (!absl::IsResourceExhausted(status) || runtime_.get_time() >= deadline)
+      return on_done(std::move(plan));
+    const std::optional<std::set<VolumeId>> ids = select_purges(volume, is_space_settled(sent_at));
+    if (!ids) return on_done(status);
+    purger_.purge_volumes(*ids, "a volume needs its space",
+                          [this, volume, deadline, has_purged = !ids->empty(),
+                           on_done = std::move(on_done)]() mutable {
+                            if (has_purged) record_deletion();
+                            request_plan(volume,
+                                         std::max(Duration::zero(), deadline - runtime_.get_time()),
+                                         std::move(on_done));
+                          });
+  };
+  ask_placement(volume, timeout, std::move(on_answered));
+}
+
+Status SpacePlanner::check_plan(const Plan& plan, pb::VolumeRecord volume) {
+  Result<Callback> release = apply_plan(plan, volume);
+  if (release.ok()) (*release)();
+  return release.status();
+}
+
+bool SpacePlanner::is_space_settled(Time time) const {
+  return time - deleted_at_ > 3 * kReportInterval;
+}
+
+// No value if no purge would help, and no ids if placement may not know of an earlier one yet.
+std::optional<std::set<VolumeId>> SpacePlanner::select_purges(const pb::VolumeRecord& volume,
+                                                              bool is_settled) const {
+  if (!purger_.has_candidates()) return {};
+  const pb::PlacementRules& rules = volume.placement_rules();
+  const int replica_count = rules.standby() == pb::PlacementRules::RESERVED ? 3 : 2;
+  PurgeSelector selector = purger_.make_selector(volume.tenant());
+  for (const Growth& growth : list_growth(volume)) {
+    const std::uint64_t size =
+        get_allocated_size(growth.size_bytes) - get_allocated_size(growth.previous_size_bytes);
+    const bool fits = growth.previous_size_bytes == 0
+                          ? selector.add_replicas(replica_count, size)
+                          : selector.grow_replica(growth.node_ids[0], size) &&
+                                selector.grow_replica(growth.node_ids[1], size);
+    if (!fits) return {};
+  }
+  if (!selector.keep_recovery_reserve()) return {};
+  if (!selector.get_selected_ids().empty() || !is_settled) return selector.get_selected_ids();
+  // A spread group may lack servers rather than space.
+  if (rules.spread_group().empty()) selector.free_added_bytes();
+  if (selector.get_selected_ids().empty()) return {};
+  return selector.get_selected_ids();
+}
+
+void SpacePlanner::ask_placement(const pb::VolumeRecord& volume, Duration timeout,
+                                 PlanCallback on_done) {
   const auto plan = std::make_shared<Plan>(list_growth(volume));
   const auto status = std::make_shared<Status>();
   CompletionCounter replies([plan, status, on_done = std::move(on_done)]() mutable {

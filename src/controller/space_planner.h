@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "controller/space_ledger.h"
+#include "controller/volume_purger.h"
 #include "protocol/placement.pb.h"
 #include "protocol/rpc_client.h"
 
@@ -21,12 +22,13 @@ class SpacePlanner {
   };
   using Plan = std::vector<Growth>;
 
-  SpacePlanner(Runtime& runtime, Network& network, LeaderOptions placement, const ZoneState& zone);
+  SpacePlanner(Runtime& runtime, Network& network, LeaderOptions placement, const ZoneState& zone,
+               VolumePurger& purger);
 
   // What `volume` needs beyond its published records. New pairs have no members yet.
   [[nodiscard]] Plan list_growth(const pb::VolumeRecord& volume) const;
   // Has placement reserve all of it. The volume is not held meanwhile, so that a slow placement
-  // service cannot delay its failover.
+  // service cannot delay its failover. Soft-deleted volumes are purged if that makes it fit.
   void request_plan(const pb::VolumeRecord& volume, Duration timeout,
                     absl::AnyInvocable<void(Result<Plan>)> on_done);
   // False if a member or a size has changed since the plan was requested.
@@ -38,11 +40,19 @@ class SpacePlanner {
   void record_deletion() { deleted_at_ = runtime_.get_time(); }
 
  private:
+  using PlanCallback = absl::AnyInvocable<void(Result<Plan>)>;
+
+  void ask_placement(const pb::VolumeRecord& volume, Duration timeout, PlanCallback on_done);
+  Status check_plan(const Plan& plan, pb::VolumeRecord volume);
+  [[nodiscard]] bool is_space_settled(Time time) const;
+  [[nodiscard]] std::optional<std::set<VolumeId>> select_purges(const pb::VolumeRecord& volume,
+                                                                bool is_settled) const;
   [[nodiscard]] pb::PlacementRequest make_request(const pb::VolumeRecord& volume,
                                                   const Growth& growth) const;
 
   Runtime& runtime_;
   const ZoneState& zone_;
+  VolumePurger& purger_;
   SpaceLedger ledger_{zone_};
   RpcClient<pb::PlacementRequest, pb::PlacementReply> placement_;
   Time deleted_at_ = runtime_.get_time();  // Of the last delete. An earlier leader's may be recent.

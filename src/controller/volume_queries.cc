@@ -42,6 +42,7 @@ class VolumeMatcher {
     const bool lacks_pair = volume.has_layout() && pairs.size() < count_segments(volume.layout());
     return (search_.empty() || contains_search(volume.name()) || contains_search(volume.tenant()) ||
             contains_search(volume.attached_host())) &&
+           (filter_.label().empty() || has_label(volume)) &&
            (filter_.host().empty() || holds_for_a_pair(&VolumeMatcher::is_on_host)) &&
            (filter_.server_name().empty() || holds_for_a_pair(&VolumeMatcher::is_on_server)) &&
            (!filter_.is_unhealthy() || lacks_pair ||
@@ -52,6 +53,11 @@ class VolumeMatcher {
  private:
   [[nodiscard]] bool contains_search(const std::string& text) const {
     return absl::AsciiStrToLower(text).find(search_) != std::string::npos;
+  }
+  [[nodiscard]] bool has_label(const pb::VolumeRecord& volume) const {
+    return std::ranges::any_of(volume.attributes().labels().entries(), [&](const auto& label) {
+      return filter_.label() == label.key() || filter_.label() == label.key() + "=" + label.value();
+    });
   }
   // A host has a volume until the fence of its detach holds.
   [[nodiscard]] bool is_on_host(const pb::VolumeRecord& pair) const {

@@ -199,9 +199,19 @@ Status apply_detach(pb::VolumeRecord& record, const pb::DetachVolume& detach) {
   return {};
 }
 
+Status apply_attributes(pb::VolumeRecord& record, const pb::UpdateVolume& update) {
+  if (update.has_labels()) *record.mutable_attributes()->mutable_labels() = update.labels();
+  if (update.has_is_protected())
+    record.mutable_attributes()->set_is_protected(update.is_protected());
+  if (!update.has_name()) return {};
+  record.set_name(update.name());
+  return check_name("volume name", update.name());
+}
+
 Status apply_update(pb::VolumeRecord& record, const pb::ControllerRequest& request) {
   const pb::UpdateVolume& update = request.update_volume();
   if (update.has_limits()) BULKHEAD_RETURN_IF_ERROR(set_limits(record, request, update.limits()));
+  BULKHEAD_RETURN_IF_ERROR(apply_attributes(record, update));
   if (!update.has_size_bytes()) return {};
   BULKHEAD_RETURN_IF_ERROR(check_size("size_bytes", update.size_bytes()));
   if (update.size_bytes() < get_volume_size(record)) {
@@ -222,11 +232,24 @@ Status apply_update(pb::VolumeRecord& record, const pb::ControllerRequest& reque
 
 // A pending fence does not prevent it, or a volume that has lost both members would stay for ever.
 Status apply_delete(pb::VolumeRecord& record) {
+  if (record.attributes().is_protected()) {
+    return make_error(StatusCode::kFailedPrecondition, "volume {} is protected: unprotect it first",
+                      record.name());
+  }
   if (is_attached(record)) return make_attached_error(record, "detach it first");
   record.set_is_deleted(true);
   if (record.has_layout()) record.mutable_layout()->clear_pending_size_bytes();
   record.clear_operations();
   return {};
+}
+
+Status apply_undelete(pb::VolumeRecord& record, const pb::UndeleteVolume& undelete) {
+  if (!is_soft_deleted(record)) {
+    return make_error(StatusCode::kFailedPrecondition, "volume {} is not deleted", record.name());
+  }
+  record.mutable_attributes()->clear_deleted_unix_microseconds();
+  if (!undelete.new_name().empty()) record.set_name(undelete.new_name());
+  return check_name("volume name", record.name());
 }
 
 // The members that could confirm a pending operation are gone; apply_promotion() replaces them.
@@ -250,6 +273,7 @@ Status apply_request(pb::VolumeRecord& record, const pb::ControllerRequest& requ
   if (request.has_detach_volume()) return apply_detach(record, request.detach_volume());
   if (request.has_update_volume()) return apply_update(record, request);
   if (request.has_promote_copy()) return start_promotion(record);
+  if (request.has_undelete_volume()) return apply_undelete(record, request.undelete_volume());
   return apply_delete(record);
 }
 
@@ -304,6 +328,12 @@ Status check_same_body(const pb::VolumeRecord& record, const pb::ControllerReque
 // A repetition succeeds only if its caller may still rely on the first call's effect.
 Status check_repeated_change(const pb::VolumeRecord& record, const pb::ControllerRequest& request) {
   BULKHEAD_RETURN_IF_ERROR(check_same_body(record, request));
+  const bool is_gone = record.is_deleted() || is_soft_deleted(record);
+  if (is_gone ? request.has_undelete_volume() : request.has_delete_volume()) {
+    return make_error(StatusCode::kAborted,
+                      "volume {} was {} after the idempotency key's call: use a new key",
+                      record.name(), is_gone ? "deleted" : "restored");
+  }
   if (request.has_attach_volume()) {
     const auto* applied = find_applied_request(record, compute_request_fingerprint(request));
     const pb::AttachVolume& attach = request.attach_volume();
@@ -360,6 +390,9 @@ Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request,
   rules.clear_segmented_volume_id();
   if (rules.ByteSizeLong() != 0) *record.mutable_placement_rules() = std::move(rules);
   remember_request(record, request);
+  if (!create.labels().entries().empty())
+    *record.mutable_attributes()->mutable_labels() = create.labels();
+  if (create.is_protected()) record.mutable_attributes()->set_is_protected(true);
   BULKHEAD_RETURN_IF_ERROR(set_layout(record, create, default_layout));
   BULKHEAD_RETURN_IF_ERROR(set_limits(record, request, create.limits()));
   return record;
@@ -378,13 +411,16 @@ Status check_repeated_create(const pb::VolumeRecord& existing,
     return make_error(StatusCode::kAlreadyExists,
                       "volume {} already exists in this zone: choose another name", create.name());
   }
-  if (create.name() != existing.name() || create.size_bytes() != existing.created_size_bytes()) {
+  // A volume may have been renamed, so the digest of the body decides if there is one.
+  const bool has_digest = find_applied_request(existing, fingerprint) != nullptr;
+  if ((!has_digest && create.name() != existing.name()) ||
+      create.size_bytes() != existing.created_size_bytes()) {
     return make_error(StatusCode::kAlreadyExists,
                       "the idempotency key created volume {} with {} bytes: use a new key",
                       existing.name(), existing.created_size_bytes());
   }
   BULKHEAD_RETURN_IF_ERROR(check_same_body(existing, request));
-  if (existing.is_deleted()) {
+  if (existing.is_deleted() || is_soft_deleted(existing)) {
     return make_error(StatusCode::kAborted,
                       "the idempotency key created volume {}, which was deleted: use a new key",
                       existing.name());
@@ -400,7 +436,10 @@ Result<std::optional<pb::VolumeRecord>> plan_change(const pb::VolumeRecord& curr
     return std::nullopt;
   }
   // A delete by id needs no key to be repeatable.
-  if (current.is_deleted()) return std::nullopt;
+  if (current.is_deleted() ||
+      (is_soft_deleted(current) && request.delete_volume().is_restorable())) {
+    return std::nullopt;
+  }
   if (request.revision() != 0 && request.revision() != compute_revision(current)) {
     return add_reason(
         make_error(StatusCode::kAborted, "volume {} has revision {:016x}, not {:016x}",
@@ -414,7 +453,25 @@ Result<std::optional<pb::VolumeRecord>> plan_change(const pb::VolumeRecord& curr
   record.set_change_count(current.change_count() + 1);
   BULKHEAD_RETURN_IF_ERROR(apply_request(record, request, new_secret));
   remember_request(record, request);
+  if (!request.idempotency_key().empty() &&
+      (record.is_deleted() || record.name() != current.name())) {
+    record.mutable_applied_requests()->rbegin()->set_released_name(current.name());
+  }
   return record;
+}
+
+// A pending fence stays, because the volume may be attached again.
+void soften_deletion(const pb::VolumeRecord& current, WallTime now, pb::VolumeRecord& tombstone) {
+  tombstone.set_is_deleted(false);
+  tombstone.mutable_attributes()->set_deleted_unix_microseconds(
+      std::max<std::int64_t>(1, now.time_since_epoch() / std::chrono::microseconds(1)));
+  *tombstone.mutable_operations() = current.operations();
+  remove_operation(tombstone, pb::VolumeOperation::kResize);
+}
+
+bool has_had_name(const pb::VolumeRecord& record, const std::string& name) {
+  return record.name() == name || std::ranges::count(record.applied_requests(), name,
+                                                     &pb::AppliedRequest::released_name) > 0;
 }
 
 pb::VolumeOperation& start_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase kind) {

@@ -5,6 +5,7 @@
 
 #include "common/status.h"
 #include "common/types.h"
+#include "io/runtime.h"
 #include "protocol/admin.pb.h"
 #include "protocol/client_config.h"
 #include "protocol/controller_record.pb.h"
@@ -48,5 +49,10 @@ std::string get_agent_id(const pb::VolumeRecord& record);
 bool has_applied_request(const pb::VolumeRecord& record, std::uint64_t fingerprint);
 // For a locate, or an attach that has been applied. kNone for any other request.
 ClientRole find_caller_role(const pb::VolumeRecord& record, const pb::ControllerRequest& request);
+
+// Turns the `tombstone` that plan_change() made of `current` into a soft deletion.
+void soften_deletion(const pb::VolumeRecord& current, WallTime now, pb::VolumeRecord& tombstone);
+// Now, or before one of its remembered requests.
+bool has_had_name(const pb::VolumeRecord& record, const std::string& name);
 
 }  // namespace bulkhead

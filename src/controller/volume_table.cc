@@ -15,15 +15,23 @@ std::uint64_t hash_version(VolumeId id, std::uint64_t version) {
   return mix_bits(mix_bits(id) + version);
 }
 
+bool has_released_name(const pb::VolumeRecord& record) {
+  return record.is_deleted() ||
+         std::ranges::any_of(record.applied_requests(), [](const pb::AppliedRequest& request) {
+           return !request.released_name().empty();
+         });
+}
+
 // True for a failover, which then touches none of the large indexes.
 bool have_same_index_keys(const pb::VolumeRecord& left, const pb::VolumeRecord& right) {
   const auto get_keys = [](const pb::VolumeRecord& record) {
-    return std::tuple(std::minmax({record.primary_node_id(), record.mirror_node_id()}),
-                      std::string_view(record.tenant()), std::string_view(record.name()),
-                      get_reserved_size(record), record.create_fingerprint(),
-                      record.is_unconfirmed(), record.retained_node_id(),
-                      record.operations().empty(), get_volume_size(record),
-                      record.planned_segments().empty());
+    return std::tuple(
+        std::minmax({record.primary_node_id(), record.mirror_node_id()}),
+        std::string_view(record.tenant()), std::string_view(record.name()),
+        get_reserved_size(record), record.create_fingerprint(), record.is_unconfirmed(),
+        record.retained_node_id(), record.operations().empty(), get_volume_size(record),
+        record.planned_segments().empty(), record.attributes().deleted_unix_microseconds(),
+        has_released_name(record) ? record.change_count() : 0);
   };
   return !left.is_deleted() && !right.is_deleted() && get_keys(left) == get_keys(right);
 }
@@ -162,13 +170,17 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
   const VolumeId id(record.volume_id());
   if (record.create_fingerprint() != 0) ids_by_fingerprint_[record.create_fingerprint()] = id;
   if (record.is_unconfirmed()) unconfirmed_ids_.insert(id);
-  if (record.is_deleted()) {
-    tombstone_ids_.insert(id);
+  if (has_released_name(record)) {
     for (const std::uint64_t fingerprint : record.request_fingerprints()) {
       ids_by_fingerprint_[fingerprint] = id;
     }
+  }
+  if (record.is_deleted()) {
+    tombstone_ids_.insert(id);
     return;
   }
+  const std::pair deletion(record.attributes().deleted_unix_microseconds(),
+                           VolumeId(record.volume_id()));
   for (const NodeId node_id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
     NodeUsage& node = nodes_[node_id];
     node.volume_ids.insert(id);
@@ -177,15 +189,21 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
     node.primary_count += node_id == record.primary_node_id() ? 1 : 0;
     node.size_bytes += get_reserved_size(record);
     node.allocated_bytes += get_allocated_size(get_reserved_size(record));
+    if (is_soft_deleted(record)) {
+      node.soft_deleted_pairs.insert(deletion);
+      node.soft_deleted_bytes += get_allocated_size(record.size_bytes());
+    }
   }
   if (record.retained_node_id() != 0) {
     nodes_[NodeId(record.retained_node_id())].retained_ids.insert(id);
   }
   if (!record.operations().empty()) operation_ids_.insert(id);
   TenantUsage& tenant = tenants_[record.tenant()];
-  tenant.size_bytes += get_charged_size(record, get_reserved_size(record));
-  tenant.provisioned_bytes += record.size_bytes();
-  ++tenant.pair_count;
+  if (!is_soft_deleted(record)) {
+    tenant.size_bytes += get_charged_size(record, get_reserved_size(record));
+    tenant.provisioned_bytes += record.size_bytes();
+    ++tenant.pair_count;
+  }
   const auto index = static_cast<std::uint16_t>(get_segment_index(record));
   if (record.has_layout()) {
     Segments& segments = segments_[id - index];
@@ -193,7 +211,10 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
     if (index == 0 && record.planned_segments().empty())
       segments.expected_count = count_segments(record.layout());
   }
-  if (index == 0) {
+  if (index == 0 && is_soft_deleted(record)) {
+    tenant.soft_deleted_volumes.insert(deletion);
+    soft_deleted_volumes_.insert(deletion);
+  } else if (index == 0) {
     tenant.names_and_ids.emplace(record.name(), id);
   } else {
     ++later_segment_count_;
@@ -203,13 +224,17 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
 void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
   ids_by_fingerprint_.erase(record.create_fingerprint());
   if (record.is_unconfirmed()) unconfirmed_ids_.erase(VolumeId(record.volume_id()));
-  if (record.is_deleted()) {
-    tombstone_ids_.erase(VolumeId(record.volume_id()));
+  if (has_released_name(record)) {
     for (const std::uint64_t fingerprint : record.request_fingerprints()) {
       ids_by_fingerprint_.erase(fingerprint);
     }
+  }
+  if (record.is_deleted()) {
+    tombstone_ids_.erase(VolumeId(record.volume_id()));
     return;
   }
+  const std::pair deletion(record.attributes().deleted_unix_microseconds(),
+                           VolumeId(record.volume_id()));
   for (const NodeId node_id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
     NodeUsage& node = nodes_[node_id];
     node.volume_ids.erase(VolumeId(record.volume_id()));
@@ -219,6 +244,10 @@ void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
     node.primary_count -= node_id == record.primary_node_id() ? 1 : 0;
     node.size_bytes -= get_reserved_size(record);
     node.allocated_bytes -= get_allocated_size(get_reserved_size(record));
+    if (is_soft_deleted(record)) {
+      node.soft_deleted_pairs.erase(deletion);
+      node.soft_deleted_bytes -= get_allocated_size(record.size_bytes());
+    }
   }
   if (record.retained_node_id() != 0) {
     nodes_[NodeId(record.retained_node_id())].retained_ids.erase(VolumeId(record.volume_id()));
@@ -226,10 +255,15 @@ void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
   operation_ids_.erase(VolumeId(record.volume_id()));
   TenantUsage& tenant = tenants_[record.tenant()];
   tenant.names_and_ids.erase({record.name(), VolumeId(record.volume_id())});
-  tenant.size_bytes -= get_charged_size(record, get_reserved_size(record));
-  tenant.provisioned_bytes -= record.size_bytes();
-  --tenant.pair_count;
-  if (tenant.names_and_ids.empty() && tenant.size_bytes == 0) tenants_.erase(record.tenant());
+  if (!is_soft_deleted(record)) {
+    tenant.size_bytes -= get_charged_size(record, get_reserved_size(record));
+    tenant.provisioned_bytes -= record.size_bytes();
+    --tenant.pair_count;
+  }
+  tenant.soft_deleted_volumes.erase(deletion);
+  soft_deleted_volumes_.erase(deletion);
+  if (tenant.names_and_ids.empty() && tenant.soft_deleted_volumes.empty() && tenant.size_bytes == 0)
+    tenants_.erase(record.tenant());
   if (!record.has_layout()) return;
   const auto index = static_cast<std::uint16_t>(get_segment_index(record));
   const auto segments = segments_.find(get_segmented_volume_id(record.volume_id()));

@@ -14,6 +14,7 @@
 #include "common/types.h"
 #include "protocol/controller_record.pb.h"
 #include "protocol/membership.pb.h"
+#include "protocol/volume_attributes.h"
 
 namespace bulkhead {
 
@@ -25,6 +26,10 @@ constexpr std::uint64_t get_allocated_size(std::uint64_t size_bytes) {
 // What `size_bytes` of the volume count against its tenant's quota.
 inline std::uint64_t get_charged_size(const pb::VolumeRecord& record, std::uint64_t size_bytes) {
   return size_bytes * (record.placement_rules().standby() == pb::PlacementRules::RESERVED ? 2 : 1);
+}
+
+inline bool is_purgeable(const pb::VolumeRecord& record) {
+  return is_soft_deleted(record) && !record.is_unconfirmed();
 }
 
 inline bool is_member(const pb::VolumeRecord& record, NodeId node_id) {
@@ -41,6 +46,8 @@ inline NodeId get_peer_id(const pb::VolumeRecord& record, NodeId member_id) {
 // is visible only through find_for_node(), so no other outlet can leak it.
 class VolumeTable {
  public:
+  // By the time of the soft deletion.
+  using DeletionOrder = absl::btree_set<std::pair<std::int64_t, VolumeId>>;
   // Neither counts tombstones.
   struct NodeUsage {
     absl::btree_set<VolumeId> volume_ids;
@@ -50,8 +57,11 @@ class VolumeTable {
     std::uint64_t primary_count = 0;
     std::uint64_t size_bytes = 0;
     std::uint64_t allocated_bytes = 0;  // See get_allocated_size().
+    DeletionOrder soft_deleted_pairs;
+    std::uint64_t soft_deleted_bytes = 0;  // Part of `allocated_bytes`.
   };
   struct TenantUsage {
+    DeletionOrder soft_deleted_volumes;  // The other fields leave them out.
     // A name can occur twice while a follower or a rebuild is part of the way through.
     absl::btree_set<std::pair<std::string, VolumeId>> names_and_ids;
     std::uint64_t size_bytes = 0;  // See get_charged_size().
@@ -75,8 +85,8 @@ class VolumeTable {
   [[nodiscard]] const pb::VolumeRecord* find_for_node(VolumeId id, NodeId node_id) const;
   [[nodiscard]] const pb::VolumeRecord* find_by_name(const std::string& tenant,
                                                      const std::string& name) const;
-  // Finds the volume that a request created, or the tombstone of one that it changed: the cases in
-  // which the request's name may lead elsewhere.
+  // Finds the volume that a request created, or that it changed and that has given up a name since:
+  // the cases in which the request's name may lead elsewhere.
   [[nodiscard]] const pb::VolumeRecord* find_by_fingerprint(std::uint64_t fingerprint) const;
   // Counts a withheld record.
   [[nodiscard]] std::optional<std::uint64_t> find_committed_version(VolumeId id) const;
@@ -108,12 +118,16 @@ class VolumeTable {
   [[nodiscard]] const absl::btree_set<VolumeId>& get_unconfirmed_ids() const {
     return unconfirmed_ids_;
   }
+  [[nodiscard]] const DeletionOrder& get_soft_deleted_volumes() const {
+    return soft_deleted_volumes_;
+  }
   // The volumes that have a pending operation.
   [[nodiscard]] const absl::btree_set<VolumeId>& get_operation_ids() const {
     return operation_ids_;
   }
   [[nodiscard]] std::size_t get_volume_count() const {
-    return records_.size() - tombstone_ids_.size() - later_segment_count_;
+    return records_.size() - tombstone_ids_.size() - later_segment_count_ -
+           soft_deleted_volumes_.size();
   }
   [[nodiscard]] std::size_t get_record_count() const { return records_.size(); }
   [[nodiscard]] std::size_t get_withheld_count() const { return withheld_records_.size(); }
@@ -133,6 +147,7 @@ class VolumeTable {
   absl::node_hash_map<NodeId, NodeUsage> nodes_;
   std::map<std::string, TenantUsage> tenants_;
   absl::btree_set<VolumeId> tombstone_ids_;
+  DeletionOrder soft_deleted_volumes_;
   absl::btree_set<VolumeId> unconfirmed_ids_;
   absl::btree_set<VolumeId> operation_ids_;
   absl::btree_map<VolumeId, Segments> segments_;

@@ -53,6 +53,8 @@ ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& li
     add_volumes(ids);
   } else {
     add_volumes(zone_.volumes.get_tombstone_ids());
+    for (const auto& [time, id] : zone_.volumes.get_soft_deleted_volumes())
+      volume_ids_.push_back(id);
     for (const auto& [tenant, usage] : zone_.volumes.get_tenants()) {
       for (const auto& [name, id] : usage.names_and_ids) volume_ids_.push_back(id);
     }
@@ -400,6 +402,7 @@ void ZoneRebuilder::settle_volume(VolumeId id, Volume& volume) {
 
 // A volume whose deletion was lost may come back under a name that was reused.
 void ZoneRebuilder::claim_name(pb::VolumeRecord* record) {
+  if (is_soft_deleted(*record)) return;
   const auto [entry, is_unique] =
       records_by_name_.try_emplace({record->tenant(), record->name()}, record);
   const pb::VolumeRecord* owner = zone_.volumes.find_by_name(record->tenant(), record->name());

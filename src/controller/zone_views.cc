@@ -71,6 +71,8 @@ void count_volumes_by_health(const ZoneState& zone, pb::ZoneStatus& status) {
       continue;
     unusable_member_counts[id] = std::max(unusable_member_counts[id], count);
   }
+  for (const auto& [time, id] : zone.volumes.get_soft_deleted_volumes())
+    unusable_member_counts.erase(id);
   status.set_unavailable_count(std::ranges::count_if(
       unusable_member_counts, [](const auto& entry) { return entry.second >= kMemberCount; }));
   status.set_degraded_count(unusable_member_counts.size() - status.unavailable_count());

@@ -127,7 +127,9 @@ void Leader::handle_request(CallerId caller_id, const Frame& frame) {
     return send_reply(caller_id, request_id, {}, std::move(reply));
   }
   const bool is_space_request = request.has_place_volume() || request.has_reserve_growth();
-  if (connection.get_peer().role != (is_space_request ? Role::kController : Role::kApi)) {
+  const Role role = connection.get_peer().role;
+  if (role != (is_space_request ? Role::kController : Role::kApi) &&
+      !(role == Role::kController && request.has_get_recovery_status())) {
     return send_reply(caller_id, request_id,
                       absl::PermissionDeniedError("the caller's role does not allow this call"));
   }

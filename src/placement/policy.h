@@ -9,6 +9,7 @@
 #include "common/types.h"
 #include "common/units.h"
 #include "protocol/placement.pb.h"
+#include "protocol/recovery_reserve.h"
 
 namespace bulkhead::placement {
 
@@ -56,7 +57,7 @@ struct Policy {
   Duration reconnect_timeout = std::chrono::seconds(5);
 
   // Fractions of the zone's capacity that new volumes, and copies of idle volumes, leave free.
-  double recovery_reserve = 0.06;
+  double recovery_reserve = kRecoveryReserve;
   double writer_reserve = 0.02;
   // Past this count, a node's new replicas go to its existing peers where balance allows.
   std::size_t peer_limit = 64;

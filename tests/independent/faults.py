@@ -255,7 +255,7 @@ def recreate_volume(testbed: Testbed, volume: Volume, generator: random.Random) 
     testbed.stop_client(volume)
     log_event(f"delete {volume.id}")
     testbed.cluster.run_client("volume", "detach", volume.id, agent=volume.agent)
-    testbed.cluster.run_client("volume", "delete", volume.id)
+    testbed.cluster.run_client("volume", "delete", volume.id, "--purge")
     volume.agent = generator.choice(AGENTS)
     testbed.create_volume(volume)
 

@@ -32,7 +32,7 @@ def test_everything_survives_an_outage_of_all_processes(start_cluster, outage):
     cluster.set_budget("0")  # A copy that zone a needed would stay in the queue.
     cluster.set_budget("7MiB/s", zone="b")
     cluster.create_volume("deleted", VOLUME_SIZE)
-    cluster.cli.run("volume", "delete", "deleted")
+    cluster.cli.run("volume", "delete", "deleted", "--purge")
     identifiers = {cluster.create_volume(zone, VOLUME_SIZE, zone)["id"] for zone in "ab"}
     uris = [cluster.attach_volume(name) for name in "ab"]
 
@@ -77,7 +77,7 @@ def test_new_volume_reads_as_zeros_where_a_deleted_one_was(start_cluster):
     cluster.create_volume("old", size)
     write_range(connect_nbd(cluster.attach_volume("old")), b"\xa5" * size)
     cluster.cli.run("volume", "detach", "old")
-    cluster.cli.run("volume", "delete", "old")
+    cluster.cli.run("volume", "delete", "old", "--purge")
     wait_until(lambda: cluster.get_recovery_status()["provisioned_bytes"] == 0, "space is free")
 
     cluster.create_volume("new", size)

@@ -180,7 +180,7 @@ def test_restore_revives_no_deleted_volume_and_no_revoked_token(
     cluster.cli.run("token", "revoke", issued["claims"]["id"])
     cluster.kill_processes(mirror, *list_names(cluster, "agent"))
     cluster.cli.run("volume", "detach", "a/data", "--force")
-    cluster.cli.run("volume", "delete", "a/data")
+    cluster.cli.run("volume", "delete", "a/data", "--purge")
     wait_until(lambda: not any(value for series, value in read_metrics(cluster, primary).items()
                                if series.startswith("server_provisioned_bytes")),
                "the primary has stored the deletion")

@@ -67,7 +67,7 @@ def test_resize_moves_a_volume_whose_servers_are_full(start_cluster):
     old_members = get_members(cluster, "volume")
     neighbor = next(name for name in names[1:] if get_members(cluster, name) & old_members)
     for name in set(names[1:]) - {neighbor}:
-        cluster.cli.run("volume", "delete", f"a/{name}")
+        cluster.cli.run("volume", "delete", f"a/{name}", "--purge")
     wait_until(lambda: cluster.get_recovery_status()["provisioned_bytes"] == 1200 * MIB,
                "placement knows of the deletes")
 

@@ -1,0 +1,216 @@
+// Commands that rename, label, protect, delete and restore volumes.
+
+#include "cli/lifecycle_commands.h"
+
+#include <absl/strings/ascii.h>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/volume_resolver.h"
+#include "cli/volume_view.h"
+#include "common/volume_id.h"
+
+namespace bulkhead {
+namespace {
+
+using nlohmann::json;
+using enum Parameter::Kind;
+
+Status update_attributes(const CliSession& session, const BodyBuilder& build_body) {
+  BULKHEAD_ASSIGN_OR_RETURN(current, fetch_volume(session, UncertainName::kRefuse));
+  BULKHEAD_ASSIGN_OR_RETURN(volume, change_volume_with(session, current, "PATCH", "", build_body));
+  return print_result(session.arguments, volume, format_volume);
+}
+
+Status rename_volume(const CliSession& session) {
+  return update_attributes(session, [&](const json&) -> Result<json> {
+    return json{{"name", session.arguments.get_text("NEW_NAME")}};
+  });
+}
+
+Status protect_volume(const CliSession& session) {
+  return update_attributes(session, [&](const json&) -> Result<json> {
+    return json{{"is_protected", !session.arguments.has("--undo")}};
+  });
+}
+
+Status label_volume(const CliSession& session) {
+  return update_attributes(session, [&](const json& latest) -> Result<json> {
+    json body{{"labels", latest.value("labels", json::object())}};
+    BULKHEAD_RETURN_IF_ERROR(
+        apply_label_assignments(session.arguments.get_list("LABEL"), body["labels"]));
+    return body;
+  });
+}
+
+// Of every zone if `zone` is empty. Within a zone, the most recently deleted is first.
+Result<json> fetch_deleted_volumes(const CliSession& session, const std::string& zone,
+                                   const std::string& query) {
+  std::vector<std::string> zones{zone};
+  if (zone.empty()) {
+    BULKHEAD_ASSIGN_OR_RETURN(zone_list, session.api.call({"GET", "/v1/zones"}));
+    zones = zone_list.at("zones").get<std::vector<std::string>>();
+  }
+  json volumes = json::array();
+  for (const std::string& name : zones) {
+    std::string token;
+    do {
+      const std::string suffix = fmt::format("/deleted-volumes?page_token={}{}{}", token, query,
+                                             session.format_query({"tenant"}));
+      BULKHEAD_ASSIGN_OR_RETURN(page, session.api.call({"GET", make_zone_target(name, suffix)}));
+      for (json& volume : page.at("volumes")) volumes.push_back(std::move(volume));
+      token = encode_url_component(format_field(page, "next_page_token"));
+    } while (!token.empty());
+  }
+  return volumes;
+}
+
+// The API target of the deleted volume NAME, followed by `suffix` and any revision.
+Result<std::string> resolve_deleted_volume(const CliSession& session, std::string_view suffix) {
+  std::string name = session.arguments.get_text("NAME");
+  std::string zone = session.get_zone();
+  const auto id = parse_volume_id(name);
+  if (id.ok()) {
+    zone = id->zone;
+  } else if (const std::size_t slash = name.find('/'); slash != std::string::npos) {
+    zone = absl::AsciiStrToLower(name.substr(0, slash));
+    name.erase(0, slash + 1);
+  }
+  if (session.arguments.has("--zone") && (zone.empty() || zone != session.get_zone())) {
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "--zone is {:?}, which is not the volume's\nCorrect the name, or leave --zone out.",
+        session.get_zone());
+  }
+  if (id.ok()) return fmt::format("/v1/volumes/{}{}", encode_url_component(name), suffix);
+  BULKHEAD_ASSIGN_OR_RETURN(
+      volumes, fetch_deleted_volumes(session, zone, "&name=" + encode_url_component(name)));
+  if (volumes.empty()) {
+    return make_error(StatusCode::kNotFound,
+                      "no volume {:?} can be restored or purged\n`bulkhead volume list-deleted` "
+                      "shows those that can.",
+                      name);
+  }
+  const json& volume = volumes.front();
+  if (volume.at("zone") != volumes.back().at("zone")) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "several zones have a deleted volume {:?}\nName it as ZONE/NAME.", name);
+  }
+  return fmt::format("{}{}?revision={}", get_volume_target(volume), suffix,
+                     format_field(volume, "revision"));
+}
+
+Status purge_deleted_volume(const CliSession& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, resolve_deleted_volume(session, ""));
+  target += target.find('?') == std::string::npos ? "?purge=true" : "&purge=true";
+  BULKHEAD_ASSIGN_OR_RETURN(result, session.api.call({"DELETE", target}));
+  return print_result(session.arguments, result,
+                      fmt::format("Purged {}.", session.arguments.get_text("NAME")));
+}
+
+Status delete_volume(const CliSession& session) {
+  const bool is_purge = session.arguments.has("--purge");
+  const Result<json> volume = fetch_volume(session, UncertainName::kRefuse);
+  if (is_purge && absl::IsNotFound(volume.status())) return purge_deleted_volume(session);
+  BULKHEAD_RETURN_IF_ERROR(volume.status());
+  const std::string id = format_field(*volume, "id");
+  const std::string remedy = volume->value("is_protected", false)
+                                 ? fmt::format("Run `bulkhead volume protect {} --undo`.", id)
+                                 : fmt::format("Run `bulkhead volume detach {}` on that host.", id);
+  BULKHEAD_ASSIGN_OR_RETURN(
+      result,
+      add_remedy(change_volume(session, *volume, "DELETE", is_purge ? "?purge=true" : "", nullptr),
+                 StatusCode::kFailedPrecondition, remedy));
+  for (const char* key : {"id", "name", "zone"}) result[key] = volume->at(key);
+  std::string text = fmt::format("Deleted {}.", get_qualified_name(*volume));
+  if (result["restorable_until"].is_string()) {
+    text += fmt::format(
+        "\n`bulkhead volume undelete {}` restores it until {}, unless its space is needed.", id,
+        format_field(result, "restorable_until"));
+  }
+  return print_result(session.arguments, result, text);
+}
+
+Status undelete_volume(const CliSession& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, resolve_deleted_volume(session, "/undelete"));
+  json body = json::object();
+  if (session.arguments.has("--name")) body["name"] = session.arguments.get_text("--name");
+  BULKHEAD_ASSIGN_OR_RETURN(
+      volume, add_remedy(session.api.call({"POST", target, body}), StatusCode::kAlreadyExists,
+                         "Restore it under another --name."));
+  return print_result(session.arguments, volume, format_volume);
+}
+
+Status list_deleted_volumes(const CliSession& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(volumes, fetch_deleted_volumes(session, session.get_zone(), ""));
+  std::vector<Row> rows{{"NAME", "TENANT", "SIZE", "RESTORABLE UNTIL", "ID"}};
+  for (const json& volume : volumes) {
+    rows.push_back({get_qualified_name(volume), format_field(volume, "tenant"),
+                    format_size_field(volume, "size_bytes"),
+                    format_field(volume, "restorable_until"), format_field(volume, "id")});
+  }
+  return print_result(session.arguments, json::object({{"volumes", volumes}}),
+                      volumes.empty() ? "No deleted volumes." : format_table(rows));
+}
+
+}  // namespace
+
+Status apply_label_assignments(const std::vector<std::string>& assignments, json& labels) {
+  for (const std::string& text : assignments) {
+    const std::size_t separator = text.find('=');
+    if (separator == std::string::npos) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "the label {:?} has no '='\nWrite KEY=VALUE, or KEY= to remove it.", text);
+    }
+    const std::string key = text.substr(0, separator);
+    labels[key] = text.substr(separator + 1);
+    if (separator + 1 == text.size()) labels.erase(key);
+  }
+  return {};
+}
+
+CommandList list_lifecycle_commands() {
+  const Parameter name = make_volume_parameter();
+  const Parameter zone = make_zone_filter_parameter();
+  const Parameter tenant = make_tenant_parameter();
+  return {
+      make_api_command({"volume rename",
+                        "Rename a volume, attached or not",
+                        "volume rename a/db orders",
+                        {name, {"NEW_NAME", kRequired, "", "Unique per tenant and zone"}, zone}},
+                       rename_volume),
+      make_api_command({"volume label",
+                        "Set or remove a volume's labels",
+                        "volume label a/db team=billing",
+                        {name, {"LABEL", kRepeated, "", "KEY=VALUE, or KEY= to remove it"}, zone}},
+                       label_volume),
+      make_api_command({"volume protect",
+                        "Make a volume refuse its deletion",
+                        "volume protect a/db",
+                        {name, zone, {"--undo", kFlag, "", "Allow its deletion again"}}},
+                       protect_volume),
+      make_api_command(
+          {"volume delete",
+           "Delete a detached volume, restorable for up to 24 hours",
+           "volume delete a/db",
+           {name,
+            zone,
+            {"--purge", kFlag, "", "Destroy its data now, also if it is already deleted"}}},
+          delete_volume),
+      make_api_command({"volume undelete",
+                        "Restore a deleted volume",
+                        "volume undelete a/db",
+                        {name,
+                         zone,
+                         tenant,
+                         {"--name", kOptional, "NEW_NAME", "If its own name has been reused"}}},
+                       undelete_volume),
+      make_api_command({"volume list-deleted",
+                        "List the volumes that can be restored",
+                        "volume list-deleted --zone a",
+                        {zone, tenant}},
+                       list_deleted_volumes),
+  };
+}
+
+}  // namespace bulkhead

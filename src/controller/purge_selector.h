@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "controller/zone_state.h"
+
+namespace bulkhead {
+
+// Chooses the soft-deleted volumes that give up their space: only on nodes that lack it, the
+// requesting tenant's before others', and the oldest first. It changes nothing. After a call has
+// returned false, no purge would be enough, and the selection must be dropped.
+class PurgeSelector {
+ public:
+  // `excluded_servers` take no new replicas.
+  PurgeSelector(const ZoneState& zone, const std::set<std::string>& excluded_servers,
+                std::string tenant);
+
+  // Each in another rack, and outside `used_racks`.
+  bool add_replicas(int count, std::uint64_t size_bytes,
+                    std::set<std::string_view> used_racks = {});
+  bool grow_replica(NodeId node_id, std::uint64_t added_bytes);
+  bool keep_recovery_reserve();
+  // For a shortage that the records do not show, such as that from standbys or kept copies.
+  void free_added_bytes();
+
+  [[nodiscard]] const std::set<VolumeId>& get_selected_ids() const { return selected_ids_; }
+
+ private:
+  struct NodeSpace {
+    std::string_view rack;
+    bool takes_replicas = false;
+    std::uint64_t free_bytes = 0;
+    std::uint64_t purgeable_bytes = 0;
+  };
+
+  void select_until(const VolumeTable::DeletionOrder& pairs, absl::FunctionRef<bool()> is_done);
+  void select_volume(VolumeId id);
+
+  const ZoneState& zone_;
+  std::string tenant_;
+  std::map<NodeId, NodeSpace> nodes_;
+  std::uint64_t capacity_bytes_ = 0;
+  std::uint64_t free_bytes_ = 0;
+  std::uint64_t purgeable_bytes_ = 0;
+  std::uint64_t added_bytes_ = 0;
+  std::set<VolumeId> selected_ids_;
+};
+
+}  // namespace bulkhead

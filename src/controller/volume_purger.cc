@@ -1,0 +1,123 @@
+#include "controller/volume_purger.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/volume_id.h"
+#include "controller/completion_counter.h"
+#include "protocol/timing.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr Duration kPurgeScanInterval = std::chrono::milliseconds(500);
+constexpr std::size_t kMaxExpiriesPerScan = 64;
+constexpr std::uint32_t kPolledEntryCount = 256;
+
+}  // namespace
+
+VolumePurger::VolumePurger(Runtime& runtime, Network& network, LeaderOptions placement,
+                           ZoneState& zone, ConfigManager& configs)
+    : runtime_(runtime),
+      zone_(zone),
+      configs_(configs),
+      placement_(runtime, network, std::move(placement)),
+      timer_(runtime) {
+  schedule_scan(kPurgeScanInterval);
+}
+
+// A server that has not reported to a rebuild may know of an undelete.
+bool VolumePurger::has_candidates() const {
+  return !zone_.volumes.get_soft_deleted_volumes().empty() && !zone_.may_lack_volumes();
+}
+
+void VolumePurger::purge_volumes(const std::set<VolumeId>& ids, const char* reason,
+                                 Callback on_done) {
+  CompletionCounter purges(std::move(on_done));
+  for (const VolumeId id : ids) {
+    configs_.run_when_idle(id, [this, id, reason, count_down = purges.add_callback()]() mutable {
+      const pb::VolumeRecord* current = zone_.volumes.find(id);
+      if (current == nullptr || !is_purgeable(*current)) return count_down();
+      spdlog::info("purging deleted volume {}: {}", format_volume_id(id), reason);
+      pb::VolumeRecord record = *current;
+      record.set_is_deleted(true);
+      record.clear_operations();
+      configs_.commit_record(std::move(record), RecordWriter::Priority::kRequest,
+                             std::move(count_down));
+    });
+  }
+  purges.finish();
+}
+
+void VolumePurger::enforce_count_limit(const std::string& tenant, const pb::Quota& quota) {
+  const auto& volumes = zone_.volumes.get_tenant_usage(tenant).soft_deleted_volumes;
+  const std::uint64_t limit = std::max(TombstoneCollector::kMaxRecentCount, quota.volume_count());
+  std::set<VolumeId> ids;
+  for (auto entry = volumes.begin();
+       volumes.size() > limit + ids.size() && ids.size() < kMaxExpiriesPerScan; ++entry)
+    ids.insert(entry->second);
+  if (!ids.empty() && has_candidates()) purge_volumes(ids, "its tenant has too many", [] {});
+}
+
+void VolumePurger::schedule_scan(Duration delay) {
+  timer_.start(delay, [this] {
+    if (!has_candidates()) return schedule_scan(kPurgeScanInterval);
+    purge_expired_volumes();
+    poll_recovery();
+  });
+}
+
+void VolumePurger::purge_expired_volumes() {
+  // A forward step of the clock within this term expires nothing.
+  const WallTime now = std::min<WallTime>(runtime_.get_wall_time(),
+                                          wall_start_time_ + (runtime_.get_time() - started_at_));
+  std::set<VolumeId> ids;
+  for (const auto& [time, id] : zone_.volumes.get_soft_deleted_volumes()) {
+    if (WallTime(std::chrono::microseconds(time)) + kUndeletePeriod > now ||
+        ids.size() == kMaxExpiriesPerScan)
+      break;
+    if (is_purgeable(*zone_.volumes.find(id)) && !configs_.is_changing(id)) ids.insert(id);
+  }
+  purge_volumes(ids, "it has expired", [] {});
+}
+
+void VolumePurger::poll_recovery() {
+  pb::PlacementRequest request;
+  request.mutable_get_recovery_status()->set_entry_limit(kPolledEntryCount);
+  placement_.call(std::move(request), std::chrono::seconds(2),
+                  [this](const Result<pb::PlacementReply>& reply) {
+                    if (!reply.ok() || !has_candidates()) return schedule_scan(kPurgeScanInterval);
+                    excluded_servers_.clear();
+                    for (const pb::ServerCondition& server : reply->recovery_status().servers()) {
+                      if (server.mode() != pb::SetServerMode::IN_SERVICE)
+                        excluded_servers_.insert(server.server_name());
+                    }
+                    make_room_for_copies(reply->recovery_status());
+                  });
+}
+
+void VolumePurger::make_room_for_copies(const pb::RecoveryStatus& status) {
+  std::optional<PurgeSelector> selector;
+  for (const pb::RecoveryEntry& entry : status.entries()) {
+    const pb::VolumeRecord* pair = zone_.volumes.find(VolumeId(entry.volume_id()));
+    if (entry.reason() != "no_space" ||
+        (entry.purpose() != "remirror" && entry.purpose() != "drain") || pair == nullptr ||
+        pair->is_deleted() || is_soft_deleted(*pair)) {
+      continue;
+    }
+    std::set<std::string_view> source_racks;
+    for (const std::uint64_t id : {pair->primary_node_id(), pair->mirror_node_id()}) {
+      const NodeState* member = zone_.nodes.find(NodeId(id));
+      if (member != nullptr && member->get_member().server_name() == entry.source_server())
+        source_racks.insert(member->record.description().rack());
+    }
+    if (!selector) selector.emplace(make_selector(pair->tenant()));
+    // A copy that fits nowhere selects nothing.
+    selector->add_replicas(1, get_allocated_size(pair->size_bytes()), std::move(source_racks));
+  }
+  if (!selector) return schedule_scan(kPurgeScanInterval);
+  if (selector->get_selected_ids().empty()) selector->free_added_bytes();
+  purge_volumes(selector->get_selected_ids(), "a copy needs its space",
+                [this] { schedule_scan(3 * kReportInterval + kPurgeScanInterval); });
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "controller/config_manager.h"
+#include "controller/purge_selector.h"
+#include "protocol/placement.pb.h"
+#include "protocol/rpc_client.h"
+
+namespace bulkhead {
+
+// Commits the tombstones of soft-deleted volumes: after kUndeletePeriod, or when their space is
+// needed. Until then, servers and placement take them for detached volumes. See docs/undelete.md.
+class VolumePurger {
+ public:
+  VolumePurger(Runtime& runtime, Network& network, LeaderOptions placement, ZoneState& zone,
+               ConfigManager& configs);
+
+  [[nodiscard]] bool has_candidates() const;
+  [[nodiscard]] PurgeSelector make_selector(const std::string& tenant) const {
+    return {zone_, excluded_servers_, tenant};
+  }
+  // Skips a volume that is restored meanwhile.
+  void purge_volumes(const std::set<VolumeId>& ids, const char* reason, Callback on_done);
+  // Bounds the records that a tenant can leave behind, by purging its oldest.
+  void enforce_count_limit(const std::string& tenant, const pb::Quota& quota);
+
+ private:
+  void schedule_scan(Duration delay);
+  void purge_expired_volumes();
+  void poll_recovery();
+  void make_room_for_copies(const pb::RecoveryStatus& status);
+
+  Runtime& runtime_;
+  ZoneState& zone_;
+  ConfigManager& configs_;
+  RpcClient<pb::PlacementRequest, pb::PlacementReply> placement_;
+  std::set<std::string> excluded_servers_;
+  const Time started_at_ = runtime_.get_time();
+  const WallTime wall_start_time_ = runtime_.get_wall_time();
+  Timer timer_;
+};
+
+}  // namespace bulkhead
