@@ -25,7 +25,7 @@ SegmentReconciler::SegmentReconciler(Runtime& runtime, ZoneState& zone, ConfigMa
       work_timer_(runtime),
       scan_timer_(runtime) {
   configs_.add_observer(std::bind_front(&SegmentReconciler::handle_published, this));
-  for (const VolumeId id : zone_.volumes.get_segmented_ids()) schedule_volume(id);
+  for (const VolumeId id : zone_.volumes.list_segmented_ids()) schedule_volume(id);
   scan_timer_.start(kSegmentScanInterval, [this] { scan_volumes(); });
 }
 
@@ -192,8 +192,9 @@ void SegmentReconciler::notify_waiters(VolumeId id) {
   std::vector<std::pair<Completion, Status>> results;
   active_volumes_.at(id).waiters.remove_if([&](Waiter& waiter) {
     std::optional<Status> outcome = get_outcome(*zone_.volumes.find(id), waiter);
-    if (outcome) results.emplace_back(std::move(waiter.completion), *outcome);
-    return outcome.has_value();
+    if (!outcome) return false;
+    results.emplace_back(std::move(waiter.completion), *std::move(outcome));
+    return true;
   });
   for (auto& [completion, status] : results) completion(status);
 }

@@ -143,6 +143,13 @@ std::size_t VolumeTable::count_segment_records(VolumeId id) const {
   return get_value_or_empty(segments_, id).indexes.size();
 }
 
+std::vector<VolumeId> VolumeTable::list_segmented_ids() const {
+  std::vector<VolumeId> ids;
+  ids.reserve(segments_.size());
+  for (const auto& [id, segments] : segments_) ids.push_back(id);
+  return ids;
+}
+
 std::vector<VolumeId> VolumeTable::list_incomplete_volumes() const {
   std::vector<VolumeId> ids;
   for (const auto& [id, segments] : segments_) {

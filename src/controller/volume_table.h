@@ -100,12 +100,7 @@ class VolumeTable {
   // The volume that a live pair belongs to. It reads no record.
   [[nodiscard]] VolumeId get_owner_id(VolumeId pair_id) const;
   // The volumes that have a live segment.
-  [[nodiscard]] std::vector<VolumeId> get_segmented_ids() const {
-    std::vector<VolumeId> ids;
-    ids.reserve(segments_.size());
-    for (const auto& [id, segments] : segments_) ids.push_back(id);
-    return ids;
-  }
+  [[nodiscard]] std::vector<VolumeId> list_segmented_ids() const;
   // The volumes that lack the record of a segment, which only a rebuild can cause.
   [[nodiscard]] std::vector<VolumeId> list_incomplete_volumes() const;
 

@@ -58,7 +58,7 @@ ZoneRebuilder::ZoneRebuilder(Runtime& runtime, ZoneState& zone, NodeListener& li
     for (const auto& [tenant, usage] : zone_.volumes.get_tenants()) {
       for (const auto& [name, id] : usage.names_and_ids) volume_ids_.push_back(id);
     }
-    for (const VolumeId id : zone_.volumes.get_segmented_ids()) {
+    for (const VolumeId id : zone_.volumes.list_segmented_ids()) {
       for (const pb::VolumeRecord* segment : zone_.volumes.list_segments(id)) {
         if (segment->volume_id() != id) volume_ids_.emplace_back(segment->volume_id());
       }
