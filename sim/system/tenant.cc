@@ -115,6 +115,7 @@ void Tenant::begin_migration() {
   request.mutable_attach_volume()->set_host(host);
   request.mutable_attach_volume()->set_agent_id("agent-of-" + host);
   request.mutable_attach_volume()->set_is_migration(true);
+  request.mutable_attach_volume()->set_supports_segments(true);
   call_controller(request, [this, host](const Result<pb::ControllerReply>& reply) {
     pending_action_ = "live migration";
     // One client cannot open a volume twice.
