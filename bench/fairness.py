@@ -128,7 +128,7 @@ def create_and_delete(api: Api, seconds: float) -> float:
     cycle_count = 0
     while time.monotonic() < deadline:
         connection.send_request("POST", VOLUMES_PATH, {"name": "brief", "size_bytes": MIB})
-        connection.send_request("DELETE", f"{VOLUMES_PATH}/brief")
+        connection.send_request("DELETE", f"{VOLUMES_PATH}/brief?purge=true")
         cycle_count += 1
     return cycle_count / seconds
 

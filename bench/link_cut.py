@@ -31,7 +31,7 @@ def measure_cut(cluster: Cluster, firewall: Firewall, name: str, write_size: int
     handle.shutdown()
     cluster.cli.run("volume", "detach", name)
     cluster.wait_for_health(name)
-    cluster.cli.run("volume", "delete", name)
+    cluster.cli.run("volume", "delete", name, "--purge")
 
 
 def main() -> None:

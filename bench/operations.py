@@ -62,7 +62,7 @@ def measure_large_volume(cluster: Cluster) -> None:
         run_nbd_job(LARGE_WRITES, uri, 1)
         time_step("Trim 1 TiB, 2 GiB at a time", partial(trim_volume, uri))
         time_step("Detach", partial(cluster.cli.run, "volume", "detach", name))
-        time_step("Delete", partial(cluster.cli.run, "volume", "delete", name))
+        time_step("Delete", partial(cluster.cli.run, "volume", "delete", name, "--purge"))
     for name, values in durations.items():
         print_row(name, f"{format_range(values)} ms")
 

@@ -95,8 +95,7 @@ Status apply_snapshot_create(pb::VolumeRecord& record, const std::string& name,
 Status apply_snapshot_delete(pb::VolumeRecord& record, const std::string& name) {
   pb::SnapshotCatalog& catalog = *record.mutable_snapshots();
   if (catalog.pending_label().name() == name) {
-    catalog.clear_pending_label();
-    remove_operation(record, pb::VolumeOperation::kSnapshot);
+    cancel_snapshot(record);
     return {};
   }
   const pb::SnapshotPlan::Entry* entry = find_snapshot(record, name);
@@ -201,6 +200,11 @@ Status check_no_revert(const pb::VolumeRecord& record) {
   return make_error(StatusCode::kUnavailable,
                     "volume {} is being reverted, which needs both of its replicas: retry",
                     record.name());
+}
+
+void cancel_snapshot(pb::VolumeRecord& record) {
+  if (record.has_snapshots()) record.mutable_snapshots()->clear_pending_label();
+  remove_operation(record, pb::VolumeOperation::kSnapshot);
 }
 
 Status apply_snapshot_change(pb::VolumeRecord& record, const pb::ControllerRequest& request,

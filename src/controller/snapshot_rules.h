@@ -15,6 +15,8 @@ const pb::SnapshotPlan::Entry* find_snapshot(const pb::VolumeRecord& record,
 Status make_missing_snapshot_error(const pb::VolumeRecord& record, const std::string& name);
 // Fails while a revert is pending.
 Status check_no_revert(const pb::VolumeRecord& record);
+// Withdraws the pending snapshot, if there is one.
+void cancel_snapshot(pb::VolumeRecord& record);
 
 Status apply_snapshot_change(pb::VolumeRecord& record, const pb::ControllerRequest& request,
                              const std::string& new_secret);

@@ -247,6 +247,7 @@ Status apply_undelete(pb::VolumeRecord& record, const pb::UndeleteVolume& undele
   if (!is_soft_deleted(record)) {
     return make_error(StatusCode::kFailedPrecondition, "volume {} is not deleted", record.name());
   }
+  BULKHEAD_RETURN_IF_ERROR(check_no_revert(record));
   record.mutable_attributes()->clear_deleted_unix_microseconds();
   if (!undelete.new_name().empty()) record.set_name(undelete.new_name());
   return check_name("volume name", record.name());
@@ -460,13 +461,14 @@ Result<std::optional<pb::VolumeRecord>> plan_change(const pb::VolumeRecord& curr
   return record;
 }
 
-// A pending fence stays, because the volume may be attached again.
+// A pending fence or revert stays, because the volume may be attached again.
 void soften_deletion(const pb::VolumeRecord& current, WallTime now, pb::VolumeRecord& tombstone) {
   tombstone.set_is_deleted(false);
   tombstone.mutable_attributes()->set_deleted_unix_microseconds(
       std::max<std::int64_t>(1, now.time_since_epoch() / std::chrono::microseconds(1)));
   *tombstone.mutable_operations() = current.operations();
   remove_operation(tombstone, pb::VolumeOperation::kResize);
+  cancel_snapshot(tombstone);
 }
 
 bool has_had_name(const pb::VolumeRecord& record, const std::string& name) {

@@ -50,8 +50,8 @@ def run_placement_outage_episode(testbed: Testbed, generator: random.Random) -> 
         with interrupt_process(testbed, primary, generator.choice(METHODS)):
             expect_degraded_reads(testbed, "an outage of placement and the primary")
         testbed.expect_service(Kind.WRITE, "a placement outage, after a server's return")
-        for command in ("attach", "detach", "delete"):
-            cluster.run_client("volume", command, spare_id)
+        for command in (["attach"], ["detach"], ["delete", "--purge"]):
+            cluster.run_client("volume", *command, spare_id)
 
 
 def run_rejoin_episode(testbed: Testbed, generator: random.Random) -> None:

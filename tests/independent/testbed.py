@@ -137,7 +137,7 @@ class Testbed:
                     ("attach", "POST", f"{path}/attach", {"host": "probe"}),
                     ("show", "GET", path, None),
                     ("detach", "POST", f"{path}/detach", {"host": "probe"}),
-                    ("delete", "DELETE", path, None)):
+                    ("delete", "DELETE", f"{path}?purge=true", None)):
                 if self.is_finished.wait(PROBE_INTERVAL_SECONDS):
                     return
                 start = time.monotonic()

@@ -24,7 +24,7 @@ def attach_new_volume(cluster, name, size):
 
 def delete_volume(cluster, name):
     cluster.cli.try_run("volume", "detach", name, "--force")  # It stays pending on a full disk.
-    cluster.cli.run("volume", "delete", name)
+    cluster.cli.run("volume", "delete", name, "--purge")
 
 
 def get_allocated_bytes(path):

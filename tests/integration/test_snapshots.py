@@ -57,7 +57,7 @@ def test_revert_and_clone_have_the_snapshots_content(cluster):
     cluster.cli.run("snapshot", "delete", "db@one")
     assert cluster.cli.run("snapshot", "list", "db")["snapshots"] == []
     cluster.cli.run("volume", "detach", "db")
-    cluster.cli.run("volume", "delete", "db")
+    cluster.cli.run("volume", "delete", "db", "--purge")
     cluster.kill_processes(cluster.get_volume("copy")["primary"])
     write_range(clone, b"CL")
     assert read_range(clone, 4 * MIB) == b"CLone" + expected[5:]

@@ -45,6 +45,27 @@ def test_undelete_returns_the_data_after_a_server_loss_and_name_reuse(cluster: C
     cli.run_failing("volume", "undelete", volume["id"])
 
 
+def test_undelete_returns_snapshots_and_drops_a_pending_one(cluster: Cluster) -> None:
+    cli, data = cluster.cli, generate_data(MIB)
+    volume = cluster.create_volume("db", MIB)
+    handle = connect_nbd(cluster.attach_volume("a/db"))
+    write_range(handle, data)
+    cli.run("snapshot", "create", "db@one")
+    write_range(handle, b"n" * MIB)
+    cli.run("volume", "detach", "a/db", "--force")
+    cluster.set_budget("0")
+    cluster.kill_processes(volume["mirror"])
+    cli.run_failing("snapshot", "create", "db@pending", "--retries", 0, "--timeout", "2s")
+    assert len(cli.run("snapshot", "list", "db")["snapshots"]) == 2
+    cli.run("volume", "delete", "db")
+    cli.run_failing("snapshot", "list", volume["id"])
+
+    cli.run("volume", "undelete", "db")
+    assert [entry["name"] for entry in cli.run("snapshot", "list", "db")["snapshots"]] == ["one"]
+    reader = connect_nbd(cli.run("volume", "attach", "db@one", "--read-only")["nbd_uri"])
+    assert read_range(reader, MIB) == data
+
+
 def test_create_and_resize_purge_only_what_they_need(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(servers_per_zone=2, server_capacity="1GiB")
     for name in ("first", "second", "third"):

@@ -133,7 +133,7 @@ class OpenLoop {
       case kDetach:
         return target_.make_request("POST", path + "/detach", {{"host", run_id_}}, key);
       default:
-        return target_.make_request("DELETE", path, nullptr, key);
+        return target_.make_request("DELETE", path + "?purge=true", nullptr, key);
     }
   }
 
