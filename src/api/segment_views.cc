@@ -34,15 +34,4 @@ VolumeId find_least_healthy_pair(const pb::Volume& volume) {
                       .volume_id());
 }
 
-VolumeId find_pair_on_server(const pb::Volume& volume, const std::string& server_name) {
-  for (const pb::Volume::Segment& segment : volume.segments()) {
-    const pb::VolumeConfig& config = segment.config();
-    if (config.primary().server_name() == server_name ||
-        config.mirror().server_name() == server_name) {
-      return VolumeId(config.volume_id());
-    }
-  }
-  return VolumeId(volume.config().volume_id());
-}
-
 }  // namespace bulkhead

@@ -290,7 +290,7 @@ Status move_volume(const CallPointer& call) {
       call, std::move(target),
       [server_name](const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
         pb::PlacementRequest request;
-        request.mutable_move_volume()->set_volume_id(find_pair_on_server(volume, server_name));
+        request.mutable_move_volume()->set_volume_id(volume.config().volume_id());
         request.mutable_move_volume()->set_server_name(server_name);
         send_recovery_request(call, zone, std::move(request));
       });

@@ -76,6 +76,12 @@ def test_resize_move_and_agent_restarts_keep_the_data(cluster: Cluster) -> None:
     assert read_range(connect_nbd(uri), 9 * MIB) == data
 
 
+def test_move_off_a_server_that_lacks_the_first_segment(cluster: Cluster) -> None:
+    volume = create_segmented_volume(cluster, "db", 4 * MIB, MIB)
+    server = min(list_servers(volume) - {volume["primary"], volume["mirror"]})
+    assert server not in list_servers(cluster.cli.run("volume", "move", "a/db", "--from", server))
+
+
 def test_forced_detach_waits_for_every_segment(cluster: Cluster) -> None:
     segments = create_segmented_volume(cluster, "db", 4 * MIB, MIB)["segments"]
     handle = connect_nbd(cluster.attach_volume("a/db"))
