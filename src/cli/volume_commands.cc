@@ -236,7 +236,7 @@ CommandList list_volume_commands() {
             {"--label", kRepeated, "KEY=VALUE", "Up to 16"},
             {"--protect", kFlag, "", "Refuse its deletion"},
             {"--segment-size", kOptional, "SIZE",
-             "A pair for each range, such as 64GiB; P2 and P3 then hold for each"},
+             "A pair per range, such as 64GiB; P2 and P3 then hold for each"},
             {"--standby", kOptional, "auto|reserved|off",
              "A lagging third copy that shortens write stalls (default: auto)"},
             {"--spread-group", kOptional, "GROUP",

@@ -15,7 +15,8 @@ def wait_until_reported(cluster: Cluster, name: str) -> None:
     expected_count = len(list_deleted_names(cluster)) + 1
     for server in (volume["primary"], volume["mirror"]):
         path = f"/v1/zones/a/servers/{server}/stop-forecast"
-        wait_until(lambda: api.call("GET", path)["pair_count"] == expected_count, "a report")
+        wait_until(lambda: api.send("GET", path).body.get("pair_count") == expected_count,
+                   "a report")
 
 
 def list_deleted_names(cluster: Cluster) -> list[str]:
