@@ -53,11 +53,13 @@ def check_two_live_copies(record: Record) -> Iterator[str]:
         updates = sorted((update for update in history.operations if update.is_acknowledged_update),
                          key=lambda update: update.start)
         starts = [update.start for update in updates]
+        memberships = history.group_memberships()
         for downtime in record.downtimes:
             first_index = bisect.bisect(starts, downtime.start)
             for update in updates[first_index:bisect.bisect(starts, downtime.end)]:
-                if update.end < downtime.end and is_member_throughout(
-                        downtime, update, history.memberships):
+                if update.end < downtime.end and any(
+                        is_member_throughout(downtime, update, memberships.get(index, []))
+                        for index in history.list_segment_indexes(update)):
                     yield (f"{volume_id}: the {update.kind.value} at {update.start:.4f} was "
                            f"acknowledged during {downtime}")
 
@@ -67,7 +69,8 @@ def check_configurations(record: Record) -> Iterator[str]:
         for sample in history.memberships:
             if len({record.racks.get(name, name) for name in sample.members}) != 2:
                 yield f"{volume_id}: both replicas are in one rack in {sample}"
-        for before, after in itertools.pairwise(history.memberships):
+        for before, after in itertools.chain.from_iterable(
+                map(itertools.pairwise, history.group_memberships().values())):
             is_ordered = after.epoch > before.epoch or (
                 after.epoch == before.epoch and after.members == before.members)
             # A rebuild cannot restore a configuration that only etcd had.

@@ -260,6 +260,22 @@ def recreate_volume(testbed: Testbed, volume: Volume, generator: random.Random) 
     testbed.create_volume(volume)
 
 
+def read_new_snapshot(testbed: Testbed, volume: Volume, generator: random.Random) -> None:
+    """A snapshot counts as a read of the whole volume during its create."""
+    testbed.record.fault_names.append("snapshot")
+    cluster = testbed.cluster
+    name = f"{volume.id}@snapshot-{generator.getrandbits(32)}"
+    start = time.monotonic()
+    cluster.run_client("snapshot", "create", name)
+    end = time.monotonic()
+    reader = connect_to_export(
+        cluster.run_client("volume", "attach", name, "--read-only")["nbd_uri"])
+    testbed.record_image(volume, reader.pread(volume.size_bytes, 0), start, end)
+    reader.shutdown()
+    cluster.run_client("volume", "detach", name, "--force")
+    cluster.run_client("snapshot", "delete", name)
+
+
 def run_concurrently(faults: list[Fault], generator: random.Random) -> None:
     def run_fault(fault: Fault, fault_generator: random.Random) -> None:
         time.sleep(fault_generator.choice((0, fault_generator.uniform(0, 2))))
@@ -307,6 +323,11 @@ def run_life_cycle_episode(testbed: Testbed, generator: random.Random) -> None:
     flaps = choose_flaps(testbed, generator, choose_roles(generator))
     run_concurrently([partial(resize_volume, testbed, resized, bool(flaps)),
                       partial(recreate_volume, testbed, recreated), *flaps], generator)
+
+
+def run_snapshot_episode(testbed: Testbed, generator: random.Random) -> None:
+    run_concurrently([*(partial(read_new_snapshot, testbed, volume) for volume in testbed.volumes),
+                      *choose_flaps(testbed, generator, choose_roles(generator))], generator)
 
 
 def run_member_episode(inject_fault: Callable[[Testbed, str, random.Random], None],
@@ -391,12 +412,14 @@ def run_scrub_episode(testbed: Testbed, generator: random.Random) -> None:
 
     def is_scrubbed() -> bool:
         time.sleep(SCRUB_SECONDS)
-        member_ids = [volume["id"] for volume
-                      in cluster.run_client("volume", "list", "--server", name)["volumes"]]
+        replicas = [(volume["id"], index) for volume
+                    in cluster.run_client("volume", "list", "--server", name)["volumes"]
+                    for index, pair in enumerate(testbed.list_pairs(volume))
+                    if name in (pair["primary"], pair["mirror"])]
         with interrupt_process(testbed, name, "stop"):
             try:
-                for volume_id in member_ids:
-                    testbed.export_replica(volume_id, get_data_directory(testbed, name))
+                for volume_id, index in replicas:
+                    testbed.export_replica(volume_id, get_data_directory(testbed, name), index)
             except CommandError as error:
                 log_event(str(error))
                 return False
@@ -600,6 +623,7 @@ PROCESS_EPISODES: dict[str, tuple[Episode, int]] = {
     "crash": (run_crash_episode, 6),
     "fencing": (run_fencing_episode, 4),
     "life_cycle": (run_life_cycle_episode, 3),
+    "snapshot": (run_snapshot_episode, 2),
     "empty_disk": (run_empty_disk_episode, 3),
     "old_disk": (run_old_disk_episode, 4),
     "lone_old_disk": (run_lone_old_disk_episode, 2),

@@ -1,6 +1,7 @@
 """What a run observed. Times are seconds of the system-wide monotonic clock."""
 
 import math
+import sys
 from dataclasses import dataclass, field
 from enum import Enum
 
@@ -50,12 +51,13 @@ class Operation:
 
 @dataclass
 class Membership:
-    """A volume's configuration, as the API reported it between `start` and `end`."""
+    """A segment's configuration, as the API reported it between `start` and `end`."""
 
     start: float
     end: float
     epoch: int
     members: tuple[str, str]  # The primary and the mirror.
+    segment_index: int = 0
 
 
 @dataclass
@@ -84,6 +86,18 @@ class VolumeHistory:
     memberships: list[Membership] = field(default_factory=list)
     fences: list[Fence] = field(default_factory=list)
     service_periods: list[ServicePeriod] = field(default_factory=list)
+    cells_per_segment: int = sys.maxsize
+
+    def group_memberships(self) -> dict[int, list[Membership]]:
+        """By segment index."""
+        groups: dict[int, list[Membership]] = {}
+        for sample in self.memberships:
+            groups.setdefault(sample.segment_index, []).append(sample)
+        return groups
+
+    def list_segment_indexes(self, operation: Operation) -> range:
+        return range(operation.cells[0] // self.cells_per_segment,
+                     operation.cells[-1] // self.cells_per_segment + 1)
 
 
 @dataclass

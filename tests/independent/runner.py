@@ -39,6 +39,7 @@ class RunOptions:
     # If set, the cluster starts with this program, and is upgraded before the episodes.
     previous_program: Path | None = None
     is_upgrade_shuffled: bool = False
+    has_segments: bool = False
 
 
 def draw_episodes(seed: int, names: list[str], duration_seconds: float) -> Iterator[str]:
@@ -58,12 +59,17 @@ def read_both_replicas(testbed: Testbed) -> None:
             halt_process(process["pid"], signal.SIGKILL)
     for volume, configuration in zip(testbed.volumes, configurations):
         for role in ("primary", "mirror"):
-            testbed.read_replica(volume, Path(processes[configuration[role]]["data_directory"]))
+            start = time.monotonic()
+            image = b"".join(
+                testbed.export_replica(volume.id, Path(processes[pair[role]]["data_directory"]),
+                                       index)
+                for index, pair in enumerate(testbed.list_pairs(configuration)))
+            testbed.record_image(volume, image, start, time.monotonic())
 
 
 def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
     cluster = Cluster(options.previous_program or options.program, options.directory)
-    testbed = Testbed(cluster, options.seed, options.requests_per_second)
+    testbed = Testbed(cluster, options.seed, options.requests_per_second, options.has_segments)
     observers = [threading.Thread(target=testbed.observe_memberships, daemon=True)]
     if options.zone_count > 1:
         observers.append(threading.Thread(target=testbed.probe_healthy_zone, daemon=True))

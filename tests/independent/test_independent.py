@@ -101,6 +101,13 @@ def test_promises_hold_under_faults(tmp_path):
         assert any(check(falsified_record)), falsify.__name__
 
 
+def test_promises_hold_for_segments(tmp_path):
+    options = RunOptions(PROGRAM, tmp_path / "cluster", seed=1, zone_count=1,
+                         requests_per_second=150, has_segments=True)
+    record = run_episodes(options, ["snapshot", "fencing", "life_cycle", "empty_disk"])
+    assert check_record(record) == {}
+
+
 @pytest.mark.skipif("BULKHEAD_PREVIOUS_PROGRAM" not in os.environ,
                     reason="BULKHEAD_PREVIOUS_PROGRAM does not name the previous release")
 def test_rolling_upgrade_keeps_the_promises(tmp_path):
@@ -188,6 +195,16 @@ CONTROLS = {
     "crashed_process": ("recovery", make_record(unexpected_exits=["a-server-1"])),
     "timeout": ("recovery", make_record(abort_reason="timeout")),
 }
+
+
+@pytest.mark.parametrize("first_cell, is_violation", [(0, False), (7, True), (8, True)])
+def test_two_live_copies_are_required_of_each_written_segment(first_cell, is_violation):
+    record = make_record(
+        Operation(Kind.WRITE, 1, first_cell, [1, 1], 3, 4), downtimes=[Interval(MEMBERS[0], 2, 6)],
+        memberships=[Membership(4.5, 5, 1, ("a-server-3", "a-server-4"), 0),
+                     Membership(4.5, 5, 1, MEMBERS, 1)])
+    record.volumes["volume"].cells_per_segment = 8
+    assert list(check_record(record)) == ["two_live_copies"] * is_violation
 
 
 @pytest.mark.parametrize("name", CONTROLS)

@@ -14,7 +14,7 @@ from typing import Any
 from independent.checks import RECOVERY_TIMEOUT_SECONDS
 from independent.client import Client, ClientOptions
 from independent.cluster import AGENTS, ApiConnection, Cluster, CommandError, wait_until
-from independent.layout import BLOCK_LAYOUT, SECTOR_LAYOUT, UNALIGNED_LAYOUT, Layout
+from independent.layout import BLOCK_LAYOUT, BLOCK_SIZE, SECTOR_LAYOUT, UNALIGNED_LAYOUT, Layout
 from independent.record import (
     ApiCall, KeptCopy, Kind, Membership, Operation, Outcome, Record, ServicePeriod, VolumeHistory)
 
@@ -23,6 +23,10 @@ CHUNK_SIZE = 256 << 10
 # Layout, size and queue depth. The last volume exceeds the window of a hot volume.
 VOLUME_SHAPES = ((BLOCK_LAYOUT, 16 * MIB, 6), (SECTOR_LAYOUT, MIB, 6), (UNALIGNED_LAYOUT, MIB, 6),
                  (BLOCK_LAYOUT, 4 * MIB, 48))
+SEGMENT_SIZE = MIB
+# Each has a boundary between segments, and a resize of the last two adds a segment.
+SEGMENTED_VOLUME_SHAPES = ((BLOCK_LAYOUT, 16 * MIB, 6), (BLOCK_LAYOUT, 4 * MIB, 48),
+                           (SECTOR_LAYOUT, 2 * MIB, 6), (UNALIGNED_LAYOUT, 2 * MIB - BLOCK_SIZE, 6))
 ZONE = "a"
 HEALTHY_ZONE = "b"
 PROBE_INTERVAL_SECONDS = 0.05
@@ -49,13 +53,16 @@ class Volume:
 
 
 class Testbed:
-    def __init__(self, cluster: Cluster, seed: int, requests_per_second: float) -> None:
+    def __init__(self, cluster: Cluster, seed: int, requests_per_second: float,
+                 has_segments: bool) -> None:
+        self.has_segments = has_segments
+        shapes = SEGMENTED_VOLUME_SHAPES if has_segments else VOLUME_SHAPES
         self.cluster = cluster
         self.seed = seed
         self.requests_per_second = requests_per_second
         self.record = Record()
         self.volumes = [Volume(f"volume-{index}", *shape, AGENTS[index % len(AGENTS)])
-                        for index, shape in enumerate(VOLUME_SHAPES)]
+                        for index, shape in enumerate(shapes)]
         self.client_indexes = itertools.count(1)
         self.is_finished = threading.Event()
         self.disk_images: dict[str, Path] = {}
@@ -65,9 +72,13 @@ class Testbed:
 
     def create_volume(self, volume: Volume) -> None:
         volume_id = self.cluster.run_client(
-            "volume", "create", volume.name, "--zone", ZONE, "--size", str(volume.size_bytes))["id"]
+            "volume", "create", volume.name, "--zone", ZONE, "--size", str(volume.size_bytes),
+            *["--segment-size", str(SEGMENT_SIZE)] * self.has_segments)["id"]
         log_event(f"created {volume.name} as {volume_id}")
         self.record.volumes[volume_id] = VolumeHistory(volume.layout.cells_per_block)
+        if self.has_segments:
+            cell_count = volume.layout.get_cell_count(SEGMENT_SIZE)
+            self.record.volumes[volume_id].cells_per_segment = cell_count
         volume.id = volume_id
         self.attach_volume(volume)
         self.start_client(volume, should_fill=True)
@@ -122,9 +133,18 @@ class Testbed:
             for volume_id in [volume.id for volume in self.volumes]:
                 start = time.monotonic()
                 if reply := api.call("GET", f"/v1/volumes/{volume_id}"):
-                    self.record.volumes[volume_id].memberships.append(Membership(
-                        start, time.monotonic(), reply["epoch"],
-                        (reply["primary"], reply["mirror"])))
+                    end = time.monotonic()
+                    # A segment has no epoch while a rebuild lacks its record.
+                    self.record.volumes[volume_id].memberships += [
+                        Membership(start, end, pair["epoch"], (pair["primary"], pair["mirror"]),
+                                   index)
+                        for index, pair in enumerate(self.list_pairs(reply)) if pair["epoch"]]
+
+    def list_pairs(self, configuration: Any) -> list[Any]:
+        return list(configuration["segments"]) if self.has_segments else [configuration]
+
+    def make_segment_option(self, segment_index: int) -> list[str]:
+        return ["--segment", str(segment_index)] * self.has_segments
 
     def probe_healthy_zone(self) -> None:
         """Takes volumes through their life cycle. A failed call skips the rest of its cycle."""
@@ -201,7 +221,8 @@ class Testbed:
                     volume.id, copy["server"], copy["reason"], {name for name, _ in restarts},
                     any(copy["server"] in names for names in self.rolled_back_servers)))
                 self.cluster.run_client("volume", "discard-copy", volume.id, "--from",
-                                        copy["server"], "--accept-data-loss")
+                                        copy["server"], "--accept-data-loss",
+                                        *self.make_segment_option(copy["segment"]))
 
     def measure_leaked_space(self) -> None:
         expected_bytes = 2 * CHUNK_SIZE * sum(
@@ -215,19 +236,19 @@ class Testbed:
 
         wait_until(is_space_released, RECOVERY_TIMEOUT_SECONDS, "the release of unused replicas")
 
-    def export_replica(self, volume_id: str, data_directory: Path) -> bytes:
+    def export_replica(self, volume_id: str, data_directory: Path, segment_index: int = 0) -> bytes:
         image_path = self.cluster.directory / "export.raw"
         try:
             self.cluster.run_program("volume", "export", volume_id, "--output", str(image_path),
-                                     "--disk", str(data_directory / "disk"))
+                                     "--disk", str(data_directory / "disk"),
+                                     *self.make_segment_option(segment_index))
             return image_path.read_bytes()
         finally:
             image_path.unlink(missing_ok=True)
 
-    def read_replica(self, volume: Volume, data_directory: Path) -> None:
-        """Records the image on a stopped server's disk as a read of the whole volume."""
-        start = time.monotonic()
-        values = volume.layout.decode_cells(0, volume.layout.get_cell_count(volume.size_bytes),
-                                            self.export_replica(volume.id, data_directory))
+    def record_image(self, volume: Volume, image: bytes, start: float, end: float) -> None:
+        """Records `image` as a read of the whole volume."""
+        values = volume.layout.decode_cells(
+            0, volume.layout.get_cell_count(volume.size_bytes), image)
         self.record.volumes[volume.id].operations.append(
-            Operation(Kind.READ, volume.attachment, 0, values, start, time.monotonic()))
+            Operation(Kind.READ, volume.attachment, 0, values, start, end))
