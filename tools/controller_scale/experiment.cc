@@ -67,13 +67,20 @@ pb::ControllerRequest make_list_request() {
   return request;
 }
 
-pb::ControllerRequest make_create_request(std::int64_t index) {
+pb::ControllerRequest make_create_request(std::int64_t index, std::int64_t segment_count) {
   pb::ControllerRequest request;
   request.set_tenant(fmt::format("tenant-{}", index % kTenantCount));
   request.set_idempotency_key(std::to_string(index));
   request.mutable_create_volume()->set_name(fmt::format("database-volume-{}", index));
-  request.mutable_create_volume()->set_size_bytes(kVolumeSize);
+  const std::int64_t pair_count = count_pairs(index, segment_count);
+  request.mutable_create_volume()->set_size_bytes(kVolumeSize * pair_count);
+  if (pair_count > 1) request.mutable_create_volume()->set_segment_size_bytes(kVolumeSize);
   return request;
+}
+
+std::int64_t sum_pairs(std::int64_t volume_count, std::int64_t segment_count) {
+  return volume_count + (volume_count + kSegmentedVolumeInterval - 1) / kSegmentedVolumeInterval *
+                            (segment_count - 1);
 }
 
 }  // namespace
@@ -130,8 +137,8 @@ Result<Experiment::Json> Experiment::seed_volumes() {
   BULKHEAD_RETURN_IF_ERROR(cluster_.stop_processes(controllers, 5s));
   BULKHEAD_RETURN_IF_ERROR(cluster_.stop_processes({stopped_standby_}, 5s));
   const Time start = api_.loop->get_time();
-  BULKHEAD_RETURN_IF_ERROR(
-      seed_zone(cluster_, fleet_, options_.server_count, options_.volume_count));
+  BULKHEAD_RETURN_IF_ERROR(seed_zone(cluster_, fleet_, options_.server_count, options_.volume_count,
+                                     options_.segment_count));
   return Json{{"volume_count", options_.volume_count}, {"seconds", get_seconds_since(start)}};
 }
 
@@ -171,19 +178,20 @@ Result<Experiment::Json> Experiment::create_volumes() {
   std::int64_t retry_count = 0;
   Status status;
   std::function<void(std::int64_t)> create_volume = [&](std::int64_t index) {
-    client_.call(make_create_request(index), kCallTimeout, [&, index](const auto& reply) {
-      if (reply.ok()) {
-        progressed_at = api_.loop->get_time();
-        if (++created_count == options_.create_count) api_.loop->stop();
-        if (started_count < options_.create_count) create_volume(started_count++);
-      } else if (api_.loop->get_time() - progressed_at < kStageTimeout) {
-        ++retry_count;
-        create_volume(index);
-      } else {
-        status = reply.status();
-        api_.loop->stop();
-      }
-    });
+    client_.call(make_create_request(index, options_.segment_count), kCallTimeout,
+                 [&, index](const auto& reply) {
+                   if (reply.ok()) {
+                     progressed_at = api_.loop->get_time();
+                     if (++created_count == options_.create_count) api_.loop->stop();
+                     if (started_count < options_.create_count) create_volume(started_count++);
+                   } else if (api_.loop->get_time() - progressed_at < kStageTimeout) {
+                     ++retry_count;
+                     create_volume(index);
+                   } else {
+                     status = reply.status();
+                     api_.loop->stop();
+                   }
+                 });
   };
   while (started_count < std::min<std::int64_t>(kConcurrentCreateCount, options_.create_count)) {
     create_volume(started_count++);
@@ -191,7 +199,9 @@ Result<Experiment::Json> Experiment::create_volumes() {
   api_.loop->run();
   BULKHEAD_RETURN_IF_ERROR(status);
   BULKHEAD_RETURN_IF_ERROR(wait_for("all replicas exist", [&] {
-    return counters_.replica_count == 2 * (options_.volume_count + options_.create_count);
+    return counters_.replica_count ==
+           2 * (sum_pairs(options_.volume_count, options_.segment_count) +
+                sum_pairs(options_.create_count, options_.segment_count));
   }));
   return Json{{"volume_count", created_count},
               {"seconds", get_seconds_since(start)},

@@ -13,6 +13,7 @@ struct ExperimentOptions {
   std::filesystem::path directory;
   std::int64_t server_count = 6000;
   std::int64_t volume_count = 1'400'000;
+  std::int64_t segment_count = 1;  // Of every kSegmentedVolumeInterval-th volume.
   std::int64_t create_count = 40'000;
   std::int64_t failover_count = 40'000;
   std::int64_t start_rate = 500;  // Servers per second.

@@ -42,6 +42,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       ->check(CLI::NonexistentPath);
   app.add_option("--servers", options.server_count)->check(CLI::Range(40, 9000));
   app.add_option("--volumes", options.volume_count)->check(CLI::PositiveNumber);
+  app.add_option("--segments", options.segment_count, "Of every hundredth volume")
+      ->check(CLI::Range(1, 1024));
   app.add_option("--creates", options.create_count)->check(CLI::PositiveNumber);
   app.add_option("--failovers", options.failover_count)->check(CLI::PositiveNumber);
   app.add_option("--start-rate", options.start_rate, "Servers started per second")

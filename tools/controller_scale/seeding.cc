@@ -6,6 +6,7 @@
 #include "etcd_admin/blocking_etcd.h"
 #include "protocol/controller_record.pb.h"
 #include "protocol/node_record.pb.h"
+#include "protocol/segment_layout.h"
 
 namespace bulkhead {
 namespace {
@@ -14,7 +15,17 @@ struct Placement {
   VolumeId volume_id;
   NodeId primary_id;
   NodeId mirror_id;
+  std::int64_t pair_count = 1;  // Of its volume.
 };
+
+// `Pair` is a VolumeRecord or a VolumeConfig.
+template <typename Pair>
+void add_layout(const Placement& placement, Pair& pair) {
+  if (placement.pair_count == 1) return;
+  pair.mutable_layout()->set_segment_size_bytes(kVolumeSize);
+  pair.mutable_layout()->set_volume_size_bytes(kVolumeSize * placement.pair_count);
+  pair.mutable_placement_rules()->set_segmented_volume_id(get_owner_id(pair));
+}
 
 pb::VolumeRecord make_record(const Placement& placement, std::int64_t index) {
   pb::VolumeRecord record;
@@ -28,8 +39,10 @@ pb::VolumeRecord make_record(const Placement& placement, std::int64_t index) {
   record.set_tenant(fmt::format("tenant-{}", index % kTenantCount));
   record.set_name(fmt::format("seeded-volume-{}", index));
   record.set_attachment_number(1);
-  record.set_attachment_secret(fmt::format("{:016x}", placement.volume_id));
+  add_layout(placement, record);
+  record.set_attachment_secret(fmt::format("{:016x}", get_owner_id(record)));
   record.set_attached_host(fmt::format("compute-{}", index / 20));
+  if (get_segment_index(record) != 0) return record;
   record.set_create_fingerprint(placement.volume_id);
   record.add_request_fingerprints(~placement.volume_id);
   return record;
@@ -43,27 +56,34 @@ pb::VolumeConfig make_config(const Placement& placement) {
   config.set_size_bytes(kVolumeSize);
   config.mutable_primary()->set_node_id(placement.primary_id);
   config.mutable_mirror()->set_node_id(placement.mirror_id);
+  add_layout(placement, config);
   return config;
 }
 
 }  // namespace
 
 Status seed_zone(const Supervisor& cluster, Fleet& fleet, std::size_t server_count,
-                 std::int64_t volume_count) {
+                 std::int64_t volume_count, std::int64_t segment_count) {
   std::vector<Etcd::Operation> operations(server_count);
   std::vector<std::vector<Placement>> placements_by_server(server_count);
   std::mt19937_64 random(std::random_device{}());
+  std::size_t primary = 0;
   for (std::int64_t index = 0; index < volume_count; ++index) {
-    const std::size_t primary = index % server_count;
-    // In another rack.
-    const std::size_t mirror =
-        (primary + kServersPerRack + random() % (server_count - 2 * kServersPerRack + 1)) %
-        server_count;
-    const Placement placement{VolumeId(random()), kFirstNodeId + primary, kFirstNodeId + mirror};
-    placements_by_server[primary].push_back(placement);
-    placements_by_server[mirror].push_back(placement);
-    operations.push_back(
-        {get_volume_key(placement.volume_id), make_record(placement, index).SerializeAsString()});
+    const std::int64_t pair_count = count_pairs(index, segment_count);
+    const VolumeId id = pair_count == 1 ? VolumeId(random()) : get_segmented_volume_id(random());
+    for (std::uint64_t offset = 0; std::cmp_less(offset, pair_count); ++offset) {
+      primary = (primary + 1) % server_count;
+      // In another rack.
+      const std::size_t mirror =
+          (primary + kServersPerRack + random() % (server_count - 2 * kServersPerRack + 1)) %
+          server_count;
+      const Placement placement{id + offset, kFirstNodeId + primary, kFirstNodeId + mirror,
+                                pair_count};
+      placements_by_server[primary].push_back(placement);
+      placements_by_server[mirror].push_back(placement);
+      operations.push_back(
+          {get_volume_key(placement.volume_id), make_record(placement, index).SerializeAsString()});
+    }
   }
   fleet.visit_servers(0, server_count, [&](SyntheticServer& server) {
     const NodeId id(server.get_description().member().node_id());

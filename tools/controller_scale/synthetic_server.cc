@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "protocol/feature_level.h"
+#include "protocol/segment_layout.h"
 #include "protocol/timing.h"
 #include "tools/controller_scale/seeding.h"
 
@@ -171,7 +172,8 @@ void SyntheticServer::apply_config(const pb::VolumeConfig& config) {
                       NodeId((is_primary ? config.mirror() : config.primary()).node_id()),
                       config.size_bytes(),
                       is_primary,
-                      iterator->second.degraded_at};
+                      iterator->second.degraded_at,
+                      config.placement_rules().segmented_volume_id()};
 }
 
 void SyntheticServer::send_heartbeat() {
@@ -255,11 +257,14 @@ void SyntheticServer::describe_replica(VolumeId id, const SyntheticReplica& repl
                                        pb::ReplicaReport& report) {
   report.set_volume_id(id);
   report.set_epoch(replica.epoch);
-  report.set_tenant("tenant-" + std::to_string(id % kTenantCount));
+  report.set_tenant("tenant-" +
+                    std::to_string(get_segmented_volume_id(id) / kMaxSegmentCount % kTenantCount));
   report.set_size_bytes(replica.size_bytes);
   report.set_stored_bytes(replica.size_bytes);
   report.set_is_primary(replica.is_primary);
   report.set_peer_node_id(replica.peer_id);
+  if (replica.segmented_volume_id != 0)
+    report.mutable_placement_rules()->set_segmented_volume_id(replica.segmented_volume_id);
 }
 
 void SyntheticServer::handle_placement_frame(const Frame& frame) {

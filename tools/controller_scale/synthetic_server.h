@@ -58,6 +58,7 @@ class SyntheticServer {
     std::uint64_t size_bytes = 0;
     bool is_primary = false;
     std::optional<Time> degraded_at;
+    std::uint64_t segmented_volume_id = 0;
   };
 
   void send_registration();
