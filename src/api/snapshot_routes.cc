@@ -89,6 +89,21 @@ Status list_snapshots(const CallPointer& call) {
       });
 }
 
+void add_snapshot_segments(const pb::SnapshotList& list, pb::Volume& reader) {
+  pb::SegmentLayout& layout = *reader.mutable_config()->mutable_layout();
+  layout.set_segment_size_bytes(list.config().layout().segment_size_bytes());
+  layout.set_volume_size_bytes(reader.config().size_bytes());
+  for (const pb::VolumeConfig& members : list.segments()) {
+    pb::VolumeConfig config = reader.config();
+    config.set_volume_id(members.volume_id());
+    config.set_epoch(members.epoch());
+    *config.mutable_primary() = members.primary();
+    *config.mutable_mirror() = members.mirror();
+    if (get_segment_index(config) < count_segments(layout))
+      *reader.add_segments()->mutable_config() = std::move(config);
+  }
+}
+
 // Changes nothing, so any number of hosts may read a snapshot.
 Status attach_snapshot(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
@@ -109,6 +124,7 @@ Status attach_snapshot(const CallPointer& call) {
     *config.mutable_mirror() = list.config().mirror();
     config.set_size_bytes(snapshot.label().volume_size_bytes());
     config.set_attachment_secret(snapshot.label().secret());
+    if (list.config().has_layout()) add_snapshot_segments(list, volume);
     JsonView attachment = render_attachment(zone.get_addresses(), volume);
     attachment["id"] =
         fmt::format("{}_{}", attachment["id"].get<std::string>(), snapshot.snapshot_id());

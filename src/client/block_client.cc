@@ -34,7 +34,7 @@ ByteRange remove_prefix(ByteRange range, std::uint64_t length) {
 class SplittingVolume final : public ResumableVolume {
  public:
   SplittingVolume(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers,
-                  SegmentGroup* group = nullptr)
+                  SegmentGroup* group)
       : session_(context, std::move(attachment), std::move(handlers), group),
         deferred_(context.runtime) {}
 
@@ -182,6 +182,16 @@ class SplittingVolume final : public ResumableVolume {
   DeferredCompletions deferred_;
 };
 
+std::unique_ptr<ResumableVolume> open_pair(ClientContext& context, VolumeAttachment attachment,
+                                           VolumeHandlers handlers, SegmentGroup* group) {
+  if (attachment.snapshot_id != 0) {
+    return open_snapshot(context.runtime, context.network, std::move(attachment),
+                         std::move(handlers), group);
+  }
+  return std::make_unique<SplittingVolume>(context, std::move(attachment), std::move(handlers),
+                                           group);
+}
+
 }  // namespace
 
 BlockClient::BlockClient(Runtime& runtime, Network& network)
@@ -212,18 +222,12 @@ StallSummary BlockClient::summarize_stalls() const {
 
 std::unique_ptr<ResumableVolume> BlockClient::open_volume(VolumeAttachment attachment,
                                                           VolumeHandlers handlers) {
-  if (attachment.snapshot_id != 0) {
-    return open_snapshot(context_->runtime, context_->network, std::move(attachment),
-                         std::move(handlers));
-  }
-  if (!attachment.config.has_layout()) {
-    return std::make_unique<SplittingVolume>(*context_, std::move(attachment), std::move(handlers));
-  }
+  if (!attachment.config.has_layout())
+    return open_pair(*context_, std::move(attachment), std::move(handlers), nullptr);
   return std::make_unique<SegmentedVolume>(
       context_->runtime, std::move(attachment), std::move(handlers),
       [this](VolumeAttachment segment, VolumeHandlers segment_handlers, SegmentGroup& group) {
-        return std::make_unique<SplittingVolume>(*context_, std::move(segment),
-                                                 std::move(segment_handlers), &group);
+        return open_pair(*context_, std::move(segment), std::move(segment_handlers), &group);
       });
 }
 

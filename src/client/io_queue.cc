@@ -43,6 +43,10 @@ void IoQueue::push_block_status(ByteRange range, Completion completion) {
   push_query(pb::IoRequest::BLOCK_STATUS, range, std::move(completion));
 }
 
+void IoQueue::push_snapshot_marker(Completion completion) {
+  push_query(pb::IoRequest::SNAPSHOT_MARKER, {}, std::move(completion));
+}
+
 void IoQueue::push_write_zeros(ByteRange range, Completion completion) {
   add_write(pb::IoRequest::WRITE_ZEROS, range)->completions.push_back(std::move(completion));
 }

@@ -32,12 +32,16 @@ class IoQueue {
     ByteRange range;
     Buffer payload;
     bool is_base_read = false;
+    std::uint64_t snapshot_id = 0;
+    std::uint64_t snapshot_client_id = 0;
   };
 
   // Ranges are whole blocks, and at most kMaxIoSize for reads and writes.
   void push_read(ByteRange range, Completion completion);
   void push_block_status(ByteRange range, Completion completion);
   void push_write_zeros(ByteRange range, Completion completion);
+  // It changes no block, so it is ordered and counted like a read.
+  void push_snapshot_marker(Completion completion);
   // `data` is either whole blocks or a part of one block.
   void push_write(std::uint64_t offset, Buffer data, Completion completion);
 

@@ -70,6 +70,8 @@ void MemberRoute::send_io(std::uint64_t request_id, IoQueue::Request io) {
   request.set_offset(io.range.offset);
   request.set_length(io.range.length);
   request.set_is_base_read(io.is_base_read);
+  request.set_snapshot_id(io.snapshot_id);
+  request.set_snapshot_client_id(io.snapshot_client_id);
   link_->send(message, std::move(io.payload));
 }
 

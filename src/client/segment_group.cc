@@ -11,10 +11,24 @@ void SegmentGroup::add_session(VolumeSession& session) {
   if (!end_status_.ok()) session.end_attachment(end_status_);
 }
 
+void SegmentGroup::add_end_handler(std::function<void(const Status&)> handler) {
+  end_handlers_.push_back(std::move(handler));
+}
+
 void SegmentGroup::end_sessions(const Status& status) {
   if (!end_status_.ok()) return;
   end_status_ = status;
   for (VolumeSession* session : sessions_) session->end_attachment(status);
+  for (const auto& handler : end_handlers_) handler(status);
+}
+
+void SegmentGroup::raise_snapshot_id(std::uint64_t snapshot_id) {
+  if (snapshot_id <= snapshot_id_) return;
+  snapshot_id_ = snapshot_id;
+  for (VolumeSession* session : sessions_) {
+    session->push_snapshot_marker();
+    session->advance();
+  }
 }
 
 void SegmentGroup::grant_write_access(std::uint64_t attachment_number) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <vector>
 
 #include "common/status.h"
@@ -12,16 +13,23 @@ namespace bulkhead {
 
 class VolumeSession;
 
-// What the sessions of one volume's segments share: the attachment's state, and the I/O limits.
-// A server sees only its own segments, so it can bound each of them but not their sum.
+// What the sessions of one volume's segments share: the attachment's state, the snapshot
+// generation and the I/O limits. A server sees only its own segments, so it cannot bound their sum.
 class SegmentGroup {
  public:
   explicit SegmentGroup(Runtime& runtime) : runtime_(runtime), timer_(runtime) {}
 
   // The session must live as long as the group's event loop may run its timers.
   void add_session(VolumeSession& session);
+  // For a segment that is read from a snapshot, and has no session.
+  void add_end_handler(std::function<void(const Status&)> handler);
   void end_sessions(const Status& status);
   void grant_write_access(std::uint64_t attachment_number);
+
+  // From now on, no write reaches a segment that has not cut this snapshot.
+  void raise_snapshot_id(std::uint64_t snapshot_id);
+  [[nodiscard]] std::uint64_t get_snapshot_id() const { return snapshot_id_; }
+  [[nodiscard]] std::uint64_t get_client_id() const { return client_id_; }
 
   void set_limits(const pb::IoLimits& limits);
   // Whether `session` may send a request now. If not, it is advanced in its turn.
@@ -35,7 +43,11 @@ class SegmentGroup {
 
   Runtime& runtime_;
   std::vector<VolumeSession*> sessions_;
+  std::vector<std::function<void(const Status&)>> end_handlers_;
   Status end_status_;
+  std::uint64_t snapshot_id_ = 0;
+  // Any attachment number can be added without an overflow to 0.
+  const std::uint64_t client_id_ = runtime_.get_random() / 2 + 1;
   bool is_limited_ = false;
   TokenBucket request_bucket_;
   TokenBucket byte_bucket_;

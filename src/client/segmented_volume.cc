@@ -38,12 +38,12 @@ void SegmentedVolume::open_segment(pb::VolumeConfig config) {
     if (std::exchange(attachment_.controllers, addresses) == addresses) return;
     if (handlers_.on_controllers_changed) handlers_.on_controllers_changed(addresses);
   };
-  segments_.push_back(
-      open_segment_({attachment_.zone, attachment_.controllers, std::move(config)},
-                    {.on_config_changed = handle_config,
-                     .on_controllers_changed = handle_controllers,
-                     .on_ended = std::bind_front(&SegmentedVolume::handle_end, this)},
-                    group_));
+  segments_.push_back(open_segment_(
+      {attachment_.zone, attachment_.controllers, std::move(config), {}, attachment_.snapshot_id},
+      {.on_config_changed = handle_config,
+       .on_controllers_changed = handle_controllers,
+       .on_ended = std::bind_front(&SegmentedVolume::handle_end, this)},
+      group_));
 }
 
 void SegmentedVolume::open_unknown_segments(std::uint64_t count) {
@@ -70,6 +70,10 @@ void SegmentedVolume::apply_config(const pb::VolumeConfig& config) {
   if (get_volume_size(config) > size_) {
     size_ = get_volume_size(config);
     open_unknown_segments(count_segments(config.layout()));
+  }
+  for (const pb::VolumeOperation& operation : config.operations()) {
+    if (operation.snapshot().is_cut_by_client())
+      group_.raise_snapshot_id(operation.snapshot().snapshot_id());
   }
   if (handlers_.on_config_changed) handlers_.on_config_changed(config);
 }

@@ -31,6 +31,7 @@ class SegmentedVolume final : public ResumableVolume {
   void wait_for_writes(ByteRange range, WriteCallback on_done) override;
   [[nodiscard]] bool overlaps_pending_write(ByteRange range) const override;
   [[nodiscard]] std::uint64_t get_size() const override { return size_; }
+  [[nodiscard]] bool is_read_only() const override { return attachment_.snapshot_id != 0; }
 
  private:
   // The part of a request that lies in one segment.

@@ -10,6 +10,8 @@ constexpr std::size_t kMaxSentSnapshotRequestCount = 32;
 constexpr Duration kSnapshotReplyTimeout = std::chrono::seconds(1);
 constexpr Duration kSnapshotRetryDelay = std::chrono::milliseconds(50);
 constexpr int kMaxDoublingCount = 5;
+// A reader of many segments would otherwise keep a connection for each.
+constexpr Duration kIdleConnectionTimeout = std::chrono::seconds(2);
 constexpr Duration kSnapshotLocateTimeout = std::chrono::seconds(5);
 
 }  // namespace
@@ -55,12 +57,14 @@ const pb::Member& SnapshotChannel::get_member() const {
 
 void SnapshotChannel::send_requests() {
   if (!end_status_.ok()) return fail_requests(end_status_);
-  if (requests_.empty()) return;
+  if (requests_.empty())
+    return reply_timer_.start(kIdleConnectionTimeout, [this] { switch_member(); });
   if (connection_ == nullptr) {
     connection_ = network_.connect({.address = get_member().address(), .zone = attachment_.zone});
     connection_->set_handlers({.on_frame = [this](const Frame& frame) { handle_frame(frame); },
                                .on_closed = [this](const Status&) { switch_member(); }});
   }
+  if (sent_count_ == 0) reply_timer_.stop();
   for (auto entry = requests_.upper_bound(last_sent_id_);
        entry != requests_.end() && sent_count_ < kMaxSentSnapshotRequestCount; ++entry) {
     connection_->send(entry->second.message);

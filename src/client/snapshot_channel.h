@@ -23,6 +23,8 @@ class SnapshotChannel {
   void submit_request(pb::SnapshotRequest::Kind kind, ByteRange range, Completion completion);
   // Fails the pending requests now, and all later ones.
   void fail_requests(const Status& status);
+  // Also runs `on_ended`. Only the first call has an effect.
+  void end_attachment(const Status& reason);
 
  private:
   struct Request {
@@ -36,7 +38,6 @@ class SnapshotChannel {
   void handle_frame(const Frame& frame);
   void switch_member();
   void locate_members();
-  void end_attachment(const Status& reason);
 
   Network& network_;
   VolumeAttachment attachment_;

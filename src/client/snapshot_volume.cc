@@ -6,17 +6,27 @@
 #include "client/request_completion.h"
 #include "client/snapshot_channel.h"
 #include "protocol/saved_state.pb.h"
+#include "protocol/segment_layout.h"
 
 namespace bulkhead {
 namespace {
 
+// For a segment, its part of the snapshot.
+std::uint64_t get_snapshot_size(const pb::VolumeConfig& config) {
+  if (!config.has_layout()) return config.size_bytes();
+  return get_segment_size(config.layout(), get_segment_index(config), get_volume_size(config));
+}
+
 class SnapshotVolume final : public ResumableVolume {
  public:
   SnapshotVolume(Runtime& runtime, Network& network, VolumeAttachment attachment,
-                 VolumeHandlers handlers)
-      : size_(attachment.config.size_bytes()),
+                 VolumeHandlers handlers, SegmentGroup* group)
+      : size_(get_snapshot_size(attachment.config)),
         channel_(runtime, network, std::move(attachment), std::move(handlers)),
-        deferred_(runtime) {}
+        deferred_(runtime) {
+    if (group == nullptr) return;
+    group->add_end_handler([this](const Status& status) { channel_.end_attachment(status); });
+  }
 
   void read(ByteRange range, ReadCallback on_done) override {
     if (Status status = check_request_range(range, size_); !status.ok() || range.length == 0) {
@@ -108,10 +118,10 @@ class SnapshotVolume final : public ResumableVolume {
 }  // namespace
 
 std::unique_ptr<ResumableVolume> open_snapshot(Runtime& runtime, Network& network,
-                                               VolumeAttachment attachment,
-                                               VolumeHandlers handlers) {
+                                               VolumeAttachment attachment, VolumeHandlers handlers,
+                                               SegmentGroup* group) {
   return std::make_unique<SnapshotVolume>(runtime, network, std::move(attachment),
-                                          std::move(handlers));
+                                          std::move(handlers), group);
 }
 
 }  // namespace bulkhead

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "client/block_client.h"
+#include "client/segment_group.h"
 
 namespace bulkhead {
 
-// For an attachment with a `snapshot_id`. Its writes fail with PERMISSION_DENIED.
+// For an attachment with a `snapshot_id`. Its writes fail with PERMISSION_DENIED. `group` is null
+// unless the pair is a segment.
 std::unique_ptr<ResumableVolume> open_snapshot(Runtime& runtime, Network& network,
-                                               VolumeAttachment attachment,
-                                               VolumeHandlers handlers);
+                                               VolumeAttachment attachment, VolumeHandlers handlers,
+                                               SegmentGroup* group);
 
 }  // namespace bulkhead

@@ -47,7 +47,9 @@ VolumeSession::VolumeSession(ClientContext& context, VolumeAttachment attachment
   if (!is_migration_peer()) writable_number_ = attachment_.config.attachment_number();
   // Now, so that the segment's first request does not depend on the controller.
   attachment_.config.has_primary() ? prefetch_mirror_address() : locate_members();
-  if (group_ != nullptr) group_->add_session(*this);
+  if (group_ == nullptr) return;
+  passed_snapshot_id_ = group_->get_snapshot_id();
+  group_->add_session(*this);
 }
 
 VolumeSession::~VolumeSession() {
@@ -75,7 +77,8 @@ void VolumeSession::advance() {
 
 // The report is a new Open. The reply to any request shows that the Open has arrived.
 void VolumeSession::report_settled(Callback on_done) {
-  const std::uint64_t write_count = queue_.get_answered_write_count();
+  // To the server, a marker is a write.
+  const std::uint64_t write_count = queue_.get_answered_write_count() + answered_marker_count_;
   if (!end_status_.ok() || queue_.has_write() || settled_write_count_ == write_count) {
     return on_done();
   }
@@ -253,10 +256,7 @@ void VolumeSession::advance_primary() {
     while (group_ == nullptr || group_->admit_request(*this)) {
       auto request = queue_.start_next(context_.last_request_id + 1, can_write());
       if (!request) break;
-      if (group_ != nullptr) {
-        const bool is_read = request->kind == pb::IoRequest::READ;
-        group_->charge_request(is_read ? request->range.length : request->payload.size());
-      }
+      if (group_ != nullptr) prepare_segment_request(*request);
       primary_->send_io(++context_.last_request_id, *std::move(request));
     }
   } else if (is_primary_refusing_) {
@@ -264,6 +264,37 @@ void VolumeSession::advance_primary() {
   } else if (primary_->get_state() != State::kOpening && primary_->can_send()) {
     primary_->send_open(make_open());
   }
+}
+
+void VolumeSession::prepare_segment_request(IoQueue::Request& request) {
+  if (request.kind != pb::IoRequest::SNAPSHOT_MARKER) {
+    const bool is_read = request.kind == pb::IoRequest::READ;
+    group_->charge_request(is_read ? request.range.length : request.payload.size());
+  } else if (!can_write()) {
+    // A live migration has taken the write access, so a request without effect ends the marker.
+    request = {.kind = pb::IoRequest::BLOCK_STATUS, .range = {0, kBlockSize}};
+  }
+  if (passed_snapshot_id_ == group_->get_snapshot_id()) return;
+  if (request.kind != pb::IoRequest::SNAPSHOT_MARKER && is_bug_injected("cut_only_at_markers"))
+    return;
+  request.snapshot_id = group_->get_snapshot_id();
+  // Another host may have written between two attachment numbers.
+  request.snapshot_client_id = group_->get_client_id() + attachment_.config.attachment_number();
+}
+
+void VolumeSession::push_snapshot_marker() {
+  const std::uint64_t snapshot_id = group_->get_snapshot_id();
+  if (!end_status_.ok() || !can_write() || has_marker_ || passed_snapshot_id_ == snapshot_id)
+    return;
+  has_marker_ = true;
+  queue_.push_snapshot_marker(
+      [this, snapshot_id](const Status& status, const pb::IoReply&, const Buffer&) {
+        has_marker_ = false;
+        if (!status.ok()) return;
+        ++answered_marker_count_;
+        passed_snapshot_id_ = snapshot_id;
+        push_snapshot_marker();
+      });
 }
 
 bool VolumeSession::needs_mirror_watch() const {

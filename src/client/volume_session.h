@@ -46,6 +46,9 @@ class VolumeSession final : private NodeLink::Subscriber {
   // for them before it reads their blocks.
   void withdraw_held_writes();
 
+  // Makes the segment cut its group's snapshot, also if it gets no write.
+  void push_snapshot_marker();
+
   // An idle segment may not have heard that it has grown, so its volume checks the range.
   [[nodiscard]] std::uint64_t get_size() const {
     const pb::VolumeConfig& config = attachment_.config;
@@ -75,6 +78,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   void prefetch_mirror_address();
   void report_request_count(std::ptrdiff_t count);
   void advance_primary();
+  void prepare_segment_request(IoQueue::Request& request);
   void advance_mirror();
   void send_watch(MemberRoute& route, bool requests_takeover);
   bool should_request_takeover();
@@ -109,6 +113,10 @@ class VolumeSession final : private NodeLink::Subscriber {
   std::uint64_t writer_number_ = 0;
   Sequence acknowledged_sequence_;
   std::uint64_t settled_write_count_ = 0;  // The answered writes at the last report_settled().
+
+  std::uint64_t passed_snapshot_id_ = 0;  // The segment needs no cut up to this id.
+  bool has_marker_ = false;
+  std::uint64_t answered_marker_count_ = 0;
 
   std::optional<std::uint64_t> writable_number_;  // The attachment number with write access.
   std::shared_ptr<VolumeLocator::Query> access_query_;

@@ -229,6 +229,12 @@ void AdminService::reply_with_snapshots(const AdminCallPointer& call) {
   *reply.mutable_snapshot_list() = list_snapshots(zone_, **record);
   *reply.mutable_snapshot_list()->mutable_config() =
       describe_volume(zone_, **record, ClientRole::kNone).config();
+  if ((*record)->has_layout() && call->get_request().has_list_snapshots()) {
+    for (const pb::VolumeRecord* segment : list_pairs(zone_.volumes, **record)) {
+      if (!segment->is_unconfirmed())
+        *reply.mutable_snapshot_list()->add_segments() = describe_members(zone_, *segment);
+    }
+  }
   reply_after_confirmation(call, std::move(reply));
 }
 
@@ -280,6 +286,10 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
       has_pending_operation(zone_.volumes, current, pb::VolumeOperation::kFence)) {
     return wait_for_operation(call, id, pb::VolumeOperation::kFence,
                               [this, call] { change_volume(call); });
+  }
+  if (Status status = check_segmented_revert(zone_, current, request.change_snapshot());
+      !status.ok()) {
+    return reply_after_confirmation(call, status);
   }
   if (request.has_promote_copy()) {
     if (Status status = apply_promotion(zone_, request.promote_copy(), **planned); !status.ok()) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/segment_snapshot_rules.h"
 #include "controller/volume_rules.h"
 #include "protocol/volume_operation.h"
 
@@ -21,6 +22,8 @@ void keep_pair_fields(const pb::VolumeRecord& pair, pb::VolumeRecord& record) {
   record.set_were_replicas_created(pair.were_replicas_created());
   record.set_is_unconfirmed(pair.is_unconfirmed());
   *record.mutable_operations() = pair.operations();
+  record.clear_origin();
+  if (pair.has_origin()) *record.mutable_origin() = pair.origin();
 
   // Only the volume's own record has these.
   record.set_created_size_bytes(pair.created_size_bytes());
@@ -30,15 +33,12 @@ void keep_pair_fields(const pb::VolumeRecord& pair, pb::VolumeRecord& record) {
   *record.mutable_planned_segments() = pair.planned_segments();
 }
 
-bool is_volume_wide(const pb::VolumeOperation& operation) {
-  return !operation.has_resize() && !operation.has_promotion();
-}
-
 }  // namespace
 
 bool is_up_to_date(const pb::VolumeRecord& segment, const pb::VolumeRecord& volume) {
   if (segment.is_deleted() || volume.is_deleted()) return segment.is_deleted();
   return segment.change_count() == volume.change_count() &&
+         segment.snapshots().volume_version() == volume.snapshots().volume_version() &&
          segment.layout().volume_size_bytes() == volume.layout().volume_size_bytes() &&
          segment.layout().pending_size_bytes() == volume.layout().pending_size_bytes();
 }
@@ -66,7 +66,7 @@ pb::VolumeRecord update_segment(const pb::VolumeRecord& segment, const pb::Volum
         ->set_host(segment.attached_host());
   }
   for (const pb::VolumeOperation& operation : source.operations()) {
-    if (!is_volume_wide(operation) || operation.number() <= segment.change_count()) continue;
+    if (!operation.has_fence() || operation.number() <= segment.change_count()) continue;
     start_operation(record, operation.kind_case()) = operation;
   }
   for (const pb::PlannedSegment& plan : source.planned_segments()) {
@@ -74,6 +74,7 @@ pb::VolumeRecord update_segment(const pb::VolumeRecord& segment, const pb::Volum
       start_history(record, NodeId(plan.primary_node_id()));
     }
   }
+  copy_snapshot_state(source, segment, record);
   apply_layout(record);
   return record;
 }
@@ -87,6 +88,7 @@ pb::VolumeRecord make_segment(const pb::VolumeRecord& volume, const pb::PlannedS
   segment.set_primary_node_id(plan.primary_node_id());
   segment.set_mirror_node_id(plan.mirror_node_id());
   segment.set_size_bytes(kBlockSize);
+  if (plan.has_origin()) *segment.mutable_origin() = plan.origin();
   segment.set_change_count(volume.change_count());
   return update_segment(segment, volume);
 }

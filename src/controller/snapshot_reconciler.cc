@@ -1,5 +1,7 @@
 #include "controller/snapshot_reconciler.h"
 
+#include "controller/segment_rules.h"
+#include "controller/segment_snapshot_rules.h"
 #include "controller/snapshot_rules.h"
 #include "controller/volume_rules.h"
 #include "protocol/error.h"
@@ -43,6 +45,12 @@ void SnapshotReconciler::reconcile_volume(VolumeId id) {
   const pb::VolumeRecord* current = zone_.volumes.find(id);
   if (current == nullptr || current->is_deleted() || current->is_unconfirmed()) return;
   pb::VolumeRecord record = *current;
+  if (record.has_layout()) {
+    segmented_volumes_.schedule_volume(get_owner_id(record));
+    if (apply_segment_reports(record, zone_.snapshots))
+      configs_.commit_record(std::move(record), RecordWriter::Priority::kRequest, {});
+    return;
+  }
   if (record.snapshots().has_pending_label()) {
     record.mutable_snapshots()->mutable_pending_label()->set_created_unix_seconds(
         std::chrono::system_clock::to_time_t(runtime_.get_wall_time()));
@@ -62,9 +70,13 @@ void SnapshotReconciler::wait_for_outcome(const AdminCallPointer& call, VolumeId
   if (const std::optional<Status> outcome = find_outcome(request, *record))
     return completion(*outcome);
   // A blocked call fails at once, so that it does not occupy one of the API's slots for the zone.
+  const auto is_blocked = [this](const pb::VolumeRecord* pair) {
+    return pair->is_unconfirmed() ||
+           zone_.nodes.get_node(NodeId(pair->primary_node_id())).liveness == Liveness::kDown ||
+           zone_.nodes.get_node(NodeId(pair->mirror_node_id())).liveness == Liveness::kDown;
+  };
   if (call->get_remaining_time() < kSnapshotReplyMargin ||
-      zone_.nodes.get_node(NodeId(record->primary_node_id())).liveness == Liveness::kDown ||
-      zone_.nodes.get_node(NodeId(record->mirror_node_id())).liveness == Liveness::kDown) {
+      std::ranges::any_of(list_pairs(zone_.volumes, *record), is_blocked)) {
     return completion(add_reason(make_error(StatusCode::kUnavailable,
                                             "the change of volume {} is recorded, and completes "
                                             "when both of its replicas have confirmed it",
@@ -85,17 +97,21 @@ std::optional<Status> SnapshotReconciler::find_outcome(const pb::ControllerReque
   if (change.action() == pb::ChangeSnapshot::DELETE) return Status();
   pb::SnapshotRefusal refusal = pb::SNAPSHOT_NOT_REFUSED;
   if (change.action() == pb::ChangeSnapshot::CREATE) {
-    const pb::SnapshotList list = list_snapshots(zone_, record);
-    for (const pb::SnapshotList::Snapshot& snapshot : list.snapshots()) {
-      if (snapshot.label().name() == change.name())
-        return snapshot.copy_count() == 2 ? std::optional(Status()) : std::nullopt;
-    }
+    if (const pb::SnapshotPlan::Entry* entry = find_snapshot(record, change.name()))
+      return count_snapshot_copies(zone_, record, *entry) == 2 ? std::optional(Status())
+                                                               : std::nullopt;
+    if (catalog.pending_label().name() == change.name()) return std::nullopt;
     refusal = catalog.last_snapshot_refusal();
   } else if (!check_no_revert(record).ok()) {
     return std::nullopt;
   } else if (catalog.reverted_fingerprint() == compute_request_fingerprint(request)) {
     refusal = catalog.last_revert_refusal();
     if (refusal == pb::SNAPSHOT_NOT_REFUSED) return Status();
+    if (const Status status = check_not_partly_reverted(record); !status.ok()) {
+      return make_error(status.code(), "a server lacks {}, so {}",
+                        refusal == pb::SNAPSHOT_NO_SPACE ? "the space" : "the snapshot",
+                        get_message(status));
+    }
   }
   switch (refusal) {
     case pb::SNAPSHOT_NO_SPACE:

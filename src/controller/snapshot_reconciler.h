@@ -2,6 +2,7 @@
 
 #include "controller/admin_server.h"
 #include "controller/config_manager.h"
+#include "controller/segment_snapshot_reconciler.h"
 
 namespace bulkhead {
 
@@ -28,6 +29,7 @@ class SnapshotReconciler {
   ZoneState& zone_;
   ConfigManager& configs_;
   std::function<std::string()> draw_secret_;
+  SegmentSnapshotReconciler segmented_volumes_{runtime_, zone_, configs_};
   absl::btree_set<VolumeId> scheduled_ids_;
   CallbackScope scope_;
 };

@@ -2,6 +2,7 @@
 
 #include "common/names.h"
 #include "common/units.h"
+#include "controller/segment_snapshot_rules.h"
 #include "controller/volume_rules.h"
 #include "protocol/volume_operation.h"
 #include "security/crypto.h"
@@ -11,73 +12,33 @@ namespace {
 
 // The stores hold 255, which includes failed ones and deleted ones that have clones.
 constexpr int kMaxListedSnapshotCount = 250;
+// Of snapshots times segments. It bounds what a call to a volume reads and rewrites.
+constexpr int kMaxCutCount = 16384;
 
-std::array<const pb::SnapshotReport*, 2> get_member_reports(const SnapshotTable& table,
-                                                            const pb::VolumeRecord& record) {
-  const VolumeId id(record.volume_id());
-  return {&table.get_report(id, NodeId(record.primary_node_id())),
-          &table.get_report(id, NodeId(record.mirror_node_id()))};
-}
-
-const pb::HeldSnapshot& get_held_snapshot(const pb::SnapshotReport& report, std::uint64_t id) {
-  const auto found = std::ranges::find(report.snapshots(), id, &pb::HeldSnapshot::snapshot_id);
-  return found != report.snapshots().end() ? *found : pb::HeldSnapshot::default_instance();
-}
-
-// 0 if there is none.
-std::uint64_t get_pending_snapshot_id(const pb::VolumeRecord& record) {
-  const auto* operation = find_operation(record, pb::VolumeOperation::kSnapshot);
-  return operation != nullptr ? operation->snapshot().snapshot_id() : 0;
-}
-
-bool is_snapshot_live(const pb::VolumeRecord& record, std::uint64_t id) {
-  return id == get_pending_snapshot_id(record) ||
-         std::ranges::count(record.snapshots().entries(), id,
-                            &pb::SnapshotPlan::Entry::snapshot_id) > 0;
-}
-
-bool is_snapshot_id_known(const pb::SnapshotCatalog& catalog, std::uint64_t id) {
-  return (catalog.first_known_id() != 0 && id >= catalog.first_known_id()) ||
-         std::ranges::count(catalog.deleted_ids(), id) > 0;
-}
-
-// The next version is the id, because a rebuild of etcd raises versions above all earlier ones.
-void start_snapshot(pb::VolumeRecord& record) {
-  const std::uint64_t id = record.version() + 1;
-  start_operation(record, pb::VolumeOperation::kSnapshot).mutable_snapshot()->set_snapshot_id(id);
-  if (record.snapshots().first_known_id() == 0) record.mutable_snapshots()->set_first_known_id(id);
-}
-
-void add_snapshot_entry(pb::VolumeRecord& record, const pb::HeldSnapshot& held,
-                        pb::SnapshotLabel label, absl::FunctionRef<std::string()> draw_secret) {
-  if (label.name().empty() || find_snapshot(record, label.name()) != nullptr ||
-      label.name() == record.snapshots().pending_label().name()) {
-    label.set_name(fmt::format("recovered-{}", held.snapshot_id()));
-  }
+void add_reported_snapshot(pb::VolumeRecord& record, const pb::HeldSnapshot& held,
+                           pb::SnapshotLabel label, absl::FunctionRef<std::string()> draw_secret) {
   if (label.secret().empty()) label.set_secret(draw_secret());
   if (label.volume_size_bytes() == 0) label.set_volume_size_bytes(record.size_bytes());
-  pb::SnapshotPlan::Entry& entry = *record.mutable_snapshots()->add_entries();
-  entry.set_snapshot_id(held.snapshot_id());
-  entry.set_cut_id(held.cut_id());
-  *entry.mutable_label() = std::move(label);
+  add_snapshot_entry(record, held.snapshot_id(), held.cut_id(), std::move(label));
+}
+
+int get_snapshot_limit(const pb::VolumeRecord& record) {
+  if (!record.has_layout()) return kMaxListedSnapshotCount;
+  return std::min(kMaxListedSnapshotCount,
+                  kMaxCutCount / static_cast<int>(count_segments(record.layout())));
 }
 
 Status apply_snapshot_create(pb::VolumeRecord& record, const std::string& name,
                              const std::string& secret) {
-  if (record.has_layout()) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "volume {} has segments, and only a volume without them can have snapshots",
-                      record.name());
-  }
   if (find_snapshot(record, name) != nullptr) {
     return make_error(StatusCode::kAlreadyExists,
                       "volume {} already has a snapshot {}: choose another name", record.name(),
                       name);
   }
-  if (record.snapshots().entries_size() >= kMaxListedSnapshotCount) {
+  if (record.snapshots().entries_size() >= get_snapshot_limit(record)) {
     return make_error(StatusCode::kOutOfRange,
                       "volume {} has its limit of {} snapshots: delete one", record.name(),
-                      kMaxListedSnapshotCount);
+                      get_snapshot_limit(record));
   }
   if (get_pending_snapshot_id(record) != 0) {
     return make_error(StatusCode::kUnavailable,
@@ -88,7 +49,11 @@ Status apply_snapshot_create(pb::VolumeRecord& record, const std::string& name,
   label.set_name(name);
   label.set_secret(secret);
   record.mutable_snapshots()->clear_last_snapshot_refusal();
-  start_snapshot(record);
+  if (record.has_layout()) {
+    start_segmented_snapshot(record);
+  } else {
+    start_snapshot(record);
+  }
   return {};
 }
 
@@ -99,6 +64,11 @@ Status apply_snapshot_delete(pb::VolumeRecord& record, const std::string& name) 
     return {};
   }
   const pb::SnapshotPlan::Entry* entry = find_snapshot(record, name);
+  // A loss of etcd may have left this name without its snapshot.
+  if (record.attributes().partly_reverted_snapshot() == name) {
+    record.mutable_attributes()->clear_partly_reverted_snapshot();
+    if (entry == nullptr) return {};
+  }
   if (entry == nullptr) return make_missing_snapshot_error(record, name);
   const std::uint64_t id = entry->snapshot_id();
   if (!is_snapshot_id_known(catalog, id)) catalog.add_deleted_ids(id);
@@ -128,6 +98,9 @@ Status apply_snapshot_revert(pb::VolumeRecord& record, const pb::ControllerReque
   // It stays so if a promotion withdraws the operation.
   record.mutable_snapshots()->set_last_revert_refusal(pb::SNAPSHOT_NOT_HELD);
   record.mutable_snapshots()->clear_reverted_fingerprint();
+  if (!record.has_layout()) return {};
+  record.mutable_snapshots()->set_was_whole_before_revert(check_not_partly_reverted(record).ok());
+  record.mutable_attributes()->set_partly_reverted_snapshot(entry->label().name());
   return {};
 }
 
@@ -162,12 +135,12 @@ bool finish_snapshot_operations(pb::VolumeRecord& record, const SnapshotTable& t
   record.mutable_snapshots()->clear_pending_label();
   record.mutable_snapshots()->set_last_snapshot_refusal(refusal);
   remove_operation(record, pb::VolumeOperation::kSnapshot);
-  if (is_created) add_snapshot_entry(record, held, std::move(label), draw_secret);
+  if (is_created) add_reported_snapshot(record, held, std::move(label), draw_secret);
   return true;
 }
 
-std::uint32_t count_snapshot_copies(const ZoneState& zone, const pb::VolumeRecord& record,
-                                    const pb::SnapshotPlan::Entry& entry) {
+std::uint32_t count_cut_copies(const ZoneState& zone, const pb::VolumeRecord& record,
+                               const pb::SnapshotPlan::Entry& entry) {
   std::uint32_t count = 0;
   for (const NodeId node_id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
     const pb::HeldSnapshot& held = get_held_snapshot(
@@ -182,6 +155,75 @@ std::uint32_t count_snapshot_copies(const ZoneState& zone, const pb::VolumeRecor
 }
 
 }  // namespace
+
+std::array<const pb::SnapshotReport*, 2> get_member_reports(const SnapshotTable& table,
+                                                            const pb::VolumeRecord& record) {
+  const VolumeId id(record.volume_id());
+  return {&table.get_report(id, NodeId(record.primary_node_id())),
+          &table.get_report(id, NodeId(record.mirror_node_id()))};
+}
+
+const pb::HeldSnapshot& get_held_snapshot(const pb::SnapshotReport& report, std::uint64_t id) {
+  const auto found = std::ranges::find(report.snapshots(), id, &pb::HeldSnapshot::snapshot_id);
+  return found != report.snapshots().end() ? *found : pb::HeldSnapshot::default_instance();
+}
+
+std::uint64_t get_pending_snapshot_id(const pb::VolumeRecord& record) {
+  const auto* operation = find_operation(record, pb::VolumeOperation::kSnapshot);
+  return operation != nullptr ? operation->snapshot().snapshot_id() : 0;
+}
+
+bool is_snapshot_live(const pb::VolumeRecord& record, std::uint64_t id) {
+  return id == get_pending_snapshot_id(record) ||
+         std::ranges::count(record.snapshots().entries(), id,
+                            &pb::SnapshotPlan::Entry::snapshot_id) > 0;
+}
+
+bool is_snapshot_id_known(const pb::SnapshotCatalog& catalog, std::uint64_t id) {
+  return (catalog.first_known_id() != 0 && id >= catalog.first_known_id()) ||
+         std::ranges::count(catalog.deleted_ids(), id) > 0;
+}
+
+// The next version is the id, because a rebuild of etcd raises versions above all earlier ones.
+pb::VolumeOperation::Snapshot& start_snapshot(pb::VolumeRecord& record) {
+  const std::uint64_t id = record.version() + 1;
+  if (record.snapshots().first_known_id() == 0) record.mutable_snapshots()->set_first_known_id(id);
+  auto& snapshot = *start_operation(record, pb::VolumeOperation::kSnapshot).mutable_snapshot();
+  snapshot.set_snapshot_id(id);
+  return snapshot;
+}
+
+void add_snapshot_entry(pb::VolumeRecord& record, std::uint64_t id, std::uint64_t cut_id,
+                        pb::SnapshotLabel label) {
+  if (label.name().empty() || find_snapshot(record, label.name()) != nullptr ||
+      label.name() == record.snapshots().pending_label().name()) {
+    label.set_name(fmt::format("recovered-{}", id));
+  }
+  pb::SnapshotPlan::Entry& entry = *record.mutable_snapshots()->add_entries();
+  entry.set_snapshot_id(id);
+  entry.set_cut_id(cut_id);
+  *entry.mutable_label() = std::move(label);
+}
+
+const pb::SnapshotPlan::Entry* find_snapshot(const pb::VolumeRecord& record, std::uint64_t id) {
+  const auto& entries = record.snapshots().entries();
+  const auto found = std::ranges::find(entries, id, &pb::SnapshotPlan::Entry::snapshot_id);
+  return found != entries.end() ? &*found : nullptr;
+}
+
+std::uint32_t count_snapshot_copies(const ZoneState& zone, const pb::VolumeRecord& volume,
+                                    const pb::SnapshotPlan::Entry& entry) {
+  if (!volume.has_layout()) return count_cut_copies(zone, volume, entry);
+  std::uint32_t count = 2;
+  for (std::uint64_t index = 0;
+       index < count_segments(volume.layout(), entry.label().volume_size_bytes()); ++index) {
+    const pb::VolumeRecord* segment = zone.volumes.find(get_owner_id(volume) + index);
+    const auto* part = segment != nullptr ? find_snapshot(*segment, entry.snapshot_id()) : nullptr;
+    if (part == nullptr) return 0;
+    count = std::min(count, count_cut_copies(zone, *segment, *part));
+  }
+  return count;
+}
 
 const pb::SnapshotPlan::Entry* find_snapshot(const pb::VolumeRecord& record,
                                              const std::string& name) {
@@ -212,6 +254,7 @@ Status apply_snapshot_change(pb::VolumeRecord& record, const pb::ControllerReque
   const pb::ChangeSnapshot& change = request.change_snapshot();
   BULKHEAD_RETURN_IF_ERROR(check_name("snapshot name", change.name()));
   BULKHEAD_RETURN_IF_ERROR(check_no_revert(record));
+  if (record.has_layout()) record.mutable_snapshots()->set_volume_version(record.version() + 1);
   switch (change.action()) {
     case pb::ChangeSnapshot::CREATE:
       return apply_snapshot_create(record, change.name(), new_secret);
@@ -232,21 +275,37 @@ bool apply_snapshot_reports(pb::VolumeRecord& record, const SnapshotTable& table
       if (is_snapshot_id_known(record.snapshots(), held.snapshot_id()) ||
           is_snapshot_live(record, held.snapshot_id()))
         continue;
-      add_snapshot_entry(record, held, held.label(), draw_secret);
+      add_reported_snapshot(record, held, held.label(), draw_secret);
       is_changed = true;
     }
   }
   return is_changed;
 }
 
+Status check_segmented_revert(const ZoneState& zone, const pb::VolumeRecord& volume,
+                              const pb::ChangeSnapshot& change) {
+  const pb::SnapshotPlan::Entry* entry = find_snapshot(volume, change.name());
+  if (!volume.has_layout() || change.action() != pb::ChangeSnapshot::REVERT || entry == nullptr ||
+      count_snapshot_copies(zone, volume, *entry) == 2)
+    return {};
+  return make_error(StatusCode::kAborted,
+                    "snapshot {} is degraded: repeat the request once it has two copies",
+                    change.name());
+}
+
 pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, const pb::SnapshotReport& report) {
   pb::SnapshotPlan plan;
   plan.set_volume_id(record.volume_id());
-  *plan.mutable_snapshots() = record.snapshots().entries();
+  for (const pb::SnapshotPlan::Entry& entry : record.snapshots().entries()) {
+    if (entry.cut_id() != 0) *plan.add_snapshots() = entry;
+  }
+  // Ids are versions of the volume's record.
+  const std::uint64_t version =
+      record.has_layout() ? record.snapshots().volume_version() : record.version();
   for (const pb::HeldSnapshot& held : report.snapshots()) {
     const std::uint64_t id = held.snapshot_id();
     // An id above the version shows that this record is outdated.
-    if (id <= record.version() && is_snapshot_id_known(record.snapshots(), id) &&
+    if (id <= version && is_snapshot_id_known(record.snapshots(), id) &&
         !is_snapshot_live(record, id))
       plan.add_deleted_snapshot_ids(id);
   }
@@ -270,6 +329,17 @@ pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& r
   return list;
 }
 
+pb::VolumeConfig describe_members(const ZoneState& zone, const pb::VolumeRecord& pair) {
+  pb::VolumeConfig config;
+  zone.nodes.fill_config(pair, config);
+  pb::VolumeConfig members;
+  members.set_volume_id(config.volume_id());
+  members.set_epoch(config.epoch());
+  *members.mutable_primary() = config.primary();
+  *members.mutable_mirror() = config.mirror();
+  return members;
+}
+
 Result<pb::ControllerReply> locate_snapshot(const ZoneState& zone, const pb::VolumeRecord& record,
                                             const pb::LocateVolume& request) {
   const auto& entries = record.snapshots().entries();
@@ -277,18 +347,16 @@ Result<pb::ControllerReply> locate_snapshot(const ZoneState& zone, const pb::Vol
       std::ranges::find(entries, request.snapshot_id(), &pb::SnapshotPlan::Entry::snapshot_id);
   // After a loss of etcd, a member may yet report it.
   if (!record.is_deleted() && entry == entries.end() &&
-      !is_snapshot_id_known(record.snapshots(), request.snapshot_id())) {
+      (!is_snapshot_id_known(record.snapshots(), request.snapshot_id()) ||
+       is_snapshot_live(record, request.snapshot_id()))) {
     return absl::UnavailableError("etcd has no record of this snapshot");
   }
   if (record.is_deleted() || entry == entries.end() ||
       !is_equal_in_constant_time(entry->label().secret(), request.attachment_secret())) {
     return absl::PermissionDeniedError("the snapshot was deleted");
   }
-  pb::VolumeConfig config;
-  zone.nodes.fill_config(record, config);
   pb::ControllerReply reply;
-  *reply.mutable_volume()->mutable_config()->mutable_primary() = config.primary();
-  *reply.mutable_volume()->mutable_config()->mutable_mirror() = config.mirror();
+  *reply.mutable_volume()->mutable_config() = describe_members(zone, record);
   return reply;
 }
 

@@ -12,9 +12,31 @@ namespace bulkhead {
 // Null if the volume has no created snapshot of this name.
 const pb::SnapshotPlan::Entry* find_snapshot(const pb::VolumeRecord& record,
                                              const std::string& name);
+const pb::SnapshotPlan::Entry* find_snapshot(const pb::VolumeRecord& record, std::uint64_t id);
 Status make_missing_snapshot_error(const pb::VolumeRecord& record, const std::string& name);
+// 0 if there is none.
+std::uint64_t get_pending_snapshot_id(const pb::VolumeRecord& record);
+// Whether it is listed or pending.
+bool is_snapshot_live(const pb::VolumeRecord& record, std::uint64_t id);
+// Whether the snapshot is deleted unless it is live.
+bool is_snapshot_id_known(const pb::SnapshotCatalog& catalog, std::uint64_t id);
+// The primary's first.
+std::array<const pb::SnapshotReport*, 2> get_member_reports(const SnapshotTable& table,
+                                                            const pb::VolumeRecord& record);
+// Empty if the node lacks it.
+const pb::HeldSnapshot& get_held_snapshot(const pb::SnapshotReport& report, std::uint64_t id);
+// Of the pair that has the fewest.
+std::uint32_t count_snapshot_copies(const ZoneState& zone, const pb::VolumeRecord& volume,
+                                    const pb::SnapshotPlan::Entry& entry);
+// Refuses a revert that some of the volume's segments could not follow.
+Status check_segmented_revert(const ZoneState& zone, const pb::VolumeRecord& volume,
+                              const pb::ChangeSnapshot& change);
 // Fails while a revert is pending.
 Status check_no_revert(const pb::VolumeRecord& record);
+
+pb::VolumeOperation::Snapshot& start_snapshot(pb::VolumeRecord& record);
+void add_snapshot_entry(pb::VolumeRecord& record, std::uint64_t id, std::uint64_t cut_id,
+                        pb::SnapshotLabel label);
 // Withdraws the pending snapshot, if there is one.
 void cancel_snapshot(pb::VolumeRecord& record);
 
@@ -27,6 +49,8 @@ bool apply_snapshot_reports(pb::VolumeRecord& record, const SnapshotTable& table
 
 pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, const pb::SnapshotReport& report);
 pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& record);
+// Only the pair's id, epoch and members.
+pb::VolumeConfig describe_members(const ZoneState& zone, const pb::VolumeRecord& pair);
 // Tells a snapshot's reader the members, and nothing else of the volume.
 Result<pb::ControllerReply> locate_snapshot(const ZoneState& zone, const pb::VolumeRecord& record,
                                             const pb::LocateVolume& request);

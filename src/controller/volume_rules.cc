@@ -9,6 +9,7 @@
 #include "controller/fingerprint.h"
 #include "controller/migration_rules.h"
 #include "controller/segment_rules.h"
+#include "controller/segment_snapshot_rules.h"
 #include "controller/snapshot_rules.h"
 #include "protocol/error.h"
 #include "protocol/volume_operation.h"
@@ -119,6 +120,7 @@ Status apply_attach(pb::VolumeRecord& record, const pb::AttachVolume& attach,
                     const std::string& new_secret) {
   BULKHEAD_RETURN_IF_ERROR(check_label("host", attach.host()));
   BULKHEAD_RETURN_IF_ERROR(check_no_revert(record));
+  BULKHEAD_RETURN_IF_ERROR(check_not_partly_reverted(record));
   if (record.has_layout() && !attach.supports_segments()) {
     return make_error(StatusCode::kUnimplemented,
                       "volume {} has segments, which this API instance does not know: upgrade it",

@@ -458,9 +458,12 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
       // Every segment then takes the volume's fields again.
       if (has_segments) record.set_change_count(counter_floor_);
     }
+    // The evidence for the consistency of its cuts may be lost.
+    if (record.has_layout()) remove_operation(record, pb::VolumeOperation::kSnapshot);
     if (record.has_snapshots()) {
       record.mutable_snapshots()->clear_first_known_id();
       record.mutable_snapshots()->clear_pending_label();
+      record.mutable_snapshots()->clear_was_whole_before_revert();
     }
     operation.value = record.SerializeAsString();
   }

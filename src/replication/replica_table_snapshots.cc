@@ -12,7 +12,12 @@ namespace {
 void advance_snapshot_progress(pb::ReplicaRecord& record) {
   const pb::SnapshotRecord& last = record.last_snapshot_record();
   pb::SnapshotProgress& progress = *record.mutable_snapshot_progress();
-  if (last.revert_number() == 0) return progress.set_last_snapshot_id(last.snapshot_id());
+  if (last.revert_number() == 0) {
+    progress.set_last_snapshot_id(last.snapshot_id());
+    progress.set_last_snapshot_sequence(last.sequence());
+    *progress.mutable_last_snapshot_evidence() = last.evidence();
+    return;
+  }
   progress.set_last_revert_number(last.revert_number());
   progress.set_revert_refusal(last.refusal());
 }
@@ -35,8 +40,10 @@ bool ReplicaTable::append_snapshot_record(Replica& replica, const pb::SnapshotRe
   replica.update_write_origin();
   *replica.record_.mutable_last_snapshot_record() = record;
   save_record(replica);
-  if (is_reverting) {
-    replica.announce_write({0, replica.get_stored().size});
+  if (is_reverting) replica.announce_write({0, replica.get_stored().size});
+  if (is_reverting && record.snapshot_id() == 0) {
+    store_.write_zeros(id, {0, replica.get_stored().size});
+  } else if (is_reverting) {
     const Status status = store_.revert_replica({id, SnapshotId(record.snapshot_id())});
     BULKHEAD_CHECK(status.ok(), "pair {:016x}: {}", id, get_message(status));
   } else if (record.revert_number() == 0) {
@@ -63,6 +70,10 @@ pb::SnapshotRefusal ReplicaTable::cut_snapshot(const Replica& replica,
 
 pb::SnapshotRefusal ReplicaTable::check_revert(const Replica& replica,
                                                const pb::SnapshotRecord& record) {
+  if (record.snapshot_id() == 0) {
+    return make_room_for_write(replica, {0, replica.get_stored().size}) ? pb::SNAPSHOT_NOT_REFUSED
+                                                                        : pb::SNAPSHOT_NO_SPACE;
+  }
   const ImageId image(replica.get_id(), SnapshotId(record.snapshot_id()));
   if (!snapshots_.holds_cut(image, record.cut_id())) return pb::SNAPSHOT_NOT_HELD;
   return make_room(store_.compute_revert_pinned_bytes(image)) ? pb::SNAPSHOT_NOT_REFUSED

@@ -3,13 +3,13 @@
 namespace bulkhead {
 namespace {
 
-std::optional<pb::SnapshotRecord> find_due_record(const Replica& replica,
-                                                  std::uint64_t snapshot_id) {
+std::optional<pb::SnapshotRecord> find_due_record(const Replica& replica, ClientCut client_cut) {
+  std::uint64_t snapshot_id = client_cut.snapshot_id;
   const pb::SnapshotProgress& progress = replica.get_record().snapshot_progress();
   for (const pb::VolumeOperation& operation : replica.get_config().operations()) {
     if (operation.has_revert() && operation.number() > progress.last_revert_number()) {
       pb::SnapshotRecord record;
-      record.set_snapshot_id(operation.revert().snapshot_id());
+      if (!operation.revert().is_empty()) record.set_snapshot_id(operation.revert().snapshot_id());
       record.set_cut_id(operation.revert().cut_id());
       record.set_revert_number(operation.number());
       return record;
@@ -20,14 +20,19 @@ std::optional<pb::SnapshotRecord> find_due_record(const Replica& replica,
   if (snapshot_id <= progress.last_snapshot_id()) return std::nullopt;
   pb::SnapshotRecord record;
   record.set_snapshot_id(snapshot_id);
+  if (!replica.get_config().has_layout()) return record;
+  pb::CutEvidence& evidence = *record.mutable_evidence();
+  if (snapshot_id == client_cut.snapshot_id) evidence.set_client_id(client_cut.client_id);
+  if (replica.get_stored().last_sequence == progress.last_snapshot_sequence())
+    evidence.set_unchanged_since_id(progress.last_snapshot_id());
   return record;
 }
 
 }  // namespace
 
 bool sequence_snapshot_records(Runtime& runtime, Replicator& replicator, Replica& replica,
-                               SnapshotId client_snapshot_id) {
-  while (std::optional<pb::SnapshotRecord> record = find_due_record(replica, client_snapshot_id)) {
+                               ClientCut client_cut) {
+  while (std::optional<pb::SnapshotRecord> record = find_due_record(replica, client_cut)) {
     // A catch-up sends a range's present content, so an uncommitted write could carry a later one
     // into the peer's snapshot.
     if (!replica.is_primary() || !Replicator::can_submit_write(replica) ||

@@ -4,7 +4,6 @@
 #include "common/injected_bug.h"
 #include "protocol/error.h"
 #include "recovery/bad_blocks.h"
-#include "replication/snapshot_sequencer.h"
 
 namespace bulkhead {
 namespace {
@@ -83,7 +82,7 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
                   .data = std::move(payload),
                   .arrived_at = context_.runtime.get_time(),
                   .is_base_read = io.is_base_read(),
-                  .snapshot_id = SnapshotId(io.snapshot_id())};
+                  .cut = {SnapshotId(io.snapshot_id()), io.snapshot_client_id()}};
   if (!pb::IoRequest::Kind_IsValid(io.kind()) ||
       (io.kind() == pb::IoRequest::SNAPSHOT_MARKER
            ? request.range != ByteRange()
@@ -157,7 +156,7 @@ void Session::start_admitted_reads(Replica& replica, Time now) {
 // write enters the log one chunk at a time.
 bool Session::try_sequence_write(Replica& replica, Time now) {
   Request& next = unsequenced_writes_.front();
-  if (!sequence_snapshot_records(context_.runtime, context_.replicator, replica, next.snapshot_id))
+  if (!sequence_snapshot_records(context_.runtime, context_.replicator, replica, next.cut))
     return false;
   const bool is_marker = next.kind == pb::IoRequest::SNAPSHOT_MARKER;
   if (is_marker) {

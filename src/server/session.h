@@ -9,6 +9,7 @@
 #include "recovery/repairer.h"
 #include "replication/replica_table.h"
 #include "replication/replicator.h"
+#include "replication/snapshot_sequencer.h"
 #include "server/activity_reporter.h"
 #include "server/request_statistics.h"
 #include "server/role_prover.h"
@@ -74,7 +75,7 @@ class Session {
     Time arrived_at;
     Time admitted_at;  // By the volume's I/O limits.
     bool is_base_read = false;
-    SnapshotId snapshot_id;  // The pair passes it before this write.
+    ClientCut cut;  // The pair passes it before this write.
     // A large write may be sequenced in pieces. The request itself is the last one, and the earlier
     // ones, which cover `split_length` bytes, get no reply.
     bool is_piece = false;

@@ -1,0 +1,167 @@
+"""Snapshots, reverts and read-only attachments of volumes with segments."""
+
+import concurrent.futures
+import shutil
+import struct
+from collections.abc import Callable
+from typing import Any
+
+import nbd
+import pytest
+
+from harness import (
+    KIB, MIB, Cluster, connect_nbd, generate_data, read_range, wait_until, write_range)
+from harness.api import Api
+
+BLOCK_SIZE = 4 * KIB
+PERSISTENT = ("--retries", 100, "--timeout", "60s")
+
+
+def create_volume(cluster: Cluster, size: int) -> Any:
+    return cluster.cli.run("volume", "create", "db", "--zone", "a", "--size", size,
+                           "--segment-size", MIB)
+
+
+def open_snapshot(cluster: Cluster, name: str) -> Any:
+    return connect_nbd(cluster.cli.run("volume", "attach", name, "--read-only")["nbd_uri"])
+
+
+def read_volume(cluster: Cluster, name: str) -> bytes:
+    handle = connect_nbd(cluster.attach_volume(name))
+    data = read_range(handle, handle.get_size())
+    cluster.cli.run("volume", "detach", name, "--force")
+    return data
+
+
+def list_snapshot_healths(cluster: Cluster) -> dict[str, str]:
+    return {snapshot["name"]: snapshot["health"]
+            for snapshot in cluster.cli.run("snapshot", "list", "a/db")["snapshots"]}
+
+
+@pytest.mark.sanitize
+def test_reader_and_revert_have_the_content_from_before_a_resize(cluster: Cluster) -> None:
+    cli, old, new = cluster.cli, generate_data(5 * MIB // 2), generate_data(5 * MIB, 1)
+    create_volume(cluster, len(old))
+    uri = cluster.attach_volume("db")
+    write_range(connect_nbd(uri), old)
+    assert cli.run("snapshot", "create", "db@old")["size_bytes"] == len(old)
+    cli.run("volume", "resize", "db", "--size", len(new))
+    wait_until(lambda: connect_nbd(uri).get_size() == len(new), "the agent has the new size")
+    write_range(connect_nbd(uri), new)
+    cli.run("volume", "detach", "db", "--force")
+    cli.run("snapshot", "create", "db@new")
+    assert list_snapshot_healths(cluster) == {"old": "healthy", "new": "healthy"}
+
+    reader = open_snapshot(cluster, "db@old")
+    assert (reader.is_read_only(), reader.get_size()) == (True, len(old))
+    assert reader.pread(9000, MIB - 5000) == old[MIB - 5000:MIB + 4000]
+    cli.run("volume", "revert", "db@old")
+    assert read_volume(cluster, "db") == old.ljust(len(new), b"\0")
+    cli.run("volume", "revert", "db@new")
+    assert read_volume(cluster, "db") == new
+
+    cluster.run_dev("restart", "agent-1")
+    assert read_range(reader, len(old)) == old
+    cli.run("snapshot", "delete", "db@old")
+    with pytest.raises(nbd.Error):
+        wait_until(lambda: read_range(reader, len(old)) != old, "a read fails")
+
+
+def test_snapshots_under_faults_are_prefixes_of_dependent_writes(cluster: Cluster) -> None:
+    segment_count, chain_length = 8, 64
+    volume = create_volume(cluster, segment_count * MIB)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    offsets = [index % segment_count * MIB + index // segment_count * BLOCK_SIZE
+               for index in range(chain_length)]
+    acknowledged_count = 0
+    faults: list[Callable[[], object]] = [lambda: None] * 5 + [
+        lambda: cluster.run_dev("restart", "agent-1"),
+        lambda: cluster.kill_processes(volume["segments"][3]["primary"])]
+
+    def take_snapshots() -> list[tuple[int, int]]:
+        wait_until(lambda: acknowledged_count > chain_length, "every block is written")
+        bounds = []
+        for index, inject_fault in enumerate(faults):
+            lowest = acknowledged_count
+            fault = executor.submit(inject_fault)
+            cluster.cli.run("snapshot", "create", f"db@s{index}", *PERSISTENT)
+            bounds.append((lowest, acknowledged_count + 1))
+            fault.result()
+        return bounds
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        future = executor.submit(take_snapshots)
+        while not future.done():
+            number = acknowledged_count + 1
+            write_range(handle, struct.pack("<Q", number) * 512, offsets[number % chain_length])
+            acknowledged_count = number
+    for index, (lowest, highest) in enumerate(future.result()):
+        reader = open_snapshot(cluster, f"db@s{index}")
+        numbers = sorted(struct.unpack("<Q", reader.pread(8, offset))[0] for offset in offsets)
+        assert lowest <= numbers[-1] <= highest
+        assert numbers == list(range(numbers[-1] - chain_length + 1, numbers[-1] + 1))
+
+
+def test_snapshot_needs_no_client_and_suspends_no_healthy_segment(cluster: Cluster) -> None:
+    segments = create_volume(cluster, 4 * MIB)["segments"]
+    uri, data = cluster.attach_volume("db"), generate_data(4 * MIB)
+    write_range(connect_nbd(uri), data)
+    cluster.kill_processes("agent-1")
+    cluster.cli.run("snapshot", "create", "db@without-client")
+    cluster.start_processes("agent-1")
+    assert read_range(open_snapshot(cluster, "db@without-client"), len(data)) == data
+
+    pairs = [{segment["primary"], segment["mirror"]} for segment in segments]
+    server = min(set.union(*pairs) - pairs[0])
+    handle = connect_nbd(uri)
+    write_range(handle, data)
+    cluster.set_budget("0")
+    cluster.kill_processes(server)
+    cluster.cli.run_failing("snapshot", "create", "db@late", "--retries", 0, "--timeout", "2s")
+    write_range(handle, b"w" * BLOCK_SIZE)
+    assert list_snapshot_healths(cluster) == {"without-client": "degraded", "late": "pending"}
+    cluster.start_processes(server)
+    wait_until(lambda: set(list_snapshot_healths(cluster).values()) == {"healthy"}, "the snapshot")
+
+
+def test_revert_of_a_degraded_snapshot_changes_no_segment(cluster: Cluster) -> None:
+    segments = create_volume(cluster, 4 * MIB)["segments"]
+    cluster.cli.run("snapshot", "create", "db@empty")
+    data = generate_data(4 * MIB)
+    write_range(connect_nbd(cluster.attach_volume("db")), data)
+    cluster.cli.run("volume", "detach", "db", "--force")
+    cluster.set_budget("0")
+    cluster.kill_processes(segments[2]["mirror"])
+    wait_until(lambda: list_snapshot_healths(cluster) == {"empty": "degraded"}, "the verdict")
+    assert "degraded" in cluster.cli.run_failing("volume", "revert", "db@empty")
+    cluster.start_processes(segments[2]["mirror"])
+    assert read_volume(cluster, "db") == data
+
+
+def test_snapshot_of_the_largest_segment_count(cluster: Cluster) -> None:
+    create_volume(cluster, 1024 * MIB)
+    write_range(connect_nbd(cluster.attach_volume("db")), b"e" * 8192, 1023 * MIB - 4096)
+    cluster.cli.run("snapshot", "create", "db@one", *PERSISTENT)
+    attachment = Api.load(cluster.config_path).call(
+        "POST", "/v1/zones/a/volumes/db/snapshots/one/attach")
+    assert len(attachment["segments"]) == 1024
+    assert open_snapshot(cluster, "db@one").pread(8192, 1023 * MIB - 4096) == b"e" * 8192
+
+
+def test_snapshots_are_listed_again_after_a_loss_of_etcd(cluster: Cluster) -> None:
+    create_volume(cluster, 3 * MIB)
+    handle, data = connect_nbd(cluster.attach_volume("db")), generate_data(3 * MIB)
+    write_range(handle, data)
+    cluster.cli.run("snapshot", "create", "db@one")
+    write_range(handle, b"n" * len(data))
+    names = [process.name for process in cluster.list_processes()
+             if process.role in ("controller", "placement", "etcd")]
+    cluster.kill_processes(*names)
+    for member in cluster.list_processes("etcd"):
+        shutil.rmtree(member.data_directory)
+    cluster.start_processes(*names)
+
+    cluster.cli.run("volume", "detach", "a/db", "--force", *PERSISTENT)
+    wait_until(lambda: list_snapshot_healths(cluster) == {"one": "healthy"}, "the listing")
+    cluster.cli.run("volume", "revert", "a/db@one")
+    assert read_volume(cluster, "a/db") == data
