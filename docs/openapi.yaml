@@ -252,7 +252,9 @@ paths:
     post: &hand_back_volume
       operationId: hand_back_volume
       summary: Return a volume to the source of a failed live migration
-      description: The body names the source. Succeeds once the destination is detached and fenced.
+      description: >-
+        The body names the source. Succeeds once the destination is detached and fenced. Before the guest
+        writes again, repeat the attach call and pass its reply to the source's agent.
       parameters: [*idempotency_key, *revision]
       requestBody:
         required: true

@@ -31,9 +31,11 @@ that has lost the other host's writes.
 The first version answered `attach --migrate` once etcd had it. In 1 of 2,000 seeds etcd was lost before any member knew the
 destination, and the source's detach then ended the guest's only attachment. The call now waits for a member.
 
-One fault remains, which the simulator reports as `io_error`: a source that has not heard of the handover sends a new write in
-its old session, and must then fail it, even after the hand-back. Avoiding that needs a server's statement that the write was
-never sequenced.
+The simulator then found `io_error` in 2 of 4,000 seeds (619 and 1219): a source that had not heard of the handover sent a new
+write in its old session after the hand-back, and failed it with the earlier ones. A server's statement that the write was never
+sequenced would not suffice: the server that received it may be gone, and the client must still separate the writes before the
+hand-back from those after it. Only the caller of the hand-back knows that moment. So `volume hand-back` attaches again and gives
+the reply to the agent, which withdraws the old writes and takes the new number before the command returns.
 
 The first write after a migration takes 22 ms, or 38 ms with 16 segments, on the same loaded machine.
 

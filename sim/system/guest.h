@@ -65,6 +65,7 @@ class Guest {
   // It replaces the other host's guest as the writer.
   void resume_writing();
   void finish_migration(std::uint64_t attachment_number);
+  void refresh_attachment(const pb::VolumeConfig& config) { volume_->refresh_attachment(config); }
   void set_active(bool is_active);
   void fill_volume();
   void read_whole_volume();
@@ -91,7 +92,7 @@ class Guest {
   pb::AttachmentDocument attachment_;
   const pb::VolumeConfig& config_ = *attachment_.mutable_config();
   std::shared_ptr<Agent> agent_;
-  std::unique_ptr<AttachedVolume> volume_;
+  std::unique_ptr<ResumableVolume> volume_;
   std::optional<Timer> timer_;
   std::uint64_t writer_number_ = 0;
   std::size_t pending_count_ = 0;

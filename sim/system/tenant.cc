@@ -144,10 +144,14 @@ void Tenant::finish_migration(const std::string& destination_host) {
     std::swap(guest_, destination_guest_);
   }
   destination_guest_->expect_end();
-  call_controller(request, [this, is_hand_back](const auto&) {
+  call_controller(request, [this, is_hand_back](const Result<pb::ControllerReply>& reply) {
     destination_guest_.reset();
     guest_->finish_migration(get_history().back().attachment_number());
-    if (is_hand_back) guest_->resume_writing();
+    if (is_hand_back) {
+      // As `volume hand-back` does before it returns.
+      guest_->refresh_attachment(reply->volume().config());
+      guest_->resume_writing();
+    }
     guest_->set_active(!is_draining_);
     schedule_action();
   });

@@ -6,6 +6,7 @@
 #include <latch>
 
 #include "agent/socket_path.h"
+#include "client/attachment_document.h"
 
 namespace bulkhead {
 namespace {
@@ -76,7 +77,10 @@ Result<ExportedVolume> AttachmentTable::save_and_export(pb::AttachmentDocument a
     thread->add_controllers(attachment.zone(),
                             {attachment.controllers().begin(), attachment.controllers().end()});
   }
-  if (is_same) return describe(existing->second.attachment);
+  if (is_same) {
+    threads_[existing->second.thread_index]->refresh_attachment(existing->second.export_id, config);
+    return describe(existing->second.attachment);
+  }
   // The earlier attachment has ended, whatever becomes of this one.
   if (existing != entries_.end()) stop_export(existing, Duration::zero(), [] {});
   attachment.set_socket_name(derive_socket_name(attachment));

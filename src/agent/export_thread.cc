@@ -63,6 +63,10 @@ std::size_t ExportThread::count_clients(ExportId id) {
   return run_and_wait([&] { return exports_.at(id).count_clients(); });
 }
 
+void ExportThread::refresh_attachment(ExportId id, const pb::VolumeConfig& config) {
+  run_and_wait([&] { exports_.at(id).refresh_attachment(config); });
+}
+
 void ExportThread::remove_export(ExportId id, Duration drain_timeout, Callback on_removed) {
   run_and_wait([&] {
     exports_.at(id).drain(drain_timeout, [this, id, on_removed = std::move(on_removed)]() mutable {

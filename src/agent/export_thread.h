@@ -29,6 +29,7 @@ class ExportThread {
                      VolumeHandlers handlers);
   std::future<SuspendedExport> suspend_export(ExportId id);
   std::size_t count_clients(ExportId id);
+  void refresh_attachment(ExportId id, const pb::VolumeConfig& config);
   // Returns when the socket is gone. `on_removed` runs after the export has drained.
   void remove_export(ExportId id, Duration drain_timeout, Callback on_removed);
   // `on_settled` never runs if the export is removed first.

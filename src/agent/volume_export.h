@@ -29,6 +29,9 @@ class VolumeExport {
   void settle_requests(Callback on_settled) {
     server_.get_volume().settle_requests(std::move(on_settled));
   }
+  void refresh_attachment(const pb::VolumeConfig& config) {
+    server_.get_volume().refresh_attachment(config);
+  }
   // Removes the socket and answers the requests in progress. `on_drained` runs when the volume is
   // settled or `timeout` has passed, and may destroy the export.
   void drain(Duration timeout, Callback on_drained);

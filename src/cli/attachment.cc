@@ -198,6 +198,11 @@ Status hand_back_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(agent, connect_to_agent(session));
   BULKHEAD_ASSIGN_OR_RETURN(identity, agent->get_identity());
   BULKHEAD_ASSIGN_OR_RETURN(result, call_for_agent(session, volume, "/hand-back", identity));
+  // An agent that has missed the handover would fail the next write.
+  BULKHEAD_ASSIGN_OR_RETURN(exported, find_export(*agent, result));
+  if (exported) {
+    BULKHEAD_RETURN_IF_ERROR(attach_to_agent(session, *agent, identity, result).status());
+  }
   return print_result(
       session.arguments, result,
       fmt::format("{} is attached to {} alone.", get_qualified_name(result), identity.host));

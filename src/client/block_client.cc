@@ -111,6 +111,10 @@ class SplittingVolume final : public ResumableVolume {
 
   void restore_idle_session() override { session_.restore_if_idle(); }
 
+  void refresh_attachment(const pb::VolumeConfig& config) override {
+    session_.refresh_attachment(config);
+  }
+
   void wait_for_writes(ByteRange range, WriteCallback on_done) override {
     if (!overlaps_pending_write(range)) return deferred_.add(Status(), std::move(on_done));
     const auto joiner = std::make_shared<PieceJoiner>(std::move(on_done));

@@ -89,6 +89,9 @@ class ResumableVolume : public AttachedVolume {
   // An idle volume that has lost its session does not hear of a detach. Call this every few seconds
   // to restore the session. It sends nothing otherwise.
   virtual void restore_idle_session() = 0;
+  // `config` is the reply to a repeated attach call. After a live migration's hand-back, call this
+  // before the next write: a volume that has missed the handover would fail that write.
+  virtual void refresh_attachment(const pb::VolumeConfig& config) = 0;
 };
 
 // Each is optional.

@@ -28,6 +28,9 @@ class SegmentedVolume final : public ResumableVolume {
   void restore_idle_session() override {
     for (const auto& segment : segments_) segment->restore_idle_session();
   }
+  void refresh_attachment(const pb::VolumeConfig& config) override {
+    for (const auto& segment : segments_) segment->refresh_attachment(config);
+  }
   void wait_for_writes(ByteRange range, WriteCallback on_done) override;
   [[nodiscard]] bool overlaps_pending_write(ByteRange range) const override;
   [[nodiscard]] std::uint64_t get_size() const override { return size_; }

@@ -73,6 +73,7 @@ class SnapshotVolume final : public ResumableVolume {
   // A reader has no state, and no session.
   void resume(const pb::SavedVolume&) override {}
   void restore_idle_session() override {}
+  void refresh_attachment(const pb::VolumeConfig&) override {}
 
   [[nodiscard]] bool overlaps_pending_write(ByteRange) const override { return false; }
   [[nodiscard]] std::uint64_t get_size() const override { return size_; }

@@ -161,6 +161,17 @@ void VolumeSession::restore_if_idle() {
       .locate(idle_query_, /*is_urgent=*/false);
 }
 
+// Only the attachment is taken from `config`, which may be another segment's. The write access
+// still comes from the controller, which knows when the previous writer is fenced.
+void VolumeSession::refresh_attachment(const pb::VolumeConfig& config) {
+  pb::VolumeConfig& current = attachment_.config;
+  if (!end_status_.ok() || config.attachment_number() <= current.attachment_number()) return;
+  restart_as_new_writer();
+  current.set_attachment_number(config.attachment_number());
+  current.mutable_attachment()->set_is_read_only(config.attachment().is_read_only());
+  advance();
+}
+
 // The destination asks with its first write. The source hears of a hand-back from the servers.
 void VolumeSession::request_write_access() {
   if (access_query_ != nullptr || access_retry_timer_.is_pending() ||

@@ -39,6 +39,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   pb::SavedVolume suspend();
   void resume(const pb::SavedVolume& saved);
   void restore_if_idle();
+  void refresh_attachment(const pb::VolumeConfig& config);
 
   // In a live migration, the controller has fenced the writer before `attachment_number`.
   void grant_write_access(std::uint64_t attachment_number);

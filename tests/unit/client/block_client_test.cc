@@ -43,7 +43,7 @@ class BlockClientTest : public testing::Test {
     return config;
   }
 
-  std::unique_ptr<AttachedVolume> open_volume(VolumeId id) {
+  std::unique_ptr<ResumableVolume> open_volume(VolumeId id) {
     VolumeAttachment attachment{"a", {"controller:1"}, make_config(Epoch(1), first_, second_)};
     attachment.config.set_volume_id(id);
     return client_.open_volume(attachment, {.on_ended = [this](const Status&) { ++ended_count_; }});
@@ -105,7 +105,7 @@ class BlockClientTest : public testing::Test {
   std::size_t locate_count_ = 0;
   sim::Process host_{world_, {Role::kAgent, "", "host"}};
   BlockClient client_{host_, host_};
-  std::unique_ptr<AttachedVolume> volume_;
+  std::unique_ptr<ResumableVolume> volume_;
   std::size_t pending_count_ = 0;
   std::size_t ended_count_ = 0;
   Status write_status_;
@@ -132,6 +132,28 @@ TEST_F(BlockClientTest, ConcurrentUnalignedWritesApplyInOrderThroughConnectionRe
   const Result<Buffer> data = read({1, kVolumeSize - 2});
   ASSERT_TRUE(data.ok());
   EXPECT_TRUE(std::ranges::equal(data->as_span(), std::span(expected).subspan(1, kVolumeSize - 2)));
+}
+
+TEST_F(BlockClientTest, HandBackFailsOnlyTheWritesThatPrecedeIt) {
+  open_session();
+  first_.holds_writes = true;
+  Status earlier_status;
+  volume_->write(0, make_data(kBlockSize, 2),
+                 [&](const Status& status) { earlier_status = status; });
+  world_.run_for(10ms);
+
+  // No server has told the client of the handover or the hand-back.
+  first_.config.set_version(3);
+  first_.config.set_attachment_number(3);
+  located_ = first_.config;
+  first_.holds_writes = false;
+  volume_->refresh_attachment(first_.config);
+  start_write(kBlockSize, kBlockSize, 3);
+  ASSERT_TRUE(wait_for_writes(1s));
+  EXPECT_TRUE(write_status_.ok()) << write_status_;
+  EXPECT_TRUE(absl::IsAborted(earlier_status)) << earlier_status;
+  EXPECT_EQ(content_[0], 1);
+  EXPECT_EQ(content_[kBlockSize], 3);
 }
 
 TEST_F(BlockClientTest, IdleVolumeCausesNoEvent) {

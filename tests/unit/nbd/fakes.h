@@ -119,6 +119,7 @@ class FakeVolume final : public ResumableVolume {
   void resume(const pb::SavedVolume&) override {}
 
   void restore_idle_session() override {}
+  void refresh_attachment(const pb::VolumeConfig&) override {}
   void wait_for_writes(ByteRange range, WriteCallback on_done) override {
     enqueue(range, std::move(on_done), [] { return Status(); });
   }
