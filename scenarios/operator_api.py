@@ -67,9 +67,10 @@ class OperatorApi:
     def list_servers(self, zone: str = "a") -> Any:
         return self.call("GET", f"/v1/zones/{zone}/servers")
 
-    def list_volumes(self, zone: str = "a") -> Listing:
+    def list_volumes(self, zone: str = "a", server_name: str | None = None) -> Listing:
         listing = Listing(time.monotonic(), {})
-        path = first_path = f"/v1/volumes?zone={zone}&page_size=1000"
+        server_filter = f"&server={server_name}" if server_name else ""
+        path = first_path = f"/v1/volumes?zone={zone}&page_size=1000{server_filter}"
         while True:
             page = self.call("GET", path)
             if page["unreachable_zones"]:

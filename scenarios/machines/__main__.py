@@ -7,7 +7,8 @@ import tomllib
 from pathlib import Path
 from typing import Any
 
-from scenarios.machines import links, monitor, report, tenants
+from scenarios.machines import links, monitor, region, report, tenants
+from scenarios.machines.host import Host
 from scenarios.operator_api import OperatorApi
 
 
@@ -15,55 +16,90 @@ def read_toml(path: str) -> Any:
     return tomllib.loads(Path(path).read_text())
 
 
+# An option without a default is required.
+OPTIONS: dict[str, Any] = {
+    "--inventory": {"type": read_toml},
+    "--region": {"type": Path, "help": "a new directory"},
+    "--servers-per-host": {"type": int},
+    "--server-settings": {"type": tomllib.loads, "default": {}, "help": "TOML for every server"},
+    "--host": {"type": lambda path: Host(Path(path)), "help": "hosts/HOST of the region"},
+    "--roles": {"nargs": "+", "default": [], "help": "default: all"},
+    "--force": {"action": "store_true", "default": False, "help": "send SIGKILL"},
+    "--client": {"type": Path, "help": "a client.toml"},
+    "--zone": {},
+    "--tls-directory": {"type": Path, "default": None,
+                        "help": "an agent's three PEM files; default: use the local agent"},
+    "--fill-bytes": {"type": int, "default": None, "help": "of each volume; default: all"},
+    "--share": {"type": int, "nargs": 2, "default": [0, 1], "metavar": ("INDEX", "COUNT")},
+    "--writer-fraction": {"type": float, "default": 0.25},
+    "--iops-per-volume": {"type": float, "default": 2.9, "help": "idle volumes included"},
+    "--ports": {"type": int, "nargs": 2, "metavar": ("FIRST", "LAST")},
+    "--interface": {},
+    "--hosts": {"nargs": "+"},
+    "--seconds": {"type": float},
+    "--faults": {"type": read_toml, "help": "one table of report.Fault's fields per fault"},
+}
+TENANT_FLAGS = "--client --zone --tls-directory --fill-bytes"
+COMMANDS = (
+    ("generate", "generate a region with several servers on each machine",
+     "--inventory --region --servers-per-host --server-settings"),
+    ("start", "start this machine's daemons", "--host --roles"),
+    ("stop", "stop this machine's daemons", "--host --roles --force"),
+    ("fill", "write the volumes whose primary is on this machine", f"--host {TENANT_FLAGS}"),
+    ("verify", "read the volumes whose primary is on this machine", f"--host {TENANT_FLAGS}"),
+    ("digest", "hash the replicas of this machine's stopped servers", "--host"),
+    ("load", "apply verified load until SIGTERM",
+     f"{TENANT_FLAGS} --share --writer-fraction --iops-per-volume"),
+    ("meter", "count the recovery traffic that this machine sends", "--zone --ports --interface"),
+    ("probe", "record when the links of this machine's server return", "--host --hosts --seconds"),
+    ("monitor", "sample a zone's state", "--client --zone"),
+    ("report", "evaluate the records of all machines", "--faults"),
+)
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m scenarios.machines")
-    parser.add_argument("--records", type=Path, required=True, help="the directory of records")
+    parser.add_argument("--records", type=Path, default=Path(),
+                        help="the directory of records and logs (default: the current one)")
     commands = parser.add_subparsers(dest="command", required=True)
-    options: dict[str, Any] = {
-        "--server": {"type": read_toml, "help": "the config.toml of this machine's server"},
-        "--client": {"type": lambda path: OperatorApi(Path(path)), "help": "a client.toml"},
-        "--tls-directory": {"type": Path, "help": "an agent's three PEM files"},
-        "--zones": {"nargs": "+"},
-        "--share": {"type": int, "nargs": 2, "metavar": ("INDEX", "COUNT")},
-        "--interface": {},
-        "--hosts": {"nargs": "+"},
-        "--seconds": {"type": float},
-        "--faults": {"type": read_toml, "help": "one table of report.Fault's fields per fault"}}
-    for name, description, flags in (
-        ("fill", "write this server's primaries in full", "--server --client --tls-directory"),
-        ("verify", "read this server's primaries in full", "--server --client --tls-directory"),
-        ("digest", "hash the replicas of this stopped server", "--server"),
-        ("load", "apply verified load until SIGTERM", "--client --tls-directory --zones --share"),
-        ("meter", "count this server's recovery traffic", "--server --interface"),
-        ("probe", "record when this server's links return", "--server --hosts --seconds"),
-        ("monitor", "sample the zones' state", "--client --zones"),
-        ("report", "evaluate the records of all machines", "--faults"),
-    ):
+    for name, description, flags in COMMANDS:
         command = commands.add_parser(name, help=description)
         for flag in flags.split():
-            command.add_argument(flag, required=True, **options[flag])
+            command.add_argument(flag, required="default" not in OPTIONS[flag], **OPTIONS[flag])
     return parser.parse_args()
+
+
+def create_tenant(arguments: argparse.Namespace) -> tenants.Tenant:
+    return tenants.Tenant(arguments.client, arguments.zone, arguments.tls_directory)
 
 
 def main() -> int:
     arguments = parse_arguments()
     directory = arguments.records
     match arguments.command:
+        case "generate":
+            region.generate_region(arguments.inventory, arguments.region,
+                                   arguments.servers_per_host, arguments.server_settings)
+        case "start":
+            arguments.host.start_daemons(arguments.roles, directory)
+        case "stop":
+            arguments.host.stop_daemons(arguments.roles, directory, arguments.force)
         case "fill" | "verify":
-            tenants.sweep_volumes(arguments.client, arguments.server, arguments.tls_directory,
-                                  directory, is_filled=arguments.command == "verify")
+            tenants.sweep_volumes(
+                create_tenant(arguments), arguments.host.read_server_configs(),
+                arguments.fill_bytes, directory, is_filled=arguments.command == "verify")
         case "digest":
-            tenants.record_digests(arguments.server, directory)
+            tenants.record_digests(arguments.host.read_server_configs(), directory)
         case "load":
-            share_index, share_count = arguments.share
-            tenants.apply_load(arguments.client, arguments.zones, share_index, share_count,
-                               arguments.tls_directory, directory)
+            tenants.apply_load(create_tenant(arguments), arguments.share, arguments.writer_fraction,
+                               arguments.iops_per_volume, arguments.fill_bytes, directory)
         case "meter":
-            links.meter_traffic(arguments.server, arguments.interface, directory)
+            links.meter_traffic(arguments.zone, arguments.ports, arguments.interface, directory)
         case "probe":
-            links.probe_links(arguments.server, arguments.hosts, arguments.seconds, directory)
+            links.probe_links(arguments.host.read_server_configs()[0], arguments.hosts,
+                              arguments.seconds, directory)
         case "monitor":
-            monitor.monitor_zones(arguments.client, arguments.zones, directory)
+            monitor.monitor_zone(OperatorApi(arguments.client), arguments.zone, directory)
         case "report":
             result = report.create_report(directory, {
                 name: report.Fault(**fields) for name, fields in arguments.faults.items()})

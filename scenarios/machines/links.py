@@ -1,4 +1,4 @@
-"""Observes one server's network: its recovery traffic, and when its links return."""
+"""Observes one machine's network: its recovery traffic, and when its links return."""
 
 import ctypes
 import math
@@ -24,16 +24,16 @@ SOL_PACKET, PACKET_STATISTICS = 263, 6
 SKF_AD_PROTOCOL, SKF_AD_PKTTYPE = 0xfffff000, 0xfffff004
 
 
-def open_capture(port: int) -> socket.socket:
-    """Returns a socket that receives 4 bytes of each outgoing TCP packet from or to `port`."""
+def open_capture(first_port: int, last_port: int) -> socket.socket:
+    """Returns a socket that receives 4 bytes of each outgoing TCP packet from or to those ports."""
     # Classic BPF: (opcode, jump if true, jump if false, operand).
     instructions = [
-        (0x20, 0, 0, SKF_AD_PKTTYPE), (0x15, 0, 10, socket.PACKET_OUTGOING),
-        (0x20, 0, 0, SKF_AD_PROTOCOL), (0x15, 0, 8, ETH_P_IP),
-        (0x30, 0, 0, 9), (0x15, 0, 6, socket.IPPROTO_TCP),
+        (0x20, 0, 0, SKF_AD_PKTTYPE), (0x15, 0, 12, socket.PACKET_OUTGOING),
+        (0x20, 0, 0, SKF_AD_PROTOCOL), (0x15, 0, 10, ETH_P_IP),
+        (0x30, 0, 0, 9), (0x15, 0, 8, socket.IPPROTO_TCP),
         (0xb1, 0, 0, 0),  # The length of the IP header.
-        (0x48, 0, 0, 0), (0x15, 2, 0, port),
-        (0x48, 0, 0, 2), (0x15, 0, 1, port),
+        (0x48, 0, 0, 0), (0x35, 0, 1, first_port), (0x25, 0, 3, last_port),
+        (0x48, 0, 0, 2), (0x35, 0, 2, first_port), (0x25, 1, 0, last_port),
         (0x06, 0, 0, 4), (0x06, 0, 0, 0)]
     program = ctypes.create_string_buffer(
         b"".join(struct.pack("HBBI", *instruction) for instruction in instructions))
@@ -45,9 +45,12 @@ def open_capture(port: int) -> socket.socket:
     return capture
 
 
-def meter_traffic(server: Any, interface: str, output_directory: Path) -> None:
-    """Records the bytes that a server with one shard sends for recovery, until it is killed."""
-    capture = open_capture(int(server["recovery_address"].rpartition(":")[2]))
+def meter_traffic(zone: str, ports: Sequence[int], interface: str, output_directory: Path) -> None:
+    """Records the bytes that this machine sends from or to the recovery `ports`, until killed.
+
+    On a compute host, those are the second hop of the relay.
+    """
+    capture = open_capture(*ports)
     capture.bind((interface, ETH_P_ALL))
     while True:
         time.sleep(0.25)
@@ -60,8 +63,8 @@ def meter_traffic(server: Any, interface: str, output_directory: Path) -> None:
             sizes[slot] = sizes.get(slot, 0) + int.from_bytes(header[2:]) + ETHERNET_HEADER_SIZE
         _, missed_count = struct.unpack("II", capture.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))
         if sizes:
-            append_record(output_directory, "traffic", zone=server["zone"],
-                          sizes=list(sizes.items()), missed_count=missed_count)
+            append_record(output_directory, "traffic", zone=zone, sizes=list(sizes.items()),
+                          missed_count=missed_count)
 
 
 def probe_links(server: Any, hosts: Sequence[str], seconds: float, output_directory: Path) -> None:

@@ -1,16 +1,17 @@
 """Checks the promises and computes each fault's figures, from the records of all machines."""
 
+import math
 from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
-from itertools import chain, pairwise
+from itertools import accumulate, pairwise
 from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
 from scenarios.machines.links import SLOTS_PER_SECOND
 from scenarios.machines.records import read_records
-from scenarios.measures import compute_longest_stall, compute_quantile, summarize_stalls
+from scenarios.measures import compute_longest_stall, summarize_stalls
 
 # The part of the default budget that copies may use (docs/recovery.md).
 COPY_SHARE = 0.936
@@ -28,27 +29,45 @@ class Fault:
     end: float
     # An interval in which the servers could not acknowledge a write to any other server.
     lost: tuple[float, float] | None = None
+    # If not, volumes with both members on the servers are reported apart, as unavailable.
+    are_servers_readable: bool = False
+
+
+def compute_write_p99(writers: Sequence[Any], start: float, end: float) -> float | None:
+    """Each recorded write stands for `weight` writes of its volume."""
+    samples = sorted((last - first, writer["weight"]) for writer in writers
+                     for first, last in writer["writes"] if start <= first < end)
+    totals = list(accumulate(weight for _, weight in samples))
+    return next((latency for (latency, _), total in zip(samples, totals)
+                 if total >= 0.99 * totals[-1]), None)
 
 
 class Zone:
+    """A pair is a segment, or a volume of the default layout, whose id it then has."""
+
     def __init__(self, directory: Path, name: str, writers: dict[str, Any]) -> None:
-        self.health, self.recovery, self.listings, self.traffic = (
+        self.health, self.recovery, self.listings, self.traffic, self.forecasts, pairs = (
             [record for record in read_records(directory, kind) if record["zone"] == name]
-            for kind in ("health", "recovery", "members", "traffic"))
-        self.writers = {volume_id: writers[volume_id]
-                        for volume_id in self.listings[0]["changes"] if volume_id in writers}
+            for kind in ("health", "recovery", "members", "traffic", "forecast", "pair"))
+        self.pairs = {pair["id"]: pair for pair in pairs}
+        self.writers = {pair_id: writers[pair_id] for pair_id in self.pairs.keys() & writers.keys()}
+        self.server_names = {server for record in read_records(directory, "servers")
+                             if record["zone"] == name for server in record["names"]}
         self.budget = self.recovery[0]["budget_bytes_per_second"]
         self.sent_bytes: Counter[int] = Counter()
         for record in self.traffic:
             self.sent_bytes.update(dict(record["sizes"]))
 
     def get_members(self, time: float) -> dict[str, list[str]]:
-        return {volume_id: names for listing in self.listings if listing["time"] <= time
-                for volume_id, names in listing["changes"].items()}
+        return {pair_id: names for listing in self.listings if listing["time"] <= time
+                for pair_id, names in listing["changes"].items()}
 
-    def find_volumes_on(self, servers: Collection[str], time: float) -> set[str]:
-        return {volume_id for volume_id, names in self.get_members(time).items()
-                if any(name in servers for name in names)}
+    def find_volumes_on(self, servers: Collection[str], time: float, count: int = 1) -> set[str]:
+        """Returns the volumes with at least `count` members of one pair on `servers`."""
+        server_set = set(servers)
+        return {self.pairs[pair_id]["volume_id"]
+                for pair_id, names in self.get_members(time).items()
+                if len(server_set.intersection(names)) >= count}
 
     def compute_peak_share(self, slots: Collection[int]) -> float:
         """Returns the traffic of the busiest 1 s window from one of `slots`, over the budget."""
@@ -57,44 +76,69 @@ class Zone:
 
     def summarize_writers(self, volume_ids: Collection[str], start: float, end: float) -> Any:
         writers = [self.writers[volume_id] for volume_id in self.writers.keys() & volume_ids]
-        latencies = (last - first for writer in writers for first, last in writer["writes"]
-                     if start <= first < end)
-        return {"write_p99_seconds": compute_quantile(latencies, 0.99)} | {
+        return {"write_p99_seconds": compute_write_p99(writers, start, end)} | {
             kind: summarize_stalls([compute_longest_stall(writer[kind], start, end)
                                     for writer in writers])
             for kind in ("write_stall", "read_stall")}
 
     def count_lone_writes(self, servers: Collection[str], start: float, end: float) -> Counter[str]:
-        """Checks P3: a pair that is listed across the fault has been so since `start`."""
+        """Checks P3: a pair that is listed across the fault has been so since `start`.
+
+        The records name no offsets, so segmented volumes are left out.
+        """
+        pair_counts = Counter(pair["volume_id"] for pair in self.pairs.values())
+        server_set = set(servers)
         deadlines = {volume_id: listing["time"] - CLOCK_SKEW_SECONDS for listing in self.listings
                      if start <= listing["time"] <= end
                      for volume_id, names in self.get_members(listing["time"]).items()
-                     if volume_id in self.writers and sum(name in servers for name in names) == 1}
+                     if volume_id in self.writers and pair_counts[volume_id] == 1
+                     and len(server_set.intersection(names)) == 1}
         return Counter(checked_volume_count=len(deadlines), violation_count=sum(
             start <= first and last <= deadline for volume_id, deadline in deadlines.items()
             for first, last in self.writers[volume_id]["writes"]))
 
 
 def compute_copy_floor(zone: Zone, fault: Fault) -> float | None:
-    """Returns seconds, or None if the other servers lack space. Assumes equal sizes and servers."""
+    """Returns seconds, or None without space. Assumes equal servers, full volumes, no standby."""
     members = zone.get_members(fault.start)
-    counts_by_pair = Counter(
-        tuple(members[volume_id])
-        for volume_id in zone.find_volumes_on(fault.servers, fault.start) & zone.writers.keys())
     first = zone.health[0]
-    volume_size = first["provisioned_bytes"] / (2 * len(members))
-    slot_count = int(first["capacity_bytes"] / first["server_count"] / volume_size)
+    lost_servers = set(fault.servers)
     down_servers = next(
         sample["down_servers"] for sample in zone.health if sample["time"] >= fault.start)
-    free_counts = [slot_count - count for name, count in Counter(chain(*members.values())).items()
-                   if name not in fault.servers + down_servers]
-    copies_per_target = next(
-        (limit for limit in range(slot_count + 1)
-         if sum(min(count, limit) for count in free_counts) >= counts_by_pair.total()), None)
-    return None if copies_per_target is None else float(volume_size * max(
-        counts_by_pair.total() / (COPY_SHARE * zone.budget),
-        max([copies_per_target, *counts_by_pair.values()])
-        / first["server_bandwidth"]))
+    free_bytes = {name: first["capacity_bytes"] // first["server_count"]
+                  for name in zone.server_names - lost_servers - set(down_servers)}
+    bytes_by_source: Counter[str] = Counter()
+    # Targets receive whole pairs, so their bytes are multiples of this.
+    unit_size = 0
+    for pair_id, names in members.items():
+        pair = zone.pairs[pair_id]
+        sources = set(names) - lost_servers
+        for name in sources & free_bytes.keys():
+            free_bytes[name] -= pair["size_bytes"]
+        if len(sources) == 1 and pair["volume_id"] in zone.writers:
+            bytes_by_source[sources.pop()] += pair["size_bytes"]
+            unit_size = math.gcd(unit_size, pair["size_bytes"])
+    if not bytes_by_source:
+        return 0
+    total_bytes = bytes_by_source.total()
+    bytes_per_target = next(
+        (limit for limit in range(0, max(free_bytes.values(), default=0) + 1, unit_size)
+         if sum(min(size - size % unit_size, limit) for size in free_bytes.values())
+         >= total_bytes), None)
+    return None if bytes_per_target is None else float(max(
+        total_bytes / (COPY_SHARE * zone.budget),
+        max(bytes_per_target, *bytes_by_source.values()) / first["server_bandwidth"]))
+
+
+def compare_forecasts(zone: Zone, fault: Fault, volume_ids: Collection[str]) -> Any:
+    """Returns each writer's stall beside the last forecast before the fault, if there is one."""
+    forecasts: dict[str, Any] = next(
+        (record["volumes"] for record in reversed(zone.forecasts) if record["time"] < fault.start),
+        {})
+    return {zone.pairs[volume_id]["name"]: forecasts[volume_id] | {
+                "write_stall_seconds": compute_longest_stall(
+                    zone.writers[volume_id]["write_stall"], fault.start, fault.end)}
+            for volume_id in sorted(forecasts.keys() & zone.writers.keys() & set(volume_ids))}
 
 
 def list_stalls_after_links(zone: Zone, fault: Fault, links: Sequence[Any]) -> list[float]:
@@ -113,12 +157,18 @@ def evaluate_fault(zone: Zone, fault: Fault, links: Sequence[Any]) -> Any:
     listings = [listing for listing in zone.listings if fault.start < listing["time"] <= fault.end]
     health = [sample for sample in zone.health if fault.start <= sample["time"] <= fault.end]
     affected_ids = zone.find_volumes_on(fault.servers, fault.start)
+    unavailable_ids = (set() if fault.are_servers_readable
+                       else zone.find_volumes_on(fault.servers, fault.start, count=2))
+    copied_totals = [sample["copied_bytes_total"] for sample in zone.recovery
+                     if fault.start <= sample["time"] <= fault.end]
     ids_by_time = {listing["time"]: zone.find_volumes_on(fault.servers, listing["time"])
                    for listing in listings}
     move_counts = Counter(volume_id for listing in listings for volume_id in listing["changes"])
     slots = range(int(fault.start * SLOTS_PER_SECOND), int(fault.end * SLOTS_PER_SECOND))
     return {
-        "affected": zone.summarize_writers(affected_ids, fault.start, fault.end),
+        "affected": zone.summarize_writers(affected_ids - unavailable_ids, fault.start, fault.end),
+        "unavailable": zone.summarize_writers(unavailable_ids, fault.start, fault.end),
+        "forecasts": compare_forecasts(zone, fault, affected_ids),
         "unaffected": zone.summarize_writers(
             zone.writers.keys() - affected_ids.union(*ids_by_time.values()),
             fault.start, fault.end),
@@ -136,6 +186,7 @@ def evaluate_fault(zone: Zone, fault: Fault, links: Sequence[Any]) -> Any:
             {name for sample in health for name in sample["down_servers"]} - set(fault.servers)),
         "move_count": move_counts.total(),
         "max_moves_of_one_volume": max(move_counts.values(), default=0),
+        "copied_bytes": copied_totals[-1] - copied_totals[0] if copied_totals else None,
         "recovery_bytes": sum(zone.sent_bytes[slot] for slot in slots),
         "peak_budget_share": zone.compute_peak_share(slots),
         "lone_writes": zone.count_lone_writes(fault.servers, *fault.lost) if fault.lost else None}
@@ -174,7 +225,8 @@ def create_report(directory: Path, faults: dict[str, Fault]) -> Any:
                 run["summary"]["violation_count"] + run["summary"]["unverified_volume_count"]
                 for run in fills + loads + sweeps),
             "volumes not read in full": len(
-                set(members).difference(*(sweep["volume_ids"] for sweep in sweeps))),
+                {pair["volume_id"] for zone in zones.values() for pair in zone.pairs.values()}
+                .difference(*(sweep["volume_ids"] for sweep in sweeps))),
             "writes acknowledged with one copy": sum(
                 result["lone_writes"]["violation_count"]
                 for result in results.values() if result["lone_writes"]),

@@ -3,7 +3,7 @@
 import pytest
 
 from scenarios.machines.records import append_record
-from scenarios.machines.report import Fault, create_report
+from scenarios.machines.report import COPY_SHARE, Fault, compute_write_p99, create_report
 
 VOLUME_ID = "vol-a-0-0000000000000007"
 FAULTS = {"loss": Fault("a", ["lost"], start=10, end=30, lost=(11, 30))}
@@ -18,10 +18,15 @@ def write_records(directory, acknowledged_at=20, digests=(("kept", "x"), ("new",
         append_record(directory, "health", zone="a", time=time, degraded_count=10 <= time < 20,
                       unavailable_count=0, down_servers=[], provisioned_bytes=200,
                       capacity_bytes=600, server_count=3, server_bandwidth=100)
+    append_record(directory, "servers", zone="a", names=["kept", "lost", "new"])
+    append_record(directory, "pair", zone="a", id=VOLUME_ID, volume_id=VOLUME_ID, name="tenant-0",
+                  size_bytes=100)
+    append_record(directory, "forecast", zone="a", time=9,
+                  volumes={VOLUME_ID: {"expected_stall_seconds": 2}})
     append_record(directory, "recovery", zone="a", time=0, budget_bytes_per_second=100)
     append_record(directory, "traffic", zone="a", sizes=sizes, missed_count=0)
     waits = [[12, acknowledged_at]]
-    append_record(directory, "writer", id=VOLUME_ID, writes=waits,
+    append_record(directory, "writer", id=VOLUME_ID, writes=waits, weight=1,
                   write_stall={"intervals": waits}, read_stall={"intervals": []})
     append_record(directory, "verify", volume_ids=verified_ids,
                   summary={"violation_count": wrong_read_count, "unverified_volume_count": 0})
@@ -37,6 +42,16 @@ def test_report_of_a_correct_recovery(tmp_path):
     assert fault["affected"]["write_stall"]["max_seconds"] == 8
     assert (fault["exposure_volume_seconds"], fault["evacuation_seconds"]) == (10, 10)
     assert (fault["recovery_bytes"], fault["peak_budget_share"]) == (120, 0.6)
+    assert fault["copy_floor_seconds"] == pytest.approx(1 / COPY_SHARE)
+    assert fault["forecasts"] == {
+        "tenant-0": {"expected_stall_seconds": 2, "write_stall_seconds": 8}}
+
+
+def test_write_p99_counts_each_sample_with_its_weight():
+    writers = [{"writes": [[0, 1]], "weight": 199}, {"writes": [[0, 5]], "weight": 1}]
+    assert compute_write_p99(writers, 0, 1) == 1
+    writers[1]["weight"] = 3
+    assert compute_write_p99(writers, 0, 1) == 5
 
 
 @pytest.mark.parametrize("defect, expected_violation", [
