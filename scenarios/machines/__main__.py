@@ -29,6 +29,8 @@ OPTIONS: dict[str, Any] = {
     "--zone": {},
     "--tls-directory": {"type": Path, "default": None,
                         "help": "an agent's three PEM files; default: use the local agent"},
+    "--no-server-filter": {"action": "store_true", "default": False,
+                           "help": "list all volumes, as the API of version 0.2.0 requires"},
     "--fill-bytes": {"type": int, "default": None, "help": "of each volume; default: all"},
     "--share": {"type": int, "nargs": 2, "default": [0, 1], "metavar": ("INDEX", "COUNT")},
     "--writer-fraction": {"type": float, "default": 0.25},
@@ -39,7 +41,7 @@ OPTIONS: dict[str, Any] = {
     "--seconds": {"type": float},
     "--faults": {"type": read_toml, "help": "one table of report.Fault's fields per fault"},
 }
-TENANT_FLAGS = "--client --zone --tls-directory --fill-bytes"
+TENANT_FLAGS = "--client --zone --tls-directory --no-server-filter --fill-bytes"
 COMMANDS = (
     ("generate", "generate a region with several servers on each machine",
      "--inventory --region --servers-per-host --server-settings"),
@@ -70,7 +72,8 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def create_tenant(arguments: argparse.Namespace) -> tenants.Tenant:
-    return tenants.Tenant(arguments.client, arguments.zone, arguments.tls_directory)
+    return tenants.Tenant(arguments.client, arguments.zone, arguments.tls_directory,
+                          not arguments.no_server_filter)
 
 
 def main() -> int:

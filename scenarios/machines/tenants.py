@@ -1,6 +1,7 @@
 """Fills, loads and verifies one machine's share of the volumes."""
 
 import json
+import logging
 import random
 import signal
 import socket
@@ -37,12 +38,16 @@ class Tenant:
     config_path: Path
     zone: str
     tls_directory: Path | None
+    has_server_filter: bool
 
     def list_volumes(self, server_name: str | None = None) -> list[Any]:
         """Retries, because the API sheds calls when hundreds of machines start together."""
         while True:
-            with suppress(ApiUnavailableError):
-                return list_tenant_volumes(OperatorApi(self.config_path), self.zone, server_name)
+            try:
+                return list_tenant_volumes(OperatorApi(self.config_path), self.zone,
+                                           server_name if self.has_server_filter else None)
+            except ApiUnavailableError as error:
+                logging.warning("%s", error)
             time.sleep(random.uniform(1, 3))
 
     @contextmanager
