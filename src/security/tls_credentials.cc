@@ -12,20 +12,21 @@ void SessionCache::insert_session(const std::string& key, const std::string& own
   if (entries_.size() > kCapacity) remove_entry(entries_by_key_, entries_.front().key);
 }
 
-OpenSslPtr<SSL_SESSION> SessionCache::take_session(const std::string& key) {
+OpenSslPtr<SSL_SESSION> SessionCache::copy_session(const std::string& key) {
   const std::lock_guard lock(mutex_);
-  return remove_entry(entries_by_key_, key);
+  const auto match = entries_by_key_.find(key);
+  if (match == entries_by_key_.end()) return nullptr;
+  entries_.splice(entries_.end(), entries_, match->second);
+  return OpenSslPtr<SSL_SESSION>(SSL_SESSION_dup(match->second->session.get()));
 }
 
-OpenSslPtr<SSL_SESSION> SessionCache::remove_entry(const Index& index, const std::string& name) {
+void SessionCache::remove_entry(const Index& index, const std::string& name) {
   const auto match = index.find(name);
-  if (match == index.end()) return nullptr;
+  if (match == index.end()) return;
   const Entries::iterator entry = match->second;
-  OpenSslPtr<SSL_SESSION> session = std::move(entry->session);
   entries_by_key_.erase(entry->key);
   entries_by_owner_.erase(entry->owner);
   entries_.erase(entry);
-  return session;
 }
 
 }  // namespace bulkhead

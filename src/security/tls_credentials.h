@@ -12,16 +12,16 @@
 
 namespace bulkhead {
 
-// Resumable TLS sessions, each usable once. It keeps only the newest of each owner, and when full,
-// it drops the oldest. Thread-safe.
+// Resumable TLS sessions. It keeps only the newest of each owner, and when full, it drops the one
+// that was used least recently. Thread-safe.
 class SessionCache {
  public:
   static constexpr std::size_t kCapacity = 8192;
 
   void insert_session(const std::string& key, const std::string& owner,
                       OpenSslPtr<SSL_SESSION> session);
-  // Null if there is none.
-  OpenSslPtr<SSL_SESSION> take_session(const std::string& key);
+  // Null if there is none. A copy, because OpenSSL invalidates the session that it resumes.
+  OpenSslPtr<SSL_SESSION> copy_session(const std::string& key);
 
  private:
   struct Entry {
@@ -32,10 +32,10 @@ class SessionCache {
   using Entries = std::list<Entry>;
   using Index = std::unordered_map<std::string, Entries::iterator>;
 
-  OpenSslPtr<SSL_SESSION> remove_entry(const Index& index, const std::string& name);
+  void remove_entry(const Index& index, const std::string& name);
 
   std::mutex mutex_;
-  Entries entries_;  // Oldest first.
+  Entries entries_;  // Least recently used first.
   Index entries_by_key_;
   Index entries_by_owner_;
 };

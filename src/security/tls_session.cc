@@ -97,7 +97,7 @@ void TlsSession::start_as_client(const std::string& session_key, const std::stri
     SSL_set_tlsext_host_name(ssl, expected_host.c_str());
   }
   cache_key_ = session_key + " " + expected_host;
-  const auto session = discard_if_expired(credentials_->client_sessions.take_session(cache_key_));
+  const auto session = discard_if_expired(credentials_->client_sessions.copy_session(cache_key_));
   if (session) SSL_set_session(ssl, session.get());
 }
 
@@ -107,6 +107,8 @@ Result<bool> TlsSession::continue_handshake(Buffer& input) {
   const int result = SSL_do_handshake(ssl_.get());
   input_ = nullptr;
   if (result == 1) return true;
+  // A new ticket would replace the session that the peer's other connections are resuming.
+  if (is_resumed()) SSL_set_num_tickets(ssl_.get(), 0);
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return false;
   return describe_failure("handshake");
 }
@@ -208,7 +210,7 @@ SSL_SESSION* TlsSession::find_session(SSL* ssl, const unsigned char* id, int id_
   const auto& self = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
   *copy = 0;  // The reference passes to OpenSSL.
   return discard_if_expired(
-             self.credentials_->server_sessions.take_session(make_session_key(id, id_size)))
+             self.credentials_->server_sessions.copy_session(make_session_key(id, id_size)))
       .release();
 }
 

@@ -57,6 +57,23 @@ TEST_F(TlsTest, ResumedSessionKeepsIdentityUntilReload) {
   EXPECT_FALSE(run_handshake(*server_, *controller_).value().is_resumed);
 }
 
+TEST_F(TlsTest, HandshakesInProgressLeaveTheSessionToOthers) {
+  ASSERT_FALSE(run_handshake(*server_, *controller_).value().is_resumed);
+  std::string hello;
+  TlsSession client(*server_, [&](auto bytes) { hello.append(bytes.begin(), bytes.end()); });
+  TlsSession server(*controller_, [](auto) {});
+  client.start_as_client("server:1", "");
+  server.start_as_server("server:1", true);
+  Buffer input;
+  ASSERT_FALSE(client.continue_handshake(input).value());
+  EXPECT_TRUE(run_handshake(*server_, *controller_).value().is_resumed);
+
+  input = Buffer::copy_from(hello);
+  ASSERT_FALSE(server.continue_handshake(input).value());
+  EXPECT_TRUE(server.is_resumed());
+  EXPECT_TRUE(run_handshake(*server_, *controller_).value().is_resumed);
+}
+
 TEST_F(TlsTest, ServerKeepsOneSessionForEachPeerAndListener) {
   const auto is_resumed = [&](const TlsContext& client, const std::string& address) {
     return run_handshake(client, *controller_, "", true, address).value().is_resumed;
@@ -145,15 +162,18 @@ TEST(CertificateTest, IdentityOutsideTheScopeOfItsIssuerIsVoid) {
   EXPECT_FALSE(issue_and_read({Role::kApi, "", "n"}));
 }
 
-TEST(SessionCacheTest, DropsOldestAndYieldsEachSessionOnce) {
+TEST(SessionCacheTest, DropsLeastRecentlyUsedSession) {
   SessionCache cache;
   for (std::size_t index = 0; index <= SessionCache::kCapacity; ++index) {
     cache.insert_session(std::to_string(index), std::to_string(index),
                          OpenSslPtr<SSL_SESSION>(SSL_SESSION_new()));
+    if (index == 2) {
+      ASSERT_TRUE(cache.copy_session("0"));
+    }
   }
-  EXPECT_FALSE(cache.take_session("0"));
-  EXPECT_TRUE(cache.take_session("1"));
-  EXPECT_FALSE(cache.take_session("1"));
+  EXPECT_TRUE(cache.copy_session("0"));
+  EXPECT_FALSE(cache.copy_session("1"));
+  EXPECT_TRUE(cache.copy_session("2"));
 }
 
 }  // namespace
