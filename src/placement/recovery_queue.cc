@@ -110,8 +110,11 @@ double RecoveryQueue::compute_rank(const Task& task) const {
   const double age_rank =
       to_seconds(waiting_since.time_since_epoch()) / to_seconds(policy_.aging_time);
   if (!policy_.is_shortest_first) return age_rank;
+  // A started copy has had its turn in its group. With the index that it got in a longer queue, the
+  // tenant's next volume of the same size would preempt it.
+  const std::uint32_t group_index = task.assignment ? 0 : task.links.tenant_group_index;
   return age_rank + std::log2(static_cast<double>(task.get_remaining_bytes() + kBlockSize) *
-                              (1 + policy_.tenant_weight * task.links.tenant_group_index));
+                              (1 + policy_.tenant_weight * group_index));
 }
 
 std::size_t RecoveryQueue::visit_ready_tasks(Priority priority,

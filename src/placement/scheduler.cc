@@ -237,7 +237,8 @@ void Scheduler::plan_copies(Time now) {
     const Task* task = queue_.find_task(grant.pair_id);
     return task != nullptr && task->is_assigned_to(grant.source, grant.target) &&
            task->assignment->replaced == grant.replaced &&
-           task->assignment->remaining_bytes < task->stored_bytes;
+           (task->assignment->has_target_answered ||
+            task->assignment->remaining_bytes < task->stored_bytes);
   });
   is_plan_outdated_ = false;
   next_plan_at_ = now + get_work_interval(planner_.get_pass_cost());

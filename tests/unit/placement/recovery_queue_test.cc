@@ -55,6 +55,16 @@ TEST_F(RecoveryQueueTest, NewTaskDoesNotPreemptRunningCopyOfItsTenant) {
   EXPECT_THAT(get_order(), ElementsAre(3, 2));
 }
 
+TEST_F(RecoveryQueueTest, CopyThatStartedInALongerQueueIsNotPreempted) {
+  for (PairId id = PairId(10); id < PairId(20); ++id) add_task(id, kMiB, Priority::kWriter);
+  Task& running = add_task(PairId(3), kMiB, Priority::kWriter);
+  for (PairId id = PairId(10); id < PairId(20); ++id) queue_.remove_task(*queue_.find_task(id));
+  running.assignment = {.initial_bytes = kMiB, .remaining_bytes = kMiB};
+  queue_.make_ready(running, Priority::kWriter);
+  add_task(PairId(2), kMiB, Priority::kWriter);
+  EXPECT_THAT(get_order(), ElementsAre(3, 2));
+}
+
 TEST_F(RecoveryQueueTest, TenantWithManySmallVolumesDoesNotStarveAnother) {
   constexpr PairId kOtherTenantsVolume(5000);
   for (PairId id = PairId(1); id < kOtherTenantsVolume; ++id) add_task(id, kGiB);
