@@ -31,8 +31,9 @@ arithmetic instead: the system's OpenSSL configuration listed P-384 first, which
 fast code for. Bulkhead now states its own order: X25519, P-256, P-384.
 
 Decoding came second. A stateless ticket contains the client's certificate, so resuming from it
-decodes that again and saves little. Sessions therefore stay in the server's memory, 8,192 at most,
-each usable once. A restarted process pays for full handshakes. OpenSSL invalidates the session of a
+decodes that again and saves little. Sessions therefore stay in the server's memory, 8,192 at most.
+At first each was usable once, so only the first of a pair's simultaneous connections resumed; now
+all of them resume a copy of one session, and no early data is accepted. A restarted process pays for full handshakes. OpenSSL invalidates the session of a
 connection that ends without `close_notify`, which after a partition is all of them, so `TlsSession`
 marks each connection as shut down before freeing it.
 

@@ -7,8 +7,9 @@ import tomllib
 from pathlib import Path
 from typing import Any
 
-from scenarios.machines import links, monitor, region, report, tenants
+from scenarios.machines import links, monitor, region, report, tenants, timelines
 from scenarios.machines.host import Host
+from scenarios.machines.zone import Fault
 from scenarios.operator_api import OperatorApi
 
 
@@ -39,7 +40,9 @@ OPTIONS: dict[str, Any] = {
     "--interface": {},
     "--hosts": {"nargs": "+"},
     "--seconds": {"type": float},
-    "--faults": {"type": read_toml, "help": "one table of report.Fault's fields per fault"},
+    "--faults": {"type": read_toml, "help": "one table of zone.Fault's fields per fault"},
+    "--fault": {"help": "the name of a table of --faults"},
+    "--injected-bugs": {"nargs": "+", "default": [], "help": "those that the daemons ran with"},
 }
 TENANT_FLAGS = "--client --zone --tls-directory --no-server-filter --fill-bytes"
 COMMANDS = (
@@ -56,6 +59,7 @@ COMMANDS = (
     ("probe", "record when the links of this machine's server return", "--host --hosts --seconds"),
     ("monitor", "sample a zone's state", "--client --zone"),
     ("report", "evaluate the records of all machines", "--faults"),
+    ("timelines", "print the input of scenarios.compare", "--faults --fault --injected-bugs"),
 )
 
 
@@ -105,9 +109,12 @@ def main() -> int:
             monitor.monitor_zone(OperatorApi(arguments.client), arguments.zone, directory)
         case "report":
             result = report.create_report(directory, {
-                name: report.Fault(**fields) for name, fields in arguments.faults.items()})
+                name: Fault(**fields) for name, fields in arguments.faults.items()})
             print(json.dumps(result, indent=2))
             return int(any(result["violations"].values()))
+        case "timelines":
+            print(json.dumps(timelines.create_timelines(
+                directory, Fault(**arguments.faults[arguments.fault]), arguments.injected_bugs)))
     return 0
 
 

@@ -24,6 +24,7 @@ class ZoneMonitor:
         self._members: dict[str, list[str]] = {}
         self._server_names: list[str] = []
         self._volumes: list[Any] = []
+        self._copies: set[tuple[str, str]] = set()
 
     def sample_health(self) -> None:
         reply = self._api.list_servers(self._zone)
@@ -36,9 +37,14 @@ class ZoneMonitor:
                          server["name"] for server in reply["servers"] if not server["is_up"]])
 
     def sample_recovery(self) -> None:
-        status = self._api.get_recovery_status(self._zone)
-        del status["zone"], status["settings"], status["servers"]
-        self._record("recovery", get_time(), **status)
+        status = self._api.get_recovery_status(self._zone, entry_limit=1000)
+        del status["zone"], status["settings"]
+        slow_servers = [server["name"] for server in status.pop("servers") if server["is_slow"]]
+        copies = {(entry["volume_id"], entry["target_server"])
+                  for entry in status.pop("entries") if entry["is_active"]}
+        self._record("recovery", get_time(), **status, slow_servers=slow_servers,
+                     started_copies=sorted(copies - self._copies))
+        self._copies = copies
 
     def sample_members(self) -> None:
         """Records each pair's changes since the last sample. They held sometime after its time."""
@@ -62,8 +68,9 @@ class ZoneMonitor:
     def sample_forecasts(self) -> None:
         if len(volumes := self._volumes) <= MAX_FORECAST_VOLUME_COUNT:
             started_at = get_time()
-            replies = {volume["id"]: self._api.call("GET", f"/v1/volumes/{volume['id']}/explanation")
-                       for volume in volumes}
+            replies = {
+                volume["id"]: self._api.call("GET", f"/v1/volumes/{volume['id']}/explanation")
+                for volume in volumes}
             self._record("forecast", started_at, volumes={
                 volume_id: {key: reply.get(key)
                             for key in ("expected_stall_seconds", "standby_server")}

@@ -3,99 +3,18 @@
 import math
 from collections import Counter
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
-from itertools import accumulate, pairwise
+from itertools import pairwise
 from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
 from scenarios.machines.links import SLOTS_PER_SECOND
 from scenarios.machines.records import read_records
+from scenarios.machines.zone import Fault, Zone
 from scenarios.measures import compute_longest_stall, summarize_stalls
 
 # The part of the default budget that copies may use (docs/recovery.md).
 COPY_SHARE = 0.936
-# How far two machines' clocks may differ.
-CLOCK_SKEW_SECONDS = 0.1
-
-
-@dataclass(frozen=True)
-class Fault:
-    """Times are Unix seconds. Waits are cut to the interval from `start` to `end`."""
-
-    zone: str
-    servers: list[str]
-    start: float
-    end: float
-    # An interval in which the servers could not acknowledge a write to any other server.
-    lost: tuple[float, float] | None = None
-    # If not, volumes with both members on the servers are reported apart, as unavailable.
-    are_servers_readable: bool = False
-
-
-def compute_write_p99(writers: Sequence[Any], start: float, end: float) -> float | None:
-    """Each recorded write stands for `weight` writes of its volume."""
-    samples = sorted((last - first, writer["weight"]) for writer in writers
-                     for first, last in writer["writes"] if start <= first < end)
-    totals = list(accumulate(weight for _, weight in samples))
-    return next((latency for (latency, _), total in zip(samples, totals)
-                 if total >= 0.99 * totals[-1]), None)
-
-
-class Zone:
-    """A pair is a segment, or a volume of the default layout, whose id it then has."""
-
-    def __init__(self, directory: Path, name: str, writers: dict[str, Any]) -> None:
-        self.health, self.recovery, self.listings, self.traffic, self.forecasts, pairs = (
-            [record for record in read_records(directory, kind) if record["zone"] == name]
-            for kind in ("health", "recovery", "members", "traffic", "forecast", "pair"))
-        self.pairs = {pair["id"]: pair for pair in pairs}
-        self.writers = {pair_id: writers[pair_id] for pair_id in self.pairs.keys() & writers.keys()}
-        self.server_names = {server for record in read_records(directory, "servers")
-                             if record["zone"] == name for server in record["names"]}
-        self.budget = self.recovery[0]["budget_bytes_per_second"]
-        self.sent_bytes: Counter[int] = Counter()
-        for record in self.traffic:
-            self.sent_bytes.update(dict(record["sizes"]))
-
-    def get_members(self, time: float) -> dict[str, list[str]]:
-        return {pair_id: names for listing in self.listings if listing["time"] <= time
-                for pair_id, names in listing["changes"].items()}
-
-    def find_volumes_on(self, servers: Collection[str], time: float, count: int = 1) -> set[str]:
-        """Returns the volumes with at least `count` members of one pair on `servers`."""
-        server_set = set(servers)
-        return {self.pairs[pair_id]["volume_id"]
-                for pair_id, names in self.get_members(time).items()
-                if len(server_set.intersection(names)) >= count}
-
-    def compute_peak_share(self, slots: Collection[int]) -> float:
-        """Returns the traffic of the busiest 1 s window from one of `slots`, over the budget."""
-        return float(max((sum(self.sent_bytes[slot + offset] for offset in range(SLOTS_PER_SECOND))
-                          for slot in slots), default=0) / self.budget)
-
-    def summarize_writers(self, volume_ids: Collection[str], start: float, end: float) -> Any:
-        writers = [self.writers[volume_id] for volume_id in self.writers.keys() & volume_ids]
-        return {"write_p99_seconds": compute_write_p99(writers, start, end)} | {
-            kind: summarize_stalls([compute_longest_stall(writer[kind], start, end)
-                                    for writer in writers])
-            for kind in ("write_stall", "read_stall")}
-
-    def count_lone_writes(self, servers: Collection[str], start: float, end: float) -> Counter[str]:
-        """Checks P3: a pair that is listed across the fault has been so since `start`.
-
-        The records name no offsets, so segmented volumes are left out.
-        """
-        pair_counts = Counter(pair["volume_id"] for pair in self.pairs.values())
-        server_set = set(servers)
-        deadlines = {volume_id: listing["time"] - CLOCK_SKEW_SECONDS for listing in self.listings
-                     if start <= listing["time"] <= end
-                     for volume_id, names in self.get_members(listing["time"]).items()
-                     if volume_id in self.writers and pair_counts[volume_id] == 1
-                     and len(server_set.intersection(names)) == 1}
-        return Counter(checked_volume_count=len(deadlines), violation_count=sum(
-            start <= first and last <= deadline for volume_id, deadline in deadlines.items()
-            for first, last in self.writers[volume_id]["writes"]))
 
 
 def compute_copy_floor(zone: Zone, fault: Fault) -> float | None:
@@ -153,17 +72,52 @@ def list_stalls_after_links(zone: Zone, fault: Fault, links: Sequence[Any]) -> l
             and (stall := compute_longest_stall(writer["write_stall"], time, fault.end)) > 0]
 
 
+def summarize_copies(zone: Zone, start: float, end: float) -> Any:
+    """`distinct_bytes` is what one whole copy of each pair to each of its targets would take."""
+    samples = [sample for sample in zone.recovery if start <= sample["time"] <= end]
+    targets = {tuple(copy) for sample in samples for copy in sample["started_copies"]}
+    members = zone.get_members(start)
+    move_counts: Counter[str] = Counter()
+    for listing in zone.listings:
+        if start < listing["time"] <= end:
+            move_counts.update(listing["changes"].keys())
+            targets.update((pair_id, name) for pair_id, names in listing["changes"].items()
+                           for name in names if name not in members.get(pair_id, names))
+            members |= listing["changes"]
+    return {
+        "move_count": move_counts.total(),
+        "writer_move_count": sum(count for pair_id, count in move_counts.items()
+                                 if zone.pairs[pair_id]["volume_id"] in zone.writers),
+        "max_moves_of_one_volume": max(move_counts.values(), default=0),
+        "copied_bytes": (samples[-1]["copied_bytes_total"] - samples[0]["copied_bytes_total"]
+                         if samples else None),
+        "distinct_bytes": sum(zone.pairs[pair_id]["size_bytes"] for pair_id, _ in targets
+                              if pair_id in zone.pairs)}
+
+
+def compute_utilization(zone: Zone, fault: Fault) -> float | None:
+    """Work waits while the pairs that wait for the budget could use 1 s of it."""
+    minimum_count = zone.budget / max(pair["size_bytes"] for pair in zone.pairs.values())
+    slots = [slot for first, second in pairwise(zone.recovery)
+             if fault.start <= first["time"] and second["time"] <= min(fault.end, first["time"] + 2)
+             and all(sample["queued_count_by_reason"].get("budget", 0) >= minimum_count
+                     for sample in (first, second))
+             for slot in range(int(first["time"] * SLOTS_PER_SECOND),
+                               int(second["time"] * SLOTS_PER_SECOND))]
+    if not slots:
+        return None
+    sent_bytes = sum(zone.sent_bytes[slot] for slot in slots)
+    return float(sent_bytes * SLOTS_PER_SECOND / len(slots) / zone.budget)
+
+
 def evaluate_fault(zone: Zone, fault: Fault, links: Sequence[Any]) -> Any:
     listings = [listing for listing in zone.listings if fault.start < listing["time"] <= fault.end]
     health = [sample for sample in zone.health if fault.start <= sample["time"] <= fault.end]
     affected_ids = zone.find_volumes_on(fault.servers, fault.start)
     unavailable_ids = (set() if fault.are_servers_readable
                        else zone.find_volumes_on(fault.servers, fault.start, count=2))
-    copied_totals = [sample["copied_bytes_total"] for sample in zone.recovery
-                     if fault.start <= sample["time"] <= fault.end]
     ids_by_time = {listing["time"]: zone.find_volumes_on(fault.servers, listing["time"])
                    for listing in listings}
-    move_counts = Counter(volume_id for listing in listings for volume_id in listing["changes"])
     slots = range(int(fault.start * SLOTS_PER_SECOND), int(fault.end * SLOTS_PER_SECOND))
     return {
         "affected": zone.summarize_writers(affected_ids - unavailable_ids, fault.start, fault.end),
@@ -184,9 +138,17 @@ def evaluate_fault(zone: Zone, fault: Fault, links: Sequence[Any]) -> Any:
              if sample["degraded_count"] + sample["unavailable_count"]), default=None),
         "other_servers_declared_down": sorted(
             {name for sample in health for name in sample["down_servers"]} - set(fault.servers)),
-        "move_count": move_counts.total(),
-        "max_moves_of_one_volume": max(move_counts.values(), default=0),
-        "copied_bytes": copied_totals[-1] - copied_totals[0] if copied_totals else None,
+        "slow_after_seconds": {
+            name: sample["time"] - fault.start for sample in reversed(zone.recovery)
+            if fault.start <= sample["time"] <= fault.end for name in sample["slow_servers"]},
+        "copies": summarize_copies(zone, fault.start, fault.end),
+        "after_heal": fault.healed_at and {
+            "write_stall": summarize_stalls([
+                stall for volume_id in affected_ids & zone.writers.keys()
+                if (stall := compute_longest_stall(
+                    zone.writers[volume_id]["write_stall"], fault.healed_at, fault.end)) > 0]),
+            "copies": summarize_copies(zone, fault.healed_at, fault.end)},
+        "budget_share_while_work_waits": compute_utilization(zone, fault),
         "recovery_bytes": sum(zone.sent_bytes[slot] for slot in slots),
         "peak_budget_share": zone.compute_peak_share(slots),
         "lone_writes": zone.count_lone_writes(fault.servers, *fault.lost) if fault.lost else None}

@@ -3,7 +3,10 @@
 import pytest
 
 from scenarios.machines.records import append_record
-from scenarios.machines.report import COPY_SHARE, Fault, compute_write_p99, create_report
+from scenarios.machines.report import COPY_SHARE, create_report
+from scenarios.machines.timelines import create_timelines
+from scenarios.machines.zone import Fault, compute_write_p99
+from scenarios.timelines import RECOVERY_TRAFFIC, STALLED_VOLUMES
 
 VOLUME_ID = "vol-a-0-0000000000000007"
 FAULTS = {"loss": Fault("a", ["lost"], start=10, end=30, lost=(11, 30))}
@@ -23,7 +26,10 @@ def write_records(directory, acknowledged_at=20, digests=(("kept", "x"), ("new",
                   size_bytes=100)
     append_record(directory, "forecast", zone="a", time=9,
                   volumes={VOLUME_ID: {"expected_stall_seconds": 2}})
-    append_record(directory, "recovery", zone="a", time=0, budget_bytes_per_second=100)
+    for time in (11.5, 12.5):
+        append_record(directory, "recovery", zone="a", time=time, budget_bytes_per_second=100,
+                      copied_bytes_total=100 * time, queued_count_by_reason={"budget": 1},
+                      slow_servers=["lost"], started_copies=[[VOLUME_ID, "abandoned"]])
     append_record(directory, "traffic", zone="a", sizes=sizes, missed_count=0)
     waits = [[12, acknowledged_at]]
     append_record(directory, "writer", id=VOLUME_ID, writes=waits, weight=1,
@@ -45,6 +51,19 @@ def test_report_of_a_correct_recovery(tmp_path):
     assert fault["copy_floor_seconds"] == pytest.approx(1 / COPY_SHARE)
     assert fault["forecasts"] == {
         "tenant-0": {"expected_stall_seconds": 2, "write_stall_seconds": 8}}
+    assert fault["copies"] == {
+        "move_count": 1, "writer_move_count": 1, "max_moves_of_one_volume": 1,
+        "copied_bytes": 100, "distinct_bytes": 200}
+    assert fault["budget_share_while_work_waits"] == pytest.approx(0.6)
+    assert fault["slow_after_seconds"] == {"lost": 1.5}
+
+
+def test_timelines_show_the_stall_and_the_traffic(tmp_path):
+    write_records(tmp_path)
+    timelines = create_timelines(tmp_path, FAULTS["loss"], [])["timelines"]
+    stalled_offsets = [offset for offset, count in timelines[STALLED_VOLUMES]["affected"] if count]
+    assert (stalled_offsets[0], stalled_offsets[-1]) == (2, 9.75)
+    assert max(rate for _, rate in timelines[RECOVERY_TRAFFIC]["measured"]) == pytest.approx(60e-6)
 
 
 def test_write_p99_counts_each_sample_with_its_weight():
