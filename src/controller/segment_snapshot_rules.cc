@@ -107,20 +107,19 @@ bool decide_snapshot(pb::VolumeRecord& volume, const VolumeTable& table, bool is
       find_operation(volume, pb::VolumeOperation::kSnapshot)->snapshot().is_cut_by_client();
   pb::SnapshotCatalog& catalog = *volume.mutable_snapshots();
   const Outcomes outcomes = list_outcomes(table, volume, id);
+  const bool is_valid = catalog.pending_label().volume_size_bytes() == get_volume_size(volume) &&
+                        std::ranges::all_of(outcomes, &pb::SegmentOutcome::cut_id);
   if (const auto refusal = find_refusal(outcomes); refusal != pb::SNAPSHOT_NOT_REFUSED) {
     cancel_snapshot(volume);
     catalog.set_last_snapshot_refusal(refusal);
-  } else if (catalog.pending_label().volume_size_bytes() != get_volume_size(volume) ||
-             !std::ranges::all_of(outcomes, &pb::SegmentOutcome::cut_id)) {
-    start_segmented_snapshot(volume);
-  } else if (outcomes.size() < count_segments(volume.layout())) {
+  } else if (is_valid && outcomes.size() < count_segments(volume.layout())) {
     if (!is_cut_by_client || !is_client_overdue) return false;
     start_snapshot_attempt(volume, /*is_cut_by_client=*/false, 0);
-  } else if (are_cuts_consistent(outcomes, catalog.probe_snapshot_id())) {
+  } else if (is_valid && are_cuts_consistent(outcomes, catalog.probe_snapshot_id())) {
     const pb::SnapshotLabel label = catalog.pending_label();
     cancel_snapshot(volume);
     add_snapshot_entry(volume, id, outcomes.front()->cut_id(), label);
-  } else if (!is_cut_by_client && catalog.probe_snapshot_id() == 0) {
+  } else if (is_valid && !is_cut_by_client && catalog.probe_snapshot_id() == 0) {
     start_snapshot_attempt(volume, /*is_cut_by_client=*/false, id);
   } else {
     start_segmented_snapshot(volume);

@@ -2,6 +2,7 @@
 
 #include "common/names.h"
 #include "common/units.h"
+#include "controller/segment_rules.h"
 #include "controller/segment_snapshot_rules.h"
 #include "controller/volume_rules.h"
 #include "protocol/volume_operation.h"

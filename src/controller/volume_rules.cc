@@ -18,11 +18,12 @@ namespace bulkhead {
 namespace {
 
 constexpr std::size_t kMaxLabelSize = 255;
+constexpr std::size_t kMaxAgentIdSize = 64;
 
-Status check_label(const char* field, const std::string& value) {
-  if (!value.empty() && value.size() <= kMaxLabelSize) return {};
-  return make_error(StatusCode::kInvalidArgument, "{} must have 1 to {} bytes", field,
-                    kMaxLabelSize);
+Status check_label(const char* field, const std::string& value,
+                   std::size_t max_size = kMaxLabelSize) {
+  if (!value.empty() && value.size() <= max_size) return {};
+  return make_error(StatusCode::kInvalidArgument, "{} must have 1 to {} bytes", field, max_size);
 }
 
 Status check_size(const char* field, std::uint64_t size_bytes) {
@@ -127,7 +128,7 @@ Status apply_attach(pb::VolumeRecord& record, const pb::AttachVolume& attach,
                       record.name());
   }
   if (!attach.agent_id().empty()) {
-    BULKHEAD_RETURN_IF_ERROR(check_label("agent_id", attach.agent_id()));
+    BULKHEAD_RETURN_IF_ERROR(check_label("agent_id", attach.agent_id(), kMaxAgentIdSize));
   }
   if (!is_attached(record)) {
     record.set_attachment_number(record.attachment_number() + 1);

@@ -8,7 +8,7 @@
 namespace bulkhead {
 
 Status check_config_size(const pb::VolumeConfig& config) {
-  const std::size_t size = config.ByteSizeLong();
+  const std::size_t size = config.ByteSizeLong() - config.attributes().labels().ByteSizeLong();
   if (size <= kMaxConfigSize) return {};
   return make_error(StatusCode::kInvalidArgument,
                     "the config of volume {} has {} bytes; a replica's record holds at most {}",
@@ -24,6 +24,11 @@ std::string encode_record(const pb::ReplicaRecord& record) {
   std::string bytes = record.SerializeAsString();
   // An undersized replica may be smaller than its config says.
   constexpr std::size_t kLimit = get_replica_metadata_limit(kBlockSize);
+  if (bytes.size() > kLimit && record.config().attributes().has_labels()) {
+    pb::ReplicaRecord unlabeled = record;
+    unlabeled.mutable_config()->mutable_attributes()->clear_labels();
+    return encode_record(unlabeled);
+  }
   BULKHEAD_CHECK(bytes.size() <= kLimit, "pair {:016x}: the record has {} bytes; the limit is {}",
                  record.config().volume_id(), bytes.size(), kLimit);
   return bytes;

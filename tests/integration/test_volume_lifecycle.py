@@ -132,6 +132,8 @@ def test_repeated_rename_spares_the_next_owner_of_the_name(
         assert api.send("PATCH", f"{VOLUMES}/v", {"labels": labels}).status == 400
     largest = {f"{index:063}": "x" * 128 for index in range(16)}
     assert api.call("PATCH", f"{VOLUMES}/v", {"labels": largest})["labels"] == largest
+    # The members must store the attachment beside the labels.
+    write_range(connect_nbd(shared_cluster.attach_volume(successor["id"])), b"w" * 4096)
 
 
 def test_labels_protection_and_rename(shared_cluster: Cluster, volume_name: str) -> None:

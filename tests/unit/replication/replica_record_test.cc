@@ -16,14 +16,15 @@ using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
 
 constexpr int kMaxLabelSize = 255;  // The controller's check_label().
+constexpr int kMaxAgentIdSize = 64;
 constexpr int kMaxSecretSize = 32;
 constexpr int kMaxAddressSize = sizeof("[]:65535") - 1 + 253;
 
 // The most bytes of a string, or elements of a list, that the program admits.
 int get_field_limit(const FieldDescriptor& field) {
   static const std::map<std::string, int> kLimits = {
-      {"Attachment.agent_id", kMaxLabelSize},
-      {"Attachment.Peer.agent_id", kMaxLabelSize},
+      {"Attachment.agent_id", kMaxAgentIdSize},
+      {"Attachment.Peer.agent_id", kMaxAgentIdSize},
       {"Attachment.Peer.host", kMaxLabelSize},
       {"Attachment.Peer.secret", kMaxSecretSize},
       {"CopyProgress.watermarks", Watermarks::kMaxSpanCount},
@@ -33,6 +34,11 @@ int get_field_limit(const FieldDescriptor& field) {
       {"Member.recovery_address", kMaxAddressSize},
       {"Member.server_name", 64},  // A certificate's common name.
       {"PlacementRules.spread_group", kMaxNameSize},
+      {"VolumeAttributes.Label.key", kMaxNameSize},
+      {"VolumeAttributes.Label.value", 128},
+      {"VolumeAttributes.Labels.entries", 16},
+      {"VolumeAttributes.partly_reverted_snapshot", kMaxNameSize},
+      {"VolumeAttributes.restoring_from", kMaxNameSize},
       {"VolumeConfig.attached_host", kMaxLabelSize},
       {"VolumeConfig.attachment_secret", kMaxSecretSize},
       {"VolumeConfig.name", kMaxNameSize},
@@ -111,8 +117,18 @@ TEST(ReplicaRecordTest, LargestRecordFitsTheSmallestReplica) {
   record.clear_markers();  // Moved into the store before the record is first saved.
   pb::VolumeConfig& config = *record.mutable_config();
   while (check_config_size(config).ok()) config.mutable_name()->push_back('x');
+  const std::string bytes = encode_record(record);
+  config.mutable_attributes()->clear_labels();
   RecordProperty("record_size", static_cast<int>(record.ByteSizeLong()));
   ASSERT_LE(record.ByteSizeLong(), get_replica_metadata_limit(kBlockSize));
+  EXPECT_EQ(bytes, record.SerializeAsString());
+}
+
+TEST(ReplicaRecordTest, LargestLabelsAreStoredBesideOrdinaryNames) {
+  pb::ReplicaRecord record;
+  fill_message(*record.mutable_config()->mutable_attributes());
+  record.mutable_config()->set_name(std::string(1000, 'x'));
+  EXPECT_EQ(check_config_size(record.config()), Status());
   EXPECT_EQ(encode_record(record), record.SerializeAsString());
 }
 
