@@ -1,0 +1,156 @@
+#include "backup/backup_client.h"
+
+#include <absl/strings/escaping.h>
+
+#include "backup/attached_device.h"
+#include "backup/restoration.h"
+#include "client/blocking_volume.h"
+#include "security/crypto.h"
+
+namespace bulkhead::backup {
+namespace {
+
+using nlohmann::json;
+
+constexpr const char* kRestoreHost = "backup-restore";
+
+std::string make_volume_target(const std::string& volume_id) {
+  return "/v1/volumes/" + encode_url_component(volume_id);
+}
+
+// Empty if the field is null or absent.
+std::string get_text_field(const json& object, const char* key) {
+  const auto field = object.find(key);
+  return field != object.end() && field->is_string() ? field->get<std::string>() : "";
+}
+
+Result<pb::BackupSource> describe_source(const json& volume, const json& snapshot_list,
+                                         const json& attachment) {
+  for (const json& snapshot : snapshot_list.at("snapshots")) {
+    if (snapshot.value("snapshot_id", json()) != attachment.at("snapshot_id")) continue;
+    pb::BackupSource source;
+    source.set_volume_id(get_text_field(volume, "id"));
+    source.set_volume_name(get_text_field(volume, "name"));
+    source.set_snapshot_name(get_text_field(snapshot, "name"));
+    source.set_snapshot_id(snapshot.at("snapshot_id").get<std::uint64_t>());
+    source.set_content_id(get_text_field(snapshot, "content_id"));
+    source.set_snapshot_created_at(get_text_field(snapshot, "created_at"));
+    source.set_size_bytes(snapshot.at("size_bytes").get<std::uint64_t>());
+    source.set_segment_size_bytes(volume.value<std::uint64_t>("segment_size_bytes", 0));
+    return source;
+  }
+  return absl::NotFoundError("the snapshot was deleted");
+}
+
+Result<SnapshotContents> fetch_snapshot_contents(ApiClient& api, const std::string& target) {
+  BULKHEAD_ASSIGN_OR_RETURN(list, api.call({"GET", target}));
+  SnapshotContents contents;
+  for (const json& snapshot : list.at("snapshots")) {
+    contents[snapshot.value<std::uint64_t>("snapshot_id", 0)] =
+        get_text_field(snapshot, "content_id");
+  }
+  return contents;
+}
+
+}  // namespace
+
+Result<CreateResult> BackupClient::back_up_snapshot(ObjectStore& store,
+                                                    const std::string& volume_id,
+                                                    const std::string& snapshot_name,
+                                                    bool is_full) {
+  const std::string target = make_volume_target(volume_id) + "/snapshots";
+  BULKHEAD_ASSIGN_OR_RETURN(volume, api_.call({"GET", make_volume_target(volume_id)}));
+  BULKHEAD_ASSIGN_OR_RETURN(
+      attachment,
+      api_.call({"POST", fmt::format("{}/{}/attach", target, encode_url_component(snapshot_name))}));
+  BULKHEAD_ASSIGN_OR_RETURN(snapshot_list, api_.call({"GET", target}));
+  BULKHEAD_ASSIGN_OR_RETURN(source, describe_source(volume, snapshot_list, attachment));
+  BULKHEAD_ASSIGN_OR_RETURN(device, open_attached_device(attachment.dump(), credentials_));
+  CreateOptions options{.tenant = get_text_field(volume, "tenant"), .source = source};
+  if (!is_full) options.list_snapshots = [&] { return fetch_snapshot_contents(api_, target); };
+  return create_backup(store, *device, options, transfer_);
+}
+
+Result<RestoreResult> BackupClient::restore_volume(const Backup& backup,
+                                                   const RestoreTarget& target) {
+  BULKHEAD_RETURN_IF_ERROR(load_agent_tls(credentials_).status());  // Before anything is created.
+  BULKHEAD_ASSIGN_OR_RETURN(result, prepare_volume(backup, target));
+  if (const Status status = fill_volume(backup, result); !status.ok()) {
+    return make_error(status.code(),
+                      "{}\nThe restore of {}/{} is not confirmed. Repeat the command to resume it, "
+                      "or delete the volume.",
+                      get_message(status), target.zone, target.name);
+  }
+  return std::move(result);
+}
+
+Result<RestoreResult> BackupClient::prepare_volume(const Backup& backup,
+                                                   const RestoreTarget& target) {
+  const pb::BackupSource& source = backup.manifest->source();
+  const std::string query =
+      "?tenant=" +
+      encode_url_component(target.tenant.empty() ? backup.series.get_tenant() : target.tenant);
+  json body{{"name", target.name},
+            {"size_bytes", source.size_bytes()},
+            {"restoring_from", backup.format_id()}};
+  if (target.segment_size || source.segment_size_bytes() != 0) {
+    body["segment_size_bytes"] = target.segment_size.value_or(source.segment_size_bytes());
+  }
+  const Result<json> created =
+      api_.call({"POST", make_zone_target(target.zone, "/volumes" + query), body});
+  if (created.ok()) {
+    if (get_text_field(*created, "restoring_from") == backup.format_id())
+      return RestoreResult{*created};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the controller of zone {} does not support restores, and has created a "
+                      "blank volume {}\nDelete it, and finish the zone's upgrade.",
+                      target.zone, target.name);
+  }
+  if (!absl::IsAlreadyExists(created.status())) return created.status();
+  BULKHEAD_ASSIGN_OR_RETURN(
+      volume, api_.call({"GET", make_zone_target(target.zone,
+                                                 "/volumes/" + encode_url_component(target.name) +
+                                                     query)}));
+  if (get_text_field(volume, "restoring_from") != backup.format_id()) return created.status();
+  // The revision keeps this from fencing a user, if the earlier restore completes meanwhile.
+  BULKHEAD_ASSIGN_OR_RETURN(
+      detached, api_.call({"POST",
+                           fmt::format("{}/detach?revision={}",
+                                       make_volume_target(get_text_field(volume, "id")),
+                                       get_text_field(volume, "revision")),
+                           json::object({{"force", true}})}));
+  return RestoreResult{.volume = detached, .is_resumed = true};
+}
+
+Status BackupClient::fill_volume(const Backup& backup, RestoreResult& result) {
+  const std::string target = make_volume_target(get_text_field(result.volume, "id"));
+  const json holder{{"host", kRestoreHost},
+                    {"agent_id", absl::BytesToHexString(generate_random_bytes(16))}};
+  json attach_body = holder;
+  attach_body["restoring_from"] = backup.format_id();
+  BULKHEAD_ASSIGN_OR_RETURN(attachment, api_.call({"POST", target + "/attach", attach_body}));
+  BULKHEAD_ASSIGN_OR_RETURN(device, open_attached_device(attachment.dump(), credentials_));
+  const Result<std::uint64_t> downloaded_bytes =
+      restore_backup(backup, *device, result.is_resumed, transfer_);
+  device.reset();
+  if (!downloaded_bytes.ok()) {
+    api_.call({"POST", target + "/detach", holder}).IgnoreError();  // So that it can be deleted.
+    return downloaded_bytes.status();
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(volume, api_.call({"POST", target + "/complete-restore", holder}));
+  result.volume = std::move(volume);
+  result.downloaded_bytes = *downloaded_bytes;
+  return {};
+}
+
+Result<std::string> fetch_visible_tenant(ApiClient& api, const std::string& requested_tenant) {
+  BULKHEAD_ASSIGN_OR_RETURN(claims, api.call({"GET", "/v1/tokens/self"}));
+  if (get_text_field(claims, "role") == "operator") return requested_tenant;
+  std::string tenant = get_text_field(claims, "tenant");
+  if (!tenant.empty() && (requested_tenant.empty() || requested_tenant == tenant)) return tenant;
+  return make_error(StatusCode::kPermissionDenied,
+                    "the token of tenant {} cannot act for tenant {}\nUse an operator's token.",
+                    tenant, requested_tenant);
+}
+
+}  // namespace bulkhead::backup

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+
+#include "api_client/api_client.h"
+#include "backup/creation.h"
+#include "security/pki.h"
+
+namespace bulkhead::backup {
+
+struct RestoreTarget {
+  std::string zone;
+  std::string name;
+  std::string tenant;  // Empty for the tenant of the backup.
+  // If it is absent, a segmented source keeps its layout, and another gets the zone's default.
+  std::optional<std::uint64_t> segment_size;
+};
+
+struct RestoreResult {
+  nlohmann::json volume;  // The API's Volume object.
+  std::uint64_t downloaded_bytes = 0;
+  bool is_resumed = false;
+};
+
+// Moves data between a region and a store. The API authorizes each step, and the data passes only
+// through this process.
+class BackupClient {
+ public:
+  // `credentials` are those of an agent.
+  BackupClient(ApiClient& api, TlsFiles credentials, TransferOptions transfer = {})
+      : api_(api), credentials_(std::move(credentials)), transfer_(std::move(transfer)) {}
+
+  // With `is_full`, the backup shares no data with an earlier one.
+  Result<CreateResult> back_up_snapshot(ObjectStore& store, const std::string& volume_id,
+                                        const std::string& snapshot_name, bool is_full = false);
+  // Creates the volume, or resumes its interrupted restore from the same backup. Nobody else can
+  // attach it until its data is verified.
+  Result<RestoreResult> restore_volume(const Backup& backup, const RestoreTarget& target);
+
+ private:
+  Result<RestoreResult> prepare_volume(const Backup& backup, const RestoreTarget& target);
+  Status fill_volume(const Backup& backup, RestoreResult& result);
+
+  ApiClient& api_;
+  TlsFiles credentials_;
+  TransferOptions transfer_;
+};
+
+// The `tenant` argument of catalog.h for the token of `api`. An operator gets `requested_tenant`,
+// and a tenant gets itself.
+Result<std::string> fetch_visible_tenant(ApiClient& api, const std::string& requested_tenant);
+
+}  // namespace bulkhead::backup
