@@ -1,4 +1,5 @@
-# find_package(Bulkhead) defines the targets Bulkhead::client and Bulkhead::api_client.
+# find_package(Bulkhead) defines the targets Bulkhead::client, Bulkhead::api_client and
+# Bulkhead::backup.
 include(CMakeFindDependencyMacro)
 find_dependency(absl)
 find_dependency(Boost 1.81)
@@ -10,11 +11,14 @@ find_dependency(Protobuf)
 find_dependency(spdlog)
 find_dependency(Threads)
 find_dependency(tomlplusplus)
+pkg_check_modules(curl REQUIRED IMPORTED_TARGET libcurl)
+pkg_check_modules(expat REQUIRED IMPORTED_TARGET expat)
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
 if(NOT TARGET Bulkhead::client)
   include(${CMAKE_CURRENT_LIST_DIR}/BulkheadTargets.cmake)
-  foreach(target Bulkhead::client Bulkhead::api_client)
+  foreach(target Bulkhead::client Bulkhead::api_client Bulkhead::backup)
     target_compile_features(${target} INTERFACE cxx_std_20)
     target_link_libraries(${target} INTERFACE $<TARGET_OBJECTS:Bulkhead::bugs_disabled>)
   endforeach()

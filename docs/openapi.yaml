@@ -86,6 +86,11 @@ paths:
                   $ref: "#/components/schemas/Name"
                 labels: &labels {$ref: "#/components/schemas/Labels"}
                 is_protected: &is_protected {type: boolean, description: A delete is refused}
+                restoring_from: &restoring_from
+                  description: >-
+                    The id of the backup that the caller restores into the volume. Until `complete-restore`, the
+                    volume cannot have snapshots, and only an attach with the same value succeeds.
+                  $ref: "#/components/schemas/Name"
                 segment_size_bytes:
                   $ref: "#/components/schemas/SegmentSize"
                   description: If it is absent, the zone's default layout decides.
@@ -216,6 +221,7 @@ paths:
                   type: string
                   minLength: 1
                   maxLength: 64
+                restoring_from: *restoring_from
                 migrate:
                   description: Adds the host as the destination of a live migration. It needs `agent_id`.
                   type: boolean
@@ -268,6 +274,15 @@ paths:
                 host: *host
                 agent_id: *agent_id
       responses: {"200": *volume, default: *error}
+  /v1/volumes/{volume_id}/complete-restore:
+    parameters: [*timeout, *volume_id]
+    post: &complete_restore
+      <<: *hand_back_volume
+      operationId: complete_restore
+      summary: Release a restored volume to its users
+      description: >-
+        The body names the holder of the restore's attachment, which has verified the data. The call
+        detaches the volume and clears `restoring_from`. It fails if that attachment has ended.
   /v1/volumes/{volume_id}/explanation:
     parameters: [*timeout, *volume_id]
     get: &explain_volume
@@ -379,6 +394,9 @@ paths:
   /v1/zones/{zone}/volumes/{name}/hand-back:
     parameters: [*timeout, *zone, *name]
     post: {<<: *hand_back_volume, operationId: hand_back_volume_by_name}
+  /v1/zones/{zone}/volumes/{name}/complete-restore:
+    parameters: [*timeout, *zone, *name]
+    post: {<<: *complete_restore, operationId: complete_restore_by_name}
   /v1/zones/{zone}/volumes/{name}/explanation:
     parameters: [*timeout, *zone, *name]
     get: {<<: *explain_volume, operationId: explain_volume_by_name}
@@ -925,6 +943,7 @@ components:
         limits: {$ref: "#/components/schemas/Limits"}
         labels: *labels
         is_protected: *is_protected
+        restoring_from: {type: [string, "null"], description: The backup of a restore that has not completed}
         restorable_until: *restorable_until
         limit_ceilings: {$ref: "#/components/schemas/Limits"}
         created_at: {type: string, format: date-time}
@@ -994,6 +1013,8 @@ components:
       required: [name, size_bytes, health, created_at]
       properties:
         name: {type: string}
+        snapshot_id: {type: integer, description: "Higher for a later snapshot of the volume. An attachment has it too"}
+        content_id: {type: string, description: "Random. With `snapshot_id`, it identifies the content"}
         size_bytes: *count
         health: {enum: [healthy, degraded, unavailable, pending], description: "Whether two, one or no members hold it"}
         created_at: {type: string, format: date-time}

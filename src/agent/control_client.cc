@@ -45,6 +45,10 @@ Result<AgentIdentity> AgentClient::get_identity() {
   return call<AgentIdentity>({.target = "/v1/host"}, "");
 }
 
+Result<TlsFiles> AgentClient::get_credential_paths() {
+  return call<TlsFiles>({.target = "/v1/credentials"}, "");
+}
+
 Result<std::vector<ExportedVolume>> AgentClient::list_attachments() {
   return call<std::vector<ExportedVolume>>({.target = "/v1/attachments"}, "/attachments");
 }

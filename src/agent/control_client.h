@@ -7,6 +7,7 @@
 
 #include "http/client.h"
 #include "io/event_loop.h"
+#include "security/pki.h"
 
 namespace bulkhead {
 
@@ -31,6 +32,8 @@ class AgentClient {
   AgentClient(EventLoop& loop, std::filesystem::path control_socket);
 
   Result<AgentIdentity> get_identity();
+  // For a program on this host that does its own I/O.
+  Result<TlsFiles> get_credential_paths();
   Result<std::vector<ExportedVolume>> list_attachments();
   // `attachment_json` is the API's attach reply. Idempotent.
   Result<ExportedVolume> add_attachment(std::string attachment_json);

@@ -62,7 +62,8 @@ Result<std::optional<std::uint64_t>> parse_attachment_number(const HttpTarget& t
 }
 
 void handle_request(AttachmentTable& table, const AgentIdentity& identity,
-                    const HttpRequest& request, HttpResponder respond) {
+                    const nlohmann::json& credential_paths, const HttpRequest& request,
+                    HttpResponder respond) {
   const Result<HttpTarget> target = parse_target(request.target);
   if (!target.ok()) return respond(make_control_error(400, get_message(target.status())));
   const auto is_call = [&](std::string_view method, std::initializer_list<std::string_view> path) {
@@ -72,6 +73,7 @@ void handle_request(AttachmentTable& table, const AgentIdentity& identity,
            });
   };
   if (is_call("GET", {"v1", "host"})) return respond(make_response(200, identity));
+  if (is_call("GET", {"v1", "credentials"})) return respond(make_response(200, credential_paths));
   if (is_call("GET", {"v1", "attachments"})) {
     return respond(make_response(200, {{"attachments", table.list()}}));
   }
@@ -99,11 +101,14 @@ HttpResponse make_control_error(int status, const std::string& cause) {
   return make_response(status, {{"error", cause}});
 }
 
-HttpHandler make_control_handler(AttachmentTable& table, AgentIdentity identity) {
-  return
-      [&table, identity = std::move(identity)](const HttpRequest& request, HttpResponder respond) {
-        handle_request(table, identity, request, std::move(respond));
-      };
+HttpHandler make_control_handler(AttachmentTable& table, AgentIdentity identity,
+                                 const TlsFiles& credentials) {
+  const nlohmann::json paths = TlsFiles{absolute(credentials.ca), absolute(credentials.certificate),
+                                        absolute(credentials.key)};
+  return [&table, identity = std::move(identity), paths](const HttpRequest& request,
+                                                         HttpResponder respond) {
+    handle_request(table, identity, paths, request, std::move(respond));
+  };
 }
 
 }  // namespace bulkhead

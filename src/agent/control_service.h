@@ -8,7 +8,8 @@
 namespace bulkhead {
 
 // Answers the calls of the control socket, which docs/attaching.md lists.
-HttpHandler make_control_handler(AttachmentTable& table, AgentIdentity identity);
+HttpHandler make_control_handler(AttachmentTable& table, AgentIdentity identity,
+                                 const TlsFiles& credentials);
 
 HttpResponse make_control_error(int status, const std::string& cause);
 

@@ -101,7 +101,8 @@ Status run_agent(const std::filesystem::path& config_path) {
                   {.address = make_unix_address(socket_directory / "control.sock"),
                    .max_body_size = 4 * kMiB,  // An attachment with kMaxSegmentCount segments.
                    .make_error_response = make_control_error},
-                  make_control_handler(table, {daemon->get_name(), agent_id})));
+                  make_control_handler(table, {daemon->get_name(), agent_id},
+                                       daemon->get_tls()->get_files())));
   spdlog::info("listening on {} with {} attachments", server->get_address(), table.list().size());
   daemon->run();
   return stop_or_pass_on_exports(table);

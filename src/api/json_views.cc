@@ -178,6 +178,7 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
                                               : JsonView()},
           {"labels", render_labels(config.attributes())},
           {"is_protected", config.attributes().is_protected()},
+          {"restoring_from", render_optional_text(config.attributes().restoring_from())},
           {"restorable_until", render_purge_time(config)},
           {"limits", render_limits(config.limits())},
           {"limit_ceilings", render_limits(config.limit_ceilings())},

@@ -20,6 +20,8 @@ const char* get_snapshot_health(const ListedSnapshot& snapshot) {
 JsonView render_snapshot(const ListedSnapshot& snapshot) {
   const pb::SnapshotLabel& label = snapshot.label();
   return {{"name", label.name()},
+          {"snapshot_id", snapshot.snapshot_id()},
+          {"content_id", fmt::format("{:016x}", snapshot.cut_id())},
           {"size_bytes", label.volume_size_bytes()},
           {"health", get_snapshot_health(snapshot)},
           {"created_at",

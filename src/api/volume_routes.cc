@@ -75,6 +75,14 @@ std::string read_agent_id(JsonReader& body) {
   return agent_id;
 }
 
+// Empty if the field is absent.
+std::string read_restoring_from(JsonReader& body) {
+  if (!body.has_field("restoring_from")) return "";
+  std::string backup_id = body.get_string("restoring_from");
+  body.record_error(check_name("restoring_from", backup_id));
+  return backup_id;
+}
+
 void read_clone_source(JsonReader& body, const std::string& zone, pb::CreateVolume& create) {
   JsonReader source = body.get_object("source");
   const auto id = parse_volume_id(source.get_string("volume_id"));
@@ -105,6 +113,11 @@ Status create_volume(const CallPointer& call) {
   create.set_is_protected(body.get_bool("is_protected", false));
   create.set_size_bytes(read_size(body));
   if (body.has_field("source")) read_clone_source(body, zone->get_name(), create);
+  create.set_restoring_from(read_restoring_from(body));
+  if (create.has_source_volume() && !create.restoring_from().empty()) {
+    body.record_error(
+        absl::InvalidArgumentError("'source' and 'restoring_from' exclude each other"));
+  }
   if (pb::PlacementRules rules = read_placement_rules(body); rules.ByteSizeLong() != 0) {
     *create.mutable_placement_rules() = std::move(rules);
   }
@@ -148,6 +161,7 @@ Status attach_volume(const CallPointer& call) {
   target.request.mutable_attach_volume()->set_host(read_host(body));
   target.request.mutable_attach_volume()->set_agent_id(read_agent_id(body));
   target.request.mutable_attach_volume()->set_is_migration(body.get_bool("migrate", false));
+  target.request.mutable_attach_volume()->set_restoring_from(read_restoring_from(body));
   BULKHEAD_RETURN_IF_ERROR(body.finish());
   return send_volume_request(
       call, std::move(target),
@@ -172,6 +186,17 @@ Status hand_back_volume(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
   pb::DetachVolume& detach = *target.request.mutable_detach_volume()->mutable_hand_back();
   JsonReader body = JsonReader::parse(call->request.body);
+  detach.set_host(read_host(body));
+  detach.set_agent_id(read_agent_id(body));
+  BULKHEAD_RETURN_IF_ERROR(body.finish());
+  return send_volume_request(call, std::move(target), respond_with_volume);
+}
+
+Status complete_restore(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  pb::DetachVolume& detach = *target.request.mutable_detach_volume();
+  JsonReader body = JsonReader::parse(call->request.body);
+  detach.set_completes_restore(true);
   detach.set_host(read_host(body));
   detach.set_agent_id(read_agent_id(body));
   BULKHEAD_RETURN_IF_ERROR(body.finish());
@@ -308,6 +333,8 @@ void add_volume_routes(Router& router) {
     router.add_route({"POST", path + "/detach", Access::kTenant, detach_volume, {"revision"}});
     router.add_route(
         {"POST", path + "/hand-back", Access::kTenant, hand_back_volume, {"revision"}});
+    router.add_route(
+        {"POST", path + "/complete-restore", Access::kTenant, complete_restore, {"revision"}});
     router.add_route({"GET", path + "/explanation", Access::kTenant, explain_volume});
     router.add_route(
         {"PUT", path + "/priority", Access::kOperator, prioritize_volume, {"settings_revision"}});

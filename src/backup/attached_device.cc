@@ -41,8 +41,9 @@ class AttachedDevice final : public BlockDevice {
     std::vector<Buffer> buffers(ranges.size());
     BULKHEAD_RETURN_IF_ERROR(run_requests(ranges.size(), [&](std::size_t index, auto on_done) {
       volume_->read(ranges[index], [&buffers, index, on_done](Result<Buffer> data) {
-        if (data.ok()) buffers[index] = *std::move(data);
-        on_done(data.status());
+        if (!data.ok()) return on_done(data.status());
+        buffers[index] = *std::move(data);
+        on_done(Status());
       });
     }));
     std::size_t size = 0;
@@ -69,8 +70,9 @@ class AttachedDevice final : public BlockDevice {
       BlockStatus page;
       BULKHEAD_RETURN_IF_ERROR(run_requests(1, [&](std::size_t, auto on_done) {
         const auto on_page = [&page, on_done](Result<BlockStatus> result) {
-          if (result.ok()) page = *std::move(result);
-          on_done(result.status());
+          if (!result.ok()) return on_done(result.status());
+          page = *std::move(result);
+          on_done(Status());
         };
         base_snapshot_id == 0 ? volume_->get_block_status(range, on_page)
                               : volume_->list_changes(base_snapshot_id, range, on_page);

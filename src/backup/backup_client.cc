@@ -60,9 +60,9 @@ Result<CreateResult> BackupClient::back_up_snapshot(ObjectStore& store,
                                                     bool is_full) {
   const std::string target = make_volume_target(volume_id) + "/snapshots";
   BULKHEAD_ASSIGN_OR_RETURN(volume, api_.call({"GET", make_volume_target(volume_id)}));
-  BULKHEAD_ASSIGN_OR_RETURN(
-      attachment,
-      api_.call({"POST", fmt::format("{}/{}/attach", target, encode_url_component(snapshot_name))}));
+  BULKHEAD_ASSIGN_OR_RETURN(attachment,
+                            api_.call({"POST", fmt::format("{}/{}/attach", target,
+                                                           encode_url_component(snapshot_name))}));
   BULKHEAD_ASSIGN_OR_RETURN(snapshot_list, api_.call({"GET", target}));
   BULKHEAD_ASSIGN_OR_RETURN(source, describe_source(volume, snapshot_list, attachment));
   BULKHEAD_ASSIGN_OR_RETURN(device, open_attached_device(attachment.dump(), credentials_));
@@ -108,17 +108,17 @@ Result<RestoreResult> BackupClient::prepare_volume(const Backup& backup,
   }
   if (!absl::IsAlreadyExists(created.status())) return created.status();
   BULKHEAD_ASSIGN_OR_RETURN(
-      volume, api_.call({"GET", make_zone_target(target.zone,
-                                                 "/volumes/" + encode_url_component(target.name) +
-                                                     query)}));
+      volume, api_.call({"GET", make_zone_target(
+                                    target.zone,
+                                    "/volumes/" + encode_url_component(target.name) + query)}));
   if (get_text_field(volume, "restoring_from") != backup.format_id()) return created.status();
   // The revision keeps this from fencing a user, if the earlier restore completes meanwhile.
-  BULKHEAD_ASSIGN_OR_RETURN(
-      detached, api_.call({"POST",
-                           fmt::format("{}/detach?revision={}",
-                                       make_volume_target(get_text_field(volume, "id")),
-                                       get_text_field(volume, "revision")),
-                           json::object({{"force", true}})}));
+  BULKHEAD_ASSIGN_OR_RETURN(detached,
+                            api_.call({"POST",
+                                       fmt::format("{}/detach?revision={}",
+                                                   make_volume_target(get_text_field(volume, "id")),
+                                                   get_text_field(volume, "revision")),
+                                       json::object({{"force", true}})}));
   return RestoreResult{.volume = detached, .is_resumed = true};
 }
 

@@ -25,7 +25,7 @@ Result<std::vector<Backup>> list_backups(const Series& series, std::size_t threa
   BULKHEAD_ASSIGN_OR_RETURN(states, series.list_states());
   std::vector<Backup> backups;
   for (const auto& [suffix, state] : states) {
-    if (state.has_manifest) backups.push_back({series, suffix, state.stage});
+    if (state.has_manifest) backups.push_back({series, suffix, state.stage, pb::BackupManifest()});
   }
   BULKHEAD_RETURN_IF_ERROR(run_tasks(backups.size(), thread_count, [&](std::size_t index) {
     backups[index] = load_backup(series, backups[index].suffix, backups[index].stage);

@@ -161,7 +161,8 @@ class BackupWriter {
         base != nullptr ? base->manifest->source() : pb::BackupSource::default_instance();
     const ByteRange shared = intersect_ranges(range, {0, base_source.size_bytes()});
     Result<RangeChanges> changes = snapshot_.list_changes(base_source.snapshot_id(), shared);
-    if (absl::IsUnavailable(changes.status())) return absl::AbortedError(changes.status().message());
+    if (absl::IsUnavailable(changes.status()))
+      return absl::AbortedError(changes.status().message());
     BULKHEAD_RETURN_IF_ERROR(changes.status());
     BULKHEAD_ASSIGN_OR_RETURN(added, snapshot_.list_changes(0, {range.offset + shared.length,
                                                                 range.length - shared.length}));

@@ -42,9 +42,9 @@ std::string encode_object(std::string_view key, std::string_view content) {
                                                                                   ZSTD_freeCCtx);
   std::string object = make_object_header(key, content);
   object.resize(get_max_object_size(content.size()));
-  const std::size_t size =
-      ZSTD_compressCCtx(context.get(), &object[kObjectHeaderSize], object.size() - kObjectHeaderSize,
-                        content.data(), content.size(), kCompressionLevel);
+  const std::size_t size = ZSTD_compressCCtx(context.get(), &object[kObjectHeaderSize],
+                                             object.size() - kObjectHeaderSize, content.data(),
+                                             content.size(), kCompressionLevel);
   BULKHEAD_CHECK(!ZSTD_isError(size));
   object.resize(kObjectHeaderSize + size);
   return object;

@@ -6,8 +6,8 @@
 
 #include "common/status.h"
 
-// An object is a zstd file: a skippable frame with the format's version and a checksum, and then one
-// frame with the content. The checksum covers `key` too, so a misplaced object is detected.
+// An object is a zstd file: a skippable frame with the format's version and a checksum, and then
+// one frame with the content. The checksum covers `key` too, so a misplaced object is detected.
 namespace bulkhead::backup {
 
 inline constexpr std::size_t kObjectHeaderSize = 52;

@@ -57,10 +57,10 @@ std::size_t append_reply_bytes(char* bytes, std::size_t, std::size_t size, void*
 }
 
 Status to_transfer_error(CURLcode code, const char* detail) {
-  constexpr std::array kTransientCodes{
-      CURLE_COULDNT_RESOLVE_HOST, CURLE_COULDNT_CONNECT, CURLE_OPERATION_TIMEDOUT,
-      CURLE_SSL_CONNECT_ERROR,    CURLE_PARTIAL_FILE,    CURLE_GOT_NOTHING,
-      CURLE_SEND_ERROR,           CURLE_RECV_ERROR};
+  constexpr std::array kTransientCodes{CURLE_COULDNT_RESOLVE_HOST, CURLE_COULDNT_CONNECT,
+                                       CURLE_OPERATION_TIMEDOUT,   CURLE_SSL_CONNECT_ERROR,
+                                       CURLE_PARTIAL_FILE,         CURLE_GOT_NOTHING,
+                                       CURLE_SEND_ERROR,           CURLE_RECV_ERROR};
   return {std::ranges::count(kTransientCodes, code) > 0 ? StatusCode::kUnavailable
                                                         : StatusCode::kFailedPrecondition,
           *detail != '\0' ? detail : curl_easy_strerror(code)};

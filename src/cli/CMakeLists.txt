@@ -1,5 +1,5 @@
 bulkhead_add_component(cli DEPENDS
-  bulkhead_agent bulkhead_api bulkhead_controller bulkhead_dev bulkhead_etcd_admin
+  bulkhead_agent bulkhead_api bulkhead_backup bulkhead_controller bulkhead_dev bulkhead_etcd_admin
   bulkhead_placement bulkhead_server CLI11::CLI11)
 
 add_executable(bulkhead main.cc)

@@ -12,8 +12,7 @@ namespace {
 
 Result<ClientConfig> load_selected_config(const Arguments& arguments) {
   if (arguments.has("--config")) return load_client_config(arguments.get_text("--config"));
-  const char* path = std::getenv("BULKHEAD_CONFIG");
-  if (path != nullptr && *path != '\0') return load_client_config(path);
+  if (has_client_config(arguments)) return load_client_config(std::getenv("BULKHEAD_CONFIG"));
   return make_error(StatusCode::kInvalidArgument,
                     "no client configuration is given\nPass --config FILE or set BULKHEAD_CONFIG. "
                     "`bulkhead dev up --dir DIR` writes DIR/client.toml.");
@@ -33,6 +32,11 @@ Status run_in_session(const Arguments& arguments,
 }
 
 }  // namespace
+
+bool has_client_config(const Arguments& arguments) {
+  const char* path = std::getenv("BULKHEAD_CONFIG");
+  return arguments.has("--config") || (path != nullptr && *path != '\0');
+}
 
 std::string CliSession::get_zone() const {
   return absl::AsciiStrToLower(arguments.get_text("--zone"));

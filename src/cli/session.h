@@ -23,6 +23,9 @@ struct CliSession {
   [[nodiscard]] std::string format_query(std::initializer_list<std::string> keys) const;
 };
 
+// Whether --config or BULKHEAD_CONFIG names one.
+bool has_client_config(const Arguments& arguments);
+
 // Completes `command` with the parameters that all API commands share, and with a run function
 // that opens a session for `run`.
 Command make_api_command(Command command, std::function<Status(const CliSession&)> run);

@@ -203,6 +203,7 @@ std::string format_volume(const json& volume) {
        {"Attached to", format_attached_hosts(volume)},
        {"Labels", format_labels(volume.value("labels", json::object()))},
        {"Protected", volume.value("is_protected", false) ? "yes" : "no"},
+       {"Restoring from", format_field(volume, "restoring_from")},
        {"Pending", format_operations(volume)},
        {"Limits", format_limits(volume.at("limits"))},
        {"Limit ceilings", format_limits(volume.value("limit_ceilings", json::object()))},

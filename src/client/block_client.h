@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/buffer.h"
+#include "common/check.h"
 #include "common/status.h"
 #include "common/types.h"
 #include "io/network.h"
@@ -35,6 +36,7 @@ struct BlockStatus {
   std::uint64_t described_length = 0;
   // Sorted and disjoint. Offsets are from the start of the volume.
   std::vector<ByteRange> data_ranges;
+  std::vector<ByteRange> zero_ranges;  // Only from list_changes().
 };
 
 // I/O at any byte offset and length. A completed write is durable on two replicas, so there is no
@@ -64,6 +66,13 @@ class AttachedVolume {
   virtual void write_zeros(ByteRange range, WriteCallback on_done) = 0;
   // `range` must not be empty.
   virtual void get_block_status(ByteRange range, BlockStatusCallback on_done) = 0;
+  // Like get_block_status(), but the rest of the described bytes equals another snapshot of the
+  // volume. Only for a snapshot, and a `range` within the size of both. It may also fail with
+  // UNAVAILABLE, as it does once the base is deleted.
+  virtual void list_changes(std::uint64_t /*base_snapshot_id*/, ByteRange /*range*/,
+                            BlockStatusCallback /*on_done*/) {
+    BULKHEAD_CHECK(false, "list_changes() requires a snapshot");
+  }
 
   // The barrier for a caller that stops waiting for its writes. A later read or write of their
   // blocks completes only after them. `on_settled` runs once they have completed and the servers

@@ -23,10 +23,14 @@ inline BlockStatus clip_block_status(const pb::IoReply& reply, ByteRange request
   const ByteRange described = intersect_ranges(
       requested, {aligned.offset, std::min(aligned.length, reply.described_length())});
   BlockStatus status{.described_length = described.length};
-  for (const pb::DataRange& data_range : reply.data_ranges()) {
-    const ByteRange range = intersect_ranges(described, {data_range.offset(), data_range.length()});
-    if (range.length > 0) status.data_ranges.push_back(range);
-  }
+  const auto clip_ranges = [&](const auto& listed_ranges, std::vector<ByteRange>& ranges) {
+    for (const pb::DataRange& listed : listed_ranges) {
+      const ByteRange range = intersect_ranges(described, {listed.offset(), listed.length()});
+      if (range.length > 0) ranges.push_back(range);
+    }
+  };
+  clip_ranges(reply.data_ranges(), status.data_ranges);
+  clip_ranges(reply.zero_ranges(), status.zero_ranges);
   return status;
 }
 

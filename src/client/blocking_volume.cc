@@ -13,15 +13,19 @@ constexpr Duration kSettleTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
+Result<std::shared_ptr<TlsContext>> load_agent_tls(const TlsFiles& credentials) {
+  BULKHEAD_ASSIGN_OR_RETURN(tls, TlsContext::load(credentials));
+  if (const auto identity = tls->get_identity(); identity && identity->role == Role::kAgent)
+    return tls;
+  return make_error(StatusCode::kInvalidArgument,
+                    "certificate '{}' is not an agent's; servers accept no other client",
+                    credentials.certificate.string());
+}
+
 Result<std::unique_ptr<BlockingVolume>> BlockingVolume::open(std::string_view attachment_json,
                                                              const TlsFiles& credentials) {
   BULKHEAD_ASSIGN_OR_RETURN(document, parse_attachment_document(attachment_json));
-  BULKHEAD_ASSIGN_OR_RETURN(tls, TlsContext::load(credentials));
-  if (const auto identity = tls->get_identity(); !identity || identity->role != Role::kAgent) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "certificate '{}' is not an agent's; servers accept no other client",
-                      credentials.certificate.string());
-  }
+  BULKHEAD_ASSIGN_OR_RETURN(tls, load_agent_tls(credentials));
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
   auto volume = std::make_unique<BlockingVolume>();
   volume->network_ = create_tcp_network(*loop, tls, Encryption::kBetweenMachines);

@@ -11,6 +11,10 @@
 namespace bulkhead {
 
 class EventLoop;
+class TlsContext;
+
+// Refuses the credentials of any other role.
+Result<std::shared_ptr<TlsContext>> load_agent_tls(const TlsFiles& credentials);
 
 // An AttachedVolume for programs without an event loop. Each call blocks until its request has
 // completed, through any failover. Use it from one thread at a time.

@@ -12,6 +12,7 @@ constexpr Duration kSnapshotRetryDelay = std::chrono::milliseconds(50);
 constexpr int kMaxDoublingCount = 5;
 // A reader of many segments would otherwise keep a connection for each.
 constexpr Duration kIdleConnectionTimeout = std::chrono::seconds(2);
+constexpr int kMaxBaseFailureCount = 4;  // Each member is asked twice.
 constexpr Duration kSnapshotLocateTimeout = std::chrono::seconds(5);
 
 }  // namespace
@@ -30,7 +31,7 @@ SnapshotChannel::SnapshotChannel(Runtime& runtime, Network& network, VolumeAttac
       reply_timer_(runtime) {}
 
 void SnapshotChannel::submit_request(pb::SnapshotRequest::Kind kind, ByteRange range,
-                                     Completion completion) {
+                                     Completion completion, std::uint64_t base_snapshot_id) {
   Request& request = requests_[++last_request_id_];
   request.completion = std::move(completion);
   request.message.set_volume_id(attachment_.config.volume_id());
@@ -39,6 +40,7 @@ void SnapshotChannel::submit_request(pb::SnapshotRequest::Kind kind, ByteRange r
   body.set_kind(kind);
   body.set_snapshot_id(attachment_.snapshot_id);
   body.set_secret(attachment_.config.attachment_secret());
+  body.set_base_snapshot_id(base_snapshot_id);
   body.set_offset(range.offset);
   body.set_length(range.length);
   if (!send_timer_.is_pending()) send_timer_.start(Duration::zero(), [this] { send_requests(); });
@@ -49,6 +51,20 @@ void SnapshotChannel::fail_requests(const Status& status) {
   connection_.reset();
   reply_timer_.stop();
   for (auto& [id, request] : std::exchange(requests_, {})) request.completion(end_status_, {}, {});
+}
+
+void SnapshotChannel::fail_base_requests(const Status& status) {
+  std::vector<Completion> completions;
+  for (auto& [id, request] : std::exchange(requests_, {})) {
+    if (request.message.snapshot().base_snapshot_id() != 0) {
+      completions.push_back(std::move(request.completion));
+    } else {
+      requests_.emplace(id, std::move(request));
+    }
+  }
+  switch_member();
+  failure_count_ = 0;
+  for (Completion& completion : completions) completion(status, {}, {});
 }
 
 const pb::Member& SnapshotChannel::get_member() const {
@@ -93,6 +109,11 @@ void SnapshotChannel::handle_frame(const Frame& frame) {
     is_complete =
         request.damaged_node_ids.contains(NodeId(attachment_.config.primary().node_id())) &&
         request.damaged_node_ids.contains(NodeId(attachment_.config.mirror().node_id()));
+  }
+  // A member cannot tell a deleted base from one that it has yet to fetch.
+  if (absl::IsUnavailable(status) && body.base_snapshot_id() != 0 &&
+      failure_count_ >= kMaxBaseFailureCount) {
+    return fail_base_requests(status);
   }
   if (!is_complete) return switch_member();
   failure_count_ = 0;

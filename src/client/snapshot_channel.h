@@ -19,8 +19,10 @@ class SnapshotChannel {
   SnapshotChannel(Runtime& runtime, Network& network, VolumeAttachment attachment,
                   VolumeHandlers handlers);
 
-  // Fails only with DATA_LOSS from both members, or once the snapshot is gone.
-  void submit_request(pb::SnapshotRequest::Kind kind, ByteRange range, Completion completion);
+  // Fails only with DATA_LOSS from both members, or once the snapshot is gone. With a base, it also
+  // fails with UNAVAILABLE if no member serves it.
+  void submit_request(pb::SnapshotRequest::Kind kind, ByteRange range, Completion completion,
+                      std::uint64_t base_snapshot_id = 0);
   // Fails the pending requests now, and all later ones.
   void fail_requests(const Status& status);
   // Also runs `on_ended`. Only the first call has an effect.
@@ -34,6 +36,7 @@ class SnapshotChannel {
   };
 
   [[nodiscard]] const pb::Member& get_member() const;
+  void fail_base_requests(const Status& status);
   void send_requests();
   void handle_frame(const Frame& frame);
   void switch_member();

@@ -41,6 +41,11 @@ class SnapshotVolume final : public ResumableVolume {
   }
 
   void get_block_status(ByteRange range, BlockStatusCallback on_done) override {
+    list_changes(0, range, std::move(on_done));
+  }
+
+  void list_changes(std::uint64_t base_snapshot_id, ByteRange range,
+                    BlockStatusCallback on_done) override {
     const Status status = range.length == 0
                               ? absl::OutOfRangeError("the block status range is empty")
                               : check_request_range(range, size_);
@@ -52,7 +57,8 @@ class SnapshotVolume final : public ResumableVolume {
             const Status& reply_status, const pb::IoReply& reply, const Buffer&) mutable {
           if (!reply_status.ok()) return on_done(reply_status);
           on_done(clip_block_status(reply, range, aligned));
-        });
+        },
+        base_snapshot_id);
   }
 
   void write(std::uint64_t, Buffer, WriteCallback on_done) override {

@@ -8,6 +8,7 @@
 #include "common/units.h"
 #include "controller/fingerprint.h"
 #include "controller/migration_rules.h"
+#include "controller/restore_rules.h"
 #include "controller/segment_rules.h"
 #include "controller/segment_snapshot_rules.h"
 #include "controller/snapshot_rules.h"
@@ -169,6 +170,8 @@ Status apply_hand_back(pb::VolumeRecord& record, const pb::DetachVolume& detach)
 
 Status apply_detach(pb::VolumeRecord& record, const pb::DetachVolume& detach) {
   if (detach.has_hand_back()) return apply_hand_back(record, detach.hand_back());
+  if (detach.completes_restore())
+    BULKHEAD_RETURN_IF_ERROR(complete_restore(record, is_target(record, detach)));
   if (!is_attached(record)) return {};
   if (!is_target(record, detach) && is_migration_peer(record, detach)) {
     remove_migration_peer(record);
@@ -272,6 +275,7 @@ Status start_promotion(pb::VolumeRecord& record) {
 
 Status apply_request(pb::VolumeRecord& record, const pb::ControllerRequest& request,
                      const std::string& new_secret) {
+  BULKHEAD_RETURN_IF_ERROR(check_restore_access(record, request));
   if (request.has_change_snapshot()) return apply_snapshot_change(record, request, new_secret);
   if (request.has_attach_volume()) return apply_attach(record, request.attach_volume(), new_secret);
   if (request.has_detach_volume()) return apply_detach(record, request.detach_volume());
@@ -397,6 +401,8 @@ Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request,
   if (!create.labels().entries().empty())
     *record.mutable_attributes()->mutable_labels() = create.labels();
   if (create.is_protected()) record.mutable_attributes()->set_is_protected(true);
+  if (!create.restoring_from().empty())
+    record.mutable_attributes()->set_restoring_from(create.restoring_from());
   BULKHEAD_RETURN_IF_ERROR(set_layout(record, create, default_layout));
   BULKHEAD_RETURN_IF_ERROR(set_limits(record, request, create.limits()));
   return record;

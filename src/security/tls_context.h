@@ -23,6 +23,7 @@ class TlsContext {
 
   // Empty without a certificate, or with one that carries no Bulkhead identity.
   [[nodiscard]] std::optional<Identity> get_identity() const;
+  [[nodiscard]] const TlsFiles& get_files() const { return files_; }
   // Of the process's own certificate.
   [[nodiscard]] WallTime get_expiry() const;
   [[nodiscard]] std::shared_ptr<TlsCredentials> get_credentials() const;

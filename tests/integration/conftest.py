@@ -1,5 +1,6 @@
 import itertools
 import os
+import shutil
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -7,6 +8,7 @@ from typing import Any
 import pytest
 
 from harness import Cluster
+from harness.s3_server import MissingProgramError, S3Server
 
 QUOTED_LOG_LINE_COUNT = 15
 
@@ -57,6 +59,22 @@ def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster
         yield cluster
     finally:
         destroy_clusters([cluster])
+
+
+@pytest.fixture
+def s3_server(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[S3Server]:
+    """The test's environment names it as the S3 endpoint."""
+    try:
+        server = S3Server(tmp_path / "s3")
+    except MissingProgramError as error:
+        if os.environ.get("BULKHEAD_REQUIRE_S3"):
+            raise
+        pytest.skip(str(error))
+    for name, value in server.environment.items():
+        monkeypatch.setenv(name, value)
+    with server:
+        yield server
+    shutil.rmtree(server.directory / "data")
 
 
 @pytest.fixture

@@ -8,12 +8,15 @@ import signal
 import subprocess
 import tempfile
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
 
 from harness import MIB, wait_until
 from harness.metrics import wait_for_leader
+from harness.s3_server import BUCKET
 
 PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 COMMAND_TIMEOUT_SECONDS = 120
@@ -135,11 +138,9 @@ def run_pgbench_through_faults(cluster, database, fuse):
     return int(re.search(r"actually processed: (\d+)", output)[1])
 
 
-def test_no_commit_is_lost_through_server_and_placement_failures(start_cluster, work_directory):
-    cluster = start_cluster(metrics=True)
-    cluster.create_volume("database", 512 * MIB)
-    uri = cluster.attach_volume("database")
-
+@contextlib.contextmanager
+def create_database(uri, work_directory):
+    """Yields a running database with pgbench's tables, and the nbdfuse process of its device."""
     with open_block_device(uri, work_directory / "first-fuse") as (device, fuse):
         run_command("mkfs.ext4", "-q", "-b", "4096", "-E", "nodiscard", device)
         with mount_device(device, fuse, work_directory / "first"):
@@ -149,18 +150,87 @@ def test_no_commit_is_lost_through_server_and_placement_failures(start_cluster, 
             run_command("sync", "--file-system", work_directory / "first")
             with database.serve():
                 database.run("pgbench", "--initialize", "--quiet")
-                acknowledged_count = run_pgbench_through_faults(cluster, database, fuse)
+                yield database, fuse
 
+
+def recover_database(uri, work_directory):
+    """Checks the database and its file system, and returns the number of pgbench's commits."""
     with open_block_device(uri, work_directory / "second-fuse") as (device, fuse):
         with mount_device(device, fuse, work_directory / "second"):
             database = Database(work_directory / "second" / "data", work_directory)
             with database.serve() as server:
                 found_count = database.count_commits()
-                print(f"{acknowledged_count} commits acknowledged, {found_count} found")
-                assert found_count >= acknowledged_count >= 400
                 assert len(set(database.query(BALANCE_QUERY))) == 1
                 database.run("pg_amcheck", "--install-missing", "--heapallindexed", "postgres")
                 server.send_signal(signal.SIGINT)
                 assert server.wait(COMMAND_TIMEOUT_SECONDS) == 0
             database.run("pg_checksums", "--check")
         run_command("e2fsck", "-f", "-n", device)
+    return found_count
+
+
+def test_no_commit_is_lost_through_server_and_placement_failures(start_cluster, work_directory):
+    cluster = start_cluster(metrics=True)
+    cluster.create_volume("database", 512 * MIB)
+    uri = cluster.attach_volume("database")
+    with create_database(uri, work_directory) as (database, fuse):
+        acknowledged_count = run_pgbench_through_faults(cluster, database, fuse)
+    found_count = recover_database(uri, work_directory)
+    print(f"{acknowledged_count} commits acknowledged, {found_count} found")
+    assert found_count >= acknowledged_count >= 400
+
+
+def take_snapshot_during_failover(cluster, snapshot):
+    """Returns the wall times of the call and of its return."""
+    cluster.wait_for_health("a/database")
+    cluster.set_budget("0")  # The failover cannot end before the call has begun.
+    cluster.kill_processes(cluster.get_volume("a/database")["primary"])
+    with ThreadPoolExecutor() as executor:
+        call_time = time.time()
+        call = executor.submit(
+            cluster.cli.run, "snapshot", "create", snapshot, "--timeout", "120s", "--retries", 100)
+        cluster.wait_for_health("a/database", "degraded")
+        assert not wait([call], timeout=1).done, "one member confirmed the snapshot"
+        cluster.set_budget("20%")
+        call.result()
+    return call_time, time.time()
+
+
+def read_transaction_times(work_directory):
+    """The start and end time of each commit in pgbench's log."""
+    (log_path,) = work_directory.glob("pgbench_log.*")
+    for line in log_path.read_text().splitlines():
+        _, _, latency_microseconds, _, seconds, microseconds = map(int, line.split())
+        end_time = seconds + microseconds / 1e6
+        yield end_time - latency_microseconds / 1e6, end_time
+
+
+def test_backup_of_a_snapshot_taken_during_a_failover_restores_into_another_zone(
+        start_cluster, work_directory, s3_server):
+    cluster = start_cluster(zones=2, servers_per_zone=3)
+    cli, url = cluster.cli, f"s3://{BUCKET}/postgresql"
+    cluster.create_volume("database", 512 * MIB)
+    with create_database(cluster.attach_volume("a/database"), work_directory) as (database, _):
+        with database.start("pgbench", "--client=4", "--time=600", "--no-vacuum", "--log",
+                            stdout=subprocess.DEVNULL) as pgbench:
+            database.wait_for_commits()
+            cli.run("snapshot", "create", "a/database@base")
+            base = cli.run("backup", "create", "a/database@base", "--to", url)
+            database.wait_for_commits()
+            call_time, return_time = take_snapshot_during_failover(cluster, "a/database@failover")
+            backup = cli.run("backup", "create", "a/database@failover", "--to", url)
+            database.wait_for_commits()
+            pgbench.send_signal(signal.SIGALRM)  # As when its time is up, it flushes its log.
+            assert pgbench.wait(COMMAND_TIMEOUT_SECONDS) == 0
+    assert backup["base_id"] == base["id"]
+    cli.run("backup", "delete", base["id"], "--from", url)
+    cluster.stop_processes(*(process.name for process in cluster.list_processes(zone="a")))
+
+    cli.run("backup", "restore", backup["id"], "--from", url, "--name", "database", "--zone", "b")
+    found_count = recover_database(cluster.attach_volume("b/database"), work_directory)
+    transactions = list(read_transaction_times(work_directory))
+    min_count = sum(end_time < call_time for _, end_time in transactions)
+    max_count = sum(start_time < return_time for start_time, _ in transactions)
+    print(f"{min_count} commits acknowledged before the snapshot, {found_count} found, "
+          f"{max_count} begun before its return, {len(transactions)} in all")
+    assert 200 <= min_count <= found_count <= max_count < len(transactions)

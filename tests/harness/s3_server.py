@@ -1,0 +1,95 @@
+"""MinIO on loopback. It checks the signature and the payload hash of every request."""
+
+import fcntl
+import os
+import secrets
+import shutil
+import socket
+import subprocess
+from pathlib import Path
+
+from harness.cli import BINARY_DIRECTORY
+from harness.waiting import wait_until
+
+BUCKET = "backups"
+REGION = "test-1"
+
+
+class MissingProgramError(RuntimeError):
+    pass
+
+
+def find_minio() -> Path:
+    """Unless it is in PATH, installs conda-forge's build into the build directory."""
+    if program := shutil.which("minio"):
+        return Path(program)
+    prefix = BINARY_DIRECTORY.parent / "minio"
+    with open(prefix.with_suffix(".lock"), "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (prefix / "bin" / "minio").exists():
+            if not shutil.which("micromamba"):
+                raise MissingProgramError(
+                    "the S3 tests need MinIO: put `minio` in PATH, or install micromamba, which "
+                    "then fetches minio-server from conda-forge")
+            shutil.rmtree(prefix, ignore_errors=True)
+            subprocess.run(["micromamba", "create", "--quiet", "--yes", "--prefix", prefix,
+                            "--override-channels", "--channel", "conda-forge", "minio-server"],
+                           check=True, timeout=600)
+    return prefix / "bin" / "minio"
+
+
+class S3Server:
+    """Has one empty bucket. As a context manager, it is started and then killed."""
+
+    def __init__(self, directory: Path) -> None:
+        self.program = find_minio()
+        self.directory = directory
+        self.secret_key = secrets.token_hex(16) + "/+"
+        with socket.socket() as probe:
+            probe.bind((f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}.1", 0))
+            self.address = "{}:{}".format(*probe.getsockname())
+
+    def __enter__(self) -> "S3Server":
+        self.start()
+        try:
+            wait_until(lambda: self.send_request("PUT", BUCKET), "MinIO creates a bucket", 60)
+        except BaseException:
+            self.kill()
+            raise
+        return self
+
+    def __exit__(self, *exception_details: object) -> None:
+        self.kill()
+
+    @property
+    def environment(self) -> dict[str, str]:
+        """Overrides each variable that could make a client contact another address."""
+        return {"AWS_ENDPOINT_URL": f"http://{self.address}", "AWS_ENDPOINT_URL_S3": "",
+                "AWS_REGION": REGION, "AWS_ACCESS_KEY_ID": "bulkhead", "AWS_SESSION_TOKEN": "",
+                "AWS_SECRET_ACCESS_KEY": self.secret_key, "no_proxy": "*"}
+
+    def start(self) -> None:
+        self.directory.mkdir(exist_ok=True)
+        with open(self.directory / "minio.log", "a") as log:
+            self.process = subprocess.Popen(
+                [self.program, "server", "--quiet", "--address", self.address,
+                 self.directory / "data"], stdout=log, stderr=log,
+                env={"HOME": str(self.directory), "PATH": os.defpath, "MINIO_UPDATE": "off",
+                     "MINIO_CALLHOME_ENABLE": "off", "MINIO_BROWSER": "off",
+                     "MINIO_SITE_REGION": REGION, "MINIO_ROOT_USER": "bulkhead",
+                     "MINIO_ROOT_PASSWORD": self.secret_key})
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def make_curl_command(self) -> list[str]:
+        return ["curl", "--silent", "--fail", "--noproxy", "*", "--aws-sigv4",
+                f"aws:amz:{REGION}:s3", "--user", f"bulkhead:{self.secret_key}",
+                "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+
+    def send_request(self, method: str, path: str) -> bool:
+        """Returns whether it succeeded. curl sends one request for each match of a glob."""
+        command = [*self.make_curl_command(), "--request", method, "--header", "Content-Length: 0",
+                   f"http://{self.address}/{path}"]
+        return subprocess.run(command, stdout=subprocess.DEVNULL, timeout=120).returncode == 0
