@@ -159,20 +159,28 @@ void SegmentedVolume::wait_for_writes(ByteRange range, WriteCallback on_done) {
                 });
 }
 
-// It describes at most the rest of one segment.
 void SegmentedVolume::get_block_status(ByteRange range, BlockStatusCallback on_done) {
+  list_changes(0, range, std::move(on_done));
+}
+
+// It describes at most the rest of one segment.
+void SegmentedVolume::list_changes(std::uint64_t base_snapshot_id, ByteRange range,
+                                   BlockStatusCallback on_done) {
   const Status status = range.length == 0 ? absl::OutOfRangeError("the block status range is empty")
                                           : check_request_range(range, size_);
   if (!status.ok()) return deferred_.add(Result<BlockStatus>(status), std::move(on_done));
   const Piece piece = get_first_piece(range);
-  piece.segment.get_block_status(
-      piece.range, [segment_offset = range.offset - piece.range.offset,
+  auto on_listed = [segment_offset = range.offset - piece.range.offset,
                     on_done = std::move(on_done)](Result<BlockStatus> result) mutable {
-        if (result.ok()) {
-          for (ByteRange& data_range : result->data_ranges) data_range.offset += segment_offset;
-        }
-        on_done(std::move(result));
-      });
+    if (result.ok()) {
+      for (ByteRange& data_range : result->data_ranges) data_range.offset += segment_offset;
+      for (ByteRange& zero_range : result->zero_ranges) zero_range.offset += segment_offset;
+    }
+    on_done(std::move(result));
+  };
+  if (base_snapshot_id == 0)
+    return piece.segment.get_block_status(piece.range, std::move(on_listed));
+  piece.segment.list_changes(base_snapshot_id, piece.range, std::move(on_listed));
 }
 
 void SegmentedVolume::settle_requests(Callback on_settled) {

@@ -22,6 +22,8 @@ class SegmentedVolume final : public ResumableVolume {
   void write(std::uint64_t offset, Buffer data, WriteCallback on_done) override;
   void write_zeros(ByteRange range, WriteCallback on_done) override;
   void get_block_status(ByteRange range, BlockStatusCallback on_done) override;
+  void list_changes(std::uint64_t base_snapshot_id, ByteRange range,
+                    BlockStatusCallback on_done) override;
   void settle_requests(Callback on_settled) override;
   void suspend(absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override;
   void resume(const pb::SavedVolume& saved) override;

@@ -87,8 +87,8 @@ def make_restore_command(backup, store, name, zone="a"):
     return ["backup", "restore", backup["id"], "--from", store.url, "--name", name, "--zone", zone]
 
 
-def check_restore(cli, backup, store, zone="b"):
-    volume = cli.run(*make_restore_command(backup, store, backup["id"], zone))
+def check_restore(cli, backup, store, zone="b", *options):
+    volume = cli.run(*make_restore_command(backup, store, backup["id"], zone), *options)
     assert volume["restoring_from"] is None
     assert read_volume(cli, volume["id"]) == backup["content"]
     cli.run("volume", "delete", volume["id"], "--purge")
@@ -190,6 +190,27 @@ def test_backup_is_right_after_each_change_of_its_volume(
         assert backup["base_id"] is None
     for backup in (resized, reverted, small | older, same_snapshot_name, full, same_volume_name):
         check_restore(cli, backup, store)
+
+
+def test_segmented_volume_keeps_its_layout_or_gets_another(
+        shared_cluster, volume_name, directory_store):
+    cli, store = shared_cluster.cli, directory_store
+    source = Source(shared_cluster, volume_name, 160 * MIB, "--segment-size", 64 * MIB)
+    for boundary in (64 * MIB, 128 * MIB):
+        source.write(generate_data(6 * MIB, boundary), boundary - 3 * MIB)
+    first = source.back_up("one", store)
+
+    source.detach()
+    cli.run("volume", "resize", source.name, "--size", 200 * MIB)
+    source.attach()
+    source.content += bytes(40 * MIB)
+    source.trim(MIB, 129 * MIB)
+    for offset in (64 * MIB - 4 * KIB, 160 * MIB - 4 * KIB, 192 * MIB - 4 * KIB):
+        source.write(generate_data(8 * KIB, offset), offset)
+    second = source.back_up("two", store)
+    assert second["base_id"] == first["id"] and 24 * KIB < second["uploaded_bytes"] < 32 * KIB
+    assert len(check_restore(cli, second, store)["segments"]) == 4
+    assert len(check_restore(cli, first, store, "c", "--segment-size", 0)["segments"]) == 1
 
 
 def test_killed_create_and_restore_resume(shared_cluster, volume_name, store):
