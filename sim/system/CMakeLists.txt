@@ -24,7 +24,7 @@ endfunction()
 set(outdated_rebuild --faults long_outage,drain,late_servers --in-order)
 
 add_bug_test(accept_delayed_write stale_read --faults blocked_link,network_delay)
-add_bug_test(accept_unconfirmed_config,delete_on_removal lost_write ${outdated_rebuild})
+add_bug_test(accept_unconfirmed_config,delete_on_removal lost_write)
 add_bug_test(acknowledge_before_mirror_flush early_acknowledgement)
 add_bug_test(acknowledge_without_mirror early_acknowledgement)
 add_bug_test(attach_by_host_name two_writers)

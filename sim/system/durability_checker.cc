@@ -45,17 +45,35 @@ DurabilityChecker::DurabilityChecker(World& world, Verdict& verdict, Zone& zone)
 
 VolumeModel& DurabilityChecker::add_volume(VolumeId id) {
   VolumeModel& model = models_.try_emplace(id, id).first->second;
-  if (may_members_be_outdated_) model.expect_outdated_reads();
+  if (outdated_ids_.contains(id)) model.expect_outdated_reads();
   return model;
 }
 
-void DurabilityChecker::expect_outdated_members() {
-  may_members_be_outdated_ = true;
-  for (auto& [id, model] : models_) model.expect_outdated_reads();
-  // The disk may also have forgotten a seal or a fence.
-  verdict_.suspend_checks({"lost_write", "unstable_read", "torn_block", "two_primaries",
-                           "superseded_read", "fenced_io", "fenced_write", "io_error",
-                           "call_failed", "record_regressed"});
+std::set<VolumeId> DurabilityChecker::list_served_volumes(const ServerHost& server) const {
+  std::set<VolumeId> ids;
+  for (const auto& [id, history] : zone_.get_volumes()) {
+    if (std::ranges::any_of(history, [&](const pb::VolumeRecord& record) {
+          return std::ranges::count(zone_.get_members(record), &server) > 0;
+        })) {
+      ids.insert({id, get_owner_id(history.back())});
+    }
+  }
+  return ids;
+}
+
+void DurabilityChecker::record_rollback(const ServerHost& server) {
+  for (const VolumeId id : list_served_volumes(server)) forkable_ids_.insert(id);
+}
+
+void DurabilityChecker::expect_outdated_members(const ServerHost& server) {
+  for (const VolumeId id : list_served_volumes(server)) {
+    outdated_ids_.insert(id);
+    if (models_.contains(id)) models_.at(id).expect_outdated_reads();
+    // The disk may also have forgotten a seal or a fence.
+    verdict_.suspend_volume_checks(
+        id, {"lost_write", "unstable_read", "torn_block", "two_primaries", "superseded_read",
+             "fenced_io", "fenced_write", "io_error", "call_failed", "record_regressed"});
+  }
 }
 
 void DurabilityChecker::audit_last_copies() {
@@ -133,7 +151,8 @@ void DurabilityChecker::handle_record(const Zone::RecordHistory& history) {
   if (record.is_deleted()) return;
   const auto members = zone_.get_members(record);
   if (members[0]->get_options().rack == members[1]->get_options().rack) {
-    verdict_.report("shared_rack", "volume {} epoch {}", record.volume_id(), record.epoch());
+    verdict_.report(VolumeId(record.volume_id()), "shared_rack", "volume {} epoch {}",
+                    record.volume_id(), record.epoch());
   }
   if (history.size() < 2) {
     restore_counts_[VolumeId(record.volume_id())] = zone_.get_etcd().get_erase_count();
@@ -146,8 +165,9 @@ void DurabilityChecker::handle_record(const Zone::RecordHistory& history) {
     check_rebuilt_record(record, previous);
   } else if (record.version() < previous.version() || record.epoch() < previous.epoch() ||
              previous.is_deleted()) {
-    verdict_.report("record_regressed", "volume {}: version {} follows version {}",
-                    record.volume_id(), record.version(), previous.version());
+    verdict_.report(VolumeId(record.volume_id()), "record_regressed",
+                    "volume {}: version {} follows version {}", record.volume_id(),
+                    record.version(), previous.version());
   } else {
     check_seal(record, previous);
   }
@@ -197,12 +217,15 @@ void DurabilityChecker::check_rebuilt_record(const pb::VolumeRecord& record,
         node != nullptr ? node->get_replicas().find_replica(PairId(record.volume_id())) : nullptr;
     if (replica != nullptr && (replica->get_config().version() >= record.version() ||
                                replica->get_epoch() >= record.epoch())) {
-      verdict_.report("record_regressed", "volume {}: rebuilt with version {}, and {} has {}",
-                      record.volume_id(), record.version(), server->get_name(),
-                      replica->get_config().version());
+      verdict_.report(VolumeId(record.volume_id()), "record_regressed",
+                      "volume {}: rebuilt with version {}, and {} has {}", record.volume_id(),
+                      record.version(), server->get_name(), replica->get_config().version());
     }
   }
   const auto previous_members = zone_.get_members(previous);
+  if (!std::ranges::is_permutation(zone_.get_members(record), previous_members)) {
+    forkable_ids_.emplace(record.volume_id());
+  }
   if (std::ranges::none_of(previous_members, &ServerHost::is_damaged)) return;
   for (ServerHost* server : zone_.get_members(record)) {
     if (std::ranges::count(previous_members, server) == 0) {
@@ -254,9 +277,9 @@ void DurabilityChecker::audit_replica(RecoveredDisk& disk, const ServerHost& ser
                                             content.bad_blocks.front())};
     }
     if (violation) {
-      return verdict_.report("lost_write", "on the disk of {} in epoch {}: {}: {}",
-                             server.get_name(), record.epoch(), violation->check,
-                             violation->details);
+      return verdict_.report(VolumeId(record.volume_id()), "lost_write",
+                             "on the disk of {} in epoch {}: {}: {}", server.get_name(),
+                             record.epoch(), violation->check, violation->details);
     }
   }
 }

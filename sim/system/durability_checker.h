@@ -30,10 +30,14 @@ class DurabilityChecker {
 
   // From now on, an audit accepts bad blocks on any server.
   void expect_bad_blocks() { may_have_bad_blocks_ = true; }
-  // After a rollback that nobody may be able to notice, the members may lack acknowledged writes.
-  // Suspends the checks that assume otherwise.
-  void expect_outdated_members();
-  [[nodiscard]] bool may_members_be_outdated() const { return may_members_be_outdated_; }
+  // Call whenever the server's disk goes back.
+  void record_rollback(const ServerHost& server);
+  // Whether a member's disk or etcd may have forgotten a cutover or a write of the volume.
+  [[nodiscard]] bool may_have_forked(VolumeId id) const { return forkable_ids_.contains(id); }
+  // After a rollback that nobody may be able to notice, the members of the volumes that `server`
+  // has served may lack acknowledged writes. Suspends the checks that assume otherwise, for those.
+  void expect_outdated_members(const ServerHost& server);
+  [[nodiscard]] const std::set<VolumeId>& get_outdated_ids() const { return outdated_ids_; }
   // Every acknowledged write of a live volume must be on some disk, whether or not of a member.
   void audit_last_copies();
 
@@ -46,6 +50,8 @@ class DurabilityChecker {
   [[nodiscard]] std::uint64_t get_audit_count() const { return audit_count_; }
 
  private:
+  // The pairs of which it is or was a member, and the volumes that they are segments of.
+  [[nodiscard]] std::set<VolumeId> list_served_volumes(const ServerHost& server) const;
   void handle_frame(const SentFrame& frame);
   void check_rebuilt_record(const pb::VolumeRecord& record, const pb::VolumeRecord& previous);
   void check_seal(const pb::VolumeRecord& record, const pb::VolumeRecord& previous);
@@ -65,9 +71,10 @@ class DurabilityChecker {
   std::set<std::pair<VolumeId, std::string>> unproven_removals_;
   // The start of each volume's latest acknowledged write. Its members were paired after that.
   std::map<VolumeId, Duration> paired_times_;
+  std::set<VolumeId> forkable_ids_;
+  std::set<VolumeId> outdated_ids_;
   std::uint64_t audit_count_ = 0;
   bool may_have_bad_blocks_ = false;
-  bool may_members_be_outdated_ = false;
 };
 
 }  // namespace bulkhead::sim

@@ -12,6 +12,9 @@ using namespace std::chrono_literals;
 constexpr std::array<Duration, 4> kMaxFaultIntervals{500ms, 1500ms, 3s, 6s};
 constexpr std::array kTriggerProbabilities{0.0, 0.05, 0.2, 0.5};
 constexpr std::array kKindProbabilities{0.1, 0.25, 0.5};
+// The share of mixed seeds with a FaultSequence, and of those that have no other faults.
+constexpr double kSequenceProbability = 0.3;
+constexpr double kQuietSequenceProbability = 0.6;
 
 const std::vector<FaultKind>& list_kinds() {
   static const std::vector<FaultKind> kKinds = [] {
@@ -52,7 +55,16 @@ FaultInjector::FaultInjector(Workload& workload, const std::vector<std::string>&
       weights_.push_back(is_enabled ? random_.draw_between(1, 4) : 0);
     }
   }
-  exclude_victim_faults();
+  const bool allows_victim_faults = !exclude_victim_faults();
+  if (kind_names.empty() && random_.draw_chance(kSequenceProbability)) {
+    std::vector<FaultKind> kinds = list_kinds();
+    std::erase_if(kinds, [&](const FaultKind& kind) {
+      return kind.data_loss == DataLoss::kOnVictim && !allows_victim_faults;
+    });
+    sequence_.emplace(context_, std::move(kinds),
+                      std::bind_front(&FaultInjector::inject_fault, this));
+    has_random_faults_ = !random_.draw_chance(kQuietSequenceProbability);
+  }
   for (Host* host : zone_.list_hosts()) {
     host->set_clock_drift(static_cast<double>(random_.draw_below(3)) - 1);
   }
@@ -65,24 +77,27 @@ FaultInjector::FaultInjector(Workload& workload, const std::vector<std::string>&
   });
 }
 
-void FaultInjector::exclude_victim_faults() {
+bool FaultInjector::exclude_victim_faults() {
   const std::vector<FaultKind>& kinds = list_kinds();
   const auto scattered = std::ranges::find(kinds, DataLoss::kScattered, &FaultKind::data_loss);
-  if (weights_[scattered - kinds.begin()] == 0) return;
+  if (weights_[scattered - kinds.begin()] == 0) return false;
   for (std::size_t index = 0; index < kinds.size(); ++index) {
     if (kinds[index].data_loss == DataLoss::kOnVictim) weights_[index] = 0;
   }
+  return true;
 }
 
 void FaultInjector::start() {
-  is_active_ = true;
+  is_active_ = has_random_faults_;
   context_.restorer.take_backup();
+  if (sequence_) sequence_->start();
   schedule_random_fault();
 }
 
 void FaultInjector::stop() {
   spdlog::debug("FAULTS STOP");
   is_active_ = false;
+  if (sequence_) sequence_->stop();
   context_.stop();
   zone_.start();
   context_.zone_operator.begin_cleanup();

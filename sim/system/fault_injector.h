@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "sim/system/fault_sequence.h"
 #include "sim/system/faults/fault_kind.h"
 
 namespace bulkhead::sim {
@@ -29,8 +31,8 @@ class FaultInjector {
   [[nodiscard]] bool is_stopped() const { return !context_.zone_operator.is_changing_mode(); }
 
  private:
-  // In a run that scatters bad blocks over all servers.
-  void exclude_victim_faults();
+  // In a run that scatters bad blocks over all servers. Returns whether this is one.
+  bool exclude_victim_faults();
   void schedule_random_fault();
   void schedule_triggered_fault(const std::string& host_name);
   const FaultKind& draw_kind();
@@ -45,7 +47,9 @@ class FaultInjector {
   Duration max_fault_interval_;
   double trigger_probability_;
   std::uint64_t fault_count_ = 0;
-  bool is_active_ = false;
+  std::optional<FaultSequence> sequence_;
+  bool has_random_faults_ = true;
+  bool is_active_ = false;  // Whether random faults occur now.
 };
 
 }  // namespace bulkhead::sim

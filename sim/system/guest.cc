@@ -135,7 +135,7 @@ void Guest::start_read(ByteRange range) {
     ++context_.counters.read_count;
     if (const auto violation =
             context_.model.complete_read(read, settling_number, data->as_span())) {
-      context_.verdict.report(*violation);
+      context_.verdict.report(get_volume_id(), *violation);
     }
   });
 }
@@ -169,13 +169,15 @@ bool Guest::complete_operation(const Status& status, bool was_fenced) {
   --pending_count_;
   if (!status.ok()) {
     if (!absl::IsPermissionDenied(status) || !is_end_expected_) {
-      context_.verdict.report("io_error", "volume {}: {}", config_.volume_id(), status.ToString());
+      context_.verdict.report(get_volume_id(), "io_error", "volume {}: {}", config_.volume_id(),
+                              status.ToString());
     }
     set_active(false);
     return false;
   }
   if (was_fenced) {
-    context_.verdict.report("fenced_io", "volume {}: an operation of attachment {} has succeeded",
+    context_.verdict.report(get_volume_id(), "fenced_io",
+                            "volume {}: an operation of attachment {} has succeeded",
                             config_.volume_id(), get_attachment_number());
   }
   context_.min_attachment_number =

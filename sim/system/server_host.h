@@ -28,7 +28,13 @@ class ServerHost final : public Host {
   [[nodiscard]] bool is_damaged() const { return is_damaged_; }
   // Replaces the disk's content by an earlier one. Requires that the host is off.
   void roll_back(Medium::Image blocks);
-  void count_rollback() { ++rollback_count_; }
+  void count_rollback() {
+    ++rollback_count_;
+    rollback_observer_();
+  }
+  void set_rollback_observer(std::function<void()> observer) {
+    rollback_observer_ = std::move(observer);
+  }
   [[nodiscard]] std::uint64_t get_rollback_count() const { return rollback_count_; }
   // Whether a sector that starts with `word` has ever been durable on this server.
   [[nodiscard]] bool has_stored_word(std::uint64_t word) const {
@@ -45,6 +51,7 @@ class ServerHost final : public Host {
   Medium medium_;
   absl::flat_hash_set<std::uint64_t> stored_words_;
   std::uint64_t rollback_count_ = 0;
+  std::function<void()> rollback_observer_ = [] {};
   bool is_damaged_ = false;
   bool needs_new_disk_ = false;
 };

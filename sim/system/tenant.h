@@ -53,6 +53,7 @@ class Tenant {
 
   // Starts no more actions or I/O. The volume ends up attached.
   void begin_drain();
+  [[nodiscard]] VolumeId get_volume_id() const { return volume_id_; }
   [[nodiscard]] bool is_drained() const;
   [[nodiscard]] std::string describe_state() const;
   // Valid once drained.

@@ -222,6 +222,14 @@ bool is_cutover(const pb::VolumeRecord& previous, const pb::VolumeRecord& record
          record.mirror_node_id() != previous.primary_node_id();
 }
 
+int count_cutovers(const Zone::RecordHistory& history) {
+  int count = 0;
+  for (std::size_t index = 1; index < history.size(); ++index) {
+    count += is_cutover(history[index - 1], history[index]) ? 1 : 0;
+  }
+  return count;
+}
+
 bool is_transient(const Status& status) {
   return absl::IsDeadlineExceeded(status) || absl::IsUnavailable(status) ||
          absl::IsResourceExhausted(status);

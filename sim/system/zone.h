@@ -116,6 +116,7 @@ class Zone {
 
 // Whether `record` has a member that its predecessor lacks.
 bool is_cutover(const pb::VolumeRecord& previous, const pb::VolumeRecord& record);
+int count_cutovers(const Zone::RecordHistory& history);
 // Whether a call that failed with `status` should be repeated.
 bool is_transient(const Status& status);
 // Whether a frame is on a connection to a server's recovery port.

@@ -10,14 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-bool has_truncated_history(const Zone::RecordHistory& records) {
-  int cutover_count = 0;
-  for (std::size_t index = 1; index < records.size(); ++index) {
-    cutover_count += is_cutover(records[index - 1], records[index]) ? 1 : 0;
-  }
-  return cutover_count > PairHistory::kMaxCutoverCount;
-}
-
 bool is_usable(const std::optional<MemberReport>& member) { return member && member->is_usable; }
 
 // An unusable member is replaced instead.
@@ -87,26 +79,22 @@ void ZoneOperator::begin_cleanup() {
 
 // Only copies that must wait for an operator, so any other one still counts as leaked space.
 void ZoneOperator::discard_kept_copies() {
-  // Histories fork only if a disk or etcd has forgotten a cutover.
-  const bool may_have_forked =
-      zone_.get_etcd().get_erase_count() > 0 || damager_.get_victim().get_rollback_count() > 0;
+  const DurabilityChecker& durability = workload_.durability;
   for (const auto& server : zone_.get_servers()) {
-    if (server->get_node() == nullptr ||
-        (workload_.durability.may_members_be_outdated() && !accepts_data_loss_))
-      continue;
+    if (server->get_node() == nullptr) continue;
     for (const auto& [id, replica] : server->get_node()->get_replicas().get_replicas()) {
+      const VolumeId volume_id = get_volume_id(id);
+      const bool is_outdated = durability.get_outdated_ids().contains(volume_id);
       const Disposal disposal = replica.decide_release();
-      const bool may_lack_proof = may_have_forked || workload_.durability.was_removed_without_proof(
-                                                         get_volume_id(id), *server);
-      if (!(disposal == Disposal::kKeepLaterWrites && may_lack_proof) &&
-          !(disposal == Disposal::kKeepOtherHistory &&
-            (may_have_forked ||
-             has_truncated_history(zone_.get_volumes().at(get_volume_id(id)))))) {
-        continue;
-      }
+      if (disposal < Disposal::kKeepLaterWrites || (is_outdated && !accepts_data_loss_)) continue;
+      const bool is_justified =
+          disposal == Disposal::kKeepLaterWrites
+              ? durability.was_removed_without_proof(volume_id, *server)
+              : count_cutovers(zone_.get_volumes().at(volume_id)) > PairHistory::kMaxCutoverCount;
+      if (!is_justified && !durability.may_have_forked(volume_id)) continue;
       // The members are still being repaired from it.
       const DisposalFacts facts = replica.collect_disposal_facts(DisposalFacts::Cause::kRelease);
-      if (!accepts_data_loss_ && (awaits_repair(facts.primary) || awaits_repair(facts.mirror))) {
+      if (!is_outdated && (awaits_repair(facts.primary) || awaits_repair(facts.mirror))) {
         // Only a pair can take a block that has a later write, and this server is no target.
         if (!is_usable(facts.primary) || !is_usable(facts.mirror)) {
           world_.schedule({}, [this] { add_capacity(); });
@@ -128,13 +116,15 @@ void ZoneOperator::discard_kept_copies() {
 void ZoneOperator::accept_data_loss() {
   accepts_data_loss_ = true;
   // Stale members and kept copies occupy the other targets.
+  has_added_capacity_ = false;
   add_capacity();
   promote_newest_copies();
 }
 
 // The controller refuses a promotion while a member is usable.
 void ZoneOperator::promote_newest_copies() {
-  for (const auto& [id, history] : zone_.get_volumes()) {
+  for (const VolumeId id : workload_.durability.get_outdated_ids()) {
+    const Zone::RecordHistory& history = zone_.get_volumes().at(id);
     if (history.back().is_deleted()) continue;
     pb::ControllerRequest request;
     request.set_is_operator(true);
@@ -175,7 +165,7 @@ void ZoneOperator::remove_lost_victim() {
 
 // Enough for both replicas of every volume.
 void ZoneOperator::add_capacity() {
-  if (std::exchange(has_added_capacity_, true) && !accepts_data_loss_) return;
+  if (std::exchange(has_added_capacity_, true)) return;
   for (int count = 0; count < 2; ++count)
     zone_.add_server(std::max(32 * kMiB, zone_.get_options().server_capacity));
 }

@@ -54,9 +54,12 @@ void begin_placement_outage(FaultContext& context, Host& target) {
 std::vector<FaultKind> list_crash_faults() {
   return {{"kill", kill_process},
           {"power_loss", cut_power},
-          {"zone_power_loss", cut_zone_power},
+          {.name = "zone_power_loss", .inject = cut_zone_power, .stage = Stage::kForget},
           {"pair_crash", crash_both_members},
-          {"long_outage", begin_long_outage, /*needs_server=*/true},
+          {.name = "long_outage",
+           .inject = begin_long_outage,
+           .needs_server = true,
+           .stage = Stage::kMove},
           {"placement_outage", begin_placement_outage, /*needs_server=*/true},
           {"restart", restart_process}};
 }

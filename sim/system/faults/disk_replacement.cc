@@ -27,7 +27,7 @@ void install_unwitnessed_disk(FaultContext& context, Host& /*target*/) {
   }
   const auto inject = [&context] {
     if (context.damager.install_recent_disk())
-      context.workload.durability.expect_outdated_members();
+      context.workload.durability.expect_outdated_members(context.damager.get_victim());
     context.crash_hosts_with_victim();
   };
   if (context.random.draw_chance(0.5)) return context.inject_after_write(inject);
@@ -38,11 +38,15 @@ void install_unwitnessed_disk(FaultContext& context, Host& /*target*/) {
 
 std::vector<FaultKind> list_disk_replacement_faults() {
   return {{.name = "empty_disk", .inject = install_empty_disk, .data_loss = DataLoss::kOnVictim},
-          {.name = "old_disk", .inject = install_old_disk, .data_loss = DataLoss::kOnVictim},
+          {.name = "old_disk",
+           .inject = install_old_disk,
+           .data_loss = DataLoss::kOnVictim,
+           .stage = Stage::kForget},
           {.name = "unwitnessed_old_disk",
            .inject = install_unwitnessed_disk,
            .frequency = 0.2,
-           .data_loss = DataLoss::kOnVictim}};
+           .data_loss = DataLoss::kOnVictim,
+           .stage = Stage::kForget}};
 }
 
 }  // namespace bulkhead::sim

@@ -24,10 +24,11 @@ void lose_etcd_with_late_servers(FaultContext& context, Host& /*target*/) {
     return;
   }
   start_control_plane_later(context);
+  const std::vector<ServerHost*> late_servers = context.draw_correlated_servers();
   for (const auto& server : context.zone.get_servers()) {
     if (server->get_process() == nullptr) {
       context.start_later(*server);
-    } else if (random.draw_chance(0.5)) {
+    } else if (std::ranges::count(late_servers, server.get()) > 0) {
       server->power_off();
       context.undo_after(random.draw_duration(3s, 20s), [&host = *server] { host.start(); });
     }
@@ -37,7 +38,8 @@ void lose_etcd_with_late_servers(FaultContext& context, Host& /*target*/) {
 }  // namespace
 
 std::vector<FaultKind> list_etcd_loss_faults() {
-  return {{"etcd_loss", lose_etcd}, {"late_servers", lose_etcd_with_late_servers}};
+  return {{.name = "etcd_loss", .inject = lose_etcd, .stage = Stage::kForget},
+          {.name = "late_servers", .inject = lose_etcd_with_late_servers, .stage = Stage::kForget}};
 }
 
 }  // namespace bulkhead::sim

@@ -21,6 +21,8 @@ FaultContext::FaultContext(Workload& run_workload)
       zone_operator(workload, damager) {
   workload.durability.set_acknowledgement_observer(
       std::bind_front(&FaultContext::handle_acknowledgement, this));
+  damager.get_victim().set_rollback_observer(
+      [this] { workload.durability.record_rollback(damager.get_victim()); });
 }
 
 void FaultContext::handle_acknowledgement(VolumeId id) {
@@ -65,14 +67,30 @@ void FaultContext::crash_hosts_with_victim() {
   }
 }
 
-std::vector<ServerHost*> FaultContext::draw_members() {
-  std::vector<const pb::VolumeRecord*> records;
+const Zone::RecordHistory* FaultContext::draw_volume() {
+  std::vector<const Zone::RecordHistory*> histories;
   for (const auto& [id, history] : zone.get_volumes()) {
-    if (!history.back().is_deleted()) records.push_back(&history.back());
+    if (history.back().is_deleted()) continue;
+    if (id == focused_volume_id) return &history;
+    histories.push_back(&history);
   }
-  if (records.empty()) return {};
-  const auto members = zone.get_members(*random.draw_element(records));
+  return histories.empty() ? nullptr : random.draw_element(histories);
+}
+
+std::vector<ServerHost*> FaultContext::draw_members() {
+  const Zone::RecordHistory* history = draw_volume();
+  if (history == nullptr) return {};
+  const auto members = zone.get_members(history->back());
   return {members.begin(), members.end()};
+}
+
+std::vector<ServerHost*> FaultContext::draw_correlated_servers() {
+  if (random.draw_chance(0.5)) return draw_members();
+  std::vector<ServerHost*> servers;
+  for (const auto& server : zone.get_servers()) {
+    if (random.draw_chance(0.5)) servers.push_back(server.get());
+  }
+  return servers;
 }
 
 void FaultContext::stop() {

@@ -24,6 +24,10 @@ class FaultContext {
   void crash_hosts_with_victim();
   // The servers of a random volume's latest config, or nothing before the first volume.
   std::vector<ServerHost*> draw_members();
+  // The focused volume while it exists, otherwise a random live one, or null.
+  const Zone::RecordHistory* draw_volume();
+  // Either the members of a volume, or a random subset.
+  std::vector<ServerHost*> draw_correlated_servers();
 
   // Undoes every fault. From then on, an undo action runs at once.
   void stop();
@@ -36,6 +40,7 @@ class FaultContext {
   DiskDamager damager;
   EtcdRestorer restorer;
   ZoneOperator zone_operator;
+  VolumeId focused_volume_id;  // 0 unless a FaultSequence runs.
 
  private:
   void handle_acknowledgement(VolumeId id);

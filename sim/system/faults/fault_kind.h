@@ -13,6 +13,13 @@ enum class DataLoss {
   kScattered,  // Each server may lose its own share of the volumes' blocks.
 };
 
+// A kind's part in a FaultSequence.
+enum class Stage {
+  kNone,
+  kMove,    // It takes a replica off its target, without losing any state.
+  kForget,  // It makes a disk, etcd or the zone's processes lose recent state.
+};
+
 struct FaultKind {
   const char* name;
   void (*inject)(FaultContext& context, Host& target);
@@ -20,6 +27,7 @@ struct FaultKind {
   // Scales the probability that a run enables the kind. Low for one that suspends other checks.
   double frequency = 1;
   DataLoss data_loss = DataLoss::kNone;
+  Stage stage = Stage::kNone;
 };
 
 // Each is defined in the file of its name.

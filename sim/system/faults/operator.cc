@@ -31,7 +31,7 @@ void add_server(FaultContext& context, Host& /*target*/) {
 }  // namespace
 
 std::vector<FaultKind> list_operator_faults() {
-  return {{"drain", drain_server, /*needs_server=*/true},
+  return {{.name = "drain", .inject = drain_server, .needs_server = true, .stage = Stage::kMove},
           {.name = "server_loss", .inject = lose_server, .data_loss = DataLoss::kOnVictim},
           {.name = "forced_removal",
            .inject = remove_absent_server,
