@@ -27,13 +27,20 @@ otherwise mixed seeds from 1 on. Later changes to the simulator have renumbered 
 | A lease outlives a frozen clock, with `--faults frozen_clock,split,blocked_link` | Clocks always counted a pause | `superseded_read` | 8 of 1,000 | 84, 85, 149 |
 
 Mixed seeds did not find the first fault, because it needs two cutovers, a loss of etcd and a particular order of
-starts within 30 s. Its control therefore uses the script.
+starts within 30 s. `FaultSequence` now correlates faults on one volume in 30% of the mixed seeds, with random kinds, counts
+and times. With the old logic injected (`--bugs accept_unconfirmed_config,delete_on_removal --only-check lost_write`), 4 of
+the first 3,000 default seeds failed, against 0 with `delete_on_removal` alone. That search takes minutes, so CI keeps the script.
 
 ## Decisions
 
 - **Suspend checks instead of avoiding a fault.** A rollback without a witness makes stale reads
   unavoidable, so the old simulator never caused one. But deleting the good copy is avoidable. Such a run
   now keeps the weaker checks that must still hold, and then lets an operator restore the pairs.
+- **Suspend them for single volumes.** At first one such rollback suspended the checks of the whole zone, and any loss of
+  etcd excused every kept copy. Now a rollback affects only the volumes that the victim has served, and a loss of etcd
+  only those that were rebuilt with other members.
+- **Check a fence where it is reported.** `fenced_io` needs the fenced guest to reach a pair that has not heard of the detach.
+  `unstored_fence` looks at the servers instead, and catches `fence_by_lease_expiry` in 2 of 7 seeds with `control_plane_cut`.
 - **A sparse model.** The history of a volume keeps only the blocks that were written, and audits read
   only those. A 6 GiB volume then costs about as much as a 1 MiB one: 60 seeds took 0.7 s at both scales.
   What costs time is stored data: 3.3 s with 500 first writes, so that scale has 2% of the runs.

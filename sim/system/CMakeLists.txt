@@ -21,10 +21,11 @@ endfunction()
 
 # A volume moves twice while its first primary is down, and that server then reports to a rebuild.
 # It takes two bugs, because a former member's cached copy also shows the rebuild a later config.
+# Mixed seeds find it too, but only about one in a thousand.
 set(outdated_rebuild --faults long_outage,drain,late_servers --in-order)
 
 add_bug_test(accept_delayed_write stale_read --faults blocked_link,network_delay)
-add_bug_test(accept_unconfirmed_config,delete_on_removal lost_write)
+add_bug_test(accept_unconfirmed_config,delete_on_removal lost_write ${outdated_rebuild})
 add_bug_test(acknowledge_before_mirror_flush early_acknowledgement)
 add_bug_test(acknowledge_without_mirror early_acknowledgement)
 add_bug_test(attach_by_host_name two_writers)
@@ -35,7 +36,7 @@ add_bug_test(copy_ignores_writes lost_write)
 add_bug_test(delete_on_removal deleted_last_copy --faults unwitnessed_old_disk)
 add_bug_test(delete_on_removal,accept_unconfirmed_config deleted_last_copy ${outdated_rebuild})
 add_bug_test(fence_by_lease_expiry fenced_io)
-add_bug_test(fence_first_segment fenced_io --scale segments)
+add_bug_test(fence_first_segment unstored_fence --scale segments --faults control_plane_cut)
 add_bug_test(forget_seal unsealed_cutover --faults drain --in-order)
 add_bug_test(ignore_checksum corrupt_read)
 add_bug_test(ignore_grant_rate budget_exceeded --faults drain)

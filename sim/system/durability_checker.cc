@@ -132,6 +132,26 @@ void DurabilityChecker::check_acknowledgement(const pb::VolumeConfig& volume,
   }
 }
 
+// A server that is down or damaged may have stored it.
+void DurabilityChecker::check_fence(VolumeId id, std::uint64_t attachment_number) {
+  for (const auto& [pair_id, history] : zone_.get_volumes()) {
+    if (get_owner_id(history.back()) != id || history.back().is_deleted()) continue;
+    const auto may_have_stored_fence = [&, pair_id = pair_id](const auto& server) {
+      if (server->get_node() == nullptr || server->is_damaged()) return true;
+      const Replica* replica = server->get_node()->get_replicas().find_replica(PairId(pair_id));
+      return replica != nullptr && replica->get_config().attachment_number() > attachment_number;
+    };
+    const auto has_replica = [pair_id = pair_id](const ServerHost* server) {
+      return server->get_store()->find_replica(PairId(pair_id)) != nullptr;
+    };
+    if (std::ranges::none_of(zone_.get_servers(), may_have_stored_fence) &&
+        std::ranges::any_of(zone_.get_members(history.back()), has_replica)) {
+      verdict_.report("unstored_fence", "volume {}: no server has the end of attachment {}",
+                      pair_id, attachment_number);
+    }
+  }
+}
+
 // A store must refuse a damaged log, because a rollback is safe only while it has a witness.
 void DurabilityChecker::handle_frame(const SentFrame& frame) {
   pb::ControllerToNode message;

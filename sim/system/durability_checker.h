@@ -20,6 +20,8 @@ class DurabilityChecker {
   // The write's data must have reached the durable media of both members of a committed config.
   void check_acknowledgement(const pb::VolumeConfig& volume, const VolumeModel::Write& write,
                              Duration start_time);
+  // Call when a detach has succeeded. Some server of each of the volume's pairs must know of it.
+  void check_fence(VolumeId id, std::uint64_t attachment_number);
   void set_acknowledgement_observer(std::function<void(VolumeId)> observer) {
     acknowledgement_observer_ = std::move(observer);
   }

@@ -1,6 +1,5 @@
 #include "controller/segment_reconciler.h"
 
-#include "common/injected_bug.h"
 #include "common/units.h"
 #include "controller/segment_rules.h"
 #include "protocol/error.h"
@@ -165,10 +164,6 @@ std::optional<Status> SegmentReconciler::get_outcome(const pb::VolumeRecord& vol
     if (waiter.kind == Kind::KIND_NOT_SET ||
         !has_pending_operation(zone_.volumes, volume, waiter.kind)) {
       return waiter.kind == Kind::kResize ? active_volumes_.at(id).resize_outcome : Status();
-    }
-    if (waiter.kind == Kind::kFence && is_bug_injected("fence_first_segment") &&
-        find_operation(volume, waiter.kind) == nullptr) {
-      return Status();
     }
     for (const pb::VolumeRecord* segment : waiter.kind == Kind::kResize
                                                ? zone_.volumes.list_segments(id)

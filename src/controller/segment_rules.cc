@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/injected_bug.h"
 #include "controller/segment_snapshot_rules.h"
 #include "controller/volume_rules.h"
 #include "protocol/volume_operation.h"
@@ -116,6 +117,8 @@ bool has_pending_operation(const VolumeTable& table, const pb::VolumeRecord& vol
   if (kind == pb::VolumeOperation::kResize && volume.has_layout()) {
     return volume.layout().pending_size_bytes() != 0;
   }
+  if (kind == pb::VolumeOperation::kFence && is_bug_injected("fence_first_segment"))
+    return find_operation(volume, kind) != nullptr;
   return std::ranges::any_of(list_pairs(table, volume), [&](const pb::VolumeRecord* pair) {
     return find_operation(*pair, kind) != nullptr;
   });
