@@ -17,7 +17,6 @@ from harness import KIB, MIB, Cluster, TenantLoad
 from harness.api import Api
 from harness.metrics import read_metrics
 
-VOLUME_COUNT = 8
 # The deep write jobs come first, because a server that is idle after aging drains its overlay.
 JOBS = [
     Job("write-8x32", "randwrite", 4 * KIB, 8, 32),
@@ -66,7 +65,7 @@ def measure_roofline(jobs: list[Job], options: argparse.Namespace) -> dict[Job, 
     roofline = {}
     directory: Path = options.directory / "roofline"
     directory.mkdir()
-    paths = [directory / str(index) for index in range(VOLUME_COUNT)]
+    paths = [directory / str(index) for index in range(options.volume_count)]
     for path in paths:
         subprocess.run(["dd", "if=/dev/zero", f"of={path}", "bs=1M", f"count={options.volume_mib}",
                         "oflag=direct", "conv=fsync", "status=none"], check=True)
@@ -139,10 +138,10 @@ def prefill_volumes(cluster: Cluster, volumes: list[Any], options: argparse.Name
         prefill.wait_for_report()
 
 
-def age_volumes(uris: list[str], timeout_seconds: int) -> None:
+def age_volumes(uris: list[str]) -> None:
     """Overwrites each block once, in random order."""
     command = ["fio", "--thread", "--ioengine=nbd", "--rw=randwrite", "--bs=4k", "--iodepth=32",
-               "--random_generator=lfsr", f"--runtime={timeout_seconds}"]
+               "--random_generator=lfsr"]
     for index, uri in enumerate(uris):
         command += [f"--name=job{index}", f"--uri={uri}"]
     subprocess.run(command, check=True, capture_output=True)
@@ -151,14 +150,19 @@ def age_volumes(uris: list[str], timeout_seconds: int) -> None:
 def measure_cluster(
     cluster: Cluster, jobs: list[Job], roofline: dict[Job, float], options: argparse.Namespace
 ) -> None:
-    names = [f"volume-{index}" for index in range(VOLUME_COUNT)]
+    names = [f"volume-{index}" for index in range(options.volume_count)]
+    Api.load(cluster.config_path).call("PATCH", "/v1/zones/a/recovery", {
+        "is_standby_enabled": options.standbys, "standby_threshold_bytes": MIB})
     for name in names:
         cluster.create_volume(name, options.volume_mib * MIB)
     uris = [cluster.attach_volume(name) for name in names]
     pids = [process.pid for process in cluster.list_processes("server") if process.pid]
     if "nbd" in options.interfaces:
         prefill_volumes(cluster, [{"nbd_uri": uri} for uri in uris], options)
-        age_volumes(uris, options.aging_seconds)
+        if options.ages_volumes:
+            age_volumes(uris)
+    if options.standbys:
+        print(f"{cluster.get_recovery_status()['standby_count']} volumes have a standby")
 
     resident_mib = 0.0
     for job in jobs if "nbd" in options.interfaces else []:
@@ -185,7 +189,7 @@ def measure_library(
                    for name in names]
     # The load generator verifies every block, and accepts only those that it has written.
     prefill_volumes(cluster, attachments, options)
-    remaining_count: float = VOLUME_COUNT * options.volume_mib * MIB / JOBS[0].request_size
+    remaining_count: float = options.volume_count * options.volume_mib * MIB / JOBS[0].request_size
     while remaining_count > 0:
         sample = run_library_job(cluster, attachments, JOBS[0], options)
         remaining_count -= sample.iops * options.seconds
@@ -196,15 +200,25 @@ def measure_library(
             print_samples(job, "library", samples, roofline.get(job))
 
 
+def spread_job(job: Job, volume_count: int) -> Job:
+    """Keeps the total queue depth."""
+    if job.volume_count == 1:
+        return job
+    return dataclasses.replace(job, volume_count=volume_count,
+                               queue_depth=job.queue_depth * job.volume_count // volume_count)
+
+
 def measure_healthy_io(options: argparse.Namespace) -> None:
-    jobs = [job for job in JOBS + EXTRA_JOBS if job.name in options.jobs]
+    jobs = [spread_job(job, options.volume_count) for job in JOBS + EXTRA_JOBS
+            if job.name in options.jobs]
     print(f"\nIn {options.directory}: servers={options.servers}, shards={options.shards}, "
-          f"{VOLUME_COUNT} aged volumes of {options.volume_mib} MiB, {options.fill_percent}% full, "
+          f"{options.volume_count} {'aged' if options.ages_volumes else 'fresh'} volumes of "
+          f"{options.volume_mib} MiB, {options.fill_percent}% full, "
           f"{'with' if options.encrypt else 'without'} wire encryption\n")
     print_header("Job", "Through", "IOPS", "Roofline", "MiB/s", "Mean, us", "p99, us",
                  "p99.9, us", "Server CPU, us", "Written blocks", "Disk requests")
     roofline = measure_roofline(jobs, options) if "file" in options.interfaces else {}
-    stored_mib = 2 * VOLUME_COUNT * options.volume_mib / options.servers
+    stored_mib = 2 * options.volume_count * options.volume_mib / options.servers
     capacity = round(stored_mib * 100 / options.fill_percent) * MIB
     with Cluster(
         options.directory / "cluster", zones=1, servers_per_zone=options.servers,

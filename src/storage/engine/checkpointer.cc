@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::size_t kMinQueueDepth = 2;
 constexpr std::size_t kMaxQueueDepth = 32;
+// The blocks of metadata that one step queues.
+constexpr std::size_t kMaxStepBlockCount = kBlocksPerChunk;
 
 }  // namespace
 
@@ -47,7 +49,9 @@ void Checkpointer::advance() {
   if (is_writing_second_copies_) return write_second_copies();
   do {
     queue_.start_operations(compute_queue_depth());
-  } while (!queue_.has_queued_operations() && merger_.queue_operations(get_end_batch()));
+  } while (
+      !queue_.has_queued_operations() &&
+      (merger_.is_finished() ? queue_array_blocks() : merger_.queue_operations(get_end_batch())));
   state_.checkpoint_progress = std::min(
       static_cast<double>(queue_.get_progress()) / static_cast<double>(total_cost_ + 1), 1.0);
   if (queue_.is_idle() && merger_.is_finished()) write_manifest();
@@ -70,20 +74,34 @@ std::size_t Checkpointer::compute_queue_depth() const {
   return kMinQueueDepth + static_cast<std::size_t>(lag * (kMaxQueueDepth - kMinQueueDepth));
 }
 
+bool Checkpointer::queue_array_blocks() {
+  const Geometry& geometry = state_.get_geometry();
+  std::size_t block_count = 0;
+  for (ManifestArray* array : state_.list_manifest_arrays()) {
+    for (; array->has_changed_block() && block_count < kMaxStepBlockCount; ++block_count) {
+      const auto [offset, data] = array->take_changed_block();
+      queue_.add_write(geometry.get_manifest_offset(generation_->number) + offset, data, 0);
+      state_.second_copies[geometry.get_manifest_offset(generation_->number + 1) + offset] = data;
+    }
+  }
+  return block_count > 0;
+}
+
 void Checkpointer::write_manifest() {
   std::string manifest = std::move(generation_->catalog.head);
-  state_.table_directory.encode(manifest);
-  state_.checksum_directory.encode(manifest);
+  state_.table_directory.get_array().encode(manifest);
+  state_.checksum_directory.get_array().encode(manifest);
   manifest += generation_->catalog.tail;
   state_.overlay.encode(manifest);
   manifest += generation_->catalog.lineages;
   const Geometry& geometry = state_.get_geometry();
-  if (manifest.size() > geometry.manifest_area_size) {
+  const std::uint64_t size_limit = geometry.get_manifest_layout().table_directory_offset;
+  if (manifest.size() > size_limit) {
     // The failure handler must run from the event loop, which a flush returns to.
-    return disk_.flush([this, size = manifest.size()] {
+    return disk_.flush([this, size = manifest.size(), size_limit] {
       disk_.fail(make_error(StatusCode::kResourceExhausted,
                             "the replicas' metadata needs {} bytes, and its area has {}", size,
-                            state_.get_geometry().manifest_area_size));
+                            size_limit));
     });
   }
   Superblock superblock = state_.superblock;
@@ -111,30 +129,25 @@ void Checkpointer::write_superblock(const Superblock& superblock) {
     state_.checkpoint_progress = 0;
     generation_ = nullptr;
     is_writing_second_copies_ = true;
-    queue_second_copies();
     write_second_copies();
     on_progress_();
   });
 }
 
-// Adjacent pages share a request.
-void Checkpointer::queue_second_copies() {
-  const auto copies = std::exchange(state_.second_copies, {});
-  for (auto copy = copies.begin(); copy != copies.end();) {
-    const std::uint64_t offset = copy->first;
-    std::string bytes;
-    for (;
-         copy != copies.end() && copy->first == offset + bytes.size() && bytes.size() < kChunkSize;
-         ++copy) {
-      bytes += copy->second.as_string_view();
-    }
-    queue_.add_write(offset, Buffer::copy_from(bytes), 0);
+bool Checkpointer::queue_second_copies() {
+  auto& copies = state_.second_copies;
+  for (std::size_t count = 0; count < kMaxStepBlockCount && !copies.empty(); ++count) {
+    auto copy = copies.extract(copies.begin());
+    queue_.add_write(copy.key(), std::move(copy.mapped()), 0);
   }
+  return queue_.has_queued_operations();
 }
 
 // The next checkpoint writes to the same slots, so it waits for these writes.
 void Checkpointer::write_second_copies() {
-  queue_.start_operations(kMaxQueueDepth);
+  do {
+    queue_.start_operations(kMaxQueueDepth);
+  } while (!queue_.has_queued_operations() && queue_second_copies());
   if (!queue_.is_idle()) return;
   flushes_second_copies_ ? disk_.flush([this] { finish_checkpoint(); }) : finish_checkpoint();
 }

@@ -13,7 +13,7 @@ namespace bulkhead::storage {
 
 // Writes the oldest generation's blocks and metadata, flushes, and then replaces the superblock.
 // Until then, the log or the previous checkpoint's overlay has every block that it changes.
-// Afterwards it copies the manifest and the table pages to the slots that have become unused.
+// Afterwards it copies what it wrote of the manifest and the table to the other slots.
 // It skips the blocks that the log will redo anyway, because a later generation overwrites them.
 // It works in small steps between disk completions, so that it never stalls the event loop.
 class Checkpointer {
@@ -30,9 +30,12 @@ class Checkpointer {
   void advance();
   [[nodiscard]] std::uint64_t get_end_batch() const;
   [[nodiscard]] std::size_t compute_queue_depth() const;
+  // Returns false if no block of the manifest's arrays remains to be written.
+  bool queue_array_blocks();
   void write_manifest();
   void write_superblock(const Superblock& superblock);
-  void queue_second_copies();
+  // Returns false if none remains.
+  bool queue_second_copies();
   void write_second_copies();
   void finish_checkpoint();
 

@@ -49,6 +49,12 @@ class Decoder {
     return read_bytes(&value, sizeof(value));
   }
 
+  // Returns false, and reads nothing, unless `value` comes next.
+  template <Encodable Value>
+  [[nodiscard]] bool skip_value(Value value) {
+    return input_.starts_with(view_bytes(value)) && read_value(value);
+  }
+
   [[nodiscard]] bool read_integer(std::uint64_t& value, std::size_t byte_count) {
     value = 0;
     return read_bytes(&value, byte_count);

@@ -22,7 +22,7 @@ constexpr std::uint64_t kMaxReplicaCount = 65536;
 constexpr std::uint64_t kManifestBytesPerChunk = 5 * kKiB + 512;
 constexpr std::uint64_t kManifestBytesPerReplica = 17 * kKiB;
 
-// An upper bound on the node's metadata and the page directories.
+// An upper bound on the node's metadata and the three arrays.
 constexpr std::uint64_t compute_fixed_manifest_size(std::uint64_t capacity) {
   return kMaxMetadataSize + kBlockSize + capacity / (512 * kKiB);
 }
@@ -68,7 +68,8 @@ bool Geometry::is_valid() const {
   return capacity > 0 && capacity <= kMaxCapacity && log_area_size >= kMinLogAreaSize &&
          log_area_size <= kGiB && log_area_size % kBlockSize == 0 &&
          manifest_area_size < 4 * kGiB && manifest_area_size % kBlockSize == 0 &&
-         spare_extent_count <= kTiB / kChunkSize;
+         spare_extent_count <= kTiB / kChunkSize &&
+         get_manifest_layout().table_directory_offset > 0;
 }
 
 std::uint64_t Geometry::get_replica_limit() const {
@@ -104,6 +105,18 @@ std::uint64_t Geometry::get_log_area_offset(std::uint64_t generation) const {
 
 std::uint64_t Geometry::get_manifest_offset(std::uint64_t generation) const {
   return kSuperblockAreaSize + kLogAreaCount * log_area_size + generation % 2 * manifest_area_size;
+}
+
+Geometry::ManifestLayout Geometry::get_manifest_layout() const {
+  ManifestLayout layout;
+  std::uint64_t offset = manifest_area_size;
+  const auto reserve_array = [&](std::uint64_t size) {
+    return offset -= std::min(offset, round_down(size, kBlockSize));
+  };
+  layout.overlay_pages_offset = reserve_array(get_table_page_count() * sizeof(std::uint64_t));
+  layout.checksum_directory_offset = reserve_array(get_checksum_page_count() * sizeof(Checksum));
+  layout.table_directory_offset = reserve_array(get_table_page_count() * sizeof(Checksum));
+  return layout;
 }
 
 std::uint64_t Geometry::get_table_offset() const {

@@ -75,6 +75,13 @@ struct Geometry {
 
   [[nodiscard]] std::uint64_t get_log_area_offset(std::uint64_t generation) const;
   [[nodiscard]] std::uint64_t get_manifest_offset(std::uint64_t generation) const;
+  // A manifest slot starts with the root, and ends with the full blocks of three arrays.
+  struct ManifestLayout {
+    std::uint64_t table_directory_offset = 0;  // Also the size limit of the root.
+    std::uint64_t checksum_directory_offset = 0;
+    std::uint64_t overlay_pages_offset = 0;
+  };
+  [[nodiscard]] ManifestLayout get_manifest_layout() const;
   [[nodiscard]] std::uint64_t get_table_offset() const;
   [[nodiscard]] std::uint64_t get_checksum_offset() const;
   [[nodiscard]] std::uint64_t get_extent_offset(std::uint64_t extent) const;

@@ -47,6 +47,7 @@ void Overlay::start_merge(std::uint32_t page) {
   BULKHEAD_CHECK(!merged.is_merging, "page={}", page);
   merged.is_merging = true;
   merging_pages_.push_back(page);
+  first_generations_.set_value<std::uint64_t>(page, 0);
   for (const RowEntries& row : *merged.rows) {
     for (const OverlayEntry& entry : row.entries) release_location(entry.location);
   }
@@ -62,11 +63,16 @@ void Overlay::start_merge(std::uint32_t page) {
 
 void Overlay::update_page(std::uint32_t page, std::uint64_t generation,
                           std::shared_ptr<const TablePage> content) {
-  const auto [entry, is_new] = pages_.try_emplace(page);
-  entry->second.content = std::move(content);
-  if (!is_new) return;
-  entry->second.first_generation = generation;
-  ++page_counts_[generation];
+  if (!pages_.contains(page)) {
+    add_page(page, generation);
+    first_generations_.set_value(page, generation);
+  }
+  pages_.at(page).content = std::move(content);
+}
+
+void Overlay::add_page(std::uint32_t page, std::uint64_t first_generation) {
+  pages_[page].first_generation = first_generation;
+  ++page_counts_[first_generation];
 }
 
 std::uint32_t Overlay::add_run_extent(ExtentIndex extent) {
@@ -126,12 +132,7 @@ void Overlay::retire_extent(ExtentIndex extent) {
 }
 
 void Overlay::encode(std::string& output) const {
-  append_value(output, static_cast<std::uint32_t>(pages_.size() - merging_pages_.size()));
-  for (const auto& [index, page] : pages_) {
-    if (page.is_merging) continue;
-    append_value(output, index);
-    append_value(output, page.first_generation);
-  }
+  first_generations_.encode(output);
   append_value(output, static_cast<std::uint32_t>(summaries_.size()));
   for (const auto& [generation, summary] : summaries_) {
     append_value(output, generation);
@@ -142,20 +143,20 @@ void Overlay::encode(std::string& output) const {
   }
 }
 
+void Overlay::load_pages() {
+  for (std::uint32_t page = 0; page < first_generations_.count_values<std::uint64_t>(); ++page) {
+    const auto generation = first_generations_.get_value<std::uint64_t>(page);
+    if (generation != 0) add_page(page, generation);
+  }
+}
+
 bool Overlay::decode(Decoder& decoder) {
   if (decoder.is_at_end()) return true;  // Format 2 has no overlay.
   std::uint32_t count = 0;
-  if (!decoder.read_value(count)) return false;
-  for (; count > 0; --count) {
-    std::uint32_t page = 0;
-    std::uint64_t generation = 0;
-    if (!decoder.read_value(page) || !decoder.read_value(generation) ||
-        page >= geometry_.get_table_page_count()) {
-      return false;
-    }
-    update_page(page, generation, nullptr);
+  if (!decoder.skip_value(ManifestArray::kMarker) || !first_generations_.decode(decoder) ||
+      !decoder.read_value(count)) {
+    return false;
   }
-  if (!decoder.read_value(count)) return false;
   for (; count > 0; --count) {
     std::uint64_t generation = 0;
     SummaryLocation summary;

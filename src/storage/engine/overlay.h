@@ -13,6 +13,7 @@
 
 #include "storage/engine/chunk_table.h"
 #include "storage/engine/encoding.h"
+#include "storage/engine/manifest_array.h"
 
 namespace bulkhead::storage {
 
@@ -71,7 +72,11 @@ class Overlay {
  public:
   using Pages = absl::btree_map<std::uint32_t, OverlayPage>;
 
-  Overlay(const Geometry& geometry, ChunkTable& table) : geometry_(geometry), table_(table) {}
+  Overlay(const Geometry& geometry, ChunkTable& table)
+      : geometry_(geometry),
+        table_(table),
+        first_generations_(geometry.get_manifest_layout().overlay_pages_offset,
+                           geometry.get_table_page_count() * sizeof(std::uint64_t)) {}
 
   [[nodiscard]] const Pages& get_pages() const { return pages_; }
   [[nodiscard]] const OverlayPage* find_page(std::uint32_t page) const;
@@ -102,12 +107,14 @@ class Overlay {
   std::uint32_t add_run_extent(ExtentIndex extent);
   void set_entry(RowIndex index, std::uint32_t block, OverlayEntry entry);
   void add_summary(std::uint64_t generation, SummaryLocation summary);
+  [[nodiscard]] ManifestArray& get_array() { return first_generations_; }
   void encode(std::string& output) const;
   void finish_checkpoint();
 
-  // For recovery, which calls add_run_extent() and set_entry() between these two, and then
-  // update_page(). They return false if the checkpoint is inconsistent.
+  // The steps of recovery, which loads the array before load_pages(), calls add_run_extent() and
+  // set_entry() after it, and update_page() last. False means that the checkpoint is inconsistent.
   [[nodiscard]] bool decode(Decoder& decoder);
+  void load_pages();
   [[nodiscard]] bool claim_extents();
 
  private:
@@ -116,12 +123,14 @@ class Overlay {
     std::uint32_t reference_count = 0;
   };
 
+  void add_page(std::uint32_t page, std::uint64_t first_generation);
   void release_location(std::uint32_t location);
   void retire_extent(ExtentIndex extent);
 
   Geometry geometry_;
   ChunkTable& table_;
   Pages pages_;
+  ManifestArray first_generations_;  // By page. 0 for one that is merging or not in `pages_`.
   std::vector<std::uint32_t> merging_pages_;
   std::map<std::uint64_t, SummaryLocation> summaries_;  // By generation.
   // How many pages that are not merging have each first_generation.

@@ -73,6 +73,17 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     return {};
   }
 
+  // Fills `first_slots_` and `buffer_`.
+  Status read_both_slots(std::array<std::uint64_t, 2> offsets, std::uint64_t size, Step step) {
+    first_slots_ = Buffer::allocate(size);
+    read_and_salvage(runtime_, disk_, offsets[0], first_slots_,
+                     [self = shared_from_this(), offsets, size, step](const auto& result) {
+                       self->report_failure(result.ok() ? self->read_then(offsets[1], size, step)
+                                                        : result.status());
+                     });
+    return {};
+  }
+
   Status write_then(std::uint64_t offset, Buffer data, Step step) {
     disk_.write(offset, {std::move(data)}, Disk::Durability::kDurable, continue_with(step));
     return {};
@@ -127,21 +138,15 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     replayer_.emplace(*state_);
     // This comes first, because an older copy names the slots that are overwritten next.
     return restore_copies(encode_superblock(superblock),
-                          {{0, buffer_.slice(0, kSuperblockAreaSize)}},
-                          &Recovery::read_first_manifest_slot);
+                          {{0, buffer_.slice(0, kSuperblockAreaSize)}}, &Recovery::read_manifest);
   }
 
-  Status read_first_manifest_slot() {
+  Status read_manifest() {
     if (state_->superblock.manifest_size == 0) return read_next_log_area();
-    return read_then(state_->get_geometry().get_manifest_offset(0),
-                     round_up(state_->superblock.manifest_size, kBlockSize),
-                     &Recovery::read_second_manifest_slot);
-  }
-
-  Status read_second_manifest_slot() {
-    first_slots_ = std::exchange(buffer_, {});
-    return read_then(state_->get_geometry().get_manifest_offset(1), first_slots_.size(),
-                     &Recovery::load_manifest);
+    const Geometry& geometry = state_->get_geometry();
+    return read_both_slots({geometry.get_manifest_offset(0), geometry.get_manifest_offset(1)},
+                           round_up(state_->superblock.manifest_size, kBlockSize),
+                           &Recovery::load_manifest);
   }
 
   Status format_disk() {
@@ -182,13 +187,50 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return make_error(StatusCode::kDataLoss, "the manifest of checkpoint {} is corrupt",
                         state_->superblock.generation);
     }
-    summary_replayer_.emplace(state_->overlay);
-    next_summary_ = state_->overlay.get_summaries().begin();
     const Geometry& geometry = state_->get_geometry();
     return restore_copies(pad_to_blocks(manifest),
                           {{geometry.get_manifest_offset(0), first_slots_},
                            {geometry.get_manifest_offset(1), buffer_}},
-                          &Recovery::read_next_summary);
+                          &Recovery::read_next_array);
+  }
+
+  [[nodiscard]] ManifestArray& get_array() const {
+    return *state_->list_manifest_arrays().at(array_index_);
+  }
+  [[nodiscard]] std::uint64_t get_array_offset(std::uint64_t slot) const {
+    return state_->get_geometry().get_manifest_offset(slot) + get_array().get_slot_offset(0);
+  }
+
+  Status read_next_array() {
+    for (; array_index_ < state_->list_manifest_arrays().size(); ++array_index_) {
+      if (get_array().get_full_block_count() == 0) continue;
+      return read_both_slots({get_array_offset(0), get_array_offset(1)},
+                             get_array().get_full_block_count() * kBlockSize,
+                             &Recovery::load_array);
+    }
+    state_->overlay.load_pages();
+    summary_replayer_.emplace(state_->overlay);
+    next_summary_ = state_->overlay.get_summaries().begin();
+    return read_next_summary();
+  }
+
+  Status load_array() {
+    const Buffer intact_blocks = Buffer::allocate(buffer_.size());
+    for (std::size_t offset = 0; offset < buffer_.size(); offset += kBlockSize) {
+      const std::string_view content = get_array().load_block(
+          offset / kBlockSize, first_slots_.as_string_view().substr(offset, kBlockSize),
+          buffer_.as_string_view().substr(offset, kBlockSize));
+      if (content.empty()) {
+        return make_error(StatusCode::kDataLoss,
+                          "the block at offset {} of the manifest has no intact copy",
+                          get_array().get_slot_offset(offset / kBlockSize));
+      }
+      std::ranges::copy(content, intact_blocks.data() + offset);
+    }
+    std::vector<std::pair<std::uint64_t, Buffer>> slots = {{get_array_offset(0), first_slots_},
+                                                           {get_array_offset(1), buffer_}};
+    ++array_index_;
+    return restore_copies(intact_blocks, std::move(slots), &Recovery::read_next_array);
   }
 
   Status read_next_summary() {
@@ -203,7 +245,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return make_error(StatusCode::kDataLoss, "the overlay of checkpoint {} is inconsistent",
                         state_->superblock.generation);
     }
-    return read_first_table_slots();
+    return read_table_pages();
   }
 
   // Reads the first copy, and the second if that is unreadable or corrupt.
@@ -236,7 +278,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   // The pages in use are scattered over both slots, and two large reads beat many small ones.
-  Status read_first_table_slots() {
+  Status read_table_pages() {
     const PageDirectory& directory = state_->table_directory;
     const std::uint32_t count =
         std::min(kTablePagesPerRead, directory.get_page_count() - next_table_page_);
@@ -246,14 +288,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
                         state_->superblock.generation);
     }
     if (count == 0) return read_next_log_area();
-    return read_then(directory.get_slot_offset(next_table_page_, 0), count * kBlockSize,
-                     &Recovery::read_second_table_slots);
-  }
-
-  Status read_second_table_slots() {
-    first_slots_ = std::exchange(buffer_, {});
-    return read_then(state_->table_directory.get_slot_offset(next_table_page_, 1),
-                     first_slots_.size(), &Recovery::load_table_pages);
+    return read_both_slots({directory.get_slot_offset(next_table_page_, 0),
+                            directory.get_slot_offset(next_table_page_, 1)},
+                           count * kBlockSize, &Recovery::load_table_pages);
   }
 
   Status load_table_pages() {
@@ -279,7 +316,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     return restore_copies(intact_pages,
                           {{directory.get_slot_offset(first_page, 0), first_slots_},
                            {directory.get_slot_offset(first_page, 1), buffer_}},
-                          &Recovery::read_first_table_slots);
+                          &Recovery::read_table_pages);
   }
 
   bool load_table_page(std::uint32_t page, std::string_view content) {
@@ -357,6 +394,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Buffer buffer_;                                  // What the last read returned.
   std::vector<std::uint64_t> unreadable_offsets_;  // In that.
   Buffer first_slots_;
+  std::size_t array_index_ = 0;
   std::uint32_t next_table_page_ = 0;
   std::uint64_t log_area_count_ = 0;
 };

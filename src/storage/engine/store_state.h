@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 
@@ -16,9 +17,11 @@ namespace bulkhead::storage {
 struct StoreState {
   explicit StoreState(const Superblock& checkpoint)
       : superblock(checkpoint),
-        table_directory(get_geometry().get_table_offset(), get_geometry().get_table_page_count()),
+        table_directory(get_geometry().get_table_offset(), get_geometry().get_table_page_count(),
+                        get_geometry().get_manifest_layout().table_directory_offset),
         checksum_directory(get_geometry().get_checksum_offset(),
-                           get_geometry().get_checksum_page_count()),
+                           get_geometry().get_checksum_page_count(),
+                           get_geometry().get_manifest_layout().checksum_directory_offset),
         table(get_geometry(), checkpoint.generation + 1),
         overlay(get_geometry(), table),
         catalog(get_geometry(), table),
@@ -26,6 +29,9 @@ struct StoreState {
         log_end{checkpoint.last_batch + 1, checkpoint.generation + 1, 0} {}
 
   [[nodiscard]] const Geometry& get_geometry() const { return superblock.geometry; }
+  [[nodiscard]] std::array<ManifestArray*, 3> list_manifest_arrays() {
+    return {&table_directory.get_array(), &checksum_directory.get_array(), &overlay.get_array()};
+  }
 
   Superblock superblock;  // Of the last durable checkpoint.
   PageDirectory table_directory;

@@ -1,0 +1,178 @@
+// Measures what grows with a store's size: its memory, its restart and its longest turn.
+
+#include <malloc.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <random>
+
+#include "common/check.h"
+#include "counting_disk.h"
+#include "eliding_disk.h"
+#include "io/file_disk.h"
+#include "storage/store.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::uint64_t kVolumeSize = 64 * kGiB;
+constexpr std::uint64_t kFillPercent = 92;
+constexpr std::uint64_t kBatchWriteCount = 128;
+
+double get_resident_mib() {
+  std::uint64_t page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count >> page_count;
+  return static_cast<double>(page_count * ::getpagesize()) / kMiB;
+}
+
+class LargeStore {
+ public:
+  LargeStore(const std::filesystem::path& directory, std::uint64_t size)
+      : size_(size),
+        capacity_(size * 100 / kFillPercent),
+        block_(Buffer::copy_from(std::string(kBlockSize, 'x'))),
+        loop_(EventLoop::create().value()) {
+    const auto path = directory / fmt::format("large-store-bench-{}", ::getpid());
+    disk_ = std::make_unique<CountingDisk>(std::make_unique<ElidingDisk>(
+        *loop_,
+        open_file_disk(*loop_, {path, Store::compute_disk_size(capacity_), /*preallocate=*/false})
+            .value(),
+        block_));
+    std::filesystem::remove(path);
+    initial_mib_ = get_resident_mib();
+    open_store();
+    for (std::uint64_t index = 0; index < size / kVolumeSize; ++index) {
+      BULKHEAD_CHECK(store_->create_replica(PairId(index + 1), kVolumeSize, "").ok());
+    }
+  }
+
+  // Gives each chunk a row, in scattered order. An error marker takes an extent, but no data.
+  void fill_chunks() {
+    const std::uint64_t chunk_count = size_ / kChunkSize;
+    const Buffer zeros = Buffer::allocate_zeroed(kBlockSize);
+    for (std::uint64_t index = 0; index < chunk_count; ++index) {
+      const std::uint64_t offset = index * 2'654'435'761 % chunk_count * kChunkSize;  // A prime.
+      write_block(offset, zeros, {offset % kVolumeSize});
+      if (index % 4096 == 0) wait_for_flush();
+    }
+    wait_for_flush();
+    wait_for(std::chrono::seconds(5));
+  }
+
+  void measure_writes(std::uint64_t write_count) {
+    disk_->take_counters();
+    Timer timer(*loop_);
+    std::vector<Duration> turns;
+    record_turns(timer, turns);
+    double peak_mib = 0;
+    for (std::uint64_t index = 0; index < write_count; ++index) {
+      write_block(random_() % (size_ / kBlockSize) * kBlockSize, block_, {});
+      if (index % kBatchWriteCount == 0) wait_for_flush();
+      if (index % 8192 == 0) peak_mib = std::max(peak_mib, get_resident_mib() - initial_mib_);
+    }
+    wait_for_flush();
+    std::ranges::sort(turns);
+    const DiskCounters counters = disk_->take_counters();
+    const auto count = static_cast<double>(write_count);
+    fmt::print(
+        "{} writes: {:.2f} blocks and {:.2f} requests each, {:.0f} MiB for each TiB, "
+        "turn p99.9 {:.1f} ms, longest {:.1f} ms\n",
+        write_count, static_cast<double>(counters.written_bytes) / kBlockSize / count,
+        static_cast<double>(counters.write_count + counters.read_count) / count,
+        peak_mib * kTiB / static_cast<double>(size_),
+        1000 * to_seconds(turns[turns.size() * 999 / 1000]), 1000 * to_seconds(turns.back()));
+  }
+
+  void measure_restart() {
+    store_.reset();
+    ::malloc_trim(0);  // A new process has no pages to reuse.
+    wait_for(std::chrono::seconds(1));
+    disk_->take_counters();
+    const Time start = loop_->get_time();
+    open_store();
+    fmt::print("restart: {} ms, {} MiB read, {:.0f} MiB for each TiB\n",
+               to_milliseconds(loop_->get_time() - start), disk_->take_counters().read_bytes / kMiB,
+               (get_resident_mib() - initial_mib_) * kTiB / static_cast<double>(size_));
+  }
+
+ private:
+  void open_store() {
+    const auto on_failure = [](const Status& status) {
+      BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
+    };
+    Store::open(*loop_, *disk_, {.capacity = capacity_, .on_failure = on_failure},
+                [this](auto store) {
+                  store_ = std::move(store).value();
+                  loop_->stop();
+                });
+    loop_->run();
+  }
+
+  void write_block(std::uint64_t offset, const Buffer& data,
+                   std::vector<std::uint64_t> bad_blocks) {
+    const PairId id(offset / kVolumeSize + 1);
+    store_->write(id, offset % kVolumeSize, data, std::move(bad_blocks));
+    store_->commit(id, store_->find_replica(id)->last_sequence);
+  }
+
+  // A turn is measured as the time by which a timer of 1 ms is late.
+  void record_turns(Timer& timer, std::vector<Duration>& turns) {
+    constexpr Duration kInterval = std::chrono::milliseconds(1);
+    timer.start(kInterval, [this, &timer, &turns, deadline = loop_->get_time() + kInterval] {
+      turns.push_back(loop_->get_time() - deadline);
+      record_turns(timer, turns);
+    });
+  }
+
+  void wait_for_flush() {
+    store_->flush([this] { loop_->stop(); });
+    loop_->run();
+  }
+
+  void wait_for(Duration duration) {
+    loop_->schedule(duration, [this] { loop_->stop(); });
+    loop_->run();
+  }
+
+  std::uint64_t size_;
+  std::uint64_t capacity_;
+  Buffer block_;
+  std::mt19937_64 random_;
+  double initial_mib_ = 0;
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<CountingDisk> disk_;
+  std::unique_ptr<Store> store_;
+};
+
+}  // namespace
+}  // namespace bulkhead
+
+int main(int argc, char** argv) try {
+  std::filesystem::path directory;
+  std::uint64_t volume_count = 32;
+  std::vector<std::uint64_t> write_counts = {3'200'000, 500'000};
+  CLI::App app("Measures a store of terabytes, whose data blocks take no space.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("directory", directory, "Needs about 2.5 GiB for each TiB")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  app.add_option("--volumes", volume_count, "Of 64 GiB each")->check(CLI::Range(1, 1024));
+  app.add_option("--writes", write_counts, "Uniform 4 KiB writes before each restart")
+      ->delimiter(',')
+      ->check(CLI::Range(10'000, 1'000'000'000));
+  CLI11_PARSE(app, argc, argv);
+  bulkhead::LargeStore store(directory, volume_count * bulkhead::kVolumeSize);
+  store.fill_chunks();
+  for (const std::uint64_t write_count : write_counts) {
+    store.measure_writes(write_count);
+    store.measure_restart();
+    std::fflush(stdout);
+  }
+  return 0;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "error: {}\n", error.what());
+  return 1;
+}
