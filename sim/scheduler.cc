@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/work_counter.h"
 
 namespace bulkhead::sim {
 namespace {
@@ -94,7 +95,13 @@ bool Scheduler::run_next_event(Duration deadline) {
     ++event_count_;
     add_to_digest(time.count() ^ id);
     running_group_ = slot.group;
+    // A checker may run a world of its own inside an event, which is not that event's work.
+    const std::uint64_t outer_work = std::exchange(work_unit_count, 0);
     release_slot(id)();
+    const std::uint64_t work = std::exchange(work_unit_count, outer_work);
+    if (work > kMaxTurnWork && running_group_ != nullptr && on_long_turn_) {
+      on_long_turn_(running_group_->name, work);
+    }
     running_group_ = nullptr;
     return true;
   }

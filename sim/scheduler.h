@@ -12,6 +12,9 @@
 
 namespace bulkhead::sim {
 
+// In the units of common/work_counter.h.
+inline constexpr std::uint64_t kMaxTurnWork = 131072;
+
 // The discrete-event queue. Events run in the order of their time, then of their scheduling.
 class Scheduler {
  public:
@@ -42,6 +45,10 @@ class Scheduler {
   // For traces: the group on whose behalf the current event runs, or null.
   [[nodiscard]] const Group* get_running_group() const { return running_group_; }
   void set_running_group(const Group* group) { running_group_ = group; }
+
+  // Called with the group's name and the work of each event that exceeds kMaxTurnWork.
+  using LongTurnHandler = absl::AnyInvocable<void(const std::string&, std::uint64_t)>;
+  void set_long_turn_handler(LongTurnHandler handler) { on_long_turn_ = std::move(handler); }
 
   // Returns a nonzero id.
   EventId schedule(Duration delay, Callback callback, Group* group = nullptr);
@@ -78,6 +85,7 @@ class Scheduler {
 
   Duration now_{};
   const Group* running_group_ = nullptr;
+  LongTurnHandler on_long_turn_;
   std::uint64_t scheduled_count_ = 0;
   std::uint64_t event_count_ = 0;
   std::uint64_t digest_ = 0;

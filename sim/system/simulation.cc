@@ -7,6 +7,7 @@
 #include "sim/system/fault_injector.h"
 #include "sim/system/primary_checker.h"
 #include "sim/system/tracer.h"
+#include "sim/system/turn_checker.h"
 
 namespace bulkhead::sim {
 namespace {
@@ -161,6 +162,7 @@ class Simulation {
       server->get_medium().get_options().flush_latency.maximum = flush_time;
       server->get_medium().get_options().latency.maximum = flush_time / 2;
     }
+    start_turn_checks(world_, verdict_, zone_);
     zone_.start();
     for (const char* name : {"agent-0", "agent-1"}) {
       workload_.agents.push_back(std::make_shared<Agent>(world_, name));

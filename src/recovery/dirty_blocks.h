@@ -6,6 +6,7 @@
 #include <limits>
 #include <optional>
 
+#include "common/work_counter.h"
 #include "storage/store.h"
 
 namespace bulkhead {
@@ -29,6 +30,7 @@ class DirtyBlocks {
   };
 
   void add_blocks(std::uint64_t index, Chunk added) {
+    ++work_unit_count;
     const auto [entry, is_new] = chunks_.try_emplace(index, added);
     Chunk& chunk = entry->second;
     if (!is_new) {

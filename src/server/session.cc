@@ -168,20 +168,23 @@ bool Session::try_sequence_write(Replica& replica, Time now) {
     unsequenced_writes_.pop_front();
     return true;
   }
-  const bool is_split = next.data.size() > kChunkSize && flow_->is_constrained(now);
+  const bool is_zeros = next.kind == pb::IoRequest::WRITE_ZEROS;
+  const std::uint64_t piece_size = is_zeros ? kMaxTrimSize : kChunkSize;
+  const std::uint64_t length = next.range.length - next.split_length;
+  const bool is_split = length > piece_size &&
+                        (is_zeros ? !is_bug_injected("unsplit_trim") : flow_->is_constrained(now));
   const std::uint64_t offset = next.range.offset + next.split_length;
-  const ByteRange range{
-      offset, is_split ? kChunkSize - offset % kChunkSize : next.range.length - next.split_length};
+  const ByteRange range{offset, is_split ? piece_size - offset % piece_size : length};
   IoTicket ticket = flow_->try_start(IoKind::kWrite,
                                      next.data.empty() ? next.get_work_size() : range.length, now);
   if (!ticket) return false;
   if (is_split) {
     sequenced_writes_.push_back({.kind = next.kind,
                                  .range = range,
-                                 .data = next.data.slice(0, range.length),
+                                 .data = is_zeros ? Buffer() : next.data.slice(0, range.length),
                                  .arrived_at = next.arrived_at,
                                  .is_piece = true});
-    next.data.remove_prefix(range.length);
+    if (!is_zeros) next.data.remove_prefix(range.length);
     next.split_length += range.length;
   } else {
     sequenced_writes_.push_back(std::move(next));

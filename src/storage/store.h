@@ -42,8 +42,8 @@ constexpr std::size_t get_replica_metadata_limit(std::uint64_t replica_size) {
   return replica_size <= kChunkSize ? 5200 : 7000;
 }
 
-// The most that a client trims in one request, because the work of one turn grows with it.
-inline constexpr std::uint64_t kMaxTrimSize = 512 * kMiB;
+// A primary splits longer trims, because a member may apply a whole window of them in one turn.
+inline constexpr std::uint64_t kMaxTrimSize = 256 * kMiB;
 // For each replica. A deleted snapshot counts while it has clones.
 inline constexpr std::size_t kMaxSnapshotCount = 255;
 inline constexpr std::size_t kMaxSnapshotMetadataSize = 256;

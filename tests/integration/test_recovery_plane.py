@@ -95,11 +95,14 @@ def test_budget_survives_the_loss_of_both_placement_processes(cluster):
     assert cluster.get_recovery_status()["budget_bytes_per_second"] == 50 * MIB
 
 
+# The standby replaces a delayed member, and a fourth server may then rightly get a full copy.
+@pytest.mark.parametrize("server_count", [3, pytest.param(4, marks=pytest.mark.exclusive)])
 @pytest.mark.parametrize("role", ["primary", "mirror"])
-def test_only_the_delta_moves_when_a_volume_has_a_standby(start_cluster, role):
+def test_only_the_delta_moves_when_a_volume_has_a_standby(start_cluster, role, server_count):
     # At this bandwidth a full copy takes longer than the threshold for a standby.
-    cluster = start_cluster(server_bandwidth="400MiB/s", recovery_budget="50%")
-    volume = cluster.create_volume("volume", GIB)
+    cluster = start_cluster(
+        servers_per_zone=server_count, server_bandwidth="400MiB/s", recovery_budget="50%")
+    cluster.create_volume("volume", GIB)
     handle = connect_nbd(cluster.attach_volume("volume"))
     data = generate_data(32 * MIB)
     for offset in range(0, GIB, len(data)):
@@ -111,6 +114,7 @@ def test_only_the_delta_moves_when_a_volume_has_a_standby(start_cluster, role):
 
     wait_until(has_standby, "the standby is complete", 90)
     copied_bytes = cluster.get_recovery_status()["copied_bytes_total"]
+    volume = cluster.wait_for_health("volume")
     started_at = time.monotonic()
     cluster.kill_processes(volume[role])
     write_range(handle, data[:4 * KIB])

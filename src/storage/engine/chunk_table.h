@@ -15,6 +15,7 @@
 #include <string>
 #include <vector>
 
+#include "common/work_counter.h"
 #include "storage/engine/extent_allocator.h"
 #include "storage/engine/format.h"
 #include "storage/engine/index_allocator.h"
@@ -117,6 +118,7 @@ class ChunkTable {
   ChunkTable(const Geometry& geometry, std::uint64_t first_generation);
 
   [[nodiscard]] const Row& get_row(RowIndex index) const {
+    ++work_unit_count;
     return (*pages_[index / kRowsPerTablePage])[index % kRowsPerTablePage];
   }
   // Requires that the block's bit is set in the row's written_mask.
@@ -193,6 +195,7 @@ class ChunkTable {
 
  private:
   Row& access_row(RowIndex index) {
+    ++work_unit_count;
     return (*pages_[index / kRowsPerTablePage])[index % kRowsPerTablePage];
   }
   Row& modify_row(RowIndex index);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/work_counter.h"
 #include "storage/engine/encoding.h"
 
 namespace bulkhead::storage {
@@ -36,6 +37,7 @@ Checksum compute_header_checksum(Header header) {
 }  // namespace
 
 Checksum compute_checksum(std::string_view bytes) {
+  work_unit_count += bytes.size() / kBytesPerWorkUnit;
   // ISA-L does not write to its input, and leaves the final inversion to the caller.
   auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
   const Checksum crc = ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~0U);

@@ -13,7 +13,7 @@ constexpr Duration kStepInterval = std::chrono::milliseconds(2);
 constexpr std::uint64_t kMaxStepRowCount = 2048;
 constexpr std::size_t kMaxStepFoldCount = 16;
 // Bounds the work of a generation's checkpoint, in steps.
-constexpr std::uint64_t kMaxGenerationStepCount = 32;
+constexpr std::uint64_t kMaxGenerationStepCount = 12;
 // A block that fails this many reads is moved as an error marker, and is then repaired.
 constexpr int kMaxFoldAttemptCount = 6;
 constexpr Duration kFoldRetryInterval = std::chrono::milliseconds(100);

@@ -30,7 +30,7 @@ constexpr std::uint64_t kMaxIdleRequestCount = 4;
 // as each draining checkpoint took.
 constexpr int kDrainPauseFactor = 15;
 // Bounds the work of a checkpoint after large trims.
-constexpr std::uint64_t kMaxChangedRowCount = 96 * 1024;
+constexpr std::uint64_t kMaxChangedRowCount = 32 * 1024;
 // A whole chunk with fewer nonzero blocks goes through the log, which keeps it sparse.
 constexpr std::int64_t kMinDirectBlockCount = kBlocksPerChunk / 2;
 

@@ -7,7 +7,6 @@
 namespace bulkhead {
 namespace {
 
-constexpr std::uint64_t kCapacity = 16 * kMiB;
 constexpr Duration kTimeout = std::chrono::seconds(10);
 
 }  // namespace
@@ -20,12 +19,12 @@ ScriptedZone::ScriptedZone(const Options& options) : options_(options) {
   listeners_.push_back(serve(placement_, &ScriptedZone::handle_report));
   for (std::size_t index = 0; index < servers.size(); ++index) {
     servers[index].medium =
-        std::make_unique<sim::Medium>(world, Store::compute_disk_size(kCapacity));
+        std::make_unique<sim::Medium>(world, Store::compute_disk_size(options_.get_capacity()));
     start_server(index);
   }
   world.run_for(std::chrono::milliseconds(100));
   config.set_volume_id(kVolumeId);
-  config.set_size_bytes(kVolumeSize);
+  config.set_size_bytes(options_.volume_size);
   config.set_attachment_number(1);
   config.set_attachment_secret("secret");
   commit_epoch(0, 1, {0, 1});
@@ -103,7 +102,7 @@ void ScriptedZone::start_server(std::size_t index) {
   server.process = std::make_unique<sim::Process>(world, Identity{Role::kServer, "a", host});
   server.disk = std::make_unique<sim::SimDisk>(*server.process, *server.medium);
   server.shard = std::make_unique<Shard>(
-      *server.process, *server.process, *server.disk, kCapacity,
+      *server.process, *server.process, *server.disk, options_.get_capacity(),
       NodeOptions{
           .zone = "a",
           .server_name = host,

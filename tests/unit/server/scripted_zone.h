@@ -47,6 +47,9 @@ class ScriptedZone {
   struct Options {
     FeatureLevel feature_level = FeatureLevel::kLevel1;
     bool can_relay = false;  // Otherwise a cut link degrades the pair, as with an older client.
+    std::uint64_t volume_size = kVolumeSize;
+
+    [[nodiscard]] std::uint64_t get_capacity() const { return 4 * volume_size; }
   };
 
   ScriptedZone() : ScriptedZone(Options()) {}
