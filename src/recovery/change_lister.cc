@@ -36,7 +36,12 @@ void ChangeLister::add_page(const ChangePage& page, std::uint64_t chunk_limit, s
   const StoredReplica* stored = store_.find_replica(pair_id_);
   if (stored == nullptr || stored->size != size) return;
   const std::size_t count_limit = output_.get_chunk_count() + chunk_limit;
+  const bool has_watermark = watermarks_.find_span(get_end_index()).sequence != 0;
   for (Change change : page.changes) {
+    if (change.is_zero && !has_watermark && change.version <= max_omitted_version_) {
+      last_omitted_trim_ = std::max(last_omitted_trim_, change.version);
+      continue;
+    }
     const std::uint64_t end = change.range.get_end();
     for (offset_ = change.range.offset; offset_ < end; offset_ = change.range.get_end()) {
       if (output_.get_chunk_count() >= count_limit) return;

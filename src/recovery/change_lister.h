@@ -18,6 +18,11 @@ class ChangeLister {
   // exists.
   void list_page(std::uint64_t chunk_limit, Callback on_listed);
 
+  // Where the watermark is 0, leaves out the empty chunks whose version is at most `max_version`.
+  void omit_trims(Sequence max_version) { max_omitted_version_ = max_version; }
+  // The highest version that has been left out.
+  [[nodiscard]] Sequence get_last_omitted_trim() const { return last_omitted_trim_; }
+
   [[nodiscard]] bool can_list() const { return !is_listing_ && !is_finished(); }
   [[nodiscard]] bool is_finished() const { return offset_ == kMaxVolumeSize; }
   // The chunks before this one are listed.
@@ -32,6 +37,8 @@ class ChangeLister {
   std::uint64_t offset_;
   DirtyBlocks& output_;
   bool is_listing_ = false;
+  Sequence max_omitted_version_;
+  Sequence last_omitted_trim_;
   CallbackScope scope_;
 };
 

@@ -89,19 +89,44 @@ std::optional<ChunkSender::Piece> ChunkSender::take_piece(std::uint64_t size_lim
   piece.header.set_offset(start);
   piece.header.set_max_sequence(find_max_sequence(read));
   piece.header.set_clears_chunk(std::exchange(read.clears_chunk, false));
-  if (piece.header.clears_chunk()) {
-    bad_blocks_.erase(bad_blocks_.lower_bound(start), bad_blocks_.lower_bound(start + kChunkSize));
-  }
+  if (piece.header.clears_chunk()) forget_bad_blocks({start, kChunkSize});
   if (read.mask != 0) add_payload(read, size_limit, piece);
   piece.header.set_is_chunk_continued(read.mask != 0);
-  if (read.mask == 0) {
-    if (is_version_exact(read)) piece.header.set_version(read.version);
-    set_progress(read.step.progress, piece);
-    cleaned_bytes_ += read.step.chunk.get_cost();
-    read_ahead_bytes_ -= read.range.length;
-    reads_.pop_front();
-  }
+  if (read.mask != 0) return piece;
+  if (is_version_exact(read)) piece.header.set_version(read.version);
+  const bool is_empty = read.range.length == 0;
+  finish_read(piece);
+  if (is_empty && sends_empty_runs_) extend_empty_run(piece);
   return piece;
+}
+
+void ChunkSender::finish_read(Piece& piece) {
+  const ChunkRead& read = *reads_.front();
+  set_progress(read.step.progress, piece);
+  cleaned_bytes_ += read.step.chunk.get_cost();
+  read_ahead_bytes_ -= read.range.length;
+  reads_.pop_front();
+}
+
+// A run stays within one pass, whose last step has the only progress that reaches the end.
+void ChunkSender::extend_empty_run(Piece& piece) {
+  pb::CopyData& header = piece.header;
+  while (!reads_.empty() && header.following_empty_count() + 1 < kMaxEmptyRunLength) {
+    const ChunkRead& read = *reads_.front();
+    if (read.range.length != 0 || read.step.index != header.progress().end_index() ||
+        read.step.progress.sequence != header.progress().sequence() ||
+        find_max_sequence(read) != header.max_sequence()) {
+      return;
+    }
+    forget_bad_blocks({read.step.index * kChunkSize, kChunkSize});
+    header.set_following_empty_count(header.following_empty_count() + 1);
+    finish_read(piece);
+  }
+}
+
+void ChunkSender::forget_bad_blocks(ByteRange range) {
+  bad_blocks_.erase(bad_blocks_.lower_bound(range.offset),
+                    bad_blocks_.lower_bound(range.get_end()));
 }
 
 void ChunkSender::add_payload(ChunkRead& read, std::uint64_t size_limit, Piece& piece) {
@@ -111,8 +136,7 @@ void ChunkSender::add_payload(ChunkRead& read, std::uint64_t size_limit, Piece& 
                         std::min(run_size, size_limit)};
   read.mask &= ~compute_block_mask(read.step.index, range);
   piece.header.set_offset(range.offset);
-  bad_blocks_.erase(bad_blocks_.lower_bound(range.offset),
-                    bad_blocks_.lower_bound(range.get_end()));
+  forget_bad_blocks(range);
   piece.payload = read.content->data.slice(range.offset - read.range.offset, range.length);
   for (const std::uint64_t offset : read.content->bad_blocks) {
     if (!range.overlaps({offset, kBlockSize})) continue;
@@ -132,6 +156,8 @@ std::optional<ChunkSender::Piece> ChunkSender::take_progress() {
 void ChunkSender::set_progress(Watermarks::Span progress, Piece& piece) {
   piece.header.mutable_progress()->set_end_index(progress.end_index);
   piece.header.mutable_progress()->set_sequence(progress.sequence);
+  if (!is_bug_injected("copy_hides_omitted_trims"))
+    piece.header.set_last_omitted_trim(schedule_.get_last_omitted_trim());
   if (progress.end_index == kMaxChunkCount) sent_watermark_ = progress.sequence;
 }
 

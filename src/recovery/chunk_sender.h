@@ -33,6 +33,8 @@ class ChunkSender final : public WriteObserver {
   void observe_write(ByteRange range) override;
   [[nodiscard]] CopySchedule& get_schedule() { return schedule_; }
 
+  // Lets one piece clear adjacent chunks.
+  void enable_empty_runs() { sends_empty_runs_ = true; }
   // Queues reads until about `byte_limit` bytes are waiting to be taken.
   void read_ahead(std::uint64_t byte_limit, CopyQueue& queue);
   // The next message, in the order in which the candidate must apply them.
@@ -64,6 +66,9 @@ class ChunkSender final : public WriteObserver {
 
   void start_read(const std::shared_ptr<ChunkRead>& read, IoTicket ticket);
   static void skip_zero_blocks(ChunkRead& read);
+  void finish_read(Piece& piece);
+  void extend_empty_run(Piece& piece);
+  void forget_bad_blocks(ByteRange range);
   void add_payload(ChunkRead& read, std::uint64_t size_limit, Piece& piece);
   void set_progress(Watermarks::Span progress, Piece& piece);
   [[nodiscard]] Sequence find_max_sequence(const ChunkRead& read) const;
@@ -79,6 +84,7 @@ class ChunkSender final : public WriteObserver {
   std::uint64_t written_bytes_ = 0;
   std::uint64_t cleaned_bytes_ = 0;
   Sequence sent_watermark_;
+  bool sends_empty_runs_ = false;
   absl::btree_set<std::uint64_t> bad_blocks_;
 };
 

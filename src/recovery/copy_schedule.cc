@@ -12,7 +12,10 @@ constexpr std::uint64_t kPageChunkCount = 4096;
 }  // namespace
 
 CopySchedule::CopySchedule(Store& store, PairId pair_id, Callback on_listed)
-    : store_(store), pair_id_(pair_id), on_listed_(std::move(on_listed)) {}
+    : store_(store),
+      pair_id_(pair_id),
+      on_listed_(std::move(on_listed)),
+      initial_committed_sequence_(store.find_replica(pair_id)->committed_sequence) {}
 
 void CopySchedule::add_write(ByteRange range) {
   const Sequence last_sequence = store_.find_replica(pair_id_)->last_sequence;
@@ -31,6 +34,8 @@ bool CopySchedule::add_candidate_list(const pb::ChunkList& list) {
     listable.restrict_to(stored.oldest_listable_sequence, stored.last_sequence);
     if (listable != watermarks_) return false;
     lister_.emplace(store_, pair_id_, watermarks_, 0, dirty_);
+    // Without a watermark the candidate lists all that it holds, so the rest is empty already.
+    lister_->omit_trims(initial_committed_sequence_);
   }
   candidate_end_index_ = std::min(list.end_index(), kMaxChunkCount);
   for (int i = 0; i < list.indexes_size(); ++i) {
@@ -79,6 +84,7 @@ void CopySchedule::begin_pass() {
     pass_sequence_ = std::min(*pass_sequence_, unlisted_trims_->base);
     return;
   }
+  last_omitted_trim_ = get_last_omitted_trim();
   lister_.emplace(store_, pair_id_, Watermarks({.sequence = unlisted_trims_->base}),
                   unlisted_trims_->first_index, dirty_);
   unlisted_trims_.reset();

@@ -36,6 +36,10 @@ class CopySchedule {
   [[nodiscard]] bool has_finished_pass() const { return has_finished_pass_; }
   // Whether the candidate keeps anything that it held before.
   [[nodiscard]] bool is_reusing_data() const { return watermarks_.get_highest() != 0; }
+  // The candidate has to know this before it keeps a watermark or completes.
+  [[nodiscard]] Sequence get_last_omitted_trim() const {
+    return std::max(last_omitted_trim_, lister_ ? lister_->get_last_omitted_trim() : Sequence());
+  }
   // Of the part that is not listed yet, only what has no watermark is estimated.
   [[nodiscard]] std::uint64_t estimate_remaining_bytes() const;
 
@@ -64,6 +68,8 @@ class CopySchedule {
   bool has_finished_pass_ = false;
   std::optional<UnlistedTrims> unlisted_trims_;
   Sequence last_long_trim_;
+  Sequence initial_committed_sequence_;  // No pass has a lower sequence.
+  Sequence last_omitted_trim_;           // Of the listers before `lister_`.
 };
 
 }  // namespace bulkhead

@@ -20,6 +20,8 @@ constexpr std::uint64_t kMaxReadAheadSize = 4 * kMiB;
 // What one turn of the event loop sends.
 constexpr std::uint64_t kMaxTurnSize = kMiB;
 constexpr std::uint64_t kMaxTurnPieceCount = 128;
+// What each further chunk of an empty run takes of the window and of a turn.
+constexpr std::uint64_t kEmptyChunkWindowSize = 2 * kKiB;
 constexpr std::size_t kMaxMarksPerPiece = 128;
 constexpr Duration kNextTurnDelay(1);  // A timer without a delay may run in the same turn.
 // A volume that is being written is sealed when the rest takes no longer than this.
@@ -211,6 +213,8 @@ void CopySource::finish_copy(Replica& replica) {
   finish.set_writer_number(replica.get_record().writer_number());
   if (replica.get_record().has_snapshot_progress())
     *finish.mutable_snapshot_progress() = replica.get_record().snapshot_progress();
+  if (!is_bug_injected("copy_hides_omitted_trims"))
+    finish.set_last_omitted_trim(sender_->get_schedule().get_last_omitted_trim());
   finish.set_is_freshly_read(!is_reusing_data());
   send_message(message);
   set_state(State::kFinishing);
@@ -286,7 +290,8 @@ void CopySource::send_data() {
     ChunkSender::Piece piece = *std::exchange(next_piece_, std::nullopt);
     // A window full of empty pieces would give the target too many for one turn.
     const std::uint64_t size =
-        std::max({piece.get_size(), piece.header.uncompressed_size(), kBlockSize});
+        std::max({piece.get_size(), piece.header.uncompressed_size(),
+                  kBlockSize + piece.header.following_empty_count() * kEmptyChunkWindowSize});
     unacknowledged_bytes_ += unacknowledged_sizes_.emplace_back(size);
     turn_bytes += size;
     if (unacknowledged_bytes_ >= kChunkSize) {
@@ -470,6 +475,7 @@ void CopySource::handle_chunk_list(const pb::ChunkList& list) {
   if (state_ == State::kListing) {
     if (list.accepts_compression() && context_.compresses_pieces) compressor_.emplace();
     is_sending_marks_ = list.accepts_marks();
+    if (list.accepts_empty_runs()) sender_->enable_empty_runs();
     set_state(State::kCopying);
   }
   schedule_step();

@@ -126,6 +126,7 @@ void CopyTarget::continue_chunk_list(PairId id, bool is_first_list) {
   if (is_first_list) *list.mutable_watermarks() = replica->get_watermarks().encode();
   list.set_accepts_compression(true);
   list.set_accepts_marks(true);
+  list.set_accepts_empty_runs(true);
   if (candidate.is_source_of_level1) {
     list.mutable_versions()->Resize(list.indexes_size(), kUnknownVersion);
   }
@@ -167,6 +168,10 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
     store_.install_blocks(replica.get_id(), index * kChunkSize, {},
                           payload.empty() ? version : kUnknownVersion);
   }
+  if (data.following_empty_count() != 0 &&
+      (!payload.empty() || !clear_following_chunks(replica, data, version))) {
+    return false;
+  }
   if (const auto chunk = std::exchange(entry.staged_chunk, std::nullopt)) {
     store_.install_chunk(replica.get_id(), index, *chunk, version);
   } else if (!payload.empty()) {
@@ -181,6 +186,7 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
     store_.mark_bad_blocks(replica.get_id(), {&offset, 1}, decode_origin(mark.origin()));
   }
   if (data.has_progress()) {
+    replicas_.record_omitted_trims(replica, Sequence(data.last_omitted_trim()));
     replicas_.raise_watermarks(replica,
                                {data.progress().end_index(), Sequence(data.progress().sequence())});
   }
@@ -190,6 +196,20 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
   }
   ++candidates_.at(replica.get_id()).received_count;
   acknowledge_data(replica.get_id());
+  return true;
+}
+
+bool CopyTarget::clear_following_chunks(const Replica& replica, const pb::CopyData& data,
+                                        Sequence version) {
+  if (!data.clears_chunk() || data.following_empty_count() >= kMaxEmptyRunLength) return false;
+  for (std::uint64_t count = 1; count <= data.following_empty_count(); ++count) {
+    const ByteRange range{round_down(data.offset(), kChunkSize) + count * kChunkSize, kBlockSize};
+    if (!replica.contains(range) || !make_room_for_install(replica.get_id(), range) ||
+        (replica.is_evictable_standby() && !replicas_.make_room_for_standby())) {
+      return false;
+    }
+    store_.install_blocks(replica.get_id(), range.offset, {}, version);
+  }
   return true;
 }
 
@@ -261,6 +281,7 @@ bool CopyTarget::finish_copy(Replica& replica, const pb::FinishCopy& finish) {
       replica.get_epoch() != finish.config().epoch()) {
     return false;
   }
+  replicas_.record_omitted_trims(replica, Sequence(finish.last_omitted_trim()));
   import_marker_list(store_, id, finish.markers());
   const bool needs_audit = !finish.is_freshly_read() && !is_bug_injected("skip_audit");
   replicas_.set_audit(replica, needs_audit ? pb::AUDIT_READING : pb::AUDIT_DONE);

@@ -54,6 +54,7 @@ class CopyTarget {
   void continue_chunk_list(PairId id, bool is_first_list);
   bool install_data(Replica& replica, CopyInbox::Entry& entry);
   [[nodiscard]] Sequence choose_version(PairId id, const pb::CopyData& data) const;
+  bool clear_following_chunks(const Replica& replica, const pb::CopyData& data, Sequence version);
   bool make_room_for_install(PairId id, ByteRange range);
   void install_payload(PairId id, const pb::CopyData& data, const Buffer& payload,
                        Sequence version);

@@ -11,6 +11,9 @@
 
 namespace bulkhead {
 
+// The most chunks that one CopyData clears.
+inline constexpr std::uint64_t kMaxEmptyRunLength = 256;
+
 // The blocks that a copy has yet to send, as one bit mask for each chunk.
 class DirtyBlocks {
  public:

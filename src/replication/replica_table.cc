@@ -538,6 +538,13 @@ void ReplicaTable::complete_candidate(Replica& replica, NodeId source_id,
   save_record(replica);
 }
 
+void ReplicaTable::record_omitted_trims(Replica& replica, Sequence last_trim) {
+  BULKHEAD_CHECK(is_incomplete_candidate(replica), "pair {:016x}", replica.get_id());
+  pb::CopyProgress& progress = *replica.record_.mutable_copy_progress();
+  if (last_trim > progress.oldest_listable_sequence())
+    progress.set_oldest_listable_sequence(last_trim);
+}
+
 void ReplicaTable::raise_watermarks(Replica& replica, Watermarks::Span span) {
   BULKHEAD_CHECK(is_incomplete_candidate(replica), "pair {:016x}", replica.get_id());
   Watermarks watermarks = replica.get_watermarks();

@@ -111,6 +111,8 @@ class ReplicaTable {
   // kDataLoss if the candidate's watermark shows that the source has lost a committed write.
   Result<Replica*> prepare_candidate(NodeId source_id, const pb::BeginCopy& begin);
   void complete_candidate(Replica& replica, NodeId source_id, const pb::FinishCopy& finish);
+  // The candidate will not list from below `last_trim`. Saved with its watermarks or completion.
+  void record_omitted_trims(Replica& replica, Sequence last_trim);
   // Call after the data is installed. It is saved a moment later.
   void raise_watermarks(Replica& replica, Watermarks::Span span);
   // Both do nothing unless the volume's replica is an incomplete candidate. One that was complete

@@ -45,7 +45,7 @@ class CopyZone : public ScriptedZone {
     if (!wait_for_proposal(pb::Proposal::CUTOVER) || read_replica(source) != read_replica(target))
       return false;
     clear_grants();
-    commit_epoch(source, target, {0, 1, 2});
+    commit_epoch(source, target, {0, 1, 2, 3});
     world.get_fabric().heal();
     world.run_for(3s);
     return true;
@@ -90,6 +90,37 @@ TEST_F(DeltaCopyTest, MemberThatWasMadeByACopySendsTheTrimsFromBeforeIt) {
   replace_peer(0, 1);
   kill_server(0);
   EXPECT_LT(replace_peer(1, 2), 8 * kKiB);
+}
+
+// Node 1 leaves before the trim, and the new member 2 never hears of the trim.
+class OmittedTrimTest : public DeltaCopyTest {
+ protected:
+  void TearDown() override { set_injected_bugs(""); }
+
+  bool copy_from_new_member() {
+    kill_server(1);
+    replace_peer(0, 3);
+    trim_range({kMiB, 2 * kMiB});
+    replace_peer(0, 2);
+    start_server(1);
+    world.run_for(1min);
+    grant_copy(2, 1, pb::CopyGrant::MOVE, kGiB);
+    return finish_copy(2, 1);
+  }
+};
+
+TEST_F(OmittedTrimTest, VoidsTheWatermarkOfAnOlderCopy) { EXPECT_TRUE(copy_from_new_member()); }
+
+TEST_F(OmittedTrimTest, ControlOlderCopyKeepsTrimmedData) {
+  set_injected_bugs("copy_hides_omitted_trims");
+  EXPECT_FALSE(copy_from_new_member());
+}
+
+TEST_F(DeltaCopyTest, TrimThatACopyOmittedLeavesALaterFormerMemberItsDelta) {
+  trim_range({kMiB, 2 * kMiB});
+  world.run_for(1s);
+  replace_peer(0, 2);
+  EXPECT_LT(replace_peer(2, 1), 8 * kKiB);
 }
 
 TEST_F(DeltaCopyTest, ResumesAfterItsSourceWasAwayForLong) {
@@ -352,9 +383,7 @@ TEST_P(RandomCopiesControlTest, FindsTheBug) {
 
 INSTANTIATE_TEST_SUITE_P(Bugs, RandomCopiesControlTest,
                          testing::Values("copy_ignores_dirty_chunks", "copy_omits_trim_versions",
-                                         "first_piece_cleans_chunk",
-
-                                         "watermark_at_pass_end"),
+                                         "first_piece_cleans_chunk", "watermark_at_pass_end"),
                          [](const auto& parameter) { return parameter.param; });
 
 }  // namespace

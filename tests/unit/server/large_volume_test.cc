@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "common/injected_bug.h"
+#include "recovery/dirty_blocks.h"
 #include "tests/unit/server/scripted_zone.h"
 
 namespace bulkhead {
@@ -25,6 +26,10 @@ class LargeVolumeTest : public testing::Test, public ScriptedZone {
   ~LargeVolumeTest() override { set_injected_bugs(""); }
 
   Store& get_store(std::size_t index) { return *servers.at(index).shard->get_store(); }
+
+  std::uint64_t get_recovery_bytes(std::size_t index) {
+    return world.get_fabric().get_byte_count(servers.at(index).member.recovery_address());
+  }
 
   // An error marker counts as data.
   void fill_chunks(bool has_data) {
@@ -70,6 +75,35 @@ TEST_F(LargeVolumeTest, StandbyIsBuiltInShortTurnsAndPromotedAtOnce) {
   commit_epoch(1, 2, {1, 2});
   EXPECT_EQ(read_value(volume_, kLastBlock), 'a');
   world.run_for(10s);
+  EXPECT_EQ(long_turn_work_, 0);
+}
+
+TEST_F(LargeVolumeTest, NewCopyReceivesNoEmptyChunk) {
+  ASSERT_TRUE(create_standby());
+  EXPECT_LT(get_recovery_bytes(2), 64 * kKiB);
+  EXPECT_EQ(long_turn_work_, 0);
+}
+
+TEST_F(LargeVolumeTest, FormerMemberReceivesALongTrimInRuns) {
+  grant_copy(0, 2, pb::CopyGrant::MOVE, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  servers[0].grants.clear_copies();
+  commit_epoch(0, 2, {0, 1, 2});
+  ASSERT_TRUE(world.run_until([this] { return is_released(1); }));
+  ASSERT_TRUE(write_value(volume_, kLastBlock, 'b'));
+  // The source is left with what a trim of data leaves: empty chunks with a later version.
+  const Sequence version = get_store(0).find_replica(kVolumeId)->last_sequence;
+  for (std::uint64_t offset = 0; offset < kLargeSize; offset += kChunkSize) {
+    get_store(0).install_blocks(kVolumeId, offset, {}, version);
+    if (offset % kGiB == 0) world.run_for(200ms);
+  }
+  world.run_for(10s);
+  long_turn_work_ = 0;
+  grant_copy(0, 1, pb::CopyGrant::MOVE, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  EXPECT_EQ(get_store(1).get_stored_bytes(kVolumeId), 0);
+  EXPECT_GT(get_recovery_bytes(1), kLargeSize / kChunkSize / kMaxEmptyRunLength);
+  EXPECT_LT(get_recovery_bytes(1), kLargeSize / kChunkSize);  // A byte for each chunk.
   EXPECT_EQ(long_turn_work_, 0);
 }
 
