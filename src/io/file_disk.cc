@@ -16,8 +16,9 @@ namespace bulkhead {
 namespace {
 
 // On tmpfs, io_uring hands every operation to a kernel thread, and the two wakeups take longer than
-// copying this much on the loop's thread (journal/event-loop.md).
-constexpr std::size_t kMaxInlineSize = 256 * kKiB;
+// copying this much on the loop's thread (journal/event-loop.md). A copy's whole chunks are larger,
+// because they would take half of that thread (journal/copy-rate.md).
+constexpr std::size_t kMaxInlineSize = 252 * kKiB;
 constexpr Duration kSpaceRetryInterval = std::chrono::milliseconds(100);
 constexpr Duration kSpaceWarningInterval = std::chrono::seconds(10);
 
@@ -29,6 +30,7 @@ struct DiskState {
   bool waits_for_space = false;
   std::optional<Time> full_at = {};  // When a write last found no space.
   Time next_warning_at = {};
+  int large_write_count = 0;  // Those that kernel threads are running.
 };
 
 struct Operation {
@@ -123,20 +125,27 @@ void prepare_entry(const Operation& operation, io_uring_sqe* entry) {
 void start_operation(std::unique_ptr<Operation> operation) {
   const Operation& request = *operation;
   EventLoop& loop = request.disk->loop;
-  if (request.disk->file->is_in_memory && request.remaining_size <= kMaxInlineSize) {
+  const bool is_write = request.kind == Operation::Kind::kWrite;
+  const bool is_large = request.remaining_size > kMaxInlineSize;
+  // A write to tmpfs locks the whole file, so an inline one would spin behind a large one.
+  if (request.disk->file->is_in_memory && !is_large &&
+      (!is_write || request.disk->large_write_count == 0)) {
     const int result = transfer_inline(request);
     loop.schedule(Duration::zero(), [operation = std::move(operation), result]() mutable {
       handle_result(std::move(operation), result);
     });
     return;
   }
+  const int large_write_count = is_write && is_large ? 1 : 0;
+  request.disk->large_write_count += large_write_count;
   loop.add_disk_operations(1);
-  loop.get_ring().start_operation(
-      [&](io_uring_sqe* entry) { prepare_entry(request, entry); },
-      [&loop, operation = std::move(operation)](int result, std::uint32_t) mutable {
-        loop.add_disk_operations(-1);
-        handle_result(std::move(operation), result);
-      });
+  loop.get_ring().start_operation([&](io_uring_sqe* entry) { prepare_entry(request, entry); },
+                                  [&loop, large_write_count, operation = std::move(operation)](
+                                      int result, std::uint32_t) mutable {
+                                    operation->disk->large_write_count -= large_write_count;
+                                    loop.add_disk_operations(-1);
+                                    handle_result(std::move(operation), result);
+                                  });
 }
 
 class FileDisk final : public Disk {

@@ -18,6 +18,8 @@ constexpr std::size_t kMinDirectReceiveSize = 32 * kKiB;
 constexpr std::size_t kMaxSendSliceCount = 256;
 // Encryption runs only this far ahead of the socket, so the peer starts decrypting early.
 constexpr std::size_t kMaxCiphertextBacklog = 256 * kKiB;
+// With this much left to encrypt, a kernel thread sends while the loop encrypts the next part.
+constexpr std::size_t kMinParallelSendBacklog = 512 * kKiB;
 constexpr std::size_t kRateSampleSize = 16 * kMiB;
 // Closing with unread input resets the connection, which may destroy the last response. So an
 // orderly close first discards input until the peer closes too, for at most this long.
@@ -340,11 +342,17 @@ void SocketStream::start_send() {
   }
   send_message_.msg_iov = send_vectors_.data();
   send_message_.msg_iovlen = send_vectors_.size();
+  const bool is_parallel = state_ == State::kOpen && unencrypted_.size() >= kMinParallelSendBacklog;
   send_id_ = loop_.get_ring().start_operation(
       [&](io_uring_sqe* entry) {
         io_uring_prep_sendmsg(entry, socket_.get(), &send_message_, MSG_NOSIGNAL);
+        if (is_parallel) entry->flags |= IOSQE_ASYNC;
       },
       [self = shared_from_this()](int result, std::uint32_t) { self->handle_send(result); });
+  if (!is_parallel) return;
+  loop_.get_ring().submit_and_wait(Duration::zero());
+  if (const Status status = encrypt_output(unsent_.size() + kMaxCiphertextBacklog); !status.ok())
+    close(status);
 }
 
 void SocketStream::handle_send(int result) {
