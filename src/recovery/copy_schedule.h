@@ -33,6 +33,7 @@ class CopySchedule {
   // Whether the dirty blocks are all that remains.
   [[nodiscard]] bool is_listed() const;
   [[nodiscard]] bool is_finished() const { return is_listed() && dirty_.get_chunk_count() == 0; }
+  [[nodiscard]] std::size_t get_dirty_chunk_count() const { return dirty_.get_chunk_count(); }
   [[nodiscard]] bool has_finished_pass() const { return has_finished_pass_; }
   // Whether the candidate keeps anything that it held before.
   [[nodiscard]] bool is_reusing_data() const { return watermarks_.get_highest() != 0; }

@@ -26,6 +26,8 @@ constexpr std::size_t kMaxMarksPerPiece = 128;
 constexpr Duration kNextTurnDelay(1);  // A timer without a delay may run in the same turn.
 // A volume that is being written is sealed when the rest takes no longer than this.
 constexpr Duration kFinalPassDuration = milliseconds(10);
+// What a reserved standby may fall behind to spare tenants, as time at the server's bandwidth.
+constexpr Duration kMaxReservedLag = milliseconds(500);
 constexpr Duration kRepairTimeout = std::chrono::seconds(3);
 constexpr Duration kRetryDelay = milliseconds(200);
 constexpr Duration kPollInterval = milliseconds(100);
@@ -271,11 +273,17 @@ void CopySource::send_data() {
     sender_->read_ahead(std::min(window_size, kMaxReadAheadSize),
                         context_.read_queues.select_queue(is_background));
     if (!next_piece_) {
-      if (now < paused_until_) return schedule_step(std::min(paused_until_ - now, kPollInterval));
+      const bool yields = should_yield();
+      if (yields && now < paused_until_)
+        return schedule_step(std::min(paused_until_ - now, kPollInterval));
       next_piece_ = take_piece();
       if (!next_piece_) return;
       add_origins(next_piece_->header);
-      paused_until_ = charge_standby(next_piece_->payload.size(), now);
+      next_piece_->header.set_yields_to_tenants(yields);
+      if (yields) {
+        paused_until_ =
+            context_.read_queues.get_scheduler().charge_standby(next_piece_->payload.size(), now);
+      }
       compress_piece(*next_piece_);
       pacer_.charge_message(next_piece_->get_size(), now);
       next_piece_due_at_ =
@@ -304,12 +312,17 @@ void CopySource::send_data() {
   }
 }
 
-Time CopySource::charge_standby(std::uint64_t size, Time now) {
-  const bool is_reserved =
-      find_replica()->get_config().placement_rules().standby() == pb::PlacementRules::RESERVED;
-  return is_begun_as_standby_ && !is_reserved
-             ? context_.read_queues.get_scheduler().charge_standby(size, now)
-             : now;
+// A standby leaves a saturated disk to the tenants. A reserved one does so only while its promotion
+// would still be short.
+bool CopySource::should_yield() const {
+  if (!is_begun_as_standby_) return false;
+  if (find_replica()->get_config().placement_rules().standby() != pb::PlacementRules::RESERVED)
+    return true;
+  const std::uint64_t lag_cost =
+      sender_->get_remaining_bytes() +
+      sender_->get_schedule().get_dirty_chunk_count() * IoScheduler::kRequestCost;
+  return static_cast<double>(lag_cost) <
+         to_seconds(kMaxReservedLag) * static_cast<double>(context_.account.get_bandwidth());
 }
 
 void CopySource::compress_piece(ChunkSender::Piece& piece) {

@@ -76,7 +76,7 @@ class CopySource {
   void begin_copy(Replica& replica);
   [[nodiscard]] std::uint64_t compute_window_size() const;
   void send_data();
-  Time charge_standby(std::uint64_t size, Time now);
+  [[nodiscard]] bool should_yield() const;
   void compress_piece(ChunkSender::Piece& piece);
   void add_origins(pb::CopyData& data);
   void request_dirty_list();

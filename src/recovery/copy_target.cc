@@ -190,10 +190,11 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
     replicas_.raise_watermarks(replica,
                                {data.progress().end_index(), Sequence(data.progress().sequence())});
   }
-  if (replica.is_evictable_standby()) {
-    candidates_.at(replica.get_id()).paused_until =
-        scheduler_.charge_standby(payload.size(), runtime_.get_time());
-  }
+  const Time now = runtime_.get_time();
+  candidates_.at(replica.get_id()).paused_until =
+      data.yields_to_tenants() || replica.is_evictable_standby()
+          ? scheduler_.charge_standby(payload.size(), now)
+          : now;
   ++candidates_.at(replica.get_id()).received_count;
   acknowledge_data(replica.get_id());
   return true;

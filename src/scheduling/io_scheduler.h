@@ -83,7 +83,7 @@ class IoScheduler : public std::enable_shared_from_this<IoScheduler> {
   std::shared_ptr<IoFlow> open_flow(IoClass io_class, const std::string& tenant = "");
   // Calls the ready handlers of the flows whose turn it is.
   void dispatch(Time now);
-  // For a read or write of an evictable standby. Returns the time until which it has to pause.
+  // For a read or write of a standby that yields. Returns the time until which it has to pause.
   [[nodiscard]] Time charge_standby(std::uint64_t size, Time now) {
     return standby_pacer_.charge_standby(kRequestCost + size, now);
   }

@@ -7,7 +7,7 @@
 
 namespace bulkhead {
 
-// While tenants keep a standing queue at a shard, limits the work of its evictable standbys to a
+// While tenants keep a standing queue at a shard, limits the work of its yielding standbys to a
 // small part of theirs. Costs are those of IoScheduler.
 class StandbyPacer {
  public:
