@@ -1,6 +1,7 @@
 """Measures one volume's copy: its share of the link, and a writer's waits during moves."""
 
 import argparse
+import mmap
 import tempfile
 import threading
 import time
@@ -16,6 +17,7 @@ from harness import GIB, KIB, MIB, Cluster, connect_nbd, generate_data, wait_unt
 GIGABIT = 125_000_000
 # The writer's block follows the data.
 PROBE_SIZE = MIB
+MADV_POPULATE_WRITE = 23
 
 
 @contextmanager
@@ -71,18 +73,38 @@ def measure_stall(cluster: Cluster, uri: str, offset: int, role: str) -> float:
     return max(latencies)
 
 
+def populate_target_disk(cluster: Cluster) -> None:
+    """Allocates the pages of the third server's disk, without changing its content.
+
+    tmpfs allocates new pages more slowly than 10 Gbit/s, which would make it the limit.
+    """
+    volume = cluster.get_volume("volume")
+    for server in cluster.list_processes("server"):
+        if server.name in (volume["primary"], volume["mirror"]):
+            continue
+        with (Path(server.data_directory, "disk").open("r+b") as file,
+              mmap.mmap(file.fileno(), 0) as mapping):
+            mapping.madvise(MADV_POPULATE_WRITE)
+
+
 def measure_link_share(directory: Path) -> None:
     """The budget is the whole bandwidth, and the stall includes the detection and the cutover."""
-    for gigabits, shard_count, size in ((1, 8, GIB), (10, 1, 4 * GIB), (10, 8, 4 * GIB)):
+    for gigabits, shard_count, encryption in (
+            (1, 8, "always"), (10, 1, "between-machines"), (10, 1, "always"), (10, 4, "always")):
+        size = GIB if gigabits == 1 else 3 * GIB
         with Cluster(directory, zones=1, servers_per_zone=3, shards=shard_count,
-                     server_bandwidth=f"{gigabits}Gbit", server_capacity="128GiB",
-                     recovery_budget="100%") as cluster:
+                     server_bandwidth=f"{gigabits}Gbit", recovery_budget="100%",
+                     server_capacity=shard_count * (size + GIB),
+                     set=[f"server.tls.encryption={encryption}"]) as cluster:
             configure_standbys(cluster, "off")
             uri = create_full_volume(cluster, size)
+            if gigabits > 1:
+                populate_target_disk(cluster)
             time.sleep(5)  # A server that has just started waits for a rejoin.
             seconds = measure_stall(cluster, uri, size, "mirror")
-        print(f"{gigabits} Gbit/s, {shard_count} shards, {size // GIB} GiB: stall {seconds:.2f} s, "
-              f"{100 * size / seconds / (gigabits * GIGABIT):.1f}% of the link", flush=True)
+        print(f"{gigabits} Gbit/s, {shard_count} shards, encryption {encryption}: "
+              f"stall {seconds:.2f} s, {100 * size / seconds / (gigabits * GIGABIT):.1f}% "
+              "of the link", flush=True)
 
 
 def measure_move(cluster: Cluster, uri: str, size: int, *command: str) -> None:
