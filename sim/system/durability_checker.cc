@@ -133,15 +133,19 @@ void DurabilityChecker::check_acknowledgement(const pb::VolumeConfig& volume,
 }
 
 // A server that is down or damaged may have stored it.
-void DurabilityChecker::check_fence(VolumeId id, std::uint64_t attachment_number) {
-  for (const auto& [pair_id, history] : zone_.get_volumes()) {
-    if (get_owner_id(history.back()) != id || history.back().is_deleted()) continue;
-    const auto may_have_stored_fence = [&, pair_id = pair_id](const auto& server) {
+void DurabilityChecker::check_fence(const pb::VolumeConfig& volume,
+                                    std::uint64_t attachment_number) {
+  // No client knows the further segments of a resize that has not completed.
+  const std::uint64_t pair_count = volume.has_layout() ? count_segments(volume.layout()) : 1;
+  for (std::uint64_t index = 0; index < pair_count; ++index) {
+    const VolumeId pair_id(volume.volume_id() + index);
+    const Zone::RecordHistory& history = zone_.get_volumes().at(pair_id);
+    const auto may_have_stored_fence = [&](const auto& server) {
       if (server->get_node() == nullptr || server->is_damaged()) return true;
       const Replica* replica = server->get_node()->get_replicas().find_replica(PairId(pair_id));
       return replica != nullptr && replica->get_config().attachment_number() > attachment_number;
     };
-    const auto has_replica = [pair_id = pair_id](const ServerHost* server) {
+    const auto has_replica = [&](const ServerHost* server) {
       return server->get_store()->find_replica(PairId(pair_id)) != nullptr;
     };
     if (std::ranges::none_of(zone_.get_servers(), may_have_stored_fence) &&

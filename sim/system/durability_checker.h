@@ -21,7 +21,7 @@ class DurabilityChecker {
   void check_acknowledgement(const pb::VolumeConfig& volume, const VolumeModel::Write& write,
                              Duration start_time);
   // Call when a detach has succeeded. Some server of each of the volume's pairs must know of it.
-  void check_fence(VolumeId id, std::uint64_t attachment_number);
+  void check_fence(const pb::VolumeConfig& volume, std::uint64_t attachment_number);
   void set_acknowledgement_observer(std::function<void(VolumeId)> observer) {
     acknowledgement_observer_ = std::move(observer);
   }

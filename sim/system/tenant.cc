@@ -211,9 +211,9 @@ void Tenant::detach_volume(bool is_forced, bool is_deleting) {
   pb::ControllerRequest request;
   request.mutable_detach_volume()->set_host(attached_host_);
   request.mutable_detach_volume()->set_is_forced(is_forced);
-  call_controller(request, [this, is_forced, is_deleting](const auto&) {
+  call_controller(request, [this, is_forced, is_deleting](const auto& reply) {
     spdlog::debug("FENCED volume {} attachment {}", volume_id_, guest_->get_attachment_number());
-    workload_.durability.check_fence(volume_id_, guest_->get_attachment_number());
+    workload_.durability.check_fence(reply->volume().config(), guest_->get_attachment_number());
     contexts_.back().min_attachment_number = guest_->get_attachment_number() + 1;
     if (is_forced) {
       guest_->set_active(!is_draining_);
