@@ -90,7 +90,7 @@ def measure_incrementals(directory: Path, volume_size: int, repeat_count: int) -
     """The volume has data in each GiB, so the backups have an index for each."""
     generator, url = random.Random(1), (directory / "incrementals").as_uri()
     with Cluster(directory / "cluster", zones=1, servers_per_zone=2,
-                 server_capacity=2 * volume_size + 4 * GIB) as cluster:
+                 server_capacity=volume_size * 5 // 4 + 4 * GIB) as cluster:
         cluster.create_volume("db", volume_size)
         handle = connect_nbd(cluster.attach_volume("db"))
         for offset in range(0, volume_size, GIB):
@@ -118,15 +118,17 @@ def measure_incrementals(directory: Path, volume_size: int, repeat_count: int) -
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m bench.backups", description=__doc__)
-    parser.add_argument("--directory", type=Path, help="where the data goes; /dev/shm for tmpfs")
+    parser.add_argument("--directory", type=Path, help="for the rates; /dev/shm for tmpfs")
     parser.add_argument("--size-mib", type=int, default=1024, help="of the full backups")
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--only", choices=("rates", "incrementals"))
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="bulkhead-bench-", dir=options.directory) as directory:
-        if options.only != "incrementals":
+    if options.only != "incrementals":
+        with tempfile.TemporaryDirectory(prefix="bulkhead-", dir=options.directory) as directory:
             measure_rates(Path(directory), options.size_mib * MIB, options.repeat_count)
-        if options.only != "rates":
+    if options.only != "rates":
+        # A file on ext4 cannot hold a volume of 16 TiB.
+        with tempfile.TemporaryDirectory(prefix="bulkhead-", dir="/dev/shm") as directory:
             print_header("Volume", "Writes", "Incremental, s", "Uploaded, MiB")
             for volume_size in (GIB, 16 * 1024 * GIB):
                 measure_incrementals(Path(directory), volume_size, options.repeat_count)

@@ -719,6 +719,130 @@ paths:
           description: A zone's `summary` or `recovery` is null if its service did not answer
           content: {application/json: {schema: {$ref: "#/components/schemas/RegionStatus"}}}
         default: *error
+  /v1/backup-stores:
+    parameters: [*timeout]
+    get:
+      operationId: list_backup_stores
+      summary: List the names of the region's backup stores
+      responses:
+        "200":
+          description: The stores
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [stores]
+                properties: {stores: {type: array, items: {type: string}}}
+        default: *error
+  /v1/backup-stores/{store}/backups:
+    parameters: [*timeout, &store {name: store, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: list_backups
+      summary: List a store's backups, oldest first
+      description: A tenant sees its own backups and an operator sees all.
+      parameters:
+        - *tenant
+        - {name: volume_id, in: query, description: "Only the backups of this volume, which may be gone", schema: {type: string}}
+      responses:
+        "200":
+          description: The backups
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupList"}}}
+        default: *error
+    post:
+      operationId: create_backup
+      summary: Start a job that backs up a snapshot, or resumes its interrupted backup
+      parameters: [*idempotency_key]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [volume_id, snapshot]
+              properties:
+                volume_id: {type: string}
+                snapshot: {$ref: "#/components/schemas/Name"}
+                full: {type: boolean, description: Share no data with earlier backups}
+                bytes_per_second: &backup_rate
+                  description: Limits the uncompressed data. It is 0 for the store's limit, or at least 1 MiB.
+                  $ref: "#/components/schemas/Count"
+      responses: &backup_job_responses
+        "202": &backup_job
+          description: The job. A call that equals that of a running job returns that job.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupJob"}}}
+        default: *error
+  /v1/backup-stores/{store}/backups/{backup_id}:
+    parameters: [*timeout, *store, &backup_id {name: backup_id, in: path, required: true, schema: {type: string}}]
+    delete:
+      operationId: delete_backup
+      summary: Start a job that deletes a backup. The others stay whole
+      parameters: [*idempotency_key, *tenant]
+      responses: *backup_job_responses
+  /v1/backup-stores/{store}/backups/{backup_id}/verify:
+    parameters: [*timeout, *store, *backup_id]
+    post:
+      operationId: verify_backup
+      summary: Start a job that reads all of a backup and checks its checksums
+      parameters: [*idempotency_key, *tenant]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {bytes_per_second: *backup_rate}}
+      responses: *backup_job_responses
+  /v1/backup-stores/{store}/backups/{backup_id}/restore:
+    parameters: [*timeout, *store, *backup_id]
+    post:
+      operationId: restore_backup
+      summary: Start a job that creates a volume from a backup, or resumes its interrupted restore
+      description: The volume belongs to the backup's tenant, unless an operator names another.
+      parameters: [*idempotency_key, *tenant]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [zone, name]
+              properties:
+                zone: {type: string}
+                name: {$ref: "#/components/schemas/Name"}
+                segment_size_bytes:
+                  $ref: "#/components/schemas/SegmentSize"
+                  description: If it is absent, a segmented source keeps its layout, and another gets the zone's default.
+                bytes_per_second: *backup_rate
+      responses: *backup_job_responses
+  /v1/backup-jobs:
+    parameters: [*timeout]
+    get:
+      operationId: list_backup_jobs
+      summary: List the running backup jobs of this API instance
+      responses:
+        "200":
+          description: A tenant's own jobs, or all for an operator
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [jobs]
+                properties: {jobs: {type: array, items: {$ref: "#/components/schemas/BackupJob"}}}
+        default: *error
+  /v1/backup-jobs/{job_id}:
+    parameters: [*timeout, {name: job_id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: show_backup_job
+      summary: Show a backup job's progress or result
+      description: >-
+        Only the instance that started a job knows it, until it restarts or 1,000 later jobs have ended.
+        After a 404, repeat the call that started the job, which resumes its work.
+      responses: {"200": {<<: *backup_job, description: The job}, default: *error}
+    delete:
+      operationId: cancel_backup_job
+      summary: Stop a backup job. What it has done stays, and a repeated call resumes it
+      responses: {"200": {<<: *backup_job, description: The job}, default: *error}
   /v1/tokens:
     parameters: [*timeout]
     post:
@@ -854,9 +978,70 @@ components:
         code:
           enum: [invalid_argument, unauthenticated, permission_denied, not_found, method_not_allowed,
                  already_exists, conflict, request_too_large, quota_exceeded, zone_full, overloaded,
-                 unavailable, timeout, pending, revision_mismatch, internal]
+                 unavailable, timeout, pending, revision_mismatch, cancelled, data_loss, internal]
         cause: {type: string}
         remedy: {type: string}
+    Backup:
+      type: object
+      additionalProperties: false
+      required: [id, tenant, state]
+      properties:
+        id: {type: string}
+        tenant: {type: string}
+        state: {enum: [complete, incomplete, deleting, unreadable]}
+        error: {type: string, description: "Why the manifest, and with it the following fields, is missing"}
+        volume_id: {type: string}
+        volume_name: {type: string}
+        snapshot: {type: string}
+        snapshot_created_at: {type: string, format: date-time}
+        created_at: {type: string, format: date-time}
+        size_bytes: *count
+        data_bytes: {type: integer, description: The part of the volume that was written}
+        changed_bytes: {type: integer, description: "The part of the data that is not from the base, uncompressed"}
+        base_id: {type: [string, "null"], description: "Null for a full backup. The base may have been deleted"}
+        uploaded_bytes: {type: integer, description: "Only from a create: what this job has stored, compressed"}
+        is_resumed: {type: boolean, description: Only from a create}
+    BackupList:
+      type: object
+      additionalProperties: false
+      required: [backups, unusable_backups]
+      properties:
+        backups: {type: array, items: {$ref: "#/components/schemas/Backup"}}
+        unusable_backups: {type: array, items: {$ref: "#/components/schemas/Backup"}}
+    BackupJob:
+      type: object
+      additionalProperties: false
+      required: [id, tenant, store, action, subject, state, started_at, progress, result, error]
+      properties:
+        id: {type: string}
+        tenant: {type: string, description: Of the token that started it}
+        store: {type: string}
+        action: {enum: [create, verify, restore, delete]}
+        subject: {type: string, description: "VOLUME_ID@SNAPSHOT, or a backup's id"}
+        state: {enum: [running, succeeded, failed, cancelled]}
+        started_at: {type: string, format: date-time}
+        progress:
+          type: [object, "null"]
+          additionalProperties: false
+          required: [phase, done_bytes, total_bytes]
+          properties:
+            phase: {enum: [uploading, restoring, verifying]}
+            done_bytes: *count
+            total_bytes: *count
+        result:
+          anyOf:
+            - {type: "null", description: The job has not succeeded}
+            - {$ref: "#/components/schemas/Backup", description: Of a create or a verify}
+            - description: Of a delete
+              type: object
+              additionalProperties: false
+              required: [id]
+              properties: {id: {type: string}}
+            - description: Of a restore. It also has the fields of a Volume
+              type: object
+              required: [id, backup_id, downloaded_bytes, is_resumed]
+              properties: {id: {type: string}, backup_id: {type: string}, downloaded_bytes: *count, is_resumed: {type: boolean}}
+        error: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/Error"}]}
     ErrorBody:
       type: object
       additionalProperties: false

@@ -9,3 +9,6 @@ target_link_libraries(attach_volume PRIVATE Bulkhead::api_client)
 
 add_executable(increment_counter increment_counter.cc)
 target_link_libraries(increment_counter PRIVATE Bulkhead::client)
+
+add_executable(back_up_snapshot back_up_snapshot.cc)
+target_link_libraries(back_up_snapshot PRIVATE Bulkhead::backup)

@@ -1,5 +1,6 @@
 #include "api/call.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 
 namespace bulkhead {
@@ -103,6 +104,19 @@ CallTicket RoutedCall::make_short_ticket() const {
   CallTicket ticket = make_ticket();
   ticket.deadline = std::min(deadline, context.runtime.get_time() + kShortTimeout);
   return ticket;
+}
+
+Status check_revocations_are_known(const RoutedCall& call) {
+  if (call.context.revocations->has_read_most_zones()) return {};
+  return make_shed_error(StatusCode::kUnavailable,
+                         "most zones have not answered since this API instance started");
+}
+
+std::optional<std::string_view> find_bearer_token(const HttpRequest& request) {
+  constexpr absl::string_view kScheme = "Bearer ";
+  const std::string_view header = find_header(request.headers, "Authorization").value_or("");
+  if (!absl::StartsWithIgnoreCase({header.data(), header.size()}, kScheme)) return std::nullopt;
+  return header.substr(kScheme.size());
 }
 
 void send_recovery_request(const CallPointer& call, ZoneClient& zone,

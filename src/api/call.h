@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "api/backup_jobs.h"
 #include "api/json_views.h"
 #include "api/revocation_list.h"
 #include "api/token.h"
@@ -21,6 +22,7 @@ struct ApiContext {
   TokenKeys keys;
   ZoneClients zones;
   std::unique_ptr<RevocationList> revocations;
+  std::unique_ptr<BackupJobs> backup_jobs;
 
   // Fails for an unknown zone, and for one whose revocations this instance has not read yet.
   Result<ZoneClient*> find_zone(std::string_view name);
@@ -72,6 +74,11 @@ auto forward_errors(CallPointer call, Function on_reply) {
     reply.ok() ? on_reply(call, *reply) : call->fail(reply.status());
   };
 }
+
+// For a change that calls no zone. Otherwise a revoked token could use an instance that has just
+// started.
+Status check_revocations_are_known(const RoutedCall& call);
+std::optional<std::string_view> find_bearer_token(const HttpRequest& request);
 
 // Calls the zone's placement service, and responds with the recovery status that it returns.
 void send_recovery_request(const CallPointer& call, ZoneClient& zone, pb::PlacementRequest request);

@@ -3,9 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <csignal>
 #include <thread>
 
 #include "api/audit_log.h"
+#include "api/backup_config.h"
+#include "api/backup_process.h"
 #include "api/metrics.h"
 #include "api/request_scheduler.h"
 #include "api/service.h"
@@ -74,7 +77,7 @@ Status run_api(const std::filesystem::path& config_path) {
   if (config.has_key("audit_log")) audit_path = config.get_path("audit_log");
   std::optional<std::filesystem::path> state_directory;
   if (config.has_key("state_directory")) state_directory = config.get_path("state_directory");
-  ApiOptions options{.zones = read_zones(config)};
+  ApiOptions options{.zones = read_zones(config), .backups = read_backup_options(config)};
   const std::size_t max_connection_count = config.get_integer(
       "max_connections", 16, 1'000'000, static_cast<std::int64_t>(options.max_connection_count));
   options.max_connection_count = max_connection_count;
@@ -85,6 +88,13 @@ Status run_api(const std::filesystem::path& config_path) {
   BULKHEAD_ASSIGN_OR_RETURN(keys, TokenKeys::load(key_path));
   BULKHEAD_ASSIGN_OR_RETURN(audit_log, AuditLog::open(audit_path));
   options.write_audit_record = [&](const std::string& record) { audit_log.write_record(record); };
+  std::signal(SIGCHLD, SIG_IGN);  // The kernel reaps the backup workers.
+  options.backups.start_worker = [&](pb::BackupWorkerInput input, BackupWorker::Handlers handlers) {
+    input.set_api_address(address);
+    input.set_ca_path(daemon->get_tls()->get_files().ca);
+    input.set_credentials_directory(config.resolve_path(kBackupCredentialsDirectory));
+    return start_backup_process(daemon->get_loop(), input, std::move(handlers));
+  };
 
   ApiService service(daemon->get_loop(), daemon->get_network(), keys, std::move(options));
   if (state_directory) {

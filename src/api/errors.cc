@@ -48,6 +48,10 @@ ApiError to_api_error(const Status& status) {
               "Use another zone or a smaller size, delete volumes, or add servers."};
     case StatusCode::kUnavailable:
       return {503, "unavailable", std::move(cause), kRetryRemedy};
+    case StatusCode::kCancelled:
+      return {409, "cancelled", std::move(cause), "Repeat the call to resume the job."};
+    case StatusCode::kDataLoss:
+      return {500, "data_loss", std::move(cause), "Ask an operator to check the damaged data."};
     case StatusCode::kDeadlineExceeded:
       return {503, "timeout", std::move(cause),
               "The call may have taken effect. Repeat it with the same Idempotency-Key after the "

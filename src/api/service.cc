@@ -1,6 +1,5 @@
 #include "api/service.h"
 
-#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
@@ -66,10 +65,12 @@ ApiService::ApiService(Runtime& runtime, Network& network, TokenKeys keys, ApiOp
     context_.zones.try_emplace(zone.name, runtime, network, zone, shared_gate);
   }
   context_.revocations = std::make_unique<RevocationList>(runtime, context_.zones);
+  context_.backup_jobs = std::make_unique<BackupJobs>(runtime, std::move(options.backups));
   add_volume_routes(router_);
   add_deletion_routes(router_);
   add_listing_routes(router_);
   add_snapshot_routes(router_);
+  add_backup_routes(router_);
   add_event_routes(router_);
   add_zone_routes(router_);
   add_maintenance_routes(router_);
@@ -127,13 +128,9 @@ Status ApiService::start_call(const Route& route, const CallPointer& call) {
 }
 
 Result<TokenClaims> ApiService::authenticate_request(const HttpRequest& request) const {
-  constexpr absl::string_view kScheme = "Bearer ";
-  const std::string_view header = find_header(request.headers, "Authorization").value_or("");
-  if (!absl::StartsWithIgnoreCase({header.data(), header.size()}, kScheme)) {
-    return absl::UnauthenticatedError("the request has no bearer token");
-  }
-  Result<TokenClaims> claims =
-      context_.keys.verify_token(header.substr(kScheme.size()), context_.runtime.get_wall_time());
+  const std::optional<std::string_view> token = find_bearer_token(request);
+  if (!token) return absl::UnauthenticatedError("the request has no bearer token");
+  Result<TokenClaims> claims = context_.keys.verify_token(*token, context_.runtime.get_wall_time());
   if (!claims.ok()) return claims;
   if (context_.revocations->is_revoked(claims->id)) {
     return make_error(StatusCode::kUnauthenticated, "token {} is revoked", claims->id);

@@ -17,6 +17,7 @@ struct ApiOptions {
   std::size_t max_connection_count = 16'000;
   // Receives one JSON object for each authenticated call that could change something.
   absl::AnyInvocable<void(std::string)> write_audit_record;
+  BackupJobOptions backups;
 };
 
 // Routes, authenticates and audits the requests of one API instance.

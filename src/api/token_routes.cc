@@ -60,13 +60,6 @@ Result<TokenClaims> read_claims(const RoutedCall& call) {
   return claims;
 }
 
-// Otherwise a revoked operator could use an instance that has just started.
-Status check_revocations_are_known(const RoutedCall& call) {
-  if (call.context.revocations->has_read_most_zones()) return {};
-  return make_shed_error(StatusCode::kUnavailable,
-                         "most zones have not answered since this API instance started");
-}
-
 Status issue_token(const CallPointer& call) {
   BULKHEAD_RETURN_IF_ERROR(check_revocations_are_known(*call));
   BULKHEAD_ASSIGN_OR_RETURN(claims, read_claims(*call));

@@ -17,6 +17,8 @@ constexpr auto kErrorKinds = std::to_array<ErrorKind>({
     {"not_found", StatusCode::kNotFound, ""},
     {"already_exists", StatusCode::kAlreadyExists, ""},
     {"conflict", StatusCode::kFailedPrecondition, ""},
+    {"cancelled", StatusCode::kCancelled, "Repeat the command to resume it."},
+    {"data_loss", StatusCode::kDataLoss, ""},
     {"revision_mismatch", StatusCode::kAborted,
      "Another caller keeps changing the volume. Repeat the command."},
     {"pending", StatusCode::kUnavailable,

@@ -143,14 +143,4 @@ Status BackupClient::fill_volume(const Backup& backup, RestoreResult& result) {
   return {};
 }
 
-Result<std::string> fetch_visible_tenant(ApiClient& api, const std::string& requested_tenant) {
-  BULKHEAD_ASSIGN_OR_RETURN(claims, api.call({"GET", "/v1/tokens/self"}));
-  if (get_text_field(claims, "role") == "operator") return requested_tenant;
-  std::string tenant = get_text_field(claims, "tenant");
-  if (!tenant.empty() && (requested_tenant.empty() || requested_tenant == tenant)) return tenant;
-  return make_error(StatusCode::kPermissionDenied,
-                    "the token of tenant {} cannot act for tenant {}\nUse an operator's token.",
-                    tenant, requested_tenant);
-}
-
 }  // namespace bulkhead::backup

@@ -48,8 +48,4 @@ class BackupClient {
   TransferOptions transfer_;
 };
 
-// The `tenant` argument of catalog.h for the token of `api`. An operator gets `requested_tenant`,
-// and a tenant gets itself.
-Result<std::string> fetch_visible_tenant(ApiClient& api, const std::string& requested_tenant);
-
 }  // namespace bulkhead::backup

@@ -42,15 +42,20 @@ Result<std::vector<Backup>> list_backups(const Series& series, std::size_t threa
 }
 
 Result<std::vector<Backup>> list_backups(ObjectStore& store, const std::string& tenant,
-                                         std::size_t thread_count) {
-  BULKHEAD_ASSIGN_OR_RETURN(all_series, list_series(store, tenant));
+                                         std::size_t thread_count, const std::string& volume_id) {
+  BULKHEAD_ASSIGN_OR_RETURN(all_series, list_series(store, tenant, volume_id));
   std::vector<Backup> backups;
   std::mutex mutex;
   const auto add_series = [&](std::size_t index) -> Status {
     const std::size_t share = std::max<std::size_t>(thread_count / all_series.size(), 1);
     BULKHEAD_ASSIGN_OR_RETURN(found, list_backups(all_series[index], share));
     const std::lock_guard lock(mutex);
-    for (Backup& backup : found) backups.push_back(std::move(backup));
+    for (Backup& backup : found) {
+      // The series of two volumes may have one name.
+      if (volume_id.empty() || !backup.manifest.ok() ||
+          backup.manifest->source().volume_id() == volume_id)
+        backups.push_back(std::move(backup));
+    }
     return {};
   };
   BULKHEAD_RETURN_IF_ERROR(run_tasks(all_series.size(), thread_count, add_series));

@@ -21,8 +21,10 @@ struct Backup {
 // Oldest first. It includes incomplete backups, and deleted ones whose deletion has not finished.
 // The error of a manifest is DATA_LOSS or UNIMPLEMENTED; any other fails the call.
 Result<std::vector<Backup>> list_backups(const Series& series, std::size_t thread_count);
+// Of every volume, unless `volume_id` names one.
 Result<std::vector<Backup>> list_backups(ObjectStore& store, const std::string& tenant,
-                                         std::size_t thread_count);
+                                         std::size_t thread_count,
+                                         const std::string& volume_id = {});
 
 // Also finds a deleted backup.
 Result<Backup> find_backup(ObjectStore& store, const std::string& tenant, const BackupId& id);

@@ -1,7 +1,6 @@
 #include "backup/restoration.h"
 
-#include <absl/container/flat_hash_map.h>
-
+#include <array>
 #include <atomic>
 #include <cstring>
 
@@ -61,7 +60,11 @@ std::vector<ByteRange> list_unmapped_ranges(const std::vector<ByteRange>& ranges
 class VolumeRestorer {
  public:
   VolumeRestorer(const Backup& backup, BlockDevice& volume, const TransferOptions& transfer)
-      : series_(backup.series), manifest_(*backup.manifest), volume_(volume), transfer_(transfer) {}
+      : series_(backup.series),
+        manifest_(*backup.manifest),
+        volume_(volume),
+        transfer_(transfer),
+        region_checksums_(count_regions(manifest_)) {}
 
   Status write_volume(bool is_resumed) {
     TransferPhase phase(transfer_, "restoring", count_data_bytes(manifest_));
@@ -82,9 +85,13 @@ class VolumeRestorer {
         series_, manifest_, "", [&](const std::string& key, const Pack& pack) -> Status {
           phase.wait_for_rate_limit(pack.count_used_bytes());
           BULKHEAD_ASSIGN_OR_RETURN(content, volume_.read_ranges(pack.list_ranges()));
-          if (make_object_header(key, content) == expected_headers_.at(key)) return {};
-          return make_mismatch_error(pack.extents.front().range.offset);
+          add_to_checksum(pack, make_object_header(key, content));
+          return {};
         }));
+    for (std::size_t number = 0; number < region_checksums_.size(); ++number) {
+      if (!is_all_zeros({region_checksums_[number].data(), kObjectHeaderSize}))
+        return make_mismatch_error(get_region_range(manifest_, number).offset);
+    }
     return run_tasks(count_regions(manifest_), transfer_.thread_count,
                      [&](std::size_t number) { return verify_zeros(number); });
   }
@@ -92,6 +99,8 @@ class VolumeRestorer {
   [[nodiscard]] std::uint64_t get_downloaded_bytes() const { return downloaded_bytes_; }
 
  private:
+  using RegionChecksum = std::array<char, kObjectHeaderSize>;
+
   static Status make_mismatch_error(std::uint64_t offset) {
     return make_error(StatusCode::kInternal,
                       "the restored volume differs from the backup at or after offset {}", offset);
@@ -106,7 +115,7 @@ class VolumeRestorer {
     BULKHEAD_ASSIGN_OR_RETURN(content, volume_.read_ranges(pack.list_ranges()));
     BULKHEAD_ASSIGN_OR_RETURN(header, series_.read_header(key));
     if (header != make_object_header(key, content)) return false;
-    expect_header(key, std::move(header));
+    add_to_checksum(pack, header);
     return true;
   }
 
@@ -122,7 +131,7 @@ class VolumeRestorer {
       if (!is_whole) used_content += data;
       add_nonzero_writes(extent.range.offset, data, writes);
     }
-    expect_header(key, is_whole ? object.first : make_object_header(key, used_content));
+    add_to_checksum(pack, is_whole ? object.first : make_object_header(key, used_content));
     return volume_.write_ranges(writes);
   }
 
@@ -144,9 +153,12 @@ class VolumeRestorer {
     }
   }
 
-  void expect_header(const std::string& key, std::string header) {
+  // `header` is that of an object with the parts of `pack` that the backup uses.
+  void add_to_checksum(const Pack& pack, std::string_view header) {
     const std::lock_guard lock(mutex_);
-    expected_headers_[key] = std::move(header);
+    RegionChecksum& checksum =
+        region_checksums_.at(pack.extents.front().range.offset / manifest_.region_size_bytes());
+    std::ranges::transform(checksum, header, checksum.begin(), std::bit_xor<char>());
   }
 
   Status verify_zeros(std::uint64_t region_number) {
@@ -168,8 +180,9 @@ class VolumeRestorer {
   const TransferOptions& transfer_;
   std::atomic<std::uint64_t> downloaded_bytes_ = 0;
   std::mutex mutex_;
-  // By pack: the header that an object with the used parts of its content would have.
-  absl::flat_hash_map<std::string, std::string> expected_headers_;
+  // The XOR of each pack's header as it was downloaded and as it was read back, which is zero if
+  // they are equal. A header for each pack would take 800 MiB for a volume of 16 TiB.
+  std::vector<RegionChecksum> region_checksums_;
 };
 
 Status verify_objects(const Backup& backup, const TransferOptions& transfer) {

@@ -128,10 +128,15 @@ Result<std::vector<std::string>> list_tenants(ObjectStore& store, const std::str
   return tenants;
 }
 
-Result<std::vector<Series>> list_series(ObjectStore& store, const std::string& tenant) {
+Result<std::vector<Series>> list_series(ObjectStore& store, const std::string& tenant,
+                                        const std::string& volume_id) {
   BULKHEAD_ASSIGN_OR_RETURN(tenants, list_tenants(store, tenant));
   std::vector<Series> series;
   for (const std::string& owner : tenants) {
+    if (!volume_id.empty()) {
+      series.emplace_back(store, owner, generate_backup_id(volume_id).series);
+      continue;
+    }
     BULKHEAD_ASSIGN_OR_RETURN(names, store.list_directory(get_tenant_directory(owner)));
     for (const std::string& name : names) {
       if (is_series_name(name)) series.emplace_back(store, owner, name);

@@ -72,6 +72,8 @@ class Series {
 
 // Returns `tenant` alone unless it is empty, and otherwise every tenant of the store.
 Result<std::vector<std::string>> list_tenants(ObjectStore& store, const std::string& tenant);
-Result<std::vector<Series>> list_series(ObjectStore& store, const std::string& tenant);
+// Of every volume if `volume_id` is empty.
+Result<std::vector<Series>> list_series(ObjectStore& store, const std::string& tenant,
+                                        const std::string& volume_id);
 
 }  // namespace bulkhead::backup

@@ -15,12 +15,14 @@ struct Progress {
   std::uint64_t total_bytes = 0;
 };
 
+using ProgressHandler = std::function<void(const Progress&)>;
+
 struct TransferOptions {
   // Each thread holds up to three copies of one pack.
   std::size_t thread_count = 16;
   std::uint64_t bytes_per_second = 0;  // 0 means no limit.
   // Runs at the start of a phase and after each pack, on any thread but never concurrently.
-  std::function<void(const Progress&)> on_progress;
+  ProgressHandler on_progress;
 };
 
 // Calls `run_task` with each index below `task_count`. No task starts after the first error.

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "api/backup_config.h"
 #include "common/config_reader.h"
 #include "common/names.h"
 #include "daemon/disk_config.h"
@@ -100,7 +101,9 @@ class InventoryReader {
     for (const std::string& zone : zones) read_zone(zone);
     const std::vector<std::string> api_hosts = read_hosts("api");
     if (api_hosts.empty()) reader_.reject_value("api", "it needs at least one host");
-    for (const std::string& host : api_hosts) add_process(Role::kApi, "", host, "api");
+    const auto api_settings = read_backup_settings();
+    for (const std::string& host : api_hosts)
+      add_process(Role::kApi, "", host, "api").settings = api_settings;
     if (reader_.has_key("agents")) {
       for (const std::string& host : read_hosts("agents")) {
         add_process(Role::kAgent, "", host, "agents").socket_directory = socket_directory_;
@@ -114,6 +117,25 @@ class InventoryReader {
   }
 
  private:
+  // The API has the same keys. Their paths are those on its hosts, so they are copied as written.
+  std::map<std::string, std::string> read_backup_settings() {
+    const BackupJobOptions options = read_backup_options(reader_);
+    std::map<std::string, std::string> settings;
+    if (reader_.has_key("max_backup_jobs"))
+      settings["max_backup_jobs"] = std::to_string(options.max_job_count);
+    for (const auto& [name, store] : options.stores) {
+      const std::string prefix = fmt::format("backup_stores.{}.", name);
+      for (const char* field :
+           {"url", "endpoint", "region", "access_key_id", "secret_access_key_file", "ca_bundle"}) {
+        const std::string key = prefix + field;
+        if (reader_.has_key(key)) settings[key] = quote(reader_.get_string(key));
+      }
+      if (store.bytes_per_second() != 0)
+        settings[prefix + "rate_limit"] = fmt::format("{}B/s", store.bytes_per_second());
+    }
+    return settings;
+  }
+
   void read_server_groups() {
     default_hardware_ = read_hardware(reader_, "server", {});
     if (!reader_.has_key("server_groups")) return;

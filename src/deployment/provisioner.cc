@@ -1,5 +1,6 @@
 #include "deployment/provisioner.h"
 
+#include "api/backup_config.h"
 #include "common/file_descriptor.h"
 #include "common/files.h"
 #include "common/parallel.h"
@@ -53,6 +54,7 @@ Status Provisioner::provision_processes(const ProcessList& processes,
         !fs::exists(get_config_path(directory_, *process))) {
       BULKHEAD_RETURN_IF_ERROR(issue_certificate(*process));
     }
+    BULKHEAD_RETURN_IF_ERROR(issue_backup_credentials(*process, policy));
     return write_config(*process);
   };
   BULKHEAD_RETURN_IF_ERROR(visit_in_parallel(processes, kMaxThreadCount, provision_process));
@@ -81,6 +83,16 @@ Status Provisioner::issue_certificate(const ProcessSpec& process) const {
       .issue_credentials({process.role, process.zone, process.name}, hosts,
                          get_config_path(directory_, process).parent_path())
       .status();
+}
+
+Status Provisioner::issue_backup_credentials(const ProcessSpec& process,
+                                             CertificatePolicy policy) const {
+  const fs::path directory =
+      get_config_path(directory_, process).parent_path() / kBackupCredentialsDirectory;
+  if (process.role != Role::kApi ||
+      (policy != CertificatePolicy::kReissue && fs::exists(directory / "certificate.pem")))
+    return {};
+  return pki_.issue_credentials({Role::kAgent, "", process.name}, {}, directory).status();
 }
 
 Status Provisioner::write_config(const ProcessSpec& process) const {

@@ -41,6 +41,8 @@ class Provisioner {
 
   [[nodiscard]] Status issue_certificate(const ProcessSpec& process) const;
   [[nodiscard]] Status provision_monitoring(CertificatePolicy policy) const;
+  [[nodiscard]] Status issue_backup_credentials(const ProcessSpec& process,
+                                                CertificatePolicy policy) const;
   [[nodiscard]] Status write_config(const ProcessSpec& process) const;
 
   std::filesystem::path directory_;

@@ -1,12 +1,15 @@
 """MinIO on loopback. It checks the signature and the payload hash of every request."""
 
 import fcntl
+import json
 import os
 import secrets
 import shutil
 import socket
 import subprocess
 from pathlib import Path
+from urllib.parse import urlencode
+from xml.etree import ElementTree
 
 from harness.cli import BINARY_DIRECTORY
 from harness.waiting import wait_until
@@ -83,10 +86,26 @@ class S3Server:
         self.process.kill()
         self.process.wait()
 
-    def make_curl_command(self) -> list[str]:
+    def make_curl_command(self, service: str = "s3") -> list[str]:
         return ["curl", "--silent", "--fail", "--noproxy", "*", "--aws-sigv4",
-                f"aws:amz:{REGION}:s3", "--user", f"bulkhead:{self.secret_key}",
-                "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+                f"aws:amz:{REGION}:{service}", "--user", f"bulkhead:{self.secret_key}",
+                *(["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"] * (service == "s3"))]
+
+    def create_session(self, prefix: str) -> dict[str, str]:
+        """Returns the variables of credentials that reach only the keys with `prefix`."""
+        policy = {"Version": "2012-10-17", "Statement": [
+            {"Effect": "Allow", "Action": ["s3:GetObject", "s3:PutObject", "s3:DeleteObject"],
+             "Resource": [f"arn:aws:s3:::{BUCKET}/{prefix}*"]},
+            {"Effect": "Allow", "Action": ["s3:ListBucket"], "Resource": [f"arn:aws:s3:::{BUCKET}"],
+             "Condition": {"StringLike": {"s3:prefix": [f"{prefix}*"]}}}]}
+        form = urlencode({"Action": "AssumeRole", "Version": "2011-06-15",
+                          "Policy": json.dumps(policy)})
+        reply = ElementTree.fromstring(subprocess.check_output(
+            [*self.make_curl_command("sts"), "--data", form, f"http://{self.address}/"],
+            timeout=120))
+        return {f"AWS_{variable}": reply.findtext(f".//{{*}}{element}", "") for variable, element in
+                (("ACCESS_KEY_ID", "AccessKeyId"), ("SECRET_ACCESS_KEY", "SecretAccessKey"),
+                 ("SESSION_TOKEN", "SessionToken"))}
 
     def send_request(self, method: str, path: str) -> bool:
         """Returns whether it succeeded. curl sends one request for each match of a glob."""

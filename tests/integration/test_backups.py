@@ -6,11 +6,14 @@ import os
 import re
 import stat
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
 
 from harness import KIB, MIB, Cli, connect_nbd, generate_data, read_range, wait_until, write_range
-from harness.s3_server import BUCKET
+from harness.api import Api
+from harness.s3_server import BUCKET, REGION
 
 PACK_SIZE = 4 * MIB
 
@@ -72,6 +75,15 @@ class Source:
         backup = self.cli.run("backup", "create", self.take_snapshot(name), "--to", store.url,
                               *options)
         return backup | {"content": bytes(self.content)}
+
+
+def create_tenant(cluster, name, has_agent=True):
+    token = cluster.cli.run("token", "issue", name)["token"]
+    config = re.sub(r"(?m)^token = .*$", f'token = "{token}"', cluster.config_path.read_text())
+    path = cluster.config_path.with_name(f"{name}.toml")
+    path.touch(0o600)
+    path.write_text(config if has_agent else re.sub(r"(?m)^agent_socket = .*$", "", config))
+    return Cli(path)
 
 
 def read_volume(cli, name):
@@ -290,17 +302,27 @@ def test_backup_restores_into_a_new_region_unless_it_is_damaged(start_cluster, d
     assert check_restore(cli, backup, store, "a")["is_resumed"]
 
 
-def test_tenant_reaches_only_its_own_backups(shared_cluster, directory_store):
-    def create_tenant(name):
-        token = shared_cluster.cli.run("token", "issue", name)["token"]
-        path = shared_cluster.config_path.with_name(f"{name}.toml")
-        path.touch(0o600)
-        path.write_text(re.sub(r"(?m)^token = .*$", f'token = "{token}"',
-                               shared_cluster.config_path.read_text()))
-        return Cli(path)
+def test_create_fails_when_its_snapshot_is_deleted(shared_cluster, volume_name, directory_store):
+    cli, store = shared_cluster.cli, directory_store
+    source = Source(shared_cluster, volume_name, 64 * MIB)
+    source.write(generate_data(64 * MIB))
+    snapshot = source.take_snapshot("one")
+    with start_command(
+            cli, "backup", "create", snapshot, "--to", store.url, "--rate-limit", "4MiB/s",
+            "--threads", 2) as process:
+        wait_for_progress(process, "uploading")
+        cli.run("snapshot", "delete", snapshot)
+        source.write(generate_data(MIB, 1), 63 * MIB)
+        source.take_snapshot("one")
+        assert process.wait(120) == 1
+    backup = cli.run("backup", "create", snapshot, "--to", store.url)
+    assert not backup["is_resumed"]
+    check_restore(cli, backup | {"content": source.content}, store)
 
+
+def test_tenant_reaches_only_its_own_backups(shared_cluster, directory_store):
     store = directory_store
-    owner, other = create_tenant("backup-owner"), create_tenant("backup-other")
+    owner, other = (create_tenant(shared_cluster, f"backup-{name}") for name in ("owner", "other"))
     volume = owner.run("volume", "create", "db", "--zone", "a", "--size", MIB)
     owner.run("snapshot", "create", "a/db@one")
     create = ["backup", "create", f"{volume['id']}@one", "--to", store.url]
@@ -315,6 +337,134 @@ def test_tenant_reaches_only_its_own_backups(shared_cluster, directory_store):
         assert stat.S_IMODE(path.stat().st_mode) & 0o077 == 0
     for cli, name in ((owner, "copy"), (shared_cluster.cli, "operators-copy")):
         assert cli.run(*make_restore_command(backup, store, name))["tenant"] == "backup-owner"
+
+
+def test_s3_credentials_for_a_tenants_prefix_reach_no_other_backup(
+        shared_cluster, volume_name, s3_server, monkeypatch):
+    store = Store(f"s3://{BUCKET}/eu", None)
+    foreign = Source(shared_cluster, volume_name, MIB).back_up("one", store)
+    tenant = create_tenant(shared_cluster, volume_name)
+    for name, value in s3_server.create_session(f"eu/tenant-{volume_name}/").items():
+        monkeypatch.setenv(name, value)
+    tenant.run("volume", "create", "db", "--zone", "a", "--size", MIB)
+    tenant.run("snapshot", "create", "a/db@one")
+    backup = tenant.run("backup", "create", "a/db@one", "--to", store.url)
+    tenant.run(*make_restore_command(backup, store, "copy"))
+    tenant.run("backup", "delete", backup["id"], "--from", store.url)
+    for options in ([], ["--tenant", foreign["tenant"]]):
+        assert "AccessDenied" in Cli().run_failing(
+            "backup", "verify", foreign["id"], "--from", store.url, *options)
+
+
+def wait_for_job(api, job):
+    def find_end():
+        current = api.call("GET", f"/v1/backup-jobs/{job['id']}")
+        return current if current["state"] != "running" else None
+
+    return wait_until(find_end, f"{job['id']} has ended", 120)
+
+
+@pytest.mark.sanitize
+def test_tenant_with_only_a_token_uses_the_regions_store(start_cluster, s3_server, tmp_path):
+    key_path = tmp_path / "s3.key"
+    key_path.touch(0o600)
+    key_path.write_text(s3_server.secret_key + "\r\n")
+    settings = {"url": f"s3://{BUCKET}/eu", "endpoint": f"http://{s3_server.address}",
+                "region": REGION, "access_key_id": "bulkhead", "secret_access_key_file": key_path}
+    cluster = start_cluster(servers_per_zone=2, set=[
+        f"api.backup_stores.main.{key}={value}" for key, value in settings.items()])
+    store, backups = Store("store://main", None), "/v1/backup-stores/main/backups"
+    owner_cli = create_tenant(cluster, "owner", has_agent=False)
+    owner = Api.load(owner_cli.config_path)
+    other = Api.load(cluster.config_path).create_tenant("other")
+    volume = owner_cli.run("volume", "create", "db", "--zone", "a", "--size", 8 * MIB)
+    content = generate_data(8 * MIB)
+    write_range(connect_nbd(cluster.attach_volume(volume["id"])), content)
+    owner_cli.run("snapshot", "create", "db@one")
+    assert "store://" in owner_cli.run_failing("backup", "create", "db@one", "--to", "s3://b")
+
+    assert owner.call("GET", "/v1/backup-stores") == {"stores": ["main"]}
+    create = ("POST", backups, {"volume_id": volume["id"], "snapshot": "one"},
+              {"Idempotency-Key": "create"})
+    job = wait_for_job(owner, owner.call(*create))
+    assert job["progress"] == {"phase": "uploading", "done_bytes": 8 * MIB, "total_bytes": 8 * MIB}
+    assert owner.call(*create) == job
+    backup = job["result"]
+    target = f"{backups}/{backup['id']}"
+
+    assert other.call("GET", backups)["backups"] == []
+    assert other.call("GET", f"{backups}?volume_id={volume['id']}")["backups"] == []
+    for method in ("GET", "DELETE"):
+        assert other.send(method, f"/v1/backup-jobs/{job['id']}").status == 404
+    restore = ("POST", f"{target}/restore", {"zone": "a", "name": "copy"})
+    for method, path, body in (create[:3], restore, ("POST", f"{target}/verify", None),
+                               ("DELETE", target, None)):
+        assert wait_for_job(other, other.call(method, path, body))["error"]["code"] == "not_found"
+        assert other.send(method, f"{path}?tenant=owner", body).status in (400, 403)
+    assert other.send("GET", f"{backups}?tenant=owner").status == 403
+
+    assert [entry["id"] for entry in owner.call("GET", backups)["backups"]] == [backup["id"]]
+    restored = wait_for_job(owner, owner.call(*restore))["result"]
+    assert read_volume(cluster.cli, restored["id"]) == content
+    second = owner_cli.run("backup", "create", "db@one", "--to", store.url)
+    assert second["base_id"] == backup["id"]
+    assert wait_for_job(owner, owner.call("DELETE", target))["state"] == "succeeded"
+    owner_cli.run("backup", "verify", second["id"], "--from", store.url)
+    restored = owner_cli.run(*make_restore_command(second, store, "second"))
+    assert read_volume(cluster.cli, restored["id"]) == content
+    for url in (store.url, settings["url"]):
+        listed = cluster.cli.run("backup", "list", "--from", url, "--volume-id", volume["id"])
+        assert [entry["id"] for entry in listed["backups"]] == [second["id"]]
+    owner_cli.run("backup", "delete", second["id"], "--from", store.url)
+    assert "[main]" in owner_cli.run_failing("backup", "list", "--from", "store://missing")
+
+
+def test_jobs_are_limited_and_cancelled_and_outlast_their_api_instance(
+        start_cluster, directory_store):
+    cluster = start_cluster(servers_per_zone=2, set=[
+        f"api.backup_stores.main.url={directory_store.url}", "api.max_backup_jobs=2",
+        "api.backup_stores.main.rate_limit=16MiB/s"])
+    cli, store = cluster.cli, Store("store://main", None)
+    source = Source(cluster, "db", 64 * MIB)
+    source.write(generate_data(64 * MIB))
+    create = ["backup", "create", source.take_snapshot("one"), "--to", store.url, "--retries", 100]
+    with start_command(cli, *create, "--rate-limit", "1MiB/s") as process:
+        (job,) = wait_until(lambda: cli.run("backup", "status")["jobs"], "the job runs")
+        assert job["id"] in cli.run_text("backup", "status")
+        assert cli.run("backup", "cancel", job["id"])["state"] == "cancelled"
+        assert process.wait(120) == 1 and "cancelled" in process.stderr.read()
+
+    tenant = create_tenant(cluster, "acme")
+    with start_command(cli, *create, "--rate-limit", "8MiB/s") as process:
+        wait_for_progress(process, "uploading")
+        cluster.kill_processes("api-1")
+        cluster.start_processes("api-1")
+        backup = wait_for_result(process) | {"content": source.content}
+    assert backup["is_resumed"] and backup["uploaded_bytes"] < 64 * MIB
+    started_at = time.monotonic()
+    cli.run("backup", "verify", backup["id"], "--from", store.url, "--rate-limit", "1GiB/s")
+    assert time.monotonic() - started_at >= 4
+    check_restore(cli, backup, directory_store, "a")
+
+    volume = cli.run(*make_restore_command(backup, directory_store, "db"), "--tenant", "acme")
+    tenant.run("snapshot", "create", "db@one")
+    tenant_api, operator = Api.load(tenant.config_path), Api.load(cluster.config_path)
+
+    def start_job(api, rate):
+        return api.send("POST", "/v1/backup-stores/main/backups",
+                        {"volume_id": volume["id"], "snapshot": "one", "bytes_per_second": rate})
+
+    assert start_job(tenant_api, 1).status == 400
+    first = start_job(tenant_api, MIB).body
+    assert start_job(tenant_api, MIB).body["id"] == first["id"]
+    assert [start_job(api, MIB + extra).status
+            for api, extra in ((tenant_api, 1), (operator, 1), (operator, 2))] == [429, 202, 503]
+    assert [job["id"] for job in tenant.run("backup", "status")["jobs"]] == [first["id"]]
+    children_path = Path("/proc/{0}/task/{0}/children".format(cluster.get_process("api-1").pid))
+    assert len(children_path.read_text().split()) == 2
+    for job in cli.run("backup", "status")["jobs"]:
+        cli.run("backup", "cancel", job["id"])
+    wait_until(lambda: not children_path.read_text(), "the workers have exited")
 
 
 def test_s3_transfer_outlasts_a_restart_of_the_store(shared_cluster, volume_name, s3_store):

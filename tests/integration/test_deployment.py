@@ -168,6 +168,16 @@ def test_server_group_overrides_only_its_keys_on_its_hosts(tmp_path):
     assert usual["data_path"] == large["data_path"] == ["/dev/bulkhead1", "/dev/bulkhead2"]
 
 
+def test_api_hosts_get_the_backup_stores_and_an_agents_credentials(tmp_path):
+    inventory_path = REPOSITORY_ROOT / "deploy/inventory.toml"
+    Cli().run("region", "generate", "--inventory", inventory_path, "--dir", tmp_path)
+    directory = tmp_path / "hosts/192.0.2.1/api"
+    config, inventory = (
+        tomllib.loads(path.read_text()) for path in (directory / "config.toml", inventory_path))
+    assert config["backup_stores"] == inventory["backup_stores"]
+    assert (directory / "backup-credentials/key.pem").stat().st_mode & 0o077 == 0
+
+
 @pytest.mark.parametrize("old, new, cause", [
     ('"198.51.100.12"', '"198.51.100.11"', "listed twice"),
     ('"198.51.100.12"', '"../escape"', "not an IPv4 address or a DNS name"),
@@ -181,6 +191,8 @@ def test_server_group_overrides_only_its_keys_on_its_hosts(tmp_path):
     ('hosts = ["203.0.113.31"', 'hosts = ["203.0.113.99"', "in no rack"),
     ("zones.b", "zones.B", "lowercase"),
     ("shard_count", "shards", "unknown"),
+    ("s3://backups", "backups", "s3://BUCKET/PREFIX"),
+    ("endpoint =", "end_point =", "unknown"),
     ('"20%"', '"20"', "percentage or a rate"),
 ])
 def test_bad_inventory_is_refused_before_any_file_is_written(tmp_path, old, new, cause):
@@ -221,3 +233,9 @@ def test_packages_run_the_demo_without_root_and_build_the_example(shared_cluster
         command = [root / "build/increment_counter", root / "attachment.json",
                    shared_cluster.get_process("agent-1").config_path.parent]
         assert [subprocess.check_output(command) for _ in range(2)] == [b"1\n", b"2\n"]
+        shared_cluster.cli.run("snapshot", "create", f"{volume['id']}@one")
+        url = (root / "backups").as_uri()
+        backup_id = subprocess.check_output(
+            [root / "build/back_up_snapshot", shared_cluster.config_path, command[2], volume["id"],
+             "one", url], text=True)
+        assert Cli().run("backup", "verify", backup_id.strip(), "--from", url)["data_bytes"] > 0

@@ -1,0 +1,141 @@
+#include "api/backup_jobs.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "api/errors.h"
+
+namespace bulkhead {
+namespace {
+
+bool is_listing(const BackupCall& call) { return call.request.action() == pb::BackupRequest::LIST; }
+
+bool is_job_visible(const BackupJob& job, const TokenClaims& claims) {
+  return !is_listing(job.call) && (claims.is_operator || (!job.call.claims.is_operator &&
+                                                          job.call.claims.tenant == claims.tenant));
+}
+
+bool is_repetition(const BackupJob& job, const BackupCall& call) {
+  const BackupCall& first = job.call;
+  return (job.worker != nullptr ||
+          (!call.idempotency_key.empty() && call.idempotency_key == first.idempotency_key)) &&
+         call.claims.tenant == first.claims.tenant &&
+         call.claims.is_operator == first.claims.is_operator &&
+         call.store_name == first.store_name &&
+         call.request.SerializeAsString() == first.request.SerializeAsString();
+}
+
+}  // namespace
+
+std::vector<std::string> BackupJobs::list_store_names() const {
+  std::vector<std::string> names;
+  names.reserve(options_.stores.size());
+  for (const auto& [name, store] : options_.stores) names.push_back(name);
+  return names;
+}
+
+Result<const BackupJob*> BackupJobs::start_job(BackupCall call) {
+  for (const auto& [id, job] : jobs_) {
+    if (is_repetition(job, call)) return &job;
+  }
+  return add_job(std::move(call));
+}
+
+Status BackupJobs::start_listing(BackupCall call, Time deadline,
+                                 absl::AnyInvocable<void(Result<std::string>)> on_listed) {
+  BULKHEAD_ASSIGN_OR_RETURN(job, add_job(std::move(call)));
+  auto timer = std::make_unique<Timer>(runtime_);
+  timer->start(deadline - runtime_.get_time(), [this, id = job->id] {
+    end_job(id, absl::UnavailableError(
+                    "the store was not listed in time; `volume_id` or `tenant` narrows a listing"));
+  });
+  job->on_listed = [timer = std::move(timer), on_listed = std::move(on_listed)](
+                       Result<std::string> result) mutable { on_listed(std::move(result)); };
+  return {};
+}
+
+std::vector<const BackupJob*> BackupJobs::list_jobs(const TokenClaims& claims) const {
+  std::vector<const BackupJob*> jobs;
+  for (const auto& [id, job] : jobs_) {
+    if (is_job_visible(job, claims)) jobs.push_back(&job);
+  }
+  std::ranges::sort(jobs, {}, &BackupJob::started_at);
+  return jobs;
+}
+
+Result<const BackupJob*> BackupJobs::find_job(const TokenClaims& claims,
+                                              const std::string& id) const {
+  const auto entry = jobs_.find(id);
+  if (entry != jobs_.end() && is_job_visible(entry->second, claims)) return &entry->second;
+  return make_error(StatusCode::kNotFound, "backup job '{}' was not found on this API instance",
+                    id);
+}
+
+void BackupJobs::end_job(const std::string& id, Result<std::string> result) {
+  const auto entry = jobs_.find(id);
+  if (entry == jobs_.end() || entry->second.worker == nullptr) return;
+  if (is_listing(entry->second.call))
+    return jobs_.extract(entry).mapped().on_listed(std::move(result));
+  BackupJob& job = entry->second;
+  spdlog::info("backup {} of tenant {} has ended: {:?}", job.id, job.call.claims.tenant,
+               result.status().ToString());
+  job.result = std::move(result);
+  ended_ids_.push_back(job.id);
+  job.worker.reset();
+  if (ended_ids_.size() <= kMaxEndedJobCount) return;
+  jobs_.erase(ended_ids_.front());
+  ended_ids_.pop_front();
+}
+
+Status BackupJobs::check_capacity(const BackupCall& call) const {
+  std::size_t total_count = 0;
+  std::size_t tenant_count = 0;
+  for (const auto& [id, job] : jobs_) {
+    if (job.worker == nullptr || is_listing(job.call) != is_listing(call)) continue;
+    ++total_count;
+    if (job.call.claims.tenant == call.claims.tenant) ++tenant_count;
+  }
+  const char* kind = is_listing(call) ? "listings" : "jobs";
+  if (!call.claims.is_operator && 4 * tenant_count >= options_.max_job_count) {
+    return make_shed_error(
+        StatusCode::kResourceExhausted,
+        fmt::format("tenant {} runs {} backup {} on this API instance, which is its limit",
+                    call.claims.tenant, tenant_count, kind));
+  }
+  if (total_count < options_.max_job_count) return {};
+  return make_shed_error(
+      StatusCode::kUnavailable,
+      fmt::format("this API instance runs {} backup {}, which is its limit", total_count, kind));
+}
+
+Result<BackupJob*> BackupJobs::add_job(BackupCall call) {
+  const auto store = options_.stores.find(call.store_name);
+  if (store == options_.stores.end()) {
+    return make_error(StatusCode::kNotFound,
+                      "backup store '{}' does not exist; the stores are [{}]", call.store_name,
+                      fmt::join(list_store_names(), ", "));
+  }
+  BULKHEAD_RETURN_IF_ERROR(check_capacity(call));
+  pb::BackupWorkerInput input;
+  *input.mutable_request() = call.request;
+  *input.mutable_store() = store->second;
+  input.set_token(std::exchange(call.token, {}));
+  const std::uint64_t rate = call.request.bytes_per_second();
+  if (const std::uint64_t ceiling = store->second.bytes_per_second(); ceiling != 0) {
+    input.mutable_request()->set_bytes_per_second(rate == 0 ? ceiling : std::min(rate, ceiling));
+  }
+  const std::string id = fmt::format("job-{:016x}", runtime_.get_random());
+  BackupWorker::Handlers handlers{
+      [this, id](std::string progress) { jobs_.at(id).progress = std::move(progress); },
+      [this, id](Result<std::string> result) { end_job(id, std::move(result)); }};
+  BULKHEAD_ASSIGN_OR_RETURN(worker, options_.start_worker(std::move(input), std::move(handlers)));
+  BackupJob& job = jobs_[id];
+  job.id = id;
+  job.call = std::move(call);
+  job.started_at = runtime_.get_wall_time();
+  job.worker = std::move(worker);
+  return &job;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "api/token.h"
+#include "common/status.h"
+#include "io/runtime.h"
+#include "protocol/backup_job.pb.h"
+
+namespace bulkhead {
+
+// Runs one job. Destroying it ends the work, and no handler runs afterwards.
+class BackupWorker {
+ public:
+  // Both receive JSON text, and neither runs from inside a call.
+  struct Handlers {
+    absl::AnyInvocable<void(std::string)> on_progress;
+    absl::AnyInvocable<void(Result<std::string>)> on_done;  // May destroy the worker.
+  };
+
+  virtual ~BackupWorker() = default;
+};
+
+struct BackupJobOptions {
+  std::map<std::string, pb::BackupStoreConfig> stores;
+  // Of running jobs, and separately of listings. One tenant gets a quarter.
+  std::size_t max_job_count = 8;
+  // Receives the request, the store and the token. Required if there are stores.
+  absl::AnyInvocable<Result<std::unique_ptr<BackupWorker>>(pb::BackupWorkerInput,
+                                                           BackupWorker::Handlers)>
+      start_worker;
+};
+
+struct BackupCall {
+  std::string store_name;
+  pb::BackupRequest request;
+  TokenClaims claims;
+  std::string token;
+  std::string idempotency_key;
+};
+
+struct BackupJob {
+  std::string id;
+  BackupCall call;
+  WallTime started_at;
+  std::string progress;                  // JSON, or empty.
+  Result<std::string> result = "null";   // JSON.
+  std::unique_ptr<BackupWorker> worker;  // Null once the job has ended.
+  absl::AnyInvocable<void(Result<std::string>)> on_listed;
+};
+
+// The backup jobs of one API instance. They are only in memory, because the store and the volume
+// have all that a repeated call needs to resume one.
+class BackupJobs {
+ public:
+  static constexpr std::size_t kMaxEndedJobCount = 1000;
+
+  BackupJobs(Runtime& runtime, BackupJobOptions options)
+      : runtime_(runtime), options_(std::move(options)) {}
+
+  [[nodiscard]] std::vector<std::string> list_store_names() const;
+  // Returns the job of an equal call instead, if that is running or has the same idempotency key.
+  Result<const BackupJob*> start_job(BackupCall call);
+  // Unless it fails, `on_listed` runs once, by `deadline`.
+  Status start_listing(BackupCall call, Time deadline,
+                       absl::AnyInvocable<void(Result<std::string>)> on_listed);
+  // An operator sees all jobs, and a tenant those of its tokens. Oldest first.
+  [[nodiscard]] std::vector<const BackupJob*> list_jobs(const TokenClaims& claims) const;
+  [[nodiscard]] Result<const BackupJob*> find_job(const TokenClaims& claims,
+                                                  const std::string& id) const;
+  // Does nothing if the job has ended.
+  void end_job(const std::string& id, Result<std::string> result);
+
+ private:
+  [[nodiscard]] Status check_capacity(const BackupCall& call) const;
+  Result<BackupJob*> add_job(BackupCall call);
+
+  Runtime& runtime_;
+  BackupJobOptions options_;
+  std::map<std::string, BackupJob> jobs_;
+  std::deque<std::string> ended_ids_;
+};
+
+}  // namespace bulkhead

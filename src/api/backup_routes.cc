@@ -1,0 +1,164 @@
+// Runs backup jobs on the stores of the API's configuration.
+
+#include <absl/strings/ascii.h>
+
+#include "api/json_reader.h"
+#include "api/router.h"
+#include "common/names.h"
+#include "common/volume_id.h"
+
+namespace bulkhead {
+namespace {
+
+// A slower job would only hold a worker.
+constexpr std::uint64_t kMinBackupRate = kMiB;
+
+const char* get_job_state(const BackupJob& job) {
+  if (job.worker != nullptr) return "running";
+  if (absl::IsCancelled(job.result.status())) return "cancelled";
+  return job.result.ok() ? "succeeded" : "failed";
+}
+
+JsonView render_job(const BackupJob* job) {
+  const pb::BackupRequest& request = job->call.request;
+  return {
+      {"id", job->id},
+      {"tenant", job->call.claims.tenant},
+      {"store", job->call.store_name},
+      {"action", absl::AsciiStrToLower(pb::BackupRequest::Action_Name(request.action()))},
+      {"subject", request.action() == pb::BackupRequest::CREATE
+                      ? request.volume_id() + '@' + request.snapshot_name()
+                      : request.backup_id()},
+      {"state", get_job_state(*job)},
+      {"started_at", format_wall_time(job->started_at)},
+      {"progress", job->progress.empty() ? JsonView() : JsonView::parse(job->progress)},
+      {"result", JsonView::parse(job->result.value_or("null"))},
+      {"error", job->result.ok() ? JsonView() : render_error(to_api_error(job->result.status()))}};
+}
+
+// The worker confines a tenant's token to that tenant's backups, whatever the request names.
+Result<BackupCall> make_backup_call(const RoutedCall& call, pb::BackupRequest::Action action) {
+  BackupCall result{.store_name = call.path_parameters.at("store"),
+                    .claims = call.claims,
+                    .token = std::string(find_bearer_token(call.request).value_or("")),
+                    .idempotency_key = call.idempotency_key};
+  result.request.set_action(action);
+  if (const auto tenant = call.query.find("tenant"); tenant != call.query.end()) {
+    BULKHEAD_RETURN_IF_ERROR(call.make_tenant_request().status());
+    BULKHEAD_RETURN_IF_ERROR(check_name("tenant", tenant->second));
+    result.request.set_tenant(tenant->second);
+  }
+  if (const auto id = call.path_parameters.find("backup_id"); id != call.path_parameters.end()) {
+    BULKHEAD_RETURN_IF_ERROR(check_name("backup id", id->second));
+    result.request.set_backup_id(id->second);
+  }
+  return result;
+}
+
+Status set_source_volume(pb::BackupRequest& request, const std::string& text) {
+  BULKHEAD_ASSIGN_OR_RETURN(id, parse_volume_id(text));
+  request.set_volume_id(format_volume_id(id.zone, id.number));
+  return {};
+}
+
+void read_job_fields(JsonReader& body, pb::BackupRequest& request) {
+  if (request.action() == pb::BackupRequest::DELETE) return;
+  request.set_bytes_per_second(body.get_count("bytes_per_second", 0));
+  if (request.bytes_per_second() != 0 && request.bytes_per_second() < kMinBackupRate) {
+    body.record_error(make_error(StatusCode::kInvalidArgument,
+                                 "bytes_per_second is {}, not 0 or at least {}",
+                                 request.bytes_per_second(), kMinBackupRate));
+  }
+  if (request.action() == pb::BackupRequest::CREATE) {
+    body.record_error(set_source_volume(request, body.get_string("volume_id")));
+    request.set_snapshot_name(body.get_string("snapshot"));
+    body.record_error(check_name("snapshot name", request.snapshot_name()));
+    request.set_is_full(body.get_bool("full", false));
+  } else if (request.action() == pb::BackupRequest::RESTORE) {
+    request.set_zone(body.get_string("zone"));
+    body.record_error(check_name("zone", request.zone()));
+    request.set_volume_name(body.get_string("name"));
+    body.record_error(check_name("name", request.volume_name()));
+    if (body.has_field("segment_size_bytes"))
+      request.set_segment_size_bytes(body.get_count("segment_size_bytes"));
+  }
+}
+
+template <pb::BackupRequest::Action kAction>
+Status start_backup_job(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(backup_call, make_backup_call(*call, kAction));
+  JsonReader body = JsonReader::parse(call->request.body);
+  read_job_fields(body, backup_call.request);
+  BULKHEAD_RETURN_IF_ERROR(body.finish());
+  BULKHEAD_RETURN_IF_ERROR(check_revocations_are_known(*call));
+  BULKHEAD_ASSIGN_OR_RETURN(job, call->context.backup_jobs->start_job(std::move(backup_call)));
+  call->subject_id = job->id;
+  call->respond(render_job(job), 202);
+  return {};
+}
+
+Status list_stored_backups(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(backup_call, make_backup_call(*call, pb::BackupRequest::LIST));
+  if (const auto id = call->query.find("volume_id"); id != call->query.end())
+    BULKHEAD_RETURN_IF_ERROR(set_source_volume(backup_call.request, id->second));
+  BULKHEAD_RETURN_IF_ERROR(check_revocations_are_known(*call));
+  return call->context.backup_jobs->start_listing(
+      std::move(backup_call), call->deadline,
+      forward_errors(call, [](const CallPointer& call, const std::string& json) {
+        HttpResponse response = make_json_response(200, {});
+        response.body = json + '\n';  // Parsing a long list would delay other calls.
+        call->on_finished(*call, std::move(response));
+      }));
+}
+
+Status list_backup_stores(const CallPointer& call) {
+  call->respond(JsonView::object({{"stores", call->context.backup_jobs->list_store_names()}}));
+  return {};
+}
+
+Status list_backup_jobs(const CallPointer& call) {
+  std::vector<const BackupJob*> jobs = call->context.backup_jobs->list_jobs(call->claims);
+  std::erase_if(jobs, [](const BackupJob* job) { return job->worker == nullptr; });
+  call->respond(JsonView::object({{"jobs", render_array(jobs, render_job)}}));
+  return {};
+}
+
+Status show_backup_job(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(
+      job, call->context.backup_jobs->find_job(call->claims, call->path_parameters.at("job_id")));
+  call->respond(render_job(job));
+  return {};
+}
+
+Status cancel_backup_job(const CallPointer& call) {
+  BULKHEAD_RETURN_IF_ERROR(check_revocations_are_known(*call));
+  BULKHEAD_ASSIGN_OR_RETURN(
+      job, call->context.backup_jobs->find_job(call->claims, call->path_parameters.at("job_id")));
+  call->subject_id = job->id;
+  call->context.backup_jobs->end_job(
+      call->subject_id, make_error(StatusCode::kCancelled, "job {} was cancelled", job->id));
+  call->respond(render_job(job));
+  return {};
+}
+
+}  // namespace
+
+void add_backup_routes(Router& router) {
+  using Request = pb::BackupRequest;
+  const std::string backups = "/v1/backup-stores/{store}/backups";
+  const std::string backup = backups + "/{backup_id}";
+  constexpr Access kAccess = Access::kTenant;
+  router.add_route({"GET", "/v1/backup-stores", kAccess, list_backup_stores});
+  router.add_route({"GET", backups, kAccess, list_stored_backups, {"tenant", "volume_id"}});
+  router.add_route({"POST", backups, kAccess, start_backup_job<Request::CREATE>});
+  router.add_route({"DELETE", backup, kAccess, start_backup_job<Request::DELETE>, {"tenant"}});
+  router.add_route(
+      {"POST", backup + "/verify", kAccess, start_backup_job<Request::VERIFY>, {"tenant"}});
+  router.add_route(
+      {"POST", backup + "/restore", kAccess, start_backup_job<Request::RESTORE>, {"tenant"}});
+  router.add_route({"GET", "/v1/backup-jobs", kAccess, list_backup_jobs});
+  router.add_route({"GET", "/v1/backup-jobs/{job_id}", kAccess, show_backup_job});
+  router.add_route({"DELETE", "/v1/backup-jobs/{job_id}", kAccess, cancel_backup_job});
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,69 @@
+#include "api/backup_jobs.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/process.h"
+
+namespace bulkhead {
+namespace {
+
+class BackupJobsTest : public testing::Test {
+ protected:
+  // Never finishes.
+  struct IdleWorker final : BackupWorker {
+    explicit IdleWorker(std::shared_ptr<char> reference) : reference(std::move(reference)) {}
+    std::shared_ptr<char> reference;
+  };
+
+  static BackupCall make_call(pb::BackupRequest::Action action, const std::string& tenant) {
+    BackupCall call{.store_name = "main", .claims = {.tenant = tenant}};
+    call.request.set_action(action);
+    return call;
+  }
+
+  [[nodiscard]] long count_workers() const { return worker_reference_.use_count() - 1; }
+
+  sim::World world_;
+  sim::Process process_{world_, {Role::kApi, "", "api"}};
+  std::shared_ptr<char> worker_reference_ = std::make_shared<char>();
+  BackupJobs jobs_{
+      process_,
+      {.stores = {{"main", pb::BackupStoreConfig()}},
+       .max_job_count = 1,
+       .start_worker = [this](const pb::BackupWorkerInput&,
+                              BackupWorker::Handlers) -> Result<std::unique_ptr<BackupWorker>> {
+         return std::make_unique<IdleWorker>(worker_reference_);
+       }}};
+};
+
+TEST_F(BackupJobsTest, ListingWaitsForNoJobAndEndsAtItsDeadline) {
+  ASSERT_TRUE(jobs_.start_job(make_call(pb::BackupRequest::CREATE, "acme")).ok());
+  const Time deadline = process_.get_time() + std::chrono::seconds(1);
+  Status status;
+  const auto start_listing = [&] {
+    return jobs_.start_listing(
+        make_call(pb::BackupRequest::LIST, "acme"), deadline,
+        [&](const Result<std::string>& result) { status = result.status(); });
+  };
+  EXPECT_EQ(start_listing(), Status());
+  EXPECT_EQ(start_listing().code(), StatusCode::kResourceExhausted);
+  EXPECT_EQ(count_workers(), 2);
+  ASSERT_TRUE(world_.run_until([&] { return absl::IsUnavailable(status); }));
+  EXPECT_GE(process_.get_time(), deadline);
+  EXPECT_EQ(count_workers(), 1);
+}
+
+TEST_F(BackupJobsTest, ForgetsOnlyTheOldestEndedJobs) {
+  const BackupCall call = make_call(pb::BackupRequest::VERIFY, "acme");
+  std::vector<std::string> ids;
+  while (ids.size() <= BackupJobs::kMaxEndedJobCount) {
+    ids.push_back(jobs_.start_job(call).value()->id);
+    jobs_.end_job(ids.back(), "{}");
+  }
+  EXPECT_FALSE(jobs_.find_job(call.claims, ids[0]).ok());
+  EXPECT_TRUE(jobs_.find_job(call.claims, ids[1]).ok());
+  EXPECT_EQ(count_workers(), 0);
+}
+
+}  // namespace
+}  // namespace bulkhead
