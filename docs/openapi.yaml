@@ -1067,6 +1067,10 @@ components:
         tenant: {type: string}
         size_bytes: *count
         used_bytes: {type: [integer, "null"], description: "Written and not trimmed, in units of 256 KiB. Null until the primary has reported"}
+        snapshot_bytes: {type: integer, description: "What its snapshots hold, and add to the tenant's charge"}
+        is_waiting_for_snapshot_space:
+          type: boolean
+          description: A write waits, because a member lacks the space to keep the data that a snapshot shares
         activity: {$ref: "#/components/schemas/Activity"}
         epoch: *count
         standby: {$ref: "#/components/schemas/StandbyMode"}
@@ -1190,7 +1194,8 @@ components:
               volume_count: *count
               size_bytes: *count
               used_bytes: *count
-              charged_bytes: {type: integer, description: What counts against the quota}
+              snapshot_bytes: {type: integer, description: What the tenant's snapshots hold}
+              charged_bytes: {type: integer, description: "What counts against the quota, with `snapshot_bytes`"}
               unmeasured_pair_count: {type: integer, description: "Pairs that have not reported yet, and are missing from `used_bytes`"}
     Snapshot:
       type: object

@@ -156,6 +156,8 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
           {"tenant", config.tenant()},
           {"size_bytes", config.size_bytes()},
           {"used_bytes", volume.has_used_bytes() ? JsonView(volume.used_bytes()) : JsonView()},
+          {"snapshot_bytes", volume.snapshot_bytes()},
+          {"is_waiting_for_snapshot_space", volume.is_waiting_for_snapshot_space()},
           {"activity", render_activity(volume.rates())},
           {"epoch", config.epoch()},
           {"standby", absl::AsciiStrToLower(

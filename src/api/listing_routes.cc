@@ -179,6 +179,7 @@ JsonView render_usage(const pb::UsagePage::Entry& entry) {
           {"volume_count", entry.volume_count()},
           {"size_bytes", entry.size_bytes()},
           {"used_bytes", entry.used_bytes()},
+          {"snapshot_bytes", entry.snapshot_bytes()},
           {"charged_bytes", entry.charged_bytes()},
           {"unmeasured_pair_count", entry.unmeasured_pair_count()}};
 }

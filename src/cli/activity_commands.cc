@@ -106,12 +106,13 @@ Status list_top_volumes(const CliSession& session) {
 }
 
 std::string format_usage(const json& result) {
-  std::vector<Row> rows{{"TENANT", "VOLUMES", "PROVISIONED", "USED"}};
+  std::vector<Row> rows{{"TENANT", "VOLUMES", "PROVISIONED", "USED", "SNAPSHOTS"}};
   for (const json& totals : result.at("tenants")) {
     rows.push_back({format_field(totals, "tenant"), format_field(totals, "volume_count"),
                     format_size_field(totals, "size_bytes"),
                     (totals.at("unmeasured_pair_count") != 0 ? "at least " : "") +
-                        format_size_field(totals, "used_bytes")});
+                        format_size_field(totals, "used_bytes"),
+                    format_size_field(totals, "snapshot_bytes")});
   }
   return format_table(rows);
 }

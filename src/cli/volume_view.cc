@@ -189,6 +189,9 @@ std::string format_volume(const json& volume) {
        {"Tenant", format_field(volume, "tenant")},
        {"Size", format_size_field(volume, "size_bytes")},
        {"Used", format_size_field(volume, "used_bytes")},
+       {"Snapshots", volume.value("snapshot_bytes", json(0)) != 0
+                         ? format_size_field(volume, "snapshot_bytes")
+                         : ""},
        {"Reads", format_requests(activity, "read")},
        {"Writes", format_requests(activity, "write")},
        {"Health", health},
@@ -234,6 +237,15 @@ std::string format_explanation(const json& explanation) {
         "Its I/O limits hold it back ({}): a request waits {:.0f} ms for them on average.\n"
         "  bulkhead volume set-limits {} --iops COUNT --bandwidth RATE\n",
         format_limits(volume.at("limits")), 1000 * activity.value("throttled_seconds", 0.0),
+        format_field(volume, "id"));
+  }
+  if (volume.value("is_waiting_for_snapshot_space", false)) {
+    text += fmt::format(
+        "A write waits for snapshot space: it would replace data that a snapshot, or a clone of a\n"
+        "deleted one, still needs, and {} or {} has no unreserved space to keep both.\n"
+        "Placement moves volumes off that server if another has room. To go on at once, delete "
+        "snapshots:\n  bulkhead snapshot list {}\n",
+        format_field(volume, "primary"), format_field(volume, "mirror"),
         format_field(volume, "id"));
   }
   if (const std::string bad_blocks = format_bad_blocks(volume); !bad_blocks.empty()) {

@@ -204,22 +204,24 @@ void AdminService::place_volume(const AdminCallPointer& call, const pb::VolumeRe
         });
   };
   if (call->get_request().create_volume().has_source_volume()) {
-    return on_placed(SpacePlanner::Plan{
-        {.id = VolumeId(record.volume_id()),
-         .size_bytes = record.size_bytes(),
-         .node_ids = {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}}});
+    const VolumeId source_id((*find_clone_source(call->get_request()))->volume_id());
+    return clones_.request_plan(call, source_id, record, std::move(on_placed));
   }
   space_.request_plan(record, get_wait_timeout(*call), std::move(on_placed));
 }
 
-Status AdminService::set_clone_origin(const Request& request, pb::VolumeRecord& record) const {
-  if (!request.create_volume().has_source_volume()) return {};
+Result<const pb::VolumeRecord*> AdminService::find_clone_source(const Request& request) const {
   Request lookup;
   lookup.set_tenant(request.tenant());
   lookup.set_is_operator(request.is_operator());
   *lookup.mutable_volume() = request.create_volume().source_volume();
-  BULKHEAD_ASSIGN_OR_RETURN(source, find_volume(lookup));
-  return plan_clone(zone_, *source, request.create_volume().source_snapshot_name(), record);
+  return find_volume(lookup);
+}
+
+Status AdminService::set_clone_origin(const Request& request, pb::VolumeRecord& record) const {
+  if (!request.create_volume().has_source_volume()) return {};
+  BULKHEAD_ASSIGN_OR_RETURN(source, find_clone_source(request));
+  return plan_clone(*source, request.create_volume().source_snapshot_name(), record);
 }
 
 void AdminService::reply_with_snapshots(const AdminCallPointer& call) {
@@ -323,7 +325,10 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
     }
     growth.size_bytes += get_charged_size(current, pair.size_bytes - pair.previous_size_bytes);
   }
-  if (growth.size_bytes > 0) {
+  const bool is_new_snapshot = request.has_change_snapshot() &&
+                               request.change_snapshot().action() == pb::ChangeSnapshot::CREATE;
+  if (is_new_snapshot) growth.size_bytes += estimate_snapshot_charge(zone_, current);
+  if (growth.size_bytes > 0 || is_new_snapshot) {
     // An operator's quota is not the owner's.
     const pb::Quota quota = request.tenant() == current.tenant() ? request.quota() : pb::Quota();
     if (Status status = check_quota(quota, current.tenant(), growth); !status.ok()) {
@@ -636,7 +641,8 @@ Result<const pb::VolumeRecord*> AdminService::find_volume(const Request& request
 Status AdminService::check_quota(const pb::Quota& quota, const std::string& tenant,
                                  Reservation addition) const {
   const VolumeTable::TenantUsage& usage = zone_.volumes.get_tenant_usage(tenant);
-  Reservation used{usage.names_and_ids.size(), usage.size_bytes};
+  const std::uint64_t snapshot_bytes = zone_.snapshot_usages.get_tenant_bytes(tenant);
+  Reservation used{usage.names_and_ids.size(), usage.size_bytes + snapshot_bytes};
   if (const auto reservation = reservations_.find(tenant); reservation != reservations_.end()) {
     used.volume_count += reservation->second.volume_count;
     used.size_bytes += reservation->second.size_bytes;
@@ -649,11 +655,13 @@ Status AdminService::check_quota(const pb::Quota& quota, const std::string& tena
                       quota.volume_count());
   }
   if (quota.size_bytes() != 0 && used.size_bytes + addition.size_bytes > quota.size_bytes()) {
-    return make_error(StatusCode::kOutOfRange,
-                      "{} more would exceed the quota of {} in this zone, of which {} is used: "
-                      "delete a volume, or ask for a higher quota",
-                      format_size(addition.size_bytes), format_size(quota.size_bytes()),
-                      format_size(used.size_bytes));
+    return make_error(
+        StatusCode::kOutOfRange,
+        "{} more would exceed the quota of {} in this zone, of which {} is used{}: "
+        "delete a volume or a snapshot, or ask for a higher quota",
+        format_size(addition.size_bytes), format_size(quota.size_bytes()),
+        format_size(used.size_bytes),
+        snapshot_bytes == 0 ? "" : ", " + format_size(snapshot_bytes) + " by snapshots");
   }
   return {};
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "controller/admin_server.h"
+#include "controller/clone_planner.h"
 #include "controller/config_manager.h"
 #include "controller/operation_reconciler.h"
 #include "controller/segment_reconciler.h"
@@ -34,6 +35,8 @@ class AdminService {
   void create_volume(const AdminCallPointer& call);
   void place_volume(const AdminCallPointer& call, const pb::VolumeRecord& record,
                     Reservation reservation);
+  [[nodiscard]] Result<const pb::VolumeRecord*> find_clone_source(
+      const pb::ControllerRequest& request) const;
   Status set_clone_origin(const pb::ControllerRequest& request, pb::VolumeRecord& record) const;
   void reply_with_snapshots(const AdminCallPointer& call);
   void finish_create(const AdminCall& call, Reservation reservation);
@@ -74,6 +77,7 @@ class AdminService {
   ConfigManager& configs_;
   VolumePurger purger_;
   SpacePlanner space_;
+  ClonePlanner clones_{runtime_, zone_, nodes_, space_};
   OperationReconciler operations_;
   SegmentReconciler segments_;
   SnapshotReconciler snapshots_{runtime_, zone_, nodes_, configs_,

@@ -77,6 +77,7 @@ void NodeChannel::close() {
   unsent_volume_ids_.clear();
   unsent_discarded_ids_.clear();
   unsent_peer_ids_.clear();
+  unsent_origin_requests_.clear();
   down_peer_ids_.clear();
   sent_update_number_ = 0;
   acknowledged_update_number_ = 0;
@@ -93,6 +94,12 @@ void NodeChannel::push_config(VolumeId id) {
 void NodeChannel::push_discard(VolumeId id) {
   push_config(id);
   if (connection_ != nullptr) unsent_discarded_ids_.insert(id);
+}
+
+void NodeChannel::push_origin_request(pb::OriginRequest request) {
+  if (connection_ == nullptr) return;
+  unsent_origin_requests_.push_back(std::move(request));
+  schedule_flush();
 }
 
 void NodeChannel::push_liveness(const NodeState& peer) {
@@ -113,7 +120,8 @@ void NodeChannel::schedule_flush() {
 }
 
 void NodeChannel::flush() {
-  if (!unsent_volume_ids_.empty() || !unsent_peer_ids_.empty()) send_update();
+  if (!unsent_volume_ids_.empty() || !unsent_peer_ids_.empty() || !unsent_origin_requests_.empty())
+    send_update();
 }
 
 void NodeChannel::send_update() {
@@ -138,6 +146,8 @@ void NodeChannel::send_update() {
   for (const VolumeId id : std::exchange(unsent_discarded_ids_, {})) {
     update.add_discarded_volume_ids(id);
   }
+  for (pb::OriginRequest& request : std::exchange(unsent_origin_requests_, {}))
+    *update.add_origin_requests() = std::move(request);
   for (const NodeId id : std::exchange(unsent_peer_ids_, {})) {
     down_peer_ids_.contains(id) ? update.add_down_node_ids(id) : update.add_up_node_ids(id);
   }

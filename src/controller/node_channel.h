@@ -33,6 +33,8 @@ class NodeChannel {
   void push_config(VolumeId id);
   // See ConfigUpdate.discarded_volume_ids.
   void push_discard(VolumeId id);
+  // It follows the configs that were pushed before it.
+  void push_origin_request(pb::OriginRequest request);
   // Tells the node that `peer` is presumed down or is up again, unless it has been told.
   void push_liveness(const NodeState& peer);
   void push_feature_level();
@@ -70,6 +72,7 @@ class NodeChannel {
   absl::btree_set<VolumeId> unsent_volume_ids_;
   absl::btree_set<VolumeId> unsent_discarded_ids_;
   absl::btree_set<NodeId> unsent_peer_ids_;
+  std::vector<pb::OriginRequest> unsent_origin_requests_;
   absl::btree_set<NodeId> down_peer_ids_;
   std::uint64_t sent_update_number_ = 0;
   std::uint64_t acknowledged_update_number_ = 0;

@@ -26,6 +26,7 @@ SnapshotReconciler::SnapshotReconciler(Runtime& runtime, ZoneState& zone, NodeSe
   }));
   configs.add_observer(scope_.wrap([this, &nodes](const pb::VolumeRecord& record) {
     const VolumeId id(record.volume_id());
+    zone_.snapshot_usages.update_pair(id);
     for (const auto& [node_id, report] : zone_.snapshots.get_reports(id)) {
       nodes.get_channel(node_id).push_config(id);
       schedule_reconciliation(id);
@@ -90,8 +91,7 @@ void SnapshotReconciler::wait_for_outcome(const AdminCallPointer& call, VolumeId
 
 std::optional<Status> SnapshotReconciler::find_outcome(const pb::ControllerRequest& request,
                                                        const pb::VolumeRecord& record) const {
-  if (request.has_create_volume())
-    return is_clone_created(zone_.snapshots, record) ? std::optional(Status()) : std::nullopt;
+  if (request.has_create_volume()) return find_clone_outcome(zone_, record);
   const pb::ChangeSnapshot& change = request.change_snapshot();
   const pb::SnapshotCatalog& catalog = record.snapshots();
   if (change.action() == pb::ChangeSnapshot::DELETE) return Status();

@@ -15,6 +15,7 @@ namespace {
 constexpr int kMaxListedSnapshotCount = 250;
 // Of snapshots times segments. It bounds what a call to a volume reads and rewrites.
 constexpr int kMaxCutCount = 16384;
+constexpr std::uint32_t kMaxCloneChainLength = 16;  // The stores' kMaxCloneDepth.
 
 void add_reported_snapshot(pb::VolumeRecord& record, const pb::HeldSnapshot& held,
                            pb::SnapshotLabel label, absl::FunctionRef<std::string()> draw_secret) {
@@ -361,36 +362,58 @@ Result<pb::ControllerReply> locate_snapshot(const ZoneState& zone, const pb::Vol
   return reply;
 }
 
-Status plan_clone(const ZoneState& zone, const pb::VolumeRecord& source, const std::string& name,
+Status plan_clone(const pb::VolumeRecord& source, const std::string& name,
                   pb::VolumeRecord& clone) {
   const pb::SnapshotPlan::Entry* entry = find_snapshot(source, name);
   if (entry == nullptr) return make_missing_snapshot_error(source, name);
-  if (clone.has_layout() || !clone.placement_rules().spread_group().empty()) {
-    return absl::InvalidArgumentError(
-        "a clone starts on its snapshot's servers, so it cannot have segments or a spread group");
-  }
+  if (clone.has_layout()) return absl::InvalidArgumentError("a clone cannot have segments");
   if (clone.size_bytes() < entry->label().volume_size_bytes()) {
     return make_error(StatusCode::kInvalidArgument, "size_bytes is {}, and snapshot {} has {}",
                       format_size(clone.size_bytes()), name,
                       format_size(entry->label().volume_size_bytes()));
   }
-  if (count_snapshot_copies(zone, source, *entry) < 2) {
-    return make_error(StatusCode::kUnavailable,
-                      "snapshot {} is degraded: retry once it has two copies", name);
+  const std::uint32_t depth = source.has_origin() ? source.origin().depth() + 1 : 0;
+  if (depth >= kMaxCloneChainLength) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "volume {} ends a chain of {} clones of clones, which is the limit: copy its "
+                      "data into a new volume, and clone that",
+                      source.name(), kMaxCloneChainLength);
   }
   clone.mutable_origin()->set_cut_id(entry->cut_id());
-  // The clones of one snapshot share the work of the primary between its servers.
-  const bool is_swapped = clone.volume_id() % 2 == 0;
-  clone.set_primary_node_id(is_swapped ? source.mirror_node_id() : source.primary_node_id());
-  clone.set_mirror_node_id(is_swapped ? source.primary_node_id() : source.mirror_node_id());
+  clone.mutable_origin()->set_depth(depth);
   return {};
 }
 
-bool is_clone_created(const SnapshotTable& table, const pb::VolumeRecord& record) {
-  return record.were_replicas_created() ||
-         std::ranges::all_of(get_member_reports(table, record), [&](const auto* report) {
-           return report->origin_cut_id() == record.origin().cut_id();
-         });
+std::optional<Status> find_clone_outcome(const ZoneState& zone, const pb::VolumeRecord& record) {
+  const auto has_origin = [&](const pb::SnapshotReport* report) {
+    return report->origin_cut_id() == record.origin().cut_id();
+  };
+  const auto is_unusable = [&](std::uint64_t node_id) {
+    const NodeState* node = zone.nodes.find(NodeId(node_id));
+    return node != nullptr && node->is_up() &&
+           node->get_condition(VolumeId(record.volume_id())) == pb::ReplicaCondition::UNUSABLE;
+  };
+  const auto reports = get_member_reports(zone.snapshots, record);
+  if (record.were_replicas_created() || std::ranges::all_of(reports, has_origin)) return Status();
+  if (std::ranges::any_of(reports, has_origin) || !is_unusable(record.primary_node_id()) ||
+      !is_unusable(record.mirror_node_id()))
+    return std::nullopt;
+  return make_error(StatusCode::kAborted,
+                    "neither server of clone {} still had the snapshot and the space for it: "
+                    "delete the clone, and create it again",
+                    record.name());
+}
+
+std::uint64_t estimate_snapshot_charge(const ZoneState& zone, const pb::VolumeRecord& volume) {
+  std::uint64_t bytes = 0;
+  for (const pb::VolumeRecord* pair : list_pairs(zone.volumes, volume)) {
+    const VolumeId id(pair->volume_id());
+    // Only a pair that has had a snapshot or an origin reports a SnapshotUsage.
+    bytes += zone.snapshots.get_reports(id).empty()
+                 ? zone.activity.find_stored_bytes(id).value_or(0)
+                 : zone.snapshot_usages.get_pair_usage(*pair).unshared_bytes();
+  }
+  return bytes;
 }
 
 }  // namespace bulkhead

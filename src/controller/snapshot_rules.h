@@ -54,10 +54,12 @@ pb::VolumeConfig describe_members(const ZoneState& zone, const pb::VolumeRecord&
 // Tells a snapshot's reader the members, and nothing else of the volume.
 Result<pb::ControllerReply> locate_snapshot(const ZoneState& zone, const pb::VolumeRecord& record,
                                             const pb::LocateVolume& request);
-// Makes the new volume `clone` start as a snapshot of `source`, on the members of `source`.
-Status plan_clone(const ZoneState& zone, const pb::VolumeRecord& source, const std::string& name,
-                  pb::VolumeRecord& clone);
-// Whether both first members have started from the origin, or a copy has replaced one.
-bool is_clone_created(const SnapshotTable& table, const pb::VolumeRecord& record);
+// Makes the new volume `clone` start as a snapshot of `source`. ClonePlanner chooses its members.
+Status plan_clone(const pb::VolumeRecord& source, const std::string& name, pb::VolumeRecord& clone);
+// Success once both first members have started from the origin, or a copy has replaced one. Empty
+// while it is pending.
+std::optional<Status> find_clone_outcome(const ZoneState& zone, const pb::VolumeRecord& record);
+// What a new snapshot of the volume would add to its tenant's charge, as of the last reports.
+std::uint64_t estimate_snapshot_charge(const ZoneState& zone, const pb::VolumeRecord& volume);
 
 }  // namespace bulkhead

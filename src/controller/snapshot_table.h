@@ -23,12 +23,16 @@ class SnapshotTable {
   [[nodiscard]] const Reports& get_reports(VolumeId id) const;
   // Empty if the node has none.
   [[nodiscard]] const pb::SnapshotReport& get_report(VolumeId id, NodeId node_id) const;
+  // For each node, the number of its member replicas that it has created as clones of the cut.
+  [[nodiscard]] const std::map<NodeId, std::size_t>& get_origin_holders(std::uint64_t cut_id) const;
 
  private:
+  void count_origin(NodeId node_id, const pb::SnapshotReport& report, int sign);
   void erase_report(VolumeId id, NodeId node_id);
 
   std::map<VolumeId, Reports> reports_;
   std::map<NodeId, absl::btree_set<VolumeId>> ids_by_node_;
+  std::map<std::uint64_t, std::map<NodeId, std::size_t>> origin_holders_;
   std::function<void(NodeId, VolumeId)> observer_;
 };
 

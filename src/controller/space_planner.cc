@@ -141,21 +141,30 @@ void SpacePlanner::ask_placement(const pb::VolumeRecord& volume, Duration timeou
   const auto plan = std::make_shared<Plan>(list_growth(volume));
   const auto status = std::make_shared<Status>();
   CompletionCounter replies([plan, status, on_done = std::move(on_done)]() mutable {
-    on_done(status->ok() ? Result<Plan>(std::move(*plan)) : explain_placement_error(*status));
+    on_done(status->ok() ? Result<Plan>(std::move(*plan)) : *status);
   });
   for (Growth& growth : *plan) {
-    placement_.call(make_request(volume, growth), timeout,
-                    [&growth, status, count_down = replies.add_callback()](
-                        const Result<pb::PlacementReply>& reply) mutable {
-                      status->Update(reply.status());
-                      if (reply.ok() && growth.previous_size_bytes == 0) {
-                        growth.node_ids = {NodeId(reply->placed().primary_node_id()),
-                                           NodeId(reply->placed().mirror_node_id())};
-                      }
-                      count_down();
-                    });
+    call_placement(make_request(volume, growth), timeout,
+                   [&growth, status, count_down = replies.add_callback()](
+                       const Result<pb::PlacementReply>& reply) mutable {
+                     status->Update(reply.status());
+                     if (reply.ok() && growth.previous_size_bytes == 0) {
+                       growth.node_ids = {NodeId(reply->placed().primary_node_id()),
+                                          NodeId(reply->placed().mirror_node_id())};
+                     }
+                     count_down();
+                   });
   }
   replies.finish();
+}
+
+void SpacePlanner::call_placement(
+    pb::PlacementRequest request, Duration timeout,
+    absl::AnyInvocable<void(const Result<pb::PlacementReply>&)> on_done) {
+  placement_.call(std::move(request), timeout,
+                  [on_done = std::move(on_done)](const Result<pb::PlacementReply>& reply) mutable {
+                    on_done(reply.ok() ? reply : explain_placement_error(reply.status()));
+                  });
 }
 
 bool SpacePlanner::is_sufficient(const Plan& plan, const pb::VolumeRecord& volume) const {

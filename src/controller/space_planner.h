@@ -37,6 +37,11 @@ class SpacePlanner {
   // called, which must wait until all of the volume's records are published.
   Result<Callback> apply_plan(const Plan& plan, pb::VolumeRecord& volume);
 
+  [[nodiscard]] pb::PlacementRequest make_request(const pb::VolumeRecord& volume,
+                                                  const Growth& growth) const;
+  void call_placement(pb::PlacementRequest request, Duration timeout,
+                      absl::AnyInvocable<void(const Result<pb::PlacementReply>&)> on_done);
+
   void record_deletion() { deleted_at_ = runtime_.get_time(); }
 
  private:
@@ -47,8 +52,6 @@ class SpacePlanner {
   [[nodiscard]] bool is_space_settled(Time time) const;
   [[nodiscard]] std::optional<std::set<VolumeId>> select_purges(const pb::VolumeRecord& volume,
                                                                 bool is_settled) const;
-  [[nodiscard]] pb::PlacementRequest make_request(const pb::VolumeRecord& volume,
-                                                  const Growth& growth) const;
 
   Runtime& runtime_;
   const ZoneState& zone_;

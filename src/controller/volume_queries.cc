@@ -181,7 +181,8 @@ pb::UsagePage list_usage(const ZoneState& zone, const pb::ControllerRequest& req
     entry.set_tenant(tenant);
     entry.set_volume_count(usage.names_and_ids.size());
     entry.set_size_bytes(usage.provisioned_bytes);
-    entry.set_charged_bytes(usage.size_bytes);
+    entry.set_snapshot_bytes(zone.snapshot_usages.get_tenant_bytes(tenant));
+    entry.set_charged_bytes(usage.size_bytes + entry.snapshot_bytes());
     entry.set_used_bytes(totals.stored_bytes);
     entry.set_unmeasured_pair_count(usage.pair_count - totals.pair_count);
   };

@@ -200,6 +200,7 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
       node.soft_deleted_pairs.insert(deletion);
       node.soft_deleted_bytes += get_allocated_size(record.size_bytes());
     }
+    if (record.has_origin()) ++clone_counts_[{record.origin().cut_id(), node_id}];
   }
   if (record.retained_node_id() != 0) {
     nodes_[NodeId(record.retained_node_id())].retained_ids.insert(id);
@@ -255,6 +256,9 @@ void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
       node.soft_deleted_pairs.erase(deletion);
       node.soft_deleted_bytes -= get_allocated_size(record.size_bytes());
     }
+    if (const std::pair key(record.origin().cut_id(), node_id);
+        record.has_origin() && --clone_counts_[key] == 0)
+      clone_counts_.erase(key);
   }
   if (record.retained_node_id() != 0) {
     nodes_[NodeId(record.retained_node_id())].retained_ids.erase(VolumeId(record.volume_id()));

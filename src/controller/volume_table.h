@@ -104,6 +104,11 @@ class VolumeTable {
   // The volumes that lack the record of a segment, which only a rebuild can cause.
   [[nodiscard]] std::vector<VolumeId> list_incomplete_volumes() const;
 
+  // The live clones of the cut that have the node as a member.
+  [[nodiscard]] std::size_t count_clones(std::uint64_t cut_id, NodeId node_id) const {
+    const auto found = clone_counts_.find({cut_id, node_id});
+    return found != clone_counts_.end() ? found->second : 0;
+  }
   [[nodiscard]] const NodeUsage& get_node_usage(NodeId id) const;
   [[nodiscard]] const TenantUsage& get_tenant_usage(const std::string& tenant) const;
   [[nodiscard]] const std::map<std::string, TenantUsage>& get_tenants() const { return tenants_; }
@@ -140,6 +145,7 @@ class VolumeTable {
   absl::node_hash_map<VolumeId, pb::VolumeRecord> withheld_records_;
   absl::flat_hash_map<std::uint64_t, VolumeId> ids_by_fingerprint_;
   absl::node_hash_map<NodeId, NodeUsage> nodes_;
+  absl::flat_hash_map<std::pair<std::uint64_t, NodeId>, std::size_t> clone_counts_;
   std::map<std::string, TenantUsage> tenants_;
   absl::btree_set<VolumeId> tombstone_ids_;
   DeletionOrder soft_deleted_volumes_;

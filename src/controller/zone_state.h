@@ -7,6 +7,7 @@
 #include "controller/record_writer.h"
 #include "controller/revocation_set.h"
 #include "controller/snapshot_table.h"
+#include "controller/snapshot_usage_table.h"
 #include "controller/stall_table.h"
 #include "controller/volume_table.h"
 #include "protocol/feature_level.h"
@@ -44,6 +45,7 @@ struct ZoneState {
   ActivityTable activity;
   EventLog events;
   SnapshotTable snapshots;
+  SnapshotUsageTable snapshot_usages{volumes};
   pb::ZoneIdentity identity;
   pb::DefaultLayout default_layout;
   FeatureLevel feature_level = kNewestFeatureLevel;  // The committed one.

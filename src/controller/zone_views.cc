@@ -99,6 +99,14 @@ void merge_replaced_nodes(std::vector<pb::NodeStatus> replaced_nodes, pb::ZoneSt
   }
 }
 
+void describe_snapshot_usage(const ZoneState& zone, const pb::VolumeRecord& record,
+                             pb::Volume& volume) {
+  const pb::SnapshotUsage usage = zone.snapshot_usages.get_pair_usage(record);
+  volume.set_snapshot_bytes(usage.held_bytes());
+  volume.set_is_waiting_for_snapshot_space(usage.is_waiting_for_space() &&
+                                           volume.health() == pb::Volume::HEALTHY);
+}
+
 // A volume is healthy only if its client makes progress.
 void describe_stall(const ZoneState& zone, const pb::VolumeRecord& record, pb::Volume& volume) {
   const bool is_healthy = volume.health() == pb::Volume::HEALTHY;
@@ -107,6 +115,8 @@ void describe_stall(const ZoneState& zone, const pb::VolumeRecord& record, pb::V
   volume.set_client_wait_seconds(to_seconds(zone.stalls.get_wait(*stall)));
   if (!is_healthy) return;
   volume.set_health(pb::Volume::DEGRADED);
+  if (volume.is_waiting_for_snapshot_space())
+    return volume.set_health_reason("a write waits for space to keep the data of a snapshot");
   volume.set_health_reason(fmt::format("both servers are up and in sync, but host {} {} primary {}",
                                        record.attached_host(),
                                        stall->is_primary_unreachable ? "cannot reach"
@@ -148,6 +158,8 @@ void merge_segment(const pb::Volume& segment, int index, pb::Volume& volume) {
   if (!segment.has_used_bytes()) volume.clear_used_bytes();
   if (volume.has_used_bytes()) volume.set_used_bytes(volume.used_bytes() + segment.used_bytes());
   volume.set_is_relayed(volume.is_relayed() || segment.is_relayed());
+  volume.set_snapshot_bytes(volume.snapshot_bytes() + segment.snapshot_bytes());
+  if (segment.is_waiting_for_snapshot_space()) volume.set_is_waiting_for_snapshot_space(true);
   volume.set_bad_block_count(volume.bad_block_count() + segment.bad_block_count());
   volume.set_client_wait_seconds(
       std::max(volume.client_wait_seconds(), segment.client_wait_seconds()));
@@ -197,6 +209,7 @@ pb::Volume describe_pair(const ZoneState& zone, const pb::VolumeRecord& record,
     volume.set_health(pb::Volume::UNAVAILABLE);
     volume.set_health_reason(get_message(make_unconfirmed_error(zone, record)));
   }
+  describe_snapshot_usage(zone, record, volume);
   describe_stall(zone, record, volume);
   if (const auto size = zone.activity.find_stored_bytes(VolumeId(record.volume_id()))) {
     volume.set_used_bytes(*size);
@@ -238,6 +251,7 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
   if (!record.is_unconfirmed()) volume.clear_health();
   volume.clear_bad_block_count();
   volume.clear_rates();
+  volume.clear_snapshot_bytes();
   volume.set_used_bytes(0);
   for (int index = 0; std::cmp_less(index, count_segments(layout)); ++index) {
     const pb::Volume segment = describe_segment(zone, record, index, caller_role);

@@ -12,6 +12,12 @@ constexpr std::size_t kNodesPerClearing = 8;
 // In one run, of the volumes that need room, and of the nodes for each.
 constexpr std::size_t kMaxInspectedCount = 32;
 
+// The least copying per byte of space, and then the fewest moves.
+auto rank_by_copy_cost(const ReportedReplica* replica) {
+  return std::tuple(8 * replica->stored_bytes / std::max(replica->size_bytes, 1UL),
+                    ~replica->size_bytes, replica->pair_id);
+}
+
 }  // namespace
 
 void Evacuator::evacuate_nodes(Time now) {
@@ -108,6 +114,38 @@ void Evacuator::move_relayed_pairs(Time now) {
               std::pair(peer.failed_link_count, false)) {
         moves_.move_replica(node, replica, {Priority::kMove, MoveReason::kRelayed}, now);
       }
+    }
+  }
+}
+
+void Evacuator::free_snapshot_space(Time now) {
+  absl::flat_hash_set<NodeIndex> busy_nodes;
+  for (const PairId pair_id : moves_.list_moves(MoveReason::kSnapshotSpace)) {
+    const Task& task = moves_.get_task(pair_id);
+    const NodeIndex index = task.move->replaced;
+    if (task.blocked_until || !zone_.get_node(index).is_snapshot_space_low) {
+      moves_.cancel_move(pair_id, now);
+    } else {
+      busy_nodes.insert(index);
+    }
+  }
+  const std::vector<NodeIndex> spare_nodes = zone_.list_spare_nodes(2);
+  for (const Node& node : zone_.get_nodes()) {
+    if (!node.is_snapshot_space_low || busy_nodes.contains(node.index)) continue;
+    std::vector<const ReportedReplica*> replicas;
+    for (const ReportedReplica& replica : node.replicas) {
+      const auto is_target = [&](NodeIndex index) {
+        const Node& target = zone_.get_node(index);
+        return index != node.index && !target.shares_rack(zone_.get_node(replica.peer)) &&
+               target.keeps_snapshot_room(replica.pair_id, replica.size_bytes);
+      };
+      if (std::ranges::any_of(spare_nodes, is_target)) replicas.push_back(&replica);
+    }
+    std::ranges::sort(replicas, {}, rank_by_copy_cost);
+    // One that has just found no target is refused here, so the next is tried.
+    for (const ReportedReplica* replica : replicas) {
+      if (moves_.move_replica(node, *replica, {Priority::kMove, MoveReason::kSnapshotSpace}, now))
+        break;
     }
   }
 }
@@ -253,11 +291,7 @@ std::vector<const ReportedReplica*> Evacuator::select_replicas(const Node& node,
       replicas.push_back(&replica);
     }
   }
-  // The least copying per byte of space, and then the fewest moves.
-  std::ranges::sort(replicas, {}, [](const ReportedReplica* replica) {
-    return std::tuple(8 * replica->stored_bytes / std::max(replica->size_bytes, 1UL),
-                      ~replica->size_bytes, replica->pair_id);
-  });
+  std::ranges::sort(replicas, {}, rank_by_copy_cost);
   std::uint64_t freed_bytes = 0;
   for (std::size_t count = 0; count < replicas.size();) {
     freed_bytes += replicas[count++]->size_bytes;

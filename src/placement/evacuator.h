@@ -22,6 +22,8 @@ class Evacuator {
   std::size_t separate_spread_groups(const Node& node, Time now);
   // Gives a direct link to the pairs that have been relayed for the long hold-down.
   void move_relayed_pairs(Time now);
+  // Moves one volume at a time off each node whose snapshots are running out of space.
+  void free_snapshot_space(Time now);
   void make_room(Time now);
   // Keeps enough free space together on a few nodes that the largest volumes have a target before
   // they need one. Scans every inventory.

@@ -29,6 +29,7 @@ struct ReportedReplica {
   std::optional<Time> written_at;  // When an inventory last showed a write.
   std::optional<Time> relayed_since;
   PairRules rules;
+  bool shares_origin = false;
 };
 
 // A copy that is no member: a candidate, or a cached copy.
@@ -66,6 +67,7 @@ struct Node {
   std::optional<Time> resigned_at;
 
   SpaceAccount space;
+  bool is_snapshot_space_low = false;
   // No other volume is placed here while small ones move away to make room for this one.
   PairId cleared_for_volume_id;
   // The free space that is kept together here, as a target for the zone's largest volumes.
@@ -130,6 +132,10 @@ struct Node {
     const Candidate* candidate = find_candidate(pair_id);
     return space.get_free_bytes() + space.get_reservation(pair_id) +
            (candidate == nullptr || candidate->is_standby ? 0 : candidate->size_bytes);
+  }
+  // Whether it could take the replica without running low on space for snapshots itself.
+  [[nodiscard]] bool keeps_snapshot_room(PairId pair_id, std::uint64_t size_bytes) const {
+    return get_room_for(pair_id) >= size_bytes + space.get_capacity() / 20;
   }
   // What a copy to this node would send, from a source with these figures.
   [[nodiscard]] std::uint64_t estimate_missing_bytes(PairId pair_id, std::uint64_t stored_bytes,

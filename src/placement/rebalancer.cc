@@ -50,7 +50,9 @@ void Rebalancer::balance_space(Time now) {
         static_cast<std::uint64_t>(gap / 3 * static_cast<double>(node->space.get_capacity()));
     std::vector<const ReportedReplica*> replicas;
     for (const ReportedReplica& replica : node->replicas) {
-      if (zone_.get_node(replica.peer).rack != nodes.back()->rack) replicas.push_back(&replica);
+      // A move would copy all that a clone shares, and new volumes level the nodes without that.
+      if (zone_.get_node(replica.peer).rack != nodes.back()->rack && !replica.shares_origin)
+        replicas.push_back(&replica);
     }
     // A cutover pauses writes, and an idle mirror has none to pause.
     std::ranges::sort(replicas, {}, [](const ReportedReplica* replica) {

@@ -128,6 +128,7 @@ void Scheduler::forget_reports(Node& node, Time now) {
 }
 
 Result<pb::Placed> Scheduler::place_volume(const pb::PlaceVolume& request, Time now) {
+  if (request.has_new_holders()) return placer_.place_origin(request, now);
   BULKHEAD_ASSIGN_OR_RETURN(pair, placer_.place_volume(request, now));
   for (const NodeIndex index : pair) standbys_.evict_standbys(zone_.get_node(index), now);
   pb::Placed placed;
@@ -295,6 +296,7 @@ void Scheduler::finish_sweep(Time now) {
   next_sweep_step_at_ = std::max(next_sweep_step_at_, next_sweep_at_);
   if (limits_.zone_peak_rate == 0) return;
   evacuator_.move_relayed_pairs(now);
+  evacuator_.free_snapshot_space(now);
   if (!may_rebalance(now)) return;
   evacuator_.gather_spare(now);
   rebalancer_.balance_space(now);

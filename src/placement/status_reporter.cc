@@ -80,6 +80,8 @@ const char* get_purpose_name(const Task& task) {
       return "maintenance";
     case MoveReason::kRelayed:
       return "relayed";
+    case MoveReason::kSnapshotSpace:
+      return "snapshot_space";
     case MoveReason::kResize:
       return "resize";
     case MoveReason::kRequested:

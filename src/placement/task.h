@@ -27,8 +27,9 @@ enum class MoveReason : std::uint8_t {
   kSharedRack,   // Both replicas are in one rack.
   kSpreadGroup,  // It shares a server with another volume of its group.
   kDrain,
-  kReboot,   // Off a server in maintenance.
-  kRelayed,  // The members' link has been down for long.
+  kReboot,         // Off a server in maintenance.
+  kRelayed,        // The members' link has been down for long.
+  kSnapshotSpace,  // Off a node whose snapshots are running out of space.
   kResize,
   kRequested,  // By `volume move`.
   kReturn,     // To the server that it left for a reboot.

@@ -28,7 +28,12 @@ Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& req
   BULKHEAD_RETURN_IF_ERROR(check_size(request.size_bytes()));
   if (const auto recent = recent_pairs_.find(PairId(request.volume_id()));
       recent != recent_pairs_.end()) {
-    const auto is_usable = [&](NodeIndex index) { return zone_.get_node(index).is_in_service(); };
+    const auto is_usable = [&](NodeIndex index) {
+      const Node& node = zone_.get_node(index);
+      const auto& allowed_ids = request.allowed_node_ids();
+      return node.is_in_service() &&
+             (allowed_ids.empty() || std::ranges::count(allowed_ids, std::uint64_t{node.id}) > 0);
+    };
     if (std::ranges::all_of(recent->second, is_usable)) return recent->second;
   }
   const ZoneMap::FreeIndex& free_index = zone_.get_free_index();
@@ -44,7 +49,9 @@ Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& req
   }
   BULKHEAD_RETURN_IF_ERROR(check_reserve(request.size_bytes(), rules));
   Affinity affinity(zone_, queue_, policy_, pair_id, rules);
-  BULKHEAD_ASSIGN_OR_RETURN(pair, select_pair(request.size_bytes(), affinity));
+  BULKHEAD_ASSIGN_OR_RETURN(pair, request.allowed_node_ids().empty()
+                                      ? select_pair(request.size_bytes(), affinity)
+                                      : select_allowed_pair(request, affinity));
 
   Node* primary = &zone_.get_node(pair[0]);
   Node* mirror = &zone_.get_node(pair[1]);
@@ -93,6 +100,62 @@ Result<VolumePlacer::Pair> VolumePlacer::select_pair(std::uint64_t size_bytes, A
                     "no 2 servers in different racks have {} free each; choose a smaller size, "
                     "delete volumes or add servers",
                     format_size(size_bytes));
+}
+
+Result<VolumePlacer::Pair> VolumePlacer::select_allowed_pair(const pb::PlaceVolume& request,
+                                                             Affinity& affinity) {
+  std::vector<const Node*> nodes;
+  for (const NodeId id : convert_integers<NodeId>(request.allowed_node_ids())) {
+    const Node* node = zone_.find_node(id);
+    if (node != nullptr && node->is_in_service() && node->cleared_for_volume_id == 0 &&
+        node->space.get_free_bytes() >= request.size_bytes() && !affinity.shares_server(*node))
+      nodes.push_back(node);
+  }
+  std::ranges::stable_partition(nodes, &Node::is_healthy);
+  const auto second =
+      std::ranges::find_if(nodes, [&](const Node* node) { return node->rack != nodes[0]->rack; });
+  if (second == nodes.end()) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "no 2 servers in different racks have the snapshot, or room for it, and {} "
+                      "free each{}; delete volumes or add servers",
+                      format_size(request.size_bytes()),
+                      request.placement_rules().spread_group().empty()
+                          ? ""
+                          : " and no other volume of the spread group");
+  }
+  for (const Node* node : {nodes[0], *second}) affinity.add_replica(*node);
+  return Pair{nodes[0]->index, (*second)->index};
+}
+
+Result<pb::Placed> VolumePlacer::place_origin(const pb::PlaceVolume& request, Time now) {
+  const PairId cut_id(request.volume_id());
+  const std::uint64_t origin_bytes = request.new_holders().origin_bytes();
+  const std::uint64_t size_bytes = request.size_bytes() + origin_bytes;
+  const PairRules rules = PairRules::decode(request.tenant(), request.placement_rules());
+  BULKHEAD_RETURN_IF_ERROR(check_reserve(request.size_bytes(), rules));
+  absl::flat_hash_set<NodeIndex> holders;
+  absl::flat_hash_map<std::uint32_t, double> holder_counts_by_server;
+  for (const NodeId id : convert_integers<NodeId>(request.new_holders().holder_ids())) {
+    const Node* node = zone_.find_node(id);
+    if (node != nullptr && holders.insert(node->index).second)
+      ++holder_counts_by_server[node->server];
+  }
+  const Affinity affinity(zone_, queue_, policy_, cut_id, rules);
+  const auto get_load = [&](const Node& node) -> std::optional<double> {
+    if (holders.contains(node.index) || affinity.shares_server(node)) return std::nullopt;
+    return holder_counts_by_server[node.server];
+  };
+  const auto first = selector_.select_node(size_bytes, nullptr, affinity, get_load);
+  if (!first) return absl::ResourceExhaustedError("no further server has room for the snapshot");
+  Node& node = zone_.get_node(*first);
+  pb::Placed placed;
+  placed.set_primary_node_id(node.id);
+  if (const auto second = selector_.select_node(size_bytes, &node, affinity, get_load)) {
+    placed.set_mirror_node_id(zone_.get_node(*second).id);
+    zone_.reserve_space(zone_.get_node(*second), cut_id, origin_bytes, now);
+  }
+  zone_.reserve_space(node, cut_id, origin_bytes, now);
+  return placed;
 }
 
 Result<VolumePlacer::Pair> VolumePlacer::reserve_growth(const pb::ReserveGrowth& request,

@@ -21,6 +21,8 @@ class VolumePlacer {
       : zone_(zone), queue_(queue), selector_(selector), standbys_(standbys), policy_(policy) {}
 
   Result<Pair> place_volume(const pb::PlaceVolume& request, Time now);
+  // See PlaceVolume.new_holders. The result may lack the mirror.
+  Result<pb::Placed> place_origin(const pb::PlaceVolume& request, Time now);
   Result<Pair> reserve_growth(const pb::ReserveGrowth& request, Time now);
   // A member that lacks room for the growth, if there are other nodes for all that do. Otherwise
   // null.
@@ -32,6 +34,7 @@ class VolumePlacer {
   [[nodiscard]] Status check_reserve(std::uint64_t size_bytes, const PairRules& rules) const;
   [[nodiscard]] std::uint64_t get_recovery_bytes() const;
   Result<Pair> select_pair(std::uint64_t size_bytes, Affinity& affinity);
+  Result<Pair> select_allowed_pair(const pb::PlaceVolume& request, Affinity& affinity);
   void remember_pair(PairId pair_id, const Pair& pair);
 
   ZoneMap& zone_;

@@ -120,6 +120,7 @@ void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
     node.resigned_at = now;
   }
   node.space.apply_report(report, now);
+  node.is_snapshot_space_low = report.is_snapshot_space_low();
   changed_pair_ids_.clear();
   if (report.has_inventory()) apply_inventory(node, report.inventory(), now);
   replace_copies(node, node.candidates, candidate_holders_, report.candidates());
@@ -153,6 +154,7 @@ void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time n
                              .is_primary = replica.is_primary()});
     ReportedReplica& added = node.replicas.back();
     added.last_sequence = replica.last_sequence();
+    added.shares_origin = replica.shares_origin();
     added.rules = PairRules::decode(replica.tenant(), replica.placement_rules());
     const ReportedReplica* earlier = find_by_pair_id(previous, added.pair_id);
     if (!is_first &&

@@ -19,11 +19,13 @@ constexpr std::size_t kMaxFetchRetryDoublings = 20;
 }  // namespace
 
 SnapshotManager::SnapshotManager(Runtime& runtime, Store& store, ReplicaTable& replicas,
-                                 SnapshotSpace& space, PeerLinks& links, IoScheduler& scheduler)
+                                 SnapshotSpace& space, PeerLinks& links, IoScheduler& scheduler,
+                                 absl::AnyInvocable<bool()> has_lease)
     : context_{runtime, store, replicas.get_snapshots(), space,
                CopyQueue(scheduler, IoClass::kBackgroundCopy, IoKind::kRead)},
       replicas_(replicas),
-      links_(links) {}
+      links_(links),
+      has_lease_(std::move(has_lease)) {}
 
 void SnapshotManager::apply_update(const pb::ConfigUpdate& update) {
   for (const pb::SnapshotPlan& plan : update.snapshot_plans()) apply_plan(plan);
@@ -75,13 +77,16 @@ void SnapshotManager::stage_origin(const pb::OriginRequest& request) {
   const PairId id(request.cut_id());
   if (id == 0 || replicas_.find_replica(id) != nullptr || request.size_bytes() > kMaxVolumeSize)
     return;
+  if (request.is_withdrawn()) {
+    if (context_.store.find_replica(id) != nullptr) drop_origin(id);
+    return;
+  }
   if (context_.store.find_replica(id) == nullptr) {
     pb::ReplicaRecord record;
     record.mutable_config()->set_volume_id(id);
     record.set_is_candidate(true);
     record.set_is_staged_origin(true);
-    if (context_.index.find_cut(request.cut_id()) ||
-        !context_.space.make_room(round_up(request.size_bytes(), kChunkSize)) ||
+    if (!context_.space.make_room(round_up(request.size_bytes(), kChunkSize)) ||
         !context_.store.create_replica(id, request.size_bytes(), record.SerializeAsString()).ok()) {
       return;
     }
@@ -91,8 +96,16 @@ void SnapshotManager::stage_origin(const pb::OriginRequest& request) {
   goal.snapshots.resize(1);
   goal.snapshots[0].set_snapshot_id(1);
   goal.snapshots[0].set_cut_id(request.cut_id());
-  goal.expiry_timer.start(kStagedOriginLifetime, [this, id] { drop_origin(id); });
+  restart_origin_expiry(id);
   update_replica(id);
+}
+
+// Without a lease, the node may not have heard of a committed clone that needs the origin.
+void SnapshotManager::restart_origin_expiry(PairId id) {
+  Goal& goal = goals_.try_emplace(id, context_.runtime).first->second;
+  goal.expiry_timer.start(kStagedOriginLifetime, [this, id] {
+    has_lease_() ? drop_origin(id) : restart_origin_expiry(id);
+  });
 }
 
 void SnapshotManager::drop_origin(PairId id) {
@@ -104,6 +117,10 @@ void SnapshotManager::drop_origin(PairId id) {
 }
 
 void SnapshotManager::update_replica(PairId id) {
+  // An earlier process has staged this origin.
+  if (replicas_.find_replica(id) == nullptr && context_.store.find_replica(id) != nullptr &&
+      !goals_.contains(id))
+    restart_origin_expiry(id);
   const auto found = goals_.find(id);
   if (found == goals_.end()) return;
   Goal& goal = found->second;

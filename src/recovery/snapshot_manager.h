@@ -13,7 +13,7 @@ namespace bulkhead {
 class SnapshotManager {
  public:
   SnapshotManager(Runtime& runtime, Store& store, ReplicaTable& replicas, SnapshotSpace& space,
-                  PeerLinks& links, IoScheduler& scheduler);
+                  PeerLinks& links, IoScheduler& scheduler, absl::AnyInvocable<bool()> has_lease);
 
   void apply_update(const pb::ConfigUpdate& update);
   void update_replica(PairId id);
@@ -39,6 +39,7 @@ class SnapshotManager {
 
   void apply_plan(const pb::SnapshotPlan& plan);
   void stage_origin(const pb::OriginRequest& request);
+  void restart_origin_expiry(PairId id);
   void drop_origin(PairId id);
   [[nodiscard]] std::vector<pb::Member> list_holders(PairId id, const Goal& goal) const;
   [[nodiscard]] std::vector<const pb::HeldSnapshot*> list_missing(PairId id,
@@ -50,6 +51,7 @@ class SnapshotManager {
   FetchContext context_;
   ReplicaTable& replicas_;
   PeerLinks& links_;
+  absl::AnyInvocable<bool()> has_lease_;
   std::map<PairId, Goal> goals_;
   std::deque<PairId> queued_ids_;
   std::map<PairId, SnapshotFetch> fetches_;

@@ -51,7 +51,7 @@ Status ReplicaTable::load_replicas() {
                         format_volume_id(id));
     }
     if (record.is_staged_origin()) {
-      store_.delete_replica(id);
+      snapshots_.load_pair(id, /*origin_cut_id=*/0);
       continue;
     }
     Replica& replica = index_replica(record);

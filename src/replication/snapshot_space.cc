@@ -7,8 +7,11 @@ constexpr Duration kSpaceRetryInterval = std::chrono::milliseconds(100);
 // A mirror grants this much more than is needed, but only a small part of its free space.
 constexpr std::uint64_t kMaxExtraGrant = 32 * kMiB;
 constexpr std::uint64_t kExtraGrantDivisor = 256;
-// A new snapshot needs this part of the capacity to be free.
-constexpr std::uint64_t kMinFreeSpaceDivisor = 256;
+// Percentages of the capacity that are unreserved. As they are passed, the node asks for a move,
+// refuses new snapshots, and delays the writes that would pin. The rest is left to re-mirrors.
+constexpr std::uint64_t kLowSpacePercent = 4;
+constexpr std::uint64_t kSnapshotRefusalPercent = 3;
+constexpr std::uint64_t kPinningFloorPercent = 2;
 
 }  // namespace
 
@@ -16,7 +19,7 @@ bool SnapshotSpace::can_write(Replica& replica, ByteRange range) {
   const std::uint64_t needed_bytes = store_.compute_newly_pinned_bytes(replica.get_id(), range);
   if (needed_bytes == 0) return true;
   Account& account = get_account(replica);
-  if (!make_room(needed_bytes)) {
+  if (!make_room_for_pinning(needed_bytes)) {
     schedule_retry(replica, account);
     return false;
   }
@@ -51,8 +54,35 @@ void SnapshotSpace::consume_grant(const Replica& replica, std::uint64_t byte_cou
   if (account.is_mirror) set_aside_bytes_ -= byte_count;
 }
 
-bool SnapshotSpace::admits_snapshot() {
-  return make_room(store_.get_capacity() / kMinFreeSpaceDivisor);
+std::uint64_t SnapshotSpace::compute_unreserved_bytes() const {
+  const std::uint64_t used_bytes = replicas_.compute_reserved_bytes() + set_aside_bytes_;
+  return store_.get_capacity() - std::min(store_.get_capacity(), used_bytes);
+}
+
+bool SnapshotSpace::make_room_for_pinning(std::uint64_t byte_count) {
+  const std::uint64_t needed_bytes =
+      byte_count + store_.get_capacity() / 100 * kPinningFloorPercent;
+  return store_.get_free_bytes() >= needed_bytes + set_aside_bytes_ ||
+         (compute_unreserved_bytes() >= needed_bytes &&
+          replicas_.make_room(byte_count + set_aside_bytes_));
+}
+
+bool SnapshotSpace::admits_snapshot() const {
+  return compute_unreserved_bytes() >= store_.get_capacity() / 100 * kSnapshotRefusalPercent;
+}
+
+bool SnapshotSpace::is_low() const {
+  const std::uint64_t needed_bytes = store_.get_capacity() / 100 * kLowSpacePercent;
+  std::uint64_t available_bytes = compute_unreserved_bytes();
+  if (available_bytes >= needed_bytes) return false;
+  bool has_snapshots = !accounts_.empty();  // Also a deleted one that has clones.
+  for (const auto& [id, replica] : replicas_.get_replicas()) {
+    // Its space returns once the new member has fetched the snapshots.
+    if (replica.is_former_member())
+      available_bytes += replica.get_stored().size + store_.get_pinned_bytes(id);
+    has_snapshots |= replica.is_member() && !replicas_.get_snapshots().get_snapshots(id).empty();
+  }
+  return has_snapshots && available_bytes < needed_bytes;
 }
 
 bool SnapshotSpace::is_waiting_for_space(PairId id) const {
@@ -88,7 +118,7 @@ void SnapshotSpace::handle_request(Replica& replica, const pb::SpaceRequest& req
   }
   Account& account = get_account(replica);
   const std::uint64_t total_bytes = request.needed_bytes() + set_aside_bytes_;
-  if (replicas_.make_room(total_bytes)) {
+  if (make_room_for_pinning(request.needed_bytes())) {
     const std::uint64_t extra_bytes = (store_.get_free_bytes() - total_bytes) / kExtraGrantDivisor;
     grant.set_granted_bytes(request.needed_bytes() +
                             round_down(std::min(extra_bytes, kMaxExtraGrant), kChunkSize));

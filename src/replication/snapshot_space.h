@@ -31,7 +31,9 @@ class SnapshotSpace {
     return byte_count == 0 || replicas_.make_room(byte_count + set_aside_bytes_);
   }
   // False while the unreserved space is low.
-  bool admits_snapshot();
+  [[nodiscard]] bool admits_snapshot() const;
+  // Whether the node has snapshots, and so little space for them that a volume should leave.
+  [[nodiscard]] bool is_low() const;
   [[nodiscard]] bool is_waiting_for_space(PairId id) const;
 
   // Handles space_request and space_grant.
@@ -52,6 +54,10 @@ class SnapshotSpace {
     pb::SpaceGrant last_grant;
   };
 
+  // What would be free, and not set aside, without the caches and the evictable standbys.
+  [[nodiscard]] std::uint64_t compute_unreserved_bytes() const;
+  // Like make_room(), but it leaves the part of the capacity that no write may pin.
+  bool make_room_for_pinning(std::uint64_t byte_count);
   Account& get_account(const Replica& replica);
   void send_request(Replica& replica, Account& account, const pb::SpaceRequest& request);
   void handle_request(Replica& replica, const pb::SpaceRequest& request);

@@ -307,6 +307,8 @@ void Node::fill_report(pb::NodeReport& report) {
   if (snapshot_source_.is_active())
     report.set_needed_snapshot_rate(options_.bandwidth_bytes_per_second /
                                     kSnapshotBandwidthDivisor);
+  report.set_is_snapshot_space_low(replicator_.get_space().is_low());
+  report.set_copied_bytes_total(report.copied_bytes_total() + snapshot_source_.get_sent_bytes());
   absl::btree_set<NodeId> unreachable_ids;
   for (const PeerLinks* links : {&peer_links_, &recovery_links_}) {
     for (const NodeId id : links->list_failing_peers()) unreachable_ids.insert(id);

@@ -127,9 +127,13 @@ class Node {
                                   *bandwidth_account_,
                                   options_.mtu,
                                   [this] { placement_.send_report_soon(); }};
-  SnapshotManager snapshots_{runtime_,        store_,
-                             replicas_,       replicator_.get_space(),
-                             recovery_links_, io_dispatcher_.get_scheduler()};
+  SnapshotManager snapshots_{runtime_,
+                             store_,
+                             replicas_,
+                             replicator_.get_space(),
+                             recovery_links_,
+                             io_dispatcher_.get_scheduler(),
+                             [this] { return lease_.is_valid(runtime_.get_time()); }};
   SnapshotReporter snapshot_reporter_{runtime_, store_, replicas_, replicator_.get_space(),
                                       [this] { controller_.send_heartbeat_soon(); }};
   ActivityReporter activity_{runtime_, store_, replicas_};

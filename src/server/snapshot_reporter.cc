@@ -72,15 +72,18 @@ void SnapshotReporter::fill_heartbeat(pb::Heartbeat& heartbeat) {
 
 void SnapshotReporter::add_usages(pb::Heartbeat& heartbeat) {
   for (auto& [id, usage] : sent_usages_) {
-    const bool is_held = reports_.contains(id) && store_.find_replica(id) != nullptr;
-    const std::uint64_t pinned_bytes = is_held ? store_.get_pinned_bytes(id) : 0;
-    const bool is_waiting = is_held && space_.is_waiting_for_space(id);
-    if (usage.pinned_bytes() == pinned_bytes && usage.is_waiting_for_space() == is_waiting)
-      continue;
-    usage.set_volume_id(id);
-    usage.set_pinned_bytes(pinned_bytes);
-    usage.set_is_waiting_for_space(is_waiting);
-    *heartbeat.add_snapshot_usages() = usage;
+    pb::SnapshotUsage current;
+    if (reports_.contains(id) && replicas_.find_replica(id) != nullptr) {
+      const SnapshotSizes sizes = store_.compute_snapshot_sizes(id);
+      current.set_pinned_bytes(store_.get_pinned_bytes(id));
+      current.set_held_bytes(sizes.held_bytes);
+      current.set_unshared_bytes(sizes.unshared_bytes);
+      current.set_is_waiting_for_space(space_.is_waiting_for_space(id));
+    }
+    if (usage.SerializeAsString() == current.SerializeAsString()) continue;
+    usage = current;
+    current.set_volume_id(id);
+    *heartbeat.add_snapshot_usages() = std::move(current);
   }
   std::erase_if(sent_usages_, [&](const auto& entry) { return !reports_.contains(entry.first); });
 }

@@ -73,6 +73,13 @@ struct StoredSnapshot {
   bool operator==(const StoredSnapshot&) const = default;
 };
 
+// In whole chunks, without what a clone still reads from its origin.
+struct SnapshotSizes {
+  // What the snapshots hold, whether or not the head shares it. Writes do not change it.
+  std::uint64_t held_bytes = 0;
+  std::uint64_t unshared_bytes = 0;  // Of the head, which a new snapshot would add.
+};
+
 // A replica's part of the provisioned bytes. An unreserved one only keeps its room in the manifest.
 constexpr std::uint64_t get_provisioned_size(std::uint64_t replica_size, bool is_reserved) {
   return round_up(is_reserved ? replica_size : std::min(replica_size, 4 * kChunkSize), kChunkSize);
@@ -310,6 +317,8 @@ class Store {
   [[nodiscard]] virtual const StoredSnapshot* find_snapshot(ImageId id) const = 0;
   // The replica's part of get_pinned_bytes(), without its origin.
   [[nodiscard]] virtual std::uint64_t get_pinned_bytes(PairId id) const = 0;
+  // Its time grows with the number of snapshots. The sizes fall in the background after a deletion.
+  [[nodiscard]] virtual SnapshotSizes compute_snapshot_sizes(PairId id) const = 0;
   // An upper bound on what a write, trim or install of `range` would add to get_pinned_bytes() now:
   // kChunkSize for each chunk that the head shares with a snapshot, or of which a snapshot has no
   // part of its own. 0, in constant time, for a head without snapshots.

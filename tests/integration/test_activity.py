@@ -86,7 +86,7 @@ def test_operator_acts_for_a_tenant_and_bills_it(cluster):
     wait_until(lambda: cluster.get_volume(volume["id"])["used_bytes"] == 2 * MIB, "it is measured")
 
     totals = {"tenant": "acme", "volume_count": 2, "size_bytes": 128 * MIB, "used_bytes": 2 * MIB,
-              "charged_bytes": 128 * MIB, "unmeasured_pair_count": 0}
+              "snapshot_bytes": 0, "charged_bytes": 128 * MIB, "unmeasured_pair_count": 0}
     wait_until(lambda: acme.call("GET", "/v1/zones/a/usage")["tenants"] == [totals],
                "the totals are complete")
     assert cluster.cli.run("usage", "--zone", "a")["tenants"][0] == totals

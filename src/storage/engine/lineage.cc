@@ -33,6 +33,21 @@ std::uint64_t Lineage::count_pinned_rows() const {
   return rows_.size() - (slot == kHeadSlot ? image.counts.row_chunk_count : 0);
 }
 
+SnapshotSizes Lineage::compute_snapshot_sizes() const {
+  ImageSet snapshots;
+  for (const auto& [slot, image] : images_)
+    snapshots[slot] = slot != kHeadSlot && !image.is_deleted;
+  SnapshotSizes sizes;
+  for (const Layer& layer : layers_) {
+    if ((layer.viewers & snapshots).any()) {
+      sizes.held_bytes += layer.row_count * kChunkSize;
+    } else if (layer.viewers[kHeadSlot]) {
+      sizes.unshared_bytes += layer.row_count * kChunkSize;
+    }
+  }
+  return sizes;
+}
+
 std::uint64_t Lineage::count_newly_pinned_rows(ImageSlot slot, ChunkRange chunks) const {
   if (slot == kHeadSlot && images_.size() == 1) return 0;
   std::uint64_t shared_count = 0;

@@ -131,6 +131,7 @@ class Lineage {
   [[nodiscard]] View find_image(SnapshotId id);
   // The rows that the head's provisioned size does not cover.
   [[nodiscard]] std::uint64_t count_pinned_rows() const;
+  [[nodiscard]] SnapshotSizes compute_snapshot_sizes() const;
   // An upper bound on what writing or trimming `chunks` adds to those.
   [[nodiscard]] std::uint64_t count_newly_pinned_rows(ImageSlot slot, ChunkRange chunks) const;
 

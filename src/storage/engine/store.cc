@@ -338,6 +338,10 @@ class DiskStore final : public Store, private RowCollector::Log {
     return catalog_.get_replica(id).lineage->count_pinned_rows() * kChunkSize;
   }
 
+  [[nodiscard]] SnapshotSizes compute_snapshot_sizes(PairId id) const override {
+    return catalog_.get_replica(id).lineage->compute_snapshot_sizes();
+  }
+
   [[nodiscard]] std::uint64_t compute_newly_pinned_bytes(ImageId id,
                                                          ByteRange range) const override {
     return catalog_.compute_newly_pinned_bytes(id, range);

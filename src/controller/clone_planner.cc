@@ -1,0 +1,324 @@
+#include "controller/clone_planner.h"
+
+#include "common/mix_bits.h"
+#include "protocol/error.h"
+
+namespace bulkhead {
+namespace {
+
+// A holder's clones of one snapshot take at most half of the space that its other volumes leave,
+// within these counts. At the higher one, a fetch serves 12 clones (journal/clone-spreading.md).
+constexpr std::uint64_t kMinCloneLimit = 4;
+constexpr std::uint64_t kMaxCloneLimit = 24;
+// The limits are granted once more for each such time that a fetch takes, so that a large snapshot
+// or a small budget slows the creates and never stops them.
+constexpr Duration kCloneLimitRenewalInterval = std::chrono::seconds(10);
+// A fetch is abandoned after the first of these, plus the snapshot's size at the second.
+constexpr Duration kOriginFetchTimeout = std::chrono::minutes(5);
+constexpr double kMinOriginFetchRate = 10 * kMiB;
+constexpr Duration kUnusedOriginLifetime = std::chrono::hours(1);
+constexpr Duration kRecentCloneInterval = std::chrono::minutes(1);
+constexpr Duration kOriginRefreshInterval = std::chrono::seconds(5);
+constexpr Duration kOriginPlacementTimeout = std::chrono::seconds(2);
+constexpr Duration kCloneWaiterPollInterval = std::chrono::milliseconds(50);
+// Leaves time for an error to reach the caller before its own timeout.
+constexpr Duration kCloneReplyMargin = std::chrono::milliseconds(200);
+
+Status make_clone_retry_error(std::string_view cause) {
+  return add_reason(absl::UnavailableError(std::string(cause)), pb::Error::OPERATION_PENDING);
+}
+
+}  // namespace
+
+void ClonePlanner::request_plan(const AdminCallPointer& call, VolumeId source_id,
+                                pb::VolumeRecord clone, Completion on_done) {
+  const Time now = runtime_.get_time();
+  Origin& origin = origins_.try_emplace(clone.origin().cut_id(), runtime_).first->second;
+  origin.cut_id = clone.origin().cut_id();
+  origin.source_id = source_id;
+  origin.last_clone = clone;
+  if (origin.recent_count > 0 && now - origin.requested_at > kRecentCloneInterval)
+    origin.recent_count = 0;
+  origin.requested_at = now;
+  ++origin.recent_count;
+  origin.waiters.push_back({call, std::move(clone), std::move(on_done)});
+  schedule_advance(origin, Duration::zero());
+}
+
+void ClonePlanner::schedule_advance(Origin& origin, Duration delay) {
+  origin.timer.start(delay, [this, &origin] { advance_origin(origin); });
+}
+
+void ClonePlanner::advance_origin(Origin& origin) {
+  if (origin.is_calling) return;
+  const Time now = runtime_.get_time();
+  std::erase_if(origin.placed_clones, [&](const auto& entry) {
+    return zone_.volumes.find(entry.first) != nullptr ||
+           now - entry.second.placed_at > kOriginRefreshInterval;
+  });
+  const pb::SnapshotPlan::Entry* snapshot = find_source_snapshot(origin);
+  update_staged_nodes(origin, snapshot);
+  if (origin.waiters.empty() && origin.staged_at.empty() &&
+      now - origin.requested_at > kRecentCloneInterval) {
+    origins_.erase(std::uint64_t{origin.cut_id});
+    return;
+  }
+  schedule_advance(origin,
+                   origin.waiters.empty() ? kOriginRefreshInterval : kCloneWaiterPollInterval);
+  if (snapshot == nullptr) {
+    if (origin.waiters.empty()) return;
+    return finish_first_waiter(origin, absl::NotFoundError("the snapshot was deleted"));
+  }
+  const std::vector<Holder> holders = list_holders(origin);
+  if (now >= origin.next_refresh_at) send_origin_requests(origin, *snapshot, holders);
+  refuse_expired_waiters(origin);
+  if (origin.waiters.empty()) return;
+  if (holders.size() < 2) {
+    return finish_first_waiter(
+        origin, make_clone_retry_error("the snapshot is degraded: retry once it has two copies"));
+  }
+  if (needs_new_holders(origin, holders)) return request_new_holders(origin, *snapshot, holders);
+  place_first_waiter(origin, holders);
+}
+
+void ClonePlanner::refuse_expired_waiters(Origin& origin) {
+  if (!find_fetch_start(origin)) return;
+  const auto expired = std::ranges::stable_partition(origin.waiters, [](const Waiter& waiter) {
+    return !waiter.call->is_abandoned() && waiter.call->get_remaining_time() > kCloneReplyMargin;
+  });
+  std::vector<Completion> completions;
+  for (Waiter& waiter : expired) completions.push_back(std::move(waiter.on_done));
+  origin.waiters.erase(expired.begin(), expired.end());
+  // A completion may add a waiter.
+  for (Completion& on_done : completions) {
+    on_done(make_clone_retry_error(
+        "the snapshot is being copied to further servers, within the zone's recovery budget: "
+        "repeat the create until it succeeds"));
+  }
+}
+
+void ClonePlanner::update_staged_nodes(Origin& origin, const pb::SnapshotPlan::Entry* snapshot) {
+  const Time now = runtime_.get_time();
+  const bool is_idle = now - origin.requested_at > kUnusedOriginLifetime;
+  const auto is_needed = [&](NodeId node_id, Time staged_at) {
+    const auto is_member = [&](const auto& entry) {
+      return std::ranges::count(entry.second.node_ids, node_id) > 0;
+    };
+    if (std::ranges::any_of(origin.placed_clones, is_member)) return true;
+    // It stays until the node has created its first clone.
+    if (zone_.volumes.count_clones(origin.cut_id, node_id) > 0 && !is_idle)
+      return !zone_.snapshots.get_origin_holders(origin.cut_id).contains(node_id);
+    if (snapshot == nullptr || zone_.nodes.find(node_id)->liveness == Liveness::kDown) return false;
+    if (is_fetched(origin, node_id)) return !is_idle;
+    const auto size_bytes = static_cast<double>(snapshot->label().volume_size_bytes());
+    return now - staged_at < kOriginFetchTimeout + from_seconds(size_bytes / kMinOriginFetchRate);
+  };
+  std::erase_if(origin.staged_at, [&](const auto& entry) {
+    if (is_needed(entry.first, entry.second)) return false;
+    pb::OriginRequest withdrawal;
+    withdrawal.set_cut_id(origin.cut_id);
+    withdrawal.set_is_withdrawn(true);
+    nodes_.get_channel(entry.first).push_origin_request(std::move(withdrawal));
+    return true;
+  });
+}
+
+void ClonePlanner::send_origin_requests(Origin& origin, const pb::SnapshotPlan::Entry& snapshot,
+                                        const std::vector<Holder>& holders) {
+  constexpr std::size_t kMaxSourceCount = 4;
+  origin.next_refresh_at = runtime_.get_time() + kOriginRefreshInterval;
+  std::size_t fetch_count = 0;
+  for (const auto& [node_id, staged_at] : origin.staged_at) {
+    pb::OriginRequest request;
+    request.set_cut_id(origin.cut_id);
+    request.set_size_bytes(snapshot.label().volume_size_bytes());
+    // Each fetch begins with another holder.
+    for (std::size_t index = 0; index < std::min(holders.size(), kMaxSourceCount); ++index) {
+      const NodeId source_id = holders[(fetch_count + index) % holders.size()].node_id;
+      if (source_id != node_id) *request.add_holders() = zone_.nodes.find(source_id)->get_member();
+    }
+    fetch_count += is_fetched(origin, node_id) ? 0 : 1;
+    nodes_.get_channel(node_id).push_origin_request(std::move(request));
+  }
+}
+
+bool ClonePlanner::needs_new_holders(const Origin& origin,
+                                     const std::vector<Holder>& holders) const {
+  if (runtime_.get_time() < origin.next_spread_at) return false;
+  std::uint64_t spare_count = 0;
+  std::uint64_t limit_sum = 0;
+  for (const Holder& holder : holders) {
+    spare_count += holder.clone_limit - std::min(holder.clone_limit, holder.clone_count);
+    limit_sum += holder.clone_limit;
+  }
+  std::size_t fetch_count = 0;
+  for (const auto& [node_id, staged_at] : origin.staged_at) {
+    if (is_fetched(origin, node_id)) continue;
+    spare_count += describe_holder(origin, node_id).clone_limit;
+    ++fetch_count;
+  }
+  if (origin.lacks_pair && fetch_count == 0) return true;
+  // A series of creates is expected to go on, so the fetches begin before they are needed.
+  const std::uint64_t expected_count =
+      std::min(limit_sum / holders.size(), 2 * (origin.recent_count - 1));
+  return fetch_count + 2 <= holders.size() &&
+         spare_count < 2 * origin.waiters.size() + expected_count;
+}
+
+void ClonePlanner::request_new_holders(Origin& origin, const pb::SnapshotPlan::Entry& snapshot,
+                                       const std::vector<Holder>& holders) {
+  const pb::VolumeRecord& clone = origin.waiters.front().clone;
+  pb::PlacementRequest request = space_.make_request(clone, space_.list_growth(clone).front());
+  request.set_is_space_settled(true);
+  pb::PlaceVolume& place = *request.mutable_place_volume();
+  place.set_volume_id(origin.cut_id);
+  // Until its first clone exists, a node reserves the snapshot's size besides its data.
+  const std::uint64_t size_bytes = snapshot.label().volume_size_bytes();
+  place.mutable_new_holders()->set_origin_bytes(
+      size_bytes +
+      std::min(size_bytes, zone_.activity.find_stored_bytes(origin.source_id).value_or(0)));
+  for (const Holder& holder : holders) place.mutable_new_holders()->add_holder_ids(holder.node_id);
+  for (const auto& [node_id, staged_at] : origin.staged_at)
+    place.mutable_new_holders()->add_holder_ids(node_id);
+  origin.is_calling = true;
+  space_.call_placement(std::move(request), kOriginPlacementTimeout,
+                        [this, &origin](const Result<pb::PlacementReply>& reply) {
+                          origin.is_calling = false;
+                          const Time now = runtime_.get_time();
+                          const std::size_t previous_count = origin.staged_at.size();
+                          const pb::Placed placed = reply.ok() ? reply->placed() : pb::Placed();
+                          for (const NodeId id : {NodeId(placed.primary_node_id()),
+                                                  NodeId(placed.mirror_node_id())}) {
+                            if (zone_.nodes.is_in_service(id) && zone_.nodes.find(id)->is_up())
+                              origin.staged_at.try_emplace(id, now);
+                          }
+                          if (origin.staged_at.size() == previous_count) {
+                            origin.next_spread_at = now + kOriginRefreshInterval;
+                          } else {
+                            origin.next_refresh_at = now;
+                          }
+                          origin.lacks_pair = false;
+                          advance_origin(origin);
+                        });
+}
+
+void ClonePlanner::place_first_waiter(Origin& origin, const std::vector<Holder>& holders) {
+  const Time now = runtime_.get_time();
+  const std::optional<Time> fetch_start = find_fetch_start(origin);
+  const bool is_last_attempt = !fetch_start && now < origin.next_spread_at;
+  const std::uint64_t limit_factor =
+      1 + (now - fetch_start.value_or(now)) / kCloneLimitRenewalInterval;
+  const Waiter& waiter = origin.waiters.front();
+  SpacePlanner::Plan plan = space_.list_growth(waiter.clone);
+  pb::PlacementRequest request = space_.make_request(waiter.clone, plan.front());
+  if (!is_last_attempt) request.set_is_space_settled(true);
+  for (const Holder& holder : holders) {
+    if (is_last_attempt || holder.clone_count < holder.clone_limit * limit_factor)
+      request.mutable_place_volume()->add_allowed_node_ids(holder.node_id);
+  }
+  const auto wait_for_holders = [this, &origin] {
+    origin.lacks_pair = true;
+    schedule_advance(origin,
+                     find_fetch_start(origin) ? kCloneWaiterPollInterval : Duration::zero());
+  };
+  if (request.place_volume().allowed_node_ids_size() < 2) return wait_for_holders();
+  origin.is_calling = true;
+  space_.call_placement(std::move(request),
+                        std::clamp(waiter.call->get_remaining_time() * 9 / 10, Duration::zero(),
+                                   kOriginPlacementTimeout),
+                        [this, &origin, plan, is_last_attempt,
+                         wait_for_holders](const Result<pb::PlacementReply>& reply) mutable {
+                          origin.is_calling = false;
+                          if (absl::IsResourceExhausted(reply.status()) && !is_last_attempt)
+                            return wait_for_holders();
+                          if (!reply.ok()) return finish_first_waiter(origin, reply.status());
+                          SpacePlanner::Growth& pair = plan.front();
+                          pair.node_ids = {NodeId(reply->placed().primary_node_id()),
+                                           NodeId(reply->placed().mirror_node_id())};
+                          // The snapshot, or a node's last clone of it, may have been deleted
+                          // during the call.
+                          const std::vector<Holder> current = list_holders(origin);
+                          const auto is_holder = [&](NodeId id) {
+                            return std::ranges::count(current, id, &Holder::node_id) > 0;
+                          };
+                          if (!std::ranges::all_of(pair.node_ids, is_holder))
+                            return schedule_advance(origin, kCloneWaiterPollInterval);
+                          origin.placed_clones[pair.id] = {pair.node_ids, runtime_.get_time()};
+                          finish_first_waiter(origin, std::move(plan));
+                        });
+}
+
+void ClonePlanner::finish_first_waiter(Origin& origin, Result<SpacePlanner::Plan> plan) {
+  Completion on_done = std::move(origin.waiters.front().on_done);
+  origin.waiters.pop_front();
+  origin.lacks_pair = false;
+  schedule_advance(origin, Duration::zero());
+  on_done(std::move(plan));
+}
+
+const pb::SnapshotPlan::Entry* ClonePlanner::find_source_snapshot(const Origin& origin) const {
+  const pb::VolumeRecord* source = zone_.volumes.find(origin.source_id);
+  if (source == nullptr || source->is_deleted()) return nullptr;
+  const auto& entries = source->snapshots().entries();
+  const auto entry = std::ranges::find(entries, origin.cut_id, &pb::SnapshotPlan::Entry::cut_id);
+  return entry != entries.end() ? &*entry : nullptr;
+}
+
+std::vector<ClonePlanner::Holder> ClonePlanner::list_holders(const Origin& origin) const {
+  if (find_source_snapshot(origin) == nullptr) return {};
+  absl::btree_set<NodeId> node_ids;
+  for (const auto& [node_id, report] : zone_.snapshots.get_reports(origin.source_id)) {
+    const auto is_usable = [&](const pb::HeldSnapshot& held) {
+      return held.cut_id() == origin.cut_id && !held.is_partial() && !held.is_damaged();
+    };
+    if (is_member(*zone_.volumes.find(origin.source_id), node_id) &&
+        std::ranges::any_of(report.snapshots(), is_usable))
+      node_ids.insert(node_id);
+  }
+  // A report is late, and the records show at once that a node's last clone is deleted or has left.
+  for (const auto& [node_id, count] : zone_.snapshots.get_origin_holders(origin.cut_id)) {
+    if (zone_.volumes.count_clones(origin.cut_id, node_id) > 0) node_ids.insert(node_id);
+  }
+  for (const auto& [node_id, staged_at] : origin.staged_at) {
+    if (is_fetched(origin, node_id)) node_ids.insert(node_id);
+  }
+  std::vector<Holder> holders;
+  for (const NodeId node_id : node_ids) {
+    if (zone_.nodes.find(node_id)->is_up()) holders.push_back(describe_holder(origin, node_id));
+  }
+  // Equally used holders form different pairs, so that a failure has many sources.
+  const std::uint64_t seed = origin.waiters.empty() ? 0 : origin.waiters.front().clone.volume_id();
+  std::ranges::sort(holders, {}, [seed](const Holder& holder) {
+    return std::pair(holder.clone_count * kMaxCloneLimit / holder.clone_limit,
+                     mix_bits(holder.node_id ^ seed));
+  });
+  return holders;
+}
+
+ClonePlanner::Holder ClonePlanner::describe_holder(const Origin& origin, NodeId node_id) const {
+  Holder holder{node_id, zone_.volumes.count_clones(origin.cut_id, node_id)};
+  const std::uint64_t capacity = zone_.nodes.find(node_id)->record.description().capacity_bytes();
+  const std::uint64_t free_bytes =
+      capacity - std::min(capacity, zone_.volumes.get_node_usage(node_id).allocated_bytes);
+  holder.clone_limit = std::clamp(
+      (free_bytes / get_allocated_size(origin.last_clone.size_bytes()) + holder.clone_count) / 2,
+      kMinCloneLimit, kMaxCloneLimit);
+  for (const auto& [id, placed] : origin.placed_clones)
+    holder.clone_count += std::ranges::count(placed.node_ids, node_id);
+  return holder;
+}
+
+bool ClonePlanner::is_fetched(const Origin& origin, NodeId node_id) const {
+  return zone_.snapshots.get_report(VolumeId(origin.cut_id), node_id).origin_cut_id() ==
+         origin.cut_id;
+}
+
+std::optional<Time> ClonePlanner::find_fetch_start(const Origin& origin) const {
+  std::optional<Time> start;
+  for (const auto& [node_id, staged_at] : origin.staged_at) {
+    if (!is_fetched(origin, node_id)) start = std::min(start.value_or(staged_at), staged_at);
+  }
+  return start;
+}
+
+}  // namespace bulkhead

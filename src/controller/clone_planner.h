@@ -1,0 +1,89 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "controller/admin_server.h"
+#include "controller/node_service.h"
+#include "controller/space_planner.h"
+
+namespace bulkhead {
+
+// Places clones on the nodes that hold their origin, and has further nodes fetch it as the clones
+// multiply ("Clones" in docs/snapshot-protocol.md). It has no durable state.
+class ClonePlanner {
+ public:
+  using Completion = absl::AnyInvocable<void(Result<SpacePlanner::Plan>)>;
+
+  ClonePlanner(Runtime& runtime, const ZoneState& zone, NodeService& nodes, SpacePlanner& space)
+      : runtime_(runtime), zone_(zone), nodes_(nodes), space_(space) {}
+
+  // Like SpacePlanner::request_plan(), for a record that plan_clone() has made from `source_id`.
+  void request_plan(const AdminCallPointer& call, VolumeId source_id, pb::VolumeRecord clone,
+                    Completion on_done);
+
+ private:
+  struct Waiter {
+    AdminCallPointer call;
+    pb::VolumeRecord clone;
+    Completion on_done;
+  };
+  struct Holder {
+    NodeId node_id;
+    std::uint64_t clone_count = 0;
+    std::uint64_t clone_limit = 0;
+  };
+  // A clone whose record is not published yet.
+  struct PlacedClone {
+    std::array<NodeId, 2> node_ids;
+    Time placed_at;
+  };
+  // One snapshot that is being cloned.
+  struct Origin {
+    explicit Origin(Runtime& runtime) : timer(runtime) {}
+
+    std::uint64_t cut_id = 0;
+    VolumeId source_id;
+    pb::VolumeRecord last_clone;
+    Time requested_at;               // Of `last_clone`.
+    std::uint64_t recent_count = 0;  // Of requests, since the last pause between two.
+    std::deque<Waiter> waiters;      // They are placed one at a time.
+    std::map<VolumeId, PlacedClone> placed_clones;
+    std::map<NodeId, Time> staged_at;  // The nodes that were asked to fetch it, and have no clone.
+    Time next_refresh_at = Time::min();
+    Time next_spread_at = Time::min();  // In the future if placement has found no further node.
+    bool lacks_pair = false;            // No two holders could take the first waiter.
+    bool is_calling = false;            // It then stays in `origins_`.
+    Timer timer;
+  };
+
+  void advance_origin(Origin& origin);
+  void refuse_expired_waiters(Origin& origin);
+  // `snapshot` is null once it has been deleted.
+  void update_staged_nodes(Origin& origin, const pb::SnapshotPlan::Entry* snapshot);
+  void send_origin_requests(Origin& origin, const pb::SnapshotPlan::Entry& snapshot,
+                            const std::vector<Holder>& holders);
+  void request_new_holders(Origin& origin, const pb::SnapshotPlan::Entry& snapshot,
+                           const std::vector<Holder>& holders);
+  void place_first_waiter(Origin& origin, const std::vector<Holder>& holders);
+  void finish_first_waiter(Origin& origin, Result<SpacePlanner::Plan> plan);
+  void schedule_advance(Origin& origin, Duration delay);
+
+  [[nodiscard]] const pb::SnapshotPlan::Entry* find_source_snapshot(const Origin& origin) const;
+  // The nodes that are up and can create a clone at once, those with the fewest clones first.
+  [[nodiscard]] std::vector<Holder> list_holders(const Origin& origin) const;
+  [[nodiscard]] Holder describe_holder(const Origin& origin, NodeId node_id) const;
+  [[nodiscard]] bool is_fetched(const Origin& origin, NodeId node_id) const;
+  // When the oldest unfinished fetch began.
+  [[nodiscard]] std::optional<Time> find_fetch_start(const Origin& origin) const;
+  [[nodiscard]] bool needs_new_holders(const Origin& origin,
+                                       const std::vector<Holder>& holders) const;
+
+  Runtime& runtime_;
+  const ZoneState& zone_;
+  NodeService& nodes_;
+  SpacePlanner& space_;
+  std::map<std::uint64_t, Origin> origins_;  // By cut id.
+};
+
+}  // namespace bulkhead
