@@ -5,7 +5,7 @@ import subprocess
 import time
 
 from harness import MIB, wait_until
-from harness.linux_guest import LinuxGuest
+from harness.linux_guest import LinuxGuest, copy_programs
 
 # Each round writes a file and its checksum, and makes both durable.
 # Shortens the kernel's request timer from 30 s, so that it fires repeatedly in a short stall.
@@ -13,14 +13,21 @@ KERNEL_TIMER_SECONDS = 1
 WRITE_ROUND = ("head -c 256k /dev/urandom > /mnt/$((++round)) && "
                "md5sum /mnt/$round >> /mnt/checksums && sync /mnt/$round /mnt/checksums")
 VERIFY_FILES = "echo 3 > /proc/sys/vm/drop_caches && md5sum -c /mnt/checksums"
+ROOT_INIT = """#!/bin/busybox sh
+/bin/busybox --install -s /bin
+mount -t proc proc /proc
+echo "exit status: 0"
+while read -r line; do eval "$line"; echo "exit status: $?"; done
+"""
 
 
-def create_file_system(cluster, name, directory):
-    """Returns the NBD URI of a new volume with an empty ext4."""
+def create_file_system(cluster, name, directory, *mkfs_options):
+    """Returns the NBD URI of a new volume with an ext4."""
     cluster.create_volume(name, 32 * MIB)
     uri = cluster.attach_volume(name)
     image_path = directory / f"{name}.raw"
-    subprocess.run(["/sbin/mkfs.ext4", "-q", "-b", "4096", image_path, "32M"], check=True)
+    subprocess.run(["/sbin/mkfs.ext4", "-q", "-b", "4096", *mkfs_options, image_path, "32M"],
+                   check=True)
     subprocess.run(["nbdcopy", image_path, uri], check=True)
     return uri
 
@@ -58,6 +65,39 @@ def stall_write(cluster, guest, name):
     cluster.set_budget("20%")
     assert guest.finish_command() == (0, "")
     cluster.start_processes(primary)
+
+
+def create_boot_image(cluster, directory):
+    """Creates the snapshot image@base, a root file system whose init serves the console."""
+    root = directory / "root"
+    for name in ("dev", "proc", "sbin"):
+        (root / name).mkdir(parents=True)
+    copy_programs(["/bin/busybox"], root)
+    (root / "sbin/init").write_text(ROOT_INIT)
+    (root / "sbin/init").chmod(0o755)
+    (root / "greeting").write_text("from the image")
+    create_file_system(cluster, "image", directory, "-d", root)
+    cluster.cli.run("snapshot", "create", "image@base")
+
+
+def test_guest_boots_from_a_clone_whose_source_is_deleted(cluster, tmp_path):
+    create_boot_image(cluster, tmp_path)
+    for name in ("boot", "sibling"):
+        cluster.cli.run("volume", "create", name, "--zone", "a", "--from-snapshot", "image@base")
+    cluster.cli.run("volume", "detach", "image")
+    cluster.cli.run("volume", "delete", "image")
+    uri, sibling_uri = map(cluster.attach_volume, ("boot", "sibling"))
+    options = [*list_disk_options(uri, "boot", 3600), *list_disk_options(sibling_uri, "sibling", 0)]
+    with LinuxGuest(tmp_path, options) as guest:
+        guest.run_command("mount /dev/vda /mnt && mount --move /dev /mnt/dev")
+        guest.run_command("exec switch_root /mnt /sbin/init")
+        assert "/dev/vda / ext4" in guest.run_command("cat /proc/mounts")
+        assert guest.run_command("cat /greeting") == "from the image"
+        guest.run_command("echo changed > /greeting && mkdir /mnt && mount -r /dev/vdb /mnt")
+        guest.run_command("mount -o remount,ro / && echo 3 > /proc/sys/vm/drop_caches")
+        assert guest.run_command("cat /greeting") == "changed"
+        assert guest.run_command("cat /mnt/greeting") == "from the image"
+    check_file_system(uri, tmp_path)
 
 
 def test_guest_keeps_its_files_through_a_failover_and_an_agent_restart(cluster, tmp_path):

@@ -2,12 +2,13 @@
 
 import concurrent.futures
 import os
+import shutil
 import struct
 
 import nbd
 import pytest
 
-from harness import KIB, MIB, connect_nbd, read_range, wait_until, write_range
+from harness import KIB, MIB, connect_nbd, generate_data, read_range, wait_until, write_range
 from harness.api import Api
 
 BLOCK_SIZE = 4 * KIB
@@ -87,6 +88,102 @@ def test_reader_follows_a_snapshot_to_new_servers_until_it_is_deleted(start_clus
         wait_until(lambda: reader.pread(BLOCK_SIZE, 0) != expected[:BLOCK_SIZE], "a read fails")
 
 
+def get_snapshot_names(cluster, name):
+    return [entry["name"] for entry in cluster.cli.run("snapshot", "list", name)["snapshots"]]
+
+
+def create_snapshot_series(cluster, size, count):
+    """Returns the handle of volume db, its content, and that of snapshots one block apart."""
+    cluster.create_volume("db", size)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    data = bytearray(generate_data(size))
+    write_range(handle, data)
+    contents = {}
+    for index in range(count):
+        cluster.cli.run("snapshot", "create", f"db@s{index}")
+        contents[f"s{index}"] = bytes(data)
+        data[index * MIB:index * MIB + BLOCK_SIZE] = block = generate_data(BLOCK_SIZE, index + 1)
+        write_range(handle, block, index * MIB)
+    return handle, data, contents
+
+
+def check_snapshots(cluster, contents):
+    assert get_snapshot_names(cluster, "db") == list(contents)
+    for name, expected in contents.items():
+        assert read_range(open_snapshot(cluster.cli, f"db@{name}"), len(expected)) == expected
+
+
+def test_snapshots_follow_a_remirror_and_a_drain_without_being_expanded(cluster):
+    size = 8 * MIB
+    handle, data, contents = create_snapshot_series(cluster, size, 5)
+    volume = cluster.get_volume("db")
+    cluster.kill_processes(volume["mirror"])
+    write_range(handle, data[-BLOCK_SIZE:], size - BLOCK_SIZE)
+    wait_for_two_copies(cluster, "db")
+    cluster.cli.run("server", "drain", volume["primary"], "--zone", "a")
+    cluster.wait_for_health("db", excluded_server=volume["primary"])
+    wait_for_two_copies(cluster, "db")
+    cluster.kill_processes(volume["primary"])
+
+    check_snapshots(cluster, contents)
+    assert wait_until(lambda: (total := cluster.get_recovery_status()["copied_bytes_total"])
+                      >= 2 * size and total, "both copies are counted") < 3 * size
+    wait_until(lambda: size <= cluster.get_volume("db")["snapshot_bytes"] <= size + 2 * MIB,
+               "the snapshots share their blocks on the new members")
+
+
+def test_snapshots_are_created_and_deleted_during_a_copy(cluster):
+    handle, data, contents = create_snapshot_series(cluster, 16 * MIB, 2)
+    cluster.set_budget("1MiB/s")
+    old_mirror = cluster.get_volume("db")["mirror"]
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        move = executor.submit(cluster.cli.run, "volume", "move", "db", "--from", old_mirror)
+        wait_until(lambda: cluster.get_recovery_status()["copied_bytes_total"], "the copy runs", 60)
+        cluster.cli.run("recovery", "pause", "--zone", "a")
+        assert cluster.get_volume("db")["mirror"] == old_mirror
+        cluster.cli.run("snapshot", "create", "db@during")
+        contents["during"] = bytes(data)
+        write_range(handle, b"w" * MIB)
+        cluster.cli.run("snapshot", "delete", "db@s0")
+        del contents["s0"]
+        cluster.set_budget("20%")
+        cluster.cli.run("recovery", "resume", "--zone", "a")
+        move.result()
+    volume = cluster.wait_for_health("db", excluded_server=old_mirror)
+    wait_for_two_copies(cluster, "db")
+    cluster.set_budget("0")
+    cluster.kill_processes(old_mirror, volume["primary"])
+    check_snapshots(cluster, contents)
+
+
+def test_snapshots_and_clones_survive_a_loss_of_etcd(cluster):
+    _, _, contents = create_snapshot_series(cluster, 4 * MIB, 2)
+    cluster.cli.run("volume", "create", "before", "--zone", "a", "--from-snapshot", "db@s0")
+    names = {role: [process.name for process in cluster.list_processes(role)]
+             for role in ("controller", "placement", "etcd")}
+    cluster.kill_processes(*names["controller"], *names["placement"], *names["etcd"])
+    for member in cluster.list_processes("etcd"):
+        shutil.rmtree(member.data_directory)
+    cluster.start_processes(*names["etcd"], *names["controller"], *names["placement"])
+    wait_until(lambda: "s1" in cluster.cli.try_run("snapshot", "list", "a/db").stdout,
+               "the snapshots are listed again", 120)
+    wait_until(lambda: cluster.cli.try_run("rebuild", "accept", "--zone", "a").returncode == 0,
+               "the rebuild is accepted", 60)
+
+    check_snapshots(cluster, contents)
+    cluster.cli.run("volume", "create", "after", "--zone", "a", "--from-snapshot", "db@s1")
+    for name, expected in (("before", contents["s0"]), ("after", contents["s1"])):
+        assert read_range(connect_nbd(cluster.attach_volume(name)), len(expected)) == expected
+
+
+def test_many_hosts_read_one_snapshot(start_cluster):
+    cluster = start_cluster(agents=3)
+    _, expected = create_overwritten_snapshot(cluster)
+    readers = [open_snapshot(cluster.create_cli_for_agent(f"agent-{number}"), "db@one")
+               for number in (1, 2, 3)]
+    assert [read_range(reader, 4 * MIB) for reader in readers] == 3 * [expected]
+
+
 def test_snapshot_during_a_failover_is_a_prefix_of_the_writes(cluster):
     block_count = 256
     cluster.create_volume("db", block_count * BLOCK_SIZE)
@@ -122,6 +219,11 @@ def test_tenant_reaches_only_its_own_snapshots(cluster):
              "source": {"volume_id": volume["id"], "snapshot": "one"}}
     for request in (("POST", path, {"name": "one"}), ("GET", path), ("POST", path + "/one/attach"),
                     ("POST", path + "/one/revert"), ("POST", "/v1/zones/a/volumes", clone),
-                    ("DELETE", path + "/one")):
+                    ("GET", "/v1/zones/a/volumes/copy"), ("DELETE", path + "/one")):
+        assert other.send(*request).status == 404
+        owner.call(*request)
+    clone_path = "/v1/volumes/" + owner.call("GET", "/v1/zones/a/volumes/copy")["id"]
+    for request in (("GET", clone_path), ("POST", clone_path + "/snapshots", {"name": "one"}),
+                    ("POST", clone_path + "/attach", {"host": "host"})):
         assert other.send(*request).status == 404
         owner.call(*request)

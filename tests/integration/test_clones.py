@@ -1,0 +1,91 @@
+"""Where clones are placed, and what that costs."""
+
+import collections
+import concurrent.futures
+
+from harness import MIB, connect_nbd, generate_data, read_range, wait_until, write_range
+
+IMAGE_SIZE = 2 * MIB
+IMAGE_DATA = generate_data(IMAGE_SIZE)
+
+
+def create_image(cluster):
+    """Returns the servers of the new snapshot image@base."""
+    volume = cluster.create_volume("image", IMAGE_SIZE)
+    handle = connect_nbd(cluster.attach_volume("image"))
+    write_range(handle, IMAGE_DATA)
+    handle.shutdown()
+    cluster.cli.run("volume", "detach", "image")
+    cluster.cli.run("snapshot", "create", "image@base")
+    return get_members(volume)
+
+
+def create_clone(cluster, name, *options, source="image@base"):
+    return cluster.cli.run("volume", "create", name, "--zone", "a", "--from-snapshot", source,
+                           "--retries", 100, "--timeout", "120s", *options)
+
+
+def get_members(volume):
+    return {volume["primary"], volume["mirror"]}
+
+
+def read_clone(cluster, name):
+    return read_range(connect_nbd(cluster.attach_volume(name)), IMAGE_SIZE)
+
+
+def test_clones_spread_for_one_fetch_per_server_and_outlive_the_source(start_cluster):
+    cluster = start_cluster(servers_per_zone=5)
+    image_servers = create_image(cluster)
+    assert get_members(create_clone(cluster, "clone-0")) == image_servers
+    assert cluster.get_recovery_status()["copied_bytes_total"] == 0
+    names = [f"clone-{index}" for index in range(1, 56)]
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        clones = list(executor.map(lambda name: create_clone(cluster, name), names))
+
+    counts = collections.Counter(server for clone in clones for server in get_members(clone))
+    assert len(counts) >= 4
+    wait_until(lambda: cluster.get_recovery_status()["copied_bytes_total"] >= 2 * IMAGE_SIZE,
+               "the fetches are counted")
+    assert cluster.get_recovery_status()["copied_bytes_total"] <= 3 * IMAGE_SIZE
+    cluster.cli.run("snapshot", "delete", "image@base")
+    cluster.cli.run("volume", "delete", "image")
+    cluster.kill_processes(*image_servers)
+    remote = next(clone for clone in clones if not get_members(clone) & image_servers)
+    cluster.restart_processes(*get_members(remote))
+    assert read_clone(cluster, remote["name"]) == IMAGE_DATA
+
+
+def test_spreading_waits_for_the_budget_and_observes_spread_groups_and_drains(start_cluster):
+    cluster = start_cluster(servers_per_zone=5)
+    image_servers = create_image(cluster)
+    group = ("--spread-group", "web")
+    assert get_members(create_clone(cluster, "first", *group)) == image_servers
+    cluster.set_budget("0")
+    assert "being copied to further servers" in cluster.cli.run_failing(
+        "volume", "create", "second", "--zone", "a", "--from-snapshot", "image@base", *group,
+        "--retries", 0)
+    assert cluster.get_recovery_status()["copied_bytes_total"] == 0
+    cluster.set_budget("20%")
+    second_servers = get_members(create_clone(cluster, "second", *group))
+    assert not second_servers & image_servers
+    assert read_clone(cluster, "second") == IMAGE_DATA
+    assert "spread group" in cluster.cli.run_failing(
+        "volume", "create", "third", "--zone", "a", "--from-snapshot", "image@base", *group,
+        "--timeout", "120s")
+
+    drained_server = min(second_servers)
+    cluster.cli.run("server", "drain", drained_server, "--zone", "a")
+    for index in range(4):
+        assert drained_server not in get_members(create_clone(cluster, f"late-{index}"))
+
+
+def test_chain_of_clones_ends_with_an_error(cluster):
+    create_image(cluster)
+    source = "image@base"
+    for index in range(16):
+        create_clone(cluster, f"clone-{index}", source=source)
+        source = f"clone-{index}@base"
+        cluster.cli.run("snapshot", "create", source)
+    assert "chain of 16 clones" in cluster.cli.run_failing(
+        "volume", "create", "last", "--zone", "a", "--from-snapshot", source)
+    assert read_clone(cluster, "clone-15") == IMAGE_DATA
