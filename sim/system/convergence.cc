@@ -25,9 +25,18 @@ std::optional<Violation> check_space(const Zone& zone, const ServerHost& server)
   if (node == nullptr) return std::nullopt;
   const Store& store = *server.get_store();
   std::uint64_t expected_bytes = 0;
+  // What no replica accounts for. Only the origins of clones may be left.
+  std::uint64_t origin_bytes = store.get_pinned_bytes();
+  bool has_clone = false;
   for (const PairId id : store.list_replicas()) {
-    const pb::VolumeRecord& record = zone.get_volumes().at(get_volume_id(id)).back();
     const Replica* replica = node->get_replicas().find_replica(id);
+    if (!zone.get_volumes().contains(get_volume_id(id))) {
+      return Violation{"leaked_space",
+                       fmt::format("{} holds the unused origin {:016x}", server.get_name(), id)};
+    }
+    origin_bytes -= store.get_pinned_bytes(id);
+    has_clone |= node->get_replicas().get_snapshots().get_origin_cut_id(id) != 0;
+    const pb::VolumeRecord& record = zone.get_volumes().at(get_volume_id(id)).back();
     const bool is_cached = replica != nullptr && replica->is_cached();
     const bool is_needed = is_cached || record.primary_node_id() == store.get_node_id() ||
                            record.mirror_node_id() == store.get_node_id() ||
@@ -42,6 +51,7 @@ std::optional<Violation> check_space(const Zone& zone, const ServerHost& server)
       expected_bytes +=
           round_up(store.find_replica(id)->size, kChunkSize) + store.get_pinned_bytes(id);
   }
+  if (has_clone) expected_bytes += origin_bytes;
   const std::uint64_t reserved_bytes = node->get_replicas().compute_reserved_bytes();
   if (reserved_bytes == expected_bytes) return std::nullopt;
   return Violation{"leaked_space", fmt::format("{} has {} reserved bytes; expected {}",

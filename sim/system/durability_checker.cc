@@ -49,6 +49,12 @@ VolumeModel& DurabilityChecker::add_volume(VolumeId id) {
   return model;
 }
 
+void DurabilityChecker::add_clone(VolumeId id, const VolumeModel& snapshot) {
+  VolumeModel& model =
+      models_.try_emplace(id, snapshot.make_clone(id, models_.size())).first->second;
+  if (outdated_ids_.contains(id)) model.expect_outdated_reads();
+}
+
 std::set<VolumeId> DurabilityChecker::list_served_volumes(const ServerHost& server) const {
   std::set<VolumeId> ids;
   for (const auto& [id, history] : zone_.get_volumes()) {
@@ -83,6 +89,7 @@ void DurabilityChecker::audit_last_copies() {
     const pb::VolumeRecord& record = history.back();
     if (record.is_deleted() || !models_.contains(get_owner_id(record))) continue;
     const VolumeModel& model = models_.at(get_owner_id(record));
+    if (model.is_reverting()) continue;
     for (const ByteRange range : model.list_checked_ranges(get_volume_range(record))) {
       std::vector<Buffer> copies;
       copies.reserve(disks.size());
@@ -277,6 +284,7 @@ void DurabilityChecker::audit_server(ServerHost& server) {
 void DurabilityChecker::audit_replica(RecoveredDisk& disk, const ServerHost& server,
                                       const pb::VolumeRecord& record) {
   const VolumeModel& model = models_.at(get_owner_id(record));
+  if (model.is_reverting()) return;
   const PairId pair_id(record.volume_id());
   const auto stored = disk.read_record(pair_id);
   if (reinstated_members_.contains({VolumeId(record.volume_id()), server.get_name()}) &&

@@ -16,6 +16,8 @@ class DurabilityChecker {
   DurabilityChecker(World& world, Verdict& verdict, Zone& zone);
 
   VolumeModel& add_volume(VolumeId id);
+  void add_clone(VolumeId id, const VolumeModel& snapshot);
+  VolumeModel& get_model(VolumeId id) { return models_.at(id); }
 
   // The write's data must have reached the durable media of both members of a committed config.
   void check_acknowledgement(const pb::VolumeConfig& volume, const VolumeModel::Write& write,

@@ -34,6 +34,8 @@ struct IoProfile {
 struct IoCounters {
   std::uint64_t read_count = 0;
   std::uint64_t write_count = 0;
+  std::uint64_t revert_count = 0;
+  std::uint64_t clone_count = 0;
 };
 
 // What the guests of one volume share.

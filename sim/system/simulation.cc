@@ -121,7 +121,8 @@ TenantProfile draw_tenant_profile(Random& random, const Scale& scale) {
           .snapshot_probability = scale.segment_size != 0 ? 0
                                   : scale.server_capacity >= 32 * kMiB
                                       ? draw_choice(random, {0.0, 0.5})
-                                      : 0};
+                                      : 0,
+          .clone_probability = scale.server_capacity >= 8 * scale.max_volume_size ? 0.4 : 0};
 }
 
 class Simulation {
@@ -285,6 +286,8 @@ class Simulation {
         .fault_count = faults_.get_fault_count(),
         .read_count = workload_.counters.read_count,
         .write_count = workload_.counters.write_count,
+        .revert_count = workload_.counters.revert_count,
+        .clone_count = workload_.counters.clone_count,
         .audit_count = durability_.get_audit_count(),
         .restore_count = zone_.get_etcd().get_erase_count()};
     for (const auto& [id, history] : zone_.get_volumes()) {
@@ -324,6 +327,8 @@ Statistics& Statistics::operator+=(const Statistics& other) {
   write_count += other.write_count;
   failover_count += other.failover_count;
   cutover_count += other.cutover_count;
+  revert_count += other.revert_count;
+  clone_count += other.clone_count;
   audit_count += other.audit_count;
   restore_count += other.restore_count;
   return *this;

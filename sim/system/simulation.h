@@ -19,6 +19,8 @@ struct Statistics {
   std::uint64_t write_count = 0;
   std::uint64_t failover_count = 0;
   std::uint64_t cutover_count = 0;
+  std::uint64_t revert_count = 0;
+  std::uint64_t clone_count = 0;
   std::uint64_t audit_count = 0;
   std::uint64_t restore_count = 0;
 

@@ -3,13 +3,11 @@
 namespace bulkhead::sim {
 
 void SnapshotChecker::begin_snapshot(VolumeId id, const VolumeModel& model, std::uint64_t size) {
-  pending_ = {.volume_id = id, .model = &model};
-  for (const ByteRange range : model.list_checked_ranges({0, size}))
-    pending_.reads.push_back(model.begin_read(range, 0));
+  pending_ = {id, &model, model, model.list_checked_ranges({0, size})};
 }
 
 void SnapshotChecker::complete_snapshot(std::uint64_t cut_id) {
-  pending_.write_count = pending_.model->get_write_count();
+  pending_.content.add_concurrent_writes(*pending_.model);
   snapshots_.try_emplace(cut_id, std::exchange(pending_, {}));
   audit_copies();
 }
@@ -20,6 +18,11 @@ void SnapshotChecker::expect_deletion(std::uint64_t cut_id) {
     found->second.is_deleted = true;
 }
 
+const VolumeModel* SnapshotChecker::find_content(std::uint64_t cut_id) const {
+  const auto found = snapshots_.find(cut_id);
+  return found == snapshots_.end() || found->second.is_deleted ? nullptr : &found->second.content;
+}
+
 void SnapshotChecker::audit_copies() {
   for (const auto& server : zone_.get_servers()) {
     Node* node = server->get_node();
@@ -27,30 +30,29 @@ void SnapshotChecker::audit_copies() {
     for (const auto& [cut_id, snapshot] : snapshots_) {
       const std::optional<ImageId> image = node->get_replicas().get_snapshots().find_cut(cut_id);
       if (!image) continue;
-      for (const VolumeModel::Read& read : snapshot.reads) {
+      for (const ByteRange range : snapshot.ranges) {
         server->get_store()->read(
-            *image, read.range, [this, node, image, id = cut_id, &read](const ReadResult& content) {
+            *image, range, [this, node, image, id = cut_id, range](const ReadResult& content) {
               if (node->get_replicas().get_snapshots().holds_cut(*image, id))
-                check_content(id, read, content);
+                check_content(id, range, content);
             });
       }
     }
   }
 }
 
-void SnapshotChecker::check_content(std::uint64_t cut_id, const VolumeModel::Read& read,
+void SnapshotChecker::check_content(std::uint64_t cut_id, ByteRange range,
                                     const ReadResult& content) {
   Snapshot& snapshot = snapshots_.at(cut_id);
-  for (std::uint64_t start = 0; start < read.range.length; start += kBlockSize) {
-    const std::uint64_t offset = read.range.offset + start;
+  if (snapshot.model->may_be_outdated()) snapshot.content.expect_outdated_reads();
+  for (std::uint64_t start = 0; start < range.length; start += kBlockSize) {
+    const std::uint64_t offset = range.offset + start;
     if (std::ranges::binary_search(content.bad_blocks, offset)) continue;
-    const auto orders =
-        std::span(read.oldest_allowed).subspan(start / kSectorSize, kBlockSize / kSectorSize);
     const std::string_view block = content.data.as_string_view().substr(start, kBlockSize);
-    if (const auto violation = snapshot.model->check_snapshot(
-            {{offset, kBlockSize}, {orders.begin(), orders.end()}}, snapshot.write_count,
-            {reinterpret_cast<const std::uint8_t*>(block.data()), block.size()})) {
-      return verdict_.report(*violation);
+    if (const auto violation = snapshot.content.check_content(
+            {offset, kBlockSize}, content.data.as_span().subspan(start, kBlockSize))) {
+      return verdict_.report("wrong_snapshot", "cut {:016x}: {}: {}", cut_id, violation->check,
+                             violation->details);
     }
     const std::size_t hash = std::hash<std::string_view>()(block);
     if (snapshot.block_hashes.try_emplace(offset, hash).first->second != hash) {

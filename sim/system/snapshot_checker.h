@@ -17,6 +17,8 @@ class SnapshotChecker {
   void begin_snapshot(VolumeId id, const VolumeModel& model, std::uint64_t size);
   void complete_snapshot(std::uint64_t cut_id);
   void expect_deletion(std::uint64_t cut_id);
+  // Null unless the snapshot was completed, and no deletion was requested.
+  [[nodiscard]] const VolumeModel* find_content(std::uint64_t cut_id) const;
 
   // Starts to read every whole copy on a running server.
   void audit_copies();
@@ -27,14 +29,13 @@ class SnapshotChecker {
   struct Snapshot {
     VolumeId volume_id;
     const VolumeModel* model = nullptr;
-    std::vector<VolumeModel::Read> reads;
-    std::uint32_t write_count = 0;  // At the reply.
+    VolumeModel content{VolumeId()};
+    std::vector<ByteRange> ranges;
     bool is_deleted = false;
     std::map<std::uint64_t, std::size_t> block_hashes;  // By offset.
   };
 
-  void check_content(std::uint64_t cut_id, const VolumeModel::Read& read,
-                     const ReadResult& content);
+  void check_content(std::uint64_t cut_id, ByteRange range, const ReadResult& content);
 
   Verdict& verdict_;
   Zone& zone_;

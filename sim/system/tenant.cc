@@ -165,6 +165,7 @@ Duration Tenant::draw_action_delay() {
 }
 
 void Tenant::schedule_action() {
+  if (!obsolete_volume_ids_.empty()) return delete_obsolete_volume();
   pending_action_.clear();
   workload_.world.schedule(draw_action_delay(), [this] { run_action(); });
 }
@@ -173,7 +174,7 @@ void Tenant::run_action() {
   if (is_draining_) return;
   const TenantProfile& profile = workload_.tenant_profile;
   if (profile.snapshot_probability > 0 && random_.draw_chance(profile.snapshot_probability))
-    return change_snapshots(/*reverts=*/false, [this] { schedule_action(); });
+    return change_snapshots([this] { schedule_action(); });
   const std::size_t action = random_.draw_weighted_index(
       std::array{profile.detach_weight, profile.delete_weight, profile.force_detach_weight,
                  profile.resize_weight, profile.second_attach_weight,
@@ -222,7 +223,7 @@ void Tenant::detach_volume(bool is_forced, bool is_deleting) {
     guest_.reset();
     if (const double probability = workload_.tenant_profile.snapshot_probability;
         probability > 0 && !is_deleting && random_.draw_chance(probability)) {
-      return change_snapshots(/*reverts=*/true, [this] { attach_volume(); });
+      return change_snapshots([this] { use_snapshot(); });
     }
     // The fence has to hold without the help of the next attachment.
     pending_action_ = "wait after detach";
@@ -300,11 +301,14 @@ void Tenant::reopen_volume() {
 void Tenant::call_controller(pb::ControllerRequest request, const Continuation& continuation) {
   request.set_tenant(name_);
   request.set_idempotency_key(std::to_string(++request_count_));
-  request.mutable_volume()->set_volume_id(volume_id_);
+  if (!request.has_volume()) request.mutable_volume()->set_volume_id(volume_id_);
   pending_action_ = request.GetDescriptor()->FindFieldByNumber(request.body_case())->name();
   ++workload_.pending_call_count;
   send_request(request, continuation);
-  if (random_.draw_chance(workload_.duplicate_call_probability)) send_duplicate(request);
+  // A late duplicate could create a clone after the tenant has accepted its refusal.
+  if (random_.draw_chance(workload_.duplicate_call_probability) &&
+      !request.create_volume().has_source_volume())
+    send_duplicate(request);
 }
 
 bool Tenant::is_refusal_allowed(const pb::ControllerRequest& request, const Status& status) const {
@@ -316,6 +320,8 @@ bool Tenant::is_refusal_allowed(const pb::ControllerRequest& request, const Stat
   if (request.has_change_snapshot())
     return absl::IsAborted(status) || absl::IsNotFound(status) || absl::IsAlreadyExists(status) ||
            absl::IsFailedPrecondition(status);
+  if (request.create_volume().has_source_volume())
+    return absl::IsNotFound(status) || absl::IsResourceExhausted(status);
   if (!request.has_update_volume()) return false;
   // A resize needs room on both members, which may be gone for good. An earlier one that timed out
   // may have overtaken or replaced it.

@@ -27,6 +27,7 @@ struct TenantProfile {
   std::uint64_t migration_weight = 1;
   std::uint64_t idle_weight = 1;
   double snapshot_probability = 0;  // Before each action, and after each detach.
+  double clone_probability = 0;     // After that second one: a clone instead of a revert.
 };
 
 // What the tenants of one run share.
@@ -80,7 +81,16 @@ class Tenant {
   void delete_volume();
   void undelete_volume();
   void reopen_volume();
-  void change_snapshots(bool reverts, const std::function<void()>& on_done);
+  void change_snapshots(const std::function<void()>& on_done);
+  // Of those whose content is known.
+  std::optional<pb::SnapshotPlan::Entry> draw_snapshot();
+  // Each of these ends by attaching the volume, or the clone that replaces it.
+  void use_snapshot();
+  void revert_volume(const pb::SnapshotPlan::Entry& snapshot);
+  void create_clones(const pb::SnapshotPlan::Entry& snapshot, std::uint64_t remaining_count,
+                     std::vector<VolumeId> clone_ids);
+  void replace_by_clone(std::vector<VolumeId> clone_ids);
+  void delete_obsolete_volume();
 
   // Repeats the request, with one idempotency key, until it has a definite result.
   void call_controller(pb::ControllerRequest request, const Continuation& continuation);
@@ -95,6 +105,7 @@ class Tenant {
   SnapshotChecker snapshots_{workload_.verdict, workload_.zone};
   std::string name_;
   VolumeId volume_id_;
+  std::vector<VolumeId> obsolete_volume_ids_;  // A clone's source and siblings.
   std::string attached_host_;
   std::string previous_host_;
   std::uint64_t request_count_ = 0;

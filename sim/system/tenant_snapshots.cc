@@ -1,10 +1,11 @@
-// Tenant's actions on snapshots.
+// Tenant's actions on snapshots and clones.
 #include "sim/system/tenant.h"
 
 namespace bulkhead::sim {
 namespace {
 
 constexpr int kMaxTenantSnapshotCount = 3;
+constexpr std::uint64_t kMaxTenantCloneCount = 3;
 
 pb::ControllerRequest make_snapshot_request(pb::ChangeSnapshot::Action action,
                                             const std::string& name) {
@@ -16,8 +17,7 @@ pb::ControllerRequest make_snapshot_request(pb::ChangeSnapshot::Action action,
 
 }  // namespace
 
-// The model has no reverts, so one goes only to a snapshot of the volume's present content.
-void Tenant::change_snapshots(bool reverts, const std::function<void()>& on_done) {
+void Tenant::change_snapshots(const std::function<void()>& on_done) {
   const pb::VolumeRecord& record = get_history().back();
   const auto& entries = record.snapshots().entries();
   if (entries.size() >= kMaxTenantSnapshotCount || (!entries.empty() && random_.draw_chance(0.2))) {
@@ -30,7 +30,7 @@ void Tenant::change_snapshots(bool reverts, const std::function<void()>& on_done
   snapshots_.begin_snapshot(volume_id_, contexts_.back().model, record.size_bytes());
   call_controller(
       make_snapshot_request(pb::ChangeSnapshot::CREATE, name),
-      [this, name, reverts, on_done](const Result<pb::ControllerReply>& reply) {
+      [this, name, on_done](const Result<pb::ControllerReply>& reply) {
         if (!reply.ok()) return on_done();
         for (const pb::SnapshotList::Snapshot& snapshot : reply->snapshot_list().snapshots()) {
           if (snapshot.label().name() != name) continue;
@@ -38,11 +38,79 @@ void Tenant::change_snapshots(bool reverts, const std::function<void()>& on_done
                         snapshot.cut_id());
           snapshots_.complete_snapshot(snapshot.cut_id());
         }
-        if (!reverts) return on_done();
-        spdlog::debug("REVERT volume {}", volume_id_);
-        call_controller(make_snapshot_request(pb::ChangeSnapshot::REVERT, name),
-                        [on_done](const auto&) { on_done(); });
+        on_done();
       });
+}
+
+std::optional<pb::SnapshotPlan::Entry> Tenant::draw_snapshot() {
+  std::vector<pb::SnapshotPlan::Entry> entries;
+  for (const pb::SnapshotPlan::Entry& entry : get_history().back().snapshots().entries()) {
+    if (snapshots_.find_content(entry.cut_id()) != nullptr) entries.push_back(entry);
+  }
+  if (entries.empty()) return std::nullopt;
+  return random_.draw_element(entries);
+}
+
+void Tenant::use_snapshot() {
+  const std::optional<pb::SnapshotPlan::Entry> snapshot = draw_snapshot();
+  if (!snapshot) return attach_volume();
+  if (!random_.draw_chance(workload_.tenant_profile.clone_probability))
+    return revert_volume(*snapshot);
+  create_clones(*snapshot, random_.draw_between(1, kMaxTenantCloneCount), {});
+}
+
+void Tenant::revert_volume(const pb::SnapshotPlan::Entry& snapshot) {
+  spdlog::debug("REVERT volume {} to cut {:016x}", volume_id_, snapshot.cut_id());
+  contexts_.back().model.begin_revert();
+  call_controller(make_snapshot_request(pb::ChangeSnapshot::REVERT, snapshot.label().name()),
+                  [this, cut_id = snapshot.cut_id()](const Result<pb::ControllerReply>& reply) {
+                    spdlog::debug("REVERTED volume {}: {}", volume_id_, reply.status().ToString());
+                    workload_.counters.revert_count += reply.ok() ? 1 : 0;
+                    contexts_.back().model.finish_revert(
+                        reply.ok() ? snapshots_.find_content(cut_id) : nullptr);
+                    attach_volume();
+                  });
+}
+
+void Tenant::create_clones(const pb::SnapshotPlan::Entry& snapshot, std::uint64_t remaining_count,
+                           std::vector<VolumeId> clone_ids) {
+  if (remaining_count == 0) return replace_by_clone(std::move(clone_ids));
+  pb::ControllerRequest request;
+  pb::CreateVolume& create = *request.mutable_create_volume();
+  create.set_name(fmt::format("clone-{}", request_count_));
+  create.set_size_bytes(
+      std::max(get_history().back().size_bytes(), snapshot.label().volume_size_bytes()));
+  create.mutable_source_volume()->set_volume_id(volume_id_);
+  create.set_source_snapshot_name(snapshot.label().name());
+  call_controller(request, [this, snapshot, remaining_count,
+                            clone_ids](const Result<pb::ControllerReply>& reply) mutable {
+    if (!reply.ok()) return replace_by_clone(std::move(clone_ids));
+    const VolumeId id = clone_ids.emplace_back(reply->volume().config().volume_id());
+    spdlog::debug("CLONE volume {} of cut {:016x}", id, snapshot.cut_id());
+    ++workload_.counters.clone_count;
+    workload_.durability.add_clone(id, *snapshots_.find_content(snapshot.cut_id()));
+    create_clones(snapshot, remaining_count - 1, std::move(clone_ids));
+  });
+}
+
+// The last clone becomes the tenant's volume. Its guest runs while the others are deleted.
+void Tenant::replace_by_clone(std::vector<VolumeId> clone_ids) {
+  if (clone_ids.empty()) return attach_volume();
+  std::swap(volume_id_, clone_ids.back());
+  const std::uint64_t writer_count = contexts_.back().writer_count;
+  contexts_.push_back({workload_.world, workload_.verdict, workload_.durability,
+                       workload_.io_profile, workload_.counters,
+                       workload_.durability.get_model(volume_id_), 0, writer_count});
+  obsolete_volume_ids_ = std::move(clone_ids);
+  attach_volume();
+}
+
+void Tenant::delete_obsolete_volume() {
+  pb::ControllerRequest request;
+  request.mutable_delete_volume();
+  request.mutable_volume()->set_volume_id(obsolete_volume_ids_.back());
+  obsolete_volume_ids_.pop_back();
+  call_controller(request, [this](const auto&) { schedule_action(); });
 }
 
 }  // namespace bulkhead::sim

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::uint64_t kMaxFullyCheckedSize = 4 * kMiB;
 constexpr int kWriteNumberShift = 32;
+constexpr int kVolumeTagShift = 56;
 constexpr std::size_t kWordSize = sizeof(std::uint64_t);
 
 bool covers(const VolumeModel::Write& write, std::uint64_t offset) {
@@ -20,11 +21,42 @@ std::uint64_t load_word(std::span<const std::uint8_t> data, std::size_t position
   return word;
 }
 
+std::uint64_t get_write_number(std::uint64_t word) {
+  return word % (std::uint64_t{1} << kVolumeTagShift) >> kWriteNumberShift;
+}
+
 }  // namespace
 
-VolumeModel::VolumeModel(VolumeId id) : id_(id) {
+VolumeModel::VolumeModel(VolumeId id) : id_(id), word_salt_(id) {
   writes_.push_back({.range = {0, kMaxVolumeSize}, .is_zeros = true});
-  zero_writes_.push_back(&writes_.back());
+  zero_write_numbers_.push_back(0);
+}
+
+void VolumeModel::add_concurrent_writes(const VolumeModel& volume) {
+  while (writes_.size() < volume.writes_.size()) append_write(volume.writes_[writes_.size()]);
+}
+
+VolumeModel VolumeModel::make_clone(VolumeId id, std::uint8_t volume_tag) const {
+  VolumeModel clone = *this;
+  clone.id_ = id;
+  clone.volume_tag_ = volume_tag;
+  return clone;
+}
+
+void VolumeModel::finish_revert(const VolumeModel* snapshot) {
+  is_reverting_ = false;
+  if (snapshot == nullptr) return;
+  ++revert_count_;
+  first_unreverted_number_ = writes_.size();
+  for (std::size_t number = 0; number < writes_.size(); ++number) {
+    writes_[number].is_reverted =
+        number >= snapshot->writes_.size() || snapshot->writes_[number].is_reverted;
+  }
+  for (auto& [index, sectors] : blocks_) {
+    const auto block = snapshot->blocks_.find(index);
+    sectors.fill({});
+    if (block != snapshot->blocks_.end()) sectors = block->second;
+  }
 }
 
 const VolumeModel::Sector& VolumeModel::get_sector(std::uint64_t offset) const {
@@ -63,16 +95,21 @@ std::vector<ByteRange> VolumeModel::list_checked_ranges(ByteRange span) const {
 const VolumeModel::Write& VolumeModel::begin_write(std::uint64_t writer_number, ByteRange range,
                                                    bool is_zeros, bool is_fenced) {
   const Order order{writer_number, static_cast<std::uint32_t>(writes_.size())};
-  writes_.push_back({order, range, is_zeros, is_fenced});
+  append_write({order, range, is_zeros, is_fenced, false, volume_tag_});
+  return writes_.back();
+}
+
+void VolumeModel::append_write(const Write& write) {
+  const ByteRange range = writes_.emplace_back(write).range;
   for (auto index = range.offset / kBlockSize; index * kBlockSize < range.get_end(); ++index) {
     blocks_.try_emplace(index);
   }
   // Zeros do not name their write, so a fenced one must not explain them.
-  if (is_zeros && !is_fenced) zero_writes_.push_back(&writes_.back());
-  return writes_.back();
+  if (write.is_zeros && !write.is_fenced) zero_write_numbers_.push_back(write.order.write_number);
 }
 
 void VolumeModel::complete_write(const Write& write) {
+  if (write.order.write_number < first_unreverted_number_) return;
   for (auto offset = write.range.offset; offset < write.range.get_end(); offset += kSectorSize) {
     Sector& sector = *find_sector(offset);
     sector.newest_visible = std::max(sector.newest_visible, write.order);
@@ -92,8 +129,9 @@ Buffer VolumeModel::make_data(const Write& write) const {
 
 std::uint64_t VolumeModel::get_word(const Write& write, std::uint64_t offset) const {
   if (write.is_zeros) return 0;
-  return std::uint64_t{write.order.write_number} << kWriteNumberShift |
-         static_cast<std::uint32_t>(id_ + offset);
+  return std::uint64_t{write.volume_tag} << kVolumeTagShift |
+         std::uint64_t{write.order.write_number} << kWriteNumberShift |
+         static_cast<std::uint32_t>(word_salt_ + offset);
 }
 
 std::optional<std::uint32_t> VolumeModel::hash_block_address(std::span<const std::uint8_t> block) {
@@ -118,7 +156,7 @@ bool VolumeModel::is_write_stored(const Write& write, std::uint64_t offset,
 }
 
 VolumeModel::Read VolumeModel::begin_read(ByteRange range, std::uint64_t writer_number) const {
-  Read read{range};
+  Read read{.range = range, .revert_count = revert_count_};
   read.oldest_allowed.reserve(range.length / kSectorSize);
   for (std::uint64_t offset = range.offset; offset < range.get_end(); offset += kSectorSize) {
     const Sector& sector = get_sector(offset);
@@ -131,6 +169,8 @@ VolumeModel::Read VolumeModel::begin_read(ByteRange range, std::uint64_t writer_
 
 std::optional<Violation> VolumeModel::complete_read(const Read& read, std::uint64_t writer_number,
                                                     std::span<const std::uint8_t> data) {
+  // A fenced guest may receive its answer after the revert.
+  if (read.revert_count != revert_count_) return std::nullopt;
   std::vector<const Write*> matches;
   if (auto violation = match_writes(read, data, matches)) return violation;
   for (std::size_t index = 0; index < matches.size(); ++index) {
@@ -160,20 +200,6 @@ std::optional<Violation> VolumeModel::check_content(ByteRange range,
                                                     std::span<const std::uint8_t> data) const {
   std::vector<const Write*> matches;
   return match_writes(begin_read(range, 0), data, matches);
-}
-
-std::optional<Violation> VolumeModel::check_snapshot(Read read, std::uint32_t write_count,
-                                                     std::span<const std::uint8_t> data) const {
-  if (may_be_outdated_) std::ranges::fill(read.oldest_allowed, Order());
-  for (std::size_t index = 0; index < read.oldest_allowed.size(); ++index) {
-    const std::uint64_t offset = read.range.offset + index * kSectorSize;
-    const std::uint64_t word = load_word(data, index * kSectorSize);
-    const Write* write = find_write(offset, word, read.oldest_allowed[index]);
-    if (write == nullptr || write->order.write_number >= write_count)
-      return make_violation("wrong_snapshot", offset, word, read.oldest_allowed[index]);
-  }
-  std::vector<const Write*> matches;
-  return match_writes(read, data, matches);
 }
 
 bool VolumeModel::holds_acknowledged_write(std::uint64_t offset,
@@ -225,12 +251,13 @@ const VolumeModel::Write* VolumeModel::find_write(std::uint64_t offset, std::uin
                                                   Order oldest_allowed) const {
   const auto is_match = [&](const Write& write) {
     return write.order >= oldest_allowed && covers(write, offset) &&
-           get_word(write, offset) == word;
+           get_word(write, offset) == word && (!write.is_reverted || may_be_outdated_);
   };
-  const std::uint64_t number = word != 0 ? word >> kWriteNumberShift : oldest_allowed.write_number;
+  const std::uint64_t number = word != 0 ? get_write_number(word) : oldest_allowed.write_number;
   if (number < writes_.size() && is_match(writes_[number])) return &writes_[number];
   const Write* oldest = nullptr;
-  for (const Write* write : zero_writes_) {
+  for (const std::uint32_t zero_number : zero_write_numbers_) {
+    const Write* write = &writes_[zero_number];
     if (is_match(*write) && (oldest == nullptr || write->order < oldest->order)) oldest = write;
   }
   return oldest;
@@ -240,7 +267,7 @@ Violation VolumeModel::make_violation(const char* check, std::uint64_t offset, s
                                       Order expected) const {
   return {check, fmt::format("volume {} offset {} has write #{} (word {:#x}); expected #{} of "
                              "writer {} or a later one",
-                             id_, offset, word >> kWriteNumberShift, word, expected.write_number,
+                             id_, offset, get_write_number(word), word, expected.write_number,
                              expected.writer_number)};
 }
 

@@ -24,6 +24,9 @@ namespace bulkhead::sim {
 // that is no older than the newest one that was acknowledged or read there when the read began.
 // Once a writer has read a sector, no other write of an earlier writer may surface there.
 // Ranges are multiples of kSectorSize.
+//
+// A snapshot is a copy of the model from the start of its call, plus the writes that began before
+// the reply. A revert returns to that state, and a clone continues it.
 class VolumeModel {
  public:
   struct Order {
@@ -37,10 +40,13 @@ class VolumeModel {
     bool is_zeros = false;
     // It began after its attachment was fenced, so it must have no effect.
     bool is_fenced = false;
+    bool is_reverted = false;
+    std::uint8_t volume_tag = 0;  // Tells a clone's writes from those of its relatives.
   };
   struct Read {
     ByteRange range;
     std::vector<Order> oldest_allowed;  // For each sector.
+    std::uint32_t revert_count = 0;
   };
 
   explicit VolumeModel(VolumeId id);
@@ -51,8 +57,17 @@ class VolumeModel {
   [[nodiscard]] Buffer make_data(const Write& write) const;
   [[nodiscard]] std::uint64_t get_word(const Write& write, std::uint64_t offset) const;
 
-  // Equal for all contents that one block of one volume can have. Empty for zeros, and for the
-  // store's metadata.
+  // For a copy of `volume` that stands for its snapshot.
+  void add_concurrent_writes(const VolumeModel& volume);
+  [[nodiscard]] VolumeModel make_clone(VolumeId id, std::uint8_t volume_tag) const;
+  void begin_revert() { is_reverting_ = true; }
+  // `snapshot` is null if the revert was refused.
+  void finish_revert(const VolumeModel* snapshot);
+  // Each member may then have either content.
+  [[nodiscard]] bool is_reverting() const { return is_reverting_; }
+
+  // Equal for all contents that one block of a volume and its clones can have. Empty for zeros, and
+  // for the store's metadata.
   static std::optional<std::uint32_t> hash_block_address(std::span<const std::uint8_t> block);
 
   // Whether `is_stored` accepts the word of `write` at `offset`, or of a later write of its
@@ -66,16 +81,13 @@ class VolumeModel {
   // For data that no client has seen, such as the content of a disk. Changes nothing.
   [[nodiscard]] std::optional<Violation> check_content(ByteRange range,
                                                        std::span<const std::uint8_t> data) const;
-  // For a snapshot whose call began with `read`, and returned when `write_count` writes had begun.
-  [[nodiscard]] std::optional<Violation> check_snapshot(Read read, std::uint32_t write_count,
-                                                        std::span<const std::uint8_t> data) const;
-  [[nodiscard]] std::uint32_t get_write_count() const { return writes_.size(); }
   // Whether `data` has the sector's newest acknowledged write or a later one.
   [[nodiscard]] bool holds_acknowledged_write(std::uint64_t offset,
                                               std::span<const std::uint8_t> data) const;
 
   // From now on a read may miss any write that was not acknowledged to its own writer.
   void expect_outdated_reads() { may_be_outdated_ = true; }
+  [[nodiscard]] bool may_be_outdated() const { return may_be_outdated_; }
 
   // Sorted ranges of at most kMaxIoSize bytes that cover a small `span`, and every block of a large
   // one that a write has touched.
@@ -101,13 +113,20 @@ class VolumeModel {
   [[nodiscard]] Violation make_violation(const char* check, std::uint64_t offset,
                                          std::uint64_t word, Order expected) const;
 
+  void append_write(const Write& write);
+
   VolumeId id_;
+  std::uint64_t word_salt_;  // The id of the first ancestor.
+  std::uint8_t volume_tag_ = 0;
   // By write number. The first stands for the zeros of a new volume.
   std::deque<Write> writes_;
-  std::vector<const Write*> zero_writes_;
+  std::vector<std::uint32_t> zero_write_numbers_;
   // By block index.
   absl::flat_hash_map<std::uint64_t, std::array<Sector, kBlockSize / kSectorSize>> blocks_;
   bool may_be_outdated_ = false;
+  bool is_reverting_ = false;
+  std::uint32_t revert_count_ = 0;
+  std::uint32_t first_unreverted_number_ = 0;  // Of the writes that began after the last revert.
 };
 
 }  // namespace bulkhead::sim

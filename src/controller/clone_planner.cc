@@ -7,9 +7,8 @@ namespace bulkhead {
 namespace {
 
 // A holder's clones of one snapshot take at most half of the space that its other volumes leave,
-// within these counts. At the higher one, a fetch serves 12 clones (journal/clone-spreading.md).
+// but it may have this many.
 constexpr std::uint64_t kMinCloneLimit = 4;
-constexpr std::uint64_t kMaxCloneLimit = 24;
 // The limits are granted once more for each such time that a fetch takes, so that a large snapshot
 // or a small budget slows the creates and never stops them.
 constexpr Duration kCloneLimitRenewalInterval = std::chrono::seconds(10);
@@ -288,8 +287,8 @@ std::vector<ClonePlanner::Holder> ClonePlanner::list_holders(const Origin& origi
   }
   // Equally used holders form different pairs, so that a failure has many sources.
   const std::uint64_t seed = origin.waiters.empty() ? 0 : origin.waiters.front().clone.volume_id();
-  std::ranges::sort(holders, {}, [seed](const Holder& holder) {
-    return std::pair(holder.clone_count * kMaxCloneLimit / holder.clone_limit,
+  std::ranges::sort(holders, {}, [&](const Holder& holder) {
+    return std::pair(holder.clone_count * zone_.max_clones_per_holder / holder.clone_limit,
                      mix_bits(holder.node_id ^ seed));
   });
   return holders;
@@ -302,7 +301,7 @@ ClonePlanner::Holder ClonePlanner::describe_holder(const Origin& origin, NodeId 
       capacity - std::min(capacity, zone_.volumes.get_node_usage(node_id).allocated_bytes);
   holder.clone_limit = std::clamp(
       (free_bytes / get_allocated_size(origin.last_clone.size_bytes()) + holder.clone_count) / 2,
-      kMinCloneLimit, kMaxCloneLimit);
+      std::min(kMinCloneLimit, zone_.max_clones_per_holder), zone_.max_clones_per_holder);
   for (const auto& [id, placed] : origin.placed_clones)
     holder.clone_count += std::ranges::count(placed.node_ids, node_id);
   return holder;

@@ -82,7 +82,7 @@ void Controller::start_term() {
                                                      .role = Role::kPlacement,
                                                      .zone = options_.zone},
                                        std::move(follower_), options_.storm_queue_size,
-                                       options_.zone_identity);
+                                       options_.max_clones_per_holder, options_.zone_identity);
 }
 
 void Controller::end_term() {

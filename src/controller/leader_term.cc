@@ -23,7 +23,7 @@ Status make_rebuilding_error() {
 LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
                        NodeListener& listener, LeaderOptions placement,
                        std::unique_ptr<VolumeFollower> follower, std::size_t storm_queue_size,
-                       const pb::ZoneIdentity& identity)
+                       std::uint64_t max_clones_per_holder, const pb::ZoneIdentity& identity)
     : runtime_(runtime),
       network_(network),
       etcd_(etcd),
@@ -36,6 +36,7 @@ LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderEle
               [this](const Status& status) { handle_loaded(status); }),
       timer_(runtime) {
   zone_.storm_queue_size = storm_queue_size;
+  zone_.max_clones_per_holder = max_clones_per_holder;
   zone_.identity = identity;
 }
 

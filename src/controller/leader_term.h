@@ -16,7 +16,7 @@ class LeaderTerm {
   LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
              NodeListener& listener, LeaderOptions placement,
              std::unique_ptr<VolumeFollower> follower, std::size_t storm_queue_size,
-             const pb::ZoneIdentity& identity);
+             std::uint64_t max_clones_per_holder, const pb::ZoneIdentity& identity);
 
   [[nodiscard]] bool is_ready() const { return admin_ || rebuilder_; }
   // Only when it is ready.

@@ -52,8 +52,9 @@ struct ZoneState {
   // What a node must support. It is above `feature_level` while that is being raised.
   FeatureLevel required_feature_level = kNewestFeatureLevel;
   std::deque<DeferredBatch> deferred_batches;
-  std::size_t storm_queue_size = 0;  // See ControllerOptions.
-  std::int64_t format_revision = 0;  // Of kFormatKey when it was loaded; 0 if it was absent.
+  std::size_t storm_queue_size = 0;         // See ControllerOptions.
+  std::uint64_t max_clones_per_holder = 1;  // Likewise.
+  std::int64_t format_revision = 0;         // Of kFormatKey when it was loaded; 0 if it was absent.
   bool needs_rebuild = false;
   bool is_rebuild_resumed = false;  // See kResumedRebuild.
   std::optional<pb::ControlRebuild> rebuild_request;

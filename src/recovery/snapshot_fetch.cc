@@ -119,7 +119,8 @@ bool SnapshotFetch::add_image(const pb::CutReply::List& list) {
       (base.snapshot_id != 0 && !context_.index.holds_cut(base, base_.cut_id()))) {
     return false;
   }
-  snapshot_.set_is_partial(true);
+  snapshot_.set_is_partial(image_.pair_id != snapshot_.cut_id() ||
+                           !is_bug_injected("clone_partial_origin"));
   // What the holder has beyond this replica was reserved for a resize, and is zero.
   return context_.index
       .add_snapshot(base, snapshot_, Sequence(list.sequence()),

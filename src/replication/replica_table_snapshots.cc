@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/check.h"
+#include "common/injected_bug.h"
 #include "common/volume_id.h"
 #include "replication/replica_record.h"
 #include "replication/replica_table.h"
@@ -43,7 +44,7 @@ bool ReplicaTable::append_snapshot_record(Replica& replica, const pb::SnapshotRe
   if (is_reverting) replica.announce_write({0, replica.get_stored().size});
   if (is_reverting && record.snapshot_id() == 0) {
     store_.write_zeros(id, {0, replica.get_stored().size});
-  } else if (is_reverting) {
+  } else if (is_reverting && !is_bug_injected("revert_keeps_head")) {
     const Status status = store_.revert_replica({id, SnapshotId(record.snapshot_id())});
     BULKHEAD_CHECK(status.ok(), "pair {:016x}: {}", id, get_message(status));
   } else if (record.revert_number() == 0) {
