@@ -4,6 +4,7 @@ namespace bulkhead {
 namespace {
 
 constexpr Duration kSpaceRetryInterval = std::chrono::milliseconds(100);
+constexpr Duration kSpaceRefusalLifetime = 5 * kSpaceRetryInterval;
 // A mirror grants this much more than is needed, but only a small part of its free space.
 constexpr std::uint64_t kMaxExtraGrant = 32 * kMiB;
 constexpr std::uint64_t kExtraGrantDivisor = 256;
@@ -62,17 +63,28 @@ std::uint64_t SnapshotSpace::compute_unreserved_bytes() const {
 bool SnapshotSpace::make_room_for_pinning(std::uint64_t byte_count) {
   const std::uint64_t needed_bytes =
       byte_count + store_.get_capacity() / 100 * kPinningFloorPercent;
-  return store_.get_free_bytes() >= needed_bytes + set_aside_bytes_ ||
-         (compute_unreserved_bytes() >= needed_bytes &&
-          replicas_.make_room(byte_count + set_aside_bytes_));
+  if (store_.get_free_bytes() >= needed_bytes + set_aside_bytes_) return true;
+  if (compute_unreserved_bytes() >= needed_bytes)
+    return replicas_.make_room(byte_count + set_aside_bytes_);
+  // A request for a grant ahead of need delays no write.
+  if (byte_count > 0) {
+    refused_bytes_ = needed_bytes;
+    refused_at_ = runtime_.get_time();
+  }
+  return false;
+}
+
+std::uint64_t SnapshotSpace::get_needed_bytes(std::uint64_t percent) const {
+  const bool is_refusing = refused_at_ > runtime_.get_time() - kSpaceRefusalLifetime;
+  return std::max(store_.get_capacity() / 100 * percent, is_refusing ? refused_bytes_ : 0);
 }
 
 bool SnapshotSpace::admits_snapshot() const {
-  return compute_unreserved_bytes() >= store_.get_capacity() / 100 * kSnapshotRefusalPercent;
+  return compute_unreserved_bytes() >= get_needed_bytes(kSnapshotRefusalPercent);
 }
 
 bool SnapshotSpace::is_low() const {
-  const std::uint64_t needed_bytes = store_.get_capacity() / 100 * kLowSpacePercent;
+  const std::uint64_t needed_bytes = get_needed_bytes(kLowSpacePercent);
   std::uint64_t available_bytes = compute_unreserved_bytes();
   if (available_bytes >= needed_bytes) return false;
   bool has_snapshots = !accounts_.empty();  // Also a deleted one that has clones.
@@ -88,7 +100,7 @@ bool SnapshotSpace::is_low() const {
 bool SnapshotSpace::is_waiting_for_space(PairId id) const {
   const auto found = accounts_.find(id);
   return found != accounts_.end() && found->second.refused_at &&
-         runtime_.get_time() - *found->second.refused_at < 5 * kSpaceRetryInterval;
+         runtime_.get_time() - *found->second.refused_at < kSpaceRefusalLifetime;
 }
 
 void SnapshotSpace::handle_message(Replica& replica, const pb::PeerMessage& message) {

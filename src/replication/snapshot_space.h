@@ -58,6 +58,8 @@ class SnapshotSpace {
   [[nodiscard]] std::uint64_t compute_unreserved_bytes() const;
   // Like make_room(), but it leaves the part of the capacity that no write may pin.
   bool make_room_for_pinning(std::uint64_t byte_count);
+  // `percent` of the capacity, or more while a larger write waits for this node's space.
+  [[nodiscard]] std::uint64_t get_needed_bytes(std::uint64_t percent) const;
   Account& get_account(const Replica& replica);
   void send_request(Replica& replica, Account& account, const pb::SpaceRequest& request);
   void handle_request(Replica& replica, const pb::SpaceRequest& request);
@@ -69,6 +71,9 @@ class SnapshotSpace {
   PeerSender send_to_peer_;
   std::map<PairId, Account> accounts_;
   std::uint64_t set_aside_bytes_ = 0;  // The sum of the mirrors' grants.
+  // The unreserved space that the last refused write needed, and when it did.
+  std::uint64_t refused_bytes_ = 0;
+  Time refused_at_ = Time::min();
   CallbackScope scope_;
 };
 
