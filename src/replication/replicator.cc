@@ -180,8 +180,11 @@ void Replicator::handle_primary_message(const pb::PeerMessage& message, Buffer p
     if (!is_next_write(*replica, write, payload)) return replicas_.unpair_replica(*replica);
     replicas_.commit_writes(*replica, Sequence(write.committed_sequence()));
     if (write.has_snapshot_record()) {
-      if (replicas_.append_snapshot_record(*replica, write.snapshot_record()))
-        add_to_flush_batch(*replica);
+      pb::SnapshotRecord record = write.snapshot_record();
+      // The controller then deletes the primary's cut.
+      if (record.revert_number() == 0 && !space_.admits_snapshot())
+        record.set_refusal(pb::SNAPSHOT_NO_SPACE);
+      if (replicas_.append_snapshot_record(*replica, record)) add_to_flush_batch(*replica);
       return;
     }
     space_.consume_grant(*replica, write.pinned_bytes());

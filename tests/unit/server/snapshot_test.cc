@@ -392,6 +392,16 @@ TEST_F(ServerSnapshotTest, FullPrimaryRefusesASnapshotAndKeepsWriting) {
   EXPECT_TRUE(write_value(volume_, kFirst, 'a'));
 }
 
+TEST_F(ServerSnapshotTest, FullMirrorRefusesASnapshotAndKeepsWriting) {
+  create_pair(1, 2, get_store(1).get_free_bytes());
+  request_snapshot(1);
+  world.run_for(1s);
+  EXPECT_EQ(get_report(1).progress().last_snapshot_id(), 1);
+  EXPECT_EQ(get_report(1).snapshot_refusal(), pb::SNAPSHOT_NO_SPACE);
+  EXPECT_EQ(find_cut_id(1, 1), 0);
+  EXPECT_TRUE(write_value(volume_, kFirst, 'a'));
+}
+
 TEST_F(ServerSnapshotTest, ScrubRepairsABlockThatOnlyASnapshotHolds) {
   diverge_from_snapshot();
   world.run_for(10s);
