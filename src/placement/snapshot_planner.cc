@@ -8,7 +8,7 @@ namespace bulkhead::placement {
 namespace {
 
 constexpr double kSnapshotFraction = 0.5;
-// Not 0: a former member accepts a copy only once the source has its snapshots.
+// Not 0: a former member without the space to keep its snapshots beside a copy must hand them over.
 constexpr double kSnapshotFractionBesideWriters = 0.05;
 
 }  // namespace

@@ -214,8 +214,14 @@ bool CopyTarget::clear_following_chunks(const Replica& replica, const pb::CopyDa
   return true;
 }
 
-// A candidate's snapshots are left from an earlier membership, and the members have them too.
+// A candidate's snapshots are left from an earlier membership.
 bool CopyTarget::make_room_for_install(PairId id, ByteRange range) {
+  if (const Replica& replica = *replicas_.find_replica(id); replica.has_needed_snapshots()) {
+    if (replicas_.make_room_for_write(replica, range)) return true;
+    // As a former member, it learns when the members have fetched them.
+    replicas_.evict_candidate(id);
+    return false;
+  }
   SnapshotIndex& index = replicas_.get_snapshots();
   while (store_.compute_newly_pinned_bytes(id, range) > store_.get_free_bytes()) {
     if (index.get_snapshots(id).empty()) return false;

@@ -99,7 +99,7 @@ Disposal decide_disposal(const DisposalFacts& facts) {
   if (facts.kind == Kind::kFormerMember) return decide_former_member(facts);
   // A complete candidate may be a member already, without having heard of it.
   const bool is_evictable = facts.kind == Kind::kIncompleteCandidate && !facts.is_unused_copy &&
-                            facts.cause == Cause::kEviction;
+                            !facts.has_needed_snapshots && facts.cause == Cause::kEviction;
   return is_evictable || facts.cause == Cause::kTombstone ? Disposal::kDelete
                                                           : Disposal::kKeepInUse;
 }

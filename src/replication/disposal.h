@@ -41,6 +41,7 @@ struct DisposalFacts {
   bool is_retained = false;
   // One member has needed its blocks, so the other, which may yet return, probably does too.
   bool awaits_silent_member = false;
+  bool has_needed_snapshots = false;   // Of a candidate.
   std::vector<std::uint64_t> cut_ids;  // Of its whole snapshots, sorted.
   std::optional<MemberReport> primary;
   std::optional<MemberReport> mirror;

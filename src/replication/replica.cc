@@ -81,6 +81,7 @@ DisposalFacts Replica::collect_disposal_facts(DisposalFacts::Cause cause) const 
           .logged_writer_number = record_.logged_writer_number(),
           .is_commit_exact = has_last_paired_as_primary_,
           .is_retained = get_config().retained_node_id() == node_id_,
+          .has_needed_snapshots = has_needed_snapshots(),
           .cut_ids = cut_ids_,
           .primary = find_report(get_config().primary()),
           .mirror = find_report(get_config().mirror())};
@@ -165,10 +166,21 @@ void Replica::promote_candidate(const pb::VolumeConfig& config) {
   record_.clear_is_cached();
   record_.clear_copy_progress();
   record_.clear_is_unused_copy();
+  record_.clear_has_needed_snapshots();
 }
 
-void Replica::keep_unused_copy() {
-  BULKHEAD_CHECK(role_ == ReplicaRole::kCandidate && record_.is_unused_copy(), "pair {:016x}", id_);
+void Replica::keep_candidate() {
+  BULKHEAD_CHECK(
+      role_ == ReplicaRole::kCandidate && (record_.is_unused_copy() || has_needed_snapshots()),
+      "pair {:016x}", id_);
+  // An unfinished copy has left its head a mixture of two times.
+  if (!record_.is_unused_copy()) {
+    set_history({});
+    record_.set_is_partial(true);
+    record_.set_is_stale(true);
+    record_.clear_copy_progress();
+  }
+  record_.clear_has_needed_snapshots();
   record_.set_is_candidate(false);
   record_.set_is_standby(false);
   role_ = derive_role();

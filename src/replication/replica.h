@@ -153,6 +153,10 @@ class Replica {
   [[nodiscard]] bool is_cached() const {
     return role_ == ReplicaRole::kCandidate && record_.is_cached();
   }
+  // Such a candidate is never deleted. When its copy ends, it is a former member again.
+  [[nodiscard]] bool has_needed_snapshots() const {
+    return record_.has_needed_snapshots() && !cut_ids_.empty();
+  }
   [[nodiscard]] Watermarks get_watermarks() const {
     return Watermarks(record_.copy_progress().watermarks());
   }
@@ -274,7 +278,7 @@ class Replica {
   void adopt_config(const pb::VolumeConfig& config);
   void adopt_cutover(Epoch sealed_epoch);
   void promote_candidate(const pb::VolumeConfig& config);
-  void keep_unused_copy();
+  void keep_candidate();
   void promote_kept_copy(const pb::VolumeConfig& config);
   // Records that the replica has every acknowledged write. Returns whether the record has changed.
   bool verify();

@@ -455,11 +455,16 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
     evict_candidate(id);
   }
   // A standby is not worth the last copy but one.
+  if (const Replica* held = find_replica(id);
+      held != nullptr && held->has_needed_snapshots() && is_standby) {
+    evict_candidate(id);
+  }
   if (Replica* held = find_replica(id); held != nullptr && held->is_former_member() &&
                                         !is_standby && !is_named_by(config) &&
                                         names_member(held->get_config(), source_id)) {
     const bool is_primary = held->get_config().primary().node_id() == source_id;
-    try_delete_replica(*held, is_primary ? Cause::kCopyFromPrimary : Cause::kCopyFromMirror);
+    const Cause cause = is_primary ? Cause::kCopyFromPrimary : Cause::kCopyFromMirror;
+    if (!try_delete_replica(*held, cause)) try_release_head(*held, cause);
   }
   Replica* replica = find_replica(id);
   if (is_named_by(config) || missing_replicas_.contains(id) ||
@@ -564,7 +569,8 @@ void ReplicaTable::raise_watermarks(Replica& replica, Watermarks::Span span) {
 void ReplicaTable::cache_candidate(PairId id) {
   Replica* replica = find_replica(id);
   if (replica == nullptr || !is_incomplete_candidate(*replica)) return;
-  if (replica->get_record().is_unused_copy() || replica->get_watermarks().get_highest() == 0) {
+  if (replica->get_record().is_unused_copy() || replica->has_needed_snapshots() ||
+      replica->get_watermarks().get_highest() == 0) {
     return evict_candidate(id);
   }
   replica->record_.set_is_cached(true);
@@ -624,7 +630,7 @@ void ReplicaTable::evict_candidate(PairId id) {
       try_delete_replica(*replica, Cause::kEviction)) {
     return;
   }
-  replica->keep_unused_copy();
+  replica->keep_candidate();
   save_record(*replica);
 }
 
@@ -712,7 +718,9 @@ bool ReplicaTable::evict_one_candidate(Eviction eviction, PairId spared_id) {
   }
   if (eviction > Eviction::kCaches) {
     for (auto& [id, replica] : replicas_) {
-      if (!is_incomplete_candidate(replica) || replica.get_record().is_unused_copy()) continue;
+      if (!is_incomplete_candidate(replica) || replica.get_record().is_unused_copy() ||
+          replica.has_needed_snapshots())
+        continue;
       consider_replica(
           replica, replica.is_evictable_standby() ? Eviction::kStandbys : Eviction::kAllCandidates);
     }
@@ -720,7 +728,7 @@ bool ReplicaTable::evict_one_candidate(Eviction eviction, PairId spared_id) {
   return victim != nullptr && try_delete_replica(*victim, Cause::kEviction);
 }
 
-bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
+DisposalFacts ReplicaTable::collect_disposal_facts(const Replica& replica, Cause cause) {
   const PairId id = replica.get_id();
   DisposalFacts facts = replica.collect_disposal_facts(cause);
   if (replica.get_record().has_supplied_blocks() &&
@@ -729,7 +737,12 @@ bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
     facts.awaits_silent_member =
         now - overwrite_requested_at_.try_emplace(id, now).first->second < kSilentMemberTimeout;
   }
-  if (decide_disposal(facts) != Disposal::kDelete) return false;
+  return facts;
+}
+
+bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
+  const PairId id = replica.get_id();
+  if (decide_disposal(collect_disposal_facts(replica, cause)) != Disposal::kDelete) return false;
   pb::CopyProgress progress;
   if (replica.is_former_member() && cause != Cause::kTombstone &&
       cause != Cause::kOperatorDiscard && !is_bug_injected("delete_on_removal")) {
@@ -739,11 +752,20 @@ bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
     erase_replica(id);
     cause == Cause::kTombstone ? store_.purge_replica(id) : store_.delete_replica(id);
   } else {
-    cache_former_member(replica, std::move(progress));
+    convert_to_candidate(replica, std::move(progress), /*has_needed_snapshots=*/false);
   }
   notify_change(id);
   schedule_allocations();
   return true;
+}
+
+// A copy overwrites only the head, so a waiting writer need not wait for a fetch of the snapshots.
+void ReplicaTable::try_release_head(const Replica& former_member, Cause cause) {
+  DisposalFacts facts = collect_disposal_facts(former_member, cause);
+  facts.cut_ids.clear();
+  if (decide_disposal(facts) != Disposal::kDelete) return;
+  convert_to_candidate(former_member, derive_former_progress(former_member),
+                       /*has_needed_snapshots=*/true);
 }
 
 void ReplicaTable::erase_replica(PairId id) {
@@ -757,14 +779,16 @@ void ReplicaTable::erase_replica(PairId id) {
   replicas_.erase(id);
 }
 
-void ReplicaTable::cache_former_member(const Replica& replica, pb::CopyProgress progress) {
+void ReplicaTable::convert_to_candidate(const Replica& replica, pb::CopyProgress progress,
+                                        bool has_needed_snapshots) {
   const PairId id = replica.get_id();
   pb::ReplicaRecord record;
   *record.mutable_config() = replica.get_config();
   *record.mutable_history() = replica.get_history().get_list();
   record.set_cutover_epoch(replica.get_record().cutover_epoch());
   record.set_is_candidate(true);
-  record.set_is_cached(true);
+  record.set_is_cached(!has_needed_snapshots);
+  record.set_has_needed_snapshots(has_needed_snapshots);
   *record.mutable_copy_progress() = std::move(progress);
   erase_replica(id);
   save_record(index_replica(record));

@@ -151,11 +151,15 @@ class ReplicaTable {
   bool try_reserve_replica(PairId id, Eviction eviction);
   void index_standby(const Replica& replica);
   bool evict_one_candidate(Eviction eviction, PairId spared_id = PairId());
+  DisposalFacts collect_disposal_facts(const Replica& replica, DisposalFacts::Cause cause);
   // Returns whether decide_disposal() has permitted the deletion, which invalidates `replica`. The
   // data of a released former member stays, as a cached copy.
   bool try_delete_replica(Replica& replica, DisposalFacts::Cause cause);
+  // Makes a former member a candidate, if only its snapshots keep it. That invalidates it too.
+  void try_release_head(const Replica& former_member, DisposalFacts::Cause cause);
   void erase_replica(PairId id);
-  void cache_former_member(const Replica& replica, pb::CopyProgress progress);
+  void convert_to_candidate(const Replica& replica, pb::CopyProgress progress,
+                            bool has_needed_snapshots);
   Status resume_candidate(Replica& replica, const pb::BeginCopy& begin);
   void clear_sequence(PairId id);
   void verify_if_detached(PairId id);

@@ -295,6 +295,77 @@ TEST_F(ServerSnapshotTest, FormerMemberIsKeptAndSuppliesTheLastCopy) {
   for (const std::size_t index : {2, 3}) EXPECT_EQ(read_snapshot(index, 1, kFirst), 'a');
 }
 
+class LastSnapshotHolderTest : public ServerSnapshotTest {
+ protected:
+  // Node 1 is a former member with the last copy of snapshot 1, and node 2 the only live member.
+  void SetUp() override {
+    fill_volume('x');
+    diverge_from_snapshot();
+    set_snapshot_rate(0);
+    replace_peer(0, 2, pb::CopyGrant::MOVE);
+    fill_volume('d');
+    kill_server(0);
+    world.run_for(2s);
+    ASSERT_TRUE(find_replica(1)->is_former_member());
+  }
+  void start_slow_copy() {
+    grant_copy(2, 1, pb::CopyGrant::REMIRROR, 256 * kKiB);
+    ASSERT_TRUE(world.run_until([&] { return read_stored(1, kVolumeId, kFirst) == 'd'; }, 10s));
+    servers[2].grants.clear_copies();
+  }
+  void expect_snapshot_on(std::size_t index) {
+    ASSERT_TRUE(world.run_until([&] { return find_cut_id(index, 1) != 0; }, 60s));
+    EXPECT_EQ(read_snapshot(index, 1, kFirst), 'a');
+    EXPECT_EQ(read_snapshot(index, 1, kSecond), 'x');
+  }
+};
+
+TEST_F(LastSnapshotHolderTest, TakesACopyBeforeTheSourceHasFetchedItsSnapshot) {
+  replace_peer(2, 1, pb::CopyGrant::REMIRROR);
+  ASSERT_TRUE(write_value(volume_, kFirst, 'e'));
+  EXPECT_EQ(read_stored(1, kVolumeId, kSecond), 'd');
+  EXPECT_EQ(find_cut_id(2, 1), 0);
+  set_snapshot_rate(kGiB);
+  for (const std::size_t index : {1, 2}) expect_snapshot_on(index);
+}
+
+TEST_F(LastSnapshotHolderTest, KeepsItThroughEvictionsAndARestartWhenTheCopyIsAbandoned) {
+  start_slow_copy();
+  kill_server(1);
+  start_server(1);
+  world.run_for(1s);
+  create_pair(1, 3, get_store(1).get_free_bytes() + kChunkSize);
+  world.run_for(30s);
+  ASSERT_FALSE(is_released(1));
+  EXPECT_TRUE(find_replica(1)->is_former_member());
+  replace_peer(2, 3, pb::CopyGrant::REMIRROR);
+  set_snapshot_rate(kGiB);
+  for (const std::size_t index : {2, 3}) expect_snapshot_on(index);
+  EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
+}
+
+TEST_F(LastSnapshotHolderTest, TakesASecondCopyAfterAnAbandonedOne) {
+  start_slow_copy();
+  world.run_for(30s);
+  ASSERT_TRUE(find_replica(1)->is_former_member());
+  replace_peer(2, 1, pb::CopyGrant::REMIRROR);
+  for (std::uint64_t offset = 0; offset < kVolumeSize; offset += kChunkSize)
+    EXPECT_EQ(read_stored(1, kVolumeId, {offset, kBlockSize}), 'd');
+  expect_snapshot_on(1);
+}
+
+TEST_F(LastSnapshotHolderTest, HandsItOverFirstIfItHasNoSpaceForBoth) {
+  create_pair(1, 3, get_store(1).get_free_bytes());
+  grant_copy(2, 1, pb::CopyGrant::REMIRROR, kGiB);
+  world.run_for(5s);
+  EXPECT_FALSE(has_proposal(pb::Proposal::CUTOVER));
+  servers[2].grants.clear_copies();
+  set_snapshot_rate(kGiB);
+  expect_snapshot_on(2);
+  replace_peer(2, 1, pb::CopyGrant::REMIRROR);
+  EXPECT_EQ(read_stored(1, kVolumeId, kSecond), 'd');
+}
+
 TEST_F(ServerSnapshotTest, FormerMemberIsReleasedOnceItHasNoBlockThatTheMembersLack) {
   ASSERT_TRUE(write_value(volume_, kFirst, 'x'));
   ASSERT_TRUE(write_value(volume_, kSecond, 'y'));
