@@ -164,23 +164,23 @@ void AdminService::create_volume(const AdminCallPointer& call) {
   }
   // A late server may hold a volume of this name, which a blank one would hide.
   if (zone_.may_lack_volumes()) return call->send_reply(make_unconfirmed_error(zone_));
+  Result<std::vector<CloneSource>> sources = list_clone_sources(request, *record);
+  if (!sources.ok()) return reply_after_confirmation(call, sources.status());
   const Reservation reservation{1, get_charged_size(*record, get_volume_size(*record))};
   Status quota_status = check_quota(request.quota(), request.tenant(), reservation);
   quota_status.Update(configs_.get_tombstones().check_quota(request.quota(), request.tenant()));
   if (!quota_status.ok()) return reply_after_confirmation(call, quota_status);
   record->set_volume_id(draw_volume_id(record->has_layout()));
-  if (Status status = set_clone_origin(request, *record); !status.ok())
-    return reply_after_confirmation(call, status);
   add_reservation(request.tenant(), reservation);
   claimed_names_.try_emplace(name);
   if (record->has_layout())
     record->mutable_placement_rules()->set_segmented_volume_id(record->volume_id());
   record->set_created_unix_seconds(std::chrono::system_clock::to_time_t(runtime_.get_wall_time()));
-  place_volume(call, *record, reservation);
+  place_volume(call, *record, *std::move(sources), reservation);
 }
 
 void AdminService::place_volume(const AdminCallPointer& call, const pb::VolumeRecord& record,
-                                Reservation reservation) {
+                                std::vector<CloneSource> sources, Reservation reservation) {
   auto on_placed = [this, call, record = record,
                     reservation](Result<SpacePlanner::Plan> plan) mutable {
     if (call->get_remaining_time() <= Duration::zero()) {
@@ -203,25 +203,20 @@ void AdminService::place_volume(const AdminCallPointer& call, const pb::VolumeRe
           finish_create(*call, reservation);
         });
   };
-  if (call->get_request().create_volume().has_source_volume()) {
-    const VolumeId source_id((*find_clone_source(call->get_request()))->volume_id());
-    return clones_.request_plan(call, source_id, record, std::move(on_placed));
-  }
-  space_.request_plan(record, get_wait_timeout(*call), std::move(on_placed));
+  const Duration timeout = get_wait_timeout(*call);
+  if (sources.empty()) return space_.request_plan(record, timeout, std::move(on_placed));
+  clones_.request_plan(call, std::move(sources), record, timeout, std::move(on_placed));
 }
 
-Result<const pb::VolumeRecord*> AdminService::find_clone_source(const Request& request) const {
+Result<std::vector<CloneSource>> AdminService::list_clone_sources(const Request& request,
+                                                                  pb::VolumeRecord& record) const {
+  if (!request.create_volume().has_source_volume()) return std::vector<CloneSource>();
   Request lookup;
   lookup.set_tenant(request.tenant());
   lookup.set_is_operator(request.is_operator());
   *lookup.mutable_volume() = request.create_volume().source_volume();
-  return find_volume(lookup);
-}
-
-Status AdminService::set_clone_origin(const Request& request, pb::VolumeRecord& record) const {
-  if (!request.create_volume().has_source_volume()) return {};
-  BULKHEAD_ASSIGN_OR_RETURN(source, find_clone_source(request));
-  return plan_clone(*source, request.create_volume().source_snapshot_name(), record);
+  BULKHEAD_ASSIGN_OR_RETURN(source, find_volume(lookup));
+  return plan_clone(zone_.volumes, *source, request.create_volume(), record);
 }
 
 void AdminService::reply_with_snapshots(const AdminCallPointer& call) {

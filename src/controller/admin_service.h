@@ -34,10 +34,10 @@ class AdminService {
 
   void create_volume(const AdminCallPointer& call);
   void place_volume(const AdminCallPointer& call, const pb::VolumeRecord& record,
-                    Reservation reservation);
-  [[nodiscard]] Result<const pb::VolumeRecord*> find_clone_source(
-      const pb::ControllerRequest& request) const;
-  Status set_clone_origin(const pb::ControllerRequest& request, pb::VolumeRecord& record) const;
+                    std::vector<CloneSource> sources, Reservation reservation);
+  // Empty unless the request is for a clone, whose `record` then gets the layout of its source.
+  Result<std::vector<CloneSource>> list_clone_sources(const pb::ControllerRequest& request,
+                                                      pb::VolumeRecord& record) const;
   void reply_with_snapshots(const AdminCallPointer& call);
   void finish_create(const AdminCall& call, Reservation reservation);
   void release_name(const VolumeName& name);

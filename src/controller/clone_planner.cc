@@ -29,18 +29,61 @@ Status make_clone_retry_error(std::string_view cause) {
 
 }  // namespace
 
-void ClonePlanner::request_plan(const AdminCallPointer& call, VolumeId source_id,
-                                pb::VolumeRecord clone, Completion on_done) {
+void ClonePlanner::request_plan(const AdminCallPointer& call, std::vector<CloneSource> sources,
+                                const pb::VolumeRecord& clone, Duration timeout,
+                                SpacePlanner::PlanCallback on_done) {
+  const auto record = std::make_shared<const pb::VolumeRecord>(clone);
+  // Null for a segment beyond the snapshot's end, which is blank.
+  const auto find_source = [shared = std::make_shared<std::vector<CloneSource>>(std::move(sources)),
+                            record](const Growth& growth) {
+    const std::uint64_t index = growth.id - record->volume_id();
+    return index < shared->size() ? &(*shared)[index] : nullptr;
+  };
+  SpacePlanner::Strategy strategy;
+  strategy.place_pairs = [this, call, record, find_source](Duration remaining_time,
+                                                           SpacePlanner::PlanCallback on_placed) {
+    const auto place_pair = [&](const Growth& growth, SpacePlanner::GrowthCallback on_pair_placed) {
+      if (const CloneSource* source = find_source(growth))
+        return add_waiter(*source, {call, record, growth, std::move(on_pair_placed)});
+      space_.place_pair(*record, growth, remaining_time, std::move(on_pair_placed));
+    };
+    SpacePlanner::collect_plan(space_.list_growth(*record), place_pair, std::move(on_placed));
+  };
+  strategy.select_space = [this, record, find_source](PurgeSelector& selector,
+                                                      const Growth& growth) {
+    if (const CloneSource* source = find_source(growth))
+      return select_space(selector, *source, growth);
+    return selector.add_replicas(count_reserved_replicas(*record),
+                                 get_allocated_size(growth.size_bytes));
+  };
+  space_.request_plan(clone, strategy, timeout, std::move(on_done));
+}
+
+bool ClonePlanner::select_space(PurgeSelector& selector, const CloneSource& source,
+                                const Growth& growth) const {
+  const auto origin = origins_.find(source.origin.cut_id());
+  if (origin == origins_.end()) return false;
+  std::set<NodeId> holder_ids;
+  for (const Holder& holder : list_holders(origin->second)) holder_ids.insert(holder.node_id);
+  const std::uint64_t size_bytes = get_allocated_size(growth.size_bytes);
+  if (PurgeSelector(selector).add_pair_among(holder_ids, size_bytes))
+    return selector.add_pair_among(holder_ids, size_bytes);
+  return selector.add_replicas(2, size_bytes + estimate_staged_bytes(origin->second));
+}
+
+void ClonePlanner::add_waiter(const CloneSource& source, Waiter waiter) {
   const Time now = runtime_.get_time();
-  Origin& origin = origins_.try_emplace(clone.origin().cut_id(), runtime_).first->second;
-  origin.cut_id = clone.origin().cut_id();
-  origin.source_id = source_id;
-  origin.last_clone = clone;
+  Origin& origin = origins_.try_emplace(source.origin.cut_id(), runtime_).first->second;
+  origin.cut_id = source.origin.cut_id();
+  origin.source_id = source.pair_id;
+  origin.size_bytes = source.size_bytes;
+  origin.clone_size_bytes = waiter.growth.size_bytes;
+  waiter.growth.origin = source.origin;
   if (origin.recent_count > 0 && now - origin.requested_at > kRecentCloneInterval)
     origin.recent_count = 0;
   origin.requested_at = now;
   ++origin.recent_count;
-  origin.waiters.push_back({call, std::move(clone), std::move(on_done)});
+  origin.waiters.push_back(std::move(waiter));
   schedule_advance(origin, Duration::zero());
 }
 
@@ -55,8 +98,7 @@ void ClonePlanner::advance_origin(Origin& origin) {
     return zone_.volumes.find(entry.first) != nullptr ||
            now - entry.second.placed_at > kOriginRefreshInterval;
   });
-  const pb::SnapshotPlan::Entry* snapshot = find_source_snapshot(origin);
-  update_staged_nodes(origin, snapshot);
+  update_staged_nodes(origin);
   if (origin.waiters.empty() && origin.staged_at.empty() &&
       now - origin.requested_at > kRecentCloneInterval) {
     origins_.erase(std::uint64_t{origin.cut_id});
@@ -64,19 +106,19 @@ void ClonePlanner::advance_origin(Origin& origin) {
   }
   schedule_advance(origin,
                    origin.waiters.empty() ? kOriginRefreshInterval : kCloneWaiterPollInterval);
-  if (snapshot == nullptr) {
+  if (!has_source_snapshot(origin)) {
     if (origin.waiters.empty()) return;
     return finish_first_waiter(origin, absl::NotFoundError("the snapshot was deleted"));
   }
   const std::vector<Holder> holders = list_holders(origin);
-  if (now >= origin.next_refresh_at) send_origin_requests(origin, *snapshot, holders);
+  if (now >= origin.next_refresh_at) send_origin_requests(origin, holders);
   refuse_expired_waiters(origin);
   if (origin.waiters.empty()) return;
   if (holders.size() < 2) {
     return finish_first_waiter(
         origin, make_clone_retry_error("the snapshot is degraded: retry once it has two copies"));
   }
-  if (needs_new_holders(origin, holders)) return request_new_holders(origin, *snapshot, holders);
+  if (needs_new_holders(origin, holders)) return request_new_holders(origin, holders);
   place_first_waiter(origin, holders);
 }
 
@@ -85,18 +127,18 @@ void ClonePlanner::refuse_expired_waiters(Origin& origin) {
   const auto expired = std::ranges::stable_partition(origin.waiters, [](const Waiter& waiter) {
     return !waiter.call->is_abandoned() && waiter.call->get_remaining_time() > kCloneReplyMargin;
   });
-  std::vector<Completion> completions;
+  std::vector<SpacePlanner::GrowthCallback> completions;
   for (Waiter& waiter : expired) completions.push_back(std::move(waiter.on_done));
   origin.waiters.erase(expired.begin(), expired.end());
   // A completion may add a waiter.
-  for (Completion& on_done : completions) {
+  for (SpacePlanner::GrowthCallback& on_done : completions) {
     on_done(make_clone_retry_error(
         "the snapshot is being copied to further servers, within the zone's recovery budget: "
         "repeat the create until it succeeds"));
   }
 }
 
-void ClonePlanner::update_staged_nodes(Origin& origin, const pb::SnapshotPlan::Entry* snapshot) {
+void ClonePlanner::update_staged_nodes(Origin& origin) {
   const Time now = runtime_.get_time();
   const bool is_idle = now - origin.requested_at > kUnusedOriginLifetime;
   const auto is_needed = [&](NodeId node_id, Time staged_at) {
@@ -107,9 +149,9 @@ void ClonePlanner::update_staged_nodes(Origin& origin, const pb::SnapshotPlan::E
     // It stays until the node has created its first clone.
     if (zone_.volumes.count_clones(origin.cut_id, node_id) > 0 && !is_idle)
       return !zone_.snapshots.get_origin_holders(origin.cut_id).contains(node_id);
-    if (snapshot == nullptr || zone_.nodes.find(node_id)->liveness == Liveness::kDown) return false;
+    if (!has_source_snapshot(origin) || zone_.nodes.find(node_id)->liveness == Liveness::kDown) return false;
     if (is_fetched(origin, node_id)) return !is_idle;
-    const auto size_bytes = static_cast<double>(snapshot->label().volume_size_bytes());
+    const auto size_bytes = static_cast<double>(origin.size_bytes);
     return now - staged_at < kOriginFetchTimeout + from_seconds(size_bytes / kMinOriginFetchRate);
   };
   std::erase_if(origin.staged_at, [&](const auto& entry) {
@@ -122,7 +164,7 @@ void ClonePlanner::update_staged_nodes(Origin& origin, const pb::SnapshotPlan::E
   });
 }
 
-void ClonePlanner::send_origin_requests(Origin& origin, const pb::SnapshotPlan::Entry& snapshot,
+void ClonePlanner::send_origin_requests(Origin& origin,
                                         const std::vector<Holder>& holders) {
   constexpr std::size_t kMaxSourceCount = 4;
   origin.next_refresh_at = runtime_.get_time() + kOriginRefreshInterval;
@@ -130,7 +172,7 @@ void ClonePlanner::send_origin_requests(Origin& origin, const pb::SnapshotPlan::
   for (const auto& [node_id, staged_at] : origin.staged_at) {
     pb::OriginRequest request;
     request.set_cut_id(origin.cut_id);
-    request.set_size_bytes(snapshot.label().volume_size_bytes());
+    request.set_size_bytes(origin.size_bytes);
     // Each fetch begins with another holder.
     for (std::size_t index = 0; index < std::min(holders.size(), kMaxSourceCount); ++index) {
       const NodeId source_id = holders[(fetch_count + index) % holders.size()].node_id;
@@ -164,18 +206,14 @@ bool ClonePlanner::needs_new_holders(const Origin& origin,
          spare_count < 2 * origin.waiters.size() + expected_count;
 }
 
-void ClonePlanner::request_new_holders(Origin& origin, const pb::SnapshotPlan::Entry& snapshot,
+void ClonePlanner::request_new_holders(Origin& origin,
                                        const std::vector<Holder>& holders) {
-  const pb::VolumeRecord& clone = origin.waiters.front().clone;
-  pb::PlacementRequest request = space_.make_request(clone, space_.list_growth(clone).front());
+  const Waiter& waiter = origin.waiters.front();
+  pb::PlacementRequest request = space_.make_request(*waiter.clone, waiter.growth);
   request.set_is_space_settled(true);
   pb::PlaceVolume& place = *request.mutable_place_volume();
   place.set_volume_id(origin.cut_id);
-  // Until its first clone exists, a node reserves the snapshot's size besides its data.
-  const std::uint64_t size_bytes = snapshot.label().volume_size_bytes();
-  place.mutable_new_holders()->set_origin_bytes(
-      size_bytes +
-      std::min(size_bytes, zone_.activity.find_stored_bytes(origin.source_id).value_or(0)));
+  place.mutable_new_holders()->set_origin_bytes(estimate_staged_bytes(origin));
   for (const Holder& holder : holders) place.mutable_new_holders()->add_holder_ids(holder.node_id);
   for (const auto& [node_id, staged_at] : origin.staged_at)
     place.mutable_new_holders()->add_holder_ids(node_id);
@@ -208,8 +246,7 @@ void ClonePlanner::place_first_waiter(Origin& origin, const std::vector<Holder>&
   const std::uint64_t limit_factor =
       1 + (now - fetch_start.value_or(now)) / kCloneLimitRenewalInterval;
   const Waiter& waiter = origin.waiters.front();
-  SpacePlanner::Plan plan = space_.list_growth(waiter.clone);
-  pb::PlacementRequest request = space_.make_request(waiter.clone, plan.front());
+  pb::PlacementRequest request = space_.make_request(*waiter.clone, waiter.growth);
   if (!is_last_attempt) request.set_is_space_settled(true);
   for (const Holder& holder : holders) {
     if (is_last_attempt || holder.clone_count < holder.clone_limit * limit_factor)
@@ -225,13 +262,15 @@ void ClonePlanner::place_first_waiter(Origin& origin, const std::vector<Holder>&
   space_.call_placement(std::move(request),
                         std::clamp(waiter.call->get_remaining_time() * 9 / 10, Duration::zero(),
                                    kOriginPlacementTimeout),
-                        [this, &origin, plan, is_last_attempt,
+                        [this, &origin, pair = waiter.growth, is_last_attempt,
                          wait_for_holders](const Result<pb::PlacementReply>& reply) mutable {
                           origin.is_calling = false;
-                          if (absl::IsResourceExhausted(reply.status()) && !is_last_attempt)
-                            return wait_for_holders();
+                          if (absl::IsResourceExhausted(reply.status())) {
+                            if (!is_last_attempt) return wait_for_holders();
+                            // The next request may follow a purge on any node.
+                            origin.next_spread_at = Time::min();
+                          }
                           if (!reply.ok()) return finish_first_waiter(origin, reply.status());
-                          SpacePlanner::Growth& pair = plan.front();
                           pair.node_ids = {NodeId(reply->placed().primary_node_id()),
                                            NodeId(reply->placed().mirror_node_id())};
                           // The snapshot, or a node's last clone of it, may have been deleted
@@ -243,28 +282,32 @@ void ClonePlanner::place_first_waiter(Origin& origin, const std::vector<Holder>&
                           if (!std::ranges::all_of(pair.node_ids, is_holder))
                             return schedule_advance(origin, kCloneWaiterPollInterval);
                           origin.placed_clones[pair.id] = {pair.node_ids, runtime_.get_time()};
-                          finish_first_waiter(origin, std::move(plan));
+                          finish_first_waiter(origin, std::move(pair));
                         });
 }
 
-void ClonePlanner::finish_first_waiter(Origin& origin, Result<SpacePlanner::Plan> plan) {
-  Completion on_done = std::move(origin.waiters.front().on_done);
+void ClonePlanner::finish_first_waiter(Origin& origin, Result<Growth> growth) {
+  SpacePlanner::GrowthCallback on_done = std::move(origin.waiters.front().on_done);
   origin.waiters.pop_front();
   origin.lacks_pair = false;
   schedule_advance(origin, Duration::zero());
-  on_done(std::move(plan));
+  on_done(std::move(growth));
 }
 
-const pb::SnapshotPlan::Entry* ClonePlanner::find_source_snapshot(const Origin& origin) const {
+bool ClonePlanner::has_source_snapshot(const Origin& origin) const {
   const pb::VolumeRecord* source = zone_.volumes.find(origin.source_id);
-  if (source == nullptr || source->is_deleted()) return nullptr;
-  const auto& entries = source->snapshots().entries();
-  const auto entry = std::ranges::find(entries, origin.cut_id, &pb::SnapshotPlan::Entry::cut_id);
-  return entry != entries.end() ? &*entry : nullptr;
+  return source != nullptr && !source->is_deleted() &&
+         std::ranges::count(source->snapshots().entries(), origin.cut_id,
+                            &pb::SnapshotPlan::Entry::cut_id) > 0;
+}
+
+std::uint64_t ClonePlanner::estimate_staged_bytes(const Origin& origin) const {
+  return origin.size_bytes + std::min(origin.size_bytes,
+                                      zone_.activity.find_stored_bytes(origin.source_id).value_or(0));
 }
 
 std::vector<ClonePlanner::Holder> ClonePlanner::list_holders(const Origin& origin) const {
-  if (find_source_snapshot(origin) == nullptr) return {};
+  if (!has_source_snapshot(origin)) return {};
   absl::btree_set<NodeId> node_ids;
   for (const auto& [node_id, report] : zone_.snapshots.get_reports(origin.source_id)) {
     const auto is_usable = [&](const pb::HeldSnapshot& held) {
@@ -286,7 +329,7 @@ std::vector<ClonePlanner::Holder> ClonePlanner::list_holders(const Origin& origi
     if (zone_.nodes.find(node_id)->is_up()) holders.push_back(describe_holder(origin, node_id));
   }
   // Equally used holders form different pairs, so that a failure has many sources.
-  const std::uint64_t seed = origin.waiters.empty() ? 0 : origin.waiters.front().clone.volume_id();
+  const VolumeId seed = origin.waiters.empty() ? VolumeId() : origin.waiters.front().growth.id;
   std::ranges::sort(holders, {}, [&](const Holder& holder) {
     return std::pair(holder.clone_count * zone_.max_clones_per_holder / holder.clone_limit,
                      mix_bits(holder.node_id ^ seed));
@@ -300,7 +343,7 @@ ClonePlanner::Holder ClonePlanner::describe_holder(const Origin& origin, NodeId 
   const std::uint64_t free_bytes =
       capacity - std::min(capacity, zone_.volumes.get_node_usage(node_id).allocated_bytes);
   holder.clone_limit = std::clamp(
-      (free_bytes / get_allocated_size(origin.last_clone.size_bytes()) + holder.clone_count) / 2,
+      (free_bytes / get_allocated_size(origin.clone_size_bytes) + holder.clone_count) / 2,
       std::min(kMinCloneLimit, zone_.max_clones_per_holder), zone_.max_clones_per_holder);
   for (const auto& [id, placed] : origin.placed_clones)
     holder.clone_count += std::ranges::count(placed.node_ids, node_id);

@@ -5,6 +5,7 @@
 
 #include "controller/admin_server.h"
 #include "controller/node_service.h"
+#include "controller/snapshot_rules.h"
 #include "controller/space_planner.h"
 
 namespace bulkhead {
@@ -13,20 +14,23 @@ namespace bulkhead {
 // multiply ("Clones" in docs/snapshot-protocol.md). It has no durable state.
 class ClonePlanner {
  public:
-  using Completion = absl::AnyInvocable<void(Result<SpacePlanner::Plan>)>;
-
   ClonePlanner(Runtime& runtime, const ZoneState& zone, NodeService& nodes, SpacePlanner& space)
       : runtime_(runtime), zone_(zone), nodes_(nodes), space_(space) {}
 
-  // Like SpacePlanner::request_plan(), for a record that plan_clone() has made from `source_id`.
-  void request_plan(const AdminCallPointer& call, VolumeId source_id, pb::VolumeRecord clone,
-                    Completion on_done);
+  // Like SpacePlanner::request_plan(), for a record and the sources that plan_clone() has made.
+  void request_plan(const AdminCallPointer& call, std::vector<CloneSource> sources,
+                    const pb::VolumeRecord& clone, Duration timeout,
+                    SpacePlanner::PlanCallback on_done);
 
  private:
+  using Growth = SpacePlanner::Growth;
+
+  // One pair of a clone.
   struct Waiter {
     AdminCallPointer call;
-    pb::VolumeRecord clone;
-    Completion on_done;
+    std::shared_ptr<const pb::VolumeRecord> clone;
+    Growth growth;
+    SpacePlanner::GrowthCallback on_done;
   };
   struct Holder {
     NodeId node_id;
@@ -38,14 +42,15 @@ class ClonePlanner {
     std::array<NodeId, 2> node_ids;
     Time placed_at;
   };
-  // One snapshot that is being cloned.
+  // One cut that is being cloned. Each segment of a snapshot spreads on its own.
   struct Origin {
     explicit Origin(Runtime& runtime) : timer(runtime) {}
 
     std::uint64_t cut_id = 0;
-    VolumeId source_id;
-    pb::VolumeRecord last_clone;
-    Time requested_at;               // Of `last_clone`.
+    VolumeId source_id;  // Of the pair.
+    std::uint64_t size_bytes = 0;
+    std::uint64_t clone_size_bytes = 0;  // Of the last request's pair.
+    Time requested_at;                   // Of the last request.
     std::uint64_t recent_count = 0;  // Of requests, since the last pause between two.
     std::deque<Waiter> waiters;      // They are placed one at a time.
     std::map<VolumeId, PlacedClone> placed_clones;
@@ -57,19 +62,21 @@ class ClonePlanner {
     Timer timer;
   };
 
+  void add_waiter(const CloneSource& source, Waiter waiter);
+  // Purges on the holders if that can be enough, because it saves a fetch.
+  bool select_space(PurgeSelector& selector, const CloneSource& source, const Growth& growth) const;
   void advance_origin(Origin& origin);
   void refuse_expired_waiters(Origin& origin);
-  // `snapshot` is null once it has been deleted.
-  void update_staged_nodes(Origin& origin, const pb::SnapshotPlan::Entry* snapshot);
-  void send_origin_requests(Origin& origin, const pb::SnapshotPlan::Entry& snapshot,
-                            const std::vector<Holder>& holders);
-  void request_new_holders(Origin& origin, const pb::SnapshotPlan::Entry& snapshot,
-                           const std::vector<Holder>& holders);
+  void update_staged_nodes(Origin& origin);
+  void send_origin_requests(Origin& origin, const std::vector<Holder>& holders);
+  void request_new_holders(Origin& origin, const std::vector<Holder>& holders);
   void place_first_waiter(Origin& origin, const std::vector<Holder>& holders);
-  void finish_first_waiter(Origin& origin, Result<SpacePlanner::Plan> plan);
+  void finish_first_waiter(Origin& origin, Result<Growth> growth);
   void schedule_advance(Origin& origin, Duration delay);
 
-  [[nodiscard]] const pb::SnapshotPlan::Entry* find_source_snapshot(const Origin& origin) const;
+  [[nodiscard]] bool has_source_snapshot(const Origin& origin) const;
+  // Of a staged node, whose replica reserves the snapshot's size besides the data.
+  [[nodiscard]] std::uint64_t estimate_staged_bytes(const Origin& origin) const;
   // The nodes that are up and can create a clone at once, those with the fewest clones first.
   [[nodiscard]] std::vector<Holder> list_holders(const Origin& origin) const;
   [[nodiscard]] Holder describe_holder(const Origin& origin, NodeId node_id) const;

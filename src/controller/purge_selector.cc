@@ -27,18 +27,31 @@ PurgeSelector::PurgeSelector(const ZoneState& zone, const std::set<std::string>&
 bool PurgeSelector::add_replicas(int count, std::uint64_t size_bytes,
                                  std::set<std::string_view> used_racks) {
   for (; count > 0; --count) {
-    auto best = nodes_.end();
-    for (auto node = nodes_.begin(); node != nodes_.end(); ++node) {
-      const NodeSpace& space = node->second;
-      if (space.takes_replicas && space.free_bytes + space.purgeable_bytes >= size_bytes &&
-          (best == nodes_.end() || space.free_bytes > best->second.free_bytes) &&
-          !used_racks.contains(space.rack)) {
-        best = node;
-      }
-    }
-    if (best == nodes_.end() || !grow_replica(best->first, size_bytes)) return false;
-    used_racks.insert(best->second.rack);
+    if (!add_replica(size_bytes, used_racks, [](NodeId) { return true; })) return false;
   }
+  return true;
+}
+
+bool PurgeSelector::add_pair_among(const std::set<NodeId>& node_ids, std::uint64_t size_bytes) {
+  std::set<std::string_view> used_racks;
+  const auto is_allowed = [&](NodeId id) { return node_ids.contains(id); };
+  if (!add_replica(size_bytes, used_racks, is_allowed)) return false;
+  return add_replica(size_bytes, used_racks, is_allowed);
+}
+
+bool PurgeSelector::add_replica(std::uint64_t size_bytes, std::set<std::string_view>& used_racks,
+                                absl::FunctionRef<bool(NodeId)> is_allowed) {
+  auto best = nodes_.end();
+  for (auto node = nodes_.begin(); node != nodes_.end(); ++node) {
+    const NodeSpace& space = node->second;
+    if (space.takes_replicas && space.free_bytes + space.purgeable_bytes >= size_bytes &&
+        (best == nodes_.end() || space.free_bytes > best->second.free_bytes) &&
+        !used_racks.contains(space.rack) && is_allowed(node->first)) {
+      best = node;
+    }
+  }
+  if (best == nodes_.end() || !grow_replica(best->first, size_bytes)) return false;
+  used_racks.insert(best->second.rack);
   return true;
 }
 

@@ -20,6 +20,8 @@ class PurgeSelector {
   // Each in another rack, and outside `used_racks`.
   bool add_replicas(int count, std::uint64_t size_bytes,
                     std::set<std::string_view> used_racks = {});
+  // Two replicas in different racks, on two of `node_ids`.
+  bool add_pair_among(const std::set<NodeId>& node_ids, std::uint64_t size_bytes);
   bool grow_replica(NodeId node_id, std::uint64_t added_bytes);
   bool keep_recovery_reserve();
   // For a shortage that the records do not show, such as that from standbys or kept copies.
@@ -35,6 +37,8 @@ class PurgeSelector {
     std::uint64_t purgeable_bytes = 0;
   };
 
+  bool add_replica(std::uint64_t size_bytes, std::set<std::string_view>& used_racks,
+                   absl::FunctionRef<bool(NodeId)> is_allowed);
   void select_until(const VolumeTable::DeletionOrder& pairs, absl::FunctionRef<bool()> is_done);
   void select_volume(VolumeId id);
 

@@ -156,6 +156,31 @@ std::uint32_t count_cut_copies(const ZoneState& zone, const pb::VolumeRecord& re
   return count;
 }
 
+// Of a clone of `source`.
+std::uint32_t get_clone_depth(const pb::VolumeRecord& source) {
+  return source.has_origin() ? source.origin().depth() + 1 : 0;
+}
+
+std::optional<Status> find_cloned_pair_outcome(const ZoneState& zone, const pb::VolumeRecord& record) {
+  const auto has_origin = [&](const pb::SnapshotReport* report) {
+    return report->origin_cut_id() == record.origin().cut_id();
+  };
+  const auto is_unusable = [&](std::uint64_t node_id) {
+    const NodeState* node = zone.nodes.find(NodeId(node_id));
+    return node != nullptr && node->is_up() &&
+           node->get_condition(VolumeId(record.volume_id())) == pb::ReplicaCondition::UNUSABLE;
+  };
+  const auto reports = get_member_reports(zone.snapshots, record);
+  if (record.were_replicas_created() || std::ranges::all_of(reports, has_origin)) return Status();
+  if (std::ranges::any_of(reports, has_origin) || !is_unusable(record.primary_node_id()) ||
+      !is_unusable(record.mirror_node_id()))
+    return std::nullopt;
+  return make_error(StatusCode::kAborted,
+                    "neither server of clone {} still had the snapshot and the space for it: "
+                    "delete the clone, and create it again",
+                    record.name());
+}
+
 }  // namespace
 
 std::array<const pb::SnapshotReport*, 2> get_member_reports(const SnapshotTable& table,
@@ -362,46 +387,60 @@ Result<pb::ControllerReply> locate_snapshot(const ZoneState& zone, const pb::Vol
   return reply;
 }
 
-Status plan_clone(const pb::VolumeRecord& source, const std::string& name,
-                  pb::VolumeRecord& clone) {
+Result<std::vector<CloneSource>> plan_clone(const VolumeTable& table,
+                                            const pb::VolumeRecord& source,
+                                            const pb::CreateVolume& create, pb::VolumeRecord& clone) {
+  const std::string& name = create.source_snapshot_name();
   const pb::SnapshotPlan::Entry* entry = find_snapshot(source, name);
   if (entry == nullptr) return make_missing_snapshot_error(source, name);
-  if (clone.has_layout()) return absl::InvalidArgumentError("a clone cannot have segments");
-  if (clone.size_bytes() < entry->label().volume_size_bytes()) {
-    return make_error(StatusCode::kInvalidArgument, "size_bytes is {}, and snapshot {} has {}",
-                      format_size(clone.size_bytes()), name,
-                      format_size(entry->label().volume_size_bytes()));
+  const std::uint64_t segment_size = source.layout().segment_size_bytes();
+  if (create.has_segment_size_bytes() && create.segment_size_bytes() != segment_size) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "segment_size_bytes is {}, and a clone has that of its source, {}: omit it",
+                      create.segment_size_bytes(), segment_size);
   }
-  const std::uint32_t depth = source.has_origin() ? source.origin().depth() + 1 : 0;
-  if (depth >= kMaxCloneChainLength) {
+  const std::uint64_t snapshot_size = entry->label().volume_size_bytes();
+  if (create.size_bytes() < snapshot_size) {
+    return make_error(StatusCode::kInvalidArgument, "size_bytes is {}, and snapshot {} has {}",
+                      format_size(create.size_bytes()), name, format_size(snapshot_size));
+  }
+  // The first pair has the longest chain.
+  if (get_clone_depth(source) >= kMaxCloneChainLength) {
     return make_error(StatusCode::kFailedPrecondition,
                       "volume {} ends a chain of {} clones of clones, which is the limit: copy its "
                       "data into a new volume, and clone that",
                       source.name(), kMaxCloneChainLength);
   }
-  clone.mutable_origin()->set_cut_id(entry->cut_id());
-  clone.mutable_origin()->set_depth(depth);
-  return {};
+  BULKHEAD_RETURN_IF_ERROR(set_segment_size(clone, create.size_bytes(), segment_size));
+  std::vector<CloneSource> sources(source.has_layout() ? count_segments(source.layout(), snapshot_size)
+                                                       : 1);
+  for (std::size_t index = 0; index < sources.size(); ++index) {
+    CloneSource& part = sources[index];
+    part.pair_id = get_owner_id(source) + index;
+    const pb::VolumeRecord* pair = table.find(part.pair_id);
+    const auto* cut = pair != nullptr ? find_snapshot(*pair, entry->snapshot_id()) : nullptr;
+    if (cut == nullptr || cut->cut_id() == 0) {
+      return make_error(StatusCode::kUnavailable,
+                        "segment {} of snapshot {} has not been reported yet: retry", index, name);
+    }
+    part.origin.set_cut_id(cut->cut_id());
+    part.origin.set_depth(get_clone_depth(*pair));
+    part.size_bytes = source.has_layout() ? get_segment_size(source.layout(), index, snapshot_size)
+                                          : snapshot_size;
+  }
+  return sources;
 }
 
-std::optional<Status> find_clone_outcome(const ZoneState& zone, const pb::VolumeRecord& record) {
-  const auto has_origin = [&](const pb::SnapshotReport* report) {
-    return report->origin_cut_id() == record.origin().cut_id();
-  };
-  const auto is_unusable = [&](std::uint64_t node_id) {
-    const NodeState* node = zone.nodes.find(NodeId(node_id));
-    return node != nullptr && node->is_up() &&
-           node->get_condition(VolumeId(record.volume_id())) == pb::ReplicaCondition::UNUSABLE;
-  };
-  const auto reports = get_member_reports(zone.snapshots, record);
-  if (record.were_replicas_created() || std::ranges::all_of(reports, has_origin)) return Status();
-  if (std::ranges::any_of(reports, has_origin) || !is_unusable(record.primary_node_id()) ||
-      !is_unusable(record.mirror_node_id()))
-    return std::nullopt;
-  return make_error(StatusCode::kAborted,
-                    "neither server of clone {} still had the snapshot and the space for it: "
-                    "delete the clone, and create it again",
-                    record.name());
+std::optional<Status> find_clone_outcome(const ZoneState& zone, const pb::VolumeRecord& volume) {
+  if (!is_propagated(zone.volumes, volume)) return std::nullopt;
+  std::optional<Status> outcome = Status();
+  for (const pb::VolumeRecord* pair : list_pairs(zone.volumes, volume)) {
+    if (!pair->has_origin()) continue;
+    std::optional<Status> pair_outcome = find_cloned_pair_outcome(zone, *pair);
+    if (pair_outcome && !pair_outcome->ok()) return pair_outcome;
+    if (!pair_outcome) outcome.reset();
+  }
+  return outcome;
 }
 
 std::uint64_t estimate_snapshot_charge(const ZoneState& zone, const pb::VolumeRecord& volume) {

@@ -54,10 +54,19 @@ pb::VolumeConfig describe_members(const ZoneState& zone, const pb::VolumeRecord&
 // Tells a snapshot's reader the members, and nothing else of the volume.
 Result<pb::ControllerReply> locate_snapshot(const ZoneState& zone, const pb::VolumeRecord& record,
                                             const pb::LocateVolume& request);
-// Makes the new volume `clone` start as a snapshot of `source`. ClonePlanner chooses its members.
-Status plan_clone(const pb::VolumeRecord& source, const std::string& name, pb::VolumeRecord& clone);
-// Success once both first members have started from the origin, or a copy has replaced one. Empty
-// while it is pending.
+// The cut from which one pair of a clone starts.
+struct CloneSource {
+  VolumeId pair_id;
+  pb::CloneOrigin origin;
+  std::uint64_t size_bytes = 0;
+};
+// Gives the new volume `clone` the layout of `source`, and returns the sources of its first pairs.
+// ClonePlanner chooses their members.
+Result<std::vector<CloneSource>> plan_clone(const VolumeTable& table,
+                                            const pb::VolumeRecord& source,
+                                            const pb::CreateVolume& create, pb::VolumeRecord& clone);
+// Success once, in every pair, both first members have started from the origin, or a copy has
+// replaced one. Empty while it is pending.
 std::optional<Status> find_clone_outcome(const ZoneState& zone, const pb::VolumeRecord& record);
 // What a new snapshot of the volume would add to its tenant's charge, as of the last reports.
 std::uint64_t estimate_snapshot_charge(const ZoneState& zone, const pb::VolumeRecord& volume);

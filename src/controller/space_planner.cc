@@ -81,25 +81,44 @@ pb::PlacementRequest SpacePlanner::make_request(const pb::VolumeRecord& volume,
 
 void SpacePlanner::request_plan(const pb::VolumeRecord& volume, Duration timeout,
                                 PlanCallback on_done) {
+  const auto place_pairs = [this, volume](Duration remaining_time, PlanCallback on_placed) {
+    const auto place_one = [&](const Growth& growth, GrowthCallback on_pair_placed) {
+      place_pair(volume, growth, remaining_time, std::move(on_pair_placed));
+    };
+    collect_plan(list_growth(volume), place_one, std::move(on_placed));
+  };
+  const auto select_space = [count = count_reserved_replicas(volume)](PurgeSelector& selector,
+                                                                      const Growth& growth) {
+    const std::uint64_t size =
+        get_allocated_size(growth.size_bytes) - get_allocated_size(growth.previous_size_bytes);
+    return growth.previous_size_bytes == 0 ? selector.add_replicas(count, size)
+                                           : selector.grow_replica(growth.node_ids[0], size) &&
+                                                 selector.grow_replica(growth.node_ids[1], size);
+  };
+  request_plan(volume, {place_pairs, select_space}, timeout, std::move(on_done));
+}
+
+void SpacePlanner::request_plan(const pb::VolumeRecord& volume, const Strategy& strategy,
+                                Duration timeout, PlanCallback on_done) {
   const Time sent_at = runtime_.get_time();
-  if (!purger_.has_candidates()) return ask_placement(volume, timeout, std::move(on_done));
-  auto on_answered = [this, volume, sent_at, deadline = sent_at + timeout,
+  if (!purger_.has_candidates()) return strategy.place_pairs(timeout, std::move(on_done));
+  auto on_answered = [this, volume, strategy, sent_at, deadline = sent_at + timeout,
                       on_done = std::move(on_done)](Result<Plan> plan) mutable {
     const Status status = plan.ok() ? check_plan(*plan, volume) : plan.status();
     if (!absl::IsResourceExhausted(status) || runtime_.get_time() >= deadline)
       return on_done(std::move(plan));
-    const std::optional<std::set<VolumeId>> ids = select_purges(volume, is_space_settled(sent_at));
+    const std::optional<std::set<VolumeId>> ids = select_purges(volume, strategy, is_space_settled(sent_at));
     if (!ids) return on_done(status);
     purger_.purge_volumes(*ids, "a volume needs its space",
-                          [this, volume, deadline, has_purged = !ids->empty(),
+                          [this, volume, strategy, deadline, has_purged = !ids->empty(),
                            on_done = std::move(on_done)]() mutable {
                             if (has_purged) record_deletion();
-                            request_plan(volume,
+                            request_plan(volume, strategy,
                                          std::max(Duration::zero(), deadline - runtime_.get_time()),
                                          std::move(on_done));
                           });
   };
-  ask_placement(volume, timeout, std::move(on_answered));
+  strategy.place_pairs(timeout, std::move(on_answered));
 }
 
 Status SpacePlanner::check_plan(const Plan& plan, pb::VolumeRecord volume) {
@@ -113,49 +132,53 @@ bool SpacePlanner::is_space_settled(Time time) const {
 }
 
 // No value if no purge would help, and no ids if placement may not know of an earlier one yet.
-std::optional<std::set<VolumeId>> SpacePlanner::select_purges(const pb::VolumeRecord& volume,
+std::optional<std::set<VolumeId>> SpacePlanner::select_purges(const pb::VolumeRecord& volume, const Strategy& strategy,
                                                               bool is_settled) const {
   if (!purger_.has_candidates()) return {};
-  const pb::PlacementRules& rules = volume.placement_rules();
-  const int replica_count = rules.standby() == pb::PlacementRules::RESERVED ? 3 : 2;
   PurgeSelector selector = purger_.make_selector(volume.tenant());
   for (const Growth& growth : list_growth(volume)) {
-    const std::uint64_t size =
-        get_allocated_size(growth.size_bytes) - get_allocated_size(growth.previous_size_bytes);
-    const bool fits = growth.previous_size_bytes == 0
-                          ? selector.add_replicas(replica_count, size)
-                          : selector.grow_replica(growth.node_ids[0], size) &&
-                                selector.grow_replica(growth.node_ids[1], size);
-    if (!fits) return {};
+    if (!strategy.select_space(selector, growth)) return {};
   }
   if (!selector.keep_recovery_reserve()) return {};
   if (!selector.get_selected_ids().empty() || !is_settled) return selector.get_selected_ids();
   // A spread group may lack servers rather than space.
-  if (rules.spread_group().empty()) selector.free_added_bytes();
+  if (volume.placement_rules().spread_group().empty()) selector.free_added_bytes();
   if (selector.get_selected_ids().empty()) return {};
   return selector.get_selected_ids();
 }
 
-void SpacePlanner::ask_placement(const pb::VolumeRecord& volume, Duration timeout,
-                                 PlanCallback on_done) {
-  const auto plan = std::make_shared<Plan>(list_growth(volume));
+void SpacePlanner::collect_plan(const Plan& plan,
+                                absl::FunctionRef<void(const Growth&, GrowthCallback)> place_pair,
+                                PlanCallback on_done) {
+  const auto placed = std::make_shared<Plan>(plan);
   const auto status = std::make_shared<Status>();
-  CompletionCounter replies([plan, status, on_done = std::move(on_done)]() mutable {
-    on_done(status->ok() ? Result<Plan>(std::move(*plan)) : *status);
+  CompletionCounter replies([placed, status, on_done = std::move(on_done)]() mutable {
+    on_done(status->ok() ? Result<Plan>(std::move(*placed)) : *status);
   });
-  for (Growth& growth : *plan) {
-    call_placement(make_request(volume, growth), timeout,
-                   [&growth, status, count_down = replies.add_callback()](
-                       const Result<pb::PlacementReply>& reply) mutable {
-                     status->Update(reply.status());
-                     if (reply.ok() && growth.previous_size_bytes == 0) {
-                       growth.node_ids = {NodeId(reply->placed().primary_node_id()),
-                                          NodeId(reply->placed().mirror_node_id())};
-                     }
-                     count_down();
-                   });
+  for (Growth& growth : *placed) {
+    place_pair(growth, [&growth, status,
+                        count_down = replies.add_callback()](Result<Growth> result) mutable {
+      status->Update(result.status());
+      if (result.ok()) growth = *std::move(result);
+      count_down();
+    });
   }
   replies.finish();
+}
+
+void SpacePlanner::place_pair(const pb::VolumeRecord& volume, Growth growth, Duration timeout,
+                              GrowthCallback on_done) {
+  pb::PlacementRequest request = make_request(volume, growth);
+  call_placement(std::move(request), timeout,
+                 [growth = std::move(growth),
+                  on_done = std::move(on_done)](const Result<pb::PlacementReply>& reply) mutable {
+                   if (!reply.ok()) return on_done(reply.status());
+                   if (growth.previous_size_bytes == 0) {
+                     growth.node_ids = {NodeId(reply->placed().primary_node_id()),
+                                        NodeId(reply->placed().mirror_node_id())};
+                   }
+                   on_done(std::move(growth));
+                 });
 }
 
 void SpacePlanner::call_placement(
@@ -190,11 +213,13 @@ Result<Callback> SpacePlanner::apply_plan(const Plan& plan, pb::VolumeRecord& vo
     if (is_new && growth.id == volume.volume_id()) {
       volume.set_primary_node_id(primary_id);
       volume.set_mirror_node_id(mirror_id);
+      if (growth.origin) *volume.mutable_origin() = *growth.origin;
     } else if (is_new) {
       pb::PlannedSegment& segment = *volume.add_planned_segments();
       segment.set_index(growth.id - volume.volume_id());
       segment.set_primary_node_id(primary_id);
       segment.set_mirror_node_id(mirror_id);
+      if (growth.origin) *segment.mutable_origin() = *growth.origin;
     }
   }
   Callback release = [this, reservations = std::move(reservations)] {

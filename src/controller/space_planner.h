@@ -18,9 +18,17 @@ class SpacePlanner {
     VolumeId id;
     std::uint64_t previous_size_bytes = 0;  // 0 for a new pair.
     std::uint64_t size_bytes = 0;
-    std::array<NodeId, 2> node_ids{};  // The primary first.
+    std::array<NodeId, 2> node_ids{};       // The primary first.
+    std::optional<pb::CloneOrigin> origin;  // Of a new pair that is not blank.
   };
   using Plan = std::vector<Growth>;
+  using PlanCallback = absl::AnyInvocable<void(Result<Plan>)>;
+  using GrowthCallback = absl::AnyInvocable<void(Result<Growth>)>;
+  // How a volume's pairs find their members, and their space among the soft-deleted volumes.
+  struct Strategy {
+    std::function<void(Duration timeout, PlanCallback)> place_pairs;
+    std::function<bool(PurgeSelector&, const Growth&)> select_space;
+  };
 
   SpacePlanner(Runtime& runtime, Network& network, LeaderOptions placement, const ZoneState& zone,
                VolumePurger& purger);
@@ -29,28 +37,35 @@ class SpacePlanner {
   [[nodiscard]] Plan list_growth(const pb::VolumeRecord& volume) const;
   // Has placement reserve all of it. The volume is not held meanwhile, so that a slow placement
   // service cannot delay its failover. Soft-deleted volumes are purged if that makes it fit.
-  void request_plan(const pb::VolumeRecord& volume, Duration timeout,
-                    absl::AnyInvocable<void(Result<Plan>)> on_done);
+  void request_plan(const pb::VolumeRecord& volume, Duration timeout, PlanCallback on_done);
+  void request_plan(const pb::VolumeRecord& volume, const Strategy& strategy, Duration timeout,
+                    PlanCallback on_done);
   // False if a member or a size has changed since the plan was requested.
   [[nodiscard]] bool is_sufficient(const Plan& plan, const pb::VolumeRecord& volume) const;
   // Enters the members of the new pairs into `volume`. The space stays reserved until the result is
   // called, which must wait until all of the volume's records are published.
   Result<Callback> apply_plan(const Plan& plan, pb::VolumeRecord& volume);
 
+  // Asks placement for one pair. `on_done` receives `growth` with its members.
+  void place_pair(const pb::VolumeRecord& volume, Growth growth, Duration timeout,
+                  GrowthCallback on_done);
   [[nodiscard]] pb::PlacementRequest make_request(const pb::VolumeRecord& volume,
                                                   const Growth& growth) const;
   void call_placement(pb::PlacementRequest request, Duration timeout,
                       absl::AnyInvocable<void(const Result<pb::PlacementReply>&)> on_done);
 
+  // Runs `place_pair` for each entry of `plan` at once, and fails if any of them does.
+  static void collect_plan(
+      const Plan& plan,
+      absl::FunctionRef<void(const Growth&, GrowthCallback)> place_pair,
+      PlanCallback on_done);
+
   void record_deletion() { deleted_at_ = runtime_.get_time(); }
 
  private:
-  using PlanCallback = absl::AnyInvocable<void(Result<Plan>)>;
-
-  void ask_placement(const pb::VolumeRecord& volume, Duration timeout, PlanCallback on_done);
   Status check_plan(const Plan& plan, pb::VolumeRecord volume);
   [[nodiscard]] bool is_space_settled(Time time) const;
-  [[nodiscard]] std::optional<std::set<VolumeId>> select_purges(const pb::VolumeRecord& volume,
+  [[nodiscard]] std::optional<std::set<VolumeId>> select_purges(const pb::VolumeRecord& volume, const Strategy& strategy,
                                                                 bool is_settled) const;
 
   Runtime& runtime_;
@@ -60,5 +75,10 @@ class SpacePlanner {
   RpcClient<pb::PlacementRequest, pb::PlacementReply> placement_;
   Time deleted_at_ = runtime_.get_time();  // Of the last delete. An earlier leader's may be recent.
 };
+
+// With a reserved standby.
+inline int count_reserved_replicas(const pb::VolumeRecord& volume) {
+  return volume.placement_rules().standby() == pb::PlacementRules::RESERVED ? 3 : 2;
+}
 
 }  // namespace bulkhead

@@ -55,12 +55,7 @@ Status set_layout(pb::VolumeRecord& record, const pb::CreateVolume& create,
     segment_size = default_layout.segment_size_bytes();
     while (segment_size * kMaxSegmentCount < create.size_bytes()) segment_size *= 2;
   }
-  if (segment_size == 0) return {};
-  BULKHEAD_RETURN_IF_ERROR(check_size("segment_size_bytes", segment_size));
-  record.mutable_layout()->set_segment_size_bytes(segment_size);
-  record.mutable_layout()->set_volume_size_bytes(create.size_bytes());
-  record.set_size_bytes(std::min(segment_size, create.size_bytes()));
-  return check_segment_count(record.layout());
+  return set_segment_size(record, create.size_bytes(), segment_size);
 }
 
 // A `requested` value of 0 asks for the highest limit that is allowed.
@@ -380,6 +375,16 @@ std::uint64_t compute_request_fingerprint(const pb::ControllerRequest& request) 
   return compute_fingerprint(fmt::format("{}:{}:{}:{}", static_cast<int>(request.body_case()),
                                          request.tenant().size(), request.tenant(),
                                          request.idempotency_key()));
+}
+
+Status set_segment_size(pb::VolumeRecord& record, std::uint64_t volume_size,
+                        std::uint64_t segment_size) {
+  if (segment_size == 0) return {};
+  BULKHEAD_RETURN_IF_ERROR(check_size("segment_size_bytes", segment_size));
+  record.mutable_layout()->set_segment_size_bytes(segment_size);
+  record.mutable_layout()->set_volume_size_bytes(volume_size);
+  record.set_size_bytes(std::min(segment_size, volume_size));
+  return check_segment_count(record.layout());
 }
 
 Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request,

@@ -23,6 +23,9 @@ std::uint64_t compute_request_fingerprint(const pb::ControllerRequest& request);
 // The record for a create, without an id or members.
 Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request,
                                      const pb::DefaultLayout& default_layout);
+// For a new volume. A `segment_size` of 0 leaves it one pair.
+Status set_segment_size(pb::VolumeRecord& record, std::uint64_t volume_size,
+                        std::uint64_t segment_size);
 Status check_default_layout(const pb::DefaultLayout& layout);
 // Succeeds if `request` repeats the create of `existing`.
 Status check_repeated_create(const pb::VolumeRecord& existing,
