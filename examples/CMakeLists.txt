@@ -7,6 +7,9 @@ find_package(Bulkhead 0.2 REQUIRED)
 add_executable(attach_volume attach_volume.cc)
 target_link_libraries(attach_volume PRIVATE Bulkhead::api_client)
 
+add_executable(clone_volume clone_volume.cc)
+target_link_libraries(clone_volume PRIVATE Bulkhead::api_client)
+
 add_executable(increment_counter increment_counter.cc)
 target_link_libraries(increment_counter PRIVATE Bulkhead::client)
 

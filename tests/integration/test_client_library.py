@@ -34,6 +34,24 @@ def test_example_program_counts_until_it_is_detached(shared_cluster, volume_name
     assert "PERMISSION_DENIED" in run_example().stderr
 
 
+def test_example_program_clones_an_attached_volume(shared_cluster, volume_name, tmp_path):
+    def run_example(name, *arguments):
+        return subprocess.check_output([BINARY_DIRECTORY / name, *arguments], text=True, timeout=60)
+
+    def increment_counter(attachment):
+        (tmp_path / "attachment.json").write_text(attachment)
+        return int(run_example("increment_counter", tmp_path / "attachment.json",
+                               shared_cluster.get_process("agent-1").config_path.parent))
+
+    config_path = shared_cluster.config_path
+    volume_id = shared_cluster.create_volume(volume_name)["id"]
+    original = run_example("attach_volume", config_path, volume_id)
+    assert [increment_counter(original) for _ in range(2)] == [1, 2]
+    clone_id = run_example("clone_volume", config_path, volume_id, volume_name + "-c").strip()
+    clone = run_example("attach_volume", config_path, clone_id)
+    assert [increment_counter(entry) for entry in (original, original, clone)] == [3, 4, 3]
+
+
 @pytest.mark.parametrize("attach", [attach_to_library, attach_to_agent])
 def test_load_measures_the_stall_of_a_lone_replica_and_verifies_all_data(cluster, attach):
     volume = attach(cluster, "data")
