@@ -89,3 +89,63 @@ def test_chain_of_clones_ends_with_an_error(cluster):
     assert "chain of 16 clones" in cluster.cli.run_failing(
         "volume", "create", "last", "--zone", "a", "--from-snapshot", source)
     assert read_clone(cluster, "clone-15") == IMAGE_DATA
+
+
+def test_clone_takes_the_space_of_deleted_volumes(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
+    create_image(cluster)
+    for index in range(4):
+        create_clone(cluster, f"clone-{index}", "--size", 24 * MIB)
+        assert read_clone(cluster, f"clone-{index}") == IMAGE_DATA
+        cluster.cli.run("volume", "detach", f"clone-{index}", "--force")
+        cluster.cli.run("volume", "delete", f"clone-{index}")
+    cluster.cli.run("volume", "undelete", "clone-3")
+    assert read_clone(cluster, "clone-3") == IMAGE_DATA
+    assert "no volume" in cluster.cli.run_failing("volume", "undelete", "clone-0")
+
+
+def test_clone_has_the_layout_of_its_source(cluster):
+    create_image(cluster)
+    cluster.cli.run("layout", "set", "--zone", "a", "--segment-size", MIB, "--above", MIB)
+    assert len(create_clone(cluster, "whole")["segments"]) == 1
+    assert "that of its source" in cluster.cli.run_failing(
+        "volume", "create", "other", "--zone", "a", "--from-snapshot", "image@base",
+        "--segment-size", MIB)
+    assert read_clone(cluster, "whole") == IMAGE_DATA
+
+
+def test_segments_of_clones_spread_and_outlive_the_source(start_cluster):
+    cluster = start_cluster(servers_per_zone=6)
+    data = generate_data(5 * MIB // 2)
+    image = cluster.cli.run("volume", "create", "image", "--zone", "a", "--size", len(data),
+                            "--segment-size", MIB)
+    write_range(connect_nbd(cluster.attach_volume("image")), data)
+    cluster.cli.run("snapshot", "create", "image@base")
+    cluster.cli.run("volume", "detach", "image", "--force")
+    assert "that of its source" in cluster.cli.run_failing(
+        "volume", "create", "other", "--zone", "a", "--from-snapshot", "image@base",
+        "--segment-size", 2 * MIB)
+    larger = create_clone(cluster, "larger", "--size", 5 * MIB)
+    assert len(larger["segments"]) == 5
+    assert list(map(get_members, larger["segments"][:3])) == list(
+        map(get_members, image["segments"]))
+    assert cluster.get_recovery_status()["copied_bytes_total"] == 0
+
+    drained_server = image["segments"][1]["primary"]
+    cluster.set_budget("0")
+    cluster.cli.run("server", "drain", drained_server, "--zone", "a")
+    cluster.set_budget("20%")
+    spread = create_clone(cluster, "spread")
+    assert all(drained_server not in get_members(segment) for segment in spread["segments"])
+
+    handle = connect_nbd(cluster.attach_volume("larger"))
+    write_range(handle, b"clone", MIB - 2)
+    write_range(handle, b"end", 5 * MIB - 3)
+    expected = (data[:MIB - 2] + b"clone" + data[MIB + 3:]).ljust(5 * MIB - 3, b"\0") + b"end"
+    cluster.cli.run("snapshot", "create", "larger@one", "--retries", 100)
+    create_clone(cluster, "nested", source="larger@one")
+    cluster.cli.run("volume", "delete", "image", "--purge")
+    cluster.kill_processes(spread["segments"][2]["primary"])
+    for name, content in (("spread", data), ("larger", expected), ("nested", expected)):
+        handle = connect_nbd(cluster.attach_volume(name))
+        assert read_range(handle, handle.get_size()) == content

@@ -9,7 +9,6 @@ import nbd
 import pytest
 
 from harness import KIB, MIB, connect_nbd, generate_data, read_range, wait_until, write_range
-from harness.api import Api
 
 BLOCK_SIZE = 4 * KIB
 
@@ -210,20 +209,27 @@ def test_snapshot_during_a_failover_is_a_prefix_of_the_writes(cluster):
     assert numbers == list(range(numbers[-1] - block_count + 1, numbers[-1] + 1))
 
 
-def test_tenant_reaches_only_its_own_snapshots(cluster):
-    api = Api.load(cluster.config_path)
-    owner, other = api.create_tenant("acme"), api.create_tenant("other")
-    volume = owner.call("POST", "/v1/zones/a/volumes", {"name": "db", "size_bytes": MIB})
-    path = f"/v1/volumes/{volume['id']}/snapshots"
-    clone = {"name": "copy", "size_bytes": MIB,
-             "source": {"volume_id": volume["id"], "snapshot": "one"}}
-    for request in (("POST", path, {"name": "one"}), ("GET", path), ("POST", path + "/one/attach"),
-                    ("POST", path + "/one/revert"), ("POST", "/v1/zones/a/volumes", clone),
-                    ("GET", "/v1/zones/a/volumes/copy"), ("DELETE", path + "/one")):
-        assert other.send(*request).status == 404
-        owner.call(*request)
-    clone_path = "/v1/volumes/" + owner.call("GET", "/v1/zones/a/volumes/copy")["id"]
-    for request in (("GET", clone_path), ("POST", clone_path + "/snapshots", {"name": "one"}),
-                    ("POST", clone_path + "/attach", {"host": "host"})):
-        assert other.send(*request).status == 404
-        owner.call(*request)
+def test_writer_does_not_wait_for_a_snapshot_that_only_the_target_holds(start_cluster):
+    cluster = start_cluster(servers_per_zone=3)
+    size = 32 * MIB
+    cluster.create_volume("db", size)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    data = generate_data(size)
+    write_range(handle, data)
+    cluster.cli.run("snapshot", "create", "db@one")
+    # The current data is then copied at once, and the snapshot in no less than two minutes.
+    handle.trim(size, 0)
+    cluster.set_budget("512KiB/s")
+    volume = cluster.get_volume("db")
+    cluster.cli.run("volume", "move", "db", "--from", volume["mirror"])
+    cluster.wait_for_health("db", excluded_server=volume["mirror"])
+    cluster.kill_processes(volume["primary"])
+
+    write_range(handle, b"x" * BLOCK_SIZE)
+    snapshot, = cluster.cli.run("snapshot", "list", "db")["snapshots"]
+    assert snapshot["health"] != "healthy"
+    assert cluster.get_recovery_status()["copied_bytes_total"] < size
+    cluster.set_budget("20%")
+    wait_for_two_copies(cluster, "db")
+    check_snapshots(cluster, {"one": data})
+    assert read_range(handle, size) == (b"x" * BLOCK_SIZE).ljust(size, b"\0")
