@@ -124,12 +124,14 @@ void ClonePlanner::advance_origin(Origin& origin) {
 
 void ClonePlanner::refuse_expired_waiters(Origin& origin) {
   if (!find_fetch_start(origin)) return;
-  const auto expired = std::ranges::stable_partition(origin.waiters, [](const Waiter& waiter) {
-    return !waiter.call->is_abandoned() && waiter.call->get_remaining_time() > kCloneReplyMargin;
-  });
   std::vector<SpacePlanner::GrowthCallback> completions;
-  for (Waiter& waiter : expired) completions.push_back(std::move(waiter.on_done));
-  origin.waiters.erase(expired.begin(), expired.end());
+  for (Waiter& waiter : std::exchange(origin.waiters, {})) {
+    if (waiter.call->is_abandoned() || waiter.call->get_remaining_time() <= kCloneReplyMargin) {
+      completions.push_back(std::move(waiter.on_done));
+    } else {
+      origin.waiters.push_back(std::move(waiter));
+    }
+  }
   // A completion may add a waiter.
   for (SpacePlanner::GrowthCallback& on_done : completions) {
     on_done(make_clone_retry_error(
@@ -149,7 +151,8 @@ void ClonePlanner::update_staged_nodes(Origin& origin) {
     // It stays until the node has created its first clone.
     if (zone_.volumes.count_clones(origin.cut_id, node_id) > 0 && !is_idle)
       return !zone_.snapshots.get_origin_holders(origin.cut_id).contains(node_id);
-    if (!has_source_snapshot(origin) || zone_.nodes.find(node_id)->liveness == Liveness::kDown) return false;
+    if (!has_source_snapshot(origin) || zone_.nodes.find(node_id)->liveness == Liveness::kDown)
+      return false;
     if (is_fetched(origin, node_id)) return !is_idle;
     const auto size_bytes = static_cast<double>(origin.size_bytes);
     return now - staged_at < kOriginFetchTimeout + from_seconds(size_bytes / kMinOriginFetchRate);
@@ -164,8 +167,7 @@ void ClonePlanner::update_staged_nodes(Origin& origin) {
   });
 }
 
-void ClonePlanner::send_origin_requests(Origin& origin,
-                                        const std::vector<Holder>& holders) {
+void ClonePlanner::send_origin_requests(Origin& origin, const std::vector<Holder>& holders) {
   constexpr std::size_t kMaxSourceCount = 4;
   origin.next_refresh_at = runtime_.get_time() + kOriginRefreshInterval;
   std::size_t fetch_count = 0;
@@ -206,8 +208,7 @@ bool ClonePlanner::needs_new_holders(const Origin& origin,
          spare_count < 2 * origin.waiters.size() + expected_count;
 }
 
-void ClonePlanner::request_new_holders(Origin& origin,
-                                       const std::vector<Holder>& holders) {
+void ClonePlanner::request_new_holders(Origin& origin, const std::vector<Holder>& holders) {
   const Waiter& waiter = origin.waiters.front();
   pb::PlacementRequest request = space_.make_request(*waiter.clone, waiter.growth);
   request.set_is_space_settled(true);
@@ -302,8 +303,9 @@ bool ClonePlanner::has_source_snapshot(const Origin& origin) const {
 }
 
 std::uint64_t ClonePlanner::estimate_staged_bytes(const Origin& origin) const {
-  return origin.size_bytes + std::min(origin.size_bytes,
-                                      zone_.activity.find_stored_bytes(origin.source_id).value_or(0));
+  return origin.size_bytes +
+         std::min(origin.size_bytes,
+                  zone_.activity.find_stored_bytes(origin.source_id).value_or(0));
 }
 
 std::vector<ClonePlanner::Holder> ClonePlanner::list_holders(const Origin& origin) const {

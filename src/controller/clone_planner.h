@@ -51,8 +51,8 @@ class ClonePlanner {
     std::uint64_t size_bytes = 0;
     std::uint64_t clone_size_bytes = 0;  // Of the last request's pair.
     Time requested_at;                   // Of the last request.
-    std::uint64_t recent_count = 0;  // Of requests, since the last pause between two.
-    std::deque<Waiter> waiters;      // They are placed one at a time.
+    std::uint64_t recent_count = 0;      // Of requests, since the last pause between two.
+    std::deque<Waiter> waiters;          // They are placed one at a time.
     std::map<VolumeId, PlacedClone> placed_clones;
     std::map<NodeId, Time> staged_at;  // The nodes that were asked to fetch it, and have no clone.
     Time next_refresh_at = Time::min();

@@ -161,7 +161,8 @@ std::uint32_t get_clone_depth(const pb::VolumeRecord& source) {
   return source.has_origin() ? source.origin().depth() + 1 : 0;
 }
 
-std::optional<Status> find_cloned_pair_outcome(const ZoneState& zone, const pb::VolumeRecord& record) {
+std::optional<Status> find_cloned_pair_outcome(const ZoneState& zone,
+                                               const pb::VolumeRecord& record) {
   const auto has_origin = [&](const pb::SnapshotReport* report) {
     return report->origin_cut_id() == record.origin().cut_id();
   };
@@ -389,7 +390,8 @@ Result<pb::ControllerReply> locate_snapshot(const ZoneState& zone, const pb::Vol
 
 Result<std::vector<CloneSource>> plan_clone(const VolumeTable& table,
                                             const pb::VolumeRecord& source,
-                                            const pb::CreateVolume& create, pb::VolumeRecord& clone) {
+                                            const pb::CreateVolume& create,
+                                            pb::VolumeRecord& clone) {
   const std::string& name = create.source_snapshot_name();
   const pb::SnapshotPlan::Entry* entry = find_snapshot(source, name);
   if (entry == nullptr) return make_missing_snapshot_error(source, name);
@@ -412,8 +414,8 @@ Result<std::vector<CloneSource>> plan_clone(const VolumeTable& table,
                       source.name(), kMaxCloneChainLength);
   }
   BULKHEAD_RETURN_IF_ERROR(set_segment_size(clone, create.size_bytes(), segment_size));
-  std::vector<CloneSource> sources(source.has_layout() ? count_segments(source.layout(), snapshot_size)
-                                                       : 1);
+  std::vector<CloneSource> sources(
+      source.has_layout() ? count_segments(source.layout(), snapshot_size) : 1);
   for (std::size_t index = 0; index < sources.size(); ++index) {
     CloneSource& part = sources[index];
     part.pair_id = get_owner_id(source) + index;

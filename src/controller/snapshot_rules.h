@@ -64,7 +64,8 @@ struct CloneSource {
 // ClonePlanner chooses their members.
 Result<std::vector<CloneSource>> plan_clone(const VolumeTable& table,
                                             const pb::VolumeRecord& source,
-                                            const pb::CreateVolume& create, pb::VolumeRecord& clone);
+                                            const pb::CreateVolume& create,
+                                            pb::VolumeRecord& clone);
 // Success once, in every pair, both first members have started from the origin, or a copy has
 // replaced one. Empty while it is pending.
 std::optional<Status> find_clone_outcome(const ZoneState& zone, const pb::VolumeRecord& record);

@@ -107,7 +107,8 @@ void SpacePlanner::request_plan(const pb::VolumeRecord& volume, const Strategy& 
     const Status status = plan.ok() ? check_plan(*plan, volume) : plan.status();
     if (!absl::IsResourceExhausted(status) || runtime_.get_time() >= deadline)
       return on_done(std::move(plan));
-    const std::optional<std::set<VolumeId>> ids = select_purges(volume, strategy, is_space_settled(sent_at));
+    const std::optional<std::set<VolumeId>> ids =
+        select_purges(volume, strategy, is_space_settled(sent_at));
     if (!ids) return on_done(status);
     purger_.purge_volumes(*ids, "a volume needs its space",
                           [this, volume, strategy, deadline, has_purged = !ids->empty(),
@@ -132,7 +133,8 @@ bool SpacePlanner::is_space_settled(Time time) const {
 }
 
 // No value if no purge would help, and no ids if placement may not know of an earlier one yet.
-std::optional<std::set<VolumeId>> SpacePlanner::select_purges(const pb::VolumeRecord& volume, const Strategy& strategy,
+std::optional<std::set<VolumeId>> SpacePlanner::select_purges(const pb::VolumeRecord& volume,
+                                                              const Strategy& strategy,
                                                               bool is_settled) const {
   if (!purger_.has_candidates()) return {};
   PurgeSelector selector = purger_.make_selector(volume.tenant());

@@ -55,17 +55,17 @@ class SpacePlanner {
                       absl::AnyInvocable<void(const Result<pb::PlacementReply>&)> on_done);
 
   // Runs `place_pair` for each entry of `plan` at once, and fails if any of them does.
-  static void collect_plan(
-      const Plan& plan,
-      absl::FunctionRef<void(const Growth&, GrowthCallback)> place_pair,
-      PlanCallback on_done);
+  static void collect_plan(const Plan& plan,
+                           absl::FunctionRef<void(const Growth&, GrowthCallback)> place_pair,
+                           PlanCallback on_done);
 
   void record_deletion() { deleted_at_ = runtime_.get_time(); }
 
  private:
   Status check_plan(const Plan& plan, pb::VolumeRecord volume);
   [[nodiscard]] bool is_space_settled(Time time) const;
-  [[nodiscard]] std::optional<std::set<VolumeId>> select_purges(const pb::VolumeRecord& volume, const Strategy& strategy,
+  [[nodiscard]] std::optional<std::set<VolumeId>> select_purges(const pb::VolumeRecord& volume,
+                                                                const Strategy& strategy,
                                                                 bool is_settled) const;
 
   Runtime& runtime_;

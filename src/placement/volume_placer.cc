@@ -111,7 +111,7 @@ Result<VolumePlacer::Pair> VolumePlacer::select_allowed_pair(const pb::PlaceVolu
         node->space.get_free_bytes() >= request.size_bytes() && !affinity.shares_server(*node))
       nodes.push_back(node);
   }
-  std::ranges::stable_partition(nodes, &Node::is_healthy);
+  std::ranges::stable_sort(nodes, std::greater(), &Node::is_healthy);
   const auto second =
       std::ranges::find_if(nodes, [&](const Node* node) { return node->rack != nodes[0]->rack; });
   if (second == nodes.end()) {
