@@ -92,7 +92,6 @@ void read_clone_source(JsonReader& body, const std::string& zone, pb::CreateVolu
   body.record_error(id.status());
   if (!id.ok()) return;
   create.mutable_source_volume()->set_volume_id(id->number);
-  create.set_segment_size_bytes(0);  // Overrides the zone's default layout.
   if (id->zone == zone) return;
   body.record_error(make_error(StatusCode::kInvalidArgument,
                                "the source is in zone {}, and a clone must be in the same zone",

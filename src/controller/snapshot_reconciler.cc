@@ -97,9 +97,12 @@ std::optional<Status> SnapshotReconciler::find_outcome(const pb::ControllerReque
   if (change.action() == pb::ChangeSnapshot::DELETE) return Status();
   pb::SnapshotRefusal refusal = pb::SNAPSHOT_NOT_REFUSED;
   if (change.action() == pb::ChangeSnapshot::CREATE) {
-    if (const pb::SnapshotPlan::Entry* entry = find_snapshot(record, change.name()))
-      return count_snapshot_copies(zone_, record, *entry) == 2 ? std::optional(Status())
-                                                               : std::nullopt;
+    // A block that is bad on every holder must not keep the caller waiting for ever.
+    if (const pb::SnapshotPlan::Entry* entry = find_snapshot(record, change.name())) {
+      if (count_snapshot_copies(zone_, record, *entry, /*includes_damaged=*/true) < 2)
+        return std::nullopt;
+      return Status();
+    }
     if (catalog.pending_label().name() == change.name()) return std::nullopt;
     refusal = catalog.last_snapshot_refusal();
   } else if (!check_no_revert(record).ok()) {

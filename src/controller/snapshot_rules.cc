@@ -142,14 +142,14 @@ bool finish_snapshot_operations(pb::VolumeRecord& record, const SnapshotTable& t
 }
 
 std::uint32_t count_cut_copies(const ZoneState& zone, const pb::VolumeRecord& record,
-                               const pb::SnapshotPlan::Entry& entry) {
+                               const pb::SnapshotPlan::Entry& entry, bool includes_damaged) {
   std::uint32_t count = 0;
   for (const NodeId node_id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
     const pb::HeldSnapshot& held = get_held_snapshot(
         zone.snapshots.get_report(VolumeId(record.volume_id()), node_id), entry.snapshot_id());
     const NodeState* node = zone.nodes.find(node_id);
     if (node != nullptr && node->is_up() && held.cut_id() == entry.cut_id() && held.has_label() &&
-        !held.is_partial() && !held.is_damaged()) {
+        !held.is_partial() && (includes_damaged || !held.is_damaged())) {
       ++count;
     }
   }
@@ -240,15 +240,15 @@ const pb::SnapshotPlan::Entry* find_snapshot(const pb::VolumeRecord& record, std
 }
 
 std::uint32_t count_snapshot_copies(const ZoneState& zone, const pb::VolumeRecord& volume,
-                                    const pb::SnapshotPlan::Entry& entry) {
-  if (!volume.has_layout()) return count_cut_copies(zone, volume, entry);
+                                    const pb::SnapshotPlan::Entry& entry, bool includes_damaged) {
+  if (!volume.has_layout()) return count_cut_copies(zone, volume, entry, includes_damaged);
   std::uint32_t count = 2;
   for (std::uint64_t index = 0;
        index < count_segments(volume.layout(), entry.label().volume_size_bytes()); ++index) {
     const pb::VolumeRecord* segment = zone.volumes.find(get_owner_id(volume) + index);
     const auto* part = segment != nullptr ? find_snapshot(*segment, entry.snapshot_id()) : nullptr;
     if (part == nullptr) return 0;
-    count = std::min(count, count_cut_copies(zone, *segment, *part));
+    count = std::min(count, count_cut_copies(zone, *segment, *part, includes_damaged));
   }
   return count;
 }

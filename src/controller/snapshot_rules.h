@@ -27,7 +27,8 @@ std::array<const pb::SnapshotReport*, 2> get_member_reports(const SnapshotTable&
 const pb::HeldSnapshot& get_held_snapshot(const pb::SnapshotReport& report, std::uint64_t id);
 // Of the pair that has the fewest.
 std::uint32_t count_snapshot_copies(const ZoneState& zone, const pb::VolumeRecord& volume,
-                                    const pb::SnapshotPlan::Entry& entry);
+                                    const pb::SnapshotPlan::Entry& entry,
+                                    bool includes_damaged = false);
 // Refuses a revert that some of the volume's segments could not follow.
 Status check_segmented_revert(const ZoneState& zone, const pb::VolumeRecord& volume,
                               const pb::ChangeSnapshot& change);

@@ -104,4 +104,11 @@ Disposal decide_disposal(const DisposalFacts& facts) {
                                                           : Disposal::kKeepInUse;
 }
 
+bool do_members_hold_snapshots(const DisposalFacts& facts) {
+  const auto holds_all = [&](const std::optional<MemberReport>& member) {
+    return member && std::ranges::includes(member->cut_ids, facts.cut_ids);
+  };
+  return facts.cut_ids.empty() || (holds_all(facts.primary) && holds_all(facts.mirror));
+}
+
 }  // namespace bulkhead

@@ -59,5 +59,7 @@ enum class Disposal {
 
 // The only code that permits deleting a replica ("Former members" in docs/replication.md).
 Disposal decide_disposal(const DisposalFacts& facts);
+// Whether both members have reported each snapshot of the former member.
+bool do_members_hold_snapshots(const DisposalFacts& facts);
 
 }  // namespace bulkhead

@@ -464,7 +464,7 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
                                         names_member(held->get_config(), source_id)) {
     const bool is_primary = held->get_config().primary().node_id() == source_id;
     const Cause cause = is_primary ? Cause::kCopyFromPrimary : Cause::kCopyFromMirror;
-    if (!try_delete_replica(*held, cause)) try_release_head(*held, cause);
+    if (!try_release_head(*held, cause)) try_delete_replica(*held, cause);
   }
   Replica* replica = find_replica(id);
   if (is_named_by(config) || missing_replicas_.contains(id) ||
@@ -757,15 +757,6 @@ bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
   notify_change(id);
   schedule_allocations();
   return true;
-}
-
-// A copy overwrites only the head, so a waiting writer need not wait for a fetch of the snapshots.
-void ReplicaTable::try_release_head(const Replica& former_member, Cause cause) {
-  DisposalFacts facts = collect_disposal_facts(former_member, cause);
-  facts.cut_ids.clear();
-  if (decide_disposal(facts) != Disposal::kDelete) return;
-  convert_to_candidate(former_member, derive_former_progress(former_member),
-                       /*has_needed_snapshots=*/true);
 }
 
 void ReplicaTable::erase_replica(PairId id) {

@@ -155,8 +155,9 @@ class ReplicaTable {
   // Returns whether decide_disposal() has permitted the deletion, which invalidates `replica`. The
   // data of a released former member stays, as a cached copy.
   bool try_delete_replica(Replica& replica, DisposalFacts::Cause cause);
-  // Makes a former member a candidate, if only its snapshots keep it. That invalidates it too.
-  void try_release_head(const Replica& former_member, DisposalFacts::Cause cause);
+  // Makes a former member a candidate that keeps the snapshots that a member lacks, which likewise
+  // invalidates it.
+  bool try_release_head(const Replica& former_member, DisposalFacts::Cause cause);
   void erase_replica(PairId id);
   void convert_to_candidate(const Replica& replica, pb::CopyProgress progress,
                             bool has_needed_snapshots);

@@ -4,6 +4,7 @@
 #include "common/check.h"
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
+#include "replication/copy_progress.h"
 #include "replication/replica_record.h"
 #include "replication/replica_table.h"
 
@@ -118,6 +119,25 @@ Status ReplicaTable::create_stored_replica(pb::ReplicaRecord& record) {
     record.set_is_partial(true);
   }
   return store_.create_replica(id, config.size_bytes(), encode_record(record));
+}
+
+// A copy overwrites only the head, so it need neither wait for a fetch of the snapshots, nor leave
+// them with one copy.
+bool ReplicaTable::try_release_head(const Replica& former_member, DisposalFacts::Cause cause) {
+  DisposalFacts facts = collect_disposal_facts(former_member, cause);
+  if (do_members_hold_snapshots(facts)) return false;
+  facts.cut_ids.clear();
+  if (decide_disposal(facts) != Disposal::kDelete) return false;
+  pb::CopyProgress progress = derive_former_progress(former_member);
+  // Without a watermark, the copy replaces every chunk that the snapshots share.
+  const PairId id = former_member.get_id();
+  if (progress.watermarks().empty() &&
+      compute_reserved_bytes() + store_.get_stored_bytes(id) >
+          store_.get_capacity() + store_.compute_snapshot_sizes(id).unshared_bytes) {
+    return false;
+  }
+  convert_to_candidate(former_member, std::move(progress), /*has_needed_snapshots=*/true);
+  return true;
 }
 
 void ReplicaTable::handle_snapshot_change(PairId id) {

@@ -131,12 +131,11 @@ def test_segments_of_clones_spread_and_outlive_the_source(start_cluster):
         map(get_members, image["segments"]))
     assert cluster.get_recovery_status()["copied_bytes_total"] == 0
 
-    drained_server = image["segments"][1]["primary"]
-    cluster.set_budget("0")
-    cluster.cli.run("server", "drain", drained_server, "--zone", "a")
-    cluster.set_budget("20%")
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        list(executor.map(lambda index: create_clone(cluster, f"clone-{index}"), range(26)))
     spread = create_clone(cluster, "spread")
-    assert all(drained_server not in get_members(segment) for segment in spread["segments"])
+    for segment, original in zip(spread["segments"], image["segments"]):
+        assert get_members(segment) != get_members(original)
 
     handle = connect_nbd(cluster.attach_volume("larger"))
     write_range(handle, b"clone", MIB - 2)

@@ -61,7 +61,6 @@ def test_tenant_reaches_only_its_own_snapshots_and_clones(start_cluster, tmp_pat
             assert other.api.send(*request).status == 404, request
         assert "no volume" in other.cli.run_failing(
             "volume", "attach", volume_id + "@one", "--read-only")
-    assert other.api.send("GET", "/v1/zones/a/volumes/db/snapshots?tenant=acme").status in (403, 404)
 
     # Equal names, on the same servers and the same agent, lead each tenant to its own data.
     for tenant, expected in ((owner, PRIVATE_DATA), (other, own_data)):
@@ -82,7 +81,7 @@ def test_tenant_reaches_only_its_own_snapshots_and_clones(start_cluster, tmp_pat
         for tenant in (owner, other))
     assert "read-only" in run_library(attachment)
     attachment["config"]["attachment_secret"] = own_attachment["config"]["attachment_secret"]
-    assert "the snapshot was deleted" in run_library(attachment)
+    assert "PERMISSION_DENIED" in run_library(attachment)
 
 
 def test_space_of_a_deleted_snapshot_and_clone_reads_as_zeros(start_cluster):

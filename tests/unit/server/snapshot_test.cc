@@ -110,7 +110,9 @@ class ServerSnapshotTest : public testing::Test, public ScriptedZone {
     *other.mutable_primary() = servers.at(primary).member;
     *other.mutable_mirror() = servers.at(mirror).member;
     if (origin_cut_id != 0) other.mutable_origin()->set_cut_id(origin_cut_id);
-    for (const std::size_t index : {primary, mirror}) send_update(index, update);
+    for (const std::size_t index : {primary, mirror}) {
+      if (servers.at(index).shard) send_update(index, update);
+    }
     world.run_for(1s);
     return PairId(other.volume_id());
   }
@@ -334,7 +336,7 @@ TEST_F(LastSnapshotHolderTest, KeepsItThroughEvictionsAndARestartWhenTheCopyIsAb
   kill_server(1);
   start_server(1);
   world.run_for(1s);
-  create_pair(1, 3, get_store(1).get_free_bytes() + kChunkSize);
+  create_pair(1, 0, get_store(1).get_free_bytes() + kChunkSize);
   world.run_for(30s);
   ASSERT_FALSE(is_released(1));
   EXPECT_TRUE(find_replica(1)->is_former_member());
@@ -355,15 +357,33 @@ TEST_F(LastSnapshotHolderTest, TakesASecondCopyAfterAnAbandonedOne) {
 }
 
 TEST_F(LastSnapshotHolderTest, HandsItOverFirstIfItHasNoSpaceForBoth) {
-  create_pair(1, 3, get_store(1).get_free_bytes());
+  create_pair(1, 0, get_store(1).get_free_bytes());
   grant_copy(2, 1, pb::CopyGrant::REMIRROR, kGiB);
   world.run_for(5s);
   EXPECT_FALSE(has_proposal(pb::Proposal::CUTOVER));
+  EXPECT_LE(servers[2].report.copied_bytes_total(), kVolumeSize);
   servers[2].grants.clear_copies();
+  commit_epoch(2, 0, {1, 2});  // Lifts the seal of the failed copy.
   set_snapshot_rate(kGiB);
   expect_snapshot_on(2);
   replace_peer(2, 1, pb::CopyGrant::REMIRROR);
   EXPECT_EQ(read_stored(1, kVolumeId, kSecond), 'd');
+}
+
+TEST_F(ServerSnapshotTest, AbandonedCopyLeavesTheSecondCopyOfASnapshot) {
+  diverge_from_snapshot();
+  set_snapshot_rate(0);
+  replace_peer(0, 2, pb::CopyGrant::MOVE);
+  fill_volume('d');
+  kill_server(2);
+  world.run_for(2s);
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, 256 * kKiB);
+  ASSERT_TRUE(world.run_until([&] { return read_stored(1, kVolumeId, kFirst) == 'd'; }, 10s));
+  corrupt_blocks(0, 'a');
+  replace_peer(0, 3, pb::CopyGrant::REMIRROR);
+  set_snapshot_rate(kGiB);
+  ASSERT_TRUE(world.run_until([&] { return is_released(1) && find_cut_id(3, 1) != 0; }, 120s));
+  for (const std::size_t index : {0, 3}) EXPECT_EQ(read_snapshot(index, 1, kFirst), 'a');
 }
 
 TEST_F(ServerSnapshotTest, FormerMemberIsReleasedOnceItHasNoBlockThatTheMembersLack) {
