@@ -104,6 +104,8 @@ void VolumePurger::make_room_for_copies(const pb::RecoveryStatus& status) {
         pair->is_deleted() || is_soft_deleted(*pair)) {
       continue;
     }
+    // Two racks have the room, so the copy waits for their servers' health and not for space.
+    if (status.largest_pair_bytes() >= pair->size_bytes()) continue;
     std::set<std::string_view> source_racks;
     for (const std::uint64_t id : {pair->primary_node_id(), pair->mirror_node_id()}) {
       const NodeState* member = zone_.nodes.find(NodeId(id));
