@@ -70,7 +70,7 @@ def meter_traffic(zone: str, ports: Sequence[int], interface: str, output_direct
 def probe_links(server: Any, hosts: Sequence[str], seconds: float, output_directory: Path) -> None:
     """Exchanges datagrams with the same command on `hosts`, and records the end of each outage."""
     addresses = [(socket.gethostbyname(host), PROBE_PORT) for host in hosts]
-    heard_at: dict[str, float] = {}
+    last_heartbeat_at: dict[str, float] = {}
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
         probe.bind((server["address"].rpartition(":")[0], PROBE_PORT))
         for _ in range(round(seconds * SLOTS_PER_SECOND)):
@@ -79,7 +79,7 @@ def probe_links(server: Any, hosts: Sequence[str], seconds: float, output_direct
             deadline = get_time() + 1 / SLOTS_PER_SECOND
             while select.select([probe], [], [], max(0, deadline - get_time()))[0]:
                 sender, now = probe.recv(256).decode(), get_time()
-                if now - heard_at.get(sender, 0) > OUTAGE_SECONDS:
+                if now - last_heartbeat_at.get(sender, 0) > OUTAGE_SECONDS:
                     append_record(output_directory, "link", time=now,
                                   servers=[sender, server["name"]])
-                heard_at[sender] = now
+                last_heartbeat_at[sender] = now

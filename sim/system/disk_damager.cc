@@ -87,7 +87,7 @@ void DiskDamager::prevent_unwitnessed_rejoin() {
   if (node != nullptr && node->get_lease().expires_at > Time::min()) return;
   const Duration uptime = world_.get_time() - victim_.get_start_time();
   if (node != nullptr && !node->get_replicas().is_disk_verified() &&
-      uptime > kWitnessTimeout - 2 * kWitnessPollInterval && !do_peers_know_all_changes()) {
+      uptime > kStartupCheckTimeout - 2 * kWitnessPollInterval && !do_peers_know_all_changes()) {
     spdlog::debug("NO WITNESS for {}", victim_.get_name());
     victim_.kill();
     victim_.start();

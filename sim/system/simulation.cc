@@ -85,7 +85,7 @@ ZoneOptions draw_zone_options(Random& random, const Scale& scale) {
     options.policy.standby_minimum_copy_time = {};
   }
   if (random.draw_chance(0.3)) options.policy.rebalance_delay = 1s;
-  if (random.draw_chance(0.3)) options.storm_queue_size = 0;
+  if (random.draw_chance(0.3)) options.backlog_queue_size = 0;
   options.trusts_lease_clock = random.draw_chance(0.15);
   return options;
 }

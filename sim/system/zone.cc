@@ -88,7 +88,7 @@ Zone::Zone(World& world, Verdict& verdict, const ZoneOptions& options)
     control_hosts_.push_back(std::make_unique<ControlHost<Controller, ControllerOptions>>(
         world, etcd_, Role::kController,
         ControllerOptions{name, kZoneName, get_address(name), list_placement_addresses(),
-                          options.storm_queue_size, /*max_clones_per_holder=*/1}));
+                          options.backlog_queue_size, /*max_clones_per_holder=*/1}));
   }
   for (const char* name : kPlacementNames) {
     const std::string budget = fmt::format("{}B/s", options.budget_bytes_per_second);

@@ -32,7 +32,7 @@ struct ZoneOptions {
   std::uint64_t server_bytes_per_second = 16 * kMiB;
   std::uint64_t budget_bytes_per_second = 4 * kMiB;
   std::uint64_t pending_write_limit = NodeOptions().pending_write_limit;
-  std::size_t storm_queue_size = ControllerOptions().storm_queue_size;
+  std::size_t backlog_queue_size = ControllerOptions().backlog_queue_size;
   bool trusts_lease_clock = false;
   Scrubber::Options scrub;
   placement::Policy policy;

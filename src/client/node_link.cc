@@ -73,7 +73,7 @@ void NodeLink::connect() {
   connection_->set_handlers(
       {.on_frame = [this](const Frame& frame) { handle_frame(frame); },
        .on_closed = [this](const Status& status) { handle_failure(status); }});
-  has_heard_ = false;
+  has_received_ = false;
   send_ping();
   start_silence_timer(2 * kSilenceInterval);
 }
@@ -109,7 +109,7 @@ void NodeLink::handle_pong() {
 void NodeLink::handle_frame(const Frame& frame) {
   const auto self = shared_from_this();
   if (!frame.parse_into(message_)) return handle_failure(absl::InternalError("malformed message"));
-  has_heard_ = true;
+  has_received_ = true;
   silence_ = Silence::kNone;
   if (!is_ready_ || is_suspect_) {
     if (failure_count_ > 0) get_client_logger().debug("reconnected to node {}", address_);
@@ -149,10 +149,10 @@ void NodeLink::start_silence_timer(Duration delay) {
 // Counts intervals instead of reading the clock, which keeps the clock off the I/O path and makes
 // a pause of this process count as only one interval.
 void NodeLink::check_silence() {
-  const bool has_heard = std::exchange(has_heard_, false);
+  const bool has_received = std::exchange(has_received_, false);
   if (silence_ == Silence::kNone) {
     if (waiter_count_ == 0) return;
-    if (!has_heard) send_ping();
+    if (!has_received) send_ping();
     return start_silence_timer(kSilenceInterval);
   }
   if (silence_ == Silence::kPinged) {

@@ -80,7 +80,7 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   pb::ServerMessage message_;
   bool is_ready_ = false;
   bool is_suspect_ = false;
-  bool has_heard_ = false;  // Since the last silence check.
+  bool has_received_ = false;  // Since the last silence check.
   Silence silence_ = Silence::kNone;
   Timer silence_timer_;
   Duration silence_timeout_;

@@ -45,7 +45,7 @@ void ConfigManager::commit_record(pb::VolumeRecord record, Priority priority,
                        on_published = std::move(on_published)]() mutable {
     handle_committed(std::move(record), std::move(on_published));
   };
-  if (priority == Priority::kReconfiguration && deferred_writer_.is_storm()) {
+  if (priority == Priority::kReconfiguration && deferred_writer_.has_backlog()) {
     return deferred_writer_.write(id, std::move(operation.value), std::move(on_committed));
   }
   zone_.writer.write(priority, std::move(operation), std::move(on_committed));

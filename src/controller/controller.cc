@@ -81,7 +81,7 @@ void Controller::start_term() {
                                        LeaderOptions{.addresses = options_.placement_addresses,
                                                      .role = Role::kPlacement,
                                                      .zone = options_.zone},
-                                       std::move(follower_), options_.storm_queue_size,
+                                       std::move(follower_), options_.backlog_queue_size,
                                        options_.max_clones_per_holder, options_.zone_identity);
 }
 

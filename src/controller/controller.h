@@ -18,7 +18,7 @@ struct ControllerOptions {
   std::vector<std::string> placement_addresses;
   // Reconfigurations are committed as deferred batches while this many wait for etcd. It is more
   // than the primaries of one server; the simulator's zones need less.
-  std::size_t storm_queue_size = 2 * RecordWriter::kBatchSize;
+  std::size_t backlog_queue_size = 2 * RecordWriter::kBatchSize;
   // Of one snapshot, before it is fetched by further nodes. At 24, a fetch serves 12 clones
   // (journal/clone-spreading.md). The simulator's tenants have fewer.
   std::uint64_t max_clones_per_holder = 24;

@@ -23,8 +23,8 @@ DeferredWriter::DeferredWriter(Runtime& runtime, ZoneState& zone, Rewriter rewri
   schedule_rewrites();
 }
 
-bool DeferredWriter::is_storm() const {
-  return zone_.writer.get_queue_size(Priority::kReconfiguration) >= zone_.storm_queue_size;
+bool DeferredWriter::has_backlog() const {
+  return zone_.writer.get_queue_size(Priority::kReconfiguration) >= zone_.backlog_queue_size;
 }
 
 void DeferredWriter::write(VolumeId id, std::string record, Callback on_committed) {

@@ -18,7 +18,7 @@ class DeferredWriter {
   DeferredWriter(Runtime& runtime, ZoneState& zone, Rewriter rewrite_record);
 
   // Whether enough reconfigurations wait for etcd that a further one should be deferred.
-  [[nodiscard]] bool is_storm() const;
+  [[nodiscard]] bool has_backlog() const;
   void write(VolumeId id, std::string record, Callback on_committed);
 
  private:

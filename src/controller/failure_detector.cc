@@ -47,13 +47,13 @@ bool FailureDetector::try_admit_verdict(std::size_t replica_count) {
   return true;
 }
 
-Liveness FailureDetector::classify_node(Liveness current, Duration heard_at,
+Liveness FailureDetector::classify_node(Liveness current, Duration last_heartbeat_at,
                                         bool is_connected) const {
   if (ticked_at_ < grace_ends_at_) return current;
-  const Duration silence = running_time_ - heard_at;
+  const Duration silence = running_time_ - last_heartbeat_at;
   // A controller that is itself cut off hears no node, and would commit their failovers on its
   // return.
-  const bool has_reached_etcd = reached_etcd_at_ - heard_at >= 2 * kHeartbeatInterval;
+  const bool has_reached_etcd = reached_etcd_at_ - last_heartbeat_at >= 2 * kHeartbeatInterval;
   if (silence >= kLeaseTerm && has_reached_etcd) return Liveness::kDown;
   if (current == Liveness::kUp && (silence >= kSuspicionTimeout || !is_connected)) {
     return Liveness::kSuspected;

@@ -35,7 +35,7 @@ class FailureDetector {
   // it.
   [[nodiscard]] Duration get_running_time() const { return running_time_; }
   // Never improves on `current`: only a heartbeat does.
-  [[nodiscard]] Liveness classify_node(Liveness current, Duration heard_at,
+  [[nodiscard]] Liveness classify_node(Liveness current, Duration last_heartbeat_at,
                                        bool is_connected) const;
 
  private:

@@ -33,10 +33,10 @@ void FeatureLevelRaiser::read_announcements() {
 }
 
 void FeatureLevelRaiser::handle_announcements(const Etcd::RangeReply& reply) {
-  if (const std::string obstacle = describe_obstacle(reply); !obstacle.empty()) {
+  if (const std::string blocker = describe_blocker(reply); !blocker.empty()) {
     return zone_.notices.post_notice(
         kUpgradeSubject,
-        fmt::format("feature level {} waits for {}", to_number(kNewestFeatureLevel), obstacle));
+        fmt::format("feature level {} waits for {}", to_number(kNewestFeatureLevel), blocker));
   }
   timer_.stop();
   zone_.notices.withdraw_notice(kUpgradeSubject);
@@ -57,7 +57,7 @@ std::size_t FeatureLevelRaiser::count_supporters(const Etcd::RangeReply& reply,
   });
 }
 
-std::string FeatureLevelRaiser::describe_obstacle(const Etcd::RangeReply& reply) const {
+std::string FeatureLevelRaiser::describe_blocker(const Etcd::RangeReply& reply) const {
   // Only the servers' configurations list the controllers.
   std::size_t controller_count = 0;
   for (const auto& [id, node] : zone_.nodes.get_nodes()) {

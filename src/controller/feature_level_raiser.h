@@ -24,7 +24,7 @@ class FeatureLevelRaiser {
   [[nodiscard]] std::size_t count_supporters(const Etcd::RangeReply& reply,
                                              std::string_view prefix) const;
   // Empty if the level can rise.
-  [[nodiscard]] std::string describe_obstacle(const Etcd::RangeReply& reply) const;
+  [[nodiscard]] std::string describe_blocker(const Etcd::RangeReply& reply) const;
 
   Etcd& etcd_;
   ZoneState& zone_;

@@ -22,7 +22,7 @@ Status make_rebuilding_error() {
 
 LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
                        NodeListener& listener, LeaderOptions placement,
-                       std::unique_ptr<VolumeFollower> follower, std::size_t storm_queue_size,
+                       std::unique_ptr<VolumeFollower> follower, std::size_t backlog_queue_size,
                        std::uint64_t max_clones_per_holder, const pb::ZoneIdentity& identity)
     : runtime_(runtime),
       network_(network),
@@ -35,7 +35,7 @@ LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderEle
       loader_(etcd, std::move(follower), zone_,
               [this](const Status& status) { handle_loaded(status); }),
       timer_(runtime) {
-  zone_.storm_queue_size = storm_queue_size;
+  zone_.backlog_queue_size = backlog_queue_size;
   zone_.max_clones_per_holder = max_clones_per_holder;
   zone_.identity = identity;
 }

@@ -15,7 +15,7 @@ class LeaderTerm {
  public:
   LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderElection& election,
              NodeListener& listener, LeaderOptions placement,
-             std::unique_ptr<VolumeFollower> follower, std::size_t storm_queue_size,
+             std::unique_ptr<VolumeFollower> follower, std::size_t backlog_queue_size,
              std::uint64_t max_clones_per_holder, const pb::ZoneIdentity& identity);
 
   [[nodiscard]] bool is_ready() const { return admin_ || rebuilder_; }

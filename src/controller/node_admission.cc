@@ -17,13 +17,13 @@ const NodeState* find_node(const ZoneState& zone, const pb::Register& registrati
   return zone.nodes.find(NodeId(registration.description().member().node_id()));
 }
 
-Status check_origin(const ZoneState& zone, StrangerPolicy policy,
+Status check_origin(const ZoneState& zone, UnidentifiedDiskPolicy policy,
                     const pb::Register& registration) {
   if (registration.has_zone_identity()) {
     return check_zone_identity("its disk", registration.zone_identity(), zone.identity);
   }
   const NodeState* node = find_node(zone, registration);
-  if (policy == StrangerPolicy::kAdmit || registration.volume_ids().empty() ||
+  if (policy == UnidentifiedDiskPolicy::kAdmit || registration.volume_ids().empty() ||
       (node != nullptr && !node->get_member().server_name().empty()) ||
       std::ranges::any_of(registration.volume_ids(), [&](std::uint64_t id) {
         return zone.volumes.find(VolumeId(id)) != nullptr;
@@ -52,14 +52,14 @@ Status check_clone(const ZoneState& zone, const pb::Register& registration) {
 
 }  // namespace
 
-StrangerPolicy choose_stranger_policy(const ZoneState& zone) {
+UnidentifiedDiskPolicy choose_unidentified_disk_policy(const ZoneState& zone) {
   const bool may_have_lost_records = zone.needs_rebuild || zone.is_rebuild_unaccepted;
   const bool is_requested =
       zone.rebuild_request && zone.rebuild_request->action() == pb::ControlRebuild::START;
   return zone.nodes.get_nodes().empty() || is_requested ||
                  (may_have_lost_records && zone.feature_level == FeatureLevel::kLevel1)
-             ? StrangerPolicy::kAdmit
-             : StrangerPolicy::kRefuse;
+             ? UnidentifiedDiskPolicy::kAdmit
+             : UnidentifiedDiskPolicy::kRefuse;
 }
 
 bool is_registered_elsewhere(const ZoneState& zone, const pb::Register& registration) {
@@ -69,7 +69,8 @@ bool is_registered_elsewhere(const ZoneState& zone, const pb::Register& registra
   return known.server_name() != member.server_name() || !has_same_addresses(known, member);
 }
 
-Status admit_node(ZoneState& zone, StrangerPolicy policy, const pb::Register& registration) {
+Status admit_node(ZoneState& zone, UnidentifiedDiskPolicy policy,
+                  const pb::Register& registration) {
   Status status = check_feature_level(zone, registration);
   status.Update(check_origin(zone, policy, registration));
   status.Update(check_clone(zone, registration));

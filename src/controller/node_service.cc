@@ -101,7 +101,7 @@ Time NodeService::get_synchronized_at() const {
 }
 
 Status NodeService::check_registration(const pb::Register& registration) {
-  Status status = admit_node(zone_, choose_stranger_policy(zone_), registration);
+  Status status = admit_node(zone_, choose_unidentified_disk_policy(zone_), registration);
   if (status.ok() || !is_registered_elsewhere(zone_, registration)) return status;
   // The original registers again. Its new incarnation exposes the clone even while it is down.
   const NodeId id(registration.description().member().node_id());
@@ -157,7 +157,7 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
       return;
     }
     session.phase = Phase::kRegistered;
-    session.heard_at = detector_.get_running_time();
+    session.last_heartbeat_at = detector_.get_running_time();
     session.channel.open(connection, registration, std::move(registered));
   });
   // The write also proves that the marks were compared by the current leader.
@@ -201,7 +201,7 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   }
   const Time now = runtime_.get_time();
   const bool is_first = std::exchange(session.phase, Phase::kActive) == Phase::kRegistered;
-  session.heard_at = detector_.get_running_time();
+  session.last_heartbeat_at = detector_.get_running_time();
   node.raise_mark(heartbeat.mark());
   if (is_first || heartbeat.is_stopped()) store_mark(node);
   if (heartbeat.is_stopped()) {
@@ -217,7 +217,7 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
       lease_expiry < now + kLargeZoneLeaseRemainder) {
     session.lease_request = {node.get_id(), session.incarnation, heartbeat.number(), now};
   }
-  session.needs_lease_soon = lease_expiry < now + kUrgentLeaseRemainder;
+  session.is_lease_expiring = lease_expiry < now + kUrgentLeaseRemainder;
   if (is_first) {
     node.conditions.clear();
     node.bad_block_counts.clear();
@@ -284,7 +284,7 @@ void NodeService::handle_closed(NodeId id, bool has_exited) {
   store_mark(session.node);
   has_exited |= is_bug_injected("release_lease_on_reset");
   if (!has_exited || !session.has_direct_connection) return;
-  session.heard_at -= kLeaseTerm;
+  session.last_heartbeat_at -= kLeaseTerm;
   session.channel.release_lease();
 }
 
@@ -355,15 +355,16 @@ void NodeService::run_tick() {
        ++index) {  // NOLINT(modernize-loop-convert)
     Session& session = sessions_[index];
     // A node that waits for the controller is not silent.
-    if (session.phase == Phase::kRegistering) session.heard_at = detector_.get_running_time();
-    const Liveness liveness = detector_.classify_node(session.node.liveness, session.heard_at,
-                                                      session.phase != Phase::kDisconnected);
+    if (session.phase == Phase::kRegistering)
+      session.last_heartbeat_at = detector_.get_running_time();
+    const Liveness liveness = detector_.classify_node(
+        session.node.liveness, session.last_heartbeat_at, session.phase != Phase::kDisconnected);
     if (liveness != session.node.liveness &&
         detector_.try_admit_verdict(
             zone_.volumes.get_node_usage(session.node.get_id()).volume_ids.size())) {
       set_liveness(session, liveness);
     }
-    is_lease_urgent |= session.can_get_lease() && session.needs_lease_soon;
+    is_lease_urgent |= session.can_get_lease() && session.is_lease_expiring;
   }
   if (zone_.needs_rebuild) return;
   const Duration interval = is_large_zone() ? kLargeZoneBatchInterval : kRenewalBatchInterval;

@@ -66,9 +66,9 @@ class NodeService {
     NodeChannel channel;
     Phase phase = Phase::kDisconnected;
     std::uint64_t incarnation = 0;  // Differs for each registration.
-    Duration heard_at{};            // On the failure detector's clock.
+    Duration last_heartbeat_at{};   // On the failure detector's clock.
     std::optional<LeaseRequest> lease_request;
-    bool needs_lease_soon = false;
+    bool is_lease_expiring = false;
     bool has_direct_connection = false;  // See Heartbeat.client_address.
   };
 

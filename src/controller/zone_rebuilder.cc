@@ -93,11 +93,11 @@ void ZoneRebuilder::collect_reports() {
     zone_.nodes.get_node(id).record.set_is_unreported(true);
   }
   wait_for_reports();
-  listener_.start(
-      {.admit_node = std::bind_front(admit_node, std::ref(zone_), choose_stranger_policy(zone_)),
-       .on_register = std::bind_front(&ZoneRebuilder::handle_register, this),
-       .on_message = [](NodeId, const pb::NodeToController&) {},
-       .on_closed = [](NodeId, bool) {}});
+  listener_.start({.admit_node = std::bind_front(admit_node, std::ref(zone_),
+                                                 choose_unidentified_disk_policy(zone_)),
+                   .on_register = std::bind_front(&ZoneRebuilder::handle_register, this),
+                   .on_message = [](NodeId, const pb::NodeToController&) {},
+                   .on_closed = [](NodeId, bool) {}});
 }
 
 void ZoneRebuilder::wait_for_reports() {

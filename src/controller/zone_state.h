@@ -52,7 +52,7 @@ struct ZoneState {
   // What a node must support. It is above `feature_level` while that is being raised.
   FeatureLevel required_feature_level = kNewestFeatureLevel;
   std::deque<DeferredBatch> deferred_batches;
-  std::size_t storm_queue_size = 0;         // See ControllerOptions.
+  std::size_t backlog_queue_size = 0;       // See ControllerOptions.
   std::uint64_t max_clones_per_holder = 1;  // Likewise.
   std::int64_t format_revision = 0;         // Of kFormatKey when it was loaded; 0 if it was absent.
   bool needs_rebuild = false;

@@ -60,7 +60,7 @@ void FallbackIssuer::start_term() {
 
 void FallbackIssuer::end_term() {
   invitation_timer_.stop();
-  for (const auto& [node_id, tunnel] : tunnels_) dismiss_node(node_id);
+  for (const auto& [node_id, tunnel] : tunnels_) disconnect_node(node_id);
   leader_.reset();
 }
 
@@ -80,7 +80,7 @@ void FallbackIssuer::invite_nodes() {
   }
 }
 
-void FallbackIssuer::dismiss_node(NodeId node_id) {
+void FallbackIssuer::disconnect_node(NodeId node_id) {
   pb::PlacementToNode message;
   message.set_is_not_leader(true);
   handlers_.send_message(node_id, message.SerializeAsString());
@@ -88,7 +88,7 @@ void FallbackIssuer::dismiss_node(NodeId node_id) {
 
 void FallbackIssuer::handle_message(NodeId node_id, const Identity& peer,
                                     std::string_view message) {
-  if (leader_ == nullptr || !leader_->is_ready()) return dismiss_node(node_id);
+  if (leader_ == nullptr || !leader_->is_ready()) return disconnect_node(node_id);
   const Frame frame{{reinterpret_cast<const std::uint8_t*>(message.data()), message.size()}};
   // A grant names a report by a number that is valid only within its session.
   if (pb::NodeToPlacement parsed; frame.parse_into(parsed) && parsed.report().has_description()) {

@@ -43,7 +43,7 @@ class FallbackIssuer {
   void start_term();
   void end_term();
   void invite_nodes();
-  void dismiss_node(NodeId node_id);
+  void disconnect_node(NodeId node_id);
 
   Runtime& runtime_;
   const Network& network_;

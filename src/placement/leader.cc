@@ -11,7 +11,7 @@
 namespace bulkhead::placement {
 namespace {
 
-constexpr std::size_t kMaxParkedRequestCount = 4096;
+constexpr std::size_t kMaxDeferredRequestCount = 4096;
 // A status call costs one token, one more for every ten entries and servers, and one for every
 // hundred replicas of a forecast.
 constexpr double kStatusTokensPerSecond = 10000;
@@ -145,22 +145,23 @@ void Leader::handle_request(CallerId caller_id, const Frame& frame) {
   }
 
   const Duration timeout = to_duration(request.timeout_ms());
-  const bool can_park = parked_requests_.size() < kMaxParkedRequestCount;
+  const bool can_defer = deferred_requests_.size() < kMaxDeferredRequestCount;
   // Space that a delete has freed shows in the next report.
-  const Time parked_until = std::max(now + kReportTimeout, elected_at_ + kGrantTerm);
-  ParkedRequest parked{caller_id, std::move(request),
-                       can_park ? std::min(parked_until, now + timeout / 2) : now, now + timeout};
-  if (!serve_space_request(parked, now)) park_request(std::move(parked));
+  const Time deferred_until = std::max(now + kReportTimeout, elected_at_ + kGrantTerm);
+  DeferredRequest deferred{caller_id, std::move(request),
+                           can_defer ? std::min(deferred_until, now + timeout / 2) : now,
+                           now + timeout};
+  if (!serve_space_request(deferred, now)) defer_request(std::move(deferred));
 }
 
-bool Leader::serve_space_request(const ParkedRequest& parked, Time now) {
-  const bool can_wait = now < parked.refuse_at;
+bool Leader::serve_space_request(const DeferredRequest& deferred, Time now) {
+  const bool can_wait = now < deferred.refuse_at;
   // Until most nodes have found a new leader, new volumes would concentrate on the first few.
   is_warm_ = is_warm_ || now >= elected_at_ + kGrantTerm ||
              scheduler_.get_zone().are_all_nodes_reporting();
   if (!is_warm_ && can_wait) return false;
 
-  const pb::PlacementRequest& request = parked.request;
+  const pb::PlacementRequest& request = deferred.request;
   pb::PlacementReply reply;
   Status status;
   if (!is_warm_) {
@@ -177,21 +178,21 @@ bool Leader::serve_space_request(const ParkedRequest& parked, Time now) {
                         (absl::IsResourceExhausted(status) && request.is_space_settled());
   if (!status.ok() && !is_final && can_wait) return false;
   if (!absl::IsResourceExhausted(status)) sessions_.request_run();  // For evictions and moves.
-  send_reply(parked.caller_id, request.request_id(), status, std::move(reply));
+  send_reply(deferred.caller_id, request.request_id(), status, std::move(reply));
   return true;
 }
 
-void Leader::park_request(ParkedRequest parked) {
-  parked_requests_.push_back(std::move(parked));
+void Leader::defer_request(DeferredRequest deferred) {
+  deferred_requests_.push_back(std::move(deferred));
   if (retry_timer_.is_pending()) return;
-  retry_timer_.start(kCheckInterval, [this] { retry_parked_requests(); });
+  retry_timer_.start(kCheckInterval, [this] { retry_deferred_requests(); });
 }
 
-void Leader::retry_parked_requests() {
+void Leader::retry_deferred_requests() {
   const Time now = runtime_.get_time();
-  for (ParkedRequest& parked : std::exchange(parked_requests_, {})) {
-    if (now >= parked.deadline || !callers_.contains(parked.caller_id)) continue;
-    if (!serve_space_request(parked, now)) park_request(std::move(parked));
+  for (DeferredRequest& deferred : std::exchange(deferred_requests_, {})) {
+    if (now >= deferred.deadline || !callers_.contains(deferred.caller_id)) continue;
+    if (!serve_space_request(deferred, now)) defer_request(std::move(deferred));
   }
 }
 

@@ -33,7 +33,7 @@ class Leader {
   using CallerId = std::uint64_t;
 
   // A request for space that waits for fresher reports before it is refused.
-  struct ParkedRequest {
+  struct DeferredRequest {
     CallerId caller_id;
     pb::PlacementRequest request;
     Time refuse_at;
@@ -45,9 +45,9 @@ class Leader {
   void continue_survey();
   void handle_request(CallerId caller_id, const Frame& frame);
   // Returns false if the request has to wait.
-  bool serve_space_request(const ParkedRequest& parked, Time now);
-  void park_request(ParkedRequest parked);
-  void retry_parked_requests();
+  bool serve_space_request(const DeferredRequest& deferred, Time now);
+  void defer_request(DeferredRequest deferred);
+  void retry_deferred_requests();
   void serve_status_request(CallerId caller_id, const pb::PlacementRequest& request);
   void serve_operator_call(CallerId caller_id, const pb::PlacementRequest& request);
   void send_reply(CallerId caller_id, std::uint64_t request_id, const Status& status,
@@ -71,7 +71,7 @@ class Leader {
 
   std::map<CallerId, std::unique_ptr<Connection>> callers_;
   CallerId last_caller_id_ = 0;
-  std::vector<ParkedRequest> parked_requests_;
+  std::vector<DeferredRequest> deferred_requests_;
   TokenBucket status_bucket_;
   Timer retry_timer_;
   Timer totals_timer_;

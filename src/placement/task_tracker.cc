@@ -53,7 +53,7 @@ void TaskTracker::follow_nodes(Time now) {
     for (const PairId pair_id : pair_ids) {
       Task& task = *queue_.find_task(pair_id);
       const Survivor survivor = *std::ranges::find(task.survivors, node.index, &Survivor::peer);
-      if (is_removed_member(task, survivor)) overrule_survivor(task, survivor.node, now);
+      if (is_removed_member(task, survivor)) reject_survivor(task, survivor.node, now);
       update_task(task, now);
     }
   }
@@ -98,7 +98,7 @@ bool TaskTracker::is_removed_member(const Task& task, const Survivor& survivor) 
          peer_replica->epoch > survivor.epoch;
 }
 
-void TaskTracker::overrule_survivor(Task& task, NodeIndex node, Time now) {
+void TaskTracker::reject_survivor(Task& task, NodeIndex node, Time now) {
   remove_survivor(task, node, now);
   get_degraded_list(node).is_complete = false;
 }
@@ -118,7 +118,7 @@ void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& re
                               (other.node == peer.index && other.peer == node.index);
     if (other.node == node.index ? is_removed || !is_same_pair
                                  : !is_same_pair && other.epoch < replica.epoch()) {
-      overrule_survivor(task, other.node, now);
+      reject_survivor(task, other.node, now);
       has_changed = true;
     } else if (!is_same_pair) {
       is_current = false;

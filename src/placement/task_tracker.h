@@ -64,7 +64,7 @@ class TaskTracker {
   DegradedList& get_degraded_list(NodeIndex node);
   [[nodiscard]] bool is_removed_member(const Task& task, const Survivor& survivor) const;
   void remove_lost_member(NodeIndex node, Time now);
-  void overrule_survivor(Task& task, NodeIndex node, Time now);
+  void reject_survivor(Task& task, NodeIndex node, Time now);
   void apply_degraded_replicas(Node& node, const pb::NodeReport& report, Time now);
   void apply_degraded_replica(Node& node, const pb::ReplicaReport& replica, Time now);
   void remove_survivor(Task& task, NodeIndex node, Time now);

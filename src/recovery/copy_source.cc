@@ -203,7 +203,7 @@ void CopySource::finish_copy(Replica& replica) {
   // A former member, which may lack these writes, is to supply their bad blocks.
   for (const UncommittedWrite& write : replica.get_stored().uncommitted_writes) {
     if (!context_.store.list_bad_blocks(pair_id_, write.range, 1).empty()) {
-      context_.replicas.disown_uncommitted_writes(replica, write.range);
+      context_.replicas.invalidate_uncommitted_writes(replica, write.range);
     }
   }
   if (is_sending_marks_) context_.replicas.record_copied_marks(replica);

@@ -167,7 +167,7 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
       (replica.is_paired() && replica.find_uncommitted_write(repair.range) != 0)) {
     return Progress::kBlocked;
   }
-  replicas_.disown_uncommitted_writes(replica, repair.range);
+  replicas_.invalidate_uncommitted_writes(replica, repair.range);
   request = {.link = request.link,
              .id = runtime_.get_random(),
              .sent_at = now,

@@ -50,15 +50,15 @@ void PairHistory::truncate_list() {
   list_.set_is_truncated(true);
 }
 
-bool PairHistory::prove_cutovers(const Witness& witness) {
-  if (witness.writer_number == 0) return false;
+bool PairHistory::prove_cutovers(const WriterReport& report) {
+  if (report.writer_number == 0) return false;
   bool is_changed = false;
   for (pb::Cutover& cutover : *list_.mutable_cutovers()) {
     // A statement from before the source's restart could miss the write that it has lost.
     const bool is_recent =
-        witness.epoch > cutover.epoch() || witness.node_id == cutover.source_node_id();
-    if (cutover.has_proof() || !is_recent || cutover.writer_number() != witness.writer_number ||
-        cutover.last_sequence() < witness.acknowledged_sequence) {
+        report.epoch > cutover.epoch() || report.node_id == cutover.source_node_id();
+    if (cutover.has_proof() || !is_recent || cutover.writer_number() != report.writer_number ||
+        cutover.last_sequence() < report.acknowledged_sequence) {
       continue;
     }
     cutover.set_has_proof(true);

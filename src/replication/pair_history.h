@@ -29,7 +29,7 @@ class PairHistory {
   };
 
   // What a client has stated in opening a session on the node `node_id`.
-  struct Witness {
+  struct WriterReport {
     NodeId node_id;
     Epoch epoch;
     std::uint64_t writer_number = 0;
@@ -46,7 +46,7 @@ class PairHistory {
 
   void append_cutover(const pb::Cutover& cutover);
   // Proves the cutovers during which the client was the writer. Returns whether any lacked proof.
-  bool prove_cutovers(const Witness& witness);
+  bool prove_cutovers(const WriterReport& report);
 
   [[nodiscard]] const pb::CutoverList& get_list() const { return list_; }
   [[nodiscard]] std::uint64_t get_id() const { return list_.history_id(); }

@@ -26,22 +26,21 @@ std::optional<Sequence> find_disputed_sequence(const pb::SyncState& left,
   return is_disputed ? std::optional(sequence) : std::nullopt;
 }
 
-// Whether no rejoin with `witness` can give `member` every acknowledged write.
-bool is_stale(const pb::SyncState& member, const pb::SyncState& witness) {
-  if (const auto disputed = find_disputed_sequence(member, witness)) {
+// Whether no rejoin with `peer` can give `member` every acknowledged write.
+bool is_stale(const pb::SyncState& member, const pb::SyncState& peer) {
+  if (const auto disputed = find_disputed_sequence(member, peer)) {
     // Only the write that the pair has kept can be committed, or be on a disk that was never away.
     if (member.committed_sequence() >= *disputed || member.has_paired_since_start()) return false;
-    if (witness.committed_sequence() >= *disputed || member.is_suspect()) return true;
+    if (peer.committed_sequence() >= *disputed || member.is_suspect()) return true;
     // Otherwise the one disk that is known to be old explains the dispute. Staleness is final, so
     // both give up only after the controller has checked both disks in vain.
-    if (witness.is_suspect()) return false;
-    return witness.has_paired_since_start() || (!member.is_unchecked() && !witness.is_unchecked());
+    if (peer.is_suspect()) return false;
+    return peer.has_paired_since_start() || (!member.is_unchecked() && !peer.is_unchecked());
   }
   // The sequence numbers of an old disk's uncommitted writes may have been reused since.
-  const bool may_have_diverged = member.is_suspect() && !witness.is_suspect() &&
-                                 !witness.is_unusable() &&
+  const bool may_have_diverged = member.is_suspect() && !peer.is_suspect() && !peer.is_unusable() &&
                                  member.last_sequence() > member.committed_sequence();
-  return may_have_diverged || read_position(member).lacks_writes_of(read_position(witness));
+  return may_have_diverged || read_position(member).lacks_writes_of(read_position(peer));
 }
 
 // Every writer number that a client was offered is on both members. A higher one on `other` is then

@@ -34,7 +34,7 @@ enum class PairState { kUnpaired, kSyncing, kPaired };
 
 // A loaded replica may have forgotten a seal or a detach, so it waits for the controller's configs
 // before it pairs. One that is known to have lost records waits beyond the timeout.
-enum class WitnessWait { kPending, kTimedOut, kAnswered };
+enum class StartupCheck { kPending, kTimedOut, kAnswered };
 
 // Whether `range` is one or more whole blocks below `size`.
 inline bool is_block_range(ByteRange range, std::uint64_t size) {
@@ -207,11 +207,11 @@ class Replica {
   [[nodiscard]] StreamProgress& get_progress() { return pairing_.progress; }
   [[nodiscard]] const StreamProgress& get_progress() const { return pairing_.progress; }
   // Whether the controller has checked its disk and its config since it was loaded.
-  [[nodiscard]] bool is_checked() const { return witness_wait_ == WitnessWait::kAnswered; }
+  [[nodiscard]] bool is_checked() const { return startup_check_ == StartupCheck::kAnswered; }
   [[nodiscard]] bool can_pair() const {
-    const bool is_witnessed = is_checked() || (witness_wait_ == WitnessWait::kTimedOut &&
-                                               get_integrity() <= Integrity::kPresumed);
-    return is_intact() && !is_sealed() && is_witnessed;
+    const bool is_check_complete = is_checked() || (startup_check_ == StartupCheck::kTimedOut &&
+                                                    get_integrity() <= Integrity::kPresumed);
+    return is_intact() && !is_sealed() && is_check_complete;
   }
   [[nodiscard]] bool has_paired_since_start() const { return has_paired_; }
   // Whether it has been the primary ever since it last paired.
@@ -314,7 +314,7 @@ class Replica {
   Pairing pairing_;
   LastSync last_sync_;
   bool needs_sync_ = true;
-  WitnessWait witness_wait_ = WitnessWait::kAnswered;
+  StartupCheck startup_check_ = StartupCheck::kAnswered;
   bool has_paired_ = false;
   bool has_every_write_ = false;
   bool has_last_paired_as_primary_ = false;

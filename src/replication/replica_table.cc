@@ -58,7 +58,7 @@ Status ReplicaTable::load_replicas() {
     replica.durable_epoch_ = replica.get_epoch();
     replica.durable_version_ = replica.get_config().version();
     replica.has_proof_ = false;
-    if (!is_bug_injected("skip_witness_wait")) replica.witness_wait_ = WitnessWait::kPending;
+    if (!is_bug_injected("skip_startup_check")) replica.startup_check_ = StartupCheck::kPending;
     recover_snapshot_record(replica);
     resize_replica(replica, Eviction::kNone);
     if (replica.get_record().has_markers()) import_markers(replica);
@@ -125,22 +125,22 @@ void ReplicaTable::set_disk_verified(bool is_rolled_back,
     // The controller does not know an unconfirmed volume's config, and may have heard of a cutover
     // that the replica has forgotten. Only a pair that has formed after the timeout goes on.
     if (!unconfirmed_ids.contains(id)) {
-      set_witness_wait(replica, WitnessWait::kAnswered);
+      set_startup_check(replica, StartupCheck::kAnswered);
     } else if (is_rolled_back || (!replica.is_checked() && !replica.has_paired_since_start())) {
-      set_witness_wait(replica, WitnessWait::kPending);
+      set_startup_check(replica, StartupCheck::kPending);
     }
   }
 }
 
-void ReplicaTable::end_witness_wait() {
+void ReplicaTable::expire_startup_check() {
   for (auto& [id, replica] : replicas_) {
-    if (!replica.is_checked()) set_witness_wait(replica, WitnessWait::kTimedOut);
+    if (!replica.is_checked()) set_startup_check(replica, StartupCheck::kTimedOut);
   }
 }
 
-void ReplicaTable::set_witness_wait(Replica& replica, WitnessWait wait) {
+void ReplicaTable::set_startup_check(Replica& replica, StartupCheck wait) {
   const bool could_pair = replica.can_pair();
-  if (std::exchange(replica.witness_wait_, wait) == wait) return;
+  if (std::exchange(replica.startup_check_, wait) == wait) return;
   if (could_pair && replica.can_pair()) return notify_change(replica.get_id());
   unpair_replica(replica);
 }
@@ -255,7 +255,7 @@ void ReplicaTable::set_audit(Replica& replica, pb::BlockAudit audit) {
   save_record(replica);
 }
 
-void ReplicaTable::disown_uncommitted_writes(Replica& replica, ByteRange block) {
+void ReplicaTable::invalidate_uncommitted_writes(Replica& replica, ByteRange block) {
   if (replica.find_uncommitted_write(block) == 0) return;
   ++replica.session_generation_;
   notify_change(replica.get_id());
@@ -357,7 +357,7 @@ void ReplicaTable::verify_replica(Replica& replica) {
   if (replica.verify()) save_record(replica);
 }
 
-void ReplicaTable::dismiss_log_damage(Replica& replica) {
+void ReplicaTable::clear_log_damage(Replica& replica) {
   if (!is_disk_verified_ || !replica.is_checked() ||
       replica.get_integrity() != Integrity::kUnverified) {
     return;
@@ -376,9 +376,9 @@ void ReplicaTable::verify_if_detached(PairId id) {
   }
 }
 
-void ReplicaTable::prove_cutovers(Replica& replica, const PairHistory::Witness& witness) {
+void ReplicaTable::prove_cutovers(Replica& replica, const PairHistory::WriterReport& report) {
   PairHistory history = replica.get_history();
-  if (!history.prove_cutovers(witness)) return;
+  if (!history.prove_cutovers(report)) return;
   replica.set_history(history);
   save_record(replica);
 }

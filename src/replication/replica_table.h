@@ -52,7 +52,7 @@ class ReplicaTable {
 
   // Lets the replicas that load_replicas() found rejoin their peers without the controller, unless
   // they are known to have lost records.
-  void end_witness_wait();
+  void expire_startup_check();
 
   void apply_config(const pb::VolumeConfig& config, ConfigSource source);
   // Appends the next write. Empty `data` zeroes the range. Requires make_room_for_write().
@@ -75,7 +75,7 @@ class ReplicaTable {
   void set_audit(Replica& replica, pb::BlockAudit audit);
   // Call before a bad block gets content that may lack an uncommitted write to it. That write must
   // then not be acknowledged; the replica is unpaired.
-  void disown_uncommitted_writes(Replica& replica, ByteRange block);
+  void invalidate_uncommitted_writes(Replica& replica, ByteRange block);
   void mark_stale(Replica& replica);
 
   [[nodiscard]] SnapshotIndex& get_snapshots() { return snapshots_; }
@@ -93,9 +93,9 @@ class ReplicaTable {
   // No acknowledged write follows its last one. Does not clear a suspicion.
   void verify_replica(Replica& replica);
   // The dropped log batch held no acknowledged write. The disk may still be an old one.
-  void dismiss_log_damage(Replica& replica);
+  void clear_log_damage(Replica& replica);
   // See PairHistory::prove_cutovers().
-  void prove_cutovers(Replica& replica, const PairHistory::Witness& witness);
+  void prove_cutovers(Replica& replica, const PairHistory::WriterReport& report);
   void note_verifying_client(Replica& replica);
 
   void add_former_member(Replica& replica, const pb::Member& former_member);
@@ -164,7 +164,7 @@ class ReplicaTable {
   Status resume_candidate(Replica& replica, const pb::BeginCopy& begin);
   void clear_sequence(PairId id);
   void verify_if_detached(PairId id);
-  void set_witness_wait(Replica& replica, WitnessWait wait);
+  void set_startup_check(Replica& replica, StartupCheck wait);
 
   void schedule_allocations();
   void retry_allocations();

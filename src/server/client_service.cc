@@ -130,7 +130,7 @@ void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
     // An old disk may have forgotten another client's writes together with that client's id, so a
     // client that has only read speaks for the damaged batch alone.
     const bool has_only_read = open.has_writer_number() && open.writer_number() == 0;
-    has_only_read ? context_.replicas.dismiss_log_damage(replica)
+    has_only_read ? context_.replicas.clear_log_damage(replica)
                   : context_.replicas.verify_replica(replica);
   }
 }

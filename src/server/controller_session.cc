@@ -8,7 +8,7 @@ namespace bulkhead {
 namespace {
 
 // Every detach and role swap waits for a heartbeat.
-constexpr double kHeartbeatStormRate = 150;
+constexpr double kSustainedHeartbeatRate = 150;
 // A rebuild leaves a volume whose tombstone has been displaced to the operator.
 constexpr int kMaxRememberedTombstoneCount = 1024;
 
@@ -26,8 +26,8 @@ ControllerSession::ControllerSession(Runtime& runtime, Network& network, LeaderO
       zone_(leader.zone),
       description_(std::move(description)),
       handlers_(std::move(handlers)),
-      witness_timer_(runtime),
-      heartbeats_(runtime, store.get_node_id(), kHeartbeatInterval, kHeartbeatStormRate,
+      startup_check_timer_(runtime),
+      heartbeats_(runtime, store.get_node_id(), kHeartbeatInterval, kSustainedHeartbeatRate,
                   [this](std::uint64_t number) { send_heartbeat(number); }),
       link_(runtime, network, std::move(leader),
             {.on_connecting = [this] { send_registration(false); },
@@ -57,19 +57,20 @@ Status ControllerSession::start() {
   state_ = durable_state_;
   if (durable_state_.has_unreplaced_losses()) replicas_.inherit_rollback();
   link_.start();
-  wait_for_witness(kWitnessTimeout);
+  wait_for_startup_check(kStartupCheckTimeout);
   return {};
 }
 
 // In steps, so that time in which the process is paused does not count.
-void ControllerSession::wait_for_witness(Duration remaining) {
+void ControllerSession::wait_for_startup_check(Duration remaining) {
   if (replicas_.is_disk_verified()) return;
   if (remaining <= Duration::zero()) {
     spdlog::warn("no controller has checked this disk; rejoining after the peers' check alone");
-    return replicas_.end_witness_wait();
+    return replicas_.expire_startup_check();
   }
-  witness_timer_.start(kHeartbeatInterval,
-                       [this, remaining] { wait_for_witness(remaining - kHeartbeatInterval); });
+  startup_check_timer_.start(kHeartbeatInterval, [this, remaining] {
+    wait_for_startup_check(remaining - kHeartbeatInterval);
+  });
 }
 
 pb::DiskMark ControllerSession::get_mark() const {
@@ -184,7 +185,7 @@ void ControllerSession::handle_refusal(const std::string& refusal) {
   if (std::exchange(last_refusal_, refusal) != refusal) {
     spdlog::error("this server cannot join zone {}: {}", zone_, refusal);
   }
-  if (witness_timer_.is_pending()) wait_for_witness(kWitnessTimeout);
+  if (startup_check_timer_.is_pending()) wait_for_startup_check(kStartupCheckTimeout);
   handlers_.on_refused();
   link_.redirect();
 }
@@ -257,7 +258,7 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
                           (update.down_node_ids().empty() && update.up_node_ids().empty());
   run_after_flush([this, number = update.number(), is_awaited] {
     applied_update_number_ = number;
-    if (is_awaited) heartbeats_.send_soon();
+    if (is_awaited) heartbeats_.schedule_send();
   });
 }
 
@@ -281,7 +282,7 @@ void ControllerSession::request_prompt_lease(std::uint64_t heartbeat_number) {
   awaited_heartbeat_number_ = std::max(awaited_heartbeat_number_, heartbeat_number);
   if (lease_.heartbeat_number >= prompt_heartbeat_number_ &&
       lease_.heartbeat_number < awaited_heartbeat_number_) {
-    heartbeats_.send_soon();
+    heartbeats_.schedule_send();
   }
 }
 
@@ -321,7 +322,7 @@ pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
 }
 
 void ControllerSession::update_replica(PairId id) {
-  if (kept_copies_.update_replica(id)) heartbeats_.send_soon();
+  if (kept_copies_.update_replica(id)) heartbeats_.schedule_send();
   const pb::ReplicaCondition condition = derive_condition(id);
   if (condition.state() == pb::ReplicaCondition::PAIRED && condition.bad_block_count() == 0 &&
       !condition.is_relayed()) {
@@ -336,7 +337,7 @@ void ControllerSession::update_replica(PairId id) {
     }
   }
   unreported_ids_.insert(id);
-  heartbeats_.send_soon();
+  heartbeats_.schedule_send();
 }
 
 void ControllerSession::send_heartbeat(std::uint64_t number) {

@@ -37,7 +37,7 @@ class ControllerSession final : public LeaseSource {
     return to_feature_level(durable_state_.feature_level());
   }
   void update_replica(PairId id);
-  void send_heartbeat_soon() { heartbeats_.send_soon(); }
+  void schedule_heartbeat() { heartbeats_.schedule_send(); }
   [[nodiscard]] std::uint64_t get_next_heartbeat_number() const override {
     return heartbeats_.get_next_number();
   }
@@ -55,7 +55,7 @@ class ControllerSession final : public LeaseSource {
   bool send_placement_message(std::string placement_message);
 
  private:
-  void wait_for_witness(Duration remaining);
+  void wait_for_startup_check(Duration remaining);
   void send_registration(bool includes_configs);
   void handle_frame(const Frame& frame);
   void handle_registered(const pb::Registered& registered);
@@ -96,7 +96,7 @@ class ControllerSession final : public LeaseSource {
   std::map<PairId, pb::ReplicaCondition> conditions_;  // All that are not PAIRED.
   absl::btree_set<PairId> unreported_ids_;
   KeptCopyReporter kept_copies_{replicas_};
-  Timer witness_timer_;
+  Timer startup_check_timer_;
   std::string unreported_address_;
   PeriodicSender heartbeats_;
   LeaderLink link_;

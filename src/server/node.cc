@@ -30,7 +30,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       is_disk_slow_(std::move(is_disk_slow)),
       rejoin_allowance_(
           runtime, store, options_.bandwidth_bytes_per_second, options_.mtu,
-          {.request_report = [this] { placement_.send_report_soon(); },
+          {.request_report = [this] { placement_.schedule_report(); },
            .save_standing_rate =
                [this](std::uint64_t rate) { controller_.save_standing_rejoin_rate(rate); }}),
       write_gate_(runtime, store, options_.pending_write_limit),
@@ -89,7 +89,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
           runtime, store, replicas_, recovery_links_, lease_, io_dispatcher_.get_scheduler(),
           *bandwidth_account_, delay_prober_, options_.mtu,
           {.send_proposal = [this](const auto& proposal) { controller_.send_proposal(proposal); },
-           .on_report_change = [this] { placement_.send_report_soon(); },
+           .on_report_change = [this] { placement_.schedule_report(); },
            .limit_writes = std::bind_front(&Node::limit_writes, this)}),
       copy_target_(
           runtime, store, replicas_, inbound_recovery_, io_dispatcher_.get_scheduler(),
@@ -109,7 +109,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
               {.is_supported_by_zone =
                    [this] { return controller_.get_feature_level() >= FeatureLevel::kLevel2; },
                .on_message = std::bind_front(&Node::handle_relayed_message, this),
-               .request_report = [this] { placement_.send_report_soon(); },
+               .request_report = [this] { placement_.schedule_report(); },
                .save_stopped =
                    [this](bool is_stopped) { controller_.save_relay_stopped(is_stopped); }}),
       controller_(
@@ -330,7 +330,7 @@ void Node::apply_grants(const pb::Grants& grants, Time expires_at) {
     peer_links_.suspect_peer(id);
   for (const PairId id : convert_integers<PairId>(grants.evicted_volume_ids()))
     replicas_.evict_candidate(id);
-  if (!grants.evicted_volume_ids().empty()) placement_.send_report_soon();
+  if (!grants.evicted_volume_ids().empty()) placement_.schedule_report();
   for (const PairId id : convert_integers<PairId>(grants.role_swap_volume_ids())) {
     const Replica* replica = replicas_.find_replica(id);
     if (replica == nullptr || !replica->is_primary() || !replica->is_paired()) continue;
@@ -345,8 +345,8 @@ void Node::apply_grants(const pb::Grants& grants, Time expires_at) {
 void Node::stop(Callback on_stopped) {
   if (std::exchange(is_stopping_, true)) return;
   on_stopped_ = std::move(on_stopped);
-  controller_.send_heartbeat_soon();
-  placement_.send_report_soon();
+  controller_.schedule_heartbeat();
+  placement_.schedule_report();
   wait_for_role_swaps(runtime_.get_time() + kRoleSwapTimeout);
 }
 

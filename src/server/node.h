@@ -126,7 +126,7 @@ class Node {
                                   io_dispatcher_.get_scheduler(),
                                   *bandwidth_account_,
                                   options_.mtu,
-                                  [this] { placement_.send_report_soon(); }};
+                                  [this] { placement_.schedule_report(); }};
   SnapshotManager snapshots_{runtime_,
                              store_,
                              replicas_,
@@ -135,7 +135,7 @@ class Node {
                              io_dispatcher_.get_scheduler(),
                              [this] { return lease_.is_valid(runtime_.get_time()); }};
   SnapshotReporter snapshot_reporter_{runtime_, store_, replicas_, replicator_.get_space(),
-                                      [this] { controller_.send_heartbeat_soon(); }};
+                                      [this] { controller_.schedule_heartbeat(); }};
   ActivityReporter activity_{runtime_, store_, replicas_};
   ClientService clients_;
   RelayManager relays_;

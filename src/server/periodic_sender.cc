@@ -16,14 +16,14 @@ void PeriodicSender::stop() {
   sending_times_.clear();
 }
 
-void PeriodicSender::send_soon() {
+void PeriodicSender::schedule_send() {
   if (!timer_.is_pending() || sending_times_.empty()) return;
   // The gap grows with the recent rate, so that a burst of news goes out at once and a storm
-  // settles at `storm_rate_`.
+  // settles at `sustained_rate_`.
   const double recent_rate =
       static_cast<double>(sending_times_.size()) / to_seconds(kHistoryDuration);
   const Time due_at =
-      sending_times_.back() + from_seconds(recent_rate / (storm_rate_ * storm_rate_));
+      sending_times_.back() + from_seconds(recent_rate / (sustained_rate_ * sustained_rate_));
   if (due_at < due_at_) schedule_message(due_at);
 }
 

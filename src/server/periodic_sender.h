@@ -11,14 +11,14 @@ namespace bulkhead {
 // news. It remembers the sending times, from which leases and grants are measured.
 class PeriodicSender {
  public:
-  // `storm_rate` is in messages per second. The senders of one `node_id` tick together, which saves
-  // an idle server wakeups, and those of different nodes are spread over the interval.
-  PeriodicSender(Runtime& runtime, NodeId node_id, Duration interval, double storm_rate,
+  // `sustained_rate` is in messages per second. The senders of one `node_id` tick together, which
+  // saves an idle server wakeups, and those of different nodes are spread over the interval.
+  PeriodicSender(Runtime& runtime, NodeId node_id, Duration interval, double sustained_rate,
                  absl::AnyInvocable<void(std::uint64_t)> send_message)
       : runtime_(runtime),
         interval_(interval),
         phase_(node_id % interval.count()),
-        storm_rate_(storm_rate),
+        sustained_rate_(sustained_rate),
         send_message_(std::move(send_message)),
         timer_(runtime) {}
 
@@ -26,7 +26,7 @@ class PeriodicSender {
   // Also forgets the messages sent so far.
   void stop();
   // Does nothing while stopped.
-  void send_soon();
+  void schedule_send();
 
   [[nodiscard]] std::uint64_t get_next_number() const { return last_number_ + 1; }
   // Empty if the message is too old to matter.
@@ -38,7 +38,7 @@ class PeriodicSender {
   Runtime& runtime_;
   Duration interval_;
   Duration phase_;
-  double storm_rate_;
+  double sustained_rate_;
   absl::AnyInvocable<void(std::uint64_t)> send_message_;
   std::uint64_t last_number_ = 0;
   std::deque<Time> sending_times_;  // The last is that of last_number_.

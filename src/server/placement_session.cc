@@ -5,7 +5,7 @@
 namespace bulkhead {
 namespace {
 
-constexpr double kReportStormRate = 32;
+constexpr double kSustainedReportRate = 32;
 
 // How often an inventory is sent if replicas have changed, and if they have only been written.
 constexpr Duration kChangedInventoryInterval = std::chrono::seconds(1);
@@ -24,7 +24,7 @@ PlacementSession::PlacementSession(Runtime& runtime, Network& network, LeaderOpt
       description_(std::move(description)),
       handlers_(std::move(handlers)),
       started_at_(runtime.get_time()),
-      reports_(runtime, store.get_node_id(), kReportInterval, kReportStormRate,
+      reports_(runtime, store.get_node_id(), kReportInterval, kSustainedReportRate,
                [this](std::uint64_t number) { send_report(number); }),
       link_(runtime, network, std::move(leader),
             {.on_connecting = [this] { begin_session(); },
@@ -80,7 +80,7 @@ void PlacementSession::update_replica(PairId id) {
 
 void PlacementSession::report_degraded_list() {
   has_degraded_list_changed_ = true;
-  reports_.send_soon();
+  reports_.schedule_send();
 }
 
 void PlacementSession::send_report(std::uint64_t number) {
@@ -216,7 +216,7 @@ void PlacementSession::apply_grants(const pb::Grants& grants) {
     return found == rates.end() || found->second < old.second;
   });
   granted_rates_ = std::move(rates);
-  if (is_any_rate_lowered) reports_.send_soon();
+  if (is_any_rate_lowered) reports_.schedule_send();
 }
 
 }  // namespace bulkhead

@@ -34,7 +34,7 @@ class PlacementSession {
   // A serialized PlacementToNode from a controller that stands in for placement.
   void handle_controller_message(const std::string& serialized);
   void update_replica(PairId id);
-  void send_report_soon() { reports_.send_soon(); }
+  void schedule_report() { reports_.schedule_send(); }
 
  private:
   // What placement reacts to in a degraded replica's report.

@@ -138,7 +138,7 @@ void RelayManager::update_replica(PairId id) {
   const auto is_down = [](const Stream& stream) {
     return stream.link->get_state() == PeerChannel::State::kDown;
   };
-  if (std::erase_if(entry.streams, is_down) > 0) entry.is_setup_paid = false;
+  if (std::erase_if(entry.streams, is_down) > 0) entry.is_setup_charged = false;
   if (replica != nullptr && needs_relay(*replica)) {
     request_relay(*replica, entry);
   } else if (entry.streams.empty()) {
@@ -203,10 +203,10 @@ bool RelayManager::advance_return(Replica& replica, Entry& entry) {
 // links of the one that it has. Until a stream opens, later requests only keep its attempt going.
 void RelayManager::request_relay(const Replica& replica, Entry& entry) {
   if (context_.runtime.get_time() < entry.next_request_at) return;
-  if (entry.is_setup_paid && entry.streams.empty()) return send_request(replica.get_id(), entry);
+  if (entry.is_setup_charged && entry.streams.empty()) return send_request(replica.get_id(), entry);
   entry.next_request_at = Time::max();
   pacer_.request_turn(entry.scope.wrap([this, &entry, id = replica.get_id()](std::size_t) {
-    pacer_.charge_message(std::exchange(entry.is_setup_paid, true) ? 0 : kRelaySetupSize);
+    pacer_.charge_message(std::exchange(entry.is_setup_charged, true) ? 0 : kRelaySetupSize);
     send_request(id, entry);
   }));
 }

@@ -62,7 +62,7 @@ class RelayManager {
   struct Entry {
     std::vector<Stream> streams;
     Time next_request_at = Time::min();
-    bool is_setup_paid = false;  // Of the next stream.
+    bool is_setup_charged = false;  // Of the next stream.
     // The steps of the return to the direct link.
     std::optional<Time> direct_up_since;
     std::optional<Time> probed_at;

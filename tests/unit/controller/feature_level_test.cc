@@ -48,17 +48,17 @@ TEST_F(FeatureLevelTest, NewZoneStartsAtTheNewestLevelAndRefusesAnOlderServer) {
 
 TEST_F(FeatureLevelTest, RisesOnlyWhenEveryProgramSupportsIt) {
   start_at_level_1();
-  const auto expect_obstacle = [this](const char* obstacle) {
+  const auto expect_blocker = [this](const char* blocker) {
     world_.run_for(10s);
     EXPECT_EQ(get_zone_status().feature_level(), 1);
-    EXPECT_THAT(get_zone_status().notices(), ElementsAre(HasSubstr(obstacle)));
+    EXPECT_THAT(get_zone_status().notices(), ElementsAre(HasSubstr(blocker)));
   };
-  expect_obstacle("a placement service");
+  expect_blocker("a placement service");
 
   set_supported_level(NodeId(3), 0);
   world_.run_for(1s);
   start_placement();
-  expect_obstacle("server-3");
+  expect_blocker("server-3");
   EXPECT_TRUE(get_node(NodeId(3)).has_lease());
 
   // Its key remains in etcd.
@@ -66,7 +66,7 @@ TEST_F(FeatureLevelTest, RisesOnlyWhenEveryProgramSupportsIt) {
   standby.pause();
   world_.run_for(5s);
   set_supported_level(NodeId(3), 2);
-  expect_obstacle("a controller");
+  expect_blocker("a controller");
 
   standby.resume();
   const std::uint64_t incarnation = get_node(NodeId(1)).mark.incarnation();

@@ -52,7 +52,7 @@ TEST_F(NodeAdmissionTest, DiskOfAnotherZoneIsRefusedAlsoAfterALossOfEtcd) {
   EXPECT_EQ(get_volume("v").health(), pb::Volume::HEALTHY);
 }
 
-TEST_F(NodeAdmissionTest, StrangerWithoutAnIdentityJoinsOnlyByAnOperatorsRebuild) {
+TEST_F(NodeAdmissionTest, DiskWithoutAnIdentityJoinsOnlyByAnOperatorsRebuild) {
   const FakeNode& node = add_foreign_node();
   world_.run_for(15s);
   EXPECT_THAT(node.refusal, HasSubstr("rebuild start"));

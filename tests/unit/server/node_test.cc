@@ -360,7 +360,7 @@ TEST_F(NodeTest, OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers
   world.run_for(1s);
   // A pause must not use up the timeout.
   for (const std::size_t index : {0, 1}) servers.at(index).process->pause();
-  world.run_for(2 * kWitnessTimeout);
+  world.run_for(2 * kStartupCheckTimeout);
   for (const std::size_t index : {0, 1}) servers.at(index).process->resume();
   world.run_for(2s);
   EXPECT_FALSE(write->has_value());
@@ -371,14 +371,14 @@ TEST_F(NodeTest, OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers
   EXPECT_TRUE(find_replica(0)->get_record().is_stale());
 }
 
-TEST_F(NodeTest, RestartedNodeRejoinsWithoutTheControllerAfterTheWitnessTimeout) {
+TEST_F(NodeTest, RestartedNodeRejoinsWithoutTheControllerAfterTheStartupCheckTimeout) {
   kill_server(1);
   for (const std::size_t index : {0, 1})
     world.get_fabric().block_link("controller", get_host(index));
   world.run_for(3s);
   start_server(1);
   const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
-  EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, kWitnessTimeout + 1s));
+  EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, kStartupCheckTimeout + 1s));
 }
 
 TEST_F(NodeTest, OldDiskWithAnUncommittedWriteIsStale) {

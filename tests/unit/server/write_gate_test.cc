@@ -48,10 +48,11 @@ FloodResult flood_store(std::uint64_t limit) {
             gate.wrap_connection(std::move(accepted), std::make_unique<pb::ServerMessage>()))
         ->set_handlers({.on_frame = store_frame});
   });
-  Time heard_at = client.get_time();
+  Time last_heartbeat_at = client.get_time();
   const auto record_pong = [&](const Frame&) {
     const Time now = client.get_time();
-    result.longest_silence = std::max(result.longest_silence, now - std::exchange(heard_at, now));
+    result.longest_silence =
+        std::max(result.longest_silence, now - std::exchange(last_heartbeat_at, now));
   };
   for (std::size_t index = 0; index < kConnectionCount; ++index) {
     Connection& connection =
