@@ -8,7 +8,7 @@ import subprocess
 import time
 from collections import defaultdict
 from collections.abc import Callable
-from contextlib import nullcontext
+from contextlib import ExitStack
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -76,7 +76,8 @@ def measure_rates(cluster_directory: Path, store_directory: Path, size: int,
     """Each limit is measured just before the command that it limits."""
     samples = defaultdict(list)
     with Cluster(cluster_directory / "cluster", zones=1, servers_per_zone=2) as cluster, \
-            S3Server(store_directory / "s3") if "s3" in stores else nullcontext() as server:
+            ExitStack() as stack:
+        server = stack.enter_context(S3Server(store_directory / "s3")) if "s3" in stores else None
         os.environ.update(server.environment if server else {})
         cluster.create_volume("full", size)
         with FioJob(cluster.attach_volume("full"), rw="write", bsrange=None, bs="1M", verify=None,
