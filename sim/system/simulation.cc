@@ -117,11 +117,8 @@ TenantProfile draw_tenant_profile(Random& random, const Scale& scale) {
           .client_exit_weight = draw_weight(),
           .migration_weight = draw_weight(),
           // On smaller servers, snapshots could rightly make a write wait for space for good.
-          // A segmented volume has none.
-          .snapshot_probability = scale.segment_size != 0 ? 0
-                                  : scale.server_capacity >= 32 * kMiB
-                                      ? draw_choice(random, {0.0, 0.5})
-                                      : 0,
+          .snapshot_probability =
+              scale.server_capacity >= 32 * kMiB ? draw_choice(random, {0.0, 0.5}) : 0,
           .clone_probability = scale.server_capacity >= 8 * scale.max_volume_size ? 0.4 : 0};
 }
 

@@ -1,14 +1,46 @@
 #include "sim/system/snapshot_checker.h"
 
-namespace bulkhead::sim {
+#include <cstring>
 
-void SnapshotChecker::begin_snapshot(VolumeId id, const VolumeModel& model, std::uint64_t size) {
-  pending_ = {id, &model, model, model.list_checked_ranges({0, size})};
+#include "controller/snapshot_rules.h"
+#include "protocol/segment_layout.h"
+
+namespace bulkhead::sim {
+namespace {
+
+// 0 if no record has listed it. A loss of etcd may have removed it from the last one.
+std::uint64_t find_committed_cut_id(const Zone::RecordHistory& history, std::uint64_t snapshot_id) {
+  for (auto record = history.rbegin(); record != history.rend(); ++record) {
+    const pb::SnapshotPlan::Entry* entry = find_snapshot(*record, snapshot_id);
+    if (entry != nullptr && entry->cut_id() != 0) return entry->cut_id();
+  }
+  return 0;
 }
 
-void SnapshotChecker::complete_snapshot(std::uint64_t cut_id) {
+}  // namespace
+
+void SnapshotChecker::begin_snapshot(VolumeId id, const VolumeModel& model) {
+  pending_ = {id, &model, model};
+}
+
+void SnapshotChecker::complete_snapshot(const pb::SnapshotList::Snapshot& created) {
   pending_.content.add_concurrent_writes(*pending_.model);
-  snapshots_.try_emplace(cut_id, std::exchange(pending_, {}));
+  const pb::VolumeRecord& volume = zone_.get_volumes().at(pending_.volume_id).back();
+  const std::uint64_t size = created.label().volume_size_bytes();
+  const std::uint64_t pair_size = volume.has_layout() ? volume.layout().segment_size_bytes() : size;
+  for (std::uint64_t offset = 0; offset < size; offset += pair_size) {
+    const VolumeId pair_id = pending_.volume_id + offset / pair_size;
+    const std::uint64_t cut_id =
+        find_committed_cut_id(zone_.get_volumes().at(pair_id), created.snapshot_id());
+    if (cut_id == 0) {
+      verdict_.report("wrong_snapshot", "volume {} has no cut of the reported snapshot {}", pair_id,
+                      created.snapshot_id());
+    }
+    pending_.cuts.push_back(
+        {pair_id, cut_id, offset,
+         pending_.content.list_checked_ranges({offset, std::min(pair_size, size - offset)})});
+  }
+  snapshots_.try_emplace(created.cut_id(), std::exchange(pending_, {}));
   audit_copies();
 }
 
@@ -25,60 +57,71 @@ const VolumeModel* SnapshotChecker::find_content(std::uint64_t cut_id) const {
 
 void SnapshotChecker::audit_copies() {
   for (const auto& server : zone_.get_servers()) {
-    Node* node = server->get_node();
-    if (node == nullptr) continue;
-    for (const auto& [cut_id, snapshot] : snapshots_) {
-      const std::optional<ImageId> image = node->get_replicas().get_snapshots().find_cut(cut_id);
-      if (!image) continue;
-      for (const ByteRange range : snapshot.ranges) {
-        server->get_store()->read(
-            *image, range, [this, node, image, id = cut_id, range](const ReadResult& content) {
-              if (node->get_replicas().get_snapshots().holds_cut(*image, id))
-                check_content(id, range, content);
-            });
-      }
+    if (server->get_node() == nullptr) continue;
+    for (auto& [cut_id, snapshot] : snapshots_) {
+      for (const Cut& cut : snapshot.cuts) audit_copy(*server, snapshot, cut);
     }
   }
 }
 
-void SnapshotChecker::check_content(std::uint64_t cut_id, ByteRange range,
+void SnapshotChecker::audit_copy(ServerHost& server, Snapshot& snapshot, const Cut& cut) {
+  Node* node = server.get_node();
+  const std::optional<ImageId> image = node->get_replicas().get_snapshots().find_cut(cut.cut_id);
+  if (!image) return;
+  for (const ByteRange range : cut.ranges) {
+    server.get_store()->read(
+        *image, {range.offset - cut.pair_offset, range.length},
+        [this, node, image, &snapshot, &cut, range](const ReadResult& content) {
+          if (node->get_replicas().get_snapshots().holds_cut(*image, cut.cut_id))
+            check_content(snapshot, cut, range, content);
+        });
+  }
+}
+
+void SnapshotChecker::check_content(Snapshot& snapshot, const Cut& cut, ByteRange range,
                                     const ReadResult& content) {
-  Snapshot& snapshot = snapshots_.at(cut_id);
   if (snapshot.model->may_be_outdated()) snapshot.content.expect_outdated_reads();
+  const std::size_t word_count = snapshot.first_words.size();
   for (std::uint64_t start = 0; start < range.length; start += kBlockSize) {
     const std::uint64_t offset = range.offset + start;
-    if (std::ranges::binary_search(content.bad_blocks, offset)) continue;
+    if (std::ranges::binary_search(content.bad_blocks, offset - cut.pair_offset)) continue;
     const std::string_view block = content.data.as_string_view().substr(start, kBlockSize);
     if (const auto violation = snapshot.content.check_content(
             {offset, kBlockSize}, content.data.as_span().subspan(start, kBlockSize))) {
-      return verdict_.report("wrong_snapshot", "cut {:016x}: {}: {}", cut_id, violation->check,
+      return verdict_.report("wrong_snapshot", "cut {:016x}: {}: {}", cut.cut_id, violation->check,
                              violation->details);
     }
     const std::size_t hash = std::hash<std::string_view>()(block);
     if (snapshot.block_hashes.try_emplace(offset, hash).first->second != hash) {
       return verdict_.report("wrong_snapshot",
                              "volume {}: the copies of cut {:016x} differ at offset {}",
-                             snapshot.volume_id, cut_id, offset);
+                             cut.pair_id, cut.cut_id, offset);
     }
+    std::memcpy(&snapshot.first_words[offset], block.data(), sizeof(std::uint64_t));
   }
+  if (snapshot.first_words.size() == word_count) return;
+  if (const auto violation = snapshot.content.check_crash_consistency(snapshot.first_words))
+    verdict_.report(*violation);
 }
 
 std::optional<Violation> SnapshotChecker::find_missing_copy() const {
-  for (const auto& [cut_id, snapshot] : snapshots_) {
-    const pb::VolumeRecord& record = zone_.get_volumes().at(snapshot.volume_id).back();
-    const auto holds_cut = [id = cut_id](const auto& server) {
-      return server->get_node() != nullptr &&
-             server->get_node()->get_replicas().get_snapshots().find_cut(id);
-    };
-    if (snapshot.is_deleted || record.is_deleted() ||
-        std::ranges::none_of(zone_.get_servers(), holds_cut))
-      continue;
-    if (std::ranges::count(record.snapshots().entries(), cut_id,
-                           &pb::SnapshotPlan::Entry::cut_id) == 0 ||
-        !std::ranges::all_of(zone_.get_members(record), holds_cut)) {
-      return Violation{"degraded_snapshot",
-                       fmt::format("volume {}: its record or a member lacks cut {:016x}",
-                                   snapshot.volume_id, cut_id)};
+  for (const auto& [first_cut_id, snapshot] : snapshots_) {
+    for (const Cut& cut : snapshot.cuts) {
+      const pb::VolumeRecord& record = zone_.get_volumes().at(cut.pair_id).back();
+      const auto holds_cut = [&](const auto& server) {
+        return server->get_node() != nullptr &&
+               server->get_node()->get_replicas().get_snapshots().find_cut(cut.cut_id);
+      };
+      if (snapshot.is_deleted || record.is_deleted() ||
+          std::ranges::none_of(zone_.get_servers(), holds_cut))
+        continue;
+      if (std::ranges::count(record.snapshots().entries(), cut.cut_id,
+                             &pb::SnapshotPlan::Entry::cut_id) == 0 ||
+          !std::ranges::all_of(zone_.get_members(record), holds_cut)) {
+        return Violation{"degraded_snapshot",
+                         fmt::format("volume {}: its record or a member lacks cut {:016x}",
+                                     cut.pair_id, cut.cut_id)};
+      }
     }
   }
   return std::nullopt;

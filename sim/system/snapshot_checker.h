@@ -9,13 +9,14 @@
 namespace bulkhead::sim {
 
 // Checks one tenant's snapshots in the servers' stores. Each has every write that was acknowledged
-// before its call and none that began after the reply, and all of its copies are equal.
+// before its call and none that began after the reply, it is crash-consistent over all segments,
+// and all of its copies are equal. A snapshot is named by the cut of the volume's first pair.
 class SnapshotChecker {
  public:
   SnapshotChecker(Verdict& verdict, Zone& zone) : verdict_(verdict), zone_(zone) {}
 
-  void begin_snapshot(VolumeId id, const VolumeModel& model, std::uint64_t size);
-  void complete_snapshot(std::uint64_t cut_id);
+  void begin_snapshot(VolumeId id, const VolumeModel& model);
+  void complete_snapshot(const pb::SnapshotList::Snapshot& created);
   void expect_deletion(std::uint64_t cut_id);
   // Null unless the snapshot was completed, and no deletion was requested.
   [[nodiscard]] const VolumeModel* find_content(std::uint64_t cut_id) const;
@@ -26,16 +27,27 @@ class SnapshotChecker {
   [[nodiscard]] std::optional<Violation> find_missing_copy() const;
 
  private:
+  // Offsets count from the start of the volume.
+  struct Cut {
+    VolumeId pair_id;
+    std::uint64_t cut_id = 0;
+    std::uint64_t pair_offset = 0;
+    std::vector<ByteRange> ranges;
+  };
   struct Snapshot {
     VolumeId volume_id;
     const VolumeModel* model = nullptr;
     VolumeModel content{VolumeId()};
-    std::vector<ByteRange> ranges;
+    std::vector<Cut> cuts;
     bool is_deleted = false;
-    std::map<std::uint64_t, std::size_t> block_hashes;  // By offset.
+    // By offset.
+    std::map<std::uint64_t, std::size_t> block_hashes;
+    std::map<std::uint64_t, std::uint64_t> first_words;
   };
 
-  void check_content(std::uint64_t cut_id, ByteRange range, const ReadResult& content);
+  void audit_copy(ServerHost& server, Snapshot& snapshot, const Cut& cut);
+  void check_content(Snapshot& snapshot, const Cut& cut, ByteRange range,
+                     const ReadResult& content);
 
   Verdict& verdict_;
   Zone& zone_;

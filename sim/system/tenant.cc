@@ -12,6 +12,12 @@ using namespace std::chrono_literals;
 constexpr Duration kCallTimeout = 5s;
 constexpr Duration kTenantPollInterval = 50ms;
 
+// Whether the tenant can repeat the call safely after etcd has lost its idempotency key.
+bool is_repeatable(const pb::ControllerRequest& request) {
+  return request.has_change_snapshot() &&
+         request.change_snapshot().action() != pb::ChangeSnapshot::DELETE;
+}
+
 }  // namespace
 
 Tenant::Tenant(Workload& workload, std::string name)
@@ -303,7 +309,7 @@ void Tenant::call_controller(pb::ControllerRequest request, const Continuation& 
   request.set_idempotency_key(std::to_string(++request_count_));
   if (!request.has_volume()) request.mutable_volume()->set_volume_id(volume_id_);
   pending_action_ = request.GetDescriptor()->FindFieldByNumber(request.body_case())->name();
-  ++workload_.pending_call_count;
+  if (!is_repeatable(request)) ++workload_.pending_call_count;
   send_request(request, continuation);
   // A late duplicate could create a clone after the tenant has accepted its refusal.
   if (random_.draw_chance(workload_.duplicate_call_probability) &&
@@ -344,7 +350,7 @@ void Tenant::send_request(const pb::ControllerRequest& request, const Continuati
       request, kCallTimeout,
       [this, request, continuation](const Result<pb::ControllerReply>& reply) {
         if (reply.ok() || is_refusal_allowed(request, reply.status())) {
-          --workload_.pending_call_count;
+          if (!is_repeatable(request)) --workload_.pending_call_count;
           return continuation(reply);
         }
         if (!is_transient(reply.status())) {

@@ -44,7 +44,7 @@ struct Workload {
   std::vector<std::function<void()>> agent_restarters;
   IoCounters counters;
   double duplicate_call_probability = 0;
-  std::size_t pending_call_count = 0;  // To the controller.
+  std::size_t pending_call_count = 0;  // To the controller. They postpone a loss of etcd.
 };
 
 // Owns one volume at a time, and takes it through its life cycle, one action after another.
@@ -87,6 +87,7 @@ class Tenant {
   // Each of these ends by attaching the volume, or the clone that replaces it.
   void use_snapshot();
   void revert_volume(const pb::SnapshotPlan::Entry& snapshot);
+  void send_revert(const pb::SnapshotPlan::Entry& snapshot, std::uint64_t erase_count);
   void create_clones(const pb::SnapshotPlan::Entry& snapshot, std::uint64_t remaining_count,
                      std::vector<VolumeId> clone_ids);
   void replace_by_clone(std::vector<VolumeId> clone_ids);

@@ -1,4 +1,5 @@
 // Tenant's actions on snapshots and clones.
+#include "protocol/segment_layout.h"
 #include "sim/system/tenant.h"
 
 namespace bulkhead::sim {
@@ -27,7 +28,7 @@ void Tenant::change_snapshots(const std::function<void()>& on_done) {
                            [on_done](const auto&) { on_done(); });
   }
   const std::string name = fmt::format("snapshot-{}", request_count_);
-  snapshots_.begin_snapshot(volume_id_, contexts_.back().model, record.size_bytes());
+  snapshots_.begin_snapshot(volume_id_, contexts_.back().model);
   call_controller(
       make_snapshot_request(pb::ChangeSnapshot::CREATE, name),
       [this, name, on_done](const Result<pb::ControllerReply>& reply) {
@@ -36,7 +37,7 @@ void Tenant::change_snapshots(const std::function<void()>& on_done) {
           if (snapshot.label().name() != name) continue;
           spdlog::debug("SNAPSHOT volume {} id {} cut {:016x}", volume_id_, snapshot.snapshot_id(),
                         snapshot.cut_id());
-          snapshots_.complete_snapshot(snapshot.cut_id());
+          snapshots_.complete_snapshot(snapshot);
         }
         on_done();
       });
@@ -62,14 +63,28 @@ void Tenant::use_snapshot() {
 void Tenant::revert_volume(const pb::SnapshotPlan::Entry& snapshot) {
   spdlog::debug("REVERT volume {} to cut {:016x}", volume_id_, snapshot.cut_id());
   contexts_.back().model.begin_revert();
+  send_revert(snapshot, workload_.zone.get_etcd().get_erase_count());
+}
+
+// A refusal must leave the content unchanged, unless the volume refuses an attach, or etcd has lost
+// the outcome of an earlier attempt. The revert is then repeated.
+void Tenant::send_revert(const pb::SnapshotPlan::Entry& snapshot, std::uint64_t erase_count) {
+  auto on_reply = [this, snapshot, erase_count](const Result<pb::ControllerReply>& reply) {
+    spdlog::debug("REVERTED volume {}: {}", volume_id_, reply.status().ToString());
+    if (!reply.ok() && (erase_count != workload_.zone.get_etcd().get_erase_count() ||
+                        !get_history().back().attributes().partly_reverted_snapshot().empty())) {
+      workload_.world.schedule(std::chrono::milliseconds(500), [this, snapshot, erase_count] {
+        send_revert(snapshot, erase_count);
+      });
+      return;
+    }
+    workload_.counters.revert_count += reply.ok() ? 1 : 0;
+    contexts_.back().model.finish_revert(reply.ok() ? snapshots_.find_content(snapshot.cut_id())
+                                                    : nullptr);
+    attach_volume();
+  };
   call_controller(make_snapshot_request(pb::ChangeSnapshot::REVERT, snapshot.label().name()),
-                  [this, cut_id = snapshot.cut_id()](const Result<pb::ControllerReply>& reply) {
-                    spdlog::debug("REVERTED volume {}: {}", volume_id_, reply.status().ToString());
-                    workload_.counters.revert_count += reply.ok() ? 1 : 0;
-                    contexts_.back().model.finish_revert(
-                        reply.ok() ? snapshots_.find_content(cut_id) : nullptr);
-                    attach_volume();
-                  });
+                  on_reply);
 }
 
 void Tenant::create_clones(const pb::SnapshotPlan::Entry& snapshot, std::uint64_t remaining_count,
@@ -79,7 +94,7 @@ void Tenant::create_clones(const pb::SnapshotPlan::Entry& snapshot, std::uint64_
   pb::CreateVolume& create = *request.mutable_create_volume();
   create.set_name(fmt::format("clone-{}", request_count_));
   create.set_size_bytes(
-      std::max(get_history().back().size_bytes(), snapshot.label().volume_size_bytes()));
+      std::max(get_volume_size(get_history().back()), snapshot.label().volume_size_bytes()));
   create.mutable_source_volume()->set_volume_id(volume_id_);
   create.set_source_snapshot_name(snapshot.label().name());
   call_controller(request, [this, snapshot, remaining_count,

@@ -34,6 +34,26 @@ VolumeModel::VolumeModel(VolumeId id) : id_(id), word_salt_(id) {
 
 void VolumeModel::add_concurrent_writes(const VolumeModel& volume) {
   while (writes_.size() < volume.writes_.size()) append_write(volume.writes_[writes_.size()]);
+  acknowledgements_.assign(volume.acknowledgements_.begin() + std::ssize(acknowledgements_),
+                           volume.acknowledgements_.end());
+}
+
+std::optional<Violation> VolumeModel::check_crash_consistency(
+    const std::map<std::uint64_t, std::uint64_t>& words) const {
+  if (may_be_outdated_) return std::nullopt;
+  std::uint64_t newest_number = 0;
+  for (const auto& [offset, word] : words)
+    newest_number = std::max(newest_number, get_write_number(word));
+  for (const Acknowledgement& acknowledgement : acknowledgements_) {
+    if (acknowledgement.next_write_number > newest_number) break;
+    const Write& write = writes_[acknowledgement.write_number];
+    for (auto entry = words.lower_bound(write.range.offset);
+         entry != words.end() && entry->first < write.range.get_end(); ++entry) {
+      if (find_write(entry->first, entry->second, write.order) == nullptr)
+        return make_violation("inconsistent_snapshot", entry->first, entry->second, write.order);
+    }
+  }
+  return std::nullopt;
 }
 
 VolumeModel VolumeModel::make_clone(VolumeId id, std::uint8_t volume_tag) const {
@@ -110,6 +130,8 @@ void VolumeModel::append_write(const Write& write) {
 
 void VolumeModel::complete_write(const Write& write) {
   if (write.order.write_number < first_unreverted_number_) return;
+  acknowledgements_.push_back(
+      {write.order.write_number, static_cast<std::uint32_t>(writes_.size())});
   for (auto offset = write.range.offset; offset < write.range.get_end(); offset += kSectorSize) {
     Sector& sector = *find_sector(offset);
     sector.newest_visible = std::max(sector.newest_visible, write.order);

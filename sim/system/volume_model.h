@@ -6,6 +6,7 @@
 #include <compare>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -59,6 +60,10 @@ class VolumeModel {
 
   // For a copy of `volume` that stands for its snapshot.
   void add_concurrent_writes(const VolumeModel& volume);
+  // A snapshot that has a write must have every write that was acknowledged before that one began.
+  // `words` has the first word of some of its sectors, by offset.
+  [[nodiscard]] std::optional<Violation> check_crash_consistency(
+      const std::map<std::uint64_t, std::uint64_t>& words) const;
   [[nodiscard]] VolumeModel make_clone(VolumeId id, std::uint8_t volume_tag) const;
   void begin_revert() { is_reverting_ = true; }
   // `snapshot` is null if the revert was refused.
@@ -94,6 +99,10 @@ class VolumeModel {
   [[nodiscard]] std::vector<ByteRange> list_checked_ranges(ByteRange span) const;
 
  private:
+  struct Acknowledgement {
+    std::uint32_t write_number = 0;
+    std::uint32_t next_write_number = 0;  // Of the first write that began afterwards.
+  };
   struct Sector {
     Order newest_visible;
     Order newest_acknowledged;
@@ -121,6 +130,8 @@ class VolumeModel {
   // By write number. The first stands for the zeros of a new volume.
   std::deque<Write> writes_;
   std::vector<std::uint32_t> zero_write_numbers_;
+  // In order. A snapshot has only those from the time of its call.
+  std::vector<Acknowledgement> acknowledgements_;
   // By block index.
   absl::flat_hash_map<std::uint64_t, std::array<Sector, kBlockSize / kSectorSize>> blocks_;
   bool may_be_outdated_ = false;

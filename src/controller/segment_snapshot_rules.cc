@@ -92,11 +92,11 @@ std::uint64_t find_reported_cut_id(const pb::VolumeRecord& segment, const Snapsh
 // Either one client has cut every segment before its later writes, or no segment has changed
 // between two cuts that did not overlap in time.
 bool are_cuts_consistent(const Outcomes& outcomes, std::uint64_t probe_id) {
+  if (is_bug_injected("accept_any_cuts")) return true;
   const std::uint64_t client_id = outcomes.front()->evidence().client_id();
   return std::ranges::all_of(outcomes, [&](const pb::SegmentOutcome* outcome) {
     if (probe_id != 0) return outcome->evidence().unchanged_since_id() == probe_id;
-    return is_bug_injected("accept_any_cuts") ||
-           (client_id != 0 && outcome->evidence().client_id() == client_id);
+    return client_id != 0 && outcome->evidence().client_id() == client_id;
   });
 }
 
