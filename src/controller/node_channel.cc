@@ -135,7 +135,7 @@ void NodeChannel::send_update() {
     zone_.nodes.fill_config(*record, *update.add_configs());
     if (record->has_snapshots()) {
       *update.add_snapshot_plans() =
-          plan_snapshots(*record, zone_.snapshots.get_report(id, node_id_));
+          plan_snapshots(*record, node_id_, zone_.snapshots.get_report(id, node_id_));
     }
     if (is_member(*record, node_id_)) {
       push_liveness(zone_.nodes.get_node(get_peer_id(*record, node_id_)));

@@ -148,12 +148,16 @@ bool decide_revert(pb::VolumeRecord& volume, const VolumeTable& table) {
 }
 
 // After a loss of etcd. A label proves that the snapshot was committed, and so is consistent. A
-// create succeeds only once all members have it, so a pair of members without it proves a failure.
+// create succeeds only once all members have it, so a member with an unlabeled cut proves a
+// failure.
 bool recover_snapshots(pb::VolumeRecord& volume, const ZoneState& zone) {
   std::map<std::uint64_t, const pb::SnapshotLabel*> labels;
   std::set<std::uint64_t> failed_ids;
+  bool is_catalog_outdated = false;  // plan_snapshots() then cannot delete a former member's cut.
   for (const pb::VolumeRecord* segment : list_pairs(zone.volumes, volume)) {
-    const auto members = get_member_reports(zone.snapshots, *segment);
+    const bool have_members_reported = std::ranges::all_of(
+        get_member_reports(zone.snapshots, *segment),
+        [&](const auto* report) { return report->member_epoch() == segment->epoch(); });
     for (const auto& [node_id, report] :
          zone.snapshots.get_reports(VolumeId(segment->volume_id()))) {
       for (const pb::HeldSnapshot& held : report.snapshots()) {
@@ -162,13 +166,12 @@ bool recover_snapshots(pb::VolumeRecord& volume, const ZoneState& zone) {
         if (id > volume.version() || is_snapshot_id_known(volume.snapshots(), id) ||
             is_snapshot_live(volume, id))
           continue;
-        const auto lacks_label = [&](const pb::SnapshotReport* member) {
-          const pb::HeldSnapshot& copy = get_held_snapshot(*member, id);
-          return member->member_epoch() == segment->epoch() && copy.cut_id() != 0 &&
-                 !copy.is_partial() && !copy.has_label();
-        };
-        if (held.has_label()) labels.emplace(id, &held.label());
-        if (std::ranges::all_of(members, lacks_label)) failed_ids.insert(id);
+        is_catalog_outdated |= id > volume.snapshots().volume_version();
+        if (held.has_label()) {
+          labels.emplace(id, &held.label());
+        } else if (!held.is_partial() && have_members_reported && is_member(*segment, node_id)) {
+          failed_ids.insert(id);
+        }
       }
     }
   }
@@ -177,7 +180,7 @@ bool recover_snapshots(pb::VolumeRecord& volume, const ZoneState& zone) {
   for (const std::uint64_t id : failed_ids) {
     if (!labels.contains(id)) volume.mutable_snapshots()->add_deleted_ids(id);
   }
-  return !labels.empty() || !failed_ids.empty();
+  return is_catalog_outdated || !labels.empty() || !failed_ids.empty();
 }
 
 }  // namespace

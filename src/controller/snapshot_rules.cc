@@ -321,7 +321,8 @@ Status check_segmented_revert(const ZoneState& zone, const pb::VolumeRecord& vol
                     change.name());
 }
 
-pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, const pb::SnapshotReport& report) {
+pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, NodeId node_id,
+                                const pb::SnapshotReport& report) {
   pb::SnapshotPlan plan;
   plan.set_volume_id(record.volume_id());
   for (const pb::SnapshotPlan::Entry& entry : record.snapshots().entries()) {
@@ -332,8 +333,11 @@ pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, const pb::Snapsh
       record.has_layout() ? record.snapshots().volume_version() : record.version();
   for (const pb::HeldSnapshot& held : report.snapshots()) {
     const std::uint64_t id = held.snapshot_id();
+    // A segment's cut without a label may be inconsistent, so a rebuild never lists it. If its
+    // create has succeeded, the members of that time hold it with the label.
+    const bool is_surplus = record.has_layout() && !held.has_label() && !is_member(record, node_id);
     // An id above the version shows that this record is outdated.
-    if (id <= version && is_snapshot_id_known(record.snapshots(), id) &&
+    if (id <= version && (is_surplus || is_snapshot_id_known(record.snapshots(), id)) &&
         !is_snapshot_live(record, id))
       plan.add_deleted_snapshot_ids(id);
   }

@@ -48,7 +48,8 @@ Status apply_snapshot_change(pb::VolumeRecord& record, const pb::ControllerReque
 bool apply_snapshot_reports(pb::VolumeRecord& record, const SnapshotTable& table,
                             absl::FunctionRef<std::string()> draw_secret);
 
-pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, const pb::SnapshotReport& report);
+pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, NodeId node_id,
+                                const pb::SnapshotReport& report);
 pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& record);
 // Only the pair's id, epoch and members.
 pb::VolumeConfig describe_members(const ZoneState& zone, const pb::VolumeRecord& pair);

@@ -50,7 +50,7 @@ TEST_F(SnapshotRulesTest, CreateAndRevertNeedBothMembers) {
   ASSERT_EQ(change_snapshot(pb::ChangeSnapshot::CREATE), Status());
   add_cut(11);
   EXPECT_FALSE(send_report(1));
-  EXPECT_TRUE(plan_snapshots(record_, report_).deleted_snapshot_ids().empty());
+  EXPECT_TRUE(plan_snapshots(record_, NodeId(1), report_).deleted_snapshot_ids().empty());
   ASSERT_TRUE(send_report(2));
 
   ASSERT_EQ(change_snapshot(pb::ChangeSnapshot::REVERT), Status());
@@ -71,16 +71,16 @@ TEST_F(SnapshotRulesTest, CutThatANewMemberLacksIsRepeatedAndDeleted) {
   add_cut(11);
   ASSERT_TRUE(send_report(1));
   EXPECT_EQ(record_.operations(0).snapshot().snapshot_id(), 12);
-  EXPECT_EQ(plan_snapshots(record_, report_).deleted_snapshot_ids_size(), 1);
+  EXPECT_EQ(plan_snapshots(record_, NodeId(1), report_).deleted_snapshot_ids_size(), 1);
 }
 
 TEST_F(SnapshotRulesTest, SnapshotThatEtcdHasLostIsListedAgainUntilItIsDeleted) {
   add_cut(5).mutable_label()->set_name("daily");
-  EXPECT_TRUE(plan_snapshots(record_, report_).deleted_snapshot_ids().empty());
+  EXPECT_TRUE(plan_snapshots(record_, NodeId(1), report_).deleted_snapshot_ids().empty());
   ASSERT_TRUE(send_report(3));
   ASSERT_EQ(change_snapshot(pb::ChangeSnapshot::DELETE), Status());
   EXPECT_FALSE(send_report(3));
-  EXPECT_EQ(plan_snapshots(record_, report_).deleted_snapshot_ids_size(), 1);
+  EXPECT_EQ(plan_snapshots(record_, NodeId(1), report_).deleted_snapshot_ids_size(), 1);
 }
 
 }  // namespace
