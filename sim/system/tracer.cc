@@ -69,6 +69,11 @@ Tracer::Tracer(World& world, Zone& zone, spdlog::level::level_enum level) {
                   mirror->get_name(), record.attachment_number(), record.size_bytes(),
                   record.retained_node_id() != 0 ? " retains" : "",
                   record.is_deleted() ? " deleted" : "");
+    if (record.has_snapshots())
+      spdlog::debug("CATALOG volume {} {}", record.volume_id(),
+                    record.snapshots().ShortDebugString());
+    for (const pb::VolumeOperation& operation : record.operations())
+      spdlog::debug("OPERATION volume {} {}", record.volume_id(), operation.ShortDebugString());
   });
   if (level > spdlog::level::trace) return;
   zone.add_frame_observer([](const SentFrame& frame) {

@@ -77,12 +77,16 @@ std::optional<pb::SegmentOutcome> find_reported_outcome(const pb::VolumeRecord& 
   return outcome;
 }
 
-// A node stores a label only with a committed cut, and an uncommitted one is never in both members.
+// For a committed snapshot. A node stores a label only with the committed cut, and another cut of
+// that id is neither in a member's history nor in both members.
 std::uint64_t find_reported_cut_id(const pb::VolumeRecord& segment, const SnapshotTable& table,
                                    std::uint64_t snapshot_id) {
   for (const auto& [node_id, report] : table.get_reports(VolumeId(segment.volume_id()))) {
     const pb::HeldSnapshot& held = get_held_snapshot(report, snapshot_id);
     if (held.has_label()) return held.cut_id();
+    if (report.member_epoch() == segment.epoch() &&
+        report.progress().last_snapshot_id() == snapshot_id)
+      return report.progress().last_cut_id();
   }
   const auto [primary, mirror] = get_member_reports(table, segment);
   const std::uint64_t cut_id = get_held_snapshot(*primary, snapshot_id).cut_id();

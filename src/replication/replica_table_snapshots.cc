@@ -16,6 +16,7 @@ void advance_snapshot_progress(pb::ReplicaRecord& record) {
   pb::SnapshotProgress& progress = *record.mutable_snapshot_progress();
   if (last.revert_number() == 0) {
     progress.set_last_snapshot_id(last.snapshot_id());
+    progress.set_last_cut_id(last.cut_id());
     progress.set_last_snapshot_sequence(last.sequence());
     *progress.mutable_last_snapshot_evidence() = last.evidence();
     return;
