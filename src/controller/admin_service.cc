@@ -294,7 +294,7 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
     }
   }
   if (request.delete_volume().is_restorable() && zone_.feature_level >= FeatureLevel::kLevel2) {
-    soften_deletion(current, runtime_.get_wall_time(), **planned);
+    soften_deletion(current, purger_.get_deletion_time(), **planned);
   }
   if (Status status = require_second_feature_level(zone_);
       !status.ok() && (*planned)->has_attributes()) {

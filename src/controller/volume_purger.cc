@@ -10,6 +10,9 @@ namespace bulkhead {
 namespace {
 
 constexpr Duration kPurgeScanInterval = std::chrono::milliseconds(500);
+// A new leader's clock may be wrong until it is synchronized, and so may its predecessor's have
+// been.
+constexpr Duration kFirstExpiryDelay = std::chrono::minutes(15);
 constexpr std::size_t kMaxExpiriesPerScan = 64;
 constexpr std::uint32_t kPolledEntryCount = 256;
 
@@ -67,9 +70,8 @@ void VolumePurger::schedule_scan(Duration delay) {
 }
 
 void VolumePurger::purge_expired_volumes() {
-  // A forward step of the clock within this term expires nothing.
-  const WallTime now = std::min<WallTime>(runtime_.get_wall_time(),
-                                          wall_start_time_ + (runtime_.get_time() - started_at_));
+  if (runtime_.get_time() - started_at_ < kFirstExpiryDelay) return;
+  const WallTime now = std::min(runtime_.get_wall_time(), get_unstepped_time());
   std::set<VolumeId> ids;
   for (const auto& [time, id] : zone_.volumes.get_soft_deleted_volumes()) {
     if (WallTime(std::chrono::microseconds(time)) + kUndeletePeriod > now ||

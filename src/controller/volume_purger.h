@@ -23,7 +23,15 @@ class VolumePurger {
   // Bounds the records that a tenant can leave behind, by purging its oldest.
   void enforce_count_limit(const std::string& tenant, const pb::Quota& quota);
 
+  // For a volume that is deleted now. No step of the clock within this term makes it expire early.
+  [[nodiscard]] WallTime get_deletion_time() const {
+    return std::max(runtime_.get_wall_time(), get_unstepped_time());
+  }
+
  private:
+  [[nodiscard]] WallTime get_unstepped_time() const {
+    return wall_start_time_ + (runtime_.get_time() - started_at_);
+  }
   void schedule_scan(Duration delay);
   void purge_expired_volumes();
   void poll_recovery();

@@ -16,17 +16,29 @@ TEST_F(UndeleteTest, NextLeaderPurgesAtTheEndOfThePeriod) {
   call_for_volume(kSoftDelete);
   pb::VolumeRecord record = *get_leader().controller.get_term()->get_zone().volumes.find(id);
   record.mutable_attributes()->set_deleted_unix_microseconds(
-      record.attributes().deleted_unix_microseconds() - (kUndeletePeriod - 30s) / 1us);
+      record.attributes().deleted_unix_microseconds() - (kUndeletePeriod - 16min) / 1us);
   for (ControllerProcess& controller : controllers_) controller.process.crash();
   controllers_.clear();
   ASSERT_TRUE(
       etcd_.commit({.operations = {{get_volume_key(id), record.SerializeAsString()}}}).ok());
   controllers_.emplace_back(world_, etcd_, "controller-1");
-  world_.run_for(28s);
+  world_.run_for(16min - 2s);
   EXPECT_TRUE(get_node(NodeId(1)).configs.contains(id));
   world_.run_for(4s);
   EXPECT_FALSE(get_node(NodeId(1)).configs.contains(id));
   EXPECT_EQ(get_code(kUndelete), StatusCode::kNotFound);
+}
+
+TEST_F(UndeleteTest, WrongClocksExpireNothingAtOnce) {
+  create_volume("v");
+  get_leader().process.step_wall_clock(-48h);
+  call_for_volume(kSoftDelete);
+  get_leader().process.step_wall_clock(48h);
+  world_.run_for(16min);
+  for (ControllerProcess& controller : controllers_) controller.process.step_wall_clock(48h);
+  replace_leader();
+  world_.run_for(1min);
+  EXPECT_EQ(get_code(kUndelete), StatusCode::kOk);
 }
 
 TEST_F(UndeleteTest, RebuildKeepsTheDeletionAndTheReusedName) {
