@@ -24,6 +24,7 @@ endfunction()
 # Mixed seeds find it too, but only about one in a thousand.
 set(outdated_rebuild --faults long_outage,drain,late_servers --in-order)
 
+add_bug_test(accept_any_cuts inconsistent_snapshot --scale segments)
 add_bug_test(accept_delayed_write stale_read --faults blocked_link,network_delay)
 add_bug_test(accept_unconfirmed_config,delete_on_removal lost_write ${outdated_rebuild})
 add_bug_test(acknowledge_before_mirror_flush early_acknowledgement)
@@ -34,6 +35,8 @@ add_bug_test(clone_partial_origin lost_write --scale small)
 add_bug_test(complete_first_segment early_acknowledgement --scale segments)
 add_bug_test(confirm_leadership_by_read two_primaries --faults stale_etcd_reads)
 add_bug_test(copy_ignores_writes lost_write)
+add_bug_test(cut_only_at_markers inconsistent_snapshot
+             --scale segments --faults agent_cut,kill,reset,network_delay)
 add_bug_test(delete_on_removal deleted_last_copy --faults unwitnessed_old_disk)
 add_bug_test(delete_on_removal,accept_unconfirmed_config deleted_last_copy ${outdated_rebuild})
 add_bug_test(fence_by_lease_expiry fenced_io)
