@@ -61,6 +61,7 @@ class Api:
     address: str
     ca_path: Path
     token: str
+    validates_responses: bool = True
 
     @classmethod
     def load(cls, config_path: Path, instance_index: int = 0) -> "Api":
@@ -83,7 +84,8 @@ class Api:
             response = ApiResponse(reply.status, dict(reply.getheaders()), json.load(reply))
         finally:
             connection.close()
-        validate_response(method, path, response.status, response.body)
+        if self.validates_responses:
+            validate_response(method, path, response.status, response.body)
         return response
 
     def call(
