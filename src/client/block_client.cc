@@ -189,8 +189,7 @@ class SplittingVolume final : public ResumableVolume {
 std::unique_ptr<ResumableVolume> open_pair(ClientContext& context, VolumeAttachment attachment,
                                            VolumeHandlers handlers, SegmentGroup* group) {
   if (attachment.snapshot_id != 0) {
-    return open_snapshot(context.runtime, context.network, std::move(attachment),
-                         std::move(handlers), group);
+    return open_snapshot(context, std::move(attachment), std::move(handlers), group);
   }
   return std::make_unique<SplittingVolume>(context, std::move(attachment), std::move(handlers),
                                            group);

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "client/connection_pool.h"
 #include "client/node_link.h"
 #include "client/volume_locator.h"
 
@@ -33,6 +34,7 @@ struct ClientContext {
   std::map<std::pair<std::string, VolumeId>, VolumeSession*> sessions;
   std::map<std::tuple<std::string, std::string, LinkPurpose>, std::weak_ptr<NodeLink>> links;
   std::map<std::pair<std::string, std::vector<std::string>>, VolumeLocator> locators;
+  ConnectionPool snapshot_connections{runtime, network};
 };
 
 }  // namespace bulkhead

@@ -10,25 +10,23 @@ constexpr std::size_t kMaxSentSnapshotRequestCount = 32;
 constexpr Duration kSnapshotReplyTimeout = std::chrono::seconds(1);
 constexpr Duration kSnapshotRetryDelay = std::chrono::milliseconds(50);
 constexpr int kMaxDoublingCount = 5;
-// A reader of many segments would otherwise keep a connection for each.
-constexpr Duration kIdleConnectionTimeout = std::chrono::seconds(2);
 constexpr int kMaxBaseFailureCount = 4;  // Each member is asked twice.
 constexpr Duration kSnapshotLocateTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
-SnapshotChannel::SnapshotChannel(Runtime& runtime, Network& network, VolumeAttachment attachment,
+SnapshotChannel::SnapshotChannel(ClientContext& context, VolumeAttachment attachment,
                                  VolumeHandlers handlers)
-    : network_(network),
+    : pool_(context.snapshot_connections),
       attachment_(std::move(attachment)),
       handlers_(std::move(handlers)),
-      controller_(runtime, network,
+      controller_(context.runtime, context.network,
                   {.addresses = attachment_.controllers,
                    .role = Role::kController,
                    .zone = attachment_.zone}),
-      uses_mirror_(runtime.get_random() % 2 == 0),
-      send_timer_(runtime),
-      reply_timer_(runtime) {}
+      uses_mirror_(context.runtime.get_random() % 2 == 0),
+      send_timer_(context.runtime),
+      reply_timer_(context.runtime) {}
 
 void SnapshotChannel::submit_request(pb::SnapshotRequest::Kind kind, ByteRange range,
                                      Completion completion, std::uint64_t base_snapshot_id) {
@@ -73,14 +71,17 @@ const pb::Member& SnapshotChannel::get_member() const {
 
 void SnapshotChannel::send_requests() {
   if (!end_status_.ok()) return fail_requests(end_status_);
-  if (requests_.empty())
-    return reply_timer_.start(kIdleConnectionTimeout, [this] { switch_member(); });
+  if (requests_.empty()) {
+    if (connection_ != nullptr)
+      pool_.return_connection(attachment_.zone, connected_address_, std::move(connection_));
+    return;
+  }
   if (connection_ == nullptr) {
-    connection_ = network_.connect({.address = get_member().address(), .zone = attachment_.zone});
+    connected_address_ = get_member().address();
+    connection_ = pool_.take_connection(attachment_.zone, connected_address_);
     connection_->set_handlers({.on_frame = [this](const Frame& frame) { handle_frame(frame); },
                                .on_closed = [this](const Status&) { switch_member(); }});
   }
-  if (sent_count_ == 0) reply_timer_.stop();
   for (auto entry = requests_.upper_bound(last_sent_id_);
        entry != requests_.end() && sent_count_ < kMaxSentSnapshotRequestCount; ++entry) {
     connection_->send(entry->second.message);
@@ -120,7 +121,8 @@ void SnapshotChannel::handle_frame(const Frame& frame) {
   --sent_count_;
   reply_timer_.stop();
   requests_.extract(entry).mapped().completion(status, message.io(), frame.payload);
-  send_requests();
+  if (!requests_.empty()) return send_requests();
+  send_timer_.start(Duration::zero(), [this] { send_requests(); });
 }
 
 void SnapshotChannel::switch_member() {

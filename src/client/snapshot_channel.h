@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/block_client.h"
+#include "client/client_context.h"
 #include "protocol/admin.pb.h"
 #include "protocol/data.pb.h"
 #include "protocol/rpc_client.h"
@@ -16,8 +17,7 @@ class SnapshotChannel {
  public:
   using Completion = absl::AnyInvocable<void(const Status&, const pb::IoReply&, const Buffer&)>;
 
-  SnapshotChannel(Runtime& runtime, Network& network, VolumeAttachment attachment,
-                  VolumeHandlers handlers);
+  SnapshotChannel(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers);
 
   // Fails only with DATA_LOSS from both members, or once the snapshot is gone. With a base, it also
   // fails with UNAVAILABLE if no member serves it.
@@ -42,12 +42,13 @@ class SnapshotChannel {
   void switch_member();
   void locate_members();
 
-  Network& network_;
+  ConnectionPool& pool_;
   VolumeAttachment attachment_;
   VolumeHandlers handlers_;
   RpcClient<pb::ControllerRequest, pb::ControllerReply> controller_;
   bool uses_mirror_;
-  std::unique_ptr<Connection> connection_;
+  std::unique_ptr<Connection> connection_;  // Null while no request waits.
+  std::string connected_address_;
   std::map<std::uint64_t, Request> requests_;
   std::uint64_t last_request_id_ = 0;
   std::uint64_t last_sent_id_ = 0;  // On this connection, like `sent_count_`.

@@ -19,11 +19,11 @@ std::uint64_t get_snapshot_size(const pb::VolumeConfig& config) {
 
 class SnapshotVolume final : public ResumableVolume {
  public:
-  SnapshotVolume(Runtime& runtime, Network& network, VolumeAttachment attachment,
-                 VolumeHandlers handlers, SegmentGroup* group)
+  SnapshotVolume(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers,
+                 SegmentGroup* group)
       : size_(get_snapshot_size(attachment.config)),
-        channel_(runtime, network, std::move(attachment), std::move(handlers)),
-        deferred_(runtime) {
+        channel_(context, std::move(attachment), std::move(handlers)),
+        deferred_(context.runtime) {
     if (group == nullptr) return;
     group->add_end_handler([this](const Status& status) { channel_.end_attachment(status); });
   }
@@ -124,11 +124,10 @@ class SnapshotVolume final : public ResumableVolume {
 
 }  // namespace
 
-std::unique_ptr<ResumableVolume> open_snapshot(Runtime& runtime, Network& network,
-                                               VolumeAttachment attachment, VolumeHandlers handlers,
-                                               SegmentGroup* group) {
-  return std::make_unique<SnapshotVolume>(runtime, network, std::move(attachment),
-                                          std::move(handlers), group);
+std::unique_ptr<ResumableVolume> open_snapshot(ClientContext& context, VolumeAttachment attachment,
+                                               VolumeHandlers handlers, SegmentGroup* group) {
+  return std::make_unique<SnapshotVolume>(context, std::move(attachment), std::move(handlers),
+                                          group);
 }
 
 }  // namespace bulkhead

@@ -7,8 +7,7 @@ namespace bulkhead {
 
 // For an attachment with a `snapshot_id`. Its writes fail with PERMISSION_DENIED. `group` is null
 // unless the pair is a segment.
-std::unique_ptr<ResumableVolume> open_snapshot(Runtime& runtime, Network& network,
-                                               VolumeAttachment attachment, VolumeHandlers handlers,
-                                               SegmentGroup* group);
+std::unique_ptr<ResumableVolume> open_snapshot(ClientContext& context, VolumeAttachment attachment,
+                                               VolumeHandlers handlers, SegmentGroup* group);
 
 }  // namespace bulkhead

@@ -1,6 +1,7 @@
 """Snapshots, reverts and read-only attachments of volumes with segments."""
 
 import concurrent.futures
+import os
 import shutil
 import struct
 from collections.abc import Callable
@@ -145,7 +146,12 @@ def test_snapshot_of_the_largest_segment_count(cluster: Cluster) -> None:
     attachment = Api.load(cluster.config_path).call(
         "POST", "/v1/zones/a/volumes/db/snapshots/one/attach")
     assert len(attachment["segments"]) == 1024
-    assert open_snapshot(cluster, "db@one").pread(8192, 1023 * MIB - 4096) == b"e" * 8192
+    reader = open_snapshot(cluster, "db@one")
+    assert reader.pread(8192, 1023 * MIB - 4096) == b"e" * 8192
+    for index in range(1023):
+        assert reader.pread(BLOCK_SIZE, index * MIB) == bytes(BLOCK_SIZE)
+    # The segments share their connections.
+    assert len(os.listdir(f"/proc/{cluster.get_process('agent-1').pid}/fd")) < 128
 
 
 def test_snapshots_are_listed_again_after_a_loss_of_etcd(cluster: Cluster) -> None:
