@@ -302,6 +302,25 @@ def test_backup_restores_into_a_new_region_unless_it_is_damaged(start_cluster, d
     assert check_restore(cli, backup, store, "a")["is_resumed"]
 
 
+def test_incremental_stays_small_after_both_members_are_replaced(
+        shared_cluster, volume_name, directory_store):
+    cli, store = shared_cluster.cli, directory_store
+    source = Source(shared_cluster, volume_name, 16 * MIB)
+    source.write(generate_data(16 * MIB))
+    base = source.back_up("base", store)
+    for index in range(8):
+        source.write(generate_data(4 * KIB, index + 1), index * 2 * MIB)
+    source.trim(4 * KIB, MIB)
+    volume = cli.run("volume", "show", source.name)
+    for role in ("primary", "mirror"):
+        cli.run("volume", "move", source.name, "--from", volume[role])
+        wait_until(lambda: cli.run("snapshot", "list", source.name)["snapshots"][0]["health"]
+                   == "healthy", "both members hold the base")
+    backup = source.back_up("moved", store)
+    assert backup["base_id"] == base["id"] and backup["uploaded_bytes"] < MIB
+    check_restore(cli, backup, store)
+
+
 def test_create_fails_when_its_snapshot_is_deleted(shared_cluster, volume_name, directory_store):
     cli, store = shared_cluster.cli, directory_store
     source = Source(shared_cluster, volume_name, 64 * MIB)
