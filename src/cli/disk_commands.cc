@@ -61,9 +61,9 @@ Status run_disk_format(const Arguments& arguments) {
   for (const DiskSpec& spec : specs) {
     BULKHEAD_ASSIGN_OR_RETURN(label, format_disk(spec));
     disks.push_back(describe_label(spec.path, label));
-    lines.push_back(fmt::format("Formatted {} for zone {}: {} of {}.", spec.path.string(),
+    lines.push_back(fmt::format("Formatted {} for zone {}: {} with {}.", spec.path.string(),
                                 spec.zone_name, format_count(spec.shard_count, "shard"),
-                                format_size(spec.shard_capacity)));
+                                format_size(spec.shard_count * spec.shard_capacity)));
   }
   return print_labels(arguments, disks, lines);
 }

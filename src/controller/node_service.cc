@@ -233,6 +233,7 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   for (const auto& report : heartbeat.activities()) record_activity(zone_, node.get_id(), report);
   zone_.snapshots.apply_heartbeat(node.get_id(), heartbeat, is_first);
   zone_.snapshot_usages.apply_heartbeat(node.get_id(), heartbeat, is_first);
+  node.is_awaiting_space = heartbeat.is_awaiting_space();
   node.undersized_ids.clear();
   for (const std::uint64_t id : heartbeat.undersized_volume_ids()) node.undersized_ids.emplace(id);
   if (!node.is_up()) {

@@ -30,6 +30,7 @@ struct NodeState {
   absl::btree_map<VolumeId, std::uint64_t> bad_block_counts;  // None is 0.
   absl::btree_set<VolumeId> relayed_ids;
   absl::btree_set<VolumeId> undersized_ids;  // See Heartbeat.undersized_volume_ids.
+  bool is_awaiting_space = false;
   absl::btree_map<VolumeId, pb::KeptCopy> kept_copies;
   // The replicas of its last registration whose volumes had no record.
   absl::btree_set<VolumeId> unknown_ids;

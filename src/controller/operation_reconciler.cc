@@ -94,6 +94,7 @@ void OperationReconciler::request_confirmation(const pb::VolumeRecord& record) {
             !member.kept_copies.contains(id);
         if (member.undersized_ids.contains(id) && !is_bug_injected("unconfirmed_resize")) {
           confirmation->undersized_server_name = member.get_member().server_name();
+          confirmation->is_awaiting_space |= member.is_awaiting_space;
         }
       }
       count_down();
@@ -127,6 +128,7 @@ void OperationReconciler::commit_outcomes(const Confirmation& confirmation) {
     }
     // A later epoch may have a member that has not reserved the space.
     if (kind != Operation::kResize || current.epoch() != confirmation.record.epoch()) continue;
+    if (confirmation.is_awaiting_space) continue;
     if (!confirmation.undersized_server_name.empty()) {
       resize_outcome = make_error(
           StatusCode::kResourceExhausted,

@@ -37,6 +37,7 @@ class OperationReconciler {
     pb::VolumeRecord record;  // As it was pushed.
     int stored_count = 0;     // Of members that have a usable replica.
     bool is_primary_trusted = false;
+    bool is_awaiting_space = false;  // A later confirmation decides on a resize.
     std::string undersized_server_name;
   };
   struct Waiter {

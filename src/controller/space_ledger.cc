@@ -1,5 +1,7 @@
 #include "controller/space_ledger.h"
 
+#include <vector>
+
 #include "common/check.h"
 #include "common/units.h"
 
@@ -13,10 +15,17 @@ Result<SpaceLedger::Reservation> SpaceLedger::reserve(std::array<NodeId, 2> node
   const Reservation reservation{node_ids, growth};
   for (const NodeId id : reservation.node_ids) {
     const NodeState* node = zone_.nodes.find(id);
-    const std::uint64_t capacity =
-        node != nullptr ? node->record.description().capacity_bytes() : 0;
-    const std::uint64_t used_bytes =
-        zone_.volumes.get_node_usage(id).allocated_bytes + reserved_bytes_[id];
+    const pb::NodeDescription& description =
+        node != nullptr ? node->record.description() : pb::NodeDescription::default_instance();
+    std::vector<NodeId> pool_ids = {id};
+    for (const std::uint64_t other_id : description.pool_node_ids()) {
+      if (NodeId(other_id) != id) pool_ids.emplace_back(other_id);
+    }
+    const std::uint64_t capacity = pool_ids.size() * description.capacity_bytes();
+    std::uint64_t used_bytes = 0;
+    for (const NodeId pool_id : pool_ids) {
+      used_bytes += zone_.volumes.get_node_usage(pool_id).allocated_bytes + reserved_bytes_[pool_id];
+    }
     const std::uint64_t free_bytes = capacity - std::min(capacity, used_bytes);
     if (growth <= free_bytes) continue;
     return make_error(StatusCode::kResourceExhausted,

@@ -84,6 +84,7 @@ NodeSelector::Score NodeSelector::score_node(const Node& node, double load,
           node.space.get_utilization(size_bytes) + load + noise + (node.impaired_at ? 1 : 0) +
           static_cast<double>(node.failed_link_count) / static_cast<double>(node.peers.size() + 1)};
   if (node.space.get_free_bytes() < size_bytes + node.kept_free_bytes) score.usage += 1;
+  score.usage += node.space.get_pool_imbalance();
   score.usage += affinity.count_segments(node, partner);
   if (partner == nullptr) return score;
   // Not ruled out: the report may be old, and a failed attempt costs less than a stalled writer.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -23,6 +24,11 @@ class SpaceAccount {
   };
 
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  // The node shares the capacity of `node_count` nodes, of which the others use `used_bytes`.
+  void set_pool(std::uint64_t node_count, std::uint64_t used_bytes) {
+    pool_node_count_ = node_count;
+    other_used_bytes_ = used_bytes;
+  }
   void apply_report(const pb::NodeReport& report, Time now);
 
   // Replaces the volume's reservation, if it has one.
@@ -39,9 +45,12 @@ class SpaceAccount {
   [[nodiscard]] std::uint64_t get_used_bytes() const {
     return provisioned_bytes_ + reserved_bytes_;
   }
+  // What the node can take, and its part of that in a sum over nodes.
   [[nodiscard]] std::uint64_t get_free_bytes() const {
-    return capacity_bytes_ - std::min(capacity_bytes_, get_used_bytes());
+    const std::uint64_t capacity = pool_node_count_ * capacity_bytes_;
+    return capacity - std::min(capacity, get_used_bytes() + other_used_bytes_);
   }
+  [[nodiscard]] std::uint64_t get_free_share() const { return get_free_bytes() / pool_node_count_; }
   // What an unreserved standby occupies here, what all of them do, and what they may.
   [[nodiscard]] std::uint64_t get_standby_cost(std::uint64_t size_bytes,
                                                std::uint64_t stored_bytes) const {
@@ -49,11 +58,19 @@ class SpaceAccount {
   }
   [[nodiscard]] std::uint64_t get_standby_bytes() const { return standby_bytes_; }
   [[nodiscard]] std::uint64_t get_standby_capacity() const {
-    return get_free_bytes() + unwritten_bytes_.value_or(0);
+    return get_free_share() + unwritten_bytes_.value_or(0);
   }
   [[nodiscard]] double get_utilization(std::uint64_t added_bytes = 0) const {
-    return static_cast<double>(get_used_bytes() + added_bytes) /
-           static_cast<double>(std::max<std::uint64_t>(capacity_bytes_, 1));
+    return static_cast<double>(get_used_bytes() + other_used_bytes_ + added_bytes) /
+           static_cast<double>(std::max<std::uint64_t>(pool_node_count_ * capacity_bytes_, 1));
+  }
+  // From 0 to 1: the part of its pool's capacity by which the node uses more than the others do on
+  // average. It spreads volumes over a disk's threads.
+  [[nodiscard]] double get_pool_imbalance() const {
+    if (pool_node_count_ == 1) return 0;
+    const std::uint64_t mean_bytes = other_used_bytes_ / (pool_node_count_ - 1);
+    return static_cast<double>(get_used_bytes() - std::min(get_used_bytes(), mean_bytes)) /
+           static_cast<double>(std::max<std::uint64_t>(pool_node_count_ * capacity_bytes_, 1));
   }
 
  private:
@@ -65,6 +82,8 @@ class SpaceAccount {
   };
 
   std::uint64_t capacity_bytes_ = 0;
+  std::uint64_t pool_node_count_ = 1;
+  std::uint64_t other_used_bytes_ = 0;
   std::uint64_t provisioned_bytes_ = 0;  // Without unreserved standbys.
   std::optional<std::uint64_t> unwritten_bytes_;
   std::uint64_t standby_bytes_ = 0;

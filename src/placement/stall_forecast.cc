@@ -153,7 +153,7 @@ Result<pb::StopForecast> forecast_stop(const Scheduler& scheduler, const pb::For
   std::uint64_t free_bytes = 0;
   for (const Node& node : zone.get_nodes()) {
     if (node.is_in_service() && !servers.contains(node.server))
-      free_bytes += node.space.get_free_bytes();
+      free_bytes += node.space.get_free_share();
   }
   for (const PairForecast& forecast : forecast_failure(scheduler, servers, now)) {
     const ReportedReplica& replica = *forecast.replica;

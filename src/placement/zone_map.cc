@@ -264,7 +264,7 @@ void ZoneMap::refresh_health(Time now, Duration receive_delay) {
   slow_node_detector_.update_verdicts(nodes_, servers_.get_size(), is_failure_correlated_, now);
   slow_free_bytes_ = 0;
   for (const Node& node : nodes_) {
-    if (node.is_slow) slow_free_bytes_ += indexed_spaces_[node.index].free_bytes;
+    if (node.is_slow) slow_free_bytes_ += indexed_spaces_[node.index].free_share;
   }
 }
 
@@ -293,12 +293,28 @@ void ZoneMap::add_peer(Node& node, NodeIndex peer) {
 }
 
 void ZoneMap::index_space(const Node& node) {
+  std::vector<Node*> pool;
+  std::uint64_t used_bytes = 0;
+  for (const std::uint64_t id : node.description.pool_node_ids()) {
+    if (Node* member = find_node(NodeId(id))) {
+      pool.push_back(member);
+      used_bytes += member->space.get_used_bytes();
+    }
+  }
+  for (Node* member : pool) {
+    member->space.set_pool(pool.size(), used_bytes - member->space.get_used_bytes());
+    if (member != &node) index_node_space(*member);
+  }
+  index_node_space(node);
+}
+
+void ZoneMap::index_node_space(const Node& node) {
   IndexedSpace current;
   if (node.is_in_service() && node.cleared_for_volume_id == 0) {
-    current = {true, node.space.get_free_bytes(), node.space.get_capacity()};
+    current = {true, node.space.get_free_bytes(), node.space.get_free_share(), node.space.get_capacity()};
   }
   const IndexedSpace previous = std::exchange(indexed_spaces_[node.index], current);
-  free_bytes_ += current.free_bytes - previous.free_bytes;
+  free_bytes_ += current.free_share - previous.free_share;
   capacity_bytes_ += current.capacity_bytes - previous.capacity_bytes;
   if (previous.is_indexed == current.is_indexed && previous.free_bytes == current.free_bytes) {
     return;

@@ -124,6 +124,7 @@ class ZoneMap {
   struct IndexedSpace {
     bool is_indexed = false;
     std::uint64_t free_bytes = 0;
+    std::uint64_t free_share = 0;
     std::uint64_t capacity_bytes = 0;
   };
 
@@ -135,7 +136,9 @@ class ZoneMap {
   void set_unreachable_nodes(Node& node, std::vector<NodeIndex> indexes, Time now);
   std::vector<NodeIndex> intern_nodes(const google::protobuf::RepeatedField<std::uint64_t>& ids);
   void derive_health(Node& node, Time now);
+  // Also for the other nodes of its pool.
   void index_space(const Node& node);
+  void index_node_space(const Node& node);
 
   std::deque<Node> nodes_;
   absl::flat_hash_map<NodeId, NodeIndex> indexes_;

@@ -81,6 +81,10 @@ void CopyTarget::begin_copy(NodeId sender, const pb::PeerMessage& message) {
   const Result<Replica*> replica = replicas_.prepare_candidate(sender, message.begin_copy());
   if (!replica.ok()) {
     const bool is_full = absl::IsResourceExhausted(replica.status());
+    // The source begins again after a short delay.
+    if (absl::IsUnavailable(replica.status()) || (is_full && replicas_.is_awaiting_space())) {
+      return send_failure(sender, message, pb::COPY_INTERRUPTED);
+    }
     // The source has lost a committed write, so no other target should take its copy either.
     if (absl::IsDataLoss(replica.status())) {
       const Replica& held = *replicas_.find_replica(PairId(config.volume_id()));

@@ -39,6 +39,13 @@ ReplicaTable::ReplicaTable(Runtime& runtime, Store& store,
       allocation_timer_(runtime),
       progress_timer_(runtime) {
   store_.set_eviction_handler([this] { evict_one_candidate(Eviction::kStandbys); });
+  store_.set_pool_handlers(
+      {.count_evictable_bytes =
+           [this] {
+             return store_.get_capacity() - store_.get_free_bytes() - compute_reserved_bytes();
+           },
+       .evict_replica = [this] { return evict_one_candidate(Eviction::kStandbys); },
+       .retry_allocations = [this] { retry_allocations(); }});
 }
 
 Status ReplicaTable::load_replicas() {
@@ -493,6 +500,8 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
     return make_error(StatusCode::kResourceExhausted, "no space to grow volume {}",
                       format_volume_id(replica->get_id()));
   }
+  store_.request_free_bytes(begin.pinned_bytes() -
+                            std::min(begin.pinned_bytes(), store_.get_pinned_bytes(id)));
   if (compute_reserved_bytes() - store_.get_pinned_bytes(id) + begin.pinned_bytes() >
       store_.get_capacity()) {
     return make_error(StatusCode::kResourceExhausted, "no space for the snapshots of volume {}",
@@ -609,6 +618,10 @@ bool ReplicaTable::make_room_for_standby() {
 bool ReplicaTable::try_reserve_replica(PairId id, Eviction eviction) {
   const StoredReplica& stored = *store_.find_replica(id);
   if (stored.is_reserved) return true;
+  if (store_.request_free_bytes(get_provisioned_size(stored.size, true) -
+                                get_provisioned_size(stored.size, false))) {
+    return false;
+  }
   // Unreserved standbys free little, so none is evicted in vain.
   if (eviction < Eviction::kAllCandidates &&
       compute_reserved_bytes() + stored.size > store_.get_capacity())
@@ -684,7 +697,7 @@ void ReplicaTable::resize_replica(Replica& replica, Eviction eviction) {
   }
 
   while (!store_.grow_replica(replica.get_id(), size).ok()) {
-    if (evict_one_candidate(eviction)) continue;
+    if (!is_awaiting_space() && evict_one_candidate(eviction)) continue;
     if (replica.is_member()) undersized_ids_.insert(replica.get_id());
     return;
   }

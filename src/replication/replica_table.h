@@ -106,6 +106,9 @@ class ReplicaTable {
   // On an operator's order. Does nothing unless the replica is a former member.
   void discard_former_member(PairId id);
 
+  // Whether an allocation that has just failed may succeed soon; see Store::request_free_bytes().
+  [[nodiscard]] bool is_awaiting_space() const { return store_.is_awaiting_space(); }
+
   // Returns the existing candidate or a new one. Fails with kResourceExhausted, with
   // kFailedPrecondition if the node holds another replica of the volume that it must keep, or with
   // kDataLoss if the candidate's watermark shows that the source has lost a committed write.

@@ -94,6 +94,7 @@ void ReplicaTable::recover_snapshot_record(Replica& replica) {
 }
 
 bool ReplicaTable::make_room(std::uint64_t byte_count) {
+  if (store_.request_free_bytes(byte_count)) return false;
   while (store_.get_free_bytes() < byte_count) {
     if (!evict_one_candidate(Eviction::kStandbys)) return false;
   }

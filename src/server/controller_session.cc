@@ -353,6 +353,7 @@ void ControllerSession::send_heartbeat(std::uint64_t number) {
   kept_copies_.fill_heartbeat(heartbeat);
   handlers_.fill_heartbeat(heartbeat);
   for (const PairId id : replicas_.list_undersized_ids()) heartbeat.add_undersized_volume_ids(id);
+  heartbeat.set_is_awaiting_space(replicas_.is_awaiting_space());
   heartbeat.set_is_resigning(handlers_.is_resigning());
   if (lease_.heartbeat_number < awaited_heartbeat_number_) {
     heartbeat.set_needs_prompt_lease(true);

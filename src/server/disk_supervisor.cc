@@ -8,6 +8,7 @@
 
 #include "common/units.h"
 #include "io/address.h"
+#include "storage/device/space_pool.h"
 
 namespace bulkhead {
 namespace {
@@ -105,9 +106,12 @@ Status DiskSupervisor::start_shards(Slot& slot, const ServerDisk& disk) {
     spdlog::info("starting disk {}", slot.spec.path.string());
   slot.node_ids = disk.label.node_ids;
   if (disk.needs_new_label) slot.unlabeled_disk = disk;
-  for (const ByteRange& region : disk.label.list_regions()) {
+  const auto pool = disk.has_pool ? std::make_shared<SpacePool>(slot.node_ids.size()) : nullptr;
+  for (const std::vector<ByteRange>& ranges : disk.shard_ranges) {
     BULKHEAD_ASSIGN_OR_RETURN(options,
                               derive_node_options(slot.first_shard_index + slot.threads.size()));
+    options.pool = pool;
+    if (pool) options.pool_node_ids = slot.node_ids;
     BULKHEAD_ASSIGN_OR_RETURN(io, daemon_.create_io_context());
     ShardThread::Handlers handlers{
         .on_accepted =
@@ -121,7 +125,7 @@ Status DiskSupervisor::start_shards(Slot& slot, const ServerDisk& disk) {
             [this, &slot] {
               if (--slot.running_thread_count == 0) finish_attempt(slot);
             }};
-    slot.threads.push_back(std::make_unique<ShardThread>(daemon_, std::move(io), disk.file, region,
+    slot.threads.push_back(std::make_unique<ShardThread>(daemon_, std::move(io), disk.file, ranges,
                                                          std::move(options), std::move(handlers)));
     ++slot.running_thread_count;
   }

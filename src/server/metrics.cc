@@ -93,7 +93,7 @@ void collect_shard_metrics(Shard& shard, Time now, MetricSet& metrics) {
   if (!node->get_lease().is_valid(now)) metrics.add_problem("no lease from the controller");
 
   metrics.add_gauge("server_capacity_bytes", "Space for replicas.",
-                    shard.get_store()->get_capacity());
+                    shard.get_store()->get_nominal_capacity());
   metrics.add_gauge("server_provisioned_bytes",
                     "The sum of the sizes of all replicas but cached copies.",
                     node->get_replicas().compute_reserved_bytes());

@@ -38,6 +38,9 @@ struct NodeOptions {
   std::uint64_t bandwidth_bytes_per_second = 0;
   // Shared by the server's shards. If null, the node is the only one.
   std::shared_ptr<BandwidthAccount> bandwidth_account;
+  // Shared by the shards of the disk, which have these ids. Null if the node has its own space.
+  std::shared_ptr<SpacePool> pool;
+  std::vector<NodeId> pool_node_ids;
   std::uint64_t mtu = 1500;
   std::uint64_t log_size_limit = kMaxLogSize;     // Used only if the disk is blank.
   std::uint64_t pending_write_limit = 64 * kMiB;  // See WriteGate.

@@ -13,7 +13,7 @@
 #include "io/wait_for_value.h"
 #include "protocol/segment_layout.h"
 #include "replication/replica.h"
-#include "storage/device/disk_label.h"
+#include "storage/device/shard_disk.h"
 #include "storage/store.h"
 
 namespace bulkhead {
@@ -130,8 +130,8 @@ Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, Pai
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
   Status error = make_error(StatusCode::kNotFound, "{} has no replica of volume {}",
                             disk_path.string(), format_volume_id(pair_id));
-  for (const ByteRange& region : regions) {
-    const std::unique_ptr<Disk> disk = create_file_disk(*loop, file, region);
+  for (std::size_t index = 0; index < regions.size(); ++index) {
+    const auto disk = create_shard_disk(*loop, file, read_shard_ranges(*file, regions, index));
     std::vector<std::string> losses;
     const auto store = wait_for_value<Result<std::unique_ptr<Store>>>(*loop, [&](auto completion) {
       Store::open(*loop, *disk, {.is_read_only = true, .salvage_losses = &losses}, completion);

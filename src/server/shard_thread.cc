@@ -1,6 +1,7 @@
 #include "server/shard_thread.h"
 
 #include "server/metrics.h"
+#include "storage/device/shard_disk.h"
 
 namespace bulkhead {
 namespace {
@@ -10,7 +11,7 @@ constexpr Duration kAcceptancePollInterval = std::chrono::milliseconds(100);
 }  // namespace
 
 ShardThread::ShardThread(Daemon& daemon, IoContext io, std::shared_ptr<const DiskFile> file,
-                         ByteRange region, NodeOptions options, Handlers handlers)
+                         std::vector<ByteRange> ranges, NodeOptions options, Handlers handlers)
     : daemon_(daemon),
       io_(std::move(io)),
       handlers_(std::move(handlers)),
@@ -19,8 +20,8 @@ ShardThread::ShardThread(Daemon& daemon, IoContext io, std::shared_ptr<const Dis
                                                         collect_shard_metrics(
                                                             *shard_, io_.loop->get_time(), metrics);
                                                       })),
-      thread_([this, file = std::move(file), region, options = std::move(options)]() mutable {
-        run_shard(create_file_disk(*io_.loop, std::move(file), region), std::move(options));
+      thread_([this, file = std::move(file), ranges = std::move(ranges), options = std::move(options)]() mutable {
+        run_shard(create_shard_disk(*io_.loop, std::move(file), std::move(ranges)), std::move(options));
         io_.network.reset();
         io_.loop.reset();
         daemon_.get_loop().post(std::move(handlers_.on_exit));

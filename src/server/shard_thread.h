@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <thread>
+#include <vector>
 
 #include "daemon/daemon.h"
 #include "io/file_disk.h"
@@ -21,7 +22,7 @@ class ShardThread {
     Callback on_exit;  // The thread has closed its ports and released the disk.
   };
 
-  ShardThread(Daemon& daemon, IoContext io, std::shared_ptr<const DiskFile> file, ByteRange region,
+  ShardThread(Daemon& daemon, IoContext io, std::shared_ptr<const DiskFile> file, std::vector<ByteRange> ranges,
               NodeOptions options, Handlers handlers);
   ~ShardThread();
 

@@ -164,6 +164,16 @@ struct StagedChunk {
   std::vector<std::uint32_t> checksums;
 };
 
+class SpacePool;
+
+// What a store in a pool needs from its owner.
+struct PoolHandlers {
+  // The provisioned and pinned bytes of the replicas that may be deleted for another shard's sake.
+  absl::AnyInvocable<std::uint64_t()> count_evictable_bytes = [] { return 0; };
+  absl::AnyInvocable<bool()> evict_replica = [] { return false; };  // False if it could not.
+  Callback retry_allocations = [] {};  // The capacity has grown, or a request for it has ended.
+};
+
 struct StoreOptions {
   // The provisioned bytes that the store accepts. Used only when it formats an empty disk.
   std::uint64_t capacity = 0;
@@ -186,6 +196,11 @@ struct StoreOptions {
   // Used only when formatting. Fills the log with zeros, because the first durable write to a
   // file's block also has to update the file system's metadata.
   bool prewrites_log = false;
+  // Used only when formatting: the shards that share `capacity`, or 0. No other shard may be
+  // open meanwhile.
+  std::uint64_t pool_shard_count = 0;
+  // Opening then completes only once all of the pool's shards have recovered.
+  std::shared_ptr<SpacePool> pool;
 };
 
 // The replicas of one shard on one disk.
@@ -208,7 +223,15 @@ class Store {
   virtual ~Store() = default;
 
   [[nodiscard]] virtual NodeId get_node_id() const = 0;
+  // In a pool, it changes between turns of the event loop, and grows in calls that need space.
   [[nodiscard]] virtual std::uint64_t get_capacity() const = 0;
+  // Constant: the capacity, or an equal part of the pool's.
+  [[nodiscard]] virtual std::uint64_t get_nominal_capacity() const = 0;
+  // Asks the pool's other shards to raise get_free_bytes() to `byte_count`. Returns true if that has
+  // not happened yet but will. The request lasts for a few seconds.
+  virtual bool request_free_bytes(std::uint64_t byte_count) = 0;
+  [[nodiscard]] virtual bool is_awaiting_space() const = 0;
+  virtual void set_pool_handlers(PoolHandlers handlers) = 0;
   // The sum of get_provisioned_size() over the replicas.
   [[nodiscard]] virtual std::uint64_t get_provisioned_bytes() const = 0;
   // What snapshots and the origins of clones hold besides that. The two never exceed the capacity.
@@ -235,7 +258,8 @@ class Store {
   [[nodiscard]] virtual std::vector<PairId> list_replicas() const = 0;
   // Null if there is none. The pointer is valid until the replica is deleted.
   [[nodiscard]] virtual const StoredReplica* find_replica(PairId id) const = 0;
-  // Both fail with kResourceExhausted if they need more than get_free_bytes().
+  // Both fail with kResourceExhausted if they need more than get_free_bytes(), or with
+  // kUnavailable while the pool provides the rest.
   virtual Status create_replica(PairId id, std::uint64_t size, std::string metadata) = 0;
   virtual Status grow_replica(PairId id, std::uint64_t size) = 0;
   // An unreserved replica lies in space that others have provisioned but not written. It can have

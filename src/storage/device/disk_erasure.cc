@@ -7,6 +7,7 @@
 
 #include "io/wait_for_value.h"
 #include "storage/device/blocking_io.h"
+#include "storage/device/shard_disk.h"
 #include "storage/store.h"
 
 namespace bulkhead {
@@ -26,8 +27,9 @@ Result<DiskContent> read_content(const std::shared_ptr<const DiskFile>& file) {
         make_error(StatusCode::kFailedPrecondition, "{} has no label, so its content is unknown",
                    file->path.string());
   }
-  for (const ByteRange& region : label.list_regions()) {
-    const std::unique_ptr<Disk> disk = create_file_disk(*loop, file, region);
+  const std::vector<ByteRange> regions = label.list_regions();
+  for (std::size_t index = 0; index < regions.size(); ++index) {
+    const auto disk = create_shard_disk(*loop, file, read_shard_ranges(*file, regions, index));
     const auto store = wait_for_value<Result<std::unique_ptr<Store>>>(*loop, [&](auto completion) {
       Store::open(*loop, *disk, {.is_read_only = true}, completion);
     });

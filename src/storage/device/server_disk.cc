@@ -12,7 +12,7 @@
 #include "io/wait_for_value.h"
 #include "security/crypto.h"
 #include "storage/device/blocking_io.h"
-#include "storage/engine/format.h"
+#include "storage/device/shard_disk.h"
 
 namespace bulkhead {
 namespace {
@@ -68,17 +68,6 @@ Result<std::shared_ptr<const DiskFile>> open_existing_file(const DiskSpec& spec)
   BULKHEAD_RETURN_IF_ERROR(check_medium(spec));
   const bool is_sparse = !spec.preallocate || fs::is_block_file(spec.path, error);
   return open_disk_file({.path = spec.path, .discards = spec.discards && is_sparse});
-}
-
-// One readable copy is enough.
-Result<storage::Superblock> read_superblock(const DiskFile& file, std::uint64_t region_offset) {
-  Result<Buffer> area = read_disk_range(file, {region_offset, storage::kSuperblockAreaSize});
-  for (std::uint64_t offset = 0; !area.ok() && offset < storage::kSuperblockAreaSize;
-       offset += kBlockSize) {
-    area = read_disk_range(file, {region_offset + offset, kBlockSize});
-  }
-  BULKHEAD_RETURN_IF_ERROR(area.status());
-  return storage::decode_superblock(area->as_string_view());
 }
 
 Result<std::vector<NodeId>> read_node_ids(const DiskFile& file, const DiskLabel& label) {
@@ -167,16 +156,17 @@ Status check_no_shard_is_hidden(const DiskFile& file, std::uint32_t shard_count)
 }
 
 Result<NodeId> format_shard(EventLoop& loop, const std::shared_ptr<const DiskFile>& file,
-                            ByteRange region, const DiskSpec& spec) {
+                            const std::vector<ByteRange>& ranges, const DiskSpec& spec) {
   BULKHEAD_RETURN_IF_ERROR(
-      write_disk_range(*file, region.offset, Buffer::allocate_zeroed(kBlankPrefixSize)));
-  const std::unique_ptr<Disk> disk = create_file_disk(loop, file, region);
+      write_disk_range(*file, ranges.front().offset, Buffer::allocate_zeroed(kBlankPrefixSize)));
+  const std::unique_ptr<Disk> disk = create_shard_disk(loop, file, ranges);
   BULKHEAD_ASSIGN_OR_RETURN(
       store, wait_for_value<Result<std::unique_ptr<Store>>>(loop, [&](auto completion) {
         Store::open(loop, *disk,
-                    {.capacity = spec.shard_capacity,
+                    {.capacity = spec.shard_count * spec.shard_capacity,
                      .log_size_limit = spec.log_size_limit,
-                     .prewrites_log = spec.preallocate},
+                     .prewrites_log = spec.preallocate,
+ .pool_shard_count = spec.shard_count > 1 ? spec.shard_count : 0},
                     completion);
       }));
   return store->get_node_id();
@@ -193,10 +183,19 @@ Result<ServerDisk> open_server_disk(const DiskSpec& spec) {
   BULKHEAD_ASSIGN_OR_RETURN(node_ids, read_node_ids(*file, label));
   BULKHEAD_ASSIGN_OR_RETURN(superblock, read_superblock(*file, kDiskLabelSize));
   if (spec.preallocate) BULKHEAD_RETURN_IF_ERROR(preallocate_disk_file(*file));
+  ServerDisk disk{file, label, superblock.get_nominal_capacity()};
+  const std::vector<ByteRange> regions = label.list_regions();
+  disk.has_pool = superblock.pool_shard_count != 0;
+  for (std::size_t index = 0; index < regions.size(); ++index) {
+    disk.shard_ranges.push_back(disk.has_pool
+                                    ? list_pooled_ranges(superblock.geometry, regions, index)
+                                    : std::vector{regions[index]});
+  }
   if (label.state == LabelState::kWithoutIds) {
-    label = create_label(spec, label.region_size);
-    label.node_ids = node_ids;
-    return ServerDisk{file, label, superblock.geometry.capacity, true};
+    disk.label = create_label(spec, label.region_size);
+    disk.label.node_ids = node_ids;
+    disk.needs_new_label = true;
+    return disk;
   }
   if (node_ids != label.node_ids) {
     return make_error(StatusCode::kDataLoss,
@@ -207,7 +206,7 @@ Result<ServerDisk> open_server_disk(const DiskSpec& spec) {
   if (const Status status = write_disk_label(*file, label); !status.ok()) {
     spdlog::warn("a copy of the label stays damaged: {}", get_message(status));
   }
-  return ServerDisk{file, label, superblock.geometry.capacity};
+  return disk;
 }
 
 Status check_disk_is_blank(const DiskSpec& spec) {
@@ -226,21 +225,26 @@ Result<DiskLabel> format_disk(const DiskSpec& spec) {
                       spec.path.string());
   }
   BULKHEAD_RETURN_IF_ERROR(check_medium(spec));
+  const auto compute_geometry = [&](std::uint64_t log_size_limit) {
+    return storage::Geometry::compute(spec.shard_count * spec.shard_capacity, log_size_limit,
+                                      spec.shard_count);
+  };
   const std::uint64_t required_size =
-      kDiskLabelSize + spec.shard_count * Store::compute_disk_size(spec.shard_capacity);
+      kDiskLabelSize +
+      spec.shard_count * compute_pooled_region_size(compute_geometry(kMaxLogSize), spec.shard_count);
   BULKHEAD_ASSIGN_OR_RETURN(file, open_disk_file({.path = spec.path,
                                                   .creation_size = required_size,
                                                   .preallocate = spec.preallocate}));
   BULKHEAD_RETURN_IF_ERROR(check_no_shard_exists(*file, spec.shard_count));
   DiskLabel label = create_label(spec, compute_region_size(*file, spec.shard_count));
-  const storage::Geometry geometry =
-      storage::Geometry::compute(spec.shard_capacity, spec.log_size_limit);
-  if (label.region_size < geometry.get_disk_size()) {
+  const storage::Geometry geometry = compute_geometry(spec.log_size_limit);
+  const std::uint64_t min_region_size = compute_pooled_region_size(geometry, spec.shard_count);
+  if (label.region_size < min_region_size) {
     return make_error(StatusCode::kFailedPrecondition,
                       "{} has {} bytes, and `capacity` needs {} with its tables; lower `capacity` "
                       "or use a larger disk",
                       spec.path.string(), file->size,
-                      kDiskLabelSize + spec.shard_count * geometry.get_disk_size());
+                      kDiskLabelSize + spec.shard_count * min_region_size);
   }
 
   if (spec.preallocate) BULKHEAD_RETURN_IF_ERROR(preallocate_disk_file(*file));
@@ -249,7 +253,7 @@ Result<DiskLabel> format_disk(const DiskSpec& spec) {
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
   const std::vector<ByteRange> regions = label.list_regions();
   for (std::size_t index = 0; index < regions.size(); ++index) {
-    BULKHEAD_ASSIGN_OR_RETURN(node_id, format_shard(*loop, file, regions[index], spec));
+    BULKHEAD_ASSIGN_OR_RETURN(node_id, format_shard(*loop, file, list_pooled_ranges(geometry, regions, index), spec));
     label.node_ids[index] = node_id;
   }
   BULKHEAD_RETURN_IF_ERROR(write_disk_label(*file, label));

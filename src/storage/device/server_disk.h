@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "storage/device/disk_label.h"
 #include "storage/store.h"
@@ -33,6 +34,9 @@ struct ServerDisk {
   // The disk has a version 1 label, which names no zone. The caller writes `label` once the zone
   // has accepted the disk; doing it sooner would tie a misplaced disk to the wrong zone.
   bool needs_new_label = false;
+  // The shards share their data area, and must be opened with one SpacePool.
+  bool has_pool = false;
+  std::vector<std::vector<ByteRange>> shard_ranges = {};  // For create_shard_disk().
 };
 
 // Checks that the disk belongs to the zone and that each shard holds the node that the label names.

@@ -314,7 +314,7 @@ Status Catalog::validate_space(std::uint64_t size, std::uint64_t entry_size) con
   if (size > get_free_bytes()) {
     return make_error(StatusCode::kResourceExhausted,
                       "the replica needs {} more bytes, and {} of the capacity of {} are free",
-                      size, get_free_bytes(), geometry_.capacity);
+                      size, get_free_bytes(), capacity_);
   }
   const std::uint64_t snapshot_count = lineages_.get_snapshot_count();
   if (entry_size == 0 || snapshot_count == 0 ||
@@ -328,6 +328,7 @@ Status Catalog::validate_space(std::uint64_t size, std::uint64_t entry_size) con
 }
 
 void Catalog::apply_record(Record record) {
+  table_.record_peak(get_committed_bytes() / kChunkSize);
   if (record.is_for_lineage()) return apply_lineage_record(record);
   if (!record.is_for_replica()) return apply_node_record(std::move(record));
   if (record.type == RecordType::kCreateReplica || record.type == RecordType::kCloneReplica) {

@@ -29,7 +29,7 @@ struct CatalogEntry {
 // apply_record, so they cannot disagree.
 class Catalog {
  public:
-  Catalog(const Geometry& geometry, ChunkTable& table) : geometry_(geometry), lineages_(table) {}
+  Catalog(const Geometry& geometry, ChunkTable& table) : geometry_(geometry), capacity_(geometry.capacity), table_(table), lineages_(table) {}
 
   [[nodiscard]] const std::map<PairId, CatalogEntry>& get_replicas() const { return replicas_; }
   [[nodiscard]] const CatalogEntry* find_replica(PairId id) const;
@@ -40,9 +40,12 @@ class Catalog {
   [[nodiscard]] const std::string& get_scrub_state() const { return scrub_state_; }
   [[nodiscard]] const std::optional<LogDamage>& get_log_damage() const { return log_damage_; }
   [[nodiscard]] LineageTable& get_lineages() { return lineages_; }
-  [[nodiscard]] std::uint64_t get_free_bytes() const {
-    return geometry_.capacity - provisioned_bytes_ - lineages_.get_pinned_bytes();
+  [[nodiscard]] std::uint64_t get_capacity() const { return capacity_; }
+  void set_capacity(std::uint64_t capacity) { capacity_ = capacity; }
+  [[nodiscard]] std::uint64_t get_committed_bytes() const {
+    return provisioned_bytes_ + lineages_.get_pinned_bytes();
   }
+  [[nodiscard]] std::uint64_t get_free_bytes() const { return capacity_ - get_committed_bytes(); }
   // Its lineage is null if there is no such image.
   [[nodiscard]] ImageView find_image(ImageId id) const;
   [[nodiscard]] ImageView get_image(ImageId id) const;
@@ -77,6 +80,8 @@ class Catalog {
   void add_log_damage(const Record& record);
 
   Geometry geometry_;
+  std::uint64_t capacity_;
+  ChunkTable& table_;
   std::map<PairId, CatalogEntry> replicas_;
   LineageTable lineages_;
   std::string node_metadata_;

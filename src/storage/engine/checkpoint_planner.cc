@@ -121,10 +121,14 @@ void CheckpointPlanner::count_changes() {
 CheckpointPlanner::Limits CheckpointPlanner::compute_limits() const {
   const Geometry& geometry = state_.get_geometry();
   const std::uint64_t stored_count = state_.table.get_row_extent_count();
-  const std::uint64_t unused_count = geometry.get_row_count() - stored_count;
+  const std::uint64_t unused_count = subtract_or_zero(state_.table.get_row_limit(), stored_count);
   const std::uint64_t max_count =
       subtract_or_zero(unused_count, state_.table.compute_reserved_extent_count());
-  const std::uint64_t unprovisioned_count = state_.catalog.get_free_bytes() / kChunkSize;
+  // Another shard of the pool is waiting for these.
+  const std::uint64_t excess_count = state_.table.get_row_limit() - state_.table.get_row_target();
+  const std::uint64_t kept_count = subtract_or_zero(max_count, excess_count);
+  const std::uint64_t unprovisioned_count =
+      subtract_or_zero(state_.catalog.get_free_bytes() / kChunkSize, excess_count);
   const std::uint64_t min_useful_count = 4 * geometry.log_area_size / kChunkSize;
   return {
       .free_extent_count = subtract_or_zero(
@@ -132,7 +136,7 @@ CheckpointPlanner::Limits CheckpointPlanner::compute_limits() const {
       .max_extent_count = max_count,
       // Little of the provisioned space is borrowed, because returning it quickly slows writes.
       .target_extent_count =
-          std::min({max_count - max_count / 16, std::max(unprovisioned_count, max_count / 4),
+          std::min({kept_count - kept_count / 16, std::max(unprovisioned_count, kept_count / 4),
                     std::max(stored_count / 2, min_useful_count)}),
       .target_entry_count =
           std::min(options_.entry_limit - options_.entry_limit / 8,
@@ -143,14 +147,26 @@ CheckpointPlanner::Limits CheckpointPlanner::compute_limits() const {
 // Proportional to what the generation adds, so that merging slows all writes by the same factor.
 double CheckpointPlanner::compute_merge_quota(const Limits& limits) const {
   const std::uint64_t entry_count = compute_summary_entry_count();
-  // The blocks of direct writes take entries, but no room in a run.
-  const std::uint64_t logged_count =
-      std::min(entry_count, state_.get_geometry().log_area_size / kBlockSize);
   return std::max(
       compute_merge_rate(overlay_.get_extent_count(), limits.target_extent_count) *
-          static_cast<double>(logged_count),
+          static_cast<double>(compute_added_block_count()),
       compute_merge_rate(overlay_.get_summary_entry_count(), limits.target_entry_count) *
           static_cast<double>(entry_count));
+}
+
+// Blocks that are written in place take entries, but no room in a run.
+std::uint64_t CheckpointPlanner::compute_added_block_count() const {
+  std::uint64_t count = compute_summary_extent_count() * kBlocksPerChunk;
+  if (!options_.writes_runs) return count;
+  for (const auto& [index, chunk] : step_.generation->chunks) {
+    if (!step_.changes.contains(index / kRowsPerTablePage)) continue;
+    std::uint64_t mask = 0;
+    for (const DirtyBlock& block : chunk.blocks) {
+      if (!block.data.empty()) mask |= 1ULL << block.index;
+    }
+    count += std::popcount(mask & ~find_long_spans(mask, step_.min_in_place_count));
+  }
+  return count;
 }
 
 std::uint64_t CheckpointPlanner::get_stored_block_count() const {

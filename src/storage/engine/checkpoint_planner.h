@@ -53,6 +53,7 @@ class CheckpointPlanner {
   void count_changes();
   [[nodiscard]] Limits compute_limits() const;
   [[nodiscard]] double compute_merge_quota(const Limits& limits) const;
+  [[nodiscard]] std::uint64_t compute_added_block_count() const;
   [[nodiscard]] std::uint64_t get_stored_block_count() const;
   [[nodiscard]] static std::uint64_t compute_block_capacity(const Limits& limits);
   [[nodiscard]] bool is_overlay_sparse(const Limits& limits) const;

@@ -21,10 +21,12 @@ constexpr std::uint64_t kMaxRowsPerMutation = kMaxIoSize / kChunkSize + 1;
 
 }  // namespace
 
-ChunkTable::ChunkTable(const Geometry& geometry, std::uint64_t first_generation)
-    : spare_extent_count_(geometry.spare_extent_count),
-      filled_row_limit_(std::max(geometry.get_row_count() / 64,
-                                 std::clamp<std::uint64_t>(geometry.get_row_count() / 4, 4, 64))),
+ChunkTable::ChunkTable(const Geometry& geometry, std::uint64_t first_generation, std::uint64_t shard_count)
+    : spare_extent_count_(geometry.spare_extent_count / shard_count),
+      filled_row_limit_(std::max(geometry.get_row_count() / shard_count / 64,
+                                 std::clamp<std::uint64_t>(geometry.get_row_count() / shard_count / 4, 4, 64))),
+      row_limit_(geometry.get_row_count()),
+      row_target_(row_limit_),
       rows_(geometry.get_row_count()),
       extents_(geometry.get_extent_count()) {
   generations_.emplace_back().number = first_generation;
@@ -58,7 +60,19 @@ bool ChunkTable::load_page(const TablePage& page) {
     if (row.extent != kNoExtent) ++row_extent_count_;
     ++index;
   }
+  assigned_extent_count_ = row_extent_count_;
   return true;
+}
+
+// The last checkpoint left this much room beside its overlay; see compute_reserved_extent_count().
+std::uint64_t ChunkTable::compute_min_row_limit(std::uint64_t overlay_extent_count) const {
+  std::uint64_t count = get_used_row_count();
+  for (const Generation& generation : generations_)
+    count = std::max(count, generation.peak_row_count);
+  if (overlay_extent_count == 0) return count;
+  return std::max(count, assigned_extent_count_ + overlay_extent_count +
+                             std::max(generations_.front().filled_row_count,
+                                      filled_row_limit_ + kMaxRowsPerMutation));
 }
 
 RowIndex ChunkTable::create_row(std::uint64_t layer_id, std::uint32_t chunk_index, bool inherits) {
@@ -209,6 +223,7 @@ void ChunkTable::assign_extents() {
       replace_extent(row, extents_.allocate());
     }
   });
+  assigned_extent_count_ = row_extent_count_;
 }
 
 bool ChunkTable::needs_write(RowIndex index, const DirtyBlock& block,

@@ -89,6 +89,7 @@ struct Generation {
   std::uint64_t stored_block_count = 0;  // At least the number of dirty blocks.
   std::uint64_t filled_row_count = 0;    // How often an empty row received data.
   std::uint64_t changed_row_count = 0;
+  std::uint64_t peak_row_count = 0;  // In use or committed, before any of its records.
   // The reads that began in this generation. They may use the blocks that it overwrites or frees.
   std::uint64_t active_read_count = 0;
 
@@ -115,7 +116,9 @@ struct BlockLocation {
 // row uses, and each checkpoint leaves compute_reserved_extent_count() of those to the next.
 class ChunkTable {
  public:
-  ChunkTable(const Geometry& geometry, std::uint64_t first_generation);
+  // The table gets its part of the spare extents of `shard_count` shards.
+  ChunkTable(const Geometry& geometry, std::uint64_t first_generation,
+             std::uint64_t shard_count = 1);
 
   [[nodiscard]] const Row& get_row(RowIndex index) const {
     ++work_unit_count;
@@ -126,6 +129,23 @@ class ChunkTable {
 
   // Restores the next page of a checkpoint. Returns false if it uses an invalid extent or row.
   [[nodiscard]] bool load_page(const TablePage& page);
+
+  // The rows that the store's extents suffice for, and the limit that a pool wants it to reach.
+  [[nodiscard]] std::uint64_t get_row_limit() const { return row_limit_; }
+  [[nodiscard]] std::uint64_t get_row_target() const { return row_target_; }
+  void set_row_limit(std::uint64_t limit, std::uint64_t target) {
+    row_limit_ = limit;
+    row_target_ = target;
+  }
+  [[nodiscard]] std::uint64_t get_used_row_count() const { return rows_.get_used_count(); }
+  // Call it before each record.
+  void record_peak(std::uint64_t committed_row_count) {
+    std::uint64_t& peak = get_open_generation().peak_row_count;
+    peak = std::max({peak, committed_row_count, get_used_row_count()});
+  }
+  // Covers every state since the last checkpoint. Requires that no checkpoint is running.
+  [[nodiscard]] std::uint64_t compute_min_row_limit(std::uint64_t overlay_extent_count) const;
+  [[nodiscard]] std::uint64_t get_spare_extent_count() const { return spare_extent_count_; }
 
   [[nodiscard]] bool has_free_row() const { return !rows_.is_full(); }
   RowIndex create_row(std::uint64_t layer_id, std::uint32_t chunk_index, bool inherits);
@@ -206,7 +226,10 @@ class ChunkTable {
 
   std::uint64_t spare_extent_count_;
   std::uint64_t filled_row_limit_;
+  std::uint64_t row_limit_;
+  std::uint64_t row_target_;
   std::uint64_t reserved_extent_count_ = 0;
+  std::uint64_t assigned_extent_count_ = 0;  // row_extent_count_ at the last assign_extents().
   std::uint64_t row_extent_count_ = 0;
   std::vector<std::shared_ptr<TablePage>> pages_;
   IndexAllocator rows_;

@@ -63,7 +63,7 @@ void Discarder::run_step() {
 // overtakes the discard. On a full disk, waiting writes may hold all of the spare extents.
 bool Discarder::discard_idle_extents() {
   const std::uint64_t limit =
-      std::clamp<std::uint64_t>(geometry_.spare_extent_count / 4, 1, kMaxDiscardedExtentCount);
+      std::clamp<std::uint64_t>(table_.get_spare_extent_count() / 4, 1, kMaxDiscardedExtentCount);
   std::vector<ExtentIndex> extents;
   while (extents.size() < limit) {
     const ExtentIndex extent = table_.reserve_idle_extent();

@@ -30,6 +30,22 @@ class ExtentAllocator {
   }
   void release_discarded(ExtentIndex extent) { indexes_.release(extent); }
 
+  // For SpacePool. The extents that the store does not own count as used.
+  [[nodiscard]] const IndexAllocator& get_indexes() const { return indexes_; }
+  void claim_rest() { indexes_.claim_rest(); }
+  std::uint64_t give_extents(IndexAllocator& pool, std::uint64_t count) {
+    return indexes_.move_free_indexes(pool, count, true, [&](std::size_t word, std::uint64_t mask) {
+      if (recent_.empty()) return;
+      recent_[word] &= ~mask;
+      idle_[word] &= ~mask;
+    });
+  }
+  std::uint64_t take_extents(IndexAllocator& pool, std::uint64_t count) {
+    return pool.move_free_indexes(indexes_, count, false, [&](std::size_t word, std::uint64_t mask) {
+      if (!recent_.empty()) recent_[word] |= mask;
+    });
+  }
+
   // Every free extent becomes recent, because an earlier process may have left it allocated.
   void start_tracking() {
     recent_.resize(round_up(limit_, kWordBits) / kWordBits);

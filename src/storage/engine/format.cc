@@ -34,6 +34,13 @@ Checksum compute_header_checksum(Header header) {
   return compute_checksum(view_bytes(header));
 }
 
+Checksum compute_superblock_checksum(Superblock superblock) {
+  superblock.checksum = 0;
+  return compute_checksum(view_bytes(superblock).substr(
+      0, superblock.pool_shard_count == 0 ? offsetof(Superblock, pool_shard_count)
+                                          : sizeof(Superblock)));
+}
+
 }  // namespace
 
 Checksum compute_checksum(std::string_view bytes) {
@@ -49,7 +56,9 @@ bool is_all_zeros(std::string_view bytes) {
          (bytes[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
 }
 
-Geometry Geometry::compute(std::uint64_t capacity, std::uint64_t log_size_limit) {
+Geometry Geometry::compute(std::uint64_t capacity, std::uint64_t log_size_limit,
+                           std::uint64_t shard_count) {
+  const std::uint64_t share = capacity / shard_count;
   const std::uint64_t max_log_area_size =
       std::max(kMinLogAreaSize,
                round_down(std::min(log_size_limit, kMaxLogSize) / kLogAreaCount, kBlockSize));
@@ -59,10 +68,10 @@ Geometry Geometry::compute(std::uint64_t capacity, std::uint64_t log_size_limit)
   return {
       .capacity = capacity,
       .log_area_size =
-          std::clamp(round_up(capacity / 128, kBlockSize), kMinLogAreaSize, max_log_area_size),
+          std::clamp(round_up(share / 128, kBlockSize), kMinLogAreaSize, max_log_area_size),
       .manifest_area_size =
           round_up(compute_fixed_manifest_size(capacity) + catalog_size, kBlockSize),
-      .spare_extent_count = std::clamp(capacity / 16, 2 * kMiB, 512 * kMiB) / kChunkSize,
+      .spare_extent_count = std::clamp(share / 16, 2 * kMiB, 512 * kMiB) / kChunkSize * shard_count,
   };
 }
 
@@ -138,7 +147,7 @@ std::uint64_t Geometry::get_extent_offset(std::uint64_t extent) const {
 std::uint64_t Geometry::get_disk_size() const { return get_extent_offset(get_extent_count()); }
 
 Buffer encode_superblock(Superblock superblock) {
-  superblock.checksum = compute_header_checksum(superblock);
+  superblock.checksum = compute_superblock_checksum(superblock);
   Buffer area = Buffer::allocate_zeroed(kSuperblockAreaSize);
   for (std::uint64_t offset = 0; offset < kSuperblockAreaSize; offset += kBlockSize) {
     std::memcpy(area.data() + offset, &superblock, sizeof(superblock));
@@ -159,7 +168,8 @@ Result<Superblock> decode_superblock(std::string_view area) {
     }
     const bool is_known_version =
         copy.format_version >= kOldestFormatVersion && copy.format_version <= kFormatVersion;
-    if (is_known_version && copy.checksum == compute_header_checksum(copy) &&
+    if (is_known_version && copy.checksum == compute_superblock_checksum(copy) &&
+        copy.pool_shard_count <= copy.geometry.spare_extent_count &&
         copy.geometry.is_valid() && copy.manifest_size <= copy.geometry.manifest_area_size) {
       // After a torn upgrade, the older version wins so that both copies are written again.
       if (!newest.ok() || copy.generation > newest->generation ||

@@ -60,7 +60,10 @@ struct Geometry {
   std::uint64_t manifest_area_size = 0;
   std::uint64_t spare_extent_count = 0;
 
-  static Geometry compute(std::uint64_t capacity, std::uint64_t log_size_limit = kMaxLogSize);
+  // The shards of a pool each have the capacity and the spare extents of all.
+  static Geometry compute(std::uint64_t capacity, std::uint64_t log_size_limit = kMaxLogSize,
+                          std::uint64_t shard_count = 1);
+  bool operator==(const Geometry&) const = default;
 
   [[nodiscard]] bool is_valid() const;
   [[nodiscard]] std::uint64_t get_replica_limit() const;
@@ -103,6 +106,12 @@ struct Superblock {
   std::uint64_t last_batch = 0;
   std::uint32_t manifest_size = 0;
   Checksum manifest_checksum = 0;
+  // 0 if the shard has a data area of its own. The checksum then omits it, as in format 2.
+  std::uint64_t pool_shard_count = 0;
+
+  [[nodiscard]] std::uint64_t get_nominal_capacity() const {
+    return pool_shard_count == 0 ? geometry.capacity : geometry.capacity / pool_shard_count;
+  }
 };
 
 // Returns the superblock area: two identical copies.

@@ -39,6 +39,11 @@ class LineageTable {
   // The image stays, hidden, while it has clones.
   void delete_image(ImageView view);
 
+  // A lineage without images that still has rows, or null.
+  [[nodiscard]] const Lineage* find_unlinked_lineage() const {
+    return unlinked_ids_.empty() ? nullptr : find_lineage(*unlinked_ids_.begin());
+  }
+
   // For Lineage. An id is for a lineage or a layer.
   std::uint64_t allocate_id();
   // Frees a row of a lineage without images if the table has no free one.

@@ -27,6 +27,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       : runtime_(runtime),
         disk_(disk),
         capacity_(options.capacity),
+        pool_shard_count_(options.pool_shard_count),
         log_size_limit_(options.log_size_limit),
         prewrites_log_(options.prewrites_log),
         is_read_only_(options.is_read_only),
@@ -158,7 +159,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     const Superblock superblock{
         .node_id = std::max<NodeId>(NodeId(runtime_.get_random()), NodeId(1)),
         .log_salt = runtime_.get_random(),
-        .geometry = Geometry::compute(capacity_, log_size_limit_)};
+        .geometry = Geometry::compute(capacity_, log_size_limit_, std::max<std::uint64_t>(pool_shard_count_, 1)),
+        .pool_shard_count = pool_shard_count_};
     BULKHEAD_RETURN_IF_ERROR(check_disk_size(superblock.geometry.get_disk_size()));
     state_ = std::make_unique<StoreState>(superblock);
     replayer_.emplace(*state_);
@@ -381,6 +383,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Runtime& runtime_;
   Disk& disk_;
   std::uint64_t capacity_;
+  std::uint64_t pool_shard_count_;
   std::uint64_t log_size_limit_;
   bool prewrites_log_;
   bool is_read_only_;

@@ -1,6 +1,7 @@
 #include "storage/store.h"
 
 #include <algorithm>
+#include <optional>
 #include <span>
 #include <utility>
 
@@ -14,6 +15,7 @@
 #include "storage/engine/discarder.h"
 #include "storage/engine/fail_stop_disk.h"
 #include "storage/engine/log_writer.h"
+#include "storage/engine/pool_member.h"
 #include "storage/engine/recovery.h"
 #include "storage/engine/row_collector.h"
 
@@ -33,6 +35,12 @@ constexpr int kDrainPauseFactor = 15;
 constexpr std::uint64_t kMaxChangedRowCount = 32 * 1024;
 // A whole chunk with fewer nonzero blocks goes through the log, which keeps it sparse.
 constexpr std::int64_t kMinDirectBlockCount = kBlocksPerChunk / 2;
+constexpr std::uint64_t kForcedCollectionSize = 64 * kChunkSize;
+constexpr Duration kPoolJoinPollInterval = std::chrono::milliseconds(2);
+
+std::uint64_t count_chunks(ByteRange range) {
+  return round_up(range.get_end(), kChunkSize) / kChunkSize - range.offset / kChunkSize;
+}
 
 Buffer align_buffer(const Buffer& buffer) {
   const bool is_aligned = reinterpret_cast<std::uintptr_t>(buffer.data()) % kBlockSize == 0;
@@ -68,9 +76,10 @@ Record make_growth_record(PairId id, std::uint64_t size, bool is_reserved) {
           .sequence = Sequence(is_reserved ? 0 : 1)};
 }
 
-class DiskStore final : public Store, private RowCollector::Log {
+class DiskStore final : public Store, private RowCollector::Log, private PoolMember::Owner {
  public:
-  DiskStore(Runtime& runtime, Disk& disk, StoreOptions options, std::unique_ptr<StoreState> state)
+  DiskStore(Runtime& runtime, Disk& disk, StoreOptions options, std::unique_ptr<StoreState> state,
+            std::size_t pool_index = 0)
       : runtime_(runtime),
         is_read_only_(options.is_read_only),
         state_(std::move(state)),
@@ -93,6 +102,9 @@ class DiskStore final : public Store, private RowCollector::Log {
         generation_timer_(runtime),
         drain_timer_(runtime) {
     if (is_read_only_) return;
+    if (options.pool) {
+      pool_member_.emplace(runtime, options.pool, pool_index, *state_, static_cast<Owner&>(*this));
+    }
     discarder_.start();
     if (state_->log_end.log_area_offset > 0 || has_overlay()) start_generation_timer();
     try_checkpoint();
@@ -101,7 +113,19 @@ class DiskStore final : public Store, private RowCollector::Log {
 
   [[nodiscard]] NodeId get_node_id() const override { return state_->superblock.node_id; }
   [[nodiscard]] std::uint64_t get_capacity() const override {
-    return state_->get_geometry().capacity;
+    return catalog_.get_capacity();
+  }
+  [[nodiscard]] std::uint64_t get_nominal_capacity() const override {
+    return state_->superblock.get_nominal_capacity();
+  }
+  bool request_free_bytes(std::uint64_t byte_count) override {
+    return pool_member_ && byte_count > 0 && pool_member_->request_free_bytes(byte_count);
+  }
+  [[nodiscard]] bool is_awaiting_space() const override {
+    return pool_member_ && pool_member_->is_awaiting_space();
+  }
+  void set_pool_handlers(PoolHandlers handlers) override {
+    if (pool_member_) pool_member_->set_handlers(std::move(handlers));
   }
   [[nodiscard]] std::uint64_t get_provisioned_bytes() const override {
     return catalog_.get_provisioned_bytes();
@@ -110,7 +134,7 @@ class DiskStore final : public Store, private RowCollector::Log {
     return catalog_.get_lineages().get_pinned_bytes();
   }
   [[nodiscard]] std::uint64_t get_unused_bytes() const override {
-    return (state_->get_geometry().get_row_count() - catalog_.get_lineages().get_live_row_count()) *
+    return (table_.get_row_limit() - catalog_.get_lineages().get_live_row_count()) *
            kChunkSize;
   }
   [[nodiscard]] std::uint64_t get_durable_position() const override {
@@ -154,14 +178,13 @@ class DiskStore final : public Store, private RowCollector::Log {
   }
 
   Status grow_replica(PairId id, std::uint64_t size) override {
-    return try_submit_record(
-        make_growth_record(id, size, catalog_.get_replica(id).stored.is_reserved));
+    return try_submit_growth(id, size, catalog_.get_replica(id).stored.is_reserved);
   }
 
   Status set_replica_reserved(PairId id, bool is_reserved) override {
     const StoredReplica& replica = catalog_.get_replica(id).stored;
     if (replica.is_reserved == is_reserved) return {};
-    return try_submit_record(make_growth_record(id, replica.size, is_reserved));
+    return try_submit_growth(id, replica.size, is_reserved);
   }
 
   void set_eviction_handler(Callback evict_replica) override {
@@ -439,9 +462,27 @@ class DiskStore final : public Store, private RowCollector::Log {
     return {};
   }
 
+  Status try_submit_allocation(Record record, std::uint64_t byte_count) {
+    if (!request_free_bytes(byte_count)) return try_submit_record(std::move(record));
+    return make_error(StatusCode::kUnavailable,
+                      "the disk's other shards have not yet released the {} bytes to allocate",
+                      byte_count);
+  }
+
+  Status try_submit_growth(PairId id, std::uint64_t size, bool is_reserved) {
+    const StoredReplica& replica = catalog_.get_replica(id).stored;
+    const std::uint64_t old_bytes = get_provisioned_size(replica.size, replica.is_reserved);
+    return try_submit_allocation(
+        make_growth_record(id, size, is_reserved),
+        std::max(get_provisioned_size(size, is_reserved), old_bytes) - old_bytes);
+  }
+
   Status try_submit_creation(Record record) {
+    const std::uint64_t byte_count = get_provisioned_size(record.range.length, true);
     const std::uint64_t limit = state_->get_geometry().get_replica_limit();
-    if (catalog_.get_replicas().size() < limit) return try_submit_record(std::move(record));
+    if (catalog_.get_replicas().size() < limit) {
+      return try_submit_allocation(std::move(record), byte_count);
+    }
     return make_error(StatusCode::kResourceExhausted, "the store holds its limit of {} replicas",
                       limit);
   }
@@ -480,6 +521,7 @@ class DiskStore final : public Store, private RowCollector::Log {
     BULKHEAD_CHECK(data.size() <= kMaxIoSize, "size={}", data.size());
     ++request_count_;
     if (record.may_write_directly()) make_room_for_rows(record.range);
+    if (record.type == RecordType::kRepairBlocks) collect_unlinked_rows(record.range);
     record.checksums = compute_block_checksums<decltype(record.checksums)>(data);
     for (const std::uint64_t offset : bad_blocks) {
       record.checksums.at((offset - record.range.offset) / kBlockSize) = kErrorMarker;
@@ -516,12 +558,32 @@ class DiskStore final : public Store, private RowCollector::Log {
   // Without unreserved replicas, admission guarantees a row for every chunk.
   void make_room_for_rows(ByteRange range) {
     while (catalog_.has_unreserved_replica() &&
-           get_unused_bytes() <
-               round_up(range.get_end(), kChunkSize) - round_down(range.offset, kChunkSize)) {
+           get_unused_bytes() < count_chunks(range) * kChunkSize) {
       const std::size_t replica_count = catalog_.get_replicas().size();
       evict_replica_();
       BULKHEAD_CHECK(catalog_.get_replicas().size() < replica_count, "no replica was evicted");
     }
+    collect_unlinked_rows(range);
+  }
+
+  // A full table frees such rows by itself, also during replay. A pool's quota is lower, and replay
+  // does not know it, so these steps are logged.
+  void collect_unlinked_rows(ByteRange range) {
+    while (pool_member_ &&
+           table_.get_used_row_count() + count_chunks(range) > table_.get_row_limit()) {
+      const Lineage* lineage = catalog_.get_lineages().find_unlinked_lineage();
+      if (lineage == nullptr) return;
+      const std::uint64_t offset = lineage->get_rows().begin()->first.chunk_index * kChunkSize;
+      submit_record({.type = RecordType::kCollectRows,
+                     .pair_id = PairId(lineage->get_id()),
+                     .range = {offset, std::min(kForcedCollectionSize, kMaxVolumeSize - offset)}});
+    }
+  }
+
+  void evict_unreserved_replica() override { evict_replica_(); }
+
+  void end_generation_early() override {
+    if (generation_timer_.is_pending() || has_overlay()) end_old_generation();
   }
 
   void make_room_for_blocks(std::size_t block_count) {
@@ -535,7 +597,7 @@ class DiskStore final : public Store, private RowCollector::Log {
 
   // Checkpoints return the spare extents, so one must start well before they run out.
   void reclaim_spare_extents() {
-    const std::uint64_t spare_count = state_->get_geometry().spare_extent_count;
+    const std::uint64_t spare_count = table_.get_spare_extent_count();
     if (table_.get_open_generation().direct_extent_count >= spare_count / 4) end_generation();
   }
 
@@ -591,6 +653,7 @@ class DiskStore final : public Store, private RowCollector::Log {
   // The checkpoint of a light generation merges part of the overlay, so an idle store ends one
   // generation after another until the overlay is empty.
   void finish_checkpoint() {
+    if (pool_member_) pool_member_->finish_checkpoint();
     log_.schedule_write();
     try_checkpoint();
     collector_.schedule_step();
@@ -625,6 +688,7 @@ class DiskStore final : public Store, private RowCollector::Log {
   BlockReader reader_;
   RowCollector collector_;
   Callback evict_replica_ = [] {};
+  std::optional<PoolMember> pool_member_;
   Discarder discarder_;
   Timer generation_timer_;
   Timer drain_timer_;
@@ -633,6 +697,38 @@ class DiskStore final : public Store, private RowCollector::Log {
   Time generation_end_time_;
   CallbackScope callbacks_;
 };
+
+using OpenCompletion = absl::AnyInvocable<void(Result<std::unique_ptr<Store>>)>;
+
+void wait_for_all_shards(Runtime& runtime, const SpacePool& pool, Callback completion) {
+  if (pool.has_all_shards()) return completion();
+  runtime.schedule(kPoolJoinPollInterval,
+                   [&runtime, &pool, completion = std::move(completion)]() mutable {
+                     wait_for_all_shards(runtime, pool, std::move(completion));
+                   });
+}
+
+void start_store(Runtime& runtime, Disk& disk, StoreOptions options,
+                 std::unique_ptr<StoreState> state, OpenCompletion completion) {
+  const std::shared_ptr<SpacePool> pool = options.pool;
+  if (!pool) {
+    if (state->superblock.pool_shard_count != 0 && !options.is_read_only &&
+        options.pool_shard_count == 0) {
+      return completion(absl::FailedPreconditionError("the shard was opened without its pool"));
+    }
+    return completion(
+        std::make_unique<DiskStore>(runtime, disk, std::move(options), std::move(state)));
+  }
+  const Result<std::size_t> index = pool->add_shard(
+      state->get_geometry(), PoolMember::compute_min_quota(*state), state->table.get_extents());
+  if (!index.ok()) return completion(index.status());
+  wait_for_all_shards(runtime, *pool,
+                      [&runtime, &disk, index = *index, options = std::move(options),
+                       state = std::move(state), completion = std::move(completion)]() mutable {
+                        completion(std::make_unique<DiskStore>(runtime, disk, std::move(options),
+                                                               std::move(state), index));
+                      });
+}
 
 }  // namespace
 }  // namespace storage
@@ -647,14 +743,14 @@ void Store::open(Runtime& runtime, Disk& disk, StoreOptions options,
                                       .is_read_only = options.is_read_only,
                                       .salvage_losses = options.salvage_losses,
                                       .log_size_limit = options.log_size_limit,
-                                      .prewrites_log = options.prewrites_log};
+                                      .prewrites_log = options.prewrites_log,
+ .pool_shard_count = options.pool_shard_count};
   storage::recover_state(
       runtime, disk, recovery_options,
       [&runtime, &disk, options = std::move(options), completion = std::move(completion)](
           Result<std::unique_ptr<storage::StoreState>> state) mutable {
         if (!state.ok()) return completion(state.status());
-        completion(std::make_unique<storage::DiskStore>(runtime, disk, std::move(options),
-                                                        *std::move(state)));
+        storage::start_store(runtime, disk, std::move(options), *std::move(state), std::move(completion));
       });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <map>
@@ -22,7 +23,7 @@ struct StoreState {
         checksum_directory(get_geometry().get_checksum_offset(),
                            get_geometry().get_checksum_page_count(),
                            get_geometry().get_manifest_layout().checksum_directory_offset),
-        table(get_geometry(), checkpoint.generation + 1),
+        table(get_geometry(), checkpoint.generation + 1, std::max<std::uint64_t>(checkpoint.pool_shard_count, 1)),
         overlay(get_geometry(), table),
         catalog(get_geometry(), table),
         log_sectors(checkpoint),

@@ -8,6 +8,7 @@
 
 #include "protocol/node_state.pb.h"
 #include "storage/device/server_disk.h"
+#include "storage/device/shard_disk.h"
 #include "storage/store.h"
 
 namespace bulkhead {
@@ -37,9 +38,9 @@ class ReplicaExportTest : public testing::Test {
                                 .value();
     const auto file = open_disk_file({.path = directory_ / "disk"}).value();
     const auto loop = EventLoop::create().value();
-    const auto disk = create_file_disk(*loop, file, label.list_regions().back());
+    const auto disk = create_shard_disk(*loop, file, read_shard_ranges(*file, label.list_regions(), 1));
     std::unique_ptr<Store> store;
-    Store::open(*loop, *disk, {}, [&](auto result) {
+    Store::open(*loop, *disk, {.pool_shard_count = 2}, [&](auto result) {
       store = std::move(result).value();
       pb::ReplicaRecord candidate;
       candidate.set_is_candidate(true);

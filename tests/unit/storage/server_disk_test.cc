@@ -8,6 +8,7 @@
 #include "common/files.h"
 #include "io/wait_for_value.h"
 #include "storage/device/disk_erasure.h"
+#include "storage/device/shard_disk.h"
 #include "storage/engine/encoding.h"
 #include "storage/engine/format.h"
 #include "tests/unit/common/temporary_directory.h"
@@ -53,10 +54,10 @@ class ServerDiskTest : public testing::Test {
 
   void create_replica_in_last_shard() const {
     const auto loop = EventLoop::create().value();
-    const auto disk = create_file_disk(*loop, open_disk_file({.path = spec_.path}).value(),
-                                       label_.list_regions().back());
+    const auto file = open_disk_file({.path = spec_.path}).value();
+    const auto disk = create_shard_disk(*loop, file, read_shard_ranges(*file, label_.list_regions(), 1));
     const auto store = wait_for_value<Result<std::unique_ptr<Store>>>(*loop, [&](auto completion) {
-                         Store::open(*loop, *disk, {}, completion);
+                         Store::open(*loop, *disk, {.pool_shard_count = 2}, completion);
                        }).value();
     ASSERT_TRUE(store->create_replica(PairId(7), kMiB, "").ok());
     store->flush([&] { loop->stop(); });

@@ -1,0 +1,82 @@
+#include "storage/device/space_pool.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace bulkhead {
+
+Result<std::size_t> SpacePool::add_shard(const storage::Geometry& geometry, std::uint64_t quota,
+                                         storage::ExtentAllocator& extents) {
+  const std::scoped_lock lock(mutex_);
+  BULKHEAD_CHECK(members_.size() < shard_count_, "shard_count={}", shard_count_);
+  if (!extents_) {
+    geometry_ = geometry;
+    extents_.emplace(geometry.get_extent_count());
+    unassigned_row_count_ = geometry.get_row_count();
+  }
+  const std::uint64_t extent_count = extents.get_indexes().get_used_count();
+  if (geometry != geometry_ || quota > unassigned_row_count_ ||
+      extent_count > quota + geometry.spare_extent_count / shard_count_ ||
+      !extents_->claim_all(extents.get_indexes())) {
+    return make_error(StatusCode::kDataLoss,
+                      "two shards of the disk claim the same space; keep the disk until its "
+                      "volumes are healthy, because it may hold a last copy");
+  }
+  extents.claim_rest();
+  unassigned_row_count_ -= quota;
+  members_.push_back({quota, extent_count, {.committed_count = quota}});
+  return members_.size() - 1;
+}
+
+bool SpacePool::has_all_shards() const {
+  const std::scoped_lock lock(mutex_);
+  return members_.size() == shard_count_;
+}
+
+// Requests are served in the order of the shards, and all shards share the rest equally.
+SpacePool::Advice SpacePool::report_usage(std::size_t index, const Usage& usage) {
+  const std::scoped_lock lock(mutex_);
+  members_[index].usage = usage;
+  std::uint64_t free_count = geometry_.get_row_count();
+  std::uint64_t evictable_count = 0;
+  for (const Member& member : members_) {
+    free_count -= std::min(free_count, member.usage.committed_count);
+    evictable_count += member.usage.evictable_count;
+  }
+  Advice advice{.target_quota = usage.committed_count,
+                .may_satisfy_request = usage.requested_count <= free_count + evictable_count};
+  for (const Member& member : members_) {
+    const std::uint64_t count = member.usage.requested_count;
+    advice.has_request |= member.usage.committed_count + count > member.quota;
+    if (count > free_count) {
+      advice.should_evict |= count <= free_count + evictable_count;
+      continue;
+    }
+    free_count -= count;
+    if (&member == &members_[index]) advice.target_quota += count;
+  }
+  advice.target_quota += free_count / shard_count_;
+  return advice;
+}
+
+std::uint64_t SpacePool::change_quota(std::size_t index, std::uint64_t quota,
+                                      storage::ExtentAllocator& extents) {
+  const std::scoped_lock lock(mutex_);
+  Member& member = members_[index];
+  const std::uint64_t spare_count = geometry_.spare_extent_count / shard_count_;
+  const std::uint64_t extent_count =
+      std::min(quota, member.quota + unassigned_row_count_) + spare_count;
+  if (extent_count < member.extent_count) {
+    member.extent_count -= extents.give_extents(*extents_, member.extent_count - extent_count);
+  } else {
+    member.extent_count += extents.take_extents(*extents_, extent_count - member.extent_count);
+    BULKHEAD_CHECK(member.extent_count == extent_count, "extent_count={} expected={}",
+                   member.extent_count, extent_count);
+  }
+  unassigned_row_count_ += std::exchange(member.quota, member.extent_count - spare_count);
+  unassigned_row_count_ -= member.quota;
+  return member.quota;
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "common/status.h"
+#include "storage/engine/extent_allocator.h"
+
+namespace bulkhead {
+
+// The data area that the shards of one disk share ("The space pool" in docs/disks.md). Each shard
+// holds a *quota* of rows, and owns that many extents plus its part of the spare ones. Quotas are
+// not stored: after a restart, each shard claims what its recovered state needs. Thread-safe.
+class SpacePool {
+ public:
+  // In rows.
+  struct Usage {
+    std::uint64_t committed_count = 0;  // Provisioned or pinned.
+    std::uint64_t evictable_count = 0;  // Of those.
+    std::uint64_t requested_count = 0;  // What it wants to commit besides those.
+  };
+  struct Advice {
+    std::uint64_t target_quota = 0;
+    bool has_request = false;   // Any shard is waiting for space.
+    bool should_evict = false;  // A request fits only after evictions.
+    bool may_satisfy_request = false;  // Of this shard.
+  };
+
+  explicit SpacePool(std::size_t shard_count) : shard_count_(shard_count) {}
+
+  // Takes the used `extents` of a recovered shard, and marks all others as used in them. Returns
+  // the shard's index. Fails if another shard uses one of them or the quotas exceed the capacity.
+  Result<std::size_t> add_shard(const storage::Geometry& geometry, std::uint64_t quota,
+                                storage::ExtentAllocator& extents);
+  // The rest requires this, because a shard that is still recovering may use any extent.
+  [[nodiscard]] bool has_all_shards() const;
+
+  Advice report_usage(std::size_t index, const Usage& usage);
+  // Moves the shard's quota towards `quota`, and free extents with it. Returns the new quota.
+  std::uint64_t change_quota(std::size_t index, std::uint64_t quota,
+                             storage::ExtentAllocator& extents);
+
+ private:
+  struct Member {
+    std::uint64_t quota = 0;
+    std::uint64_t extent_count = 0;
+    Usage usage;
+  };
+
+  const std::size_t shard_count_;
+  mutable std::mutex mutex_;
+  storage::Geometry geometry_;
+  std::optional<storage::IndexAllocator> extents_;  // Those that a shard owns are in use.
+  std::uint64_t unassigned_row_count_ = 0;
+  std::vector<Member> members_;
+};
+
+}  // namespace bulkhead

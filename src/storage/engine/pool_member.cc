@@ -1,0 +1,92 @@
+#include "storage/engine/pool_member.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace bulkhead::storage {
+namespace {
+
+constexpr Duration kPoolStepInterval = std::chrono::milliseconds(50);
+// Longer than the interval at which any caller repeats its request.
+constexpr Duration kPoolRequestTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
+std::uint64_t PoolMember::compute_min_quota(const StoreState& state) {
+  return std::max(state.catalog.get_committed_bytes() / kChunkSize,
+                  state.table.compute_min_row_limit(state.overlay.get_extent_count()));
+}
+
+PoolMember::PoolMember(Runtime& runtime, std::shared_ptr<SpacePool> pool, std::size_t index,
+                       StoreState& state, Owner& owner)
+    : runtime_(runtime),
+      pool_(std::move(pool)),
+      index_(index),
+      state_(state),
+      owner_(owner),
+      quota_(compute_min_quota(state)),
+      timer_(runtime) {
+  update_quota(/*may_shrink=*/false);
+  timer_.start(kPoolStepInterval, [this] { run_step(); });
+}
+
+std::uint64_t PoolMember::get_committed_count() const {
+  return state_.catalog.get_committed_bytes() / kChunkSize;
+}
+
+bool PoolMember::request_free_bytes(std::uint64_t byte_count) {
+  const std::uint64_t quota = get_committed_count() + round_up(byte_count, kChunkSize) / kChunkSize;
+  const std::uint64_t earlier_quota = requested_quota_;
+  // Bytes that are free already stay so, because the caller may have promised them to its peer.
+  requested_quota_ = std::max(quota, earlier_quota);
+  if (quota > quota_ && !update_quota(/*may_shrink=*/false).may_satisfy_request) {
+    requested_quota_ = earlier_quota;
+    update_quota(/*may_shrink=*/false);
+    return false;
+  }
+  if (quota >= earlier_quota) request_expires_at_ = runtime_.get_time() + kPoolRequestTimeout;
+  is_awaiting_space_ |= quota > quota_;
+  return quota > quota_;
+}
+
+// A running checkpoint has released extents that its predecessor still names, so another shard
+// must not get them yet.
+SpacePool::Advice PoolMember::update_quota(bool may_shrink) {
+  const std::uint64_t committed_count = get_committed_count();
+  if (requested_quota_ <= committed_count) requested_quota_ = 0;
+  const SpacePool::Advice advice = pool_->report_usage(
+      index_, {committed_count, evictable_count_,
+               requested_quota_ - std::min(requested_quota_, committed_count)});
+  const std::uint64_t min_quota = may_shrink ? std::min(quota_, compute_min_quota(state_)) : quota_;
+  quota_ = pool_->change_quota(index_, std::max(advice.target_quota, min_quota),
+                               state_.table.get_extents());
+  state_.table.set_row_limit(quota_, std::min(quota_, advice.target_quota));
+  state_.catalog.set_capacity(quota_ * kChunkSize);
+  return advice;
+}
+
+void PoolMember::run_step() {
+  timer_.start(kPoolStepInterval, [this] { run_step(); });
+  if (runtime_.get_time() >= request_expires_at_) requested_quota_ = 0;
+  evictable_count_ = handlers_.count_evictable_bytes() / kChunkSize;
+  const bool is_between_checkpoints = state_.table.get_sealed_generation_count() == 0;
+  const SpacePool::Advice advice = update_quota(is_between_checkpoints);
+  if (!advice.may_satisfy_request) requested_quota_ = 0;
+
+  if (advice.should_evict && evictable_count_ > 0 && !handlers_.evict_replica()) {
+    evictable_count_ = 0;
+  }
+  if (state_.catalog.has_unreserved_replica() &&
+      state_.catalog.get_lineages().get_live_row_count() > advice.target_quota) {
+    owner_.evict_unreserved_replica();
+  }
+  if (advice.has_request && quota_ > advice.target_quota &&
+      state_.table.get_sealed_generation_count() == 0) {
+    owner_.end_generation_early();
+  }
+  const bool has_grown = quota_ > std::exchange(reported_quota_, quota_);
+  const bool was_awaiting_space = std::exchange(is_awaiting_space_, requested_quota_ > quota_);
+  if (has_grown || was_awaiting_space) handlers_.retry_allocations();
+}
+
+}  // namespace bulkhead::storage

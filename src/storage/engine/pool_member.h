@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "io/runtime.h"
+#include "storage/device/space_pool.h"
+#include "storage/engine/store_state.h"
+
+namespace bulkhead::storage {
+
+// Keeps a store's capacity at the quota that its pool advises. The quota changes only on the
+// store's thread, so the rest of the engine and its callers never race with another shard.
+class PoolMember {
+ public:
+  class Owner {
+   public:
+    virtual void evict_unreserved_replica() = 0;
+    // Starts a checkpoint if the store has anything to write or to merge.
+    virtual void end_generation_early() = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  // The quota that `state` needs, and that a crash or a dropped log batch could make it need.
+  static std::uint64_t compute_min_quota(const StoreState& state);
+
+  // Requires that `pool` has all of its shards.
+  PoolMember(Runtime& runtime, std::shared_ptr<SpacePool> pool, std::size_t index,
+             StoreState& state, Owner& owner);
+
+  void set_handlers(PoolHandlers handlers) { handlers_ = std::move(handlers); }
+  // Returns whether `byte_count` bytes are not free yet, but other shards can provide them.
+  bool request_free_bytes(std::uint64_t byte_count);
+  [[nodiscard]] bool is_awaiting_space() const { return is_awaiting_space_; }
+  // Call it between a checkpoint and the next one.
+  void finish_checkpoint() { update_quota(/*may_shrink=*/true); }
+
+ private:
+  [[nodiscard]] std::uint64_t get_committed_count() const;
+  SpacePool::Advice update_quota(bool may_shrink);
+  void run_step();
+
+  Runtime& runtime_;
+  std::shared_ptr<SpacePool> pool_;
+  std::size_t index_;
+  StoreState& state_;
+  Owner& owner_;
+  PoolHandlers handlers_;
+  std::uint64_t quota_;
+  std::uint64_t reported_quota_ = 0;  // To the handlers.
+  std::uint64_t requested_quota_ = 0;
+  Time request_expires_at_;
+  bool is_awaiting_space_ = false;  // Until the allocations are retried.
+  std::uint64_t evictable_count_ = 0;
+  Timer timer_;
+};
+
+}  // namespace bulkhead::storage
