@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <random>
@@ -28,6 +29,12 @@ double get_resident_mib() {
   return static_cast<double>(page_count * ::getpagesize()) / kMiB;
 }
 
+Duration get_thread_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 class LargeStore {
  public:
   LargeStore(const std::filesystem::path& directory, std::uint64_t size)
@@ -49,12 +56,13 @@ class LargeStore {
     }
   }
 
-  // Gives each chunk a row, in scattered order. An error marker takes an extent, but no data.
-  void fill_chunks() {
+  // Gives each chunk a row. An error marker takes an extent, but no data.
+  void fill_chunks(bool is_sequential) {
+    const std::uint64_t stride = is_sequential ? 1 : 2'654'435'761;  // A prime.
     const std::uint64_t chunk_count = size_ / kChunkSize;
     const Buffer zeros = Buffer::allocate_zeroed(kBlockSize);
     for (std::uint64_t index = 0; index < chunk_count; ++index) {
-      const std::uint64_t offset = index * 2'654'435'761 % chunk_count * kChunkSize;  // A prime.
+      const std::uint64_t offset = index * stride % chunk_count * kChunkSize;
       write_block(offset, zeros, {offset % kVolumeSize});
       if (index % 4096 == 0) wait_for_flush();
     }
@@ -92,9 +100,10 @@ class LargeStore {
     wait_for(std::chrono::seconds(1));
     disk_->take_counters();
     const Time start = loop_->get_time();
+    const Duration start_thread_time = get_thread_time();
     open_store();
-    fmt::print("restart: {} ms, {} MiB read, {:.0f} MiB for each TiB\n",
-               to_milliseconds(loop_->get_time() - start), disk_->take_counters().read_bytes / kMiB,
+    fmt::print("restart: {} ms, {} ms of processor time, {} MiB read, {:.0f} MiB for each TiB\n",
+               to_milliseconds(loop_->get_time() - start), to_milliseconds(get_thread_time() - start_thread_time), disk_->take_counters().read_bytes / kMiB,
                (get_resident_mib() - initial_mib_) * kTiB / static_cast<double>(size_));
   }
 
@@ -118,11 +127,11 @@ class LargeStore {
     store_->commit(id, store_->find_replica(id)->last_sequence);
   }
 
-  // A turn is measured as the time by which a timer of 1 ms is late.
+  // A turn is measured as the processor time between the expirations of a timer of 0.1 ms, so that
+  // other processes do not count.
   void record_turns(Timer& timer, std::vector<Duration>& turns) {
-    constexpr Duration kInterval = std::chrono::milliseconds(1);
-    timer.start(kInterval, [this, &timer, &turns, deadline = loop_->get_time() + kInterval] {
-      turns.push_back(loop_->get_time() - deadline);
+    timer.start(std::chrono::microseconds(100), [this, &timer, &turns, start = get_thread_time()] {
+      turns.push_back(get_thread_time() - start);
       record_turns(timer, turns);
     });
   }
@@ -163,9 +172,11 @@ int main(int argc, char** argv) try {
   app.add_option("--writes", write_counts, "Uniform 4 KiB writes before each restart")
       ->delimiter(',')
       ->check(CLI::Range(10'000, 1'000'000'000));
+  bool is_sequential = false;
+  app.add_flag("--sequential", is_sequential, "Fills the volumes in order, which takes less time");
   CLI11_PARSE(app, argc, argv);
   bulkhead::LargeStore store(directory, volume_count * bulkhead::kVolumeSize);
-  store.fill_chunks();
+  store.fill_chunks(is_sequential);
   for (const std::uint64_t write_count : write_counts) {
     store.measure_writes(write_count);
     store.measure_restart();

@@ -30,6 +30,8 @@ constexpr std::uint64_t kSparseOverlayDivisor = 32;
 // A summary counts as at least this many entries, which bounds the number of summaries.
 constexpr std::uint64_t kMinSummaryEntryCount = 1024;
 constexpr std::uint64_t kMinEntryTarget = 16 * kMinSummaryEntryCount;
+// In a large store, each row costs about a microsecond of cache misses.
+constexpr std::uint64_t kMaxPlanningStepRowCount = 1024;
 
 std::uint64_t subtract_or_zero(std::uint64_t left, std::uint64_t right) {
   return left - std::min(left, right);
@@ -64,7 +66,7 @@ CheckpointPlanner::CheckpointPlanner(StoreState& state, BackgroundQueue& queue,
   if (oldest != pages.end()) cursor_ = oldest->first;
 }
 
-CheckpointPlan CheckpointPlanner::plan_checkpoint(Generation& generation, std::uint64_t end_batch) {
+void CheckpointPlanner::start_planning(Generation& generation, std::uint64_t end_batch) {
   step_.generation = &generation;
   step_.end_batch = end_batch;
   count_changes();
@@ -92,7 +94,13 @@ CheckpointPlan CheckpointPlanner::plan_checkpoint(Generation& generation, std::u
           subtract_or_zero(room, compute_summary_extent_count()) * kBlocksPerChunk;
     }
     step_.adds_only_rewritten_blocks = is_overlay_sparse(limits);
-    write_changes();
+  }
+}
+
+std::optional<CheckpointPlan> CheckpointPlanner::continue_planning() {
+  if (!step_.changes.empty()) {
+    if (!write_next_pages()) return std::nullopt;
+    write_run();
     write_summary();
   }
   std::ranges::sort(step_.plan.merges, {}, &PageMerge::page);
@@ -231,14 +239,23 @@ bool CheckpointPlanner::merge_next_page() {
   return true;
 }
 
-void CheckpointPlanner::write_changes() {
-  for (const auto& [page, change] : step_.changes) {
+bool CheckpointPlanner::write_next_pages() {
+  std::uint64_t row_count = 0;
+  for (auto entry = step_.changes.lower_bound(step_.next_page); entry != step_.changes.end();
+       ++entry) {
+    const std::uint32_t page = step_.next_page = entry->first;
+    if (row_count >= kMaxPlanningStepRowCount) return false;
+    row_count += entry->second.row_count;
     const ChangedPage& changed = step_.generation->table_pages.at(page);
     overlay_.update_page(page, step_.generation->number, changed.content);
     changed.visit_rows(page, [&](RowIndex index) {
       write_row(index, state_.table.get_checkpoint_row(*changed.content, index));
     });
   }
+  return true;
+}
+
+void CheckpointPlanner::write_run() {
   for (std::size_t i = 0; i < step_.run_blocks.size(); ++i) {
     queue_write(state_.get_geometry().get_extent_offset(step_.run_extents[i / kBlocksPerChunk]) +
                     i % kBlocksPerChunk * kBlockSize,

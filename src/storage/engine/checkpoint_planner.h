@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "storage/engine/background_queue.h"
@@ -36,7 +37,9 @@ class CheckpointPlanner {
 
   // Call it after ChunkTable::assign_extents(). Recovery is certain to replay the batches before
   // `end_batch`.
-  CheckpointPlan plan_checkpoint(Generation& generation, std::uint64_t end_batch);
+  void start_planning(Generation& generation, std::uint64_t end_batch);
+  // Does a bounded amount of work. Call it until it returns the plan.
+  std::optional<CheckpointPlan> continue_planning();
 
  private:
   struct PageChange {
@@ -63,7 +66,9 @@ class CheckpointPlanner {
   void merge_page(std::uint32_t page);
   // Returns false if all of the overlay's pages are merging already.
   bool merge_next_page();
-  void write_changes();
+  // Returns false if pages remain.
+  bool write_next_pages();
+  void write_run();
   void write_row(RowIndex index, const Row& row);
   std::uint32_t add_to_run(const Buffer& block);
   void write_summary();
@@ -76,7 +81,7 @@ class CheckpointPlanner {
   std::uint32_t cursor_ = 0;  // The next page to merge.
   double merge_credit_ = 0;   // In blocks.
 
-  // The state of one call.
+  // The state of one checkpoint.
   struct Step {
     Generation* generation = nullptr;
     std::uint64_t end_batch = 0;
@@ -84,6 +89,7 @@ class CheckpointPlanner {
     absl::btree_map<std::uint32_t, PageChange> changes;  // Of the pages that are not merged.
     PageChange total;                                    // Of `changes`.
     std::size_t merged_overlay_page_count = 0;
+    std::uint32_t next_page = 0;  // Of `changes`, to be written.
     std::uint64_t run_block_limit = 0;
     int min_in_place_count = 0;  // Of consecutive blocks.
     bool adds_only_rewritten_blocks = false;

@@ -25,7 +25,8 @@ Checkpointer::Checkpointer(Runtime& runtime, FailStopDisk& disk, StoreState& sta
       on_finished_(std::move(on_finished)),
       queue_(disk, [this] { advance(); }),
       planner_(state, queue_, options),
-      merger_(runtime, state, checksums, queue_, [this] { advance(); }) {}
+      merger_(runtime, state, checksums, queue_, [this] { advance(); }),
+      planning_timer_(runtime) {}
 
 void Checkpointer::try_start(std::uint64_t durable_batch) {
   durable_batch_ = durable_batch;
@@ -40,8 +41,15 @@ void Checkpointer::try_start(std::uint64_t durable_batch) {
   table.release_extents();
   table.assign_extents();
   queue_.reset_progress();
-  const CheckpointPlan plan = planner_.plan_checkpoint(oldest, get_end_batch());
-  total_cost_ = plan.write_cost + merger_.start_merges(oldest, plan);
+  planner_.start_planning(oldest, get_end_batch());
+  continue_planning();
+}
+
+// The delay is not zero, so that the event loop reads its sockets between the steps.
+void Checkpointer::continue_planning() {
+  const std::optional<CheckpointPlan> plan = planner_.continue_planning();
+  if (!plan) return planning_timer_.start(Duration(1), [this] { continue_planning(); });
+  total_cost_ = plan->write_cost + merger_.start_merges(*generation_, *plan);
   advance();
 }
 

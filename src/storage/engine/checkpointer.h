@@ -27,6 +27,7 @@ class Checkpointer {
   void try_start(std::uint64_t durable_batch);
 
  private:
+  void continue_planning();
   void advance();
   [[nodiscard]] std::uint64_t get_end_batch() const;
   [[nodiscard]] std::size_t compute_queue_depth() const;
@@ -47,6 +48,7 @@ class Checkpointer {
   BackgroundQueue queue_;
   CheckpointPlanner planner_;
   PageMerger merger_;
+  Timer planning_timer_;
 
   std::uint64_t durable_batch_ = 0;
   Generation* generation_ = nullptr;  // Null between checkpoints.

@@ -1,6 +1,7 @@
 #include "storage/engine/lineage.h"
 
 #include <algorithm>
+#include <boost/sort/spreadsort/integer_sort.hpp>
 #include <utility>
 
 #include "common/check.h"
@@ -482,18 +483,29 @@ bool Lineage::load_row(std::uint32_t layer_number, RowIndex index, const Row& ro
     layers_.front().row_count = ++counts.row_chunk_count;
     counts.data_chunk_count += row.written_mask != 0 ? 1 : 0;
   }
-  return row.chunk_index < kAllChunks.end && (row.written_mask != 0 || !row.inherits) &&
-         rows_.emplace(RowKey{row.chunk_index, layer_number}, index).second;
+  loaded_rows_.push_back({row.chunk_index, layer_number, index});
+  return row.chunk_index < kAllChunks.end && (row.written_mask != 0 || !row.inherits);
 }
 
+// Appending sorted rows is ten times as fast as inserting scattered ones, and fills the nodes.
 bool Lineage::finish_loading() {
+  auto loaded_rows = std::exchange(loaded_rows_, {});
+  boost::sort::spreadsort::integer_sort(
+      loaded_rows.begin(), loaded_rows.end(),
+      [](const auto& row, unsigned shift) { return row.chunk_index >> shift; },
+      [](const auto& left, const auto& right) {
+        return left.chunk_index < right.chunk_index;
+      });
+  for (const LoadedRow& row : loaded_rows) {
+    rows_.insert(rows_.end(), {{row.chunk_index, row.layer_number}, row.index});
+  }
   if (std::exchange(is_of_format2_, false) && rows_.empty()) layers_.clear();
   std::uint64_t row_count = 0;
   for (const Layer& layer : layers_) row_count += layer.row_count;
   if (layers_.size() > 1 || (!layers_.empty() && layers_.front().viewers.none())) {
     add_unscanned_chunks(kAllChunks);
   }
-  return row_count == rows_.size();
+  return row_count == rows_.size() && row_count == loaded_rows.size();
 }
 
 }  // namespace bulkhead::storage

@@ -195,6 +195,11 @@ class Lineage {
     ImageSet readers;
   };
   using ChunkRows = absl::InlinedVector<ChunkRow, 2>;
+  struct LoadedRow {
+    std::uint32_t chunk_index = 0;
+    std::uint32_t layer_number = 0;
+    RowIndex index = 0;
+  };
   struct TopRow {
     std::optional<RowIndex> index;
     bool is_own = false;        // It is not the origin's.
@@ -230,6 +235,7 @@ class Lineage {
   ChunkTable& table_;
   BlockVersions& versions_;
   RowMap rows_;
+  std::vector<LoadedRow> loaded_rows_;  // Until finish_loading().
   std::vector<Layer> layers_;  // By number. None is empty.
   std::map<ImageSlot, Image> images_;
   View origin_;

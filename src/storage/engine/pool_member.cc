@@ -36,15 +36,17 @@ std::uint64_t PoolMember::get_committed_count() const {
 
 bool PoolMember::request_free_bytes(std::uint64_t byte_count) {
   const std::uint64_t quota = get_committed_count() + round_up(byte_count, kChunkSize) / kChunkSize;
-  const std::uint64_t earlier_quota = requested_quota_;
   // Bytes that are free already stay so, because the caller may have promised them to its peer.
-  requested_quota_ = std::max(quota, earlier_quota);
-  if (quota > quota_ && !update_quota(/*may_shrink=*/false).may_satisfy_request) {
-    requested_quota_ = earlier_quota;
-    update_quota(/*may_shrink=*/false);
+  const std::uint64_t earlier_quota = requested_quota_;
+  const auto try_request = [&](std::uint64_t requested_quota) {
+    requested_quota_ = requested_quota;
+    return quota <= quota_ || update_quota(/*may_shrink=*/false).may_satisfy_request;
+  };
+  if (!try_request(std::max(quota, earlier_quota)) && !try_request(quota)) {
+    try_request(earlier_quota);
     return false;
   }
-  if (quota >= earlier_quota) request_expires_at_ = runtime_.get_time() + kPoolRequestTimeout;
+  if (requested_quota_ == quota) request_expires_at_ = runtime_.get_time() + kPoolRequestTimeout;
   is_awaiting_space_ |= quota > quota_;
   return quota > quota_;
 }

@@ -20,7 +20,7 @@ namespace {
 constexpr std::uint64_t kBlankProbeSize = 256 * kKiB;
 constexpr std::uint32_t kTablePagesPerRead = 256;
 
-// Each step starts one disk operation, whose completion owns this object and runs the next step.
+// Each step starts disk operations, whose completion owns this object and runs the next step.
 class Recovery : public std::enable_shared_from_this<Recovery> {
  public:
   Recovery(Runtime& runtime, Disk& disk, const StoreOptions& options, RecoveryCompletion completion)
@@ -61,7 +61,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   Status read_then(std::uint64_t offset, std::uint64_t size, Step step) {
-    if (buffer_.size() != size) buffer_ = Buffer::allocate(size);
+    if (buffer_.size() != size || !buffer_.is_unique()) buffer_ = Buffer::allocate(size);
     return read_into(offset, buffer_, step);
   }
 
@@ -77,11 +77,15 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   // Fills `first_slots_` and `buffer_`.
   Status read_both_slots(std::array<std::uint64_t, 2> offsets, std::uint64_t size, Step step) {
     first_slots_ = Buffer::allocate(size);
-    read_and_salvage(runtime_, disk_, offsets[0], first_slots_,
-                     [self = shared_from_this(), offsets, size, step](const auto& result) {
-                       self->report_failure(result.ok() ? self->read_then(offsets[1], size, step)
-                                                        : result.status());
-                     });
+    buffer_ = Buffer::allocate(size);
+    const auto first_status = std::make_shared<std::optional<Status>>();
+    for (const std::size_t slot : {0, 1}) {
+      read_and_salvage(runtime_, disk_, offsets[slot], slot == 0 ? first_slots_ : buffer_,
+                       [first_status, next = continue_with(step)](const auto& result) mutable {
+                         if (!*first_status) return static_cast<void>(*first_status = result.status());
+                         next((*first_status)->ok() ? result.status() : **first_status);
+                       });
+    }
     return {};
   }
 
@@ -241,13 +245,12 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       summary_part_ = 0;
       return read_summary_part();
     }
-    const auto& pages = state_->overlay.get_pages();
-    if (!state_->overlay.claim_extents() ||
-        (!pages.empty() && !state_->table_directory.contains(pages.rbegin()->first))) {
-      return make_error(StatusCode::kDataLoss, "the overlay of checkpoint {} is inconsistent",
-                        state_->superblock.generation);
-    }
     return read_table_pages();
+  }
+
+  [[nodiscard]] Status make_overlay_error() const {
+    return make_error(StatusCode::kDataLoss, "the overlay of checkpoint {} is inconsistent",
+                      state_->superblock.generation);
   }
 
   // Reads the first copy, and the second if that is unreadable or corrupt.
@@ -271,7 +274,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         compute_checksum(content) != summary.checksum) {
       return read_summary_part();
     }
-    if (!summary_replayer_->replay_summary(generation, content)) {
+    if (!summary_replayer_->add_summary(generation, buffer_.slice(0, summary.size))) {
       return make_error(StatusCode::kDataLoss, "the summary of checkpoint {} is malformed",
                         generation);
     }
@@ -284,15 +287,24 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     const PageDirectory& directory = state_->table_directory;
     const std::uint32_t count =
         std::min(kTablePagesPerRead, directory.get_page_count() - next_table_page_);
-    if (count == 0 && !state_->catalog.get_lineages().finish_loading() &&
+    if (count == 0) return finish_table();
+    return read_both_slots({directory.get_slot_offset(next_table_page_, 0),
+                            directory.get_slot_offset(next_table_page_, 1)},
+                           count * kBlockSize, &Recovery::load_table_pages);
+  }
+
+  Status finish_table() {
+    const auto& pages = state_->overlay.get_pages();
+    if (!summary_replayer_->finish_replay() || !state_->overlay.claim_extents() ||
+        (!pages.empty() && !state_->table_directory.contains(pages.rbegin()->first))) {
+      return make_overlay_error();
+    }
+    if (!state_->catalog.get_lineages().finish_loading() &&
         (salvage_losses_ == nullptr || salvage_losses_->empty())) {
       return make_error(StatusCode::kDataLoss, "the chunk table of checkpoint {} lacks rows",
                         state_->superblock.generation);
     }
-    if (count == 0) return read_next_log_area();
-    return read_both_slots({directory.get_slot_offset(next_table_page_, 0),
-                            directory.get_slot_offset(next_table_page_, 1)},
-                           count * kBlockSize, &Recovery::load_table_pages);
+    return read_next_log_area();
   }
 
   Status load_table_pages() {
@@ -310,10 +322,15 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         static const TablePage kEmptyPage;
         content = view_bytes(kEmptyPage);
       }
-      if (!load_table_page(page, content)) {
+      std::memcpy(intact_pages.data() + offset, content.data(), kBlockSize);
+    }
+    table_pages_.resize(next_table_page_ - first_page);
+    std::memcpy(static_cast<void*>(table_pages_.data()), intact_pages.data(), intact_pages.size());
+    if (!summary_replayer_->patch_table_pages(table_pages_)) return make_overlay_error();
+    for (std::uint32_t page = first_page; page < next_table_page_; ++page) {
+      if (!load_table_page(page, table_pages_[page - first_page])) {
         return make_error(StatusCode::kDataLoss, "page {} of the chunk table is corrupt", page);
       }
-      std::memcpy(intact_pages.data() + offset, content.data(), kBlockSize);
     }
     return restore_copies(intact_pages,
                           {{directory.get_slot_offset(first_page, 0), first_slots_},
@@ -321,10 +338,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
                           &Recovery::read_table_pages);
   }
 
-  bool load_table_page(std::uint32_t page, std::string_view content) {
-    TablePage rows;
-    if (!Decoder(content).read_value(rows)) return false;
-    summary_replayer_->patch_table_page(page, rows);
+  bool load_table_page(std::uint32_t page, const TablePage& rows) {
     if (!state_->table.load_page(rows)) return false;
     if (const OverlayPage* overlay_page = state_->overlay.find_page(page)) {
       state_->overlay.update_page(page, overlay_page->first_generation,
@@ -397,6 +411,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Buffer buffer_;                                  // What the last read returned.
   std::vector<std::uint64_t> unreadable_offsets_;  // In that.
   Buffer first_slots_;
+  std::vector<TablePage> table_pages_;
   std::size_t array_index_ = 0;
   std::uint32_t next_table_page_ = 0;
   std::uint64_t log_area_count_ = 0;

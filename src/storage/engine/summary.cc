@@ -1,5 +1,8 @@
 #include "storage/engine/summary.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "common/injected_bug.h"
 
 namespace bulkhead::storage {
@@ -28,50 +31,66 @@ std::string SummaryEncoder::encode() const {
   return output + rows_;
 }
 
-bool SummaryReplayer::replay_summary(std::uint64_t generation, std::string_view summary) {
-  Decoder decoder(summary);
-  std::vector<std::uint32_t> run_locations;
-  if (!decoder.read_array(run_locations)) return false;
-  for (std::uint32_t& value : run_locations) value = overlay_.add_run_extent(value);
+bool SummaryReplayer::add_summary(std::uint64_t generation, Buffer summary) {
+  const Decoder decoder(summary.as_string_view());
+  cursors_.push_back({generation, std::move(summary), decoder});
+  Cursor& cursor = cursors_.back();
+  if (!cursor.decoder.read_array(cursor.run_locations)) return false;
+  for (std::uint32_t& value : cursor.run_locations) value = overlay_.add_run_extent(value);
+  return true;
+}
 
-  for (std::uint64_t run_size = 0; !decoder.is_at_end();) {
-    RowIndex index = 0;
-    Row row;
-    std::uint8_t block_count = 0;
-    if (!decoder.read_value(index) || !decoder.read_value(row) ||
-        !decoder.read_value(block_count)) {
-      return false;
-    }
-    // A page that was merged later already includes this summary.
-    const OverlayPage* page = overlay_.find_page(index / kRowsPerTablePage);
-    const bool is_needed = page != nullptr && (page->first_generation <= generation ||
-                                               is_bug_injected("replay_merged_entries"));
-    if (is_needed) {
-      ChangedRows& changed = changed_rows_[index / kRowsPerTablePage];
-      changed.mask.set(index % kRowsPerTablePage);
-      changed.rows[index % kRowsPerTablePage] = row;
-    }
-    for (; block_count > 0; --block_count) {
-      std::uint8_t block = 0;
-      OverlayEntry entry;
-      if (!decoder.read_value(block) || !decoder.read_value(entry.checksum)) return false;
-      if ((block & kInRunFlag) != 0) {
-        if (run_size / kBlocksPerChunk == run_locations.size()) return false;
-        entry.location = run_locations[run_size / kBlocksPerChunk] + run_size % kBlocksPerChunk;
-        ++run_size;
+bool SummaryReplayer::patch_table_pages(std::span<TablePage> pages) {
+  const std::uint32_t first_page = next_page_;
+  std::vector<const OverlayPage*> overlay_pages;
+  while (overlay_pages.size() < pages.size()) {
+    const OverlayPage* page = overlay_pages.emplace_back(overlay_.find_page(next_page_++));
+    if (page == nullptr) continue;
+    for (const RowEntries& row : *page->rows) __builtin_prefetch(&row, /*rw=*/1, /*locality=*/2);
+  }
+  for (Cursor& cursor : cursors_) {
+    for (RowIndex index = 0; Decoder(cursor.decoder).read_value(index);) {
+      const std::uint32_t page = index / kRowsPerTablePage;
+      if (page >= next_page_) break;
+      if (page < first_page ||
+          !replay_row(cursor, pages[page - first_page], overlay_pages[page - first_page])) {
+        return false;
       }
-      if (is_needed) overlay_.set_entry(index, block % kBlocksPerChunk, entry);
     }
   }
   return true;
 }
 
-void SummaryReplayer::patch_table_page(std::uint32_t page, TablePage& rows) {
-  const auto changed = changed_rows_.extract(page);
-  if (!changed) return;
-  for (std::size_t i = 0; i < rows.size(); ++i) {
-    if (changed.mapped().mask[i]) rows[i] = changed.mapped().rows[i];
+bool SummaryReplayer::replay_row(Cursor& cursor, TablePage& rows, const OverlayPage* page) {
+  Decoder& decoder = cursor.decoder;
+  RowIndex index = 0;
+  Row row;
+  std::uint8_t block_count = 0;
+  if (!decoder.read_value(index) || !decoder.read_value(row) || !decoder.read_value(block_count)) {
+    return false;
   }
+  // A page that was merged later already includes this summary.
+  const bool is_needed = page != nullptr && (page->first_generation <= cursor.generation ||
+                                             is_bug_injected("replay_merged_entries"));
+  if (is_needed) rows[index % kRowsPerTablePage] = row;
+  for (; block_count > 0; --block_count) {
+    std::uint8_t block = 0;
+    OverlayEntry entry;
+    if (!decoder.read_value(block) || !decoder.read_value(entry.checksum)) return false;
+    if ((block & kInRunFlag) != 0) {
+      const std::uint64_t position = cursor.run_size++;
+      if (position / kBlocksPerChunk == cursor.run_locations.size()) return false;
+      entry.location =
+          cursor.run_locations[position / kBlocksPerChunk] + position % kBlocksPerChunk;
+    }
+    if (is_needed) overlay_.set_entry(index, block % kBlocksPerChunk, entry);
+  }
+  return true;
+}
+
+bool SummaryReplayer::finish_replay() {
+  return std::ranges::all_of(std::exchange(cursors_, {}),
+                             [](const Cursor& cursor) { return cursor.decoder.is_at_end(); });
 }
 
 }  // namespace bulkhead::storage

@@ -3,10 +3,8 @@
 // A summary lists what one checkpoint has added to the overlay: the extents of its run, and then
 // each changed row with its changed blocks. The blocks that are in the run fill it in that order.
 
-#include <absl/container/node_hash_map.h>
-
-#include <bitset>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,24 +30,32 @@ class SummaryEncoder {
   std::size_t block_count_offset_ = 0;  // Of the last row.
 };
 
-// Rebuilds the overlay's entries, and keeps the summaries' rows until the table pages are loaded.
+// Rebuilds the overlay's entries, and brings the table pages up to date. Each summary is sorted, so
+// it goes through all of them in step, for a range of pages that fits the processor's cache.
 class SummaryReplayer {
  public:
   explicit SummaryReplayer(Overlay& overlay) : overlay_(overlay) {}
 
-  // Call it for each summary, oldest first. Returns false if `summary` is malformed.
-  [[nodiscard]] bool replay_summary(std::uint64_t generation, std::string_view summary);
-  // Brings `rows`, which is table page `page` as it is on the disk, up to date.
-  void patch_table_page(std::uint32_t page, TablePage& rows);
+  // Call it for each summary, oldest first. All three return false if a summary is malformed.
+  [[nodiscard]] bool add_summary(std::uint64_t generation, Buffer summary);
+  // `pages` are as they are on the disk, and follow those of the previous call.
+  [[nodiscard]] bool patch_table_pages(std::span<TablePage> pages);
+  [[nodiscard]] bool finish_replay();
 
  private:
-  struct ChangedRows {
-    std::bitset<kRowsPerTablePage> mask;
-    TablePage rows;
+  struct Cursor {
+    std::uint64_t generation = 0;
+    Buffer summary;
+    Decoder decoder;
+    std::vector<std::uint32_t> run_locations = {};
+    std::uint64_t run_size = 0;
   };
 
+  [[nodiscard]] bool replay_row(Cursor& cursor, TablePage& rows, const OverlayPage* page);
+
   Overlay& overlay_;
-  absl::node_hash_map<std::uint32_t, ChangedRows> changed_rows_;  // By page.
+  std::vector<Cursor> cursors_;
+  std::uint32_t next_page_ = 0;
 };
 
 }  // namespace bulkhead::storage
