@@ -24,7 +24,8 @@ Result<SpaceLedger::Reservation> SpaceLedger::reserve(std::array<NodeId, 2> node
     const std::uint64_t capacity = pool_ids.size() * description.capacity_bytes();
     std::uint64_t used_bytes = 0;
     for (const NodeId pool_id : pool_ids) {
-      used_bytes += zone_.volumes.get_node_usage(pool_id).allocated_bytes + reserved_bytes_[pool_id];
+      used_bytes +=
+          zone_.volumes.get_node_usage(pool_id).allocated_bytes + reserved_bytes_[pool_id];
     }
     const std::uint64_t free_bytes = capacity - std::min(capacity, used_bytes);
     if (growth <= free_bytes) continue;

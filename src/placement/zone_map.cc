@@ -311,7 +311,8 @@ void ZoneMap::index_space(const Node& node) {
 void ZoneMap::index_node_space(const Node& node) {
   IndexedSpace current;
   if (node.is_in_service() && node.cleared_for_volume_id == 0) {
-    current = {true, node.space.get_free_bytes(), node.space.get_free_share(), node.space.get_capacity()};
+    current = {true, node.space.get_free_bytes(), node.space.get_free_share(),
+               node.space.get_capacity()};
   }
   const IndexedSpace previous = std::exchange(indexed_spaces_[node.index], current);
   free_bytes_ += current.free_share - previous.free_share;

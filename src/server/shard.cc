@@ -15,7 +15,7 @@ Shard::Shard(Runtime& runtime, Network& network, Disk& disk, std::uint64_t capac
                      node_->stop_after_disk_failure([this, status] { on_failure_(status); });
                    },
                .log_size_limit = log_size_limit,
- .pool = pool},
+               .pool = pool},
               [this, &runtime, &network,
                options = std::move(options)](Result<std::unique_ptr<Store>> store) mutable {
                 if (!store.ok()) return on_failure_(store.status());

@@ -20,8 +20,10 @@ ShardThread::ShardThread(Daemon& daemon, IoContext io, std::shared_ptr<const Dis
                                                         collect_shard_metrics(
                                                             *shard_, io_.loop->get_time(), metrics);
                                                       })),
-      thread_([this, file = std::move(file), ranges = std::move(ranges), options = std::move(options)]() mutable {
-        run_shard(create_shard_disk(*io_.loop, std::move(file), std::move(ranges)), std::move(options));
+      thread_([this, file = std::move(file), ranges = std::move(ranges),
+               options = std::move(options)]() mutable {
+        run_shard(create_shard_disk(*io_.loop, std::move(file), std::move(ranges)),
+                  std::move(options));
         io_.network.reset();
         io_.loop.reset();
         daemon_.get_loop().post(std::move(handlers_.on_exit));

@@ -22,8 +22,8 @@ class ShardThread {
     Callback on_exit;  // The thread has closed its ports and released the disk.
   };
 
-  ShardThread(Daemon& daemon, IoContext io, std::shared_ptr<const DiskFile> file, std::vector<ByteRange> ranges,
-              NodeOptions options, Handlers handlers);
+  ShardThread(Daemon& daemon, IoContext io, std::shared_ptr<const DiskFile> file,
+              std::vector<ByteRange> ranges, NodeOptions options, Handlers handlers);
   ~ShardThread();
 
   void request_stop();

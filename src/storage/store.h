@@ -227,8 +227,8 @@ class Store {
   [[nodiscard]] virtual std::uint64_t get_capacity() const = 0;
   // Constant: the capacity, or an equal part of the pool's.
   [[nodiscard]] virtual std::uint64_t get_nominal_capacity() const = 0;
-  // Asks the pool's other shards to raise get_free_bytes() to `byte_count`. Returns true if that has
-  // not happened yet but will. The request lasts for a few seconds.
+  // Asks the pool's other shards to raise get_free_bytes() to `byte_count`. Returns true if that
+  // has not happened yet but will. The request lasts for a few seconds.
   virtual bool request_free_bytes(std::uint64_t byte_count) = 0;
   [[nodiscard]] virtual bool is_awaiting_space() const = 0;
   virtual void set_pool_handlers(PoolHandlers handlers) = 0;

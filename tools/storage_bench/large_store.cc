@@ -103,7 +103,9 @@ class LargeStore {
     const Duration start_thread_time = get_thread_time();
     open_store();
     fmt::print("restart: {} ms, {} ms of processor time, {} MiB read, {:.0f} MiB for each TiB\n",
-               to_milliseconds(loop_->get_time() - start), to_milliseconds(get_thread_time() - start_thread_time), disk_->take_counters().read_bytes / kMiB,
+               to_milliseconds(loop_->get_time() - start),
+               to_milliseconds(get_thread_time() - start_thread_time),
+               disk_->take_counters().read_bytes / kMiB,
                (get_resident_mib() - initial_mib_) * kTiB / static_cast<double>(size_));
   }
 

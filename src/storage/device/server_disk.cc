@@ -166,7 +166,7 @@ Result<NodeId> format_shard(EventLoop& loop, const std::shared_ptr<const DiskFil
                     {.capacity = spec.shard_count * spec.shard_capacity,
                      .log_size_limit = spec.log_size_limit,
                      .prewrites_log = spec.preallocate,
- .pool_shard_count = spec.shard_count > 1 ? spec.shard_count : 0},
+                     .pool_shard_count = spec.shard_count > 1 ? spec.shard_count : 0},
                     completion);
       }));
   return store->get_node_id();
@@ -230,8 +230,8 @@ Result<DiskLabel> format_disk(const DiskSpec& spec) {
                                       spec.shard_count);
   };
   const std::uint64_t required_size =
-      kDiskLabelSize +
-      spec.shard_count * compute_pooled_region_size(compute_geometry(kMaxLogSize), spec.shard_count);
+      kDiskLabelSize + spec.shard_count * compute_pooled_region_size(compute_geometry(kMaxLogSize),
+                                                                     spec.shard_count);
   BULKHEAD_ASSIGN_OR_RETURN(file, open_disk_file({.path = spec.path,
                                                   .creation_size = required_size,
                                                   .preallocate = spec.preallocate}));
@@ -253,7 +253,8 @@ Result<DiskLabel> format_disk(const DiskSpec& spec) {
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
   const std::vector<ByteRange> regions = label.list_regions();
   for (std::size_t index = 0; index < regions.size(); ++index) {
-    BULKHEAD_ASSIGN_OR_RETURN(node_id, format_shard(*loop, file, list_pooled_ranges(geometry, regions, index), spec));
+    BULKHEAD_ASSIGN_OR_RETURN(
+        node_id, format_shard(*loop, file, list_pooled_ranges(geometry, regions, index), spec));
     label.node_ids[index] = node_id;
   }
   BULKHEAD_RETURN_IF_ERROR(write_disk_label(*file, label));

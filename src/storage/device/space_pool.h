@@ -23,8 +23,8 @@ class SpacePool {
   };
   struct Advice {
     std::uint64_t target_quota = 0;
-    bool has_request = false;   // Any shard is waiting for space.
-    bool should_evict = false;  // A request fits only after evictions.
+    bool has_request = false;          // Any shard is waiting for space.
+    bool should_evict = false;         // A request fits only after evictions.
     bool may_satisfy_request = false;  // Of this shard.
   };
 

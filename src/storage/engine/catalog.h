@@ -29,7 +29,8 @@ struct CatalogEntry {
 // apply_record, so they cannot disagree.
 class Catalog {
  public:
-  Catalog(const Geometry& geometry, ChunkTable& table) : geometry_(geometry), capacity_(geometry.capacity), table_(table), lineages_(table) {}
+  Catalog(const Geometry& geometry, ChunkTable& table)
+      : geometry_(geometry), capacity_(geometry.capacity), table_(table), lineages_(table) {}
 
   [[nodiscard]] const std::map<PairId, CatalogEntry>& get_replicas() const { return replicas_; }
   [[nodiscard]] const CatalogEntry* find_replica(PairId id) const;

@@ -157,7 +157,7 @@ double CheckpointPlanner::compute_merge_quota(const Limits& limits) const {
   const std::uint64_t entry_count = compute_summary_entry_count();
   return std::max(
       compute_merge_rate(overlay_.get_extent_count(), limits.target_extent_count) *
-          static_cast<double>(compute_added_block_count()),
+          static_cast<double>(std::min(entry_count, compute_added_block_count())),
       compute_merge_rate(overlay_.get_summary_entry_count(), limits.target_entry_count) *
           static_cast<double>(entry_count));
 }

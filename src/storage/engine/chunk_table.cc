@@ -21,10 +21,12 @@ constexpr std::uint64_t kMaxRowsPerMutation = kMaxIoSize / kChunkSize + 1;
 
 }  // namespace
 
-ChunkTable::ChunkTable(const Geometry& geometry, std::uint64_t first_generation, std::uint64_t shard_count)
+ChunkTable::ChunkTable(const Geometry& geometry, std::uint64_t first_generation,
+                       std::uint64_t shard_count)
     : spare_extent_count_(geometry.spare_extent_count / shard_count),
-      filled_row_limit_(std::max(geometry.get_row_count() / shard_count / 64,
-                                 std::clamp<std::uint64_t>(geometry.get_row_count() / shard_count / 4, 4, 64))),
+      filled_row_limit_(
+          std::max(geometry.get_row_count() / shard_count / 64,
+                   std::clamp<std::uint64_t>(geometry.get_row_count() / shard_count / 4, 4, 64))),
       row_limit_(geometry.get_row_count()),
       row_target_(row_limit_),
       rows_(geometry.get_row_count()),

@@ -41,9 +41,10 @@ class ExtentAllocator {
     });
   }
   std::uint64_t take_extents(IndexAllocator& pool, std::uint64_t count) {
-    return pool.move_free_indexes(indexes_, count, false, [&](std::size_t word, std::uint64_t mask) {
-      if (!recent_.empty()) recent_[word] |= mask;
-    });
+    return pool.move_free_indexes(indexes_, count, false,
+                                  [&](std::size_t word, std::uint64_t mask) {
+                                    if (!recent_.empty()) recent_[word] |= mask;
+                                  });
   }
 
   // Every free extent becomes recent, because an earlier process may have left it allocated.

@@ -36,9 +36,10 @@ Checksum compute_header_checksum(Header header) {
 
 Checksum compute_superblock_checksum(Superblock superblock) {
   superblock.checksum = 0;
-  return compute_checksum(view_bytes(superblock).substr(
-      0, superblock.pool_shard_count == 0 ? offsetof(Superblock, pool_shard_count)
-                                          : sizeof(Superblock)));
+  return compute_checksum(view_bytes(superblock)
+                              .substr(0, superblock.pool_shard_count == 0
+                                             ? offsetof(Superblock, pool_shard_count)
+                                             : sizeof(Superblock)));
 }
 
 }  // namespace
@@ -169,8 +170,8 @@ Result<Superblock> decode_superblock(std::string_view area) {
     const bool is_known_version =
         copy.format_version >= kOldestFormatVersion && copy.format_version <= kFormatVersion;
     if (is_known_version && copy.checksum == compute_superblock_checksum(copy) &&
-        copy.pool_shard_count <= copy.geometry.spare_extent_count &&
-        copy.geometry.is_valid() && copy.manifest_size <= copy.geometry.manifest_area_size) {
+        copy.pool_shard_count <= copy.geometry.spare_extent_count && copy.geometry.is_valid() &&
+        copy.manifest_size <= copy.geometry.manifest_area_size) {
       // After a torn upgrade, the older version wins so that both copies are written again.
       if (!newest.ok() || copy.generation > newest->generation ||
           (copy.generation == newest->generation && copy.format_version < newest->format_version)) {
@@ -199,7 +200,7 @@ Buffer encode_batch(std::uint64_t log_salt, std::uint64_t number, std::string_vi
   header.checksum = compute_header_checksum(header);
   Buffer buffer = Buffer::allocate_zeroed(compute_batch_size(records.size(), 0));
   std::memcpy(buffer.data(), &header, sizeof(header));
-  std::ranges::copy(records, reinterpret_cast<char*>(buffer.data()) + sizeof(header));
+  records.copy(reinterpret_cast<char*>(buffer.data()) + sizeof(header), records.size());
   return buffer;
 }
 
@@ -214,7 +215,7 @@ std::optional<BatchHeader> decode_batch_header(std::string_view bytes, std::uint
 
 Buffer pad_to_blocks(std::string_view bytes) {
   Buffer buffer = Buffer::allocate_zeroed(round_up(bytes.size(), kBlockSize));
-  std::ranges::copy(bytes, reinterpret_cast<char*>(buffer.data()));
+  bytes.copy(reinterpret_cast<char*>(buffer.data()), bytes.size());
   return buffer;
 }
 

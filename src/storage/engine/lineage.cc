@@ -493,9 +493,7 @@ bool Lineage::finish_loading() {
   boost::sort::spreadsort::integer_sort(
       loaded_rows.begin(), loaded_rows.end(),
       [](const auto& row, unsigned shift) { return row.chunk_index >> shift; },
-      [](const auto& left, const auto& right) {
-        return left.chunk_index < right.chunk_index;
-      });
+      [](const auto& left, const auto& right) { return left.chunk_index < right.chunk_index; });
   for (const LoadedRow& row : loaded_rows) {
     rows_.insert(rows_.end(), {{row.chunk_index, row.layer_number}, row.index});
   }

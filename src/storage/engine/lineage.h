@@ -236,7 +236,7 @@ class Lineage {
   BlockVersions& versions_;
   RowMap rows_;
   std::vector<LoadedRow> loaded_rows_;  // Until finish_loading().
-  std::vector<Layer> layers_;  // By number. None is empty.
+  std::vector<Layer> layers_;           // By number. None is empty.
   std::map<ImageSlot, Image> images_;
   View origin_;
   bool is_of_format2_ = false;  // While loading: the counts are not known in advance.

@@ -49,7 +49,7 @@ std::string_view ManifestArray::load_block(std::size_t block, std::string_view f
   const std::string_view content =
       compute_checksum(first_copy) == checksums_[block] ? first_copy : second_copy;
   if (compute_checksum(content) != checksums_[block]) return {};
-  std::ranges::copy(content, blocks_[block]->data());
+  content.copy(blocks_[block]->data(), kBlockSize);
   // Recovery may fail to restore the other copy.
   if (first_copy != second_copy) changed_blocks_.insert(block);
   return content;

@@ -56,9 +56,9 @@ bool PoolMember::request_free_bytes(std::uint64_t byte_count) {
 SpacePool::Advice PoolMember::update_quota(bool may_shrink) {
   const std::uint64_t committed_count = get_committed_count();
   if (requested_quota_ <= committed_count) requested_quota_ = 0;
-  const SpacePool::Advice advice = pool_->report_usage(
-      index_, {committed_count, evictable_count_,
-               requested_quota_ - std::min(requested_quota_, committed_count)});
+  const SpacePool::Advice advice =
+      pool_->report_usage(index_, {committed_count, evictable_count_,
+                                   requested_quota_ - std::min(requested_quota_, committed_count)});
   const std::uint64_t min_quota = may_shrink ? std::min(quota_, compute_min_quota(state_)) : quota_;
   quota_ = pool_->change_quota(index_, std::max(advice.target_quota, min_quota),
                                state_.table.get_extents());

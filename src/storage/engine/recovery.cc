@@ -82,7 +82,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     for (const std::size_t slot : {0, 1}) {
       read_and_salvage(runtime_, disk_, offsets[slot], slot == 0 ? first_slots_ : buffer_,
                        [first_status, next = continue_with(step)](const auto& result) mutable {
-                         if (!*first_status) return static_cast<void>(*first_status = result.status());
+                         if (!*first_status)
+                           return static_cast<void>(*first_status = result.status());
                          next((*first_status)->ok() ? result.status() : **first_status);
                        });
     }
@@ -163,7 +164,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     const Superblock superblock{
         .node_id = std::max<NodeId>(NodeId(runtime_.get_random()), NodeId(1)),
         .log_salt = runtime_.get_random(),
-        .geometry = Geometry::compute(capacity_, log_size_limit_, std::max<std::uint64_t>(pool_shard_count_, 1)),
+        .geometry = Geometry::compute(capacity_, log_size_limit_,
+                                      std::max<std::uint64_t>(pool_shard_count_, 1)),
         .pool_shard_count = pool_shard_count_};
     BULKHEAD_RETURN_IF_ERROR(check_disk_size(superblock.geometry.get_disk_size()));
     state_ = std::make_unique<StoreState>(superblock);
@@ -231,7 +233,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
                           "the block at offset {} of the manifest has no intact copy",
                           get_array().get_slot_offset(offset / kBlockSize));
       }
-      std::ranges::copy(content, intact_blocks.data() + offset);
+      std::memcpy(intact_blocks.data() + offset, content.data(), kBlockSize);
     }
     std::vector<std::pair<std::uint64_t, Buffer>> slots = {{get_array_offset(0), first_slots_},
                                                            {get_array_offset(1), buffer_}};

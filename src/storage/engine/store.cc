@@ -112,9 +112,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   }
 
   [[nodiscard]] NodeId get_node_id() const override { return state_->superblock.node_id; }
-  [[nodiscard]] std::uint64_t get_capacity() const override {
-    return catalog_.get_capacity();
-  }
+  [[nodiscard]] std::uint64_t get_capacity() const override { return catalog_.get_capacity(); }
   [[nodiscard]] std::uint64_t get_nominal_capacity() const override {
     return state_->superblock.get_nominal_capacity();
   }
@@ -134,8 +132,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     return catalog_.get_lineages().get_pinned_bytes();
   }
   [[nodiscard]] std::uint64_t get_unused_bytes() const override {
-    return (table_.get_row_limit() - catalog_.get_lineages().get_live_row_count()) *
-           kChunkSize;
+    return (table_.get_row_limit() - catalog_.get_lineages().get_live_row_count()) * kChunkSize;
   }
   [[nodiscard]] std::uint64_t get_durable_position() const override {
     return log_.get_durable_batch();
@@ -744,13 +741,14 @@ void Store::open(Runtime& runtime, Disk& disk, StoreOptions options,
                                       .salvage_losses = options.salvage_losses,
                                       .log_size_limit = options.log_size_limit,
                                       .prewrites_log = options.prewrites_log,
- .pool_shard_count = options.pool_shard_count};
+                                      .pool_shard_count = options.pool_shard_count};
   storage::recover_state(
       runtime, disk, recovery_options,
       [&runtime, &disk, options = std::move(options), completion = std::move(completion)](
           Result<std::unique_ptr<storage::StoreState>> state) mutable {
         if (!state.ok()) return completion(state.status());
-        storage::start_store(runtime, disk, std::move(options), *std::move(state), std::move(completion));
+        storage::start_store(runtime, disk, std::move(options), *std::move(state),
+                             std::move(completion));
       });
 }
 

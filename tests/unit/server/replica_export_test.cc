@@ -38,7 +38,8 @@ class ReplicaExportTest : public testing::Test {
                                 .value();
     const auto file = open_disk_file({.path = directory_ / "disk"}).value();
     const auto loop = EventLoop::create().value();
-    const auto disk = create_shard_disk(*loop, file, read_shard_ranges(*file, label.list_regions(), 1));
+    const auto disk =
+        create_shard_disk(*loop, file, read_shard_ranges(*file, label.list_regions(), 1));
     std::unique_ptr<Store> store;
     Store::open(*loop, *disk, {.pool_shard_count = 2}, [&](auto result) {
       store = std::move(result).value();

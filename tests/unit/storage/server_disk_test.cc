@@ -55,7 +55,8 @@ class ServerDiskTest : public testing::Test {
   void create_replica_in_last_shard() const {
     const auto loop = EventLoop::create().value();
     const auto file = open_disk_file({.path = spec_.path}).value();
-    const auto disk = create_shard_disk(*loop, file, read_shard_ranges(*file, label_.list_regions(), 1));
+    const auto disk =
+        create_shard_disk(*loop, file, read_shard_ranges(*file, label_.list_regions(), 1));
     const auto store = wait_for_value<Result<std::unique_ptr<Store>>>(*loop, [&](auto completion) {
                          Store::open(*loop, *disk, {.pool_shard_count = 2}, completion);
                        }).value();

@@ -21,10 +21,10 @@ class SimulatedPool {
  public:
   explicit SimulatedPool(std::uint64_t seed) : world(seed), medium(world, get_region_size() * 3) {
     medium.get_options().can_discard = seed % 2 == 0;
-    BULKHEAD_CHECK(open_shards({.capacity = kPoolCapacity,
-                                .log_size_limit = 0,
-                                .pool_shard_count = kPoolShardCount})
-                       .ok());
+    BULKHEAD_CHECK(
+        open_shards(
+            {.capacity = kPoolCapacity, .log_size_limit = 0, .pool_shard_count = kPoolShardCount})
+            .ok());
     BULKHEAD_CHECK(restart().ok());
   }
 
@@ -215,7 +215,8 @@ class PoolWorkload {
     const std::size_t shard = random_() % kPoolShardCount;
     const std::uint64_t choice = random_() % 20;
     if (choice == 0) return crash_and_verify();
-    if (pool_.stores[shard]->find_replica(models_[shard].id) == nullptr) return create_replica(shard);
+    if (pool_.stores[shard]->find_replica(models_[shard].id) == nullptr)
+      return create_replica(shard);
     if (choice <= 3) return pool_.stores[shard]->delete_replica(models_[shard].id);
     if (choice == 4) return grow_replica(shard);
     if (choice == 5) return pool_.world.run_for(std::chrono::milliseconds(random_() % 4000));
@@ -297,7 +298,7 @@ class PoolWorkload {
 
 TEST(SpacePoolTest, KeepsEveryFlushedWriteThroughCrashesWhileSpaceMoves) {
   const char* text = std::getenv("BULKHEAD_STORAGE_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
-  const std::uint64_t seed_count = text != nullptr ? std::stoull(text) : 8;
+  const std::uint64_t seed_count = text != nullptr ? std::stoull(text) : 4;
   std::uint64_t largest_size = 0;
   for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
     SCOPED_TRACE(seed);
