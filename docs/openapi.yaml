@@ -73,7 +73,9 @@ paths:
                 name: {$ref: "#/components/schemas/Name"}
                 size_bytes: {$ref: "#/components/schemas/Size"}
                 source:
-                  description: Makes a clone of this snapshot, which must be in the same zone and no larger
+                  description: >-
+                    Makes a clone of this snapshot, which must be in the same zone and no larger. The clone has the
+                    segment size of its source. While further servers fetch the snapshot, the error is `pending`.
                   type: object
                   additionalProperties: false
                   required: [volume_id, snapshot]

@@ -30,7 +30,32 @@ as much as its peer (`NewMemberTakesWritesFirstAndThenOnlyTheDifferences`).
   below the copy's own oldest listable sequence is now void.
 - The rejoin share looked like a budget for fetches, but it is 0.5% of a link, and catch-ups would queue behind them.
 
-## What the simulator does not check
+## A former member as the target of a copy
 
-It has no clones. It reverts only to a snapshot of the present content, which exercises the protocol and the copies, but
-would not notice a revert that did nothing. Unit tests cover both.
+A former member first refused a copy until the source held its snapshots, and then gave them up. Both halves were wrong.
+
+- With three servers, a writer waited for the source's fetch, at the 5% of the budget that fetches get beside writers.
+- One member's word was enough to delete the second copy. In a simulator seed that member's copy had rotted unnoticed, and three
+  snapshots lost blocks that the former member had had intact. The seed failed only because `snapshot create` waited for ever for two
+  undamaged copies. It now waits for two whole ones.
+
+| Option | Result |
+|---|---|
+| Raise the share of fetches while a writer waits for one | Rejected by reasoning: the wait still grows with the snapshots |
+| Keep the snapshots under the copy, in a candidate that cannot be evicted | Chosen. In the process test, the writer resumes while a snapshot of 32 MiB is still unfetched at 512 KiB/s |
+| Demand room for the worst case before such a copy | Rejected: a delta usually replaces few chunks, and no full server could take a large volume |
+
+The first version of the chosen option retried for ever on a server without space: 25 full copies in 5 s, because a failed copy loses
+its watermark and starts again. A copy without a watermark replaces every shared chunk, so that case now does demand the room. It also
+ends the sharing between the snapshots and the current data on that server.
+
+## Space
+
+Only the primary refused snapshots for lack of space at first. A process test then took a snapshot on a pair whose mirror was making
+another volume's writes wait. Each member now decides for itself, and the controller deletes the other's cut.
+
+A floor of 6% for pinning, equal to the reserve that creates leave, would keep snapshots out of the space for re-mirrors. It was rejected
+by reasoning: a zone with 8% spare that loses 3% of its servers would stop every volume that has a snapshot. The floor is 2%.
+
+The quota charges what snapshots hold, not what they pin. Pinned bytes grow with writes, so a tenant at its quota would have to wait or
+fail in the middle of a write. Held bytes are their upper bound, and change only when a snapshot is created or deleted.
