@@ -1,6 +1,6 @@
 """Writes and unpacks archives of the stored state of a small zone, which later versions must open.
 
-PYTHONPATH=tests /usr/bin/python3 -m harness.format_fixture tests/fixtures/format-2.tar.xz
+PYTHONPATH=tests /usr/bin/python3 -m harness.format_fixture tests/fixtures/NAME.tar.xz
 """
 
 import argparse
@@ -28,10 +28,13 @@ def run_command(*arguments: object) -> None:
 class FixtureVolume:
     """An attached volume, and the content that it should have."""
 
-    def __init__(self, cluster: Cluster, name: str, size: int) -> None:
+    def __init__(self, cluster: Cluster, name: str, content: bytes, *options: object) -> None:
         self.name = name
-        self.id = cluster.create_volume(name, size)["id"]
-        self.content = bytearray(size)
+        self.id = cluster.cli.run("volume", "create", name, "--zone", "a", "--size", len(content),
+                                  *options)["id"]
+        self.content = bytearray(content)
+        self.snapshots: dict[str, bytes] = {}
+        self._cluster = cluster
         self._handle = connect_nbd(cluster.attach_volume(name))
         self._write_count = 0
 
@@ -47,6 +50,25 @@ class FixtureVolume:
         self._handle.trim(size, offset)
         self.content[offset:offset + size] = bytes(size)
 
+    def create_snapshot(self, name: str) -> None:
+        self._cluster.cli.run("snapshot", "create", f"{self.name}@{name}")
+        self.snapshots[name] = bytes(self.content)
+
+    def delete_snapshot(self, name: str) -> None:
+        self._cluster.cli.run("snapshot", "delete", f"{self.name}@{name}")
+        del self.snapshots[name]
+
+    def create_clone(self, name: str, snapshot_name: str) -> "FixtureVolume":
+        return FixtureVolume(self._cluster, name, self.snapshots[snapshot_name],
+                             "--from-snapshot", f"{self.name}@{snapshot_name}")
+
+    def revert_to(self, name: str) -> None:
+        self.disconnect()
+        self._cluster.cli.run("volume", "detach", self.name)
+        self._cluster.cli.run("volume", "revert", f"{self.name}@{name}")
+        self._handle = connect_nbd(self._cluster.attach_volume(self.name))
+        self.content = bytearray(self.snapshots[name])
+
     def disconnect(self) -> None:
         self._handle.shutdown()
 
@@ -55,7 +77,7 @@ def populate_zone(cluster: Cluster) -> list[FixtureVolume]:
     cluster.set_budget(BUDGET)
     cluster.create_volume("deleted", MIB)
     cluster.cli.run("volume", "delete", "deleted")
-    volumes = [FixtureVolume(cluster, name, 4 * MIB)
+    volumes = [FixtureVolume(cluster, name, bytes(4 * MIB))
                for name in ("empty", "sparse", "detached", "moved")]
     _, sparse, detached, moved = volumes
     sparse.write_pattern(MIB, 2 * MIB)
@@ -74,6 +96,37 @@ def populate_zone(cluster: Cluster) -> list[FixtureVolume]:
     for volume in volumes:
         cluster.wait_for_health(volume.name)
     return volumes
+
+
+def add_snapshots_and_clones(cluster: Cluster) -> list[FixtureVolume]:
+    image = FixtureVolume(cluster, "image", bytes(4 * MIB))
+    image.write_pattern(0, 3 * MIB)
+    image.create_snapshot("first")
+    image.write_pattern(8 * KIB, 4 * KIB)
+    image.trim_range(MIB, 600 * KIB)
+    image.create_snapshot("deleted")
+    clone = image.create_clone("clone", "deleted")
+    image.delete_snapshot("deleted")
+    image.write_pattern(2 * MIB, MIB)
+    image.create_snapshot("abandoned")
+    image.revert_to("first")
+    clone.write_pattern(12 * KIB, 8 * KIB)
+    clone.create_snapshot("base")
+    nested = clone.create_clone("nested", "base")
+    segmented = FixtureVolume(cluster, "segmented", bytes(4 * MIB), "--segment-size", 3 * MIB)
+    segmented.write_pattern(2 * MIB, 2 * MIB)
+    segmented.create_snapshot("base")
+    volumes = [image, clone, nested, segmented, segmented.create_clone("segmented-clone", "base")]
+    # A restart checkpoints the above, and leaves the later snapshot and clone in the logs alone.
+    cluster.set_budget("0")
+    for server in cluster.list_processes("server"):
+        cluster.restart_processes(server.name)
+        for volume in volumes:
+            cluster.wait_for_health(volume.name)
+    cluster.set_budget(BUDGET)
+    image.write_pattern(0, 8 * KIB)
+    image.create_snapshot("last")
+    return [*volumes, image.create_clone("last-clone", "last")]
 
 
 def save_etcd_snapshot(member: Process, path: Path) -> None:
@@ -104,6 +157,7 @@ def write_fixture(archive_path: Path, directory: Path) -> None:
     content_directory.mkdir()
     with Cluster(directory / "cluster", **CLUSTER_OPTIONS) as cluster:
         volumes = populate_zone(cluster)
+        volumes += add_snapshots_and_clones(cluster)
         # The kill precedes the checkpoint of these writes, so only the logs have them.
         for volume in volumes[1::2]:
             volume.write_pattern(3 * MIB - 4 * KIB, 12 * KIB)
@@ -115,7 +169,9 @@ def write_fixture(archive_path: Path, directory: Path) -> None:
     (content_directory / "manifest.json").write_text(json.dumps({"budget": BUDGET, "volumes": {
         volume.name: {"id": volume.id, "size_bytes": len(volume.content),
                       "is_attached": volume.name != "detached",
-                      "sha256": hashlib.sha256(volume.content).hexdigest()}
+                      "sha256": hashlib.sha256(volume.content).hexdigest(),
+                      "snapshots": {name: hashlib.sha256(content).hexdigest()
+                                    for name, content in volume.snapshots.items()}}
         for volume in volumes}}))
     run_command("tar", "--create", "--xz", "--sparse", "--file", archive_path,
                 "--directory", content_directory, ".")

@@ -8,14 +8,15 @@ from harness import REPOSITORY_ROOT, connect_nbd, generate_data, read_range, wai
 from harness.format_fixture import CLUSTER_OPTIONS, install_fixture
 
 
-def read_digests(uris, volumes):
-    contents = {name: read_range(connect_nbd(uri), volumes[name]["size_bytes"])
-                for name, uri in uris.items()}
-    return {name: hashlib.sha256(content).hexdigest() for name, content in contents.items()}
+def read_digests(uris):
+    handles = {name: connect_nbd(uri) for name, uri in uris.items()}
+    return {name: hashlib.sha256(read_range(handle, handle.get_size())).hexdigest()
+            for name, handle in handles.items()}
 
 
 @pytest.mark.sanitize
-@pytest.mark.parametrize("archive_name", ["format-2.tar.xz", "format-3.tar.xz"])
+@pytest.mark.parametrize("archive_name", [
+    "format-2.tar.xz", "format-3.tar.xz", "format-3-snapshots.tar.xz"])
 def test_both_replicas_of_every_volume_have_their_data(start_cluster, tmp_path, archive_name):
     cluster = start_cluster(**CLUSTER_OPTIONS)
     cluster.stop()
@@ -35,17 +36,22 @@ def test_both_replicas_of_every_volume_have_their_data(start_cluster, tmp_path, 
             cluster.cli.run("volume", "detach", name)
     uris = {name: cluster.attach_volume(name) for name in volumes}
     expected_digests = {name: volume["sha256"] for name, volume in volumes.items()}
+    snapshot_digests = {f"{name}@{snapshot}": digest for name, volume in volumes.items()
+                        for snapshot, digest in volume.get("snapshots", {}).items()}
+    snapshot_uris = {name: cluster.cli.run("volume", "attach", name, "--read-only")["nbd_uri"]
+                     for name in snapshot_digests}
     for server in cluster.list_processes("server"):
         for name in volumes:
             cluster.wait_for_health(name)
         cluster.kill_processes(server.name)
-        assert read_digests(uris, volumes) == expected_digests
+        assert read_digests(uris | snapshot_uris) == expected_digests | snapshot_digests
         cluster.start_processes(server.name)
 
     data = generate_data(64 * 1024)
     for uri in uris.values():
         write_range(connect_nbd(uri), data)
         assert read_range(connect_nbd(uri), len(data)) == data
+    assert read_digests(snapshot_uris) == snapshot_digests
 
     def have_zone_labels():
         cluster.stop()
