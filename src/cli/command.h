@@ -17,6 +17,7 @@ struct Parameter {
   Kind kind = Kind::kOptional;
   std::string value_name;
   std::string description;
+  std::string alternative_name;  // An optional parameter is required unless this one is given.
 
   [[nodiscard]] bool is_positional() const { return !name.starts_with("--"); }
   [[nodiscard]] bool is_required() const {

@@ -115,7 +115,10 @@ int dispatch(const CLI::App& root, const CommandList& commands) {
   }
   // CLI11 would demand the options of `bulkhead server` from `bulkhead server list` too.
   for (const Parameter& parameter : command->parameters) {
-    if (parameter.is_required() && arguments.get_text(parameter.name).empty()) {
+    const bool lacks_alternative =
+        !parameter.alternative_name.empty() && !arguments.has(parameter.alternative_name);
+    if ((parameter.is_required() || lacks_alternative) &&
+        arguments.get_text(parameter.name).empty()) {
       return report_usage_error(name, parameter.name + " is required");
     }
   }

@@ -63,11 +63,7 @@ Status add_clone_source(const CliSession& session, json& body) {
 Status create_volume(const CliSession& session) {
   const Arguments& arguments = session.arguments;
   json body{{"name", arguments.get_text("NAME")}, {"limits", json::object()}};
-  if (arguments.has("--from-snapshot")) {
-    BULKHEAD_RETURN_IF_ERROR(add_clone_source(session, body));
-  } else if (!arguments.has("--size")) {
-    return absl::InvalidArgumentError("--size is required\nPass it, as in --size 10GiB.");
-  }
+  if (arguments.has("--from-snapshot")) BULKHEAD_RETURN_IF_ERROR(add_clone_source(session, body));
   BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--size", parse_volume_size, body["size_bytes"]));
   if (arguments.has("--segment-size")) {
     BULKHEAD_RETURN_IF_ERROR(
@@ -221,27 +217,27 @@ CommandList list_volume_commands() {
                             "Such as 50MiB/s; 0 for the most allowed"};
   return {
       {"volume", "Create, attach, inspect and delete volumes", "volume list"},
-      make_api_command(
-          {"volume create",
-           "Create a volume with two replicas in one zone",
-           "volume create db --zone a --size 10GiB",
-           {{"NAME", kRequired, "", "Unique per tenant and zone"},
-            make_zone_parameter(),
-            tenant,
-            {"--size", kOptional, "SIZE", "Such as 64MiB or 1.5 TiB; optional only for a clone"},
-            {"--from-snapshot", kOptional, "VOLUME@SNAPSHOT",
-             "Make a clone, which starts with this content"},
-            iops,
-            bandwidth,
-            {"--label", kRepeated, "KEY=VALUE", "Up to 16"},
-            {"--protect", kFlag, "", "Refuse its deletion"},
-            {"--segment-size", kOptional, "SIZE",
-             "A pair per range, such as 64GiB; P2 and P3 then hold for each"},
-            {"--standby", kOptional, "auto|reserved|off",
-             "A lagging third copy that shortens write stalls (default: auto)"},
-            {"--spread-group", kOptional, "GROUP",
-             "Share no server with your other volumes of this group"}}},
-          create_volume),
+      make_api_command({"volume create",
+                        "Create a volume with two replicas in one zone",
+                        "volume create db --zone a --size 10GiB",
+                        {{"NAME", kRequired, "", "Unique per tenant and zone"},
+                         make_zone_parameter(),
+                         tenant,
+                         {"--size", kOptional, "SIZE",
+                          "Such as 64MiB or 1.5 TiB; optional only for a clone", "--from-snapshot"},
+                         {"--from-snapshot", kOptional, "VOLUME@SNAPSHOT",
+                          "Make a clone, which starts with this content"},
+                         iops,
+                         bandwidth,
+                         {"--label", kRepeated, "KEY=VALUE", "Up to 16"},
+                         {"--protect", kFlag, "", "Refuse its deletion"},
+                         {"--segment-size", kOptional, "SIZE",
+                          "A pair per range, such as 64GiB; P2 and P3 then hold for each"},
+                         {"--standby", kOptional, "auto|reserved|off",
+                          "A lagging third copy that shortens write stalls (default: auto)"},
+                         {"--spread-group", kOptional, "GROUP",
+                          "Share no server with your other volumes of this group"}}},
+                       create_volume),
       make_api_command(
           {"volume list",
            "List the volumes of the reachable zones",
