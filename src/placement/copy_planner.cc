@@ -346,8 +346,11 @@ bool CopyPlanner::is_target_allowed(const Task& task, const Route& route, const 
       return node.kept_free_bytes == 0 &&
              node.space.get_utilization() <=
                  replaced.space.get_utilization() - policy_.rebalance_gap;
-    case MoveReason::kSnapshotSpace:
-      return node.keeps_snapshot_room(task.pair_id, task.size_bytes);
+    case MoveReason::kSnapshotSpace: {
+      const ReportedReplica* replica = replaced.find_replica(task.pair_id);
+      return replica != nullptr &&
+             node.keeps_snapshot_room(task.pair_id, replica->get_occupied_bytes());
+    }
     case MoveReason::kRequested:
       return node.server != replaced.server;
     default:

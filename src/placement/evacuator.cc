@@ -137,7 +137,7 @@ void Evacuator::free_snapshot_space(Time now) {
       const auto is_target = [&](NodeIndex index) {
         const Node& target = zone_.get_node(index);
         return index != node.index && !target.shares_rack(zone_.get_node(replica.peer)) &&
-               target.keeps_snapshot_room(replica.pair_id, replica.size_bytes);
+               target.keeps_snapshot_room(replica.pair_id, replica.get_occupied_bytes());
       };
       if (std::ranges::any_of(spare_nodes, is_target)) replicas.push_back(&replica);
     }

@@ -30,6 +30,10 @@ struct ReportedReplica {
   std::optional<Time> relayed_since;
   PairRules rules;
   bool shares_origin = false;
+  std::uint64_t pinned_bytes = 0;
+
+  // What a move frees here and takes on its target.
+  [[nodiscard]] std::uint64_t get_occupied_bytes() const { return size_bytes + pinned_bytes; }
 };
 
 // A copy that is no member: a candidate, or a cached copy.

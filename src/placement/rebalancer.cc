@@ -62,10 +62,10 @@ void Rebalancer::balance_space(Time now) {
     const std::size_t move_limit = move_count + kMovesPerNode;
     for (const ReportedReplica* replica : replicas) {
       if (move_count == move_limit) break;
-      if (replica->size_bytes <= excess_bytes &&
+      if (replica->get_occupied_bytes() <= excess_bytes &&
           moves_.move_replica(*node, *replica, {Priority::kBackground, MoveReason::kRebalance},
                               now)) {
-        excess_bytes -= replica->size_bytes;
+        excess_bytes -= replica->get_occupied_bytes();
         ++move_count;
       }
     }

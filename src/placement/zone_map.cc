@@ -154,6 +154,7 @@ void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time n
                              .is_primary = replica.is_primary()});
     ReportedReplica& added = node.replicas.back();
     added.last_sequence = replica.last_sequence();
+    added.pinned_bytes = replica.pinned_bytes();
     added.shares_origin = replica.shares_origin();
     added.rules = PairRules::decode(replica.tenant(), replica.placement_rules());
     const ReportedReplica* earlier = find_by_pair_id(previous, added.pair_id);

@@ -172,6 +172,7 @@ pb::ReplicaReport PlacementSession::describe_replica(const Replica& replica, Tim
   report.set_peer_node_id(replica.get_peer().node_id());
   report.set_write_count(replica.get_load().write_count);
   report.set_is_relayed(replica.is_relayed());
+  report.set_pinned_bytes(store_.get_pinned_bytes(replica.get_id()));
   report.set_shares_origin(replicas_.get_snapshots().get_origin_cut_id(replica.get_id()) != 0);
   if (replica.get_config().has_placement_rules()) {
     *report.mutable_placement_rules() = replica.get_config().placement_rules();
