@@ -201,6 +201,13 @@ class Simulation {
     for (Tenant* tenant : list_served_tenants()) {
       if (!wait_until_clear([&] { return tenant->get_snapshots().find_missing_copy(); })) return;
       tenant->get_snapshots().audit_copies();
+      // The only holder of a block may still be starting.
+      const auto audit_until_readable = [&] {
+        std::optional<Violation> violation = tenant->get_snapshots().find_lost_block();
+        if (violation) tenant->get_snapshots().audit_copies();
+        return violation;
+      };
+      if (!wait_until_clear(audit_until_readable)) return;
     }
     for (Tenant* tenant : list_served_tenants()) {
       if (tenant->is_drained()) tenant->get_guest().read_whole_volume();

@@ -56,6 +56,7 @@ const VolumeModel* SnapshotChecker::find_content(std::uint64_t cut_id) const {
 }
 
 void SnapshotChecker::audit_copies() {
+  for (auto& [cut_id, snapshot] : snapshots_) snapshot.readable_offsets.clear();
   for (const auto& server : zone_.get_servers()) {
     if (server->get_node() == nullptr) continue;
     for (auto& [cut_id, snapshot] : snapshots_) {
@@ -85,6 +86,7 @@ void SnapshotChecker::check_content(Snapshot& snapshot, const Cut& cut, ByteRang
   for (std::uint64_t start = 0; start < range.length; start += kBlockSize) {
     const std::uint64_t offset = range.offset + start;
     if (std::ranges::binary_search(content.bad_blocks, offset - cut.pair_offset)) continue;
+    snapshot.readable_offsets.insert(offset);
     const std::string_view block = content.data.as_string_view().substr(start, kBlockSize);
     if (const auto violation = snapshot.content.check_content(
             {offset, kBlockSize}, content.data.as_span().subspan(start, kBlockSize))) {
@@ -121,6 +123,24 @@ std::optional<Violation> SnapshotChecker::find_missing_copy() const {
         return Violation{"degraded_snapshot",
                          fmt::format("volume {}: its record or a member lacks cut {:016x}",
                                      cut.pair_id, cut.cut_id)};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Violation> SnapshotChecker::find_lost_block() const {
+  for (const auto& [first_cut_id, snapshot] : snapshots_) {
+    if (snapshot.is_deleted || zone_.get_volumes().at(snapshot.volume_id).back().is_deleted())
+      continue;
+    for (const Cut& cut : snapshot.cuts) {
+      for (const ByteRange range : cut.ranges) {
+        for (std::uint64_t offset = range.offset; offset < range.get_end(); offset += kBlockSize) {
+          if (snapshot.readable_offsets.contains(offset)) continue;
+          return Violation{"lost_snapshot",
+                           fmt::format("volume {}: no server can read offset {} of cut {:016x}",
+                                       cut.pair_id, offset, cut.cut_id)};
+        }
       }
     }
   }

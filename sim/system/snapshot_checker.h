@@ -25,6 +25,8 @@ class SnapshotChecker {
   void audit_copies();
   // A snapshot that some server holds must be listed, and both members must get it.
   [[nodiscard]] std::optional<Violation> find_missing_copy() const;
+  // The last audit must have read each block of each snapshot from some server.
+  [[nodiscard]] std::optional<Violation> find_lost_block() const;
 
  private:
   // Offsets count from the start of the volume.
@@ -43,6 +45,7 @@ class SnapshotChecker {
     // By offset.
     std::map<std::uint64_t, std::size_t> block_hashes;
     std::map<std::uint64_t, std::uint64_t> first_words;
+    std::set<std::uint64_t> readable_offsets;  // In the last audit.
   };
 
   void audit_copy(ServerHost& server, Snapshot& snapshot, const Cut& cut);
