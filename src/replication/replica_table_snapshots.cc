@@ -64,6 +64,10 @@ pb::SnapshotRefusal ReplicaTable::cut_snapshot(const Replica& replica,
   if (record.refusal() != pb::SNAPSHOT_NOT_REFUSED) return record.refusal();
   // The members may hold different contents of such a block.
   if (replica.has_inherited_marks()) return pb::SNAPSHOT_BAD_BLOCKS;
+  // An earlier pair has cut this id, and its successor lost the record. The members' cuts then
+  // differ, so the controller deletes both and starts again.
+  if (snapshots_.find_snapshot({replica.get_id(), SnapshotId(record.snapshot_id())}) != nullptr)
+    return pb::SNAPSHOT_NOT_REFUSED;
   pb::HeldSnapshot snapshot;
   snapshot.set_snapshot_id(record.snapshot_id());
   snapshot.set_cut_id(record.cut_id());

@@ -34,8 +34,7 @@ bool SnapshotSpace::can_write(Replica& replica, ByteRange range) {
 
 std::optional<pb::SnapshotRefusal> SnapshotSpace::check_revert(Replica& replica,
                                                                const pb::SnapshotRecord& record) {
-  if (const auto refusal = replicas_.check_revert(replica, record);
-      refusal != pb::SNAPSHOT_NOT_REFUSED) {
+  if (const auto refusal = check_own_revert(replica, record); refusal != pb::SNAPSHOT_NOT_REFUSED) {
     return refusal;
   }
   Account& account = get_account(replica);
@@ -45,6 +44,16 @@ std::optional<pb::SnapshotRefusal> SnapshotSpace::check_revert(Replica& replica,
   *request.mutable_revert() = record;
   send_request(replica, account, request);
   return std::nullopt;
+}
+
+// A revert would turn a block that only a former member's snapshot has into one that no repair of
+// the head can find.
+pb::SnapshotRefusal SnapshotSpace::check_own_revert(const Replica& replica,
+                                                    const pb::SnapshotRecord& record) {
+  const pb::HeldSnapshot* held =
+      replicas_.get_snapshots().find_snapshot({replica.get_id(), SnapshotId(record.snapshot_id())});
+  if (held != nullptr && held->is_damaged()) return pb::SNAPSHOT_NOT_HELD;
+  return replicas_.check_revert(replica, record);
 }
 
 void SnapshotSpace::consume_grant(const Replica& replica, std::uint64_t byte_count) {
@@ -121,7 +130,7 @@ void SnapshotSpace::handle_request(Replica& replica, const pb::SpaceRequest& req
   pb::SpaceGrant& grant = *reply.mutable_space_grant();
   if (request.has_revert()) {
     grant.set_revert_number(request.revert().revert_number());
-    grant.set_revert_refusal(replicas_.check_revert(replica, request.revert()));
+    grant.set_revert_refusal(check_own_revert(replica, request.revert()));
     // See Replica::adopt_config(): the config must not share a log batch with the revert.
     return store_.flush([this, reply] {
       if (Replica* flushed = replicas_.find_pairing(PairId(reply.volume_id()), reply.exchange_id()))

@@ -60,6 +60,7 @@ class SnapshotSpace {
   bool make_room_for_pinning(std::uint64_t byte_count);
   // `percent` of the capacity, or more while a larger write waits for this node's space.
   [[nodiscard]] std::uint64_t get_needed_bytes(std::uint64_t percent) const;
+  pb::SnapshotRefusal check_own_revert(const Replica& replica, const pb::SnapshotRecord& record);
   Account& get_account(const Replica& replica);
   void send_request(Replica& replica, Account& account, const pb::SpaceRequest& request);
   void handle_request(Replica& replica, const pb::SpaceRequest& request);

@@ -386,6 +386,34 @@ TEST_F(ServerSnapshotTest, AbandonedCopyLeavesTheSecondCopyOfASnapshot) {
   for (const std::size_t index : {0, 3}) EXPECT_EQ(read_snapshot(index, 1, kFirst), 'a');
 }
 
+TEST_F(ServerSnapshotTest, UncommittedCutOfAFormerMemberIsNoRefusal) {
+  ASSERT_TRUE(write_value(volume_, kFirst, 'a'));
+  world.run_for(1s);
+  world.get_fabric().block_link(get_host(0), get_host(1));
+  config.add_operations()->mutable_snapshot()->set_snapshot_id(1);
+  publish_config({0});
+  ASSERT_TRUE(world.run_until([&] { return find_cut_id(0, 1) != 0; }, 1s));
+  const std::uint64_t old_cut_id = find_cut_id(0, 1);
+  kill_server(0);
+  world.get_fabric().unblock_link(get_host(0), get_host(1));
+  config.clear_operations();
+  commit_epoch(1, 0, {1});
+  replace_peer(1, 2, pb::CopyGrant::REMIRROR);
+  kill_server(2);
+  start_server(0);
+  world.run_for(2s);
+  publish_config({0});
+  replace_peer(1, 0, pb::CopyGrant::REMIRROR);
+
+  request_snapshot(1);
+  ASSERT_TRUE(
+      world.run_until([&] { return get_report(0).progress().last_snapshot_id() == 1; }, 5s));
+  world.run_for(1s);
+  EXPECT_EQ(find_cut_id(0, 1), old_cut_id);
+  EXPECT_NE(find_cut_id(1, 1), old_cut_id);
+  EXPECT_EQ(get_report(0).snapshot_refusal(), pb::SNAPSHOT_NOT_REFUSED);
+}
+
 TEST_F(ServerSnapshotTest, FormerMemberIsReleasedOnceItHasNoBlockThatTheMembersLack) {
   ASSERT_TRUE(write_value(volume_, kFirst, 'x'));
   ASSERT_TRUE(write_value(volume_, kSecond, 'y'));
@@ -405,6 +433,23 @@ TEST_F(ServerSnapshotTest, FormerMemberIsReleasedOnceItHasNoBlockThatTheMembersL
     EXPECT_EQ(read_stored(index, {kVolumeId, SnapshotId(1)}, kFirst), '?');
     EXPECT_EQ(read_stored(index, {kVolumeId, SnapshotId(1)}, kSecond), 'y');
   }
+}
+
+TEST_F(ServerSnapshotTest, RevertWaitsForABlockThatOnlyAFormerMemberHas) {
+  diverge_from_snapshot();
+  world.run_for(10s);
+  corrupt_blocks(0, 'a');
+  servers[1].grants.set_granted_snapshot_rate(0);
+  replace_peer(0, 2, pb::CopyGrant::MOVE);
+  world.run_for(5s);
+  ASSERT_EQ(read_stored(2, {kVolumeId, SnapshotId(1)}, kFirst), '?');
+  EXPECT_EQ(revert_volume(2), pb::SNAPSHOT_NOT_HELD);
+  EXPECT_EQ(read_value(volume_, kFirst), 'b');
+
+  set_snapshot_rate(kGiB);
+  ASSERT_TRUE(world.run_until([&] { return is_released(1); }, 120s));
+  EXPECT_EQ(revert_volume(2), pb::SNAPSHOT_NOT_REFUSED);
+  EXPECT_EQ(read_value(volume_, kFirst), 'a');
 }
 
 TEST_F(ServerSnapshotTest, RevertReachesBothMembersAndAStandby) {
