@@ -24,7 +24,8 @@ bool is_forecast_accurate(double expected_seconds, double stall_seconds) {
 }  // namespace
 
 void FailureAudit::add_failure(std::size_t server, Duration timeout) {
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::tmpfile(), std::fclose);
+  if (jobs_.size() >= job_count_) collect_job();
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::tmpfile(), std::fclose);
   BULKHEAD_CHECK(file != nullptr, "tmpfile failed with errno {}", errno);
   const pid_t child = fork();
   BULKHEAD_CHECK(child >= 0, "fork failed with errno {}", errno);
@@ -34,6 +35,12 @@ void FailureAudit::add_failure(std::size_t server, Duration timeout) {
     }
     std::_Exit(std::fflush(file.get()));
   }
+  jobs_.push_back({child, std::move(file)});
+}
+
+void FailureAudit::collect_job() {
+  const auto [child, file] = std::move(jobs_.front());
+  jobs_.pop_front();
   int status = 0;
   BULKHEAD_CHECK(waitpid(child, &status, 0) == child && status == 0, "wait status {}", status);
   std::rewind(file.get());
@@ -57,6 +64,12 @@ std::vector<FailureAudit::Sample> FailureAudit::run_failure(std::size_t server, 
   }
 
   zone_.set_server_up(server, false);
+  std::set<VolumeId> prompt_ids;
+  for (const PairId id : state.pair_ids) {
+    if (zone_.get_volume(id).writer_at.value_or(Time::max()) <=
+        failed_at + FluidZone::kDetectionTime)
+      prompt_ids.insert(zone_.get_owner_id(id));
+  }
   const auto is_degraded = [&](PairId id) { return zone_.get_volume(id).degraded_at.has_value(); };
   zone_.run_until(
       [&] {
@@ -74,7 +87,8 @@ std::vector<FailureAudit::Sample> FailureAudit::run_failure(std::size_t server, 
   std::vector<Sample> samples;
   for (const auto& [volume_id, pair_ids] : written_ids) {
     Sample sample{.floor_seconds = compute_floor(pair_ids),
-                  .is_cut_off = std::ranges::any_of(pair_ids, is_degraded)};
+                  .is_cut_off = std::ranges::any_of(pair_ids, is_degraded),
+                  .has_prompt_writer = prompt_ids.contains(volume_id)};
     for (const PairId id : pair_ids) {
       const FluidVolume& pair = zone_.get_volume(id);
       // That of a writer that never pauses. A late writer's copy became urgent that much later.
@@ -106,16 +120,24 @@ double FailureAudit::compute_floor(const std::vector<PairId>& pair_ids) const {
 }
 
 void FailureAudit::add_figures(std::map<std::string, double>& figures) {
+  while (!jobs_.empty()) collect_job();
   if (samples_.empty()) return;
   std::ranges::sort(samples_, {}, &Sample::stall_seconds);
   const auto compute_share = [&](auto predicate) {
     return static_cast<double>(std::ranges::count_if(samples_, predicate)) /
            static_cast<double>(samples_.size());
   };
-  figures["accurate_forecast_share"] = compute_share([](const Sample& sample) {
+  const auto is_accurate = [](const Sample& sample) {
     return sample.expected_seconds &&
            is_forecast_accurate(*sample.expected_seconds, sample.stall_seconds);
-  });
+  };
+  figures["accurate_forecast_share"] = compute_share(is_accurate);
+  if (const double prompt_share = compute_share(&Sample::has_prompt_writer); prompt_share > 0) {
+    figures["accurate_prompt_forecast_share"] =
+        compute_share(
+            [&](const Sample& sample) { return sample.has_prompt_writer && is_accurate(sample); }) /
+        prompt_share;
+  }
   figures["low_forecast_share"] = compute_share([](const Sample& sample) {
     return sample.expected_seconds && *sample.expected_seconds < sample.stall_seconds &&
            !is_forecast_accurate(*sample.expected_seconds, sample.stall_seconds);

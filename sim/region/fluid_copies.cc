@@ -30,11 +30,12 @@ void FluidZone::apply_grants(std::size_t server, const pb::Grants& grants, Time 
     for (const std::size_t member : volume.members) mark_inventory_changed(member);
   }
 
+  absl::flat_hash_set<std::pair<PairId, std::size_t>> granted_targets(grants.copies_size());
+  for (const pb::CopyGrant& grant : grants.copies())
+    granted_targets.emplace(PairId(grant.volume_id()), grant.target().node_id() - 1);
   std::vector<PairId> revoked_ids;
   for (const auto& [id, copy] : state.copies) {
-    const bool is_granted = std::ranges::any_of(grants.copies(), [&, id = id](const auto& grant) {
-      return grant.volume_id() == id && grant.target().node_id() == state.copies.at(id).target + 1;
-    });
+    const bool is_granted = granted_targets.contains({id, copy.target});
     if (!is_granted && copy.state != pb::CopyReport::CUTTING_OVER) revoked_ids.push_back(id);
   }
   for (const PairId id : revoked_ids) end_copy(server, id);

@@ -65,6 +65,8 @@ int run_program(int argument_count, char** arguments) {
       ->excludes("--budget");
   app.add_option("--server-cap", settings.server_cap)->check(fraction);
   app.add_option("--failures", options.failure_count, "Of server-failures, each on its own");
+  app.add_option("--jobs", options.job_count, "Failures that run at once")
+      ->check(CLI::Range(1, 256));
   app.add_option("--standby", settings.is_standby_enabled);
   app.add_option("--relay-possible", options.zone.is_relay_possible);
   app.add_option("--shortest-first", policy.is_shortest_first);

@@ -244,7 +244,7 @@ class Scenario {
   }
 
   void pool_failures() {
-    FailureAudit audit(*zone_);
+    FailureAudit audit(*zone_, options_.job_count);
     for (std::size_t count = 0; count < options_.failure_count; ++count) {
       audit.add_failure(draw_server(), fault_ends_at_ - fault_at_);
       // The next failure meets another phase of the reports and of placement's passes.

@@ -38,6 +38,7 @@ struct ScenarioOptions {
   // Until the fault ends. The default depends on the scenario.
   std::optional<Duration> outage;
   std::size_t failure_count = 5;  // In "server-failures".
+  std::size_t job_count = 1;      // How many of those run at once.
   // In "mass-loss": when as many servers are added as were lost.
   std::optional<Duration> expansion_delay;
   // In "link-flap": how long all the links are down at first and at last, and the longest period.

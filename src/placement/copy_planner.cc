@@ -49,7 +49,8 @@ bool may_share_server(const Task& task) {
 
 }  // namespace
 
-std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, Time now) {
+std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, Priority last_priority,
+                                            Time now) {
   ++pass_number_;
   limits_ = &limits;
   planned_peak_rate_ = background_peak_rate_ = 0;
@@ -63,7 +64,7 @@ std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, Time 
   for (const Priority priority : {Priority::kPinned, Priority::kWriter, Priority::kExposed,
                                   Priority::kMove, Priority::kBackground}) {
     if (priority == Priority::kBackground) foreground_cost_ = pass_cost_;
-    if (queue_.has_ready_task(priority)) plan_class(priority, now);
+    if (priority <= last_priority && queue_.has_ready_task(priority)) plan_class(priority, now);
   }
   return std::exchange(plan_, {});
 }
@@ -136,6 +137,7 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
 
   Grant grant{task.pair_id, assignment.source, assignment.target, assignment.replaced,
               assignment.purpose};
+  grant.is_background = task.priority == Priority::kBackground;
   raise_grant(grant, get_requested_rate(task), task.priority);
   if (grant.rate == 0) return WaitReason::kSourceBusy;
   grant.base_rate = grant.rate;
@@ -221,11 +223,12 @@ std::uint64_t CopyPlanner::get_requested_rate(const Task& task) const {
                     limits_->zone_peak_rate / limits_->node_caps.size() / kNegligibleDivisor);
   }
   // Enough to catch up by the next report and to follow the writes with half as much to spare, in
-  // steps so that it seldom changes.
+  // steps so that it seldom changes. Most standbys are nearly idle, and the rate that they hold
+  // unused is missing for those that have yet to start.
   if (task.is_standby()) {
     const std::uint64_t rate =
         2 * assignment.remaining_bytes + 3 * assignment.written_bytes_per_second / 2;
-    return std::bit_ceil(std::clamp(rate, kEfficientRate, kTiB));
+    return std::bit_ceil(std::clamp(rate, kEfficientRate / 4, kTiB));
   }
   const auto bytes = static_cast<double>(std::min(assignment.initial_bytes, kMaxVolumeSize));
   const std::uint64_t rate =

@@ -23,11 +23,12 @@ class CopyPlanner {
         ledger_(ledger),
         policy_(policy) {}
 
-  std::vector<Grant> plan_copies(const BandwidthLimits& limits, Time now);
+  // Plans the classes down to `last_priority`.
+  std::vector<Grant> plan_copies(const BandwidthLimits& limits, Priority last_priority, Time now);
 
   // The number of tasks and nodes that the last pass examined.
   [[nodiscard]] std::size_t get_pass_cost() const { return pass_cost_; }
-  [[nodiscard]] std::size_t get_background_cost() const { return pass_cost_ - foreground_cost_; }
+  [[nodiscard]] std::size_t get_foreground_cost() const { return foreground_cost_; }
   // Why a task that has no bandwidth waits.
   [[nodiscard]] WaitReason get_wait_reason(const Task& task) const;
 

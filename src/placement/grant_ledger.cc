@@ -9,13 +9,15 @@
 namespace bulkhead::placement {
 
 void GrantLedger::set_plan(std::vector<Grant> plan,
-                           absl::FunctionRef<bool(const Grant&)> should_pause) {
+                           absl::FunctionRef<bool(const Grant&)> should_pause,
+                           bool keeps_background) {
   ++plan_number_;
   std::erase_if(plan, [this](const Grant& planned) {
     add_accounts(std::max(planned.source, planned.target));
     Entry* entry = find_entry(planned);
     if (entry == nullptr) return false;
     entry->plan_number = plan_number_;
+    entry->grant.is_background = planned.is_background;
     if (entry->grant.purpose != planned.purpose) {
       entry->grant.purpose = planned.purpose;
       mark_changed(planned.source);
@@ -23,12 +25,16 @@ void GrantLedger::set_plan(std::vector<Grant> plan,
     if (planned.rate < entry->grant.rate) lower_rate(*entry, planned.rate);
     return planned.rate == entry->grant.rate;
   });
+  const auto is_kept = [&](const Entry& entry) {
+    return entry.plan_number == plan_number_ || (keeps_background && entry.grant.is_background);
+  };
   for (Account& account : accounts_) {
+    if (std::ranges::all_of(account.entries, is_kept)) continue;
     for (Entry& entry : account.entries) {
-      if (entry.plan_number != plan_number_ && entry.grant.rate > 0) lower_rate(entry, 0);
+      if (!is_kept(entry) && entry.grant.rate > 0) lower_rate(entry, 0);
     }
     std::erase_if(account.entries, [&](const Entry& entry) {
-      if (entry.plan_number == plan_number_ || should_pause(entry.grant)) return false;
+      if (is_kept(entry) || should_pause(entry.grant)) return false;
       mark_changed(entry.grant.source);
       return true;
     });
@@ -91,7 +97,8 @@ bool GrantLedger::raise_rate(const Grant& planned, const BandwidthLimits& limits
 
   if (entry == nullptr) {
     Account& account = accounts_[planned.source];
-    entry = &account.entries.emplace_back(
+    entry = &*account.entries.insert(
+        std::ranges::upper_bound(account.entries, planned.pair_id, {}, get_entry_pair_id),
         Entry{planned, account.issued_number + 1, plan_number_, source_link, target_link});
   }
   entry->grant.rate = rate;
@@ -160,10 +167,9 @@ std::span<const GrantLedger::Entry> GrantLedger::get_entries(NodeIndex source) c
 }
 
 std::uint64_t GrantLedger::get_rate(NodeIndex source, PairId pair_id) const {
-  for (const Entry& entry : get_entries(source)) {
-    if (entry.grant.pair_id == pair_id) return entry.grant.rate;
-  }
-  return 0;
+  const auto entries =
+      std::ranges::equal_range(get_entries(source), pair_id, {}, get_entry_pair_id);
+  return entries.empty() ? 0 : entries.front().grant.rate;
 }
 
 void GrantLedger::add_accounts(NodeIndex last_node) {
@@ -172,9 +178,9 @@ void GrantLedger::add_accounts(NodeIndex last_node) {
 }
 
 GrantLedger::Entry* GrantLedger::find_entry(const Grant& grant) {
-  for (Entry& entry : accounts_[grant.source].entries) {
-    if (entry.grant.pair_id == grant.pair_id && entry.grant.target == grant.target &&
-        entry.grant.replaced == grant.replaced &&
+  for (Entry& entry : std::ranges::equal_range(accounts_[grant.source].entries, grant.pair_id, {},
+                                               get_entry_pair_id)) {
+    if (entry.grant.target == grant.target && entry.grant.replaced == grant.replaced &&
         entry.grant.is_for_rejoin == grant.is_for_rejoin &&
         entry.grant.is_for_snapshots == grant.is_for_snapshots) {
       return &entry;

@@ -39,6 +39,7 @@ struct Grant {
   // For all rejoins and repairs of `source`, and not for a copy.
   bool is_for_rejoin = false;
   bool is_for_snapshots = false;  // With `is_for_rejoin`: for the snapshots that it sends instead.
+  bool is_background = false;
 };
 
 // Enforces the budget (P4), whatever the plan says. It accounts for every rate that a node may be
@@ -58,8 +59,10 @@ class GrantLedger {
   explicit GrantLedger(std::uint64_t number_base) : number_base_(number_base) {}
 
   // Lowers the grants that exceed `plan`, which is in order of priority. One that is not in the
-  // plan is removed, unless `should_pause` keeps it with a rate of 0.
-  void set_plan(std::vector<Grant> plan, absl::FunctionRef<bool(const Grant&)> should_pause);
+  // plan is removed, unless `should_pause` keeps it with a rate of 0, or it is a background grant
+  // and `keeps_background` is set.
+  void set_plan(std::vector<Grant> plan, absl::FunctionRef<bool(const Grant&)> should_pause,
+                bool keeps_background = false);
   // Raises grants toward the plan as far as `limits` allow.
   void raise_rates(const BandwidthLimits& limits);
 
@@ -94,7 +97,7 @@ class GrantLedger {
     Time expires_at;
   };
   struct Account {
-    std::vector<Entry> entries;
+    std::vector<Entry> entries;  // By pair id.
     std::vector<Release> releases;
     // Of the link that the node stands for. Both include releases.
     std::uint64_t outbound_rate = 0;
@@ -106,6 +109,7 @@ class GrantLedger {
   };
 
   void add_accounts(NodeIndex last_node);
+  static PairId get_entry_pair_id(const Entry& entry) { return entry.grant.pair_id; }
   Entry* find_entry(const Grant& grant);
   void lower_rate(Entry& entry, std::uint64_t rate);
   // Returns whether the grant has reached its planned rate.

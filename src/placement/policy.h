@@ -24,8 +24,8 @@ struct Settings {
   bool is_paused = false;
   bool is_rebalancing_enabled = true;
   bool is_standby_enabled = true;
-  // If not 0, replaces Policy's two minimums for a standby. A low value shortens the stalls of a
-  // few seconds too, and gives most busy volumes a third write
+  // If not 0, the stored bytes from which a written volume gets a standby, in place of Policy's
+  // rule. A high value spares smaller volumes the third write, and lengthens their stalls
   // (journal/planned-moves-and-standbys.md).
   std::uint64_t standby_threshold_bytes = 0;
   // The fraction of a server's bandwidth, in each direction, that copies may use. The rest is
@@ -67,9 +67,12 @@ struct Policy {
   // Rebalancing starts after this long without a degraded volume, at this gap in utilization.
   Duration rebalance_delay = std::chrono::seconds(60);
   double rebalance_gap = 0.15;
-  // A busy volume gets a standby if it stores this much and a full copy would take this long.
-  std::uint64_t standby_minimum_bytes = kGiB;
-  Duration standby_minimum_copy_time = std::chrono::milliseconds(2500);
+  // Of the written volumes that two servers share, the smallest need no standby while they store
+  // less than this together, or one server could copy them all in this time.
+  std::uint64_t standby_minimum_bytes = 384 * kMiB;
+  Duration standby_minimum_copy_time = std::chrono::milliseconds(350);
+  // Of the mode `auto`, in a zone. Each is in two reports, so this bounds placement's load.
+  std::size_t standby_count_limit = 128 * 1024;
 };
 
 }  // namespace bulkhead::placement

@@ -34,7 +34,8 @@ Scheduler::Scheduler(const Policy& policy, std::uint64_t seed, Time elected_at)
       next_check_at_(elected_at),
       next_moves_at_(elected_at),
       next_sweep_step_at_(elected_at + kInventoryTimeout),
-      next_plan_at_(elected_at) {
+      next_plan_at_(elected_at),
+      next_foreground_plan_at_(elected_at) {
   if (!is_bug_injected("skip_grant_wait")) {
     grants_start_at_ = elected_at + add_clock_drift(kGrantTerm);
   }
@@ -195,13 +196,18 @@ Time Scheduler::advance(Time now, Duration receive_delay) {
   tracker_.follow_nodes(now);
   // Only just before a pass, so that no task is ready without a known reason to wait.
   if (now >= get_next_plan_time()) tracker_.wake_tasks(now);
-  is_plan_outdated_ |= tracker_.take_change();
-  if (is_plan_outdated_ && now >= get_next_plan_time()) plan_copies(now);
+  if (tracker_.take_change()) mark_plan_outdated();
+  if (is_plan_outdated_ && now >= next_plan_at_) {
+    plan_copies(Priority::kBackground, now);
+  } else if (is_foreground_plan_outdated_ && now >= get_next_plan_time()) {
+    plan_copies(Priority::kMove, now);
+  }
   ledger_.raise_rates(limits_);
 
   Time next_time = std::min(next_check_at_, grants_start_at_.value_or(Time::max()));
   if (tracker_.has_outdated_tasks()) next_time = now;
-  if (is_plan_outdated_) next_time = std::min(next_time, get_next_plan_time());
+  if (is_plan_outdated_) next_time = std::min(next_time, next_plan_at_);
+  if (is_foreground_plan_outdated_) next_time = std::min(next_time, get_next_plan_time());
   if (const auto& blocked = queue_.get_blocked_tasks(); !blocked.empty()) {
     next_time = std::min(next_time, std::max(blocked.begin()->first.first, get_next_plan_time()));
   }
@@ -220,12 +226,13 @@ void Scheduler::check_nodes(Time now, Duration receive_delay) {
   next_check_at_ = now + std::max(kCheckInterval, get_work_interval(item_count));
   zone_.refresh_health(now, receive_delay);
   // Progress has changed the ranks, and standbys need other rates.
-  is_plan_outdated_ |= queue_.get_size() > queue_.get_blocked_tasks().size();
+  if (queue_.get_size() > queue_.get_blocked_tasks().size()) mark_plan_outdated();
   ledger_.expire_grants(now);
 }
 
-void Scheduler::plan_copies(Time now) {
-  std::vector<Grant> plan = planner_.plan_copies(limits_, now);
+void Scheduler::plan_copies(Priority last_priority, Time now) {
+  const bool is_complete = last_priority == Priority::kBackground;
+  std::vector<Grant> plan = planner_.plan_copies(limits_, last_priority, now);
   for (const Grant& grant : plan) {
     // Evictions would change tasks during the pass.
     if (grant.purpose != pb::CopyGrant::STANDBY) {
@@ -234,21 +241,28 @@ void Scheduler::plan_copies(Time now) {
   }
   plan.insert(plan.begin(), rejoin_plan_.begin(), rejoin_plan_.end());
   // The candidate of a copy without a grant expires, and with it what has been copied.
-  ledger_.set_plan(std::move(plan), [this](const Grant& grant) {
+  const auto should_pause = [this](const Grant& grant) {
     const Task* task = queue_.find_task(grant.pair_id);
     return task != nullptr && task->is_assigned_to(grant.source, grant.target) &&
            task->assignment->replaced == grant.replaced &&
            (task->assignment->has_target_answered ||
             task->assignment->remaining_bytes < task->stored_bytes);
-  });
+  };
+  ledger_.set_plan(std::move(plan), should_pause, /*keeps_background=*/!is_complete);
+  is_foreground_plan_outdated_ = false;
+  // The ledger reads every grant in any pass, which costs far less than planning it.
+  next_foreground_plan_at_ =
+      now + get_work_interval(planner_.get_foreground_cost() + queue_.get_size() / 64);
+  if (!is_complete) return;
   is_plan_outdated_ = false;
   next_plan_at_ = now + get_work_interval(planner_.get_pass_cost());
 }
 
-// A writer waits for only an eighth of the interval that the standbys account for.
+// A complete pass visits every standby, so it is rare in a zone with many. Waiting writers get
+// passes in between, which leave the background grants as they are.
 Time Scheduler::get_next_plan_time() const {
   if (!queue_.has_ready_task(Priority::kWriter)) return next_plan_at_;
-  return next_plan_at_ - get_work_interval(planner_.get_background_cost()) * 7 / 8;
+  return std::min(next_plan_at_, next_foreground_plan_at_);
 }
 
 void Scheduler::plan_moves(Time now) {
@@ -309,7 +323,7 @@ bool Scheduler::may_rebalance(Time now) const {
 
 void Scheduler::update_limits() {
   are_limits_outdated_ = false;
-  is_plan_outdated_ = true;
+  mark_plan_outdated();
   const std::uint64_t budget = get_budget();
   const std::uint64_t copy_limit = get_copy_limit().value_or(budget);
   rejoins_.set_budget(budget, copy_limit);

@@ -79,7 +79,8 @@ class Scheduler {
   void sweep_nodes(Time now);
   void finish_sweep(Time now);
   [[nodiscard]] bool may_rebalance(Time now) const;
-  void plan_copies(Time now);
+  void mark_plan_outdated() { is_plan_outdated_ = is_foreground_plan_outdated_ = true; }
+  void plan_copies(Priority last_priority, Time now);
   [[nodiscard]] Time get_next_plan_time() const;
 
   const bool is_naive_;
@@ -105,6 +106,7 @@ class Scheduler {
   std::uint64_t rejoin_share_ = 0;
   std::vector<Grant> rejoin_plan_;
   bool are_limits_outdated_ = true;
+  bool is_foreground_plan_outdated_ = false;
   bool is_plan_outdated_ = false;
   Totals totals_;
   std::vector<std::optional<Totals>> node_totals_;  // By NodeIndex, as last reported.
@@ -119,6 +121,7 @@ class Scheduler {
   Time next_sweep_at_;
   NodeIndex swept_count_ = 0;
   Time next_plan_at_;
+  Time next_foreground_plan_at_;
 };
 
 }  // namespace bulkhead::placement

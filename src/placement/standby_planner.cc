@@ -45,23 +45,66 @@ Result<NodeIndex> StandbyPlanner::reserve_standby(PairId pair_id, std::uint64_t 
   return *target;
 }
 
+std::uint64_t StandbyPlanner::get_uncovered_limit(const Node& node) const {
+  return std::max(policy_.standby_minimum_bytes,
+                  scale_rate(node.server_bandwidth,
+                             settings_.server_cap * to_seconds(policy_.standby_minimum_copy_time)));
+}
+
+bool StandbyPlanner::is_eligible(const ReportedReplica& replica, Time now) const {
+  return replica.rules.standby == pb::PlacementRules::AUTO &&
+         zone_.is_recently_written(replica, now);
+}
+
+// When a server fails, each of its peers copies the pairs that they shared, the smallest first. So
+// a pair's stall depends on the smaller ones too.
+void StandbyPlanner::update_thresholds(const Node& node, Time now) {
+  std::vector<std::pair<std::uint32_t, Threshold::Key>> pairs;
+  for (const NodeIndex index : zone_.get_server_nodes(node.server)) {
+    if (!zone_.get_node(index).is_reporting) continue;
+    for (const ReportedReplica& replica : zone_.get_node(index).replicas) {
+      if (!is_eligible(replica, now)) continue;
+      pairs.push_back(
+          {zone_.get_node(replica.peer).server, {replica.stored_bytes, replica.pair_id}});
+    }
+  }
+  std::ranges::sort(pairs);
+  examined_count_ += pairs.size();
+  const std::uint64_t limit = get_uncovered_limit(node);
+  auto& thresholds = thresholds_[node.server];
+  thresholds.clear();
+  std::uint64_t total_bytes = 0;
+  for (const auto& [peer_server, key] : pairs) {
+    const Threshold::Key none(limit, PairId());
+    const auto [entry, is_new] = thresholds.try_emplace(peer_server, Threshold{none, none});
+    total_bytes = key.first + (is_new ? 0 : total_bytes);
+    if (total_bytes >= limit) entry->second.to_start = std::min(entry->second.to_start, key);
+    if (total_bytes >= limit / 2) entry->second.to_keep = std::min(entry->second.to_keep, key);
+  }
+}
+
+bool StandbyPlanner::reaches_threshold(const Node& node, const ReportedReplica& replica) const {
+  if (settings_.standby_threshold_bytes != 0)
+    return replica.stored_bytes >= settings_.standby_threshold_bytes;
+  if (const auto server = thresholds_.find(node.server); server != thresholds_.end()) {
+    const auto peer = server->second.find(zone_.get_node(replica.peer).server);
+    if (peer != server->second.end()) {
+      return Threshold::Key(replica.stored_bytes, replica.pair_id) >=
+             (standbys_.contains(replica.pair_id) ? peer->second.to_keep : peer->second.to_start);
+    }
+  }
+  return replica.stored_bytes >= get_uncovered_limit(node);
+}
+
 // The stall without a standby is proportional to the stored bytes. A long one does more harm than
 // several short ones, so the benefit is its square, for each byte that the standby occupies.
 double StandbyPlanner::compute_benefit(const Node& node, const ReportedReplica& replica,
                                        Time now) const {
   if (replica.rules.has_reserved_standby()) return HUGE_VAL;
-  const auto stored_bytes = static_cast<double>(replica.stored_bytes);
-  const std::uint64_t threshold_bytes =
-      settings_.standby_threshold_bytes != 0
-          ? settings_.standby_threshold_bytes
-          : std::max(
-                policy_.standby_minimum_bytes,
-                scale_rate(node.server_bandwidth,
-                           settings_.server_cap * to_seconds(policy_.standby_minimum_copy_time)));
-  if (replica.rules.standby != pb::PlacementRules::AUTO || !settings_.is_standby_enabled ||
-      replica.stored_bytes < threshold_bytes || !zone_.is_recently_written(replica, now)) {
+  if (!settings_.is_standby_enabled || !is_eligible(replica, now) ||
+      !reaches_threshold(node, replica))
     return 0;
-  }
+  const auto stored_bytes = static_cast<double>(replica.stored_bytes);
   const std::uint64_t cost = node.space.get_standby_cost(replica.size_bytes, replica.stored_bytes);
   return stored_bytes * stored_bytes / static_cast<double>(std::max<std::uint64_t>(cost, 1));
 }
@@ -88,13 +131,17 @@ std::size_t StandbyPlanner::review_node(const Node& node, Time now) {
   }
   if (!node.is_reporting) return orphan_ids.size();
 
+  if (settings_.is_standby_enabled && swept_servers_.insert(node.server).second)
+    update_thresholds(node, now);
   if (node.is_in_service()) allowance_ += get_allowance(node);
   for (const ReportedReplica& replica : node.replicas) {
     if (!replica.is_primary) continue;
     const Option option{replica, node, zone_.get_node(replica.peer),
                         compute_benefit(node, replica, now)};
     if (option.benefit > 0 && !replica.rules.has_reserved_standby()) {
-      bytes_by_benefit_[round_benefit(option.benefit)] += get_cost(option, node);
+      Cost& cost = costs_by_benefit_[round_benefit(option.benefit)];
+      cost.bytes += get_cost(option, node);
+      ++cost.count;
     }
     review_option(option, now);
   }
@@ -104,14 +151,16 @@ std::size_t StandbyPlanner::review_node(const Node& node, Time now) {
 bool StandbyPlanner::finish_sweep() {
   const bool is_first = !minimum_benefit_;
   minimum_benefit_ = 0;
-  std::uint64_t total_bytes = 0;
-  for (const auto& [benefit, bytes] : bytes_by_benefit_) {
-    total_bytes += bytes;
-    if (total_bytes <= allowance_) continue;
+  Cost total;
+  for (const auto& [benefit, cost] : costs_by_benefit_) {
+    total.bytes += cost.bytes;
+    total.count += cost.count;
+    if (total.bytes <= allowance_ && total.count <= policy_.standby_count_limit) continue;
     minimum_benefit_ = benefit;
     break;
   }
-  bytes_by_benefit_.clear();
+  costs_by_benefit_.clear();
+  swept_servers_.clear();
   allowance_ = 0;
   absl::erase_if(reserved_nodes_, [&](const auto& entry) {
     return zone_.get_node(entry.second).space.get_reservation(entry.first) == 0;
@@ -159,7 +208,10 @@ void StandbyPlanner::review_option(const Option& option, Time now) {
   if (!is_useful) return;
   // The holder may have an earlier leader's standby.
   const Node* target = find_holder(option, now);
-  if (target == nullptr && option.benefit >= minimum_benefit_.value_or(HUGE_VAL)) {
+  if (target == nullptr && option.benefit >= minimum_benefit_.value_or(HUGE_VAL) &&
+      (option.replica.rules.has_reserved_standby() ||
+       standbys_.size() < policy_.standby_count_limit ||
+       option.benefit > *minimum_benefit_ * kDisplacementFactor)) {
     target = select_target(option);
   }
   if (target != nullptr) start_standby(option, *target, now);

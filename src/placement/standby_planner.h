@@ -63,6 +63,23 @@ class StandbyPlanner {
     double benefit = 0;  // Infinite for a reserved standby, and 0 if the pair needs none.
   };
 
+  // The least (stored bytes, pair id) of the pairs that two servers share, to get a standby and to
+  // keep one.
+  struct Threshold {
+    using Key = std::pair<std::uint64_t, PairId>;
+    Key to_start;
+    Key to_keep;
+  };
+  struct Cost {
+    std::uint64_t bytes = 0;
+    std::size_t count = 0;
+  };
+
+  // The bytes that the node's server may have to copy for one peer without standbys.
+  [[nodiscard]] std::uint64_t get_uncovered_limit(const Node& node) const;
+  [[nodiscard]] bool is_eligible(const ReportedReplica& replica, Time now) const;
+  void update_thresholds(const Node& node, Time now);
+  [[nodiscard]] bool reaches_threshold(const Node& node, const ReportedReplica& replica) const;
   [[nodiscard]] double compute_benefit(const Node& node, const ReportedReplica& replica,
                                        Time now) const;
   [[nodiscard]] static std::uint64_t get_cost(const Option& option, const Node& target);
@@ -98,8 +115,12 @@ class StandbyPlanner {
   absl::flat_hash_map<NodeIndex, std::uint64_t> planned_bytes_;
   absl::flat_hash_map<PairId, NodeIndex> reserved_nodes_;  // See reserve_standby().
 
+  // By server, and then by its peer server.
+  absl::flat_hash_map<std::uint32_t, absl::flat_hash_map<std::uint32_t, Threshold>> thresholds_;
+
+  absl::flat_hash_set<std::uint32_t> swept_servers_;
   // Of the current sweep: what all options would cost, by their rounded benefit, and the room.
-  std::map<double, std::uint64_t, std::greater<>> bytes_by_benefit_;
+  std::map<double, Cost, std::greater<>> costs_by_benefit_;
   std::uint64_t allowance_ = 0;
   std::optional<double> minimum_benefit_;
   std::size_t examined_count_ = 0;

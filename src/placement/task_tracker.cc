@@ -169,20 +169,22 @@ void TaskTracker::remove_survivor(Task& task, NodeIndex node, Time now) {
 }
 
 void TaskTracker::apply_copies(Node& node, const pb::NodeReport& report, Time now) {
+  absl::flat_hash_map<std::pair<PairId, NodeId>, const pb::CopyReport*> copies;
+  copies.reserve(report.copies_size());
+  for (const pb::CopyReport& copy : report.copies()) {
+    copies.try_emplace({PairId(copy.volume_id()), NodeId(copy.target_node_id())}, &copy);
+  }
   for (const GrantLedger::Entry& entry : ledger_.get_entries(node.index)) {
     Task* task = queue_.find_task(entry.grant.pair_id);
     if (!ledger_.is_applied(entry) || task == nullptr ||
         !task->is_assigned_to(node.index, entry.grant.target)) {
       continue;
     }
-    const NodeId target_id = zone_.get_node(entry.grant.target).id;
-    const auto copy = std::ranges::find_if(report.copies(), [&](const pb::CopyReport& item) {
-      return item.volume_id() == task->pair_id && item.target_node_id() == target_id;
-    });
-    if (copy == report.copies().end()) {
+    const auto copy = copies.find({task->pair_id, zone_.get_node(entry.grant.target).id});
+    if (copy == copies.end()) {
       handle_copy_end(*task, now);
     } else {
-      apply_progress(*task, *copy, now);
+      apply_progress(*task, *copy->second, now);
     }
   }
   for (const pb::CopyReport& copy : report.copies()) {

@@ -34,12 +34,19 @@ Candidate to_candidate(const pb::CachedCopyReport& report) {
 template <typename Reports>
 void replace_copies(const Node& node, std::vector<Candidate>& copies, ZoneMap::HolderIndex& holders,
                     const Reports& reports) {
-  for (const Candidate& copy : copies) holders.erase({copy.pair_id, node.index});
-  copies.clear();
-  for (const auto& report : reports) {
-    holders.emplace(copies.emplace_back(to_candidate(report)).pair_id, node.index);
+  const std::vector<Candidate> previous = std::exchange(copies, {});
+  copies.reserve(reports.size());
+  for (const auto& report : reports) copies.push_back(to_candidate(report));
+  if (!std::ranges::is_sorted(copies, {}, &Candidate::pair_id))
+    std::ranges::sort(copies, {}, &Candidate::pair_id);
+  if (std::ranges::equal(previous, copies, {}, &Candidate::pair_id, &Candidate::pair_id)) return;
+  for (const Candidate& copy : previous) {
+    if (find_by_pair_id(copies, copy.pair_id) == nullptr) holders.erase({copy.pair_id, node.index});
   }
-  std::ranges::sort(copies, {}, &Candidate::pair_id);
+  for (const Candidate& copy : copies) {
+    if (find_by_pair_id(previous, copy.pair_id) == nullptr)
+      holders.emplace(copy.pair_id, node.index);
+  }
 }
 
 void append_holders(const ZoneMap::HolderIndex& index, PairId pair_id,
