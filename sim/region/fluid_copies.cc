@@ -10,8 +10,11 @@ using std::chrono::milliseconds;
 // A copy sends nothing while it connects and compares chunks, nor from its seal to the commit.
 constexpr Duration kSetupTime = milliseconds(3);
 constexpr Duration kCutoverTime = milliseconds(10);
-// A write dirties a 256 KiB chunk. With skewed addresses, three of four find it dirty already.
-constexpr double kDirtyBytesPerWrite = 64 * kKiB;
+// A running copy sends the blocks that are written. One that resumes sends their 256 KiB chunks, of
+// which, with skewed addresses, three of four writes find theirs dirty already.
+constexpr double kResumedBytesPerWrite = 64 * kKiB;
+// A copy's watermark is about this much older than its data.
+constexpr double kWatermarkLagSeconds = 0.2;
 
 }  // namespace
 
@@ -89,10 +92,15 @@ void FluidZone::begin_copy(std::size_t source, PairId id) {
     if (const auto cached = target.cached_copies.extract(id)) {
       const double dirty_bytes =
           static_cast<double>(get_sequence(id, now_) - get_sequence(id, cached.mapped())) *
-          kDirtyBytesPerWrite;
+          kResumedBytesPerWrite;
       candidate->second.stored_bytes = candidate->second.missing_bytes;
       candidate->second.missing_bytes = std::min(candidate->second.missing_bytes, dirty_bytes);
       mark_inventory_changed(copy.target);
+    } else if (Candidate& resumed = candidate->second;
+               resumed.stored_bytes >= static_cast<double>(get_volume(id).stored_bytes)) {
+      const double write_count = resumed.missing_bytes / kMeanWriteBytes +
+                                 kWatermarkLagSeconds * get_volume(id).writes_per_second;
+      resumed.missing_bytes = std::min(resumed.stored_bytes, write_count * kResumedBytesPerWrite);
     }
     if (are_copies_instant_) {
       candidate->second.stored_bytes = static_cast<double>(get_volume(id).stored_bytes);
@@ -142,7 +150,7 @@ std::uint64_t FluidZone::get_sequence(PairId id, Time time) const {
 
 double FluidZone::get_dirty_rate(PairId id) const {
   const FluidVolume& volume = get_volume(id);
-  return volume.degraded_at ? 0 : volume.writes_per_second * kDirtyBytesPerWrite;
+  return volume.degraded_at ? 0 : volume.writes_per_second * kMeanWriteBytes;
 }
 
 void FluidZone::progress_copy(PairId id, Copy& copy) {

@@ -6,10 +6,8 @@ namespace bulkhead::region {
 namespace {
 
 constexpr Duration kRejoinTime = std::chrono::milliseconds(200);
-// A primary logs writes until it suspects its link (peer_link.cc). The size is bulkhead-load's
-// mean.
+// A primary logs writes until it suspects its link (peer_link.cc).
 constexpr Duration kLoneLoggingTime = std::chrono::milliseconds(500);
-constexpr double kMeanWriteBytes = 13 * kKiB;
 
 }  // namespace
 

@@ -58,6 +58,7 @@ struct FluidVolume {
 class FluidZone {
  public:
   static constexpr Duration kDetectionTime = std::chrono::seconds(1);
+  static constexpr double kMeanWriteBytes = 13 * kKiB;  // As in bulkhead-load.
   // The data in a copy's wire bytes.
   static constexpr double kWireEfficiency = 0.95;
 
