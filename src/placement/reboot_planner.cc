@@ -45,7 +45,7 @@ bool RebootPlanner::return_replica(PairId pair_id, const Route& route, Time now)
   const Node& substitute = zone_.get_node(stayed->peer);
   const ReportedReplica* replica = substitute.find_replica(pair_id);
   // Without its former copy, the server is a target like any other.
-  if (replica != nullptr && find_by_pair_id(home.cached_copies, pair_id) != nullptr) {
+  if (replica != nullptr && home.find_copy(pair_id) != nullptr) {
     moves_.move_replica(
         substitute, *replica,
         {.priority = Priority::kMove, .reason = MoveReason::kReturn, .target = home.index}, now);

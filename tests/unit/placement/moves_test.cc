@@ -36,6 +36,7 @@ class MovesTest : public ZoneFixture {
 };
 
 TEST_F(MovesTest, DrainEmptiesServerAndShowsProgress) {
+  options_.settings.is_standby_enabled = false;
   auto& zone = create_zone();
   create_volumes(120, kGiB, 10);
   set_mode(0, pb::SetServerMode::DRAINING);
@@ -89,6 +90,7 @@ TEST_F(MovesTest, MaintenanceHandsOverPrimariesAndDelaysIdleCopies) {
 }
 
 TEST_F(MovesTest, RebootMovesOnlyWrittenVolumesAndTheyReturnByDelta) {
+  options_.settings.is_standby_enabled = false;
   auto& zone = create_zone();
   create_volumes(60, kGiB, 1);
   const auto written_ids = zone.get_servers()[0].pair_ids;
@@ -108,6 +110,31 @@ TEST_F(MovesTest, RebootMovesOnlyWrittenVolumesAndTheyReturnByDelta) {
   zone.run_for(seconds(30));
   EXPECT_EQ(zone.get_servers()[0].pair_ids, all_ids);
   EXPECT_LT(get_copied_bytes() - copied_bytes, copied_bytes / 50);
+  for (const auto& volume : zone.get_volumes()) EXPECT_FALSE(zone.get_longest_stall(volume));
+}
+
+// With three servers, the former member's copy is the only possible standby.
+TEST_F(MovesTest, RebootMovesToTheStandbysAndBackByDelta) {
+  options_.server_count = 3;
+  auto& zone = create_zone();
+  create_volumes(9, kGiB, 1);
+  zone.run_for(seconds(60));
+  const auto pair_ids = zone.get_servers()[0].pair_ids;
+  const double copied_bytes = get_copied_bytes();
+  options_.settings.rebooting_servers = {FluidZone::get_server_name(0)};
+  set_mode(0, pb::SetServerMode::MAINTENANCE);
+  ASSERT_TRUE(zone.run_until([&] { return get_status().servers(0).is_prepared(); }, seconds(60)));
+  EXPECT_EQ(get_replica_count(0), 0);
+
+  zone.set_server_up(0, false);
+  zone.run_for(seconds(120));
+  zone.set_server_up(0, true);
+  options_.settings.rebooting_servers.clear();
+  set_mode(0, pb::SetServerMode::IN_SERVICE);
+  zone.run_for(seconds(30));
+  EXPECT_EQ(zone.get_servers()[0].pair_ids, pair_ids);
+  // The standbys that server 0 held are rebuilt.
+  EXPECT_LT(get_copied_bytes() - copied_bytes, (9.5 - pair_ids.size()) * 1.06 * kGiB);
   for (const auto& volume : zone.get_volumes()) EXPECT_FALSE(zone.get_longest_stall(volume));
 }
 
@@ -278,7 +305,7 @@ TEST_F(MovesTest, StandbySurvivesLeaderChange) {
 TEST_F(MovesTest, SmallOrIdleVolumeGetsNoStandby) {
   auto& zone = create_zone();
   create_volumes(1, 8 * kGiB);
-  create_volumes(1, kGiB, kBusyRate);
+  create_volumes(1, 256 * kMiB, kBusyRate);
   zone.run_for(seconds(60));
   EXPECT_EQ(get_copied_bytes(), 0);
 }

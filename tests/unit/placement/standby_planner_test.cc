@@ -24,6 +24,12 @@ class StandbyPlannerTest : public ZoneFixture {
     }
     return servers;
   }
+  [[nodiscard]] std::ptrdiff_t count_writers_without_grant() const {
+    return std::ranges::count_if(zone_->get_scheduler().get_queue().list_ready_tasks(), [](const Task* task) {
+      return task->priority == Priority::kWriter &&
+             (!task->assignment || task->assignment->purpose != pb::CopyGrant::REMIRROR);
+    });
+  }
 };
 
 TEST_F(StandbyPlannerTest, ModeOffGetsNoneAndReservedGetsOneEvenIfIdleAndDisabled) {
@@ -53,6 +59,52 @@ TEST_F(StandbyPlannerTest, CreatesCannotTakeTheSpaceOfAReservedStandby) {
   EXPECT_EQ(zone.get_volume(id).cutover_count, 1);
   zone.run_for(seconds(5));
   EXPECT_EQ(get_status().missing_standby_count(), 1);
+}
+
+TEST_F(StandbyPlannerTest, SmallVolumesGetStandbysOnceTheirSourceWouldTakeLongForAll) {
+  options_.server_count = 3;
+  options_.settings.budget = {.is_fraction = true, .value = 1};
+  auto& zone = create_zone();
+  create_volumes(3, 100 * kMiB, 100);
+  zone.run_for(seconds(30));
+  EXPECT_EQ(get_status().standby_count(), 0);
+  create_volumes(87, 100 * kMiB, 100);
+  zone.run_for(seconds(60));
+  // Each of the three pairs of servers keeps three volumes without one.
+  EXPECT_EQ(get_status().standby_count(), 81);
+  zone.set_server_up(0, false);
+  const Time failed_at = zone.get_time();
+  ASSERT_TRUE(wait_until_healthy(seconds(10)));
+  EXPECT_LE(to_seconds(zone.get_time() - failed_at), 1.5);
+}
+
+TEST_F(StandbyPlannerTest, CountLimitKeepsTheLargestVolumes) {
+  options_.policy.standby_count_limit = 4;
+  auto& zone = create_zone();
+  create_volumes(20, kGiB, 10);
+  const PairId large_id = create_volumes(1, 8 * kGiB, 10);
+  zone.run_for(seconds(120));
+  EXPECT_THAT(get_status().standby_count(), testing::AllOf(testing::Ge(4), testing::Le(5)));
+  EXPECT_EQ(list_holders(large_id).size(), 1);
+}
+
+// A complete pass over these standbys may run only every 80 ms.
+TEST_F(StandbyPlannerTest, WriterDoesNotWaitForAPassOverAllStandbys) {
+  options_.server_count = 100;
+  options_.settings.standby_threshold_bytes = 1;
+  auto& zone = create_zone();
+  create_volumes(10'000, kMiB, 10);
+  ASSERT_TRUE(zone.run_until(
+      [&] { return zone.get_scheduler().get_queue().get_size() == 10'000; }, seconds(20)));
+  zone.run_for(seconds(3));
+  for (std::size_t server = 0; server < 3; ++server) {
+    zone.set_server_up(server, false);
+    zone.run_for(FluidZone::kDetectionTime + milliseconds(10));
+    EXPECT_GT(zone.get_degraded_count(), 100);
+    EXPECT_EQ(count_writers_without_grant(), 0) << "server " << server;
+    zone.set_server_up(server, true);
+    zone.run_for(milliseconds(1234));
+  }
 }
 
 TEST_F(StandbyPlannerTest, ReservedStandbyNeedsAThirdRack) {

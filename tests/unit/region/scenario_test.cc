@@ -41,6 +41,21 @@ TEST(ScenarioTest, PooledFailuresRecoverEveryWriterAsForecast) {
   EXPECT_GT(result.figures.at("accurate_forecast_share"), 0.9);
 }
 
+TEST(ScenarioTest, HalfWrittenZoneStallsItsWritersForAtMostOneAndAHalfSeconds) {
+  ScenarioOptions options{.name = "server-failures",
+                          .zone = {.server_count = 60, .servers_per_rack = 4},
+                          .volume_count = 3000,
+                          .size_sigma = 1,
+                          .written_fraction = 0.5,
+                          .writer_fraction = 1,
+                          .warm_up = std::chrono::seconds(30),
+                          .is_warm_up_instant = true};
+  options.zone.settings.budget.value = 1;
+  const ScenarioResult result = run_scenario(options).value();
+  EXPECT_LE(result.figures.at("stall_p99"), 1.5);
+  EXPECT_GE(result.figures.at("accurate_forecast_share"), 0.99);
+}
+
 TEST(ScenarioTest, NaivePolicyViolatesTheBudget) {
   set_injected_bugs("naive_recovery");
   const ScenarioResult result = run_small_scenario("mass-loss");
