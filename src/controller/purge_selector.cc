@@ -39,6 +39,23 @@ bool PurgeSelector::add_pair_among(const std::set<NodeId>& node_ids, std::uint64
   return add_replica(size_bytes, used_racks, is_allowed);
 }
 
+// Placement moves the mirror first.
+bool PurgeSelector::grow_pair(std::array<NodeId, 2> node_ids, std::uint64_t added_bytes,
+                              std::uint64_t size_bytes) {
+  if (!nodes_.contains(node_ids[0]) || !nodes_.contains(node_ids[1])) return false;
+  std::set<std::string_view> used_racks{nodes_.at(node_ids[0]).rack, nodes_.at(node_ids[1]).rack};
+  for (const NodeId id : {node_ids[1], node_ids[0]}) {
+    const NodeSpace& space = nodes_.at(id);
+    if (space.free_bytes + space.purgeable_bytes >= added_bytes) {
+      if (!grow_replica(id, added_bytes)) return false;
+      continue;
+    }
+    used_racks.erase(space.rack);
+    if (!add_replica(size_bytes, used_racks, [](NodeId) { return true; })) return false;
+  }
+  return true;
+}
+
 bool PurgeSelector::add_replica(std::uint64_t size_bytes, std::set<std::string_view>& used_racks,
                                 absl::FunctionRef<bool(NodeId)> is_allowed) {
   auto best = nodes_.end();

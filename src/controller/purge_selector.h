@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 #include <vector>
@@ -22,7 +23,9 @@ class PurgeSelector {
                     std::set<std::string_view> used_racks = {});
   // Two replicas in different racks, on two of `node_ids`.
   bool add_pair_among(const std::set<NodeId>& node_ids, std::uint64_t size_bytes);
-  bool grow_replica(NodeId node_id, std::uint64_t added_bytes);
+  // To `size_bytes`. A member whose node cannot have the room moves to another.
+  bool grow_pair(std::array<NodeId, 2> node_ids, std::uint64_t added_bytes,
+                 std::uint64_t size_bytes);
   bool keep_recovery_reserve();
   // For a shortage that the records do not show, such as that from standbys or kept copies.
   void free_added_bytes();
@@ -39,6 +42,7 @@ class PurgeSelector {
 
   bool add_replica(std::uint64_t size_bytes, std::set<std::string_view>& used_racks,
                    absl::FunctionRef<bool(NodeId)> is_allowed);
+  bool grow_replica(NodeId node_id, std::uint64_t added_bytes);
   void select_until(const VolumeTable::DeletionOrder& pairs, absl::FunctionRef<bool()> is_done);
   void select_volume(VolumeId id);
 

@@ -91,9 +91,9 @@ void SpacePlanner::request_plan(const pb::VolumeRecord& volume, Duration timeout
                                                                       const Growth& growth) {
     const std::uint64_t size =
         get_allocated_size(growth.size_bytes) - get_allocated_size(growth.previous_size_bytes);
-    return growth.previous_size_bytes == 0 ? selector.add_replicas(count, size)
-                                           : selector.grow_replica(growth.node_ids[0], size) &&
-                                                 selector.grow_replica(growth.node_ids[1], size);
+    return growth.previous_size_bytes == 0
+               ? selector.add_replicas(count, size)
+               : selector.grow_pair(growth.node_ids, size, get_allocated_size(growth.size_bytes));
   };
   request_plan(volume, {place_pairs, select_space}, timeout, std::move(on_done));
 }

@@ -11,7 +11,7 @@ namespace bulkhead {
 // small part of theirs. Costs are those of IoScheduler.
 class StandbyPacer {
  public:
-  static constexpr double kShare = 0.08;
+  static constexpr double kShare = 0.05;
   // The mean cost that tenants' requests find running at a saturated shard: about 24 small ones.
   static constexpr std::uint64_t kSaturatedCost = 480 * kKiB;
   static constexpr Duration kSampleInterval = std::chrono::milliseconds(100);

@@ -59,7 +59,8 @@ def test_forecast_follows_the_stored_bytes_and_the_budget(start_cluster):
                "the forecast is 1 s plus 64 MiB at the budget")
 
 
-def test_resize_moves_a_volume_whose_servers_are_full(start_cluster):
+@pytest.mark.parametrize("delete_options", [["--purge"], []], ids=["purged", "restorable"])
+def test_resize_moves_a_volume_whose_servers_are_full(start_cluster, delete_options):
     cluster = start_cluster(server_capacity="1GiB")
     names = ["volume", "first", "second", "third"]
     for name in names:
@@ -67,8 +68,9 @@ def test_resize_moves_a_volume_whose_servers_are_full(start_cluster):
     old_members = get_members(cluster, "volume")
     neighbor = next(name for name in names[1:] if get_members(cluster, name) & old_members)
     for name in set(names[1:]) - {neighbor}:
-        cluster.cli.run("volume", "delete", f"a/{name}", "--purge")
-    wait_until(lambda: cluster.get_recovery_status()["provisioned_bytes"] == 1200 * MIB,
+        cluster.cli.run("volume", "delete", f"a/{name}", *delete_options)
+    expected_bytes = (1200 if delete_options else 2400) * MIB
+    wait_until(lambda: cluster.get_recovery_status()["provisioned_bytes"] == expected_bytes,
                "placement knows of the deletes")
 
     def try_resize():

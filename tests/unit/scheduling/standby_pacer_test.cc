@@ -30,7 +30,7 @@ class StandbyPacerTest : public testing::Test {
 
 TEST_F(StandbyPacerTest, LimitsStandbysOnlyWhileTenantsKeepAStandingQueue) {
   EXPECT_EQ(measure_share(8 * kCost), 1);
-  EXPECT_NEAR(measure_share(64 * kCost), 0.08, 0.01);
+  EXPECT_NEAR(measure_share(64 * kCost), 0.05, 0.01);
   EXPECT_GT(measure_share(8 * kCost), 0.99);
 }
 
