@@ -125,11 +125,12 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
     if (const auto reason = assign_task(task, now)) return reason;
   }
   Assignment& assignment = *task.assignment;
-  const pb::CopyGrant::Purpose previous_purpose = std::exchange(assignment.purpose, get_purpose(task));
+  const pb::CopyGrant::Purpose previous_purpose =
+      std::exchange(assignment.purpose, get_purpose(task));
   // At the rate of a full copy, a source's promotions would each hold its whole link in turn.
   if (previous_purpose == pb::CopyGrant::STANDBY && assignment.purpose != previous_purpose) {
-    assignment.initial_bytes = std::max(assignment.remaining_bytes,
-        task.estimate_missing_bytes(zone_.get_node(assignment.target)));
+    assignment.initial_bytes = std::max(
+        assignment.remaining_bytes, task.estimate_missing_bytes(zone_.get_node(assignment.target)));
   }
   Load& outbound = get_outbound_load(assignment.source);
   Load& inbound = get_inbound_load(assignment.target);

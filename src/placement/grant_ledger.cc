@@ -167,9 +167,9 @@ std::span<const GrantLedger::Entry> GrantLedger::get_entries(NodeIndex source) c
 }
 
 std::uint64_t GrantLedger::get_rate(NodeIndex source, PairId pair_id) const {
-  const auto entries =
-      std::ranges::equal_range(get_entries(source), pair_id, {}, get_entry_pair_id);
-  return entries.empty() ? 0 : entries.front().grant.rate;
+  const std::span<const Entry> entries = get_entries(source);
+  const auto entry = std::ranges::lower_bound(entries, pair_id, {}, get_entry_pair_id);
+  return entry != entries.end() && entry->grant.pair_id == pair_id ? entry->grant.rate : 0;
 }
 
 void GrantLedger::add_accounts(NodeIndex last_node) {
@@ -178,12 +178,13 @@ void GrantLedger::add_accounts(NodeIndex last_node) {
 }
 
 GrantLedger::Entry* GrantLedger::find_entry(const Grant& grant) {
-  for (Entry& entry : std::ranges::equal_range(accounts_[grant.source].entries, grant.pair_id, {},
-                                               get_entry_pair_id)) {
-    if (entry.grant.target == grant.target && entry.grant.replaced == grant.replaced &&
-        entry.grant.is_for_rejoin == grant.is_for_rejoin &&
-        entry.grant.is_for_snapshots == grant.is_for_snapshots) {
-      return &entry;
+  std::vector<Entry>& entries = accounts_[grant.source].entries;
+  for (auto entry = std::ranges::lower_bound(entries, grant.pair_id, {}, get_entry_pair_id);
+       entry != entries.end() && entry->grant.pair_id == grant.pair_id; ++entry) {
+    if (entry->grant.target == grant.target && entry->grant.replaced == grant.replaced &&
+        entry->grant.is_for_rejoin == grant.is_for_rejoin &&
+        entry->grant.is_for_snapshots == grant.is_for_snapshots) {
+      return &*entry;
     }
   }
   return nullptr;

@@ -25,10 +25,11 @@ class StandbyPlannerTest : public ZoneFixture {
     return servers;
   }
   [[nodiscard]] std::ptrdiff_t count_writers_without_grant() const {
-    return std::ranges::count_if(zone_->get_scheduler().get_queue().list_ready_tasks(), [](const Task* task) {
-      return task->priority == Priority::kWriter &&
-             (!task->assignment || task->assignment->purpose != pb::CopyGrant::REMIRROR);
-    });
+    return std::ranges::count_if(
+        zone_->get_scheduler().get_queue().list_ready_tasks(), [](const Task* task) {
+          return task->priority == Priority::kWriter &&
+                 (!task->assignment || task->assignment->purpose != pb::CopyGrant::REMIRROR);
+        });
   }
 };
 
@@ -94,8 +95,8 @@ TEST_F(StandbyPlannerTest, WriterDoesNotWaitForAPassOverAllStandbys) {
   options_.settings.standby_threshold_bytes = 1;
   auto& zone = create_zone();
   create_volumes(10'000, kMiB, 10);
-  ASSERT_TRUE(zone.run_until(
-      [&] { return zone.get_scheduler().get_queue().get_size() == 10'000; }, seconds(20)));
+  ASSERT_TRUE(zone.run_until([&] { return zone.get_scheduler().get_queue().get_size() == 10'000; },
+                             seconds(20)));
   zone.run_for(seconds(3));
   for (std::size_t server = 0; server < 3; ++server) {
     zone.set_server_up(server, false);
