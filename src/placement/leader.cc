@@ -33,6 +33,8 @@ Result<std::vector<pb::PlacementRequest>> expand_operator_call(
     pb::SetServerMode& call = *calls.emplace_back(request).mutable_set_server_mode();
     call.set_server_name(name);
     call.clear_rack();
+    // The calls are stored together, and the first one changes the revision.
+    if (calls.size() > 1) calls.back().clear_settings_revision();
   }
   return calls;
 }
