@@ -55,7 +55,7 @@ COMPARISONS = {
         f"standby_count {STALLS} write_share_over_30s peak_budget_use"),
     "stall-targets": Comparison(
         POOLED,
-        ["", "--writers 1 --outage 90", "--writers 1 --written 0.5 --outage 10 --warm-up 200"],
+        ["", "--writers 1 --outage 90", "--writers 1 --written 0.5 --outage 30 --warm-up 240"],
         f"standby_count no_target_count {POOLED_FIGURES}"),
     "segments": Comparison(
         f"{POOLED} --servers 100 --volumes 20000 --rack-size 4 --budget 1 --segment-size 64GiB",
