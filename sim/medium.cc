@@ -61,7 +61,8 @@ bool Medium::read(std::uint64_t offset, std::span<std::uint8_t> bytes) const {
   if (unreadable != unreadable_offsets_.end() && *unreadable < offset + bytes.size()) return false;
   for (std::size_t position = 0; position < bytes.size(); position += kBlockSize) {
     if (const BlockPointer block = get_block(offset + position)) {
-      std::ranges::copy(*block, &bytes[position]);
+      // GCC 12 compiles std::ranges::copy to a loop over bytes.
+      std::memcpy(&bytes[position], block->data(), kBlockSize);
     } else {
       std::fill_n(&bytes[position], kBlockSize, 0);
     }

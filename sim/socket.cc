@@ -41,7 +41,7 @@ Buffer copy_payload(const Buffer& payload, Random& random) {
   if (payload.empty()) return {};
   const std::size_t offset = random.draw_chance(0.5) ? 1 : 0;
   Buffer copy = Buffer::allocate(offset + payload.size()).slice(offset, payload.size());
-  std::ranges::copy(payload.as_span(), copy.data());
+  std::copy_n(payload.data(), payload.size(), copy.data());
   return copy;
 }
 

@@ -41,7 +41,7 @@ ReadResult RecoveredDisk::read(PairId id, ByteRange range) {
   bool is_complete = false;
   (*store_)->read(id, {range.offset, std::min(range.length, replica->size - range.offset)},
                   [&](ReadResult content) {
-                    std::ranges::copy(content.data.as_span(), result.data.data());
+                    std::copy_n(content.data.data(), content.data.size(), result.data.data());
                     result.bad_blocks = std::move(content.bad_blocks);
                     is_complete = true;
                   });

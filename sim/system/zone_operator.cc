@@ -86,21 +86,20 @@ void ZoneOperator::discard_kept_copies() {
       const VolumeId volume_id = get_volume_id(id);
       const bool is_outdated = durability.get_outdated_ids().contains(volume_id);
       const Disposal disposal = replica.decide_release();
+      const DisposalFacts facts = replica.collect_disposal_facts(DisposalFacts::Cause::kRelease);
+      const bool supplies_blocks = awaits_repair(facts.primary) || awaits_repair(facts.mirror);
+      // Only a pair can take a block that may have an unacknowledged write, and this server is no
+      // target until then.
+      if (supplies_blocks && (!is_usable(facts.primary) || !is_usable(facts.mirror))) {
+        world_.schedule({}, [this] { add_capacity(); });
+      }
       if (disposal < Disposal::kKeepLaterWrites || (is_outdated && !accepts_data_loss_)) continue;
       const bool is_justified =
           disposal == Disposal::kKeepLaterWrites
               ? durability.was_removed_without_proof(volume_id, *server)
               : count_cutovers(zone_.get_volumes().at(volume_id)) > PairHistory::kMaxCutoverCount;
       if (!is_justified && !durability.may_have_forked(volume_id)) continue;
-      // The members are still being repaired from it.
-      const DisposalFacts facts = replica.collect_disposal_facts(DisposalFacts::Cause::kRelease);
-      if (!is_outdated && (awaits_repair(facts.primary) || awaits_repair(facts.mirror))) {
-        // Only a pair can take a block that has a later write, and this server is no target.
-        if (!is_usable(facts.primary) || !is_usable(facts.mirror)) {
-          world_.schedule({}, [this] { add_capacity(); });
-        }
-        continue;
-      }
+      if (supplies_blocks && !is_outdated) continue;
       spdlog::debug("DISCARD volume {} on {}", id, server->get_name());
       pb::ControllerRequest request;
       request.set_is_operator(true);
