@@ -115,18 +115,34 @@ std::optional<PairHistory::Descent> PairHistory::find_descent(const PairHistory&
   return descent;
 }
 
+// A writer's proof covers only what it was acknowledged. That excludes a write whose reply was
+// lost, a snapshot record and a repair, although both members have committed them.
+bool PairHistory::may_drop_acknowledged_write(const PairHistory& earlier, Sequence sequence,
+                                              std::uint64_t writer_number) const {
+  const auto descent = find_descent(earlier);
+  if (!descent || !descent->is_recorded) return false;
+  for (int index = list_.cutovers_size() - descent->cutover_count; index < list_.cutovers_size();
+       ++index) {
+    const pb::Cutover& cutover = list_.cutovers(index);
+    if (cutover.last_sequence() >= sequence) continue;
+    if (!cutover.has_proof() || cutover.writer_number() < writer_number) return true;
+    sequence = Sequence(cutover.last_sequence());
+  }
+  return false;
+}
+
 bool ReplicaPosition::lacks_writes_of(const ReplicaPosition& peer) const {
   // A peer that lacks the last cutover may count writes that this pair never had.
   return std::pair(history.get_cutover_epoch(), last_sequence) <
          std::pair(peer.history.get_cutover_epoch(), peer.committed_sequence);
 }
 
-bool ReplicaPosition::lacks_writes_of_ancestor(const ReplicaPosition& former) const {
+bool ReplicaPosition::lacks_writes_of_ancestor(const ReplicaPosition& former,
+                                               std::uint64_t writer_number) const {
   // The ids of histories are epochs. A rebuild of etcd has missed the former member's promotion.
   if (former.history.get_id() > history.get_id()) return true;
-  const auto descent = history.find_descent(former.history);
-  return descent && descent->is_recorded && descent->shared_sequence &&
-         *descent->shared_sequence < former.committed_sequence;
+  return history.may_drop_acknowledged_write(former.history, former.committed_sequence,
+                                             writer_number);
 }
 
 bool ReplicaPosition::covers_peer(const ReplicaPosition& peer) const {

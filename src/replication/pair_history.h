@@ -56,6 +56,10 @@ class PairHistory {
   [[nodiscard]] Epoch find_cutover_epoch_before(Sequence sequence) const;
   // Empty unless this history is known to equal or continue `earlier`.
   [[nodiscard]] std::optional<Descent> find_descent(const PairHistory& earlier) const;
+  // Whether a cutover since `earlier` may have dropped an acknowledged write of a replica with that
+  // history, which has committed `sequence` and knows no later writer than `writer_number`.
+  [[nodiscard]] bool may_drop_acknowledged_write(const PairHistory& earlier, Sequence sequence,
+                                                 std::uint64_t writer_number) const;
 
  private:
   void truncate_list();
@@ -73,9 +77,10 @@ struct ReplicaPosition {
 
   // Whether `peer`, a member of the same config, proves that this lacks a write that both stored.
   [[nodiscard]] bool lacks_writes_of(const ReplicaPosition& peer) const;
-  // The same for a former member: a cutover since its removal has dropped such a write, or a
-  // promotion has ended this history.
-  [[nodiscard]] bool lacks_writes_of_ancestor(const ReplicaPosition& former) const;
+  // The same for a former member with `writer_number`: a cutover since its removal has dropped such
+  // a write without proof that it was unacknowledged, or a promotion has ended this history.
+  [[nodiscard]] bool lacks_writes_of_ancestor(const ReplicaPosition& former,
+                                              std::uint64_t writer_number) const;
   // Whether `peer`, a member of the same config, has nothing that this lacks.
   [[nodiscard]] bool covers_peer(const ReplicaPosition& peer) const;
 };

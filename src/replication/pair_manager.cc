@@ -173,7 +173,9 @@ void PairManager::handle_former_member(Replica& replica, const pb::SyncState& fo
   if (former.config().epoch() != replica.get_epoch()) return;
   replicas_.add_former_member(replica, former.former_member());
   const ReplicaPosition position = read_position(former);
-  if (replica.get_position().lacks_writes_of_ancestor(position)) replicas_.mark_stale(replica);
+  if (replica.get_position().lacks_writes_of_ancestor(position, former.writer_number())) {
+    replicas_.mark_stale(replica);
+  }
 }
 
 void PairManager::handle_member_report(Replica& replica, NodeId sender,

@@ -234,6 +234,26 @@ TEST_F(FormerMemberTest, ItsCommittedWriteStopsTheMembersThatLackIt) {
   EXPECT_EQ(read_value(open_client(), kWrittenBlock), 'b');
 }
 
+TEST_F(FormerMemberTest, ItsCommittedWriteStopsNobodyIfTheWriterHasProvenItUnacknowledged) {
+  const auto old_disk = servers[0].medium->get_image();
+  world.get_fabric().block_link(get_host(0), "client-0");
+  const PendingWrite write = start_write(volume_, kWrittenBlock, 'b');
+  world.run_for(400ms);
+  ASSERT_EQ(find_replica(1)->get_stored().committed_sequence, 2);
+  kill_server(0);
+  kill_server(1);
+  world.get_fabric().reset_connections("client-0");
+  world.get_fabric().heal();
+  servers[0].medium->restore(old_disk);
+  start_server(0);
+  world.run_for(1s);
+  ASSERT_FALSE(write->has_value());
+  replace_peer(0, 2);
+  start_server(1);
+  expect_kept(1, Disposal::kKeepLaterWrites);
+  EXPECT_EQ(read_value(volume_, kWrittenBlock), 'b');
+}
+
 TEST_F(FormerMemberTest, UnacknowledgedWriteIsDroppedIfTheSourceHasNotRestarted) {
   world.get_fabric().block_link(get_host(0), get_host(1));
   start_write(volume_, kWrittenBlock, 'b');
