@@ -43,7 +43,7 @@ def measure_upgrades(cluster: Cluster, idle_volume_count: int) -> None:
     handle = connect_nbd(cluster.attach_volume("data"))
     idle_handles = []
     for index in range(idle_volume_count):
-        cluster.create_volume(f"idle-{index}", MIB)
+        cluster.create_volume(f"idle-{index}", 64 * MIB)
         idle_handles.append(connect_nbd(cluster.attach_volume(f"idle-{index}")))
     print_upgrade_pauses(f"{idle_volume_count} more volumes", partial(handle.pwrite, BLOCK, 0))
 
@@ -56,6 +56,14 @@ def measure_upgrades(cluster: Cluster, idle_volume_count: int) -> None:
         assert not poll_command(writer, cookie, 1)
         print_upgrade_pauses(f"all degraded, 63 more waiting writes of {size} bytes",
                              partial(handle.pread, len(BLOCK), 0))
+
+    writers = [connect_nbd(cluster.attach_volume(f"idle-{index}")) for index in range(15)]
+    for writer in writers:
+        for index in range(63):
+            cookie = writer.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(MIB)), index * MIB)
+        assert not poll_command(writer, cookie, 1)
+    print_upgrade_pauses("all degraded, 1 GiB of waiting writes",
+                         partial(handle.pread, len(BLOCK), 0))
 
 
 def measure_handovers(cluster: Cluster, name: str, *layout: str) -> None:

@@ -243,12 +243,16 @@ void AttachmentTable::stop_exports() {
   latch->wait();
 }
 
-std::vector<SuspendedExport> AttachmentTable::suspend_exports() {
+void AttachmentTable::collect_payloads(PayloadWriter& payloads) {
+  for (const auto& thread : threads_) thread->collect_payloads(payloads);
+}
+
+std::vector<SuspendedExport> AttachmentTable::suspend_exports(PayloadWriter& payloads) {
   while (!unsaved_ids_.empty()) save_next_config();
   std::vector<std::future<SuspendedExport>> results;
   results.reserve(entries_.size());
   for (const auto& [id, entry] : entries_) {
-    results.push_back(threads_[entry.thread_index]->suspend_export(entry.export_id));
+    results.push_back(threads_[entry.thread_index]->suspend_export(entry.export_id, payloads));
   }
   std::vector<SuspendedExport> exports;
   exports.reserve(results.size());

@@ -40,7 +40,9 @@ class AttachmentTable {
   // Before the process exits: stores what has changed, and blocks briefly to settle the volumes.
   void stop_exports();
   // Instead of stop_exports(): keeps the connections and their requests for the next process.
-  std::vector<SuspendedExport> suspend_exports();
+  std::vector<SuspendedExport> suspend_exports(PayloadWriter& payloads);
+  // Adds the data that suspend_exports() would add now. The exports keep serving.
+  void collect_payloads(PayloadWriter& payloads);
   void register_metrics(MetricsEndpoint& endpoint) {
     for (const auto& thread : threads_) thread->register_metrics(endpoint);
   }

@@ -36,30 +36,37 @@ void mark_as_io_flusher() {
 
 // The successor opens no server connection before this process has exited, because it needs the
 // lock on the state directory.
-Status stop_or_pass_on_exports(AttachmentTable& table) {
+Status stop_or_pass_on_exports(AttachmentTable& table,
+                               const std::weak_ptr<const PayloadMapping>& inherited_payloads) {
   const Result<DescriptorStore> store = DescriptorStore::connect();
   if (!store.ok()) {
     table.stop_exports();
     return {};
   }
-  const std::vector<SuspendedExport> exports = table.suspend_exports();
-  BULKHEAD_ASSIGN_OR_RETURN(queue, pack_exports(exports));
+  // The data that is already waiting is copied before the pause, and only new data during it.
+  PayloadWriter payloads(inherited_payloads.lock());
+  table.collect_payloads(payloads);
+  BULKHEAD_RETURN_IF_ERROR(payloads.write_payloads());
+  const std::vector<SuspendedExport> exports = table.suspend_exports(payloads);
+  BULKHEAD_ASSIGN_OR_RETURN(queue, pack_exports(exports, payloads));
   BULKHEAD_RETURN_IF_ERROR(store->store_descriptor(queue));
   spdlog::info("left {} exports for the next agent process", exports.size());
   return {};
 }
 
-Status restore_exports(AttachmentTable& table,
-                       const std::vector<pb::AttachmentDocument>& attachments,
-                       const std::vector<FileDescriptor>& inherited_descriptors) {
+Result<std::weak_ptr<const PayloadMapping>> restore_exports(
+    AttachmentTable& table, const std::vector<pb::AttachmentDocument>& attachments,
+    const std::vector<FileDescriptor>& inherited_descriptors) {
   std::vector<SuspendedExport> exports;
   for (const FileDescriptor& queue : inherited_descriptors) {
     BULKHEAD_ASSIGN_OR_RETURN(unpacked, unpack_exports(queue));
     std::ranges::move(unpacked, std::back_inserter(exports));
   }
   if (!exports.empty()) spdlog::info("resuming {} exports of the previous agent", exports.size());
+  const auto payloads =
+      (exports.empty() ? PayloadReader() : exports.front().payloads).get_mapping();
   table.restore(attachments, std::move(exports));
-  return {};
+  return payloads;
 }
 
 }  // namespace
@@ -93,7 +100,8 @@ Status run_agent(const std::filesystem::path& config_path) {
   AttachmentTable table(daemon->get_loop(), std::move(store), socket_directory,
                         std::move(contexts));
   // After any earlier failure, the connections stay in the store for the next attempt.
-  BULKHEAD_RETURN_IF_ERROR(restore_exports(table, attachments, inherited_descriptors));
+  BULKHEAD_ASSIGN_OR_RETURN(inherited_payloads,
+                            restore_exports(table, attachments, inherited_descriptors));
   table.register_metrics(daemon->get_metrics());
   BULKHEAD_ASSIGN_OR_RETURN(
       server, HttpServer::listen(
@@ -105,7 +113,7 @@ Status run_agent(const std::filesystem::path& config_path) {
                                        daemon->get_tls()->get_files())));
   spdlog::info("listening on {} with {} attachments", server->get_address(), table.list().size());
   daemon->run();
-  return stop_or_pass_on_exports(table);
+  return stop_or_pass_on_exports(table, inherited_payloads);
 }
 
 }  // namespace bulkhead

@@ -48,13 +48,20 @@ VolumeExport& ExportThread::create_export(ExportId id, const pb::AttachmentDocum
       .first->second;
 }
 
-std::future<SuspendedExport> ExportThread::suspend_export(ExportId id) {
+void ExportThread::collect_payloads(PayloadWriter& payloads) {
+  run_and_wait([&] {
+    for (const auto& [id, volume_export] : exports_) volume_export.collect_payloads(payloads);
+  });
+}
+
+std::future<SuspendedExport> ExportThread::suspend_export(ExportId id, PayloadWriter& payloads) {
   std::promise<SuspendedExport> promise;
   std::future<SuspendedExport> result = promise.get_future();
-  context_.loop->post([this, id, promise = std::move(promise)]() mutable {
-    exports_.at(id).suspend([promise = std::move(promise)](SuspendedExport suspended) mutable {
-      promise.set_value(std::move(suspended));
-    });
+  context_.loop->post([this, id, &payloads, promise = std::move(promise)]() mutable {
+    exports_.at(id).suspend(payloads,
+                            [promise = std::move(promise)](SuspendedExport suspended) mutable {
+                              promise.set_value(std::move(suspended));
+                            });
   });
   return result;
 }

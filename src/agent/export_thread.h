@@ -27,7 +27,8 @@ class ExportThread {
   // Returns at once, so that the threads resume their exports in parallel.
   void resume_export(ExportId id, pb::AttachmentDocument attachment, SuspendedExport suspended,
                      VolumeHandlers handlers);
-  std::future<SuspendedExport> suspend_export(ExportId id);
+  void collect_payloads(PayloadWriter& payloads);
+  std::future<SuspendedExport> suspend_export(ExportId id, PayloadWriter& payloads);
   std::size_t count_clients(ExportId id);
   void refresh_attachment(ExportId id, const pb::VolumeConfig& config);
   // Returns when the socket is gone. `on_removed` runs after the export has drained.

@@ -16,9 +16,9 @@ namespace {
 
 namespace protobuf = google::protobuf;
 
-// The first message has this text, and a memory file with each export's SavedExport. The following
-// messages carry each export's listener and then its sockets.
-constexpr std::string_view kFormatName = "bulkhead exports 1";
+// The first message has this text, a memory file with each export's SavedExport, and the payload
+// file. The following messages carry each export's listener and then its sockets.
+constexpr std::string_view kFormatName = "bulkhead exports 2";
 constexpr std::string_view kContinuationText = "sockets";
 constexpr int kFileBufferSize = 256 * kKiB;
 
@@ -41,10 +41,12 @@ Result<std::vector<SuspendedExport>> read_exports(std::deque<FileDescriptor> des
     return descriptor;
   };
   const FileDescriptor file = take_descriptor();
+  BULKHEAD_ASSIGN_OR_RETURN(payloads, PayloadReader::map_file(take_descriptor()));
   protobuf::io::FileInputStream input(file.get(), kFileBufferSize);
   std::vector<SuspendedExport> exports;
   while (!descriptors.empty()) {
     SuspendedExport& entry = exports.emplace_back();
+    entry.payloads = payloads;
     entry.listener = take_descriptor();
     if (!protobuf::util::ParseDelimitedFromZeroCopyStream(&entry.state, &input, nullptr) ||
         entry.state.connections_size() > std::ssize(descriptors)) {
@@ -59,7 +61,9 @@ Result<std::vector<SuspendedExport>> read_exports(std::deque<FileDescriptor> des
 
 }  // namespace
 
-Result<FileDescriptor> pack_exports(const std::vector<SuspendedExport>& exports) {
+Result<FileDescriptor> pack_exports(const std::vector<SuspendedExport>& exports,
+                                    PayloadWriter& payloads) {
+  BULKHEAD_RETURN_IF_ERROR(payloads.write_payloads());
   std::array<int, 2> pair{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, pair.data()) != 0) {
     return make_system_error(errno, "cannot create a socket pair");
@@ -67,7 +71,8 @@ Result<FileDescriptor> pack_exports(const std::vector<SuspendedExport>& exports)
   const FileDescriptor sender(pair[0]);
   FileDescriptor queue(pair[1]);
   BULKHEAD_ASSIGN_OR_RETURN(file, write_states(exports));
-  BULKHEAD_RETURN_IF_ERROR(send_descriptors(sender.get(), kFormatName, std::array{file.get()}));
+  BULKHEAD_RETURN_IF_ERROR(send_descriptors(sender.get(), kFormatName,
+                                            std::array{file.get(), payloads.get_file().get()}));
   std::vector<int> descriptors;
   for (const SuspendedExport& entry : exports) {
     descriptors.push_back(entry.listener.get());
@@ -85,7 +90,7 @@ Result<FileDescriptor> pack_exports(const std::vector<SuspendedExport>& exports)
 Result<std::vector<SuspendedExport>> unpack_exports(const FileDescriptor& queue) {
   BULKHEAD_ASSIGN_OR_RETURN(first, receive_descriptors(queue.get(), MSG_PEEK | MSG_DONTWAIT));
   // A process that died while unpacking leaves only sockets, which are closed below.
-  const bool is_complete = first.text == kFormatName && first.descriptors.size() == 1;
+  const bool is_complete = first.text == kFormatName && first.descriptors.size() == 2;
   if (!is_complete && !first.text.empty() && first.text != kContinuationText) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the previous agent saved its connections as {:?}, but this program reads "

@@ -58,12 +58,14 @@ void VolumeExport::resume(SuspendedExport suspended) {
     streams.push_back(
         listener_->adopt_stream(std::move(suspended.sockets[streams.size()]), connection.input()));
   }
-  server_.resume(suspended.state, std::move(streams));
+  server_.resume(suspended.state, suspended.payloads, std::move(streams));
   refresh_config();
 }
 
-void VolumeExport::suspend(absl::AnyInvocable<void(SuspendedExport)> on_suspended) {
+void VolumeExport::suspend(PayloadWriter& payloads,
+                           absl::AnyInvocable<void(SuspendedExport)> on_suspended) {
   server_.suspend(
+      payloads,
       [this, listener = listener_->release_socket(), on_suspended = std::move(on_suspended)](
           pb::SavedExport state, std::vector<FileDescriptor> sockets) mutable {
         state.set_socket_path(socket_path_);

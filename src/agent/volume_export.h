@@ -23,7 +23,8 @@ class VolumeExport {
   // Instead of listen(): continues the export of the previous agent process.
   void resume(SuspendedExport suspended);
   // `on_suspended` must not destroy the export.
-  void suspend(absl::AnyInvocable<void(SuspendedExport)> on_suspended);
+  void collect_payloads(PayloadWriter& payloads) const { server_.collect_payloads(payloads); }
+  void suspend(PayloadWriter& payloads, absl::AnyInvocable<void(SuspendedExport)> on_suspended);
 
   std::size_t count_clients() { return server_.count_clients(); }
   void settle_requests(Callback on_settled) {

@@ -102,12 +102,20 @@ class SplittingVolume final : public ResumableVolume {
     queue.has_write() ? queue.push_barrier(std::move(report)) : deferred_.add(std::move(report));
   }
 
-  void suspend(absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override {
-    deferred_.add(
-        [this, on_saved = std::move(on_saved)]() mutable { on_saved(session_.suspend()); });
+  void collect_payloads(PayloadWriter& payloads) const override {
+    session_.get_queue().collect_payloads(payloads);
   }
 
-  void resume(const pb::SavedVolume& saved) override { session_.resume(saved); }
+  void suspend(PayloadWriter& payloads,
+               absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override {
+    deferred_.add([this, &payloads, on_saved = std::move(on_saved)]() mutable {
+      on_saved(session_.suspend(payloads));
+    });
+  }
+
+  void resume(const pb::SavedVolume& saved, const PayloadReader& payloads) override {
+    session_.resume(saved, payloads);
+  }
 
   void restore_idle_session() override { session_.restore_if_idle(); }
 

@@ -17,6 +17,8 @@ namespace bulkhead {
 namespace pb {
 class SavedVolume;
 }
+class PayloadReader;
+class PayloadWriter;
 
 // The result of an attach call: all that a client needs to reach the volume.
 struct VolumeAttachment {
@@ -88,11 +90,14 @@ class AttachedVolume {
 // A volume that another process can continue as the same writer, also while writes wait.
 class ResumableVolume : public AttachedVolume {
  public:
+  // Adds the data of the unfinished writes, so that it can be stored before suspend().
+  virtual void collect_payloads(PayloadWriter& payloads) const = 0;
   // Ends the use of the volume. Its pending requests complete with CANCELLED, and then `on_saved`
   // receives the unfinished writes. Destroy the BlockClient before another one resumes the volume.
-  virtual void suspend(absl::AnyInvocable<void(pb::SavedVolume)> on_saved) = 0;
+  virtual void suspend(PayloadWriter& payloads,
+                       absl::AnyInvocable<void(pb::SavedVolume)> on_saved) = 0;
   // Continues those writes. It must be the first call.
-  virtual void resume(const pb::SavedVolume& saved) = 0;
+  virtual void resume(const pb::SavedVolume& saved, const PayloadReader& payloads) = 0;
   // Completes after the unfinished writes that overlap `range`, with their first error.
   virtual void wait_for_writes(ByteRange range, WriteCallback on_done) = 0;
   // An idle volume that has lost its session does not hear of a detach. Call this every few seconds

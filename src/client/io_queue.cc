@@ -311,8 +311,14 @@ void IoQueue::fail_withdrawn_writes() {
   pass_barriers();
 }
 
+void IoQueue::collect_payloads(PayloadWriter& payloads) const {
+  for (const OperationList* writes : {&in_flight_, &windows_[kWrites].ready, &blocked_}) {
+    for (const Operation& write : *writes) payloads.add_payload(write.data);
+  }
+}
+
 // Ready writes do not overlap each other, and blocked ones are in the order of their pushes.
-void IoQueue::save_writes(pb::SavedSession& saved) {
+void IoQueue::save_writes(pb::SavedSession& saved, PayloadWriter& payloads) {
   requeue_in_flight();
   for (const OperationList* writes : {&windows_[kWrites].ready, &blocked_}) {
     for (const Operation& write : *writes) {
@@ -320,7 +326,7 @@ void IoQueue::save_writes(pb::SavedSession& saved) {
       entry.mutable_request()->set_kind(write.kind);
       entry.mutable_request()->set_offset(write.range.offset);
       entry.mutable_request()->set_length(write.range.length);
-      entry.mutable_data()->assign(write.data.as_string_view());
+      *entry.mutable_data() = payloads.add_payload(write.data);
       entry.set_is_sent(write.is_content_sent);
       for (const Patch& patch : write.patches) {
         pb::SavedWrite::Patch& saved_patch = *entry.add_patches();
@@ -332,12 +338,12 @@ void IoQueue::save_writes(pb::SavedSession& saved) {
   saved.set_has_barrier(has_barrier());
 }
 
-void IoQueue::restore_writes(const pb::SavedSession& saved) {
+void IoQueue::restore_writes(const pb::SavedSession& saved, const PayloadReader& payloads) {
   BULKHEAD_CHECK(is_empty());
   for (const pb::SavedWrite& entry : saved.writes()) {
     const pb::IoRequest& request = entry.request();
     const auto write = add_write(request.kind(), {request.offset(), request.length()});
-    if (!entry.data().empty()) write->data = Buffer::copy_from(entry.data());
+    write->data = payloads.get_payload(entry.data());
     for (const pb::SavedWrite::Patch& patch : entry.patches()) {
       write->patches.push_back({patch.offset(), Buffer::copy_from(patch.data())});
     }

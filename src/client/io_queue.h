@@ -15,7 +15,7 @@
 #include "common/status.h"
 #include "common/types.h"
 #include "protocol/data.pb.h"
-#include "protocol/saved_state.pb.h"
+#include "protocol/payload_file.h"
 
 namespace bulkhead {
 
@@ -63,8 +63,10 @@ class IoQueue {
   void fail_withdrawn_writes();
 
   // Pass the unfinished writes, without their completions, to an empty queue in another process.
-  void save_writes(pb::SavedSession& saved);
-  void restore_writes(const pb::SavedSession& saved);
+  void save_writes(pb::SavedSession& saved, PayloadWriter& payloads);
+  void restore_writes(const pb::SavedSession& saved, const PayloadReader& payloads);
+  // Adds the payloads that save_writes() would add now.
+  void collect_payloads(PayloadWriter& payloads) const;
   // Gives a further completion to the last unfinished write of each block in `range`.
   void add_write_completions(ByteRange range, absl::FunctionRef<Completion()> make_completion);
 

@@ -192,7 +192,8 @@ void SegmentedVolume::settle_requests(Callback on_settled) {
   }
 }
 
-void SegmentedVolume::suspend(absl::AnyInvocable<void(pb::SavedVolume)> on_saved) {
+void SegmentedVolume::suspend(PayloadWriter& payloads,
+                              absl::AnyInvocable<void(pb::SavedVolume)> on_saved) {
   const auto saved = std::make_shared<pb::SavedVolume>();
   const auto joiner =
       std::make_shared<PieceJoiner>([saved, on_saved = std::move(on_saved)](const Status&) mutable {
@@ -200,18 +201,18 @@ void SegmentedVolume::suspend(absl::AnyInvocable<void(pb::SavedVolume)> on_saved
       });
   for (const auto& segment : segments_) {
     joiner->add_piece();
-    segment->suspend([saved, joiner](const pb::SavedVolume& part) {
+    segment->suspend(payloads, [saved, joiner](const pb::SavedVolume& part) {
       saved->MergeFrom(part);
       joiner->complete_piece(Status());
     });
   }
 }
 
-void SegmentedVolume::resume(const pb::SavedVolume& saved) {
+void SegmentedVolume::resume(const pb::SavedVolume& saved, const PayloadReader& payloads) {
   for (const auto& [pair_id, session] : saved.sessions()) {
     open_unknown_segments(pair_id % kMaxSegmentCount + 1);
   }
-  for (const auto& segment : segments_) segment->resume(saved);
+  for (const auto& segment : segments_) segment->resume(saved, payloads);
 }
 
 bool SegmentedVolume::overlaps_pending_write(ByteRange range) const {

@@ -25,8 +25,12 @@ class SegmentedVolume final : public ResumableVolume {
   void list_changes(std::uint64_t base_snapshot_id, ByteRange range,
                     BlockStatusCallback on_done) override;
   void settle_requests(Callback on_settled) override;
-  void suspend(absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override;
-  void resume(const pb::SavedVolume& saved) override;
+  void collect_payloads(PayloadWriter& payloads) const override {
+    for (const auto& segment : segments_) segment->collect_payloads(payloads);
+  }
+  void suspend(PayloadWriter& payloads,
+               absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override;
+  void resume(const pb::SavedVolume& saved, const PayloadReader& payloads) override;
   void restore_idle_session() override {
     for (const auto& segment : segments_) segment->restore_idle_session();
   }

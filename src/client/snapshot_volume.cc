@@ -70,14 +70,15 @@ class SnapshotVolume final : public ResumableVolume {
     refuse_write(std::move(on_done));
   }
 
-  void suspend(absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override {
+  void suspend(PayloadWriter&, absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override {
     deferred_.add([this, on_saved = std::move(on_saved)]() mutable {
       channel_.fail_requests(absl::CancelledError("the volume is suspended"));
       on_saved({});
     });
   }
   // A reader has no state, and no session.
-  void resume(const pb::SavedVolume&) override {}
+  void resume(const pb::SavedVolume&, const PayloadReader&) override {}
+  void collect_payloads(PayloadWriter&) const override {}
   void restore_idle_session() override {}
   void refresh_attachment(const pb::VolumeConfig&) override {}
 

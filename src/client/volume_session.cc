@@ -111,7 +111,7 @@ void VolumeSession::add_controllers(std::vector<std::string> addresses) {
   if (handlers_.on_controllers_changed) handlers_.on_controllers_changed(known);
 }
 
-pb::SavedVolume VolumeSession::suspend() {
+pb::SavedVolume VolumeSession::suspend(PayloadWriter& payloads) {
   pb::SavedVolume saved;
   if (end_status_.ok()) {
     pb::SavedSession& session = (*saved.mutable_sessions())[attachment_.config.volume_id()];
@@ -119,7 +119,7 @@ pb::SavedVolume VolumeSession::suspend() {
     session.set_writer_id(writer_id_);
     session.set_writer_number(writer_number_);
     session.set_acknowledged_sequence(acknowledged_sequence_);
-    queue_.save_writes(session);
+    queue_.save_writes(session, payloads);
     handlers_.on_ended = nullptr;
     end_attachment(absl::CancelledError("the volume was suspended"));
   }
@@ -127,7 +127,7 @@ pb::SavedVolume VolumeSession::suspend() {
   return saved;
 }
 
-void VolumeSession::resume(const pb::SavedVolume& saved) {
+void VolumeSession::resume(const pb::SavedVolume& saved, const PayloadReader& payloads) {
   const auto found = saved.sessions().find(attachment_.config.volume_id());
   if (found == saved.sessions().end()) return;
   const pb::SavedSession& session = found->second;
@@ -135,7 +135,7 @@ void VolumeSession::resume(const pb::SavedVolume& saved) {
   writer_id_ = session.writer_id();
   writer_number_ = session.writer_number();
   acknowledged_sequence_ = Sequence(session.acknowledged_sequence());
-  queue_.restore_writes(session);
+  queue_.restore_writes(session, payloads);
   advance();
 }
 

@@ -36,8 +36,8 @@ class VolumeSession final : private NodeLink::Subscriber {
   // Fails the pending and all later requests. Only the first call has an effect.
   void end_attachment(Status status);
   // See ResumableVolume. suspend() runs completions, so call it from the event loop.
-  pb::SavedVolume suspend();
-  void resume(const pb::SavedVolume& saved);
+  pb::SavedVolume suspend(PayloadWriter& payloads);
+  void resume(const pb::SavedVolume& saved, const PayloadReader& payloads);
   void restore_if_idle();
   void refresh_attachment(const pb::VolumeConfig& config);
 

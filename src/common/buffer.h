@@ -13,6 +13,8 @@ namespace bulkhead {
 class Buffer {
  public:
   Buffer() = default;
+  Buffer(std::shared_ptr<std::uint8_t> data, std::size_t size)
+      : data_(std::move(data)), size_(size) {}
 
   // The bytes are uninitialized. A multiple of kBlockSize is aligned for O_DIRECT.
   static Buffer allocate(std::size_t size);
@@ -39,9 +41,6 @@ class Buffer {
   [[nodiscard]] bool is_unique() const { return data_.use_count() == 1; }
 
  private:
-  Buffer(std::shared_ptr<std::uint8_t> data, std::size_t size)
-      : data_(std::move(data)), size_(size) {}
-
   std::shared_ptr<std::uint8_t> data_;
   std::size_t size_ = 0;
 };

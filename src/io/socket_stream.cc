@@ -411,8 +411,7 @@ void SocketStream::finish_release() {
   const auto self = shared_from_this();
   ReleasedSocket released{.descriptor = std::move(socket_)};
   released.input.append(assembler_.get_filled_bytes()).append(received_.as_string_view());
-  released.output.reserve(unsent_.size());
-  for (const Buffer& slice : unsent_.get_slices()) released.output += slice.as_string_view();
+  released.output = list_unsent_buffers();
   abort();
   std::exchange(on_released_, nullptr)(std::move(released));
 }

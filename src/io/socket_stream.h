@@ -39,6 +39,9 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   void resume_reading();
   void write(Buffer bytes);
   void write_copy(std::span<const std::uint8_t> bytes);
+  [[nodiscard]] std::vector<Buffer> list_unsent_buffers() const {
+    return {unsent_.get_slices().begin(), unsent_.get_slices().end()};
+  }
   [[nodiscard]] std::size_t get_unsent_bytes() const {
     return unencrypted_.size() + unsent_.size();
   }

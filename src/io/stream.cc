@@ -21,6 +21,9 @@ class OwnedStream final : public Stream {
   [[nodiscard]] std::size_t get_unsent_bytes() const override {
     return stream_->get_unsent_bytes();
   }
+  [[nodiscard]] std::vector<Buffer> list_unsent_buffers() const override {
+    return stream_->list_unsent_buffers();
+  }
   void close_after_flush() override { stream_->close_after_flush(); }
   void release_socket(absl::AnyInvocable<void(ReleasedSocket)> on_released) override {
     stream_->release_socket(std::move(on_released));

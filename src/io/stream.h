@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/buffer.h"
 #include "common/file_descriptor.h"
@@ -34,8 +35,8 @@ struct StreamHandlers {
 // An open socket without its stream, which another process may continue.
 struct ReleasedSocket {
   FileDescriptor descriptor;
-  std::string input;   // Received, and not delivered.
-  std::string output;  // Queued, and not sent.
+  std::string input;           // Received, and not delivered.
+  std::vector<Buffer> output;  // Queued, and not sent.
 };
 
 // A byte stream over TCP or a Unix socket, optionally inside TLS. Destroying it, which its own
@@ -62,6 +63,8 @@ class Stream {
   virtual void write_copy(std::span<const std::uint8_t> bytes) = 0;
   // Bytes that were queued and that the kernel has not accepted.
   [[nodiscard]] virtual std::size_t get_unsent_bytes() const = 0;
+  // Those bytes, of a plaintext stream.
+  [[nodiscard]] virtual std::vector<Buffer> list_unsent_buffers() const = 0;
   // Stops reading, sends what is queued, closes in an orderly way and then calls on_closed. Keep
   // the stream until then.
   virtual void close_after_flush() = 0;

@@ -103,6 +103,10 @@ void ServerConnection::pause_for_suspension() {
   set_paused(true);
 }
 
+void ServerConnection::collect_payloads(PayloadWriter& payloads) const {
+  for (const Buffer& output : stream_->list_unsent_buffers()) payloads.add_payload(output);
+}
+
 pb::SavedConnection ServerConnection::save_state(
     absl::AnyInvocable<void(ReleasedSocket)> on_released) {
   BULKHEAD_CHECK(is_suspending_ && !is_closed() && pending_count_ == 0, "pending_count={}",
@@ -122,14 +126,15 @@ pb::SavedConnection ServerConnection::save_state(
   return saved;
 }
 
-void ServerConnection::restore_state(const pb::SavedConnection& saved) {
+void ServerConnection::restore_state(const pb::SavedConnection& saved,
+                                     const PayloadReader& payloads) {
   if (saved.state() == pb::SavedConnection::SERVING) state_ = State::kServing;
   if (saved.state() == pb::SavedConnection::DRAINING) state_ = State::kDraining;
   negotiation_.restore_state(saved);
   parser_.restore_state(saved.parser());
   stream_->set_read_size(parser_.get_read_size());
-  if (const std::uint64_t size = saved.output().size(); size > 0) {
-    flush_output(Buffer::copy_from(saved.output()));
+  for (const pb::SavedPayload& output : saved.output()) flush_output(payloads.get_payload(output));
+  if (const std::uint64_t size = output_position_; size > 0) {
     buffered_size_ += size;
     unsent_replies_.push_back({output_position_, size, server_.read_memory_.grant(size)});
   }

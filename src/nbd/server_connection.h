@@ -14,6 +14,7 @@
 #include "nbd/negotiation.h"
 #include "nbd/parser.h"
 #include "nbd/request_memory.h"
+#include "protocol/payload_file.h"
 
 namespace bulkhead::nbd {
 
@@ -43,7 +44,9 @@ class ServerConnection final : private MemoryAccount::Waiter {
   void pause_for_suspension();
   pb::SavedConnection save_state(absl::AnyInvocable<void(ReleasedSocket)> on_released);
   // Call it instead of start(), after the volume has been resumed.
-  void restore_state(const pb::SavedConnection& saved);
+  void restore_state(const pb::SavedConnection& saved, const PayloadReader& payloads);
+  // Adds the unsent replies.
+  void collect_payloads(PayloadWriter& payloads) const;
 
   [[nodiscard]] bool has_client() const { return state_ <= State::kServing; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }

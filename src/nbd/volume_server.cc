@@ -39,9 +39,15 @@ void VolumeServer::drain(Callback on_drained) {
   schedule_cleanup();
 }
 
+void VolumeServer::collect_payloads(PayloadWriter& payloads) const {
+  volume_->collect_payloads(payloads);
+  for (const ServerConnection& connection : connections_) connection.collect_payloads(payloads);
+}
+
 // No successor may follow, so a volume without a waiting write is settled first. One with such a
 // write is not, because the barrier would hold the reads of its blocks.
-void VolumeServer::suspend(SuspendCallback on_suspended) {
+void VolumeServer::suspend(PayloadWriter& payloads, SuspendCallback on_suspended) {
+  suspension_.payloads = &payloads;
   suspension_.on_suspended = std::move(on_suspended);
   for (ServerConnection& connection : connections_) connection.pause_for_suspension();
   if (std::ranges::any_of(connections_, &ServerConnection::has_pending_write)) {
@@ -55,7 +61,7 @@ void VolumeServer::suspend(SuspendCallback on_suspended) {
 
 void VolumeServer::suspend_volume() {
   suspension_timer_.stop();
-  volume_->suspend([this](pb::SavedVolume saved) {
+  volume_->suspend(*suspension_.payloads, [this](pb::SavedVolume saved) {
     *suspension_.state.mutable_volume() = std::move(saved);
     release_connections();
   });
@@ -73,7 +79,9 @@ void VolumeServer::release_connections() {
         connection.save_state([this, index](ReleasedSocket socket) {
           pb::SavedConnection& saved = *suspension_.state.mutable_connections(index);
           saved.set_input(std::move(socket.input));
-          saved.set_output(std::move(socket.output));
+          for (const Buffer& output : socket.output) {
+            *saved.add_output() = suspension_.payloads->add_payload(output);
+          }
           suspension_.sockets[index] = std::move(socket.descriptor);
           if (--suspension_.unreleased_count == 0) finish_suspension();
         });
@@ -85,13 +93,13 @@ void VolumeServer::finish_suspension() {
   suspension_.on_suspended(std::move(suspension_.state), std::move(suspension_.sockets));
 }
 
-void VolumeServer::resume(const pb::SavedExport& saved,
+void VolumeServer::resume(const pb::SavedExport& saved, const PayloadReader& payloads,
                           std::vector<std::unique_ptr<Stream>> streams) {
   BULKHEAD_CHECK(connections_.empty() && std::ssize(streams) == saved.connections_size());
-  volume_->resume(saved.volume());
+  volume_->resume(saved.volume(), payloads);
   for (int index = 0; index < saved.connections_size(); ++index) {
     add_connection(std::move(streams[index]));
-    connections_.back().restore_state(saved.connections(index));
+    connections_.back().restore_state(saved.connections(index), payloads);
   }
 }
 

@@ -26,11 +26,14 @@ class VolumeServer {
   // settled, and must not destroy the server.
   void drain(Callback on_drained);
 
+  // Adds the data that suspend() would add now, so that it can be stored while requests are served.
+  void collect_payloads(PayloadWriter& payloads) const;
   // Ends the server's work without closing a connection, also while requests wait. `on_suspended`
   // receives the socket of each saved connection, and must not destroy the server.
-  void suspend(SuspendCallback on_suspended);
+  void suspend(PayloadWriter& payloads, SuspendCallback on_suspended);
   // Continues that work in a new server, with a stream for each of those sockets.
-  void resume(const pb::SavedExport& saved, std::vector<std::unique_ptr<Stream>> streams);
+  void resume(const pb::SavedExport& saved, const PayloadReader& payloads,
+              std::vector<std::unique_ptr<Stream>> streams);
 
   // The connections whose client has neither exited nor asked to disconnect.
   std::size_t count_clients();
@@ -41,6 +44,7 @@ class VolumeServer {
   friend class ServerConnection;
 
   struct Suspension {
+    PayloadWriter* payloads = nullptr;
     pb::SavedExport state;
     std::vector<FileDescriptor> sockets;
     std::size_t unreleased_count = 0;

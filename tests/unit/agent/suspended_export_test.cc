@@ -27,12 +27,15 @@ TEST(SuspendedExportTest, ExportsKeepTheirSocketsAndAreUnpackedOnlyOnce) {
       entry.state.add_connections()->set_input(std::to_string(counter));
     }
   }
-  const FileDescriptor queue = pack_exports(std::exchange(exports, {})).value();
+  PayloadWriter payloads;
+  const pb::SavedPayload payload = payloads.add_payload(Buffer::copy_from("data"));
+  const FileDescriptor queue = pack_exports(std::exchange(exports, {}), payloads).value();
   exports = unpack_exports(queue).value();
   ASSERT_EQ(exports.size(), 3);
   EXPECT_EQ(read_counter(exports[2].listener), 203);
   EXPECT_EQ(read_counter(exports[2].sockets.at(99)), 303);
   EXPECT_EQ(exports[2].state.connections(99).input(), "303");
+  EXPECT_EQ(exports[2].payloads.get_payload(payload).as_string_view(), "data");
   EXPECT_TRUE(unpack_exports(queue).value().empty());
 }
 
@@ -40,9 +43,9 @@ TEST(SuspendedExportTest, UnknownFormatIsRefusedAndStaysQueued) {
   std::array<int, 2> pair{};
   ASSERT_EQ(::socketpair(AF_UNIX, SOCK_SEQPACKET, 0, pair.data()), 0);
   const FileDescriptor queue(pair[0]);
-  ASSERT_TRUE(send_descriptors(FileDescriptor(pair[1]).get(), "bulkhead exports 2", {}).ok());
+  ASSERT_TRUE(send_descriptors(FileDescriptor(pair[1]).get(), "bulkhead exports 3", {}).ok());
   EXPECT_TRUE(absl::IsFailedPrecondition(unpack_exports(queue).status()));
-  EXPECT_EQ(receive_descriptors(queue.get())->text, "bulkhead exports 2");
+  EXPECT_EQ(receive_descriptors(queue.get())->text, "bulkhead exports 3");
 }
 
 }  // namespace

@@ -110,12 +110,17 @@ RC_GTEST_PROP(IoQueueTest, RestoredWritesApplyInOrderAndStaySent, ()) {
   for (const auto& [id, request] : driver.in_flight) {
     if (draw(2) == 0) driver.execute(request);
   }
+  PayloadWriter payloads;
+  driver.queue.collect_payloads(payloads);
+  RC_ASSERT(payloads.write_payloads().ok());
   pb::SavedSession saved;
-  driver.queue.save_writes(saved);
+  // The file is not written again, so collect_payloads() must have added every payload.
+  driver.queue.save_writes(saved, payloads);
 
   QueueDriver successor;
   successor.content = driver.content;
-  successor.queue.restore_writes(saved);
+  successor.queue.restore_writes(
+      saved, PayloadReader::map_file(FileDescriptor(::dup(payloads.get_file().get()))).value());
   RC_ASSERT(successor.queue.has_sent_write() == driver.queue.has_sent_write());
   successor.queue.add_write_completions({0, expected.size()},
                                         [&] { return successor.count_completion(); });

@@ -25,10 +25,13 @@ class FakeStream final : public Stream {
     output.append(bytes.begin(), bytes.end());
   }
   [[nodiscard]] std::size_t get_unsent_bytes() const override { return output.size(); }
+  [[nodiscard]] std::vector<Buffer> list_unsent_buffers() const override {
+    return {Buffer::copy_from(output)};
+  }
   void close_after_flush() override { is_closing = true; }
   void release_socket(absl::AnyInvocable<void(ReleasedSocket)> on_released) override {
     finish_release = [this, on_released = std::move(on_released)]() mutable {
-      on_released({FileDescriptor(), input, output});
+      on_released({FileDescriptor(), input, list_unsent_buffers()});
     };
   }
   [[nodiscard]] bool has_peer_closed() const override { return is_peer_closed; }
@@ -111,12 +114,13 @@ class FakeVolume final : public ResumableVolume {
   }
 
   // It drops the pending writes instead of saving them.
-  void suspend(absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override {
+  void suspend(PayloadWriter&, absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override {
     failure = absl::CancelledError("suspended");
     pending.emplace_back([on_saved = std::move(on_saved)]() mutable { on_saved({}); });
   }
 
-  void resume(const pb::SavedVolume&) override {}
+  void resume(const pb::SavedVolume&, const PayloadReader&) override {}
+  void collect_payloads(PayloadWriter&) const override {}
 
   void restore_idle_session() override {}
   void refresh_attachment(const pb::VolumeConfig&) override {}

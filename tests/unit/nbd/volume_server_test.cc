@@ -64,7 +64,9 @@ TEST_F(VolumeServerTest, OnlyALiveClientThatHasNotDisconnectedIsCounted) {
 // Suspends `server`, and returns the stream of its only connection in `successor`.
 FakeStream* pass_on_connection(FakeServer& server, VolumeServer& successor) {
   pb::SavedExport saved;
-  server.server.suspend([&](pb::SavedExport state, const auto&) { saved = std::move(state); });
+  PayloadWriter payloads;
+  server.server.suspend(payloads,
+                        [&](pb::SavedExport state, const auto&) { saved = std::move(state); });
   server.volume.failure = absl::CancelledError("suspended");
   while (!server.stream->finish_release) server.volume.complete_requests();
   server.stream->finish_release();
@@ -72,7 +74,10 @@ FakeStream* pass_on_connection(FakeServer& server, VolumeServer& successor) {
   auto* stream =
       dynamic_cast<FakeStream*>(streams.emplace_back(std::make_unique<FakeStream>()).get());
   stream->input = saved.connections(0).input();
-  successor.resume(saved, std::move(streams));
+  EXPECT_TRUE(payloads.write_payloads().ok());
+  successor.resume(
+      saved, PayloadReader::map_file(FileDescriptor(::dup(payloads.get_file().get()))).value(),
+      std::move(streams));
   return stream;
 }
 
