@@ -97,6 +97,8 @@ void SyntheticServer::handle_controller_frame(const Frame& frame) {
   if (message.has_registered()) {
     BULKHEAD_CHECK(!message.registered().needs_configs() && !message.registered().is_rolled_back());
     controller_.reset_backoff();
+    has_reported_idle_pairs_ = false;
+    activity_due_at_ = loop_.get_time() + draw_jitter(loop_, kActivityInterval);
     controller_.keep_spare_connections();
     heartbeat_.mutable_mark()->set_incarnation(message.registered().incarnation());
   }
@@ -183,11 +185,30 @@ void SyntheticServer::send_heartbeat() {
   pb::NodeToController message;
   *message.mutable_heartbeat() = heartbeat_;
   heartbeat_.clear_conditions();
+  report_activity(*message.mutable_heartbeat());
   controller_.send(message);
   controller_.expect_frame();
   heartbeat_timer_.start(kHeartbeatInterval, [this] { send_heartbeat(); });
   // Frames leave at the end of the loop's iteration, which all servers of the thread share.
   flush_timer_.start(Duration::zero(), [this] { record_heartbeat_gap(); });
+}
+
+// Like ActivityReporter: every primary once in a session, and then those with a writer.
+void SyntheticServer::report_activity(pb::Heartbeat& heartbeat) {
+  if (loop_.get_time() < activity_due_at_) return;
+  activity_due_at_ = loop_.get_time() + kActivityInterval;
+  const bool skips_idle_pairs = std::exchange(has_reported_idle_pairs_, true);
+  for (const auto& [id, replica] : replicas_) {
+    const bool is_active = id % kVolumesPerWriter == 0 && !replica.degraded_at;
+    if (!replica.is_primary || (skips_idle_pairs && !is_active)) continue;
+    pb::PairActivity& activity = *heartbeat.add_activities();
+    activity.set_pair_id(id);
+    activity.set_stored_bytes(replica.size_bytes);
+    if (!is_active) continue;
+    activity.mutable_rates()->set_write_iops(100);
+    activity.mutable_rates()->set_write_bytes_per_second(100 * kBlockSize);
+    activity.mutable_rates()->set_write_wait(0.1F);
+  }
 }
 
 void SyntheticServer::record_heartbeat_gap() {

@@ -67,6 +67,7 @@ class SyntheticServer {
   void set_peer_down(NodeId peer_id, bool is_down);
   void end_controller_session();
   void send_heartbeat();
+  void report_activity(pb::Heartbeat& heartbeat);
   void record_heartbeat_gap();
   [[nodiscard]] bool is_inventory_due() const;
   void handle_report_timer();
@@ -87,6 +88,8 @@ class SyntheticServer {
   pb::Heartbeat heartbeat_;
   std::array<Time, 64> heartbeat_times_{};  // Indexed by the number, modulo the size.
   std::optional<Time> lease_expires_at_;
+  Time activity_due_at_;
+  bool has_reported_idle_pairs_ = false;
   LeaderLink controller_;
   Timer heartbeat_timer_;
   std::optional<Time> heartbeat_flushed_at_;

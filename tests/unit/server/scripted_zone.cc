@@ -67,6 +67,7 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
     }
   } else if (message.has_heartbeat()) {
     server.has_announced_stop = message.heartbeat().is_stopped();
+    std::ranges::copy(message.heartbeat().activities(), std::back_inserter(server.activities));
     for (const pb::SnapshotUsage& usage : message.heartbeat().snapshot_usages())
       server.snapshot_usage = usage;
     for (const pb::SnapshotReport& report : message.heartbeat().snapshot_reports()) {

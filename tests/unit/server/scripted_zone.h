@@ -38,6 +38,7 @@ class ScriptedZone {
     pb::Grants grants;
     pb::NodeReport report;
     std::map<PairId, pb::SnapshotReport> snapshot_reports;
+    std::vector<pb::PairActivity> activities;
     pb::SnapshotUsage snapshot_usage;  // The last one.
   };
   // Empty until the request completes.
