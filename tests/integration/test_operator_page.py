@@ -50,6 +50,10 @@ def test_page_says_why_it_has_no_access(cluster):
         cluster.cli.run("token", "revoke", issued["claims"]["id"])
         page.wait_for_text("#sign-in-error", "is revoked")
 
+        brief = api.create_tenant("brief", role="operator", lifetime_seconds=1)
+        page.type_line("token", brief.token)
+        page.wait_for_text("#sign-in-error", "has expired")
+
         page.type_line("token", api.token)
         page.wait_for_text("#region-summary", "1 of 1 zones answer")
         cluster.stop_processes(*(process.name for process in cluster.list_processes("api")))
@@ -167,3 +171,41 @@ def test_server_mode_is_not_guessed_while_placement_is_down(cluster):
         assert "a-server-1\tdraining" in page.get_text(".flagged")
         page.driver.refresh()
         wait_until(lambda: page.count_elements(".racks .unknown") == 4, "no server is drawn as up")
+
+
+# Makes each zone's real reply list 1,000 servers in racks of 20, with two racks down and
+# one server that has lost a disk.
+LARGE_ZONE_SCRIPT = """
+const fetchOriginal = fetch;
+fetch = async (url, options) => {
+  const response = await fetchOriginal(url, options);
+  if (!response.ok || !url.includes("/servers?")) return response;
+  const { servers: [server], summary } = await response.json();
+  const servers = Array.from({ length: 1000 }, (_, index) => ({
+    ...server, name: `server-${index}`, rack: `rack-${Math.floor(index / 20)}`,
+    is_up: index < 99 || index >= 140, up_shard_count: index < 100 || index >= 140 ? 1 : 0,
+    provisioned_bytes: Math.floor(server.capacity_bytes * (30 + index * 37 % 60) / 100),
+  }));
+  return Response.json(
+    { servers, summary: { ...summary, server_count: 1000, up_server_count: 959 } });
+};
+"""
+
+
+def test_page_shows_and_searches_1000_servers(shared_cluster):
+    api = Api.load(shared_cluster.config_path)
+    with open_page(api) as page:
+        page.driver.execute_script(LARGE_ZONE_SCRIPT)
+        page.type_line("token", api.token)
+        page.wait_for_text("[data-zone=a] .figures", "959/1000")
+        assert page.count_elements("[data-zone=a] .racks .server") == 1000
+        assert page.count_elements("[data-zone=a] .racks .down") == 40
+        assert "rack-4\tserver-99\tpartial" in page.get_text(".flagged")
+        assert page.driver.execute_script(
+            "return document.querySelector('.queue').getBoundingClientRect().bottom") < 600
+        page.follow_link("8 of 41 shown")
+        wait_until(lambda: page.count_elements(".servers tbody tr") == 1000, "all are listed")
+        page.type_line("query", "server-139")
+        page.wait_for_text("#results .servers", "server-139\track-6\tdown")
+        page.follow_link("server-139")
+        page.wait_for_text("#server .remedy", "Start it")

@@ -79,7 +79,11 @@ export class Feed {
     return createElement("div", {},
       createElement("div", { role: "alert" },
         this.error && createText("error", `No ${this.name} data${age}: ${this.error.message}`)),
-      createElement("div", { class: this.error && this.data ? "stale" : "" }, this.data && renderData(this.data)));
+      this.renderWithoutError(renderData));
+  }
+
+  renderWithoutError(renderData) {
+    return createElement("div", { class: this.error && this.data ? "stale" : "" }, this.data && renderData(this.data));
   }
 }
 

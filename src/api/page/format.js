@@ -1,6 +1,6 @@
 // Formats numbers and times for display.
 
-export const formatCount = (count) => Math.round(count).toLocaleString("en");
+export const formatCount = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
 export const formatIdentifier = (identifier) => identifier.replaceAll("_", " ");
 export const formatTime = (time) => new Date(time).toLocaleString("sv", { timeZone: "UTC" });
 export const formatRate = (bytes) => `${formatBytes(bytes)}/s`;

@@ -6,11 +6,15 @@ import { formatCount, sumField } from "./format.js";
 import { openView } from "./views.js";
 import { Zone } from "./zone.js";
 
+const RENDER_INTERVAL_MS = 500;
+
 const findElement = (id) => document.getElementById(id);
 const main = document.querySelector("main");
 
 let zones = null;  // Null while signed out.
 let renderView = null;
+let renderTimer = null;
+let nextRenderTime = 0;
 let zonePolling = new AbortController();
 let viewPolling = new AbortController();
 
@@ -60,7 +64,14 @@ async function signIn() {
   }
 }
 
-feedEvents.addEventListener("update", renderPage);
+// A dozen feeds answer in every poll interval, and one rendering of 1,000 servers takes 80 ms.
+feedEvents.addEventListener("update", () => {
+  renderTimer ??= setTimeout(() => {
+    renderTimer = null;
+    nextRenderTime = performance.now() + RENDER_INTERVAL_MS;
+    renderPage();
+  }, nextRenderTime - performance.now());
+});
 feedEvents.addEventListener("unauthorized", (event) => setSession(null, event.detail));
 addEventListener("hashchange", () => {
   followRoute();

@@ -15,6 +15,9 @@ export function describeServer(zone, server, condition) {
   const mode = condition && condition.mode !== "in_service" ? condition.mode : null;
   const describe = (className, state, ...remedy) =>
     ({ className, label: mode && mode !== state ? `${state}, ${mode}` : state, remedy });
+  if (!server.is_up && server.up_shard_count > 0) {
+    return describe("impaired", "partial", "It runs, but a disk is out of service. Its log names the disk to replace.");
+  }
   if (!server.is_up) {
     return describe("down", "down", "Start it with its disk, and its volumes rejoin without a copy.");
   }

@@ -12,7 +12,7 @@ import { TrafficChart } from "./traffic.js";
 export const DETAIL_ROW_LIMIT = 100;
 const MAX_SPARSE_SERVER_COUNT = 60;
 const LEGEND = {
-  up: "up, darker when fuller", down: "down", impaired: "slow or flapping",
+  up: "up, darker when fuller", down: "down", impaired: "partial, slow or flapping",
   withdrawn: "draining or maintenance", unknown: "up, mode unknown",
 };
 
@@ -55,22 +55,21 @@ export class Zone {
     return summary.notices.length > 0 ? ["warning", "needs attention"] : ["good", "healthy"];
   }
 
+  // The servers come last, because 1,000 of them fill the screen.
   renderCard(rowLimit) {
+    const servers = this.listServers();
     return createCard({ "data-zone": this.name }, createLink(`Zone ${this.name}`, "zone", this.name),
       createStatus(...this.classifyState()),
-      this.controller.render(({ summary }) => this.renderServers(summary, rowLimit)),
+      this.controller.render(({ summary }) => this.renderSummary(summary, servers)),
       this.renderStalls(rowLimit),
-      this.placement.render((status) => [this.traffic.render(status), renderQueue(status)]));
+      this.placement.render((status) => [this.traffic.render(status), renderQueue(status)]),
+      this.controller.renderWithoutError(() => this.renderServers(servers, rowLimit)));
   }
 
-  renderServers(summary, rowLimit) {
-    const servers = this.listServers();
+  renderSummary(summary, servers) {
     const upServers = servers.filter((server) => server.is_up);
     const capacity = sumField(upServers, "capacity_bytes");
     const spareFraction = (capacity - sumField(upServers, "provisioned_bytes")) / Math.max(capacity, 1);
-    const flaggedServers = servers.filter((server) => server.remedy.length > 0);
-    const racks = new Map(servers.map((server) => [server.rack, []]));
-    for (const server of servers) racks.get(server.rack).push(this.renderServerCell(server));
     return [
       createFigures([
         ["Servers up", `${upServers.length}/${servers.length}`, upServers.length < servers.length ? "warning" : ""],
@@ -79,6 +78,14 @@ export class Zone {
         ["Unavailable", formatCount(summary.unavailable_count), summary.unavailable_count ? "bad" : ""],
         ["Spare", `${Math.floor(100 * spareFraction)}%`]]),
       createElement("div", {}, summary.notices.map((notice) => createText("notice", notice))),
+    ];
+  }
+
+  renderServers(servers, rowLimit) {
+    const flaggedServers = servers.filter((server) => server.remedy.length > 0);
+    const racks = new Map(servers.map((server) => [server.rack, []]));
+    for (const server of servers) racks.get(server.rack).push(this.renderServerCell(server));
+    return [
       createSection("", "Servers by rack", null,
         createElement("div", { class: `racks ${servers.length <= MAX_SPARSE_SERVER_COUNT ? "sparse" : ""}` },
           [...racks].map(([name, cells]) => createElement("div", { class: "rack" }, name, createElement("div", {}, cells)))),
@@ -86,8 +93,8 @@ export class Zone {
           createElement("span", {}, createElement("i", { class: `server ${className}` }), text)))),
       flaggedServers.length > 0 && createSection("flagged", "Servers to look at",
         this.describeRowCount(Math.min(rowLimit, flaggedServers.length), flaggedServers.length),
-        createTable(["Server", "State", "What to do"], flaggedServers.slice(0, rowLimit)
-          .map((server) => [linkServer(this.name, server.name), server.label, server.remedy]))),
+        createTable(["Rack", "Server", "State", "What to do"], flaggedServers.slice(0, rowLimit)
+          .map((server) => [server.rack, linkServer(this.name, server.name), server.label, server.remedy]))),
     ];
   }
 
