@@ -92,6 +92,7 @@ CommandList list_kept_copy_commands() {
   const std::vector<Parameter> parameters{
       make_volume_parameter(),
       make_zone_filter_parameter(),
+      make_tenant_parameter(),
       {"--from", kRequired, "SERVER", "The server that keeps the copy; see `volume explain`"},
       {"--segment", kOptional, "INDEX", "Of a segmented volume; 0 by default"},
       {"--accept-data-loss", kFlag, "", "Without it, only say what would be lost"}};

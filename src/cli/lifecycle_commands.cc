@@ -174,20 +174,22 @@ CommandList list_lifecycle_commands() {
   const Parameter zone = make_zone_filter_parameter();
   const Parameter tenant = make_tenant_parameter();
   return {
-      make_api_command({"volume rename",
-                        "Rename a volume, attached or not",
-                        "volume rename a/db orders",
-                        {name, {"NEW_NAME", kRequired, "", "Unique per tenant and zone"}, zone}},
-                       rename_volume),
-      make_api_command({"volume label",
-                        "Set or remove a volume's labels",
-                        "volume label a/db team=billing",
-                        {name, {"LABEL", kRepeated, "", "KEY=VALUE, or KEY= to remove it"}, zone}},
-                       label_volume),
+      make_api_command(
+          {"volume rename",
+           "Rename a volume, attached or not",
+           "volume rename a/db orders",
+           {name, {"NEW_NAME", kRequired, "", "Unique per tenant and zone"}, zone, tenant}},
+          rename_volume),
+      make_api_command(
+          {"volume label",
+           "Set or remove a volume's labels",
+           "volume label a/db team=billing",
+           {name, {"LABEL", kRepeated, "", "KEY=VALUE, or KEY= to remove it"}, zone, tenant}},
+          label_volume),
       make_api_command({"volume protect",
                         "Make a volume refuse its deletion",
                         "volume protect a/db",
-                        {name, zone, {"--undo", kFlag, "", "Allow its deletion again"}}},
+                        {name, zone, tenant, {"--undo", kFlag, "", "Allow its deletion again"}}},
                        protect_volume),
       make_api_command(
           {"volume delete",
@@ -195,6 +197,7 @@ CommandList list_lifecycle_commands() {
            "volume delete a/db",
            {name,
             zone,
+            tenant,
             {"--purge", kFlag, "", "Destroy its data now, also if it is already deleted"}}},
           delete_volume),
       make_api_command({"volume undelete",

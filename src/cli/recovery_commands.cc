@@ -23,11 +23,7 @@ Status show_recovery_status(const CliSession& session) {
       session.arguments.parse_into("--entries", make_integer_parser(0, 1000), entry_limit));
   const std::string target =
       session.get_zone_target(fmt::format("/recovery?entry_limit={}", entry_limit));
-  // Long enough for a standby to take over, and no longer: the operator is looking at an outage.
-  RetryLimits limits = session.api.get_limits();
-  limits.timeout = std::min<Duration>(limits.timeout, std::chrono::seconds(4));
-  BULKHEAD_ASSIGN_OR_RETURN(
-      status, std::move(session.api.call_in_parallel({{"GET", target}}, limits).front()));
+  BULKHEAD_ASSIGN_OR_RETURN(status, session.query_placement(target));
   return print_result(session.arguments, status, format_recovery_status);
 }
 
@@ -197,6 +193,7 @@ CommandList list_recovery_commands() {
                         "volume move a/db --from a-server-1",
                         {make_volume_parameter(),
                          make_zone_filter_parameter(),
+                         make_tenant_parameter(),
                          {"--from", kRequired, "SERVER", "Its primary or its mirror"}}},
                        move_volume),
       make_api_command({"recovery prioritize",
@@ -204,6 +201,7 @@ CommandList list_recovery_commands() {
                         "recovery prioritize a/db",
                         {make_volume_parameter(),
                          make_zone_filter_parameter(),
+                         make_tenant_parameter(),
                          {"--undo", kFlag, "", "Restore the volume's normal priority"}}},
                        prioritize_volume),
       make_api_command(

@@ -38,6 +38,12 @@ bool has_client_config(const Arguments& arguments) {
   return arguments.has("--config") || (path != nullptr && *path != '\0');
 }
 
+Result<nlohmann::json> CliSession::query_placement(const std::string& target) const {
+  RetryLimits limits = api.get_limits();
+  limits.timeout = std::min<Duration>(limits.timeout, std::chrono::seconds(4));
+  return std::move(api.call_in_parallel({{"GET", target}}, limits).front());
+}
+
 std::string CliSession::get_zone() const {
   return absl::AsciiStrToLower(arguments.get_text("--zone"));
 }

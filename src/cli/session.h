@@ -21,6 +21,9 @@ struct CliSession {
   [[nodiscard]] std::string get_zone_target(std::string_view suffix) const;
   // "&KEY=VALUE" for each option --KEY that is given.
   [[nodiscard]] std::string format_query(std::initializer_list<std::string> keys) const;
+  // A GET that retries long enough for a standby to take over, and no longer: an operator asks
+  // during an outage.
+  [[nodiscard]] Result<nlohmann::json> query_placement(const std::string& target) const;
 };
 
 // Whether --config or BULKHEAD_CONFIG names one.

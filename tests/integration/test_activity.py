@@ -108,3 +108,22 @@ def test_operator_acts_for_a_tenant_and_bills_it(cluster):
     cluster.cli.run("volume", "delete", volume["id"])
     wait_until(lambda: acme.call("GET", "/v1/zones/a/usage")["tenants"][0]["used_bytes"] == 0,
                "the deleted volume is not billed")
+
+
+def test_operator_changes_a_tenants_volume_by_name(shared_cluster, volume_name):
+    def run_for_tenant(*arguments):
+        return shared_cluster.cli.run(*arguments, "--tenant", "acme")
+
+    own_volume = shared_cluster.create_volume(volume_name, MIB)
+    volume = run_for_tenant("volume", "create", volume_name, "--zone", "a", "--size", MIB)
+    name = f"a/{volume_name}"
+    assert run_for_tenant("volume", "label", name, "team=db")["id"] == volume["id"]
+    assert run_for_tenant("volume", "protect", name, "--undo")["id"] == volume["id"]
+    run_for_tenant("recovery", "prioritize", name)
+    assert volume["id"] in shared_cluster.get_recovery_status()["prioritized_volume_ids"]
+    run_for_tenant("recovery", "prioritize", name, "--undo")
+    run_for_tenant("volume", "rename", name, f"{volume_name}2")
+    run_for_tenant("volume", "rename", f"{name}2", volume_name)
+    run_for_tenant("volume", "delete", name)
+    run_for_tenant("volume", "delete", name, "--purge")
+    assert shared_cluster.get_volume(name)["revision"] == own_volume["revision"]

@@ -2,9 +2,7 @@
 
 import time
 
-import pytest
-
-from harness import MIB, CliError, connect_nbd, generate_data, wait_until, write_range
+from harness import MIB, connect_nbd, generate_data, wait_until, write_range
 
 
 def test_writer_resumes_within_the_configured_budget_while_placement_is_down(start_cluster):
@@ -25,8 +23,10 @@ def test_writer_resumes_within_the_configured_budget_while_placement_is_down(sta
     assert cluster.get_volume("volume")["mirror"] != volume["mirror"]
     assert handle.pread(MIB, MIB) == data[MIB:2 * MIB]
 
-    with pytest.raises(CliError, match="placement"):
-        cluster.get_recovery_status()
+    for command in (["recovery", "status"], ["server", "check-stop", volume["primary"]]):
+        started_at = time.monotonic()
+        assert "placement" in cluster.cli.run_failing(*command, "--zone", "a")
+        assert time.monotonic() - started_at < 15, "the default timeout is 30 s"
 
     cluster.start_processes(*names)
     wait_until(lambda: cluster.get_recovery_status()["reporting_node_count"] == 3,
