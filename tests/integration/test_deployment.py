@@ -223,8 +223,12 @@ def test_packages_run_the_demo_without_root_and_build_the_example(shared_cluster
             env={"PATH": f"{root}/usr/bin:/usr/bin:/bin"}, **user)
         assert "match what was written" in output
 
+        examples = root / "usr/share/doc/libbulkhead-dev/examples"
+        with open(examples / "CMakeLists.txt", "a") as file:
+            file.write("add_library(plugin SHARED increment_counter.cc)\n"
+                       "target_link_libraries(plugin PRIVATE Bulkhead::client -Wl,-z,defs)\n")
         subprocess.run(
-            ["cmake", "-G", "Ninja", "-S", root / "usr/share/doc/libbulkhead-dev/examples",
+            ["cmake", "-G", "Ninja", "-S", examples,
              "-B", root / "build", f"-DCMAKE_PREFIX_PATH={root}/usr"], check=True)
         subprocess.run(["cmake", "--build", root / "build"], check=True)
         volume = shared_cluster.create_volume(volume_name, MIB)

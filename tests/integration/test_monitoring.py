@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import os
 import re
 import socket
 import subprocess
@@ -142,6 +143,30 @@ def test_status_and_metrics_name_one_stopped_etcd_member(start_cluster):
     wait_until(lambda: list_member_values("etcd_member_up") == [0, 1, 1], "one member is down")
     wait_until(lambda: f"etcd member {member.host}" in json.dumps(cluster.cli.run("status")),
                "status names the member")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a loop device needs root")
+def test_status_and_metrics_name_a_hung_disk(start_cluster, tmp_path):
+    cluster = start_cluster(metrics=True, servers_per_zone=2, server_capacity="128MiB")
+    server = cluster.list_processes("server")[0]
+    directory, image_path = server.data_directory, tmp_path / "image"
+    cluster.stop_processes(server.name)
+    subprocess.run(["mkfs.ext4", "-q", "-d", directory, image_path, "256M"], check=True)
+    with contextlib.ExitStack() as stack:
+        subprocess.run(["mount", "-o", "loop", image_path, directory], check=True)
+        stack.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+        cluster.start_processes(server.name)
+        cluster.create_volume("volume", MIB)
+        handle = connect_nbd(cluster.attach_volume("volume"))
+        write_range(handle, b"x" * 4 * KIB)
+        subprocess.run(["fsfreeze", "--freeze", directory], check=True)
+        stack.callback(subprocess.run, ["fsfreeze", "--unfreeze", directory], check=True)
+        handle.aio_pwrite(b"y" * 4 * KIB, 0)
+        notice = f"{server.name} has a slow or hung disk"
+        wait_until(lambda: notice in cluster.cli.run_text("status"), "status names the server")
+        wait_until(
+            lambda: read_metrics(cluster, server.name)["server_longest_disk_wait_seconds"] > 2,
+            "the metric shows the outstanding operation")
 
 
 def test_prometheus_raises_and_clears_the_alert_for_a_stalled_write(start_cluster):
