@@ -12,7 +12,19 @@ them with its sockets in a socket pair, and leaves that in systemd's descriptor 
 process can replay a write, and a successor that fails before reading loses nothing.
 
 The pause is 68 ms for one volume and 216 ms for 200, at a load average of 70. With 63 MiB of waiting writes it was 711 ms,
-above the target of 500 ms. Those bytes are copied four times: into a message, a memory file, a message and a buffer.
+above the target of 500 ms. Those bytes were copied four times: into a message, a memory file, a message and a buffer.
+One copy would still take a second for each GiB, and an agent may hold several. Buffers are immutable, so the agent now writes
+them to a memory file while it still serves, and the successor maps that file.
+
+| Median pause with 200 degraded volumes, at a load average of 50 to 70 | 63 MiB waiting | 1 GiB waiting |
+|---|---|---|
+| Four copies | 606 ms | 4,717 ms |
+| Copied before the pause, and mapped | 230 ms | 782 ms |
+| An inherited file is appended to | 204 ms | 255 ms |
+
+The second row was a surprise. With 17 volumes the first upgrade took 110 ms and each later one 520 to 630 ms, because the exiting
+process freed the file that it had inherited, page by page. A file that is still in use is now passed on, and the last owner
+frees it on a thread of its own. A write that its client has only half sent is still copied during the pause.
 
 ## Live migration
 
