@@ -154,7 +154,8 @@ def evaluate_fault(zone: Zone, fault: Fault, links: Sequence[Any]) -> Any:
         "lone_writes": zone.count_lone_writes(fault.servers, *fault.lost) if fault.lost else None}
 
 
-def check_disks(directory: Path, members: dict[str, list[str]]) -> dict[str, int]:
+def check_disks(directory: Path, members: dict[str, list[str]],
+                standby_count: int) -> dict[str, int]:
     digests = {(replica["volume_id"], replica["server"]): replica["digest"]
                for replica in read_records(directory, "digest") if not replica.get("is_cached")}
     numbers = {int(volume_id[-16:], 16): names for volume_id, names in members.items()}
@@ -162,7 +163,8 @@ def check_disks(directory: Path, members: dict[str, list[str]]) -> dict[str, int
              for number, names in numbers.items()]
     return {"volumes without two identical replicas on disk": sum(
                 first is None or first != second for first, second in pairs),
-            "surplus replicas on disk": sum(number in numbers for number, _ in digests)}
+            "surplus replicas on disk": max(
+                0, sum(number in numbers for number, _ in digests) - standby_count)}
 
 
 def create_report(directory: Path, faults: dict[str, Fault]) -> Any:
@@ -178,11 +180,14 @@ def create_report(directory: Path, faults: dict[str, Fault]) -> Any:
     fills, loads, sweeps = (
         list(read_records(directory, kind)) for kind in ("fill", "load", "verify"))
     peak_share = max(zone.compute_peak_share(zone.sent_bytes.keys()) for zone in zones.values())
+    # Pausing recovery for the final read-back ends the standbys' grants, and not their replicas.
+    standby_count = sum(max(sample["standby_count"] for sample in zone.recovery)
+                        for zone in zones.values())
     return {
         "faults": results,
         "iops": sum(load["summary"]["iops"] for load in loads),
         "peak_budget_share": peak_share,
-        "violations": check_disks(directory, members) | {
+        "violations": check_disks(directory, members, standby_count) | {
             "wrong reads, I/O errors and incomplete read-backs": sum(
                 run["summary"]["violation_count"] + run["summary"]["unverified_volume_count"]
                 for run in fills + loads + sweeps),

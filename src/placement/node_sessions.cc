@@ -154,6 +154,8 @@ void NodeSessions::send_grants(Session& session) {
   *message.mutable_grants() =
       scheduler_.issue_grants(*session.node, session.confirmed_receipt->report_number,
                               session.confirmed_receipt->received_at);
+  message.mutable_grants()->set_report_age_ms(
+      to_milliseconds(runtime_.get_time() - session.confirmed_receipt->received_at));
   session.connection->send(message);
 }
 

@@ -18,12 +18,17 @@ constexpr double kMaxSlowNodeFraction = 0.1;
 // slow for its load makes the node resign.
 constexpr double kBusyBandwidthFraction = 0.2;
 constexpr std::uint64_t kBusyLinkBytes = 4 * kMiB;
+// Half of the wait that makes a link slow, because loss delays only some round trips.
+constexpr Duration kSlowRoundTripGap = std::chrono::milliseconds(50);
 
 }  // namespace
 
 void SlowNodeDetector::sample_load(const Node& node, const pb::NodeReport& report, Time now) {
   History& history = get_history(node.index);
   history.pending_write_bytes = report.pending_write_bytes();
+  history.round_trip.reset();
+  if (report.has_round_trip_ms())
+    history.round_trip = std::chrono::milliseconds(report.round_trip_ms());
   if (is_recent(history.sampled_at, kReportTimeout, now)) return;
   // The counter starts again when the server restarts.
   const auto byte_count = static_cast<double>(
@@ -71,7 +76,17 @@ void SlowNodeDetector::collect_evidence(const std::deque<Node>& nodes, Time now)
       if (reporter->slow_nodes.size() < reporters.size()) servers.insert(reporter->server);
     }
     if (servers.size() > 1) evidence_times_[index] = now;
+    for (const Node* reporter : reporters) attribute_slow_link(reporter->index, index, now);
   }
+}
+
+// One slow link does not show which end is at fault. The ends' round trips to this leader may.
+void SlowNodeDetector::attribute_slow_link(NodeIndex first, NodeIndex second, Time now) {
+  const std::optional<Duration> first_trip = get_history(first).round_trip;
+  const std::optional<Duration> second_trip = get_history(second).round_trip;
+  if (!first_trip || !second_trip || abs(*first_trip - *second_trip) < kSlowRoundTripGap) return;
+  const NodeIndex index = *first_trip > *second_trip ? first : second;
+  if (now >= get_history(index).explained_until) evidence_times_[index] = now;
 }
 
 void SlowNodeDetector::update_verdicts(std::deque<Node>& nodes, std::size_t server_count,

@@ -23,12 +23,14 @@ class SlowNodeDetector {
     std::optional<Time> sampled_at;
     double mirrored_bytes_per_second = 0;
     std::uint64_t pending_write_bytes = 0;
+    std::optional<Duration> round_trip;  // To this leader.
     // Until then, long waits for the node or on it may be due to its load or to an outage.
     Time explained_until;
   };
 
   History& get_history(NodeIndex index);
   void collect_evidence(const std::deque<Node>& nodes, Time now);
+  void attribute_slow_link(NodeIndex first, NodeIndex second, Time now);
 
   std::vector<History> histories_;  // By NodeIndex.
   std::map<NodeIndex, Time> evidence_times_;

@@ -6,6 +6,8 @@ namespace bulkhead {
 namespace {
 
 constexpr double kSustainedReportRate = 32;
+// Each sample has this inverse weight in the average round trip.
+constexpr int kRoundTripSmoothing = 8;
 
 // How often an inventory is sent if replicas have changed, and if they have only been written.
 constexpr Duration kChangedInventoryInterval = std::chrono::seconds(1);
@@ -91,6 +93,7 @@ void PlacementSession::send_report(std::uint64_t number) {
   report.set_provisioned_bytes(replicas_.compute_reserved_bytes());
   report.set_unwritten_bytes(replicas_.compute_unwritten_bytes());
   report.set_pending_write_bytes(store_.get_pending_bytes());
+  if (round_trip_) report.set_round_trip_ms(to_milliseconds(*round_trip_));
   report.set_applied_grants_number(applied_grants_number_);
   report.set_uptime_ms(to_milliseconds(now - started_at_));
   if (std::exchange(has_degraded_list_changed_, false) || !has_leader_degraded_list_) {
@@ -204,6 +207,12 @@ void PlacementSession::handle_frame(const Frame& frame) {
 void PlacementSession::apply_grants(const pb::Grants& grants) {
   const std::optional<Time> sent_at = reports_.find_sending_time(grants.report_number());
   handlers_.on_grants(grants, sent_at ? *sent_at + kGrantTerm : Time::min());
+  if (sent_at && grants.has_report_age_ms()) {
+    const Duration sample = std::max(
+        Duration::zero(), runtime_.get_time() - *sent_at - std::chrono::milliseconds(grants.report_age_ms()));
+    const Duration average = round_trip_.value_or(Duration::zero());
+    round_trip_ = average + (sample - average) / kRoundTripSmoothing;
+  }
   applied_grants_number_ = grants.number();
   has_leader_degraded_list_ = grants.has_degraded_list();
 

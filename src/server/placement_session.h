@@ -80,6 +80,7 @@ class PlacementSession {
   std::vector<InventoryKey> inventory_keys_;
   std::uint64_t inventory_position_ = 0;
   Time inventory_sent_at_;
+  std::optional<Duration> round_trip_;
   std::uint64_t applied_grants_number_ = 0;
   std::map<PairId, std::uint64_t> granted_rates_;
   PeriodicSender reports_;

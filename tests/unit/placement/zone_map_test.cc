@@ -76,6 +76,26 @@ TEST_F(ZoneMapTest, OneReporterDoesNotMakeNodeSlow) {
   EXPECT_TRUE(get_node(NodeId(1)).is_slow);
 }
 
+TEST_F(ZoneMapTest, OneSlowLinkCountsAgainstTheEndWithTheLongerRoundTrip) {
+  const auto report_round_trip = [this](int id, int round_trip_ms,
+                                        const std::vector<std::uint64_t>& slow_ids) {
+    pb::NodeReport report;
+    report.set_round_trip_ms(round_trip_ms);
+    report.mutable_slow_node_ids()->Add(slow_ids.begin(), slow_ids.end());
+    zone_.apply_report(get_node(NodeId(id)), report, now_);
+  };
+  report_round_trip(1, 150, {10});
+  report_round_trip(10, 2, {});
+  report_round_trip(2, 150, {});
+  report_round_trip(11, 2, {2});
+  report_round_trip(3, 150, {12});
+  report_round_trip(12, 130, {});
+  report_round_trip(4, 150, {});
+  report_round_trip(5, 150, {6});
+  refresh_after(seconds(1));
+  for (int id = 1; id <= 12; ++id) EXPECT_EQ(get_node(NodeId(id)).is_slow, id <= 2) << id;
+}
+
 TEST_F(ZoneMapTest, BusyNodeIsSlowOnlyOnceItsThroughputHasCollapsed) {
   pb::NodeReport report;
   const auto mirror_for = [&](int second_count, std::uint64_t bytes_per_second) {
