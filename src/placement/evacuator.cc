@@ -24,7 +24,8 @@ void Evacuator::evacuate_nodes(Time now) {
   for (const MoveReason reason : {MoveReason::kSlowServer, MoveReason::kDrain}) {
     for (const PairId pair_id : moves_.list_moves(reason)) {
       const Node& node = zone_.get_node(moves_.get_moves().at(pair_id).replaced);
-      if (!node.is_slow && node.mode != pb::SetServerMode::DRAINING) {
+      // A lossy node falls silent now and then, which does not show that it has recovered.
+      if (node.is_reporting && !node.is_slow && node.mode != pb::SetServerMode::DRAINING) {
         moves_.cancel_move(pair_id, now);
       }
     }

@@ -150,6 +150,23 @@ TEST_F(MovesTest, OnlyTheSlowServerIsEvacuated) {
   EXPECT_LT(get_copied_bytes(), 1.06 * replica_count * 64 * kMiB);
 }
 
+TEST_F(MovesTest, EvacuationContinuesWhileTheSlowServerKeepsFallingSilent) {
+  options_.settings.is_standby_enabled = false;
+  auto& zone = create_zone();
+  create_volumes(60, kMiB);  // Their peers report the server.
+  const PairId id = create_volumes(1, 24 * kGiB, kBusyRate);
+  const std::size_t server = get_mirror(id);
+  zone.set_server_slow(server, true);
+  int round_count = 0;
+  for (; round_count < 100 && get_mirror(id) == server; ++round_count) {
+    zone.set_server_up(server, true);
+    zone.run_for(seconds(3));
+    zone.set_server_up(server, false);
+    zone.run_for(seconds(2));
+  }
+  EXPECT_LE(round_count, 7);  // What the copy takes at the server cap.
+}
+
 TEST_F(MovesTest, IdleVolumesOfASlowServerLeaveTheWriterReserveOnTheOthers) {
   options_.server_capacity = 100 * 64 * kMiB;
   auto& zone = create_zone();
