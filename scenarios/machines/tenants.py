@@ -23,6 +23,8 @@ from scenarios.operator_api import ApiUnavailableError, OperatorApi
 NAME_PREFIX = "tenant-"
 # The most writes that one machine records. Each volume gets an equal part.
 WRITE_SAMPLE_COUNT = 400_000
+# Larger requests from all peers take over 0.5 s each on a slow machine, which fails its links.
+FILL_REQUEST_SIZE = "256KiB"
 
 
 def list_tenant_volumes(api: OperatorApi, zone: str, server_name: str | None = None) -> list[Any]:
@@ -97,7 +99,8 @@ def sweep_volumes(
         report = tenant.run_generator(
             [attachment | {"prefill_bytes": fill_size or volume["size_bytes"]}
              for attachment, volume in zip(attachments, volumes)],
-            "--iops", 0, "--duration", "1ms", *(["--prefilled"] if is_filled else []))
+            "--iops", 0, "--duration", "1ms", "--prefill-request-size", FILL_REQUEST_SIZE,
+            *(["--prefilled"] if is_filled else []))
         append_record(output_directory, "verify" if is_filled else "fill",
                       summary=report["summary"], violations=report["violations"],
                       volume_ids=[volume["id"] for volume in volumes])

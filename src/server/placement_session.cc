@@ -208,8 +208,9 @@ void PlacementSession::apply_grants(const pb::Grants& grants) {
   const std::optional<Time> sent_at = reports_.find_sending_time(grants.report_number());
   handlers_.on_grants(grants, sent_at ? *sent_at + kGrantTerm : Time::min());
   if (sent_at && grants.has_report_age_ms()) {
-    const Duration sample = std::max(
-        Duration::zero(), runtime_.get_time() - *sent_at - std::chrono::milliseconds(grants.report_age_ms()));
+    const Duration sample =
+        std::max(Duration::zero(), runtime_.get_time() - *sent_at -
+                                       std::chrono::milliseconds(grants.report_age_ms()));
     const Duration average = round_trip_.value_or(Duration::zero());
     round_trip_ = average + (sample - average) / kRoundTripSmoothing;
   }

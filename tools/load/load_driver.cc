@@ -15,7 +15,8 @@ constexpr Duration kStalledAge = std::chrono::seconds(1);
 constexpr Duration kMaxScheduleLag = std::chrono::milliseconds(100);
 
 constexpr std::size_t kMaxSweepRequestCount = 256;
-constexpr std::uint64_t kMaxSweepRequestSize = 16 * kMiB;
+// In requests of the largest size that the sweep uses.
+constexpr std::uint64_t kSweepWindow = 16;
 constexpr std::size_t kMaxViolationsPerVolume = 4;
 constexpr std::uint64_t kDroppedWriteInterval = 20;
 
@@ -188,8 +189,9 @@ void LoadDriver::drain(PhaseCallback on_done) {
 void LoadDriver::prefill(PhaseCallback on_done) {
   for (TenantVolume& volume : volumes_) {
     Sweep& sweep = sweeps_.emplace_back(Sweep{.volume = &volume});
-    for (std::uint64_t offset = 0; offset < volume.prefill_size; offset += kMaxIoSize) {
-      sweep.ranges.push_back({offset, std::min(kMaxIoSize, volume.prefill_size - offset)});
+    const std::uint64_t size = options_.prefill_request_size;
+    for (std::uint64_t offset = 0; offset < volume.prefill_size; offset += size) {
+      sweep.ranges.push_back({offset, std::min(size, volume.prefill_size - offset)});
     }
   }
   start_sweeps(/*is_writing=*/true, std::move(on_done));
@@ -215,8 +217,10 @@ void LoadDriver::start_sweeps(bool is_writing, PhaseCallback on_done) {
 
 // Takes the volumes in turn, which spreads the requests over the servers.
 void LoadDriver::advance_sweeps(bool is_writing) {
+  const std::uint64_t size_limit =
+      kSweepWindow * (is_writing ? options_.prefill_request_size : kMaxIoSize);
   while (!unsent_sweeps_.empty() && sweep_request_count_ < kMaxSweepRequestCount &&
-         sweep_request_size_ < kMaxSweepRequestSize) {
+         sweep_request_size_ < size_limit) {
     Sweep* sweep = unsent_sweeps_.front();
     unsent_sweeps_.pop_front();
     submit_sweep_request(*sweep, is_writing);

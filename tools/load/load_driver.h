@@ -15,6 +15,7 @@ struct DriverOptions {
   Workload workload;
   // Nonzero selects a closed loop with this many requests per volume, instead of Poisson arrivals.
   std::size_t queue_depth = 0;
+  std::uint64_t prefill_request_size = kMaxIoSize;
   Duration sample_interval = std::chrono::milliseconds(500);
   Duration stall_threshold = std::chrono::milliseconds(250);
   // The prefill, the drain and the read-back each give up after this long without a completion.

@@ -42,6 +42,9 @@ void add_options(CLI::App& app, RunOptions& options) {
 
   add_parsed_option(app, "--prefill", options.prefill_size, parse_size,
                     "Write this much of each volume first");
+  app.add_option("--prefill-request-size", driver.prefill_request_size, "16 are in flight")
+      ->transform(CLI::AsSizeValue(false))
+      ->check(CLI::Range(kBlockSize, kMaxIoSize));
   app.add_flag("--prefilled", options.is_prefilled, "An earlier run wrote the --prefill part");
   add_parsed_option(app, "--working-set", options.working_set_size, parse_size,
                     "The loaded part of each volume (default: --prefill, or else all)");
@@ -71,6 +74,9 @@ void add_options(CLI::App& app, RunOptions& options) {
   app.parse_complete_callback([&] {
     if (workload.request_size % kBlockSize != 0) {
       throw CLI::ValidationError("--request-size", "must be a multiple of 4 KiB");
+    }
+    if (driver.prefill_request_size % kBlockSize != 0) {
+      throw CLI::ValidationError("--prefill-request-size", "must be a multiple of 4 KiB");
     }
     if (driver.sample_interval < std::chrono::milliseconds(10)) {
       throw CLI::ValidationError("--interval", "must be at least 10ms");
