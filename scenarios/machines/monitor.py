@@ -38,7 +38,8 @@ class ZoneMonitor:
 
     def sample_recovery(self) -> None:
         status = self._api.get_recovery_status(self._zone, entry_limit=1000)
-        del status["zone"], status["settings"]
+        del status["zone"]
+        status["server_cap"] = status.pop("settings")["server_cap"]
         slow_servers = [server["name"] for server in status.pop("servers") if server["is_slow"]]
         copies = {(entry["volume_id"], entry["target_server"])
                   for entry in status.pop("entries") if entry["is_active"]}

@@ -44,9 +44,12 @@ def compute_copy_floor(zone: Zone, fault: Fault) -> float | None:
         (limit for limit in range(0, max(free_bytes.values(), default=0) + 1, unit_size)
          if sum(min(size - size % unit_size, limit) for size in free_bytes.values())
          >= total_bytes), None)
+    settings = zone.recovery[0]
+    zone_rate = min(COPY_SHARE * zone.budget,
+                    settings.get("copy_limit_bytes_per_second") or math.inf)
+    server_rate = settings["server_cap"] * first["server_bandwidth"]
     return None if bytes_per_target is None else float(max(
-        total_bytes / (COPY_SHARE * zone.budget),
-        max(bytes_per_target, *bytes_by_source.values()) / first["server_bandwidth"]))
+        total_bytes / zone_rate, max(bytes_per_target, *bytes_by_source.values()) / server_rate))
 
 
 def compare_forecasts(zone: Zone, fault: Fault, volume_ids: Collection[str]) -> Any:

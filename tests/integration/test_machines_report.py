@@ -29,7 +29,7 @@ def write_records(directory, acknowledged_at=20, digests=(("kept", "x"), ("new",
     for time in (11.5, 12.5):
         append_record(directory, "recovery", zone="a", time=time, budget_bytes_per_second=100,
                       copied_bytes_total=100 * time, queued_count_by_reason={"budget": 1},
-                      standby_count=0, slow_servers=["lost"],
+                      standby_count=0, server_cap=1, slow_servers=["lost"],
                       started_copies=[[VOLUME_ID, "abandoned"]])
     append_record(directory, "traffic", zone="a", sizes=sizes, missed_count=0)
     waits = [[12, acknowledged_at]]
