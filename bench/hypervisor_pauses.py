@@ -48,7 +48,8 @@ def measure_upgrades(cluster: Cluster, idle_volume_count: int) -> None:
     print_upgrade_pauses(f"{idle_volume_count} more volumes", partial(handle.pwrite, BLOCK, 0))
 
     cluster.kill_processes(volume["primary"])
-    wait_until(lambda: cluster.get_volume("data")["primary"] == volume["mirror"], "the failover")
+    wait_until(lambda: bool(cluster.get_volume("data")["primary"] == volume["mirror"]),
+               "the failover")
     writer = connect_nbd(cluster.attach_volume("data"))
     for size in (4096, MIB):
         for index in range(1, 64):

@@ -100,8 +100,9 @@ def measure_stall(cluster: Cluster, options: argparse.Namespace) -> None:
         with start_load(cluster, attachment, options, iops=1000, duration="600s") as load:
             time.sleep(10)  # A new server is no source at first.
             if options.standby == "reserved":
-                wait_until(lambda: cluster.get_volume("segments")["expected_stall_seconds"] < 3,
-                           "the standbys are current", timeout_seconds=300)
+                wait_until(
+                    lambda: float(cluster.get_volume("segments")["expected_stall_seconds"]) < 3,
+                    "the standbys are current", timeout_seconds=300)
             forecast = cluster.get_volume("segments")["expected_stall_seconds"]
             pairs = list_pairs(cluster)
             server = min(pairs[index])

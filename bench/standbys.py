@@ -76,7 +76,7 @@ def measure_forecasts(cluster: Cluster, options: argparse.Namespace) -> None:
             handle.shutdown()
             cluster.cli.run("volume", "detach", name, "--force")
             cluster.cli.run("volume", "delete", name, "--purge")
-            wait_until(lambda: cluster.get_recovery_status()["reporting_node_count"] == 4,
+            wait_until(lambda: bool(cluster.get_recovery_status()["reporting_node_count"] == 4),
                        "all servers report")
         print_row(mode, str(size // MIB), format_range(forecasts), format_range(stalls))
 

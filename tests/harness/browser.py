@@ -35,7 +35,7 @@ class OperatorPage:
 
     def follow_link(self, text: str) -> None:
         """With the keyboard."""
-        wait_until(lambda: self.driver.find_elements("link text", text), f"{text} has a link")
+        wait_until(lambda: bool(self.driver.find_elements("link text", text)), f"{text} is a link")
         self.driver.find_element("link text", text).send_keys("\n")
 
     def count_elements(self, selector: str) -> int:
@@ -55,7 +55,7 @@ def trust_ca(home_directory: Path, ca_path: Path) -> None:
 
 @contextmanager
 def open_page(api: Api, trusts_ca: bool = True) -> Iterator[OperatorPage]:
-    options = webdriver.ChromeOptions()
+    options: Any = webdriver.ChromeOptions()
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     for argument in ("--headless", "--no-sandbox", "--window-size=1500,1000",
                      "--disable-dev-shm-usage",
@@ -64,7 +64,8 @@ def open_page(api: Api, trusts_ca: bool = True) -> Iterator[OperatorPage]:
     with tempfile.TemporaryDirectory() as home_directory:
         if trusts_ca:
             trust_ca(Path(home_directory), api.ca_path)
-        service = Service(shutil.which("chromedriver"), env=os.environ | {"HOME": home_directory})
+        service = Service(shutil.which("chromedriver") or "chromedriver",
+                          env=os.environ | {"HOME": home_directory})
         with webdriver.Chrome(options=options, service=service) as driver:
             driver.get(f"https://{api.address}/")
             yield OperatorPage(driver)

@@ -70,7 +70,7 @@ def check_configurations(record: Record) -> Iterator[str]:
             if len({record.racks.get(name, name) for name in sample.members}) != 2:
                 yield f"{volume_id}: both replicas are in one rack in {sample}"
         for before, after in itertools.chain.from_iterable(
-                map(itertools.pairwise, history.group_memberships().values())):
+                itertools.pairwise(samples) for samples in history.group_memberships().values()):
             is_ordered = after.epoch > before.epoch or (
                 after.epoch == before.epoch and after.members == before.members)
             # A rebuild cannot restore a configuration that only etcd had.
