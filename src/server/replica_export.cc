@@ -85,6 +85,29 @@ Status check_segment_index(const pb::VolumeConfig& config, std::optional<std::ui
                     format_volume_id(get_owner_id(config)), count_segments(config.layout()));
 }
 
+struct OpenedShard {
+  std::unique_ptr<Disk> disk;
+  std::vector<std::string> losses;
+  std::unique_ptr<Store> store;
+};
+
+bool is_complete_copy(const pb::ReplicaRecord& record) {
+  return !record.is_partial() && (!record.is_candidate() || record.completed_epoch() != 0);
+}
+
+Epoch get_data_epoch(const Store& store, const pb::ReplicaRecord& record) {
+  return get_member_epoch(
+      record, record.is_candidate() || names_member(record.config(), store.get_node_id()));
+}
+
+// The newest complete copy has the highest rank.
+std::tuple<bool, Epoch, Sequence> rank_copy(const Store& store, PairId pair_id) {
+  const StoredReplica& replica = *store.find_replica(pair_id);
+  pb::ReplicaRecord record;
+  if (!record.ParseFromString(replica.metadata)) return {};
+  return {is_complete_copy(record), get_data_epoch(store, record), replica.last_sequence};
+}
+
 Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
                                   const std::filesystem::path& output_path,
                                   std::optional<std::uint64_t> segment_index) {
@@ -94,7 +117,7 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
     return make_error(StatusCode::kDataLoss, "the replica of volume {} has invalid metadata",
                       format_volume_id(pair_id));
   }
-  if (record.is_partial() || (record.is_candidate() && record.completed_epoch() == 0)) {
+  if (!is_complete_copy(record)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "this disk has only an incomplete copy of volume {}; export it from the "
                       "disk of its primary or its mirror",
@@ -102,13 +125,11 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
   }
   BULKHEAD_RETURN_IF_ERROR(check_segment_index(record.config(), segment_index));
   // A replica may have reserved space for a resize that did not take effect.
-  ExportSummary summary{
-      .size = std::min(replica.size, record.config().size_bytes()),
-      .stored_bytes = store.get_stored_bytes(pair_id),
-      .epoch = get_member_epoch(
-          record, record.is_candidate() || names_member(record.config(), store.get_node_id())),
-      .last_sequence = replica.last_sequence,
-      .outdated_reason = find_outdated_reason(store, record, pair_id)};
+  ExportSummary summary{.size = std::min(replica.size, record.config().size_bytes()),
+                        .stored_bytes = store.get_stored_bytes(pair_id),
+                        .epoch = get_data_epoch(store, record),
+                        .last_sequence = replica.last_sequence,
+                        .outdated_reason = find_outdated_reason(store, record, pair_id)};
 
   const FileDescriptor output(
       ::open(output_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -130,27 +151,33 @@ Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, Pai
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
   Status error = make_error(StatusCode::kNotFound, "{} has no replica of volume {}",
                             disk_path.string(), format_volume_id(pair_id));
+  // Several shards may hold a copy, such as a member and a former member.
+  std::unique_ptr<OpenedShard> newest;
   for (std::size_t index = 0; index < regions.size(); ++index) {
-    const auto disk = create_shard_disk(*loop, file, read_shard_ranges(*file, regions, index));
-    std::vector<std::string> losses;
-    const auto store = wait_for_value<Result<std::unique_ptr<Store>>>(*loop, [&](auto completion) {
-      Store::open(*loop, *disk, {.is_read_only = true, .salvage_losses = &losses}, completion);
+    auto shard = std::make_unique<OpenedShard>();
+    shard->disk = create_shard_disk(*loop, file, read_shard_ranges(*file, regions, index));
+    auto store = wait_for_value<Result<std::unique_ptr<Store>>>(*loop, [&](auto completion) {
+      Store::open(*loop, *shard->disk, {.is_read_only = true, .salvage_losses = &shard->losses},
+                  completion);
     });
     // Another shard may hold the replica, so an error counts only if none does.
     if (!store.ok()) {
       error = store.status();
     } else if ((*store)->find_replica(pair_id) != nullptr) {
-      auto summary = write_image(*loop, **store, pair_id, output_path, segment_index);
-      if (summary.ok()) summary->metadata_losses = losses;
-      if (summary.status().code() != StatusCode::kFailedPrecondition) return summary;
-      error = summary.status();
-    } else if (!losses.empty()) {
+      shard->store = *std::move(store);
+      if (!newest || rank_copy(*shard->store, pair_id) > rank_copy(*newest->store, pair_id)) {
+        newest = std::move(shard);
+      }
+    } else if (!shard->losses.empty()) {
       error = make_error(StatusCode::kDataLoss,
                          "the readable part of {} has no replica of volume {}: {}",
-                         disk_path.string(), format_volume_id(pair_id), losses.front());
+                         disk_path.string(), format_volume_id(pair_id), shard->losses.front());
     }
   }
-  return error;
+  if (!newest) return error;
+  auto summary = write_image(*loop, *newest->store, pair_id, output_path, segment_index);
+  if (summary.ok()) summary->metadata_losses = newest->losses;
+  return summary;
 }
 
 }  // namespace bulkhead

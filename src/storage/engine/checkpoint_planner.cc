@@ -30,8 +30,6 @@ constexpr std::uint64_t kSparseOverlayDivisor = 32;
 // A summary counts as at least this many entries, which bounds the number of summaries.
 constexpr std::uint64_t kMinSummaryEntryCount = 1024;
 constexpr std::uint64_t kMinEntryTarget = 16 * kMinSummaryEntryCount;
-// In a large store, each row costs about a microsecond of cache misses.
-constexpr std::uint64_t kMaxPlanningStepRowCount = 1024;
 
 std::uint64_t subtract_or_zero(std::uint64_t left, std::uint64_t right) {
   return left - std::min(left, right);
@@ -244,7 +242,7 @@ bool CheckpointPlanner::write_next_pages() {
   for (auto entry = step_.changes.lower_bound(step_.next_page); entry != step_.changes.end();
        ++entry) {
     const std::uint32_t page = step_.next_page = entry->first;
-    if (row_count >= kMaxPlanningStepRowCount) return false;
+    if (row_count >= kMaxStepRowCount) return false;
     row_count += entry->second.row_count;
     const ChangedPage& changed = step_.generation->table_pages.at(page);
     overlay_.update_page(page, step_.generation->number, changed.content);

@@ -33,6 +33,9 @@ struct CheckpointPlan {
 // whenever the overlay has no room.
 class CheckpointPlanner {
  public:
+  // In a large store, each row costs about a microsecond of cache misses.
+  static constexpr std::uint64_t kMaxStepRowCount = 1024;
+
   CheckpointPlanner(StoreState& state, BackgroundQueue& queue, OverlayOptions options);
 
   // Call it after ChunkTable::assign_extents(). Recovery is certain to replay the batches before

@@ -42,7 +42,8 @@ void Checkpointer::try_start(std::uint64_t durable_batch) {
   table.assign_extents();
   queue_.reset_progress();
   planner_.start_planning(oldest, get_end_batch());
-  continue_planning();
+  if (oldest.changed_row_count <= CheckpointPlanner::kMaxStepRowCount) return continue_planning();
+  planning_timer_.start(Duration(1), [this] { continue_planning(); });
 }
 
 // The delay is not zero, so that the event loop reads its sockets between the steps.

@@ -89,6 +89,29 @@ TEST_F(ReplicaExportTest, FormerMemberIsOutdatedAndHasTheEpochOfItsData) {
   EXPECT_NE(summary->outdated_reason, "");
 }
 
+TEST_F(ReplicaExportTest, PrefersTheMemberToAFormerMemberInAnEarlierShard) {
+  {
+    const auto file = open_disk_file({.path = directory_ / "disk"}).value();
+    const auto loop = EventLoop::create().value();
+    const auto disk = create_shard_disk(
+        *loop, file, read_shard_ranges(*file, read_shard_regions(*file).value(), 0));
+    std::unique_ptr<Store> store;
+    Store::open(*loop, *disk, {.pool_shard_count = 2}, [&](auto result) {
+      store = std::move(result).value();
+      pb::ReplicaRecord record;
+      record.set_member_epoch(4);
+      record.mutable_config()->set_epoch(9);
+      EXPECT_TRUE(store->create_replica(kMember, kMiB, record.SerializeAsString()).ok());
+      store->flush([&] { loop->stop(); });
+    });
+    loop->run();
+  }
+  const auto summary = export_volume(kMember);
+  ASSERT_TRUE(summary.ok()) << summary.status();
+  EXPECT_EQ(summary->epoch, 9);
+  EXPECT_EQ(summary->outdated_reason, "");
+}
+
 TEST_F(ReplicaExportTest, RefusesAnIncompleteCopyAndAnExistingOutput) {
   EXPECT_EQ(export_volume(kIncompleteCopy).status().code(), StatusCode::kFailedPrecondition);
   EXPECT_EQ(export_volume(PairId(99)).status().code(), StatusCode::kNotFound);
