@@ -27,7 +27,9 @@ bool is_valid_size(std::uint64_t size, std::uint64_t max_size) {
 // Empty if all are valid.
 std::string_view find_invalid_field(const pb::BackupManifest& manifest) {
   if (!is_valid_size(manifest.source().size_bytes(), kMaxVolumeSize)) return "source.size_bytes";
-  if (!is_valid_size(manifest.region_size_bytes(), kMaxRegionSize)) return "region_size_bytes";
+  if (!is_valid_size(manifest.region_size_bytes(), kMaxRegionSize) ||
+      count_regions(manifest) > kMaxVolumeSize / kMaxRegionSize)
+    return "region_size_bytes";
   std::uint64_t next_number = 0;
   for (const pb::BackupManifest::Region& region : manifest.regions()) {
     if (region.number() < next_number || region.number() >= count_regions(manifest) ||

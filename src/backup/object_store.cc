@@ -62,7 +62,7 @@ Result<StoreLocation> parse_store_url(std::string_view url) {
   }
   return make_error(StatusCode::kInvalidArgument,
                     "{:?} is not the URL of a backup store\nWrite file:///ABSOLUTE/PATH or "
-                    "s3://BUCKET/PREFIX.",
+                    "s3://BUCKET/PREFIX, or store://NAME for a store of the region.",
                     url);
 }
 

@@ -96,6 +96,15 @@ RC_GTEST_PROP(ManifestTest, RoundTripsAndAcceptsOnlyValidRegions,
   }
 }
 
+TEST(ManifestTest, RefusesMoreRegionsThanTheLargestVolumeHas) {
+  pb::BackupManifest manifest;
+  manifest.mutable_source()->set_size_bytes(kMaxVolumeSize);
+  manifest.set_region_size_bytes(kMaxRegionSize);
+  EXPECT_EQ(parse_manifest(format_manifest(manifest)).status(), Status());
+  manifest.set_region_size_bytes(kBlockSize);
+  EXPECT_EQ(parse_manifest(format_manifest(manifest)).status().code(), StatusCode::kDataLoss);
+}
+
 RC_GTEST_PROP(BackupIdTest, RoundTripsAndHoldsOnlyHexDigits, (const std::string& volume_id)) {
   const BackupId id = generate_backup_id(volume_id);
   RC_ASSERT(parse_backup_id(format_backup_id(id)).value() == id);
