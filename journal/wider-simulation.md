@@ -75,6 +75,39 @@ the first 3,000 default seeds failed, against 0 with `delete_on_removal` alone. 
 | `leaked_space` | It hid the loss of a block. A candidate missed its own cutover and the next one, took itself for an unused copy, and let a new copy overwrite the block with an error marker. The member before it had the block too, but the mark counted a write from before the cutover as uncommitted, so it could not vouch for it |
 | `io_error` | A former member without any write was deleted while the members lacked blocks. Its zeros were the only content left of a block whose first write was never acknowledged |
 
+## The controls on default seeds
+
+Each old mechanism was injected with no `--faults` and no `--scale`, so nothing aimed the search. The models' controls are
+in `tests/model/CMakeLists.txt`.
+
+| Fault of the old logic | Injected bugs | Check | First seed | SPIN control |
+|---|---|---|---|---|
+| A rebuild takes an outdated config | `accept_unconfirmed_config,delete_on_removal` | `lost_write` | 3532 | `rebuild`: `TRUST_ABSENCE`, `DELETE_ON_REMOVAL` |
+| A damaged last batch evicts the good mirror | `trust_damaged_log,delete_on_removal,ignore_client_evidence` | `lost_write` | 135 | `history`: `TRUST_DAMAGED_LOG` |
+| Two agents with one name | `attach_by_host_name` | `two_writers` | 3 | `attachment`: `ATTACH_BY_HOST_NAME` |
+| A departed writer changes a read | `read_unsettled` | `unstable_read` | 30 | `writers`: `READ_UNSETTLED` |
+| A reported fence does not hold | `fence_by_lease_expiry` | `fenced_io` | 372 | `replication`: `FENCE_BY_LEASE_EXPIRY` |
+| A resize without space | `unconfirmed_resize` | `unconfirmed_resize` | 4 | `resize`: `UNCONFIRMED_RESIZE` |
+
+With `unconfirmed_resize,require_full_size`, none of 5,000 default seeds failed `stuck_tenant`. The simulator thus finds the false
+success of a resize at once, but no longer shows the stall that followed from it.
+
+## Sweeps with snapshots and segments
+
+Mixed seeds ran beside sweeps of four or five random kinds of faults. The sweeps found the loss in a revert seven times, and more mixed seeds twice.
+
+| Check | Cause | Fix |
+|---|---|---|
+| `stuck_tenant` | A source dropped a damaged batch with a committed snapshot record. Its writer rightly proved that no acknowledged write was lost, but the former member's committed sequence made both members stale | A cutover with the writer's proof stops nobody. The former member is kept |
+| `stuck_tenant`, a lost block | An uncommitted write removed the source's mark, so it released a former member that the silent peer still needed. That had supplied no block yet, and did not wait | It waits after every cutover with bad blocks |
+| `leaked_space` | A snapshot record counted as a write of a writer whose number the mirror never stored, which voided the cutover's proof | Only blocks count |
+| `io_error` | A revert to a damaged snapshot gave the head a bad block that no former member could match | Such a revert is refused |
+| `unhealthy_volume` | Of three servers, one was stale, and one offered a block that only a pair can take | None. It is a known defect, and the simulated operator adds a server |
+
+Letting a former member take a copy while it still supplies blocks would remove that defect and the 5-minute wait. It needs the old
+head as a local snapshot with its sequences and uncommitted ranges, answers from that snapshot in every role, and space for both.
+Marking the supplied blocks instead fails when a copy clears their chunk. Neither was built.
+
 ## A million seeds
 
 Seeds 30,000,000 to 30,999,999 ran at commit cd7484b, with the default faults. Eleven failed.

@@ -39,7 +39,7 @@ struct DisposalFacts {
   bool is_commit_exact = false;
   // The config names it as the retained node.
   bool is_retained = false;
-  // One member has needed its blocks, so the other, which may yet return, probably does too.
+  // The pair has had bad blocks, so a silent member, which may yet return, may still lack them.
   bool awaits_silent_member = false;
   bool has_needed_snapshots = false;   // Of a candidate.
   std::vector<std::uint64_t> cut_ids;  // Of its whole snapshots, sorted.

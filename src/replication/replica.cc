@@ -353,14 +353,16 @@ bool Replica::has_inherited_marks() const {
   return !counts.empty() && counts.begin()->first < record_.cutover_epoch();
 }
 
-bool Replica::update_write_origin() {
+bool Replica::update_write_origin(bool has_blocks) {
   if (!is_paired()) {
     const bool had_origin = record_.has_write_origin();
     record_.clear_write_origin();
     return had_origin;
   }
-  const bool is_new_writer = record_.logged_writer_number() != record_.writer_number();
-  record_.set_logged_writer_number(record_.writer_number());
+  // A snapshot record belongs to no writer, and may follow a number that the mirror never stores.
+  const bool is_new_writer =
+      has_blocks && record_.logged_writer_number() != record_.writer_number();
+  if (is_new_writer) record_.set_logged_writer_number(record_.writer_number());
   if (record_.write_origin().pairing_id() == pairing_.id) return is_new_writer;
   record_.mutable_write_origin()->set_pairing_id(pairing_.id);
   record_.mutable_write_origin()->set_first_sequence(stored_.last_sequence + 1);

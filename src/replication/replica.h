@@ -289,7 +289,7 @@ class Replica {
   void seal();
   void complete_copy(NodeId source_id, const pb::FinishCopy& finish);
   // Call before each write. Returns whether the record has changed.
-  bool update_write_origin();
+  bool update_write_origin(bool has_blocks);
   void announce_write(ByteRange range) const;
 
   NodeId node_id_;

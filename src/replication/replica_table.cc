@@ -13,7 +13,7 @@
 namespace bulkhead {
 namespace {
 
-// How long a former member that has supplied blocks refuses a copy while one member is silent.
+// How long a former member that may hold missing blocks refuses a copy while one member is silent.
 constexpr Duration kSilentMemberTimeout = std::chrono::minutes(5);
 
 // A crash of a copy's target loses the progress of this long.
@@ -207,6 +207,10 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
   const bool was_undersized = replica.is_undersized();
   const std::uint64_t history_id = replica.get_record().history().history_id();
   replica.adopt_config(config);
+  // One member's release says nothing of the other's marks, which a write may have hidden on it.
+  if (replica.is_former_member() && config.retained_node_id() != 0) {
+    replica.record_.set_may_hold_missing_blocks(true);
+  }
   if (!replica.is_cached()) cached_ids_.erase(replica.get_id());
   // A promoted copy has no peer that could commit its last writes.
   if (replica.get_record().history().history_id() > history_id) {
@@ -224,7 +228,7 @@ void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
                                 std::vector<std::uint64_t> bad_blocks) {
   BULKHEAD_CHECK(replica.can_pair() && replica.contains(range), "pair {:016x} offset={} length={}",
                  replica.get_id(), range.offset, range.length);
-  if (replica.update_write_origin()) save_record(replica);
+  if (replica.update_write_origin(/*has_blocks=*/true)) save_record(replica);
   replica.announce_write(range);
   ++replica.get_load().write_count;
   if (const auto delay = replica.get_load().write_limit.charge_write(range.length, runtime_)) {
@@ -426,8 +430,8 @@ void ReplicaTable::record_member_report(Replica& replica, NodeId member_id, Memb
 void ReplicaTable::record_supplied_block(Replica& replica) {
   BULKHEAD_CHECK(replica.is_former_member(), "pair {:016x}", replica.get_id());
   overwrite_requested_at_.erase(replica.get_id());
-  if (replica.get_record().has_supplied_blocks()) return;
-  replica.record_.set_has_supplied_blocks(true);
+  if (replica.get_record().may_hold_missing_blocks()) return;
+  replica.record_.set_may_hold_missing_blocks(true);
   save_record(replica);
 }
 
@@ -744,7 +748,7 @@ bool ReplicaTable::evict_one_candidate(Eviction eviction, PairId spared_id) {
 DisposalFacts ReplicaTable::collect_disposal_facts(const Replica& replica, Cause cause) {
   const PairId id = replica.get_id();
   DisposalFacts facts = replica.collect_disposal_facts(cause);
-  if (replica.get_record().has_supplied_blocks() &&
+  if (replica.get_record().may_hold_missing_blocks() &&
       (cause == Cause::kCopyFromPrimary || cause == Cause::kCopyFromMirror)) {
     const Time now = runtime_.get_time();
     facts.awaits_silent_member =

@@ -40,7 +40,7 @@ bool ReplicaTable::append_snapshot_record(Replica& replica, const pb::SnapshotRe
   }
   commit_writes(replica, replica.get_stored().last_sequence);
   // The description goes first, so that no crash leaves a sequence number without one.
-  replica.update_write_origin();
+  replica.update_write_origin(/*has_blocks=*/false);
   *replica.record_.mutable_last_snapshot_record() = record;
   save_record(replica);
   if (is_reverting) replica.announce_write({0, replica.get_stored().size});

@@ -104,6 +104,30 @@ TEST_F(InheritedBadBlockTest,
   EXPECT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
 }
 
+TEST_F(BadBlockTest, FormerMemberWaitsForASilentMemberWhoseMarkAnUncommittedWriteHides) {
+  write_cold_blocks(kFirstBlock, 'a');
+  kill_server(1);
+  corrupt_blocks(0, 'a');
+  config.set_retained_node_id(servers[1].member.node_id());
+  remirror_to(2);
+  ASSERT_TRUE(write_value(volume_, kSecondBlock, 'b'));
+  servers[2].medium->get_options().is_hung = true;
+  start_write(volume_, kFirstBlock, 'c');
+  world.run_for(50ms);
+  kill_server(2);
+  ASSERT_EQ(find_replica(0)->get_bad_block_count(), 0);
+  start_server(1);
+  world.run_for(2s);
+  ASSERT_TRUE(find_replica(1)->is_former_member());
+  config.clear_retained_node_id();
+  commit_epoch(0, 2, {0});
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  world.run_for(280s);
+  EXPECT_TRUE(find_replica(1)->is_former_member());
+  world.run_for(30s);
+  EXPECT_FALSE(find_replica(1)->is_former_member());
+}
+
 TEST_F(InheritedBadBlockTest, ReadWaitsForTheFormerMemberAndKeepsALaterWrite) {
   ASSERT_TRUE(write_value(volume_, kSecondBlock, 'b'));
   const PendingRead read = start_read(volume_, kFirstBlock);
