@@ -64,6 +64,7 @@ bool EtcdRestorer::is_last_call_stored(const Zone::RecordHistory& history) const
   if (latest.is_deleted()) return true;
   const auto first = std::ranges::find_if(history, [&](const pb::VolumeRecord& record) {
     return record.attachment_number() == latest.attachment_number() &&
+           record.attachment().has_peer() == latest.attachment().has_peer() &&
            is_soft_deleted(record) == is_soft_deleted(latest) && record.name() == latest.name() &&
            get_volume_size(record) == get_volume_size(latest);
   });

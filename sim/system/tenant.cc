@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/placement.pb.h"
 #include "protocol/segment_layout.h"
 
 namespace bulkhead::sim {
@@ -27,6 +28,13 @@ Tenant::Tenant(Workload& workload, std::string name)
     std::erase_if(former_guests_, [this](const auto& guest) {
       return workload_.zone.was_deleted_before_restore(guest->get_volume_id());
     });
+  });
+  workload.zone.add_frame_observer([this](const SentFrame& frame) {
+    if (frame.sender.role != Role::kPlacement || frame.receiver.role != Role::kController) return;
+    pb::PlacementReply reply;
+    has_zone_been_full_ |=
+        frame.frame.parse_into(reply) &&
+        static_cast<StatusCode>(reply.error().code()) == StatusCode::kResourceExhausted;
   });
   workload.agent_restarters.emplace_back([this] {
     if (pending_action_.empty()) reopen_volume();
@@ -292,7 +300,8 @@ void Tenant::delete_volume() {
 void Tenant::undelete_volume() {
   pb::ControllerRequest request;
   request.mutable_undelete_volume()->set_new_name(fmt::format("restored-{}", request_count_));
-  call_controller(request, [this](const auto&) { attach_volume(); });
+  call_controller(request,
+                  [this](const auto& reply) { reply.ok() ? attach_volume() : create_volume(); });
 }
 
 void Tenant::reopen_volume() {
@@ -328,6 +337,8 @@ bool Tenant::is_refusal_allowed(const pb::ControllerRequest& request, const Stat
            absl::IsFailedPrecondition(status);
   if (request.create_volume().has_source_volume())
     return absl::IsNotFound(status) || absl::IsResourceExhausted(status);
+  // A create or a resize without space purges deleted volumes.
+  if (request.has_undelete_volume()) return absl::IsNotFound(status) && has_zone_been_full_;
   if (!request.has_update_volume()) return false;
   // A resize needs room on both members, which may be gone for good. An earlier one that timed out
   // may have overtaken or replaced it.

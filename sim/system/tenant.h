@@ -117,6 +117,7 @@ class Tenant {
   std::vector<std::unique_ptr<Guest>> former_guests_;
   std::string pending_action_;
   bool is_draining_ = false;
+  bool has_zone_been_full_ = false;
 };
 
 }  // namespace bulkhead::sim
