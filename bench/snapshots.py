@@ -87,7 +87,7 @@ def measure_snapshot_delay(directory: Path, options: argparse.Namespace) -> None
     print_header("Volume", "Snapshot call, ms", "Slowest write beside it, ms", "... in the control",
                  *(f"Clone and first write, {name}, ms" for name in CLONE_METHODS))
     with Cluster(directory / "cluster", zones=1, servers_per_zone=4,
-                 server_capacity=4 * TIB) as cluster:
+                 server_capacity=32 * TIB) as cluster:
         api = Api.load(cluster.config_path)
         large_name = f"1 TiB, with data in {options.large_gib} GiB"
         for number, (name, size, segment_size, written_size, stride) in enumerate((

@@ -15,7 +15,8 @@ constexpr Duration kCloneLimitRenewalInterval = std::chrono::seconds(10);
 // A fetch is abandoned after the first of these, plus the snapshot's size at the second.
 constexpr Duration kOriginFetchTimeout = std::chrono::minutes(5);
 constexpr double kMinOriginFetchRate = 10 * kMiB;
-constexpr Duration kUnusedOriginLifetime = std::chrono::hours(1);
+// A fetched origin cannot be evicted, so one without a clone must not hold its space for long.
+constexpr Duration kUnusedOriginLifetime = std::chrono::minutes(5);
 constexpr Duration kRecentCloneInterval = std::chrono::minutes(1);
 constexpr Duration kOriginRefreshInterval = std::chrono::seconds(5);
 constexpr Duration kOriginPlacementTimeout = std::chrono::seconds(2);
@@ -142,7 +143,9 @@ void ClonePlanner::refuse_expired_waiters(Origin& origin) {
 
 void ClonePlanner::update_staged_nodes(Origin& origin) {
   const Time now = runtime_.get_time();
-  const bool is_idle = now - origin.requested_at > kUnusedOriginLifetime;
+  if (find_fetch_start(origin)) origin.last_fetch_at = now;
+  const bool is_idle =
+      now - std::max(origin.requested_at, origin.last_fetch_at) > kUnusedOriginLifetime;
   const auto is_needed = [&](NodeId node_id, Time staged_at) {
     const auto is_member = [&](const auto& entry) {
       return std::ranges::count(entry.second.node_ids, node_id) > 0;

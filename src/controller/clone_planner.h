@@ -55,6 +55,7 @@ class ClonePlanner {
     std::deque<Waiter> waiters;          // They are placed one at a time.
     std::map<VolumeId, PlacedClone> placed_clones;
     std::map<NodeId, Time> staged_at;  // The nodes that were asked to fetch it, and have no clone.
+    Time last_fetch_at = Time::min();  // When one of them was last seen fetching.
     Time next_refresh_at = Time::min();
     Time next_spread_at = Time::min();  // In the future if placement has found no further node.
     bool lacks_pair = false;            // No two holders could take the first waiter.
