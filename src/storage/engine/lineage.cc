@@ -55,11 +55,22 @@ std::uint64_t Lineage::count_newly_pinned_rows(ImageSlot slot, ChunkRange chunks
   std::uint64_t exclusive_count = 0;
   for (auto entry = rows_.lower_bound({chunks.first});
        entry != rows_.end() && entry->first.chunk_index < chunks.end;) {
-    for (const ChunkRow& row : take_chunk_rows(entry)) {
-      if (!row.readers[slot]) continue;
-      ++(row.readers.count() == 1 ? exclusive_count : shared_count);
-      break;
+    // Every write asks, and a chunk may have a row for each snapshot, so this stops at the top one.
+    const std::uint32_t chunk_index = entry->first.chunk_index;
+    const auto is_in_chunk = [&] {
+      return entry != rows_.end() && entry->first.chunk_index == chunk_index;
+    };
+    for (ImageSet hidden; is_in_chunk(); ++entry) {
+      const ImageSet& viewers = get_layer(entry->first.layer_number).viewers;
+      if (viewers[slot]) {
+        ++((viewers & ~hidden).reset(slot).none() ? exclusive_count : shared_count);
+        break;
+      }
+      if (!table_.get_row(entry->second).inherits) hidden |= viewers;
     }
+    if (chunk_index + 1 == chunks.end) break;
+    if (is_in_chunk()) ++entry;
+    if (is_in_chunk()) entry = rows_.lower_bound({chunk_index + 1});
   }
   return slot == kHeadSlot ? shared_count : chunks.end - chunks.first - exclusive_count;
 }
