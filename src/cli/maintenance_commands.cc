@@ -178,10 +178,11 @@ std::string format_stop_forecast(const json& forecast) {
        {"Would be unavailable", format_field(forecast, "unavailable_count")}});
 }
 
+// It keeps the whole --timeout, because a new placement leader first collects every inventory.
 Status check_stop(const CliSession& session) {
   const ServerSelection selection(session);
   BULKHEAD_ASSIGN_OR_RETURN(forecast,
-                            session.query_placement(selection.get_target("/stop-forecast")));
+                            session.api.call({"GET", selection.get_target("/stop-forecast")}));
   BULKHEAD_RETURN_IF_ERROR(print_result(session.arguments, forecast, format_stop_forecast));
   if (forecast.at("may_stop")) return {};
   if (const json& ids = forecast.at("unavailable_volume_ids"); !ids.empty()) {

@@ -23,10 +23,9 @@ def test_writer_resumes_within_the_configured_budget_while_placement_is_down(sta
     assert cluster.get_volume("volume")["mirror"] != volume["mirror"]
     assert handle.pread(MIB, MIB) == data[MIB:2 * MIB]
 
-    for command in (["recovery", "status"], ["server", "check-stop", volume["primary"]]):
-        started_at = time.monotonic()
-        assert "placement" in cluster.cli.run_failing(*command, "--zone", "a")
-        assert time.monotonic() - started_at < 15, "the default timeout is 30 s"
+    started_at = time.monotonic()
+    assert "placement" in cluster.cli.run_failing("recovery", "status", "--zone", "a")
+    assert time.monotonic() - started_at < 15, "the default timeout is 30 s"
 
     cluster.start_processes(*names)
     wait_until(lambda: cluster.get_recovery_status()["reporting_node_count"] == 3,
