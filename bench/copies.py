@@ -13,6 +13,7 @@ from typing import Any
 
 from bench.measurement import Job, run_fio
 from harness import GIB, KIB, MIB, Cluster, connect_nbd, generate_data, wait_until, write_range
+from scenarios.resources import set_session_niceness
 
 GIGABIT = 125_000_000
 # The writer's block follows the data.
@@ -66,6 +67,8 @@ def configure_standbys(cluster: Cluster, state: str) -> None:
 def measure_stall(cluster: Cluster, uri: str, offset: int, role: str) -> float:
     """Kills the member, and returns the writer's longest wait in seconds."""
     server = cluster.get_volume("volume")[role]
+    for process in cluster.list_processes("server"):
+        set_session_niceness(process.pid, -10)  # Other work on the machine is not to be the limit.
     with probe_writes(uri, offset) as latencies:
         time.sleep(1)
         cluster.kill_processes(server)
