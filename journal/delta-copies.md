@@ -37,8 +37,8 @@ The machine was shared and overloaded, so times are upper bounds.
 
 - A source lists at most 65,536 chunks ahead, about 2 MB for each copy.
 - A target stores its record up to five times a second while it receives data.
-- Trimmed chunks are now sent, one message each, and the estimate of the remaining bytes leaves them out. That
-  is about 0.13% of their size on the wire. 16 million empty chunks took up to 90 s.
+- Trimmed chunks were at first sent in one message each, and 16 million took up to 90 s. They are now
+  [omitted or sent in runs](turn-length.md#wrong-guesses).
 - Every cutover that reuses data is followed by an audit, and the removed member is released only after it.
 
 ## Wrong guesses
@@ -57,5 +57,4 @@ The machine was shared and overloaded, so times are upper bounds.
 ## Not built
 
 A copy does not keep its own block where the source sends an error marker. With versions for whole chunks, nothing
-proves that the block is current, since its chunk is sent because it has changed. Caches are evicted in the order of
-their ids, whether or not their volume is available.
+proves that the block is current, since its chunk is sent because it has changed.

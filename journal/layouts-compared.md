@@ -47,6 +47,9 @@ So standbys are the default, and segments are for volumes that need the space or
 The floor counts whole segments, since each has one source. If 16 TiB could be divided evenly over all links of 32
 servers, the floor would be 34 s and the limit 44 s, which segments of 64 GiB miss.
 
+Segments of 16 GiB, the smallest that 16 TiB allows, have a median of 51.5 s. But 32% of the failures still take 68.4 s, four
+segments on one link, which exceeds their limit of 62.1 s and their forecast. So only reserved standbys shorten this stall much.
+
 At first, 3 of 10 failures exceeded the limit for the 16 TiB volume, with up to 136 s, the time of two segments on one
 link. A repeated pair of servers counted no more than one further replica on a server. It now counts as 32.
 

@@ -45,12 +45,36 @@ Failures in a row distorted the model, because the zone did not settle between t
 to 1,050 s in ten failures in a row, and 136 s in ten independent ones. Each failure now runs in a forked copy of the settled
 zone. [The stall page](../docs/methods/stall.md#region-size) has those figures.
 
-The half-written zone misses its target of 1.5 s. By default only volumes over 3 GB get a standby, and a source copies its
-seven or so smaller ones in turn. We expected a threshold of 128 MiB to fix that. On 100 servers, with standbys for 20,500 of
-23,333 volumes, the median was 1.05 s, but 28% of the stalls exceeded 3 s and 26% exceeded their forecast. The cause is
-not known. At full size, a pass over 123,000 standbys delayed the next by 1 s, so a waiting writer now skips seven eighths
-of that delay. That changed the fully written zone's median from 1.60 to 1.56 s. A full-size run with a low threshold did
-not end in 28 minutes. The default threshold stays.
+## The half-written zone
+
+With a threshold of 3 GB for each volume, this zone's stall p99 was over 10 s against a target of 1.5 s. A source copies its
+seven or so smaller volumes in turn. We expected a threshold of 128 MiB to fix that, but on 100 servers 28% of the stalls still
+exceeded 3 s, and a full-size run did not end in 28 minutes. Printing each long stall with its standby's state found the causes.
+
+| Cause | Change | Effect by itself |
+|---|---|---|
+| The threshold looked at one volume, and the stall depends on the source's whole queue | Two servers leave only their smallest written volumes without a standby, up to 0.35 s of the link together | 108,500 standbys, where the fixed 128 MiB takes 123,000 and the old rule 26,300 |
+| The model charged a running standby 64 KiB for each write. Real ones send the written blocks, 13 KiB: the benchmark sent 195 MiB/s for 194. The busiest volumes' grants then took the whole background share of their servers, and other standbys there never started | 13 KiB, and 64 KiB only when a copy resumes. This corrects the model, and not the product | The quiet zone uses 2.5% of the budget. With a warm-up of 240 s for 40, the p99 of a few failures fell from over 10 s to 1.36 s. The two were not run apart at full size; on 70 servers with 120 s it was 4.4 s before this change |
+| A pass over all standbys may run only once a second, and a writer waited an eighth of that | Passes in between plan only the foreground classes | The wait falls from 110 ms to at most 14 ms, by the spacing rule |
+| A promotion kept the rate of its standby's full copy, so a source's promotions held its link in turn | Its rate follows the delta | Three servers with 81 standbys recover in under 1.5 s, and did not before |
+| An idle standby held 256 KiB/s, which is 28 GB/s for all | 64 KiB/s | Not measured apart |
+| Matching grants with reports took time quadratic in a node's copies | Sorted entries, and a hash map | The full run takes 14 minutes |
+
+Over 100 failures with 47,006 writers, the median is now 1.02 s and the p99 1.36 s. The fully written zones did not change, because
+space limits their standbys. The price is a third copy and a third write for 77% of this zone's volumes, 328 TB in space that
+holds nothing else. Placement needs 0.63 cores instead of 0.2, and a complete pass took up to 0.25 s on a loaded machine, during which
+it answers nothing. The model's stalls leave that out. A zone therefore has at most about 131,000 standbys, the largest first,
+so a half-written zone of ten times the size would not reach the target.
+
+The stalls above the p99 that were examined had a standby on a server whose free space other promotions had just taken.
+
+## The forecast
+
+It assumes that every smaller written volume of the same source goes first. In the fully written zone where all volumes have a
+writer, half of them write less than once in 3 s, so 21% of the forecasts are too high and 0.7% too low. Weighting each smaller volume by the
+probability that it is written during the stall raised the accurate share from 81.2% to 83.2% on 150 servers, and the too low share from 1.4% to
+1.7%. It was not kept. The stall depends on when each writer arrives, which no single number predicts, and an upper bound
+suits the alert and `server check-stop`.
 
 ## Standbys in unwritten space
 

@@ -3,7 +3,8 @@
 The policy had grown one rule for each run that went wrong: ten classes, seven estimates of whether a
 peer would return, and a ranking of the whole queue several times a second.
 `grep -hE 'constexpr .* k[A-Z]\w* =' src/placement/* | wc -l` counted 106 constants before this
-change, 50 after it, and 52 with the planned moves and forecasts that followed. `Policy` went from 16 fields to 15. Some constants went because several
+change, 50 after it, and 52 with the planned moves and forecasts that followed. Snapshots added two. `Policy` went from 16 fields to 15,
+and has one more for the number of standbys. Some constants went because several
 timers now share the four of `timing.h`. [The manual](../docs/recovery.md#the-policy) has the result.
 
 ## What replaced what

@@ -14,8 +14,8 @@ The random seeds have too few chunks to reach the bound, so `LargeVolumeTest` us
 | The start of a checkpoint of 36,864 rows, where 98,304 were allowed | 135,168 | A generation ends at 32,768 changed rows |
 | A window of trims of 1 GiB each | 209,667 | The primary splits them at 256 MiB |
 
-Reading the code found a third. Each checkpoint copies and checksums its manifest at once, which is 18 MiB for
-16 TiB of data. That is not fixed.
+Reading the code found a third. Each checkpoint copied and checksummed its manifest at once, which is 18 MiB for
+16 TiB of data. It now writes only the changed blocks of the manifest's arrays.
 
 On real processes and a shared machine, filling 2 TiB of empty chunks had a longest turn of 25 ms. That is
 wall time, and its cause is not known. 16 TiB was not run.
@@ -25,4 +25,6 @@ wall time, and its cause is not known. 16 TiB was not run.
 - The client splits trims at 1 GiB, so splitting them on the server seemed needless. The trim test agreed, and its
   control passed too: chunks of zeros hold no data, so the test trimmed nothing.
 - Empty chunks seemed free. They do not count as stored bytes, so their volume gets no standby and a short forecast,
-  but each takes a message. The 2 TiB stalled their writer for 22 s. Sending runs of them is not built.
+  but each took a message. The 2 TiB stalled their writer for 22 s. A copy without a watermark now receives none,
+  and any other receives 256 in a message. The price is that such a copy cannot list the omitted trims, so a former member
+  from before them gets a full copy from it.

@@ -22,10 +22,8 @@ constexpr std::uint64_t kMaxCopiesPerSecond = 32;
 constexpr double kExposedShare = 0.1;
 // The part of a link for copies that no writer waits for. Background copies get this part of that,
 // and of the budget, so that the first copies after a failure need not wait for a revocation.
+// Beside a background move, standbys get this part again.
 constexpr double kUnhurriedShare = 0.5;
-// The part of the background class's limits that standbys leave to its started moves. A standby
-// that has caught up ranks first and never finishes, so the queue's order alone would starve them.
-constexpr double kBackgroundMoveShare = 0.5;
 
 // A copy holds its rate for a few round trips without using it. Under a long backlog, copies run
 // side by side for up to a second each, which makes that loss small and delays none by much.
@@ -78,8 +76,10 @@ void CopyPlanner::plan_class(Priority priority, Time now) {
   const std::size_t examined_count = queue_.visit_ready_tasks(priority, [&](Task& task) {
     if (get_rate_within(get_spare_peak_rate(priority)) < kMinimumRate) return kStop;
     task.visited_pass_number = pass_number_;
+    // A standby that has caught up ranks first and never finishes, so the queue's order alone would
+    // starve the class's moves.
     const bool yields_to_moves = task.is_standby() && queue_.get_demand().background_move_count > 0;
-    move_share_ = yields_to_moves ? kBackgroundMoveShare : 0;
+    move_share_ = yields_to_moves ? 1 - kUnhurriedShare : 0;
     task.wait_reason = get_rate_within(get_spare_peak_rate(priority)) < kMinimumRate
                            ? WaitReason::kBudget
                            : plan_task(task, now).value_or(WaitReason::kBudget);

@@ -38,7 +38,7 @@ void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
 
 void SpaceAccount::reserve(PairId pair_id, std::uint64_t size_bytes, Time now) {
   release(pair_id);
-  reservations_.push_back({pair_id, size_bytes, size_bytes, now + kReservationTimeout});
+  reservations_.push_back({pair_id, size_bytes, size_bytes, now + kInventoryTimeout});
   reserved_bytes_ += size_bytes;
 }
 
@@ -48,7 +48,7 @@ void SpaceAccount::reserve_growth(const Growth& growth, Time now) {
   if (found == reservations_.end()) found = reservations_.insert(found, {growth.pair_id});
   found->size_bytes += added_bytes;
   found->final_size_bytes = std::max(found->final_size_bytes, growth.size_bytes);
-  found->expires_at = now + kReservationTimeout;
+  found->expires_at = now + kInventoryTimeout;
   reserved_bytes_ += added_bytes;
 }
 

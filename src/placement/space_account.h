@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/types.h"
+#include "placement/timing.h"
 #include "protocol/recovery.pb.h"
 
 namespace bulkhead::placement {
@@ -15,8 +16,6 @@ namespace bulkhead::placement {
 // resize that would overcommit a node, and the node itself refuses a candidate that does not fit.
 class SpaceAccount {
  public:
-  static constexpr Duration kReservationTimeout = std::chrono::seconds(5);
-
   struct Growth {
     PairId pair_id;
     std::uint64_t added_bytes = 0;

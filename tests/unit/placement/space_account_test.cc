@@ -28,7 +28,7 @@ TEST(SpaceAccountTest, CountsReservedVolumeOnceAfterItIsReported) {
 TEST(SpaceAccountTest, ReleasesReservationThatNeverMaterializes) {
   SpaceAccount account;
   account.reserve(PairId(1), 10, {});
-  account.apply_report(make_report(0), Time(SpaceAccount::kReservationTimeout));
+  account.apply_report(make_report(0), Time(kInventoryTimeout));
   EXPECT_EQ(account.get_used_bytes(), 0);
 }
 

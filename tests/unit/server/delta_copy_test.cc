@@ -84,6 +84,14 @@ TEST_F(DeltaCopyTest, ReturnedMirrorReceivesOnlyWhatWasWrittenSince) {
   EXPECT_LT(replace_peer(0, 1), kChunkSize + 4 * kKiB);
 }
 
+TEST_F(DeltaCopyTest, ScatteredWritesCostTheirBlocksAndNotTheirChunks) {
+  replace_peer(0, 2);
+  for (std::uint64_t offset = kBlockSize; offset < kVolumeSize; offset += kChunkSize)
+    ASSERT_TRUE(write_value(*volume, {offset, kBlockSize}, 'b'));
+  world.run_for(1min);
+  EXPECT_LT(replace_peer(0, 1), kVolumeSize / kChunkSize * 2 * kBlockSize);
+}
+
 TEST_F(DeltaCopyTest, MemberThatWasMadeByACopySendsTheTrimsFromBeforeIt) {
   replace_peer(0, 2);
   trim_range({kMiB, 2 * kMiB});
