@@ -16,6 +16,20 @@ and the shards share one `BandwidthAccount`. For a waiting writer, random data a
 The account hands out sending times. With a test for tokens instead, the copy whose timer fires first could take
 every turn.
 
+## 10 Gbit/s
+
+A waiting writer's copy reached 23 to 32% of this link. The server cap and the headers allow 88.8%.
+
+| Change | Share | Limit that remained |
+|---|---|---|
+| Whole chunks go to and from tmpfs on kernel threads, and a kernel thread sends while the loop encrypts | 38 and 51% | tmpfs allocates new pages at 1.1 GB/s at best, and overwrites at 4.1 |
+| The benchmark allocates the target's pages first, since the disk is not to be the limit | 84%; 70% with TLS | The machine's load of 50 |
+| Its servers get a higher priority, but the load was 80 to 140 | 83 to 88%; 58 to 63% with TLS | The event loops |
+
+Only the first row changes the product. With TLS, each loop spends 37% of its time in AES-GCM and 25 to 40% in the kernel, much of that
+to wake threads. The rest is memory copies and checksums. Encrypting on several threads needs several connections for one copy, or
+TLS in the kernel, which the test machines lack. Neither was built.
+
 ## Yielding
 
 The copy's own acknowledgements include the target's disk and the copy's window, so they cannot tell a full link

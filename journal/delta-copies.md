@@ -30,7 +30,7 @@ The machine was shared and overloaded, so times are upper bounds.
 |---|---|---|
 | A replaced mirror returns and its successor fails, 4 MiB volume, one write | All of it | One chunk |
 | The source is away at 85%, 96 MiB volume, for 30 s | Starts again | Under 125 MiB in all |
-| 96 MiB through a link that is down 2 s in 5 | 116 s | Over 80 s with watermarks alone, 21 s once placement retries when the link is up |
+| 96 MiB through a link that is down 2 s in 5 | 116 s | Over 80 s with watermarks alone, 21 s once placement retries when the link is up. With random data, 27 s |
 | The mirror promotes a standby of 4 TiB of chunks | Never | 1.0 s, with turns of at most 7 ms |
 
 ## Costs

@@ -88,7 +88,11 @@ which keeps the manifest's bound. A promotion now restarts the copy, so that the
 Standbys that kept up with a closed-loop load cost it 25% of its throughput. The background class did not prevent that: it
 always may run 512 KiB, and a target queues only whole chunks. With 8% of the tenants' cost while they keep a standing queue, the
 medians of six alternations differed by under 1%, within a spread of 7% on a loaded machine. Such a standby falls behind for as
-long as the saturation lasts, so reserved standbys are exempt and still cost 25%.
+long as the saturation lasts, so reserved standbys were exempt at first, and cost 25%.
+
+They now yield too, until they lack what their server could send in 0.5 s. With a share of 8%, three alternations gave a cost of 12%.
+With 5%, seven gave 11% and twenty gave 5% (130 against 123 MiB/s), at a load average over 110 and a spread of 20%. Beyond that lag,
+a short stall and the 10% cannot both hold: every write then needs a read and a third write, and a reservation chooses the stall.
 
 ## Spare space
 

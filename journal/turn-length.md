@@ -18,7 +18,8 @@ Reading the code found a third. Each checkpoint copied and checksummed its manif
 16 TiB of data. It now writes only the changed blocks of the manifest's arrays.
 
 On real processes and a shared machine, filling 2 TiB of empty chunks had a longest turn of 25 ms. That is
-wall time, and its cause is not known. 16 TiB was not run.
+wall time, and its cause is not known. 16 TiB was not run. With 4 TiB of empty chunks, at a load average of 130, no running
+server was declared down, the neighbors' longest write took 47 ms, and the volume stalled for 1.5 s when its mirror was killed.
 
 ## Wrong guesses
 

@@ -53,6 +53,15 @@ bool has_left(const Node& node, const Node& peer, const ReportedReplica& replica
   return other->peer != node.index && other->epoch > replica.epoch;
 }
 
+// Inventories arrive at different times. If the peer had lost the replica, the pair would be
+// reported as degraded next.
+bool is_peer_unconfirmed(const Scheduler& scheduler, const ReportedReplica& replica) {
+  const Node& peer = scheduler.get_zone().get_node(replica.peer);
+  const Task* task = scheduler.get_queue().find_task(replica.pair_id);
+  return peer.is_reporting && peer.find_replica(replica.pair_id) == nullptr &&
+         (task == nullptr || !task->is_degraded());
+}
+
 void estimate_stalls(const Scheduler& scheduler, std::vector<PairForecast>& forecasts) {
   const std::uint64_t zone_rate = get_rate_within(scheduler.get_limits().zone_peak_rate);
   std::ranges::sort(forecasts, {}, &PairForecast::missing_bytes);
@@ -157,6 +166,10 @@ Result<pb::StopForecast> forecast_stop(const Scheduler& scheduler, const pb::For
   }
   for (const PairForecast& forecast : forecast_failure(scheduler, servers, now)) {
     const ReportedReplica& replica = *forecast.replica;
+    if (!servers.contains(zone.get_node(replica.peer).server) &&
+        is_peer_unconfirmed(scheduler, replica))
+      return absl::UnavailableError(
+          "a volume has just been created, moved or deleted; retry in 1 second");
     result.set_pair_count(result.pair_count() + 1);
     if (forecast.is_written) result.set_written_count(result.written_count() + 1);
     if (!forecast.has_survivor) {

@@ -74,6 +74,22 @@ TEST_F(StallForecastTest, LastLiveCopyAndMissingTargetAreReported) {
   EXPECT_EQ(forecast("server-1")->unavailable_count(), 0);
 }
 
+TEST_F(StallForecastTest, VolumeInOnlyOneInventoryDelaysTheAnswer) {
+  auto& zone = create_zone();
+  const PairId id = zone.create_volume({.size_bytes = kGiB}).value();
+  int delayed_count = 0;
+  for (int step = 0; step < 200; ++step) {
+    zone.run_for(std::chrono::milliseconds(10));
+    for (const std::size_t server : zone.get_volume(id).members) {
+      const Result<pb::StopForecast> result = forecast(FluidZone::get_server_name(server));
+      delayed_count += absl::IsUnavailable(result.status()) ? 1 : 0;
+      EXPECT_EQ(result.value_or(pb::StopForecast()).unavailable_count(), 0);
+    }
+  }
+  EXPECT_GT(delayed_count, 0);
+  EXPECT_EQ(forecast(FluidZone::get_server_name(get_primary(id)))->pair_count(), 1);
+}
+
 TEST_F(StallForecastTest, UnknownNameAndNewLeaderGetNoAnswer) {
   auto& zone = create_zone();
   EXPECT_EQ(forecast("server-99").status().code(), StatusCode::kNotFound);
