@@ -10,6 +10,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -260,20 +261,65 @@ def recreate_volume(testbed: Testbed, volume: Volume, generator: random.Random) 
     testbed.create_volume(volume)
 
 
-def read_new_snapshot(testbed: Testbed, volume: Volume, generator: random.Random) -> None:
-    """A snapshot counts as a read of the whole volume during its create."""
+@contextlib.contextmanager
+def hold_snapshot(testbed: Testbed, volume: Volume, generator: random.Random) -> Iterator[str]:
+    """Yields the name. The content, read at the end, counts as a read during the create."""
     testbed.record.fault_names.append("snapshot")
     cluster = testbed.cluster
     name = f"{volume.id}@snapshot-{generator.getrandbits(32)}"
     start = time.monotonic()
     cluster.run_client("snapshot", "create", name)
-    end = time.monotonic()
+    end, attachment = time.monotonic(), volume.attachment
+    yield name
     reader = connect_to_export(
         cluster.run_client("volume", "attach", name, "--read-only")["nbd_uri"])
-    testbed.record_image(volume, reader.pread(volume.size_bytes, 0), start, end)
+    testbed.record_image(replace(volume, attachment=attachment),
+                         reader.pread(volume.size_bytes, 0), start, end, is_snapshot=True)
     reader.shutdown()
     cluster.run_client("volume", "detach", name, "--force")
     cluster.run_client("snapshot", "delete", name)
+
+
+def read_new_snapshot(testbed: Testbed, volume: Volume, generator: random.Random) -> None:
+    with hold_snapshot(testbed, volume, generator):
+        pass
+
+
+def undo_overwrite(testbed: Testbed, volume: Volume, generator: random.Random) -> None:
+    """The overwrite is not recorded, so any block that misses the revert is a violation."""
+    testbed.record.fault_names.append("revert")
+    cluster = testbed.cluster
+    testbed.stop_client(volume)
+    with hold_snapshot(testbed, volume, generator) as name:
+        writer = connect_to_export(volume.uri)
+        writer.pwrite(generator.randbytes(volume.size_bytes), 0)
+        writer.shutdown()
+        cluster.run_client("volume", "detach", volume.id, agent=volume.agent)
+
+        def try_revert() -> bool:
+            try:
+                cluster.run_client("volume", "revert", name)
+            except CommandError as error:
+                if "degraded" not in str(error) and "repeat the revert" not in str(error):
+                    raise
+                log_event(str(error))
+                return False
+            return True
+
+        wait_until(try_revert, RECOVERY_TIMEOUT_SECONDS, f"the revert to {name}")
+    testbed.attach_volume(volume)
+    testbed.start_client(volume)
+
+
+def undo_deletion(testbed: Testbed, volume: Volume, generator: random.Random) -> None:
+    testbed.record.fault_names.append("undelete")
+    testbed.stop_client(volume)
+    testbed.cluster.run_client("volume", "detach", volume.id, agent=volume.agent)
+    testbed.cluster.run_client("volume", "delete", volume.id)
+    time.sleep(generator.choice((0, 1)))
+    testbed.cluster.run_client("volume", "undelete", volume.id)
+    testbed.attach_volume(volume)
+    testbed.start_client(volume)
 
 
 def run_concurrently(faults: list[Fault], generator: random.Random) -> None:
@@ -327,6 +373,13 @@ def run_life_cycle_episode(testbed: Testbed, generator: random.Random) -> None:
 
 def run_snapshot_episode(testbed: Testbed, generator: random.Random) -> None:
     run_concurrently([*(partial(read_new_snapshot, testbed, volume) for volume in testbed.volumes),
+                      *choose_flaps(testbed, generator, choose_roles(generator))], generator)
+
+
+def run_undo_episode(testbed: Testbed, generator: random.Random) -> None:
+    reverted, restored = generator.sample(testbed.volumes, 2)
+    run_concurrently([partial(undo_overwrite, testbed, reverted),
+                      partial(undo_deletion, testbed, restored),
                       *choose_flaps(testbed, generator, choose_roles(generator))], generator)
 
 
@@ -553,9 +606,10 @@ def run_etcd_loss_episode(testbed: Testbed, generator: random.Random) -> None:
         with interrupt_process(testbed, name, generator.choice(METHODS)):
             time.sleep(generator.choice((1, 12)))
 
-    run_concurrently([partial(lose_etcd, testbed, backup_path), keep_server_away,
-                      *choose_flaps(testbed, generator, ["server", "agent"], name)], generator)
-    accept_rebuild(testbed)
+    with hold_snapshot(testbed, generator.choice(testbed.volumes), generator):
+        run_concurrently([partial(lose_etcd, testbed, backup_path), keep_server_away,
+                          *choose_flaps(testbed, generator, ["server", "agent"], name)], generator)
+        accept_rebuild(testbed)
 
 
 def accept_rebuild(testbed: Testbed) -> None:
@@ -624,6 +678,7 @@ PROCESS_EPISODES: dict[str, tuple[Episode, int]] = {
     "fencing": (run_fencing_episode, 4),
     "life_cycle": (run_life_cycle_episode, 3),
     "snapshot": (run_snapshot_episode, 2),
+    "undo": (run_undo_episode, 2),
     "empty_disk": (run_empty_disk_episode, 3),
     "old_disk": (run_old_disk_episode, 4),
     "lone_old_disk": (run_lone_old_disk_episode, 2),

@@ -10,7 +10,7 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from independent.record import UPDATE_KINDS, ZERO_VALUE, Kind, Operation, VolumeHistory
 
@@ -132,9 +132,21 @@ def find_cell_violation(cell: int, operations: list[Operation],
     return None
 
 
+def narrow_snapshots(operations: list[Operation]) -> Iterator[Operation]:
+    """A crash-consistent snapshot reads all cells after the start of every write that it has."""
+    starts = {write.values[0]: write.start for write in operations if write.kind == Kind.WRITE}
+    for operation in operations:
+        if operation.is_snapshot:
+            latest_start = max(starts.get(value, -math.inf) for value in operation.values)
+            yield replace(operation, start=max(operation.start, latest_start))
+        else:
+            yield operation
+
+
 def find_register_violations(history: VolumeHistory, upgrade_end_time: float) -> Iterator[str]:
     operations_by_cell = defaultdict(list)
-    for operation in sorted(history.operations, key=lambda operation: operation.start):
+    for operation in sorted(narrow_snapshots(history.operations),
+                            key=lambda operation: operation.start):
         if operation.kind != Kind.BLOCK_STATUS:  # Its extents of zeros are recorded as reads.
             for cell in operation.cells:
                 operations_by_cell[cell].append(operation)

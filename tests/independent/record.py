@@ -39,6 +39,7 @@ class Operation:
     start: float
     end: float = 0.0
     error: str | None = None
+    is_snapshot: bool = False  # A read whose times are those of the snapshot's create.
 
     @property
     def cells(self) -> range:

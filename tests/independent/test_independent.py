@@ -104,7 +104,7 @@ def test_promises_hold_under_faults(tmp_path):
 def test_promises_hold_for_segments(tmp_path):
     options = RunOptions(PROGRAM, tmp_path / "cluster", seed=1, zone_count=1,
                          requests_per_second=150, has_segments=True)
-    record = run_episodes(options, ["snapshot", "fencing", "life_cycle", "empty_disk"])
+    record = run_episodes(options, ["snapshot", "undo", "fencing", "life_cycle", "empty_disk"])
     assert check_record(record) == {}
 
 
@@ -139,6 +139,12 @@ CONTROLS = {
         make_write(1, 0, 1), make_write(0, 2, 3), make_read(1, 4, 5))),
     "read_goes_back": ("linearizability", make_record(
         make_write(1, 0, 1), make_write(2, 2, 9), make_read(2, 3, 4), make_read(1, 5, 6))),
+    "snapshot_lacks_an_earlier_write": ("linearizability", make_record(
+        make_write(1, 1, 2), Operation(Kind.WRITE, 1, 1, [2], 3, 4),
+        Operation(Kind.READ, 1, 0, [0, 2], 0, 5, is_snapshot=True))),
+    "snapshot_lacks_a_concurrent_write": (None, make_record(
+        make_write(1, 1, 3.5), Operation(Kind.WRITE, 1, 1, [2], 3, 4),
+        Operation(Kind.READ, 1, 0, [0, 2], 0, 5, is_snapshot=True))),
     "settled_write": (None, make_record(
         make_write(1, 0, 1, ABANDONED), make_read(1, 2, 3), make_read(1, 4, 5))),
     "dropped_write": (None, make_record(make_write(1, 0, 1, ABANDONED), make_read(0, 2, 3))),

@@ -246,9 +246,10 @@ class Testbed:
         finally:
             image_path.unlink(missing_ok=True)
 
-    def record_image(self, volume: Volume, image: bytes, start: float, end: float) -> None:
+    def record_image(self, volume: Volume, image: bytes, start: float, end: float,
+                     is_snapshot: bool = False) -> None:
         """Records `image` as a read of the whole volume."""
         values = volume.layout.decode_cells(
             0, volume.layout.get_cell_count(volume.size_bytes), image)
         self.record.volumes[volume.id].operations.append(
-            Operation(Kind.READ, volume.attachment, 0, values, start, end))
+            Operation(Kind.READ, volume.attachment, 0, values, start, end, None, is_snapshot))
