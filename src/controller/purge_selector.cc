@@ -24,6 +24,17 @@ PurgeSelector::PurgeSelector(const ZoneState& zone, const std::set<std::string>&
   }
 }
 
+void PurgeSelector::limit_free_space(const pb::RecoveryStatus& status) {
+  for (int index = 0;
+       index < std::min(status.target_node_ids_size(), status.target_free_bytes_size()); ++index) {
+    const auto node = nodes_.find(NodeId(status.target_node_ids(index)));
+    if (node == nodes_.end() || node->second.free_bytes <= status.target_free_bytes(index))
+      continue;
+    free_bytes_ -= node->second.free_bytes - status.target_free_bytes(index);
+    node->second.free_bytes = status.target_free_bytes(index);
+  }
+}
+
 bool PurgeSelector::add_replicas(int count, std::uint64_t size_bytes,
                                  std::set<std::string_view> used_racks) {
   for (; count > 0; --count) {
@@ -81,7 +92,6 @@ bool PurgeSelector::grow_replica(NodeId node_id, std::uint64_t added_bytes) {
   if (!has_space()) return false;
   space.free_bytes -= added_bytes;
   free_bytes_ -= added_bytes;
-  added_bytes_ += added_bytes;
   return true;
 }
 
@@ -91,11 +101,6 @@ bool PurgeSelector::keep_recovery_reserve() {
   if (free_bytes_ + purgeable_bytes_ < reserve) return false;
   select_until(zone_.volumes.get_soft_deleted_volumes(), [&] { return free_bytes_ >= reserve; });
   return free_bytes_ >= reserve;
-}
-
-void PurgeSelector::free_added_bytes() {
-  const std::uint64_t target = free_bytes_ + std::min(added_bytes_, purgeable_bytes_);
-  select_until(zone_.volumes.get_soft_deleted_volumes(), [&] { return free_bytes_ >= target; });
 }
 
 void PurgeSelector::select_until(const VolumeTable::DeletionOrder& pairs,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "controller/zone_state.h"
+#include "protocol/placement.pb.h"
 
 namespace bulkhead {
 
@@ -18,6 +19,10 @@ class PurgeSelector {
   PurgeSelector(const ZoneState& zone, const std::set<std::string>& excluded_servers,
                 std::string tenant);
 
+  // Before any other call. Placement also knows the space that standbys, snapshots and kept copies
+  // take. A node that does not report to it is not taken to be full.
+  void limit_free_space(const pb::RecoveryStatus& status);
+
   // Each in another rack, and outside `used_racks`.
   bool add_replicas(int count, std::uint64_t size_bytes,
                     std::set<std::string_view> used_racks = {});
@@ -27,8 +32,6 @@ class PurgeSelector {
   bool grow_pair(std::array<NodeId, 2> node_ids, std::uint64_t added_bytes,
                  std::uint64_t size_bytes);
   bool keep_recovery_reserve();
-  // For a shortage that the records do not show, such as that from standbys or kept copies.
-  void free_added_bytes();
 
   [[nodiscard]] const std::set<VolumeId>& get_selected_ids() const { return selected_ids_; }
 
@@ -52,7 +55,6 @@ class PurgeSelector {
   std::uint64_t capacity_bytes_ = 0;
   std::uint64_t free_bytes_ = 0;
   std::uint64_t purgeable_bytes_ = 0;
-  std::uint64_t added_bytes_ = 0;
   std::set<VolumeId> selected_ids_;
 };
 

@@ -107,17 +107,33 @@ void SpacePlanner::request_plan(const pb::VolumeRecord& volume, const Strategy& 
     const Status status = plan.ok() ? check_plan(*plan, volume) : plan.status();
     if (!absl::IsResourceExhausted(status) || runtime_.get_time() >= deadline)
       return on_done(std::move(plan));
-    const std::optional<std::set<VolumeId>> ids =
-        select_purges(volume, strategy, is_space_settled(sent_at));
-    if (!ids) return on_done(status);
-    purger_.purge_volumes(*ids, "a volume needs its space",
-                          [this, volume, strategy, deadline, has_purged = !ids->empty(),
-                           on_done = std::move(on_done)]() mutable {
-                            if (has_purged) record_deletion();
-                            request_plan(volume, strategy,
-                                         std::max(Duration::zero(), deadline - runtime_.get_time()),
-                                         std::move(on_done));
-                          });
+    auto purge_and_retry = [this, volume, strategy, deadline, status, on_done = std::move(on_done)](
+                               const std::optional<std::set<VolumeId>>& ids) mutable {
+      if (!ids) return on_done(status);
+      purger_.purge_volumes(*ids, "a volume needs its space",
+                            [this, volume, strategy, deadline, has_purged = !ids->empty(),
+                             on_done = std::move(on_done)]() mutable {
+                              if (has_purged) record_deletion();
+                              request_plan(
+                                  volume, strategy,
+                                  std::max(Duration::zero(), deadline - runtime_.get_time()),
+                                  std::move(on_done));
+                            });
+    };
+    // Placement may not know of an earlier deletion yet, so an empty selection is retried.
+    const std::optional<std::set<VolumeId>> ids = select_purges(volume, strategy, {});
+    if (!ids || !ids->empty() || !is_space_settled(sent_at)) return purge_and_retry(ids);
+    pb::PlacementRequest request;
+    request.mutable_get_recovery_status()->set_includes_free_space(true);
+    placement_.call(std::move(request), deadline - runtime_.get_time(),
+                    [this, volume, strategy, sent_at, purge_and_retry = std::move(purge_and_retry)](
+                        const Result<pb::PlacementReply>& reply) mutable {
+                      if (!is_space_settled(sent_at)) return purge_and_retry(std::set<VolumeId>());
+                      if (!reply.ok()) return purge_and_retry(std::nullopt);
+                      const auto selected =
+                          select_purges(volume, strategy, reply->recovery_status());
+                      purge_and_retry(selected && selected->empty() ? std::nullopt : selected);
+                    });
   };
   strategy.place_pairs(timeout, std::move(on_answered));
 }
@@ -132,20 +148,17 @@ bool SpacePlanner::is_space_settled(Time time) const {
   return time - deleted_at_ > 3 * kReportInterval;
 }
 
-// No value if no purge would help, and no ids if placement may not know of an earlier one yet.
-std::optional<std::set<VolumeId>> SpacePlanner::select_purges(const pb::VolumeRecord& volume,
-                                                              const Strategy& strategy,
-                                                              bool is_settled) const {
+// No value if no purge would help, and no ids if neither the records nor `status` show a shortage.
+std::optional<std::set<VolumeId>> SpacePlanner::select_purges(
+    const pb::VolumeRecord& volume, const Strategy& strategy,
+    const pb::RecoveryStatus& status) const {
   if (!purger_.has_candidates()) return {};
   PurgeSelector selector = purger_.make_selector(volume.tenant());
+  selector.limit_free_space(status);
   for (const Growth& growth : list_growth(volume)) {
     if (!strategy.select_space(selector, growth)) return {};
   }
   if (!selector.keep_recovery_reserve()) return {};
-  if (!selector.get_selected_ids().empty() || !is_settled) return selector.get_selected_ids();
-  // A spread group may lack servers rather than space.
-  if (volume.placement_rules().spread_group().empty()) selector.free_added_bytes();
-  if (selector.get_selected_ids().empty()) return {};
   return selector.get_selected_ids();
 }
 

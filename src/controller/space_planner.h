@@ -64,9 +64,9 @@ class SpacePlanner {
  private:
   Status check_plan(const Plan& plan, pb::VolumeRecord volume);
   [[nodiscard]] bool is_space_settled(Time time) const;
-  [[nodiscard]] std::optional<std::set<VolumeId>> select_purges(const pb::VolumeRecord& volume,
-                                                                const Strategy& strategy,
-                                                                bool is_settled) const;
+  [[nodiscard]] std::optional<std::set<VolumeId>> select_purges(
+      const pb::VolumeRecord& volume, const Strategy& strategy,
+      const pb::RecoveryStatus& status) const;
 
   Runtime& runtime_;
   const ZoneState& zone_;

@@ -85,6 +85,7 @@ void VolumePurger::purge_expired_volumes() {
 void VolumePurger::poll_recovery() {
   pb::PlacementRequest request;
   request.mutable_get_recovery_status()->set_entry_limit(kPolledEntryCount);
+  request.mutable_get_recovery_status()->set_includes_free_space(true);
   placement_.call(std::move(request), std::chrono::seconds(2),
                   [this](const Result<pb::PlacementReply>& reply) {
                     if (!reply.ok() || !has_candidates()) return schedule_scan(kPurgeScanInterval);
@@ -106,20 +107,17 @@ void VolumePurger::make_room_for_copies(const pb::RecoveryStatus& status) {
         pair->is_deleted() || is_soft_deleted(*pair)) {
       continue;
     }
-    // Two racks have the room, so the copy waits for their servers' health and not for space.
-    if (status.largest_pair_bytes() >= pair->size_bytes()) continue;
     std::set<std::string_view> source_racks;
     for (const std::uint64_t id : {pair->primary_node_id(), pair->mirror_node_id()}) {
       const NodeState* member = zone_.nodes.find(NodeId(id));
       if (member != nullptr && member->get_member().server_name() == entry.source_server())
         source_racks.insert(member->record.description().rack());
     }
-    if (!selector) selector.emplace(make_selector(pair->tenant()));
+    if (!selector) selector.emplace(make_selector(pair->tenant())).limit_free_space(status);
     // A copy that fits nowhere selects nothing.
     selector->add_replicas(1, get_allocated_size(pair->size_bytes()), std::move(source_racks));
   }
   if (!selector) return schedule_scan(kPurgeScanInterval);
-  if (selector->get_selected_ids().empty()) selector->free_added_bytes();
   purge_volumes(selector->get_selected_ids(), "a copy needs its space",
                 [this] { schedule_scan(3 * kReportInterval + kPurgeScanInterval); });
 }

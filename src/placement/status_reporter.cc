@@ -124,6 +124,12 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
   status.set_granted_bytes_per_second(scheduler_.get_ledger().get_granted_rate());
   status.set_copied_bytes_total(scheduler_.get_totals().copied_bytes);
   status.set_rejoin_bytes_total(scheduler_.get_totals().rejoin_bytes);
+  if (request.includes_free_space()) {
+    for (const auto& [free_bytes, index] : scheduler_.get_zone().get_free_index()) {
+      status.add_target_node_ids(scheduler_.get_zone().get_node(index).id);
+      status.add_target_free_bytes(free_bytes);
+    }
+  }
 
   const PairId requested_id(request.volume_id());
   if (requested_id != 0) {

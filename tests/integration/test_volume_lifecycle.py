@@ -81,6 +81,24 @@ def test_create_and_resize_purge_only_what_they_need(start_cluster: Callable[...
     assert list_deleted_names(cluster) == ["third"]
 
 
+def test_create_purges_for_space_that_snapshots_have_taken(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(servers_per_zone=2, server_capacity="256MiB")
+    for name in ("deleted", "db"):
+        cluster.create_volume(name, 64 * MIB)
+    cluster.cli.run("volume", "delete", "deleted")
+    handle = connect_nbd(cluster.attach_volume("db"))
+    write_range(handle, generate_data(64 * MIB))
+    cluster.cli.run("snapshot", "create", "db@one")
+    write_range(handle, generate_data(64 * MIB, 1))
+    wait_until(
+        lambda: cluster.cli.run("volume", "max-size", "--zone", "a")["size_bytes"] < 70 * MIB,
+        "placement knows the snapshot's space")
+    cluster.create_volume("new", 80 * MIB)
+    assert list_deleted_names(cluster) == []
+
+
 def test_remirror_takes_the_space_of_deleted_volumes(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(server_capacity="1GiB")
     volume = cluster.create_volume("db", 700 * MIB)
