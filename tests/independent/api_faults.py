@@ -119,6 +119,10 @@ def run_api_episode(testbed: Testbed, generator: random.Random) -> None:
 
     roles = generator.sample(("controller", "etcd", "api", "placement", "server"), 3)
     run_concurrently([exercise_volumes, *choose_flaps(testbed, generator, roles)], generator)
+    # A volume that can be restored keeps its space, which would count as a leak.
+    for volume in cluster.run_client("volume", "list-deleted", "--zone", ZONE,
+                                     "--tenant", tenant)["volumes"]:
+        cluster.run_client("volume", "delete", volume["id"], "--purge")
     call_until_final(cluster, None, "DELETE", f"/v1/tokens/{token_id}")
     with interrupt_process(testbed, "api-1", "kill"):
         pass
