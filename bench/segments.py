@@ -1,6 +1,7 @@
 """Measures a segmented volume's IOPS, its writes during snapshots, and its stall."""
 
 import argparse
+import math
 import os
 import tempfile
 import time
@@ -84,6 +85,11 @@ def list_pairs(cluster: Cluster) -> list[set[str]]:
             for segment in cluster.get_volume("segments")["segments"]]
 
 
+def get_forecast(cluster: Cluster) -> float:
+    seconds = cluster.get_volume("segments")["expected_stall_seconds"]
+    return math.inf if seconds is None else float(seconds)
+
+
 def compute_copy_floor(pairs: list[set[str]], lost_server: str,
                        options: argparse.Namespace) -> float:
     """Each segment has one source, so the busiest source's link is the limit."""
@@ -100,10 +106,9 @@ def measure_stall(cluster: Cluster, options: argparse.Namespace) -> None:
         with start_load(cluster, attachment, options, iops=1000, duration="600s") as load:
             time.sleep(10)  # A new server is no source at first.
             if options.standby == "reserved":
-                wait_until(
-                    lambda: float(cluster.get_volume("segments")["expected_stall_seconds"]) < 3,
-                    "the standbys are current", timeout_seconds=300)
-            forecast = cluster.get_volume("segments")["expected_stall_seconds"]
+                wait_until(lambda: get_forecast(cluster) < 3,
+                           "the standbys are current", timeout_seconds=300)
+            forecast = get_forecast(cluster)
             pairs = list_pairs(cluster)
             server = min(pairs[index])
             cluster.kill_processes(server)
