@@ -142,11 +142,32 @@ Freeing the rows of 4 TiB took one turn of 760 to 850 ms. They are now freed by 
 order that replay repeats, because later direct writes may reuse their extents. In one run with 1 TiB of
 rows on a cluster, no server's turn exceeded 33 ms, during the fill or in the 8 s after the delete.
 
+## A store of terabytes
+
+| Step | Before | After |
+|---|---|---|
+| Write only the changed blocks of the manifest's arrays | A turn of 25 ms at 2 TiB | Not timed by itself |
+| Plan a checkpoint in steps of 1,024 rows: p99.9 of a turn at 512 GiB, busy machine | 13.5 ms | 5.6 ms |
+| Replay all summaries in step, and append sorted rows: restart at 2 TiB | 19.5 s, busy machine, scattered fill | 2.7 and 2.0 s, idle machines, sequential fill |
+| Merge only for blocks that a run would take: 16 KiB writes at 92% full | 2,100 a second at 2.49 requests | 5,750 at 1.09, on another machine |
+
+The first version of the last step counted a summary's whole extents, and raised a small store's cost above four written blocks.
+
+## Large requests on tmpfs
+
+The guess was that the primary's thread limits them, and that kernel threads could take its socket calls. Runs of 2 s on a slow machine refuted it:
+
+| Change | 1 MiB reads, MiB/s | Writes |
+|---|---|---|
+| None | 913, 962, 1,027 | 675, 731, 696 |
+| Sends of 256 KiB or more on a kernel thread | 938, 973 | 657, 741 |
+| ... and receives | 1,000, 997 | 465, 539 |
+| A send buffer of 2 MiB on the NBD socket | 939, 918 | 720, 763 |
+| ... and Reno instead of BBR | 1,214 | 901 |
+
+None was kept. The congestion control is the host's setting.
+
 ## Not done
 
 - Durable changes by block ([shared extents](shared-extents.md) keeps them in memory).
-- A paged index, which shards of a TiB need for the full gain; restart and memory at 2 TiB are bounded
-  by the entry limit but were not measured.
-- The manifest still lists every page, 3 MiB at 2 TiB. A large trim visits all its rows in one
-  turn, and so does creating a replica whose predecessor's rows are still being freed.
-- Returning space to a sparse file, and surviving a damaged table page.
+- A paged index, which shards of a TiB need for the full gain.
