@@ -59,3 +59,17 @@ by reasoning: a zone with 8% spare that loses 3% of its servers would stop every
 
 The quota charges what snapshots hold, not what they pin. Pinned bytes grow with writes, so a tenant at its quota would have to wait or
 fail in the middle of a write. Held bytes are their upper bound, and change only when a snapshot is created or deleted.
+
+Counting what a write would pin walked all rows of its chunk, up to one for each snapshot, three times for each write. That was 2.7% of the
+servers' profile with 100 snapshots. It now stops at the top row. Uniform writes through NBD had 0.74 of the rate without snapshots before,
+and 1.05 and 0.98 afterwards, but the machine's load varied by more than that, so the gain is not established.
+
+## A revert to a damaged snapshot
+
+A revert required only that both members held the snapshot. If both lacked a block that a former member's snapshot still had, the revert made
+it a bad block of the current data, which no repair looks for in a snapshot. With rot and drains as the main faults, 7 of 1,000 seeds ended with a
+read error. A member now refuses while its copy is damaged, and none of those seeds fails. The price is that a snapshot with a block that is
+lost everywhere can only be read.
+
+The simulator had skipped a snapshot that no server held. `lost_snapshot` now demands every block. Its first version read once, before a
+restarted holder had opened its store, and reported two losses that were none.

@@ -1,0 +1,31 @@
+# Spreading the clones of one image
+
+## Problem
+
+A clone is instant only on servers that hold its snapshot. Clones reserve their full size, so 200 boot disks would fill the image's two
+servers, and one failure would stall all of them. Each further server costs one transfer of the image. The target was a tenth of the
+traffic of 200 copies, which is 20 transfers.
+
+## Options
+
+Only the last was built. The others were rejected by arithmetic or reasoning.
+
+| Option | Transfers for 200 clones | Why not |
+|---|---|---|
+| Always the source's members | 0 | It fills two servers |
+| Place each clone like any volume | One for each server of the zone, up to 400 | The traffic |
+| Create on the holders, and move later | 400 | A copy of a clone shares nothing |
+| Read missing blocks from a holder on demand | Few | A clone would not have two complete copies, against P3 |
+| **A limit of clones for each holder; further servers fetch the cut once** | 400 / limit - 2, plus those fetched ahead | |
+
+A limit of 24 needs 17 holders, and so 15 transfers. The measured run made 18 of them (9.0%), because fetches begin before they are needed,
+and two fetched copies got no clone. The median create took 89 ms, and the slowest 4.0 s. No other limit was measured.
+
+## What failed
+
+- A fetched cut without a clone was kept for an hour, and cannot be evicted. The simulator reported it as leaked space in one of 10,000
+  seeds. It is now kept for 5 minutes.
+- The first planner bypassed the purge of deleted volumes, so a zone that was full of deleted clones refused a new one. It now supplies
+  only the choice of servers to the common planner, and purges on the holders first.
+- The rebalancer counted a volume's size, but a move also takes its snapshots' bytes. It overshot, and in one seed moved three volumes between
+  two servers every 10 s for ever. No check fails on that; it was seen in the trace of another failure.
