@@ -105,6 +105,7 @@ Mixed seeds ran beside sweeps of four or five random kinds of faults. The sweeps
 | `unhealthy_volume` | Of three servers, one was stale, and one offered a block that only a pair can take | None. It is a known defect, and the simulated operator adds a server |
 | `io_error` | Only etcd and the victim had stored the start of a live migration, and both lost it | None in the product. The simulator no longer loses etcd in that state, as for other calls |
 | `call_failed` | A create that found no room purged a deleted volume, as documented, and its undelete failed | None in the product. That is accepted once placement has refused for lack of space |
+| `long_turn` | The final audit read every snapshot at once, and one load of checksums released 12 MB of its reads | None in the product. The check ends before that audit |
 
 Letting a former member take a copy while it still supplies blocks would remove that defect and the 5-minute wait. It needs the old
 head as a local snapshot with its sequences and uncommitted ranges, answers from that snapshot in every role, and space for both.

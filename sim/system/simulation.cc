@@ -200,6 +200,10 @@ class Simulation {
     }
     for (Tenant* tenant : list_served_tenants()) {
       if (!wait_until_clear([&] { return tenant->get_snapshots().find_missing_copy(); })) return;
+    }
+    // The audits read all snapshots from the stores at once, past the servers' limits on reads.
+    verdict_.suspend_checks({"long_turn"});
+    for (Tenant* tenant : list_served_tenants()) {
       tenant->get_snapshots().audit_copies();
       // The only holder of a block may still be starting.
       const auto audit_until_readable = [&] {
