@@ -132,10 +132,16 @@ def test_segments_of_clones_spread_and_outlive_the_source(start_cluster):
     assert cluster.get_recovery_status()["copied_bytes_total"] == 0
 
     with concurrent.futures.ThreadPoolExecutor(4) as executor:
-        list(executor.map(lambda index: create_clone(cluster, f"clone-{index}"), range(26)))
-    spread = create_clone(cluster, "spread")
-    for segment, original in zip(spread["segments"], image["segments"]):
-        assert get_members(segment) != get_members(original)
+        clones = list(executor.map(lambda index: create_clone(cluster, f"clone-{index}"),
+                                   range(27)))
+
+    def list_spread_clones(index):
+        """A new clone takes the least used holders, so any one may be on the image's servers."""
+        return [clone for clone in clones
+                if get_members(clone["segments"][index]) != get_members(image["segments"][index])]
+
+    assert all(len(list_spread_clones(index)) >= 4 for index in range(3))
+    spread = list_spread_clones(2)[0]
 
     handle = connect_nbd(cluster.attach_volume("larger"))
     write_range(handle, b"clone", MIB - 2)
@@ -145,6 +151,6 @@ def test_segments_of_clones_spread_and_outlive_the_source(start_cluster):
     create_clone(cluster, "nested", source="larger@one")
     cluster.cli.run("volume", "delete", "image", "--purge")
     cluster.kill_processes(spread["segments"][2]["primary"])
-    for name, content in (("spread", data), ("larger", expected), ("nested", expected)):
+    for name, content in ((spread["name"], data), ("larger", expected), ("nested", expected)):
         handle = connect_nbd(cluster.attach_volume(name))
         assert read_range(handle, handle.get_size()) == content
