@@ -90,12 +90,10 @@ Result<RestoreResult> BackupClient::prepare_volume(const Backup& backup,
   const std::string query =
       "?tenant=" +
       encode_url_component(target.tenant.empty() ? backup.series.get_tenant() : target.tenant);
-  json body{{"name", target.name},
-            {"size_bytes", source.size_bytes()},
-            {"restoring_from", backup.format_id()}};
-  if (target.segment_size || source.segment_size_bytes() != 0) {
-    body["segment_size_bytes"] = target.segment_size.value_or(source.segment_size_bytes());
-  }
+  const json body{{"name", target.name},
+                  {"size_bytes", source.size_bytes()},
+                  {"segment_size_bytes", target.segment_size.value_or(source.segment_size_bytes())},
+                  {"restoring_from", backup.format_id()}};
   const Result<json> created =
       api_.call({"POST", make_zone_target(target.zone, "/volumes" + query), body});
   if (created.ok()) {

@@ -223,9 +223,19 @@ pb::VolumeOperation::Snapshot& start_snapshot(pb::VolumeRecord& record) {
 
 void add_snapshot_entry(pb::VolumeRecord& record, std::uint64_t id, std::uint64_t cut_id,
                         pb::SnapshotLabel label) {
-  if (label.name().empty() || find_snapshot(record, label.name()) != nullptr ||
-      label.name() == record.snapshots().pending_label().name()) {
-    label.set_name(fmt::format("recovered-{}", id));
+  const auto rename_label = [](pb::SnapshotLabel& renamed, std::uint64_t snapshot_id) {
+    renamed.set_name(fmt::format("recovered-{}", snapshot_id));
+  };
+  if (label.name().empty() || label.name() == record.snapshots().pending_label().name())
+    rename_label(label, id);
+  // A name is reused only after a delete, so it belongs to the snapshot with the highest id.
+  for (pb::SnapshotPlan::Entry& other : *record.mutable_snapshots()->mutable_entries()) {
+    if (other.label().name() != label.name()) continue;
+    if (other.snapshot_id() < id) {
+      rename_label(*other.mutable_label(), other.snapshot_id());
+    } else {
+      rename_label(label, id);
+    }
   }
   pb::SnapshotPlan::Entry& entry = *record.mutable_snapshots()->add_entries();
   entry.set_snapshot_id(id);

@@ -521,3 +521,12 @@ def test_bad_store_settings_name_their_cause(s3_store, tmp_path, monkeypatch):
     assert "not a backup id" in Cli().run_failing("backup", "verify", "..", "--from", s3_store.url)
     s3_store.s3_server.kill()
     assert s3_store.s3_server.address in list_failing()
+
+
+def test_restore_ignores_the_zones_default_layout(cluster, directory_store):
+    source = Source(cluster, "db", 8 * MIB)
+    backup = cluster.cli.run("backup", "create", source.take_snapshot("one"),
+                             "--to", directory_store.url)
+    cluster.cli.run("layout", "set", "--zone", "a", "--segment-size", "2MiB", "--above", "4MiB")
+    cluster.cli.run(*make_restore_command(backup, directory_store, "restored"))
+    assert cluster.get_volume("restored")["segment_size_bytes"] == 0

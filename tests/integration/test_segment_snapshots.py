@@ -5,6 +5,7 @@ import os
 import shutil
 import struct
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import nbd
@@ -40,6 +41,16 @@ def list_snapshot_healths(cluster: Cluster) -> dict[str, str]:
 
 
 @pytest.mark.sanitize
+def erase_etcd(cluster: Cluster) -> list[str]:
+    """Returns the names of the processes that it has killed."""
+    names = [process.name for process in cluster.list_processes()
+             if process.role in ("controller", "placement", "etcd")]
+    cluster.kill_processes(*names)
+    for member in cluster.list_processes("etcd"):
+        shutil.rmtree(member.data_directory)
+    return names
+
+
 def test_reader_and_revert_have_the_content_from_before_a_resize(cluster: Cluster) -> None:
     cli, old, new = cluster.cli, generate_data(5 * MIB // 2), generate_data(5 * MIB, 1)
     create_volume(cluster, len(old))
@@ -160,14 +171,37 @@ def test_snapshots_are_listed_again_after_a_loss_of_etcd(cluster: Cluster) -> No
     write_range(handle, data)
     cluster.cli.run("snapshot", "create", "db@one")
     write_range(handle, b"n" * len(data))
-    names = [process.name for process in cluster.list_processes()
-             if process.role in ("controller", "placement", "etcd")]
-    cluster.kill_processes(*names)
-    for member in cluster.list_processes("etcd"):
-        shutil.rmtree(member.data_directory)
-    cluster.start_processes(*names)
+    cluster.start_processes(*erase_etcd(cluster))
 
     cluster.cli.run("volume", "detach", "a/db", "--force", *PERSISTENT)
     wait_until(lambda: list_snapshot_healths(cluster) == {"one": "healthy"}, "the listing")
     cluster.cli.run("volume", "revert", "a/db@one")
+    assert read_volume(cluster, "a/db") == data
+
+
+@pytest.mark.parametrize("segment_size", ["0", "1MiB"])
+def test_reused_name_stays_with_the_later_snapshot_after_a_restore_of_etcd(
+    cluster: Cluster, tmp_path: Path, segment_size: str
+) -> None:
+    cluster.cli.run("volume", "create", "db", "--zone", "a", "--size", "2MiB",
+                    "--segment-size", segment_size)
+    handle, data = connect_nbd(cluster.attach_volume("db")), generate_data(2 * MIB)
+    cluster.cli.run("snapshot", "create", "db@daily")
+    backup = [tmp_path / "etcd.backup", "--controller-config",
+              cluster.get_process("a-controller-1").config_path]
+    cluster.cli.run("etcd", "backup", *backup)
+    write_range(handle, data)
+    cluster.cli.run("snapshot", "delete", "db@daily")
+    cluster.cli.run("snapshot", "create", "db@daily")
+    write_range(handle, b"n" * len(data))
+
+    names = erase_etcd(cluster)
+    cluster.start_processes(*(name for name in names if "etcd" in name))
+    wait_until(lambda: cluster.cli.try_run("etcd", "restore", *backup).returncode == 0,
+               "etcd is restored")
+    cluster.start_processes(*names)
+
+    cluster.cli.run("volume", "detach", "a/db", "--force", *PERSISTENT)
+    wait_until(lambda: list_snapshot_healths(cluster).get("daily") == "healthy", "the listing")
+    cluster.cli.run("volume", "revert", "a/db@daily")
     assert read_volume(cluster, "a/db") == data
