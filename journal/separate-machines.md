@@ -1,7 +1,8 @@
 # What separate machines showed
 
 One machine shares a clock, a page cache and a network stack. The figures from 60 and from 1,000
-servers are in [the results](../docs/methods/machines.md). The deployment worked as documented on the
+servers are in [their own entry](machine-figures-before-the-relay.md), and the current ones in
+[the method](../docs/methods/machines.md). The deployment worked as documented on the
 first try, with addresses and with host names; the package and the systemd units were not used.
 
 ## A busy server was taken for a slow one
@@ -132,3 +133,71 @@ The simulator's seeds are explained in [simulator.md](simulator.md) and
   writers probably move to servers that flap again. This was not confirmed.
 - **API p99 is 62 to 64 ms beside a sick zone.** It is 38 to 59 ms without one, at a fifth of the rate.
 - **Placement logs no verdict on a slow server,** so the first finding had to be read from its queue.
+
+## Rehearsals with the relay and delta copies
+
+Each figure is from one run. The first three rehearsals ran a build just before 36d9a8c.
+
+### A slow server with one peer was never evacuated
+
+In the `large` size a server may hold one volume. A verdict needed two peers, so 150 ms of delay went
+unjudged for all its 50 s, and so did 30% loss, with stalls of up to 7.5 s. With segments the same servers had
+several peers and were judged after 4.0 and 5.3 s.
+
+| Option | Outcome |
+|---|---|
+| Let one peer suffice | Not tried: a primary with a slow link finds its healthy mirror slow |
+| Use the wait for a lease as the second witness | Written and dropped: the controller batches leases, so that wait is not the network's |
+| Count long waits for grants | Not tried: at two reports a second, the score would take 24 s to rise |
+| Grants state how long placement held the report, and the server reports the remaining round trip | Chosen. A slow link counts against the end whose round trip is 50 ms longer. An overloaded placement delays both ends alike |
+
+### Silence cancelled the evacuation of a lossy server
+
+With segments, one of eight pairs was still on the lossy server after 60 s. Each time that the server missed
+its reports, it lost its verdict, its moves were cancelled, their candidates evicted and a cooldown of 5 s began.
+The first guess was that each rejoin ended the copy, and the cooldown was removed. The region model showed
+no difference (7 rounds of the test either way), because a running move outlives a rejoin, so that change
+was dropped. Moves now continue while their server is silent: 7 rounds instead of 8.
+
+### A fill broke the links of two slow machines
+
+Fifty servers each wrote 16 requests of 1 MiB at a time. These gathered at the two slowest machines, where each
+of 40 links then took over 0.5 s for one request. A ping waits behind the data, so the links counted as failed,
+rejoins at the standing rate were slower than copies, and writes stalled for up to 22 s. No data was lost. **This
+is not fixed:** a receiver would have to answer while a frame is still arriving. The fill now uses 256 KiB, with
+which 68 servers copied nothing.
+
+### A grant that a machine cannot use is not reassigned
+
+With the default cap, ten copies held the whole budget at 38 MB/s each, and one-core machines under
+tenant load delivered about 27 MB/s: 66% of the budget over `isolation-flap`, and a `mass-loss` stall of 75 s
+against a target of 62 s. Copies granted 10 MB/s used 98% of it, and those granted 25 MB/s about 95%, so the limit is the
+machine and not the start of each copy. The runs now set the cap to 25 MB/s. **Not fixed:** placement could lower a
+grant to what its copy achieves.
+
+The same run scaled `bandwidth` down to 40 MB/s, which also scaled the relay's window to 100 KB. The
+hottest volumes then stalled for 1.5 to 2.0 s in `link-flap`. The runs now state 1 Gbit/s and scale the budget.
+
+### API latency is etcd's commit time
+
+On these machines one idle etcd transaction takes 6.1 and 8.5 ms at the leaders of two zones, and 8 to 13 ms
+at the followers. Every call waits for the batch in flight and then for its own, and a detach commits twice.
+
+| Variant, at 500 calls/s in a zone | p50, ms | p99, ms | Detach p50, ms |
+|---|---|---|---|
+| Two-core control hosts | 27 | 65 | 46 |
+| Four-core control hosts | 27 | 65 | 47 |
+| etcd's leader moved to the first member, two and four cores | 25, 28 | 65, 72 | 43, 47 |
+| 50 calls/s, two and four cores | 17, 21 | 31, 42 | 26, 32 |
+
+The other four calls have a p99 of 41 to 54 ms. Answering a detach before its second commit was not tried.
+Beside a sick zone the p99 was 55 and 59 ms, and no second exceeded 68 ms, so the spikes of 530 ms on the
+stand-in belong to its shared processors.
+
+### Mistakes of the method
+
+- Recovery was paused for the read-back while the naive policy still had waiting writers. Its load never
+  ended, and the run had to be repeated.
+- A standby counted as a surplus replica.
+- `copied_bytes_total` omits the copies that the controller grants while placement is down: it rose by 67 MB while
+  the meters counted 17.7 GB. That is not fixed.
