@@ -54,6 +54,7 @@ class SimulatedStore {
 
   Store* operator->() { return store_.get(); }
   Store& operator*() { return *store_; }
+  [[nodiscard]] bool is_open() const { return store_ != nullptr; }
 
   void start_opening(StoreOptions options = {}) {
     process_.emplace(world, Identity{Role::kServer, "a", "server"});
