@@ -40,8 +40,28 @@ Status check_zone(const RegionSpec& region, const json& zone) {
   return {};
 }
 
-Status check_region(const RegionSpec& region,
+// A server counts as up once the shards that have registered are up, and its others may be slower.
+Status check_shard_counts(const ClusterLayout& layout, const std::string& zone, ApiClient& client) {
+  BULKHEAD_ASSIGN_OR_RETURN(list, client.call({"GET", make_zone_target(zone, "/servers")}));
+  const int shard_count = layout.options.get_server_shard_count();
+  const auto registered_count = std::ranges::count_if(list.at("servers"), [&](const json& server) {
+    return server.at("shard_count").get<int>() >= shard_count;
+  });
+  const auto expected_count = std::ssize(layout.region.list_processes(Role::kServer, zone));
+  if (registered_count >= expected_count) return {};
+  return make_error(StatusCode::kUnavailable, "zone {}: {} of {} servers have registered {} shards",
+                    zone, registered_count, expected_count, shard_count);
+}
+
+Status check_region(const ClusterLayout& layout,
                     const std::vector<std::unique_ptr<ApiClient>>& clients) {
+  const RegionSpec& region = layout.region;
+  // This comes first, so that check_zone() sees the capacity of all shards.
+  if (layout.options.get_server_shard_count() > 1) {
+    for (const std::string& zone : region.list_zones()) {
+      BULKHEAD_RETURN_IF_ERROR(check_shard_counts(layout, zone, *clients.front()));
+    }
+  }
   for (const auto& client : clients) {
     BULKHEAD_ASSIGN_OR_RETURN(status, client->call({"GET", "/v1/status"}));
     for (const json& zone : status.at("zones")) BULKHEAD_RETURN_IF_ERROR(check_zone(region, zone));
@@ -87,7 +107,7 @@ Status wait_until_ready(const Supervisor& supervisor) {
   Status region_status;
   const auto has_settled = [&] {
     process_status = check_processes(supervisor);
-    region_status = check_region(supervisor.get_layout().region, clients);
+    region_status = check_region(supervisor.get_layout(), clients);
     return !process_status.ok() || region_status.ok();
   };
   if (!wait_until(kReadyTimeout, has_settled, kPollInterval)) {

@@ -1,5 +1,6 @@
 """One server process runs several disks, which fail and are replaced one at a time."""
 
+import concurrent.futures
 import os
 import shutil
 import subprocess
@@ -128,6 +129,24 @@ def test_rolling_restart_includes_a_server_with_a_missing_disk(start_cluster):
                         for verb in ("stop", "start"))
     assert cluster.cli.run("server", "restart-all", "--zone", "a", "--command", command)[
         "restarted"] == [SERVER, "a-server-2"]
+
+
+def test_dev_up_waits_for_every_disk_of_a_new_server(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, disks=2, server_capacity="64MiB")
+    server, new_name = cluster.get_process(SERVER), "a-server-3"
+    directory = server.data_directory.with_name(new_name)
+    directory.mkdir()
+    config_path = server.config_path.with_name("format.toml")
+    config_path.write_text(
+        server.config_path.read_text().replace(f"{SERVER}/disk", f"{new_name}/disk"))
+    Cli().run("disk", "format", "--config", config_path, "--disk", directory / "disk")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.start, servers_per_zone=3)
+        wait_until(lambda: new_name in list_servers(cluster), "the first disk has registered", 60)
+        assert concurrent.futures.wait([start], timeout=3).not_done
+        Cli().run("disk", "format", "--config", config_path, "--disk", directory / "disk-2")
+        start.result()
+    assert list_servers(cluster)[new_name]["shard_count"] == 2
 
 
 def test_servers_are_up_after_both_disks_of_a_volume_were_replaced(start_cluster):
