@@ -53,4 +53,11 @@ segments on one link, which exceeds their limit of 62.1 s and their forecast. So
 At first, 3 of 10 failures exceeded the limit for the 16 TiB volume, with up to 136 s, the time of two segments on one
 link. A repeated pair of servers counted no more than one further replica on a server. It now counts as 32.
 
-With the reserved standbys of 16 TiB, 427 of the other 20,000 creates were refused. The cause was not examined.
+With the reserved standbys of 16 TiB, 414 of the other creates were refused (427 in an earlier run). That was a bug. The zone had
+243.4 TiB, of which 220.3 were provisioned and 14.6 were the recovery reserve, but placement counted 228.8 as provisioned.
+
+A node's growth settles its oldest reservations, because a report does not name new members. In a burst of creates, the new
+members' growth settled the reservations of the standbys, which were older, and left their own in place. The start of each standby's
+copy then reserved its space again. Further creates passed that surplus of 8.5 TiB on to the newest reservations, so it did not expire.
+
+Reports do name standbys, so growth no longer settles their reservations. No create is refused now, and the two sums agree.

@@ -26,7 +26,8 @@ void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
   // Only the inventory names new members, and it is seconds late. Counting them twice until then
   // would refuse creates in a zone with room, so growth settles the oldest reservations.
   for (Reservation& reservation : reservations_) {
-    const std::uint64_t grown_bytes = std::min(growth, reservation.size_bytes);
+    const std::uint64_t grown_bytes =
+        reservation.purpose == Purpose::kStandby ? 0 : std::min(growth, reservation.size_bytes);
     const std::uint64_t settled_bytes =
         now >= reservation.expires_at ? reservation.size_bytes : grown_bytes;
     if (now < reservation.expires_at) growth -= grown_bytes;
@@ -36,9 +37,9 @@ void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
   std::erase_if(reservations_, [](const Reservation& item) { return item.size_bytes == 0; });
 }
 
-void SpaceAccount::reserve(PairId pair_id, std::uint64_t size_bytes, Time now) {
+void SpaceAccount::reserve(PairId pair_id, std::uint64_t size_bytes, Time now, Purpose purpose) {
   release(pair_id);
-  reservations_.push_back({pair_id, size_bytes, size_bytes, now + kInventoryTimeout});
+  reservations_.push_back({pair_id, size_bytes, size_bytes, now + kInventoryTimeout, purpose});
   reserved_bytes_ += size_bytes;
 }
 

@@ -22,6 +22,9 @@ class SpaceAccount {
     std::uint64_t size_bytes = 0;  // After the growth, or 0 if that is unknown.
   };
 
+  // A standby's reservation ends when a report names it. Any other also ends as the node grows.
+  enum class Purpose : std::uint8_t { kMember, kStandby };
+
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   // The node shares the capacity of `node_count` nodes, of which the others use `used_bytes`.
   void set_pool(std::uint64_t node_count, std::uint64_t used_bytes) {
@@ -31,7 +34,8 @@ class SpaceAccount {
   void apply_report(const pb::NodeReport& report, Time now);
 
   // Replaces the volume's reservation, if it has one.
-  void reserve(PairId pair_id, std::uint64_t size_bytes, Time now);
+  void reserve(PairId pair_id, std::uint64_t size_bytes, Time now,
+               Purpose purpose = Purpose::kMember);
   // Adds to the volume's reservation the part of `growth` that it does not cover yet.
   void reserve_growth(const Growth& growth, Time now);
   [[nodiscard]] std::uint64_t get_unreserved_bytes(const Growth& growth) const;
@@ -78,6 +82,7 @@ class SpaceAccount {
     std::uint64_t size_bytes;        // The part that no report has included yet.
     std::uint64_t final_size_bytes;  // Of the replica, or 0 if that is unknown.
     Time expires_at;
+    Purpose purpose = Purpose::kMember;
   };
 
   std::uint64_t capacity_bytes_ = 0;

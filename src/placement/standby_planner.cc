@@ -40,7 +40,8 @@ Result<NodeIndex> StandbyPlanner::reserve_standby(PairId pair_id, std::uint64_t 
                       "smaller size or another standby mode, or add servers",
                       format_size(size_bytes));
   }
-  zone_.reserve_space(zone_.get_node(*target), pair_id, size_bytes, now);
+  zone_.reserve_space(zone_.get_node(*target), pair_id, size_bytes, now,
+                      SpaceAccount::Purpose::kStandby);
   reserved_nodes_[pair_id] = *target;
   return *target;
 }

@@ -305,7 +305,9 @@ void TaskTracker::assign_copy(Task& task, const Assignment& assignment, Time now
   }
   const bool reserves_space = !task.is_standby() || task.rules.has_reserved_standby();
   if (reserves_space && target.find_candidate(task.pair_id) == nullptr) {
-    zone_.reserve_space(target, task.pair_id, task.size_bytes, now);
+    zone_.reserve_space(
+        target, task.pair_id, task.size_bytes, now,
+        task.is_standby() ? SpaceAccount::Purpose::kStandby : SpaceAccount::Purpose::kMember);
   }
 }
 

@@ -276,8 +276,9 @@ void ZoneMap::refresh_health(Time now, Duration receive_delay) {
   }
 }
 
-void ZoneMap::reserve_space(Node& node, PairId pair_id, std::uint64_t size_bytes, Time now) {
-  node.space.reserve(pair_id, size_bytes, now);
+void ZoneMap::reserve_space(Node& node, PairId pair_id, std::uint64_t size_bytes, Time now,
+                            SpaceAccount::Purpose purpose) {
+  node.space.reserve(pair_id, size_bytes, now, purpose);
   index_space(node);
 }
 

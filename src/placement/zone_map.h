@@ -64,7 +64,8 @@ class ZoneMap {
     return *node.reported_at + kReportTimeout + receive_delay_;
   }
 
-  void reserve_space(Node& node, PairId pair_id, std::uint64_t size_bytes, Time now);
+  void reserve_space(Node& node, PairId pair_id, std::uint64_t size_bytes, Time now,
+                     SpaceAccount::Purpose purpose = SpaceAccount::Purpose::kMember);
   void reserve_growth(Node& node, const SpaceAccount::Growth& growth, Time now);
   void release_space(Node& node, PairId pair_id);
   void set_cleared_volume(Node& node, PairId pair_id);

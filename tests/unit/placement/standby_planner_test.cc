@@ -62,6 +62,21 @@ TEST_F(StandbyPlannerTest, CreatesCannotTakeTheSpaceOfAReservedStandby) {
   EXPECT_EQ(get_status().missing_standby_count(), 1);
 }
 
+TEST_F(StandbyPlannerTest, ReservedStandbysCountOnceDuringABurstOfCreates) {
+  auto& zone = create_zone();
+  std::uint64_t expected_bytes = 0;
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_TRUE(create_volume(8 * kGiB, pb::PlacementRules::RESERVED, 0).ok());
+    expected_bytes += 3 * (8 * kGiB);
+  }
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_TRUE(zone.create_volume({.size_bytes = kGiB}).ok());
+    expected_bytes += 2 * kGiB;
+  }
+  zone.run_for(seconds(3));
+  EXPECT_EQ(get_status().provisioned_bytes(), expected_bytes);
+}
+
 TEST_F(StandbyPlannerTest, SmallVolumesGetStandbysOnceTheirSourceWouldTakeLongForAll) {
   options_.server_count = 3;
   options_.settings.budget = {.is_fraction = true, .value = 1};
