@@ -21,6 +21,10 @@ On real processes and a shared machine, filling 2 TiB of empty chunks had a long
 wall time, and its cause is not known. 16 TiB was not run. With 4 TiB of empty chunks, at a load average of 130, no running
 server was declared down, the neighbors' longest write took 47 ms, and the volume stalled for 1.5 s when its mirror was killed.
 
+A later run with 4 TiB measured processor time too ([figures](../docs/methods/stall.md#a-large-volume)). One turn of a serving shard exceeded
+10 ms, with 11.2. A start had turns that doubled from 13 to 151 ms, and then one of 747 ms. By the code, these are the growth of the vector of loaded
+rows and `Lineage::finish_loading`; no profile was taken. They were left, because the shard has not registered yet.
+
 ## Wrong guesses
 
 - The client splits trims at 1 GiB, so splitting them on the server seemed needless. The trim test agreed, and its
