@@ -13,6 +13,20 @@ namespace {
 
 using nlohmann::json;
 
+// A server that was only delayed counts as down until its next heartbeat.
+constexpr Duration kDownServerTimeout = std::chrono::seconds(5);
+
+// Returns the first entry of `server` that has a shard up, or the last one after the timeout.
+Result<json> wait_for_any_shard(const CliSession& session, json server) {
+  const auto deadline = std::chrono::steady_clock::now() + kDownServerTimeout;
+  while (get_up_shard_count(server) == 0 && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kServerPollInterval);
+    BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
+    if (const json* entry = find_by_name(list.at("servers"), server.at("name"))) server = *entry;
+  }
+  return server;
+}
+
 // Reports progress until `listed_server` has as many shards up again, with another incarnation than
 // `old_incarnation`, and every volume of the zone has two replicas. Returns its incarnation.
 Result<std::uint64_t> wait_for_redundancy(const CliSession& session, const json& listed_server,
@@ -68,7 +82,8 @@ Status restart_server(const CliSession& session, const json& server) {
 Status restart_servers(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
   json restarted_names = json::array();
-  for (const json& server : list.at("servers")) {
+  for (const json& listed_server : list.at("servers")) {
+    BULKHEAD_ASSIGN_OR_RETURN(server, wait_for_any_shard(session, listed_server));
     if (get_up_shard_count(server) == 0) {
       print_note(fmt::format("warning: skipping {}, which is down", format_field(server, "name")));
       continue;

@@ -131,6 +131,16 @@ def test_rolling_restart_includes_a_server_with_a_missing_disk(start_cluster):
         "restarted"] == [SERVER, "a-server-2"]
 
 
+def test_rolling_restart_includes_a_server_that_was_down_before_its_turn(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
+    cluster.stop_processes("a-server-2")
+    wait_for_shards(cluster, "a-server-2", 0, 1)
+    command = "; ".join(f"{Cli().executable} dev {verb} --dir {cluster.directory} {name} >&2"
+                        for verb, name in (("restart", "$SERVER"), ("start", "a-server-2")))
+    assert cluster.cli.run("server", "restart-all", "--zone", "a", "--command", command)[
+        "restarted"] == [SERVER, "a-server-2"]
+
+
 def test_dev_up_waits_for_every_disk_of_a_new_server(start_cluster):
     cluster = start_cluster(servers_per_zone=2, disks=2, server_capacity="64MiB")
     server, new_name = cluster.get_process(SERVER), "a-server-3"
