@@ -1299,7 +1299,12 @@ components:
         granted_bytes_per_second: *count
         queued_count: *count
         active_count: *count
-        copied_bytes_total: *count
+        copied_bytes_total:
+          $ref: "#/components/schemas/Count"
+          description: >-
+            Data bytes that the zone's servers have sent for copies, after compression. It includes
+            copies that the controller granted while placement was down. Each change of leader omits
+            about a second before it, and the time until a server reports to the new leader.
         rejoin_bytes_total: *count
         queued_count_by_reason: {type: object, additionalProperties: *count}
         estimated_seconds: {type: [number, "null"]}

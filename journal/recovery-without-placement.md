@@ -38,3 +38,12 @@ without that bug in none.
 
 The race driver of the `placement-outage` scenario took placement's address but not its election, so
 the controller took the nodes away from it. It now campaigns too.
+
+## Counting the controller's copies
+
+The report of a run on separate machines showed 67 MB copied in an outage of placement, while the meters counted 17.7 GB. It
+subtracted the first sample of `copied_bytes_total` within the fault from the last, and there are no samples while placement is down.
+It now uses the samples around the fault. The run was not repeated, so this cause is inferred from the code.
+
+The counter itself includes those copies. On a local cluster it had 29 MiB of a copy of 32 MiB; the rest was the controller's unsaved
+last second. Having servers repeat their earlier counters to the next placement leader was tried and removed, because it counted that copy twice.

@@ -75,6 +75,15 @@ def list_stalls_after_links(zone: Zone, fault: Fault, links: Sequence[Any]) -> l
             and (stall := compute_longest_stall(writer["write_stall"], time, fault.end)) > 0]
 
 
+def compute_copied_bytes(samples: Sequence[Any], start: float, end: float) -> int | None:
+    """Uses the samples around the period, because there are none while placement is down."""
+    if not samples:
+        return None
+    first = next((sample for sample in reversed(samples) if sample["time"] <= start), samples[0])
+    last = next((sample for sample in samples if sample["time"] >= end), samples[-1])
+    return int(last["copied_bytes_total"] - first["copied_bytes_total"])
+
+
 def summarize_copies(zone: Zone, start: float, end: float) -> Any:
     """`distinct_bytes` is what one whole copy of each pair to each of its targets would take."""
     samples = [sample for sample in zone.recovery if start <= sample["time"] <= end]
@@ -92,8 +101,7 @@ def summarize_copies(zone: Zone, start: float, end: float) -> Any:
         "writer_move_count": sum(count for pair_id, count in move_counts.items()
                                  if zone.pairs[pair_id]["volume_id"] in zone.writers),
         "max_moves_of_one_volume": max(move_counts.values(), default=0),
-        "copied_bytes": (samples[-1]["copied_bytes_total"] - samples[0]["copied_bytes_total"]
-                         if samples else None),
+        "copied_bytes": compute_copied_bytes(zone.recovery, start, end),
         "distinct_bytes": sum(zone.pairs[pair_id]["size_bytes"] for pair_id, _ in targets
                               if pair_id in zone.pairs)}
 

@@ -3,7 +3,7 @@
 import pytest
 
 from scenarios.machines.records import append_record
-from scenarios.machines.report import COPY_SHARE, create_report
+from scenarios.machines.report import COPY_SHARE, compute_copied_bytes, create_report
 from scenarios.machines.timelines import create_timelines
 from scenarios.machines.zone import Fault, compute_write_p99
 from scenarios.timelines import RECOVERY_TRAFFIC, STALLED_VOLUMES
@@ -87,3 +87,10 @@ def test_report_names_the_violation(tmp_path, defect, expected_violation):
     write_records(tmp_path, **defect)
     violations = create_report(tmp_path, FAULTS)["violations"]
     assert [name for name, count in violations.items() if count] == [expected_violation]
+
+
+def test_copied_bytes_include_an_outage_of_placement():
+    samples = [{"time": time, "copied_bytes_total": total}
+               for time, total in [(8, 0), (9, 5), (100, 900), (101, 905), (102, 999)]]
+    assert compute_copied_bytes(samples, 10, 101) == 900
+    assert compute_copied_bytes(samples, 10, 99) == 895

@@ -30,4 +30,6 @@ def test_writer_resumes_within_the_configured_budget_while_placement_is_down(sta
     cluster.start_processes(*names)
     wait_until(lambda: cluster.get_recovery_status()["reporting_node_count"] == 3,
                "the servers have returned to placement")
+    # The controller has counted the copy, and saved all but its last second.
+    assert 0.5 <= cluster.get_recovery_status()["copied_bytes_total"] / len(data) < 1.5
     cluster.create_volume("second", MIB)
