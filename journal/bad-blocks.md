@@ -103,6 +103,11 @@ And if the source is lost during the copy, the silent member returns to an incom
 Removing the wait safely needs a mark that outlives the repair until both members have the block, and candidates that
 supply blocks. Until then, the stall is the price of not losing a block to the faults of one server.
 
+The limit of 5 minutes was later removed. After it, the former member was overwritten, and the loss of the source during that copy
+lost the block although the silent member returned. Elapsed time is no evidence that a member will not return. The former member now
+waits for that member, for another target, or for `discard-copy`. The price is a stall until an operator acts, in a zone without another
+target. The simulated operator adds servers in that state, as it did for blocks that only a pair can take.
+
 ## The five `leaked_space` seeds of the million
 
 They were replayed at cd7484b. Seeds 30229075, 30913034 and 30920748 end with an idle, incomplete candidate, and pass

@@ -88,9 +88,10 @@ void ZoneOperator::discard_kept_copies() {
       const Disposal disposal = replica.decide_release();
       const DisposalFacts facts = replica.collect_disposal_facts(DisposalFacts::Cause::kRelease);
       const bool supplies_blocks = awaits_repair(facts.primary) || awaits_repair(facts.mirror);
-      // Only a pair can take a block that may have an unacknowledged write, and this server is no
-      // target until then.
-      if (supplies_blocks && (!is_usable(facts.primary) || !is_usable(facts.mirror))) {
+      // This server is no target while it holds blocks that only a pair can take, or that a silent
+      // member may lack.
+      if ((supplies_blocks && (!is_usable(facts.primary) || !is_usable(facts.mirror))) ||
+          (facts.may_hold_missing_blocks && (!facts.primary || !facts.mirror))) {
         world_.schedule({}, [this] { add_capacity(); });
       }
       if (disposal < Disposal::kKeepLaterWrites || (is_outdated && !accepts_data_loss_)) continue;

@@ -71,7 +71,7 @@ Disposal check_copy(const DisposalFacts& facts, const std::optional<MemberReport
                     const std::optional<MemberReport>& peer) {
   const bool is_needed_by_peer =
       peer ? peer->is_usable && check_member(facts, peer) == Disposal::kKeepMissingBlocks
-           : facts.awaits_silent_member;
+           : facts.may_hold_missing_blocks;
   return std::max(check_member(facts, source),
                   is_needed_by_peer ? Disposal::kKeepMissingBlocks : Disposal::kDelete);
 }

@@ -40,7 +40,7 @@ struct DisposalFacts {
   // The config names it as the retained node.
   bool is_retained = false;
   // The pair has had bad blocks, so a silent member, which may yet return, may still lack them.
-  bool awaits_silent_member = false;
+  bool may_hold_missing_blocks = false;
   bool has_needed_snapshots = false;   // Of a candidate.
   std::vector<std::uint64_t> cut_ids;  // Of its whole snapshots, sorted.
   std::optional<MemberReport> primary;

@@ -81,6 +81,7 @@ DisposalFacts Replica::collect_disposal_facts(DisposalFacts::Cause cause) const 
           .logged_writer_number = record_.logged_writer_number(),
           .is_commit_exact = has_last_paired_as_primary_,
           .is_retained = get_config().retained_node_id() == node_id_,
+          .may_hold_missing_blocks = record_.may_hold_missing_blocks(),
           .has_needed_snapshots = has_needed_snapshots(),
           .cut_ids = cut_ids_,
           .primary = find_report(get_config().primary()),

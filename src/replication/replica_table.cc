@@ -13,9 +13,6 @@
 namespace bulkhead {
 namespace {
 
-// How long a former member that may hold missing blocks refuses a copy while one member is silent.
-constexpr Duration kSilentMemberTimeout = std::chrono::minutes(5);
-
 // A crash of a copy's target loses the progress of this long.
 constexpr Duration kProgressSaveDelay = std::chrono::milliseconds(200);
 
@@ -429,7 +426,6 @@ void ReplicaTable::record_member_report(Replica& replica, NodeId member_id, Memb
 
 void ReplicaTable::record_supplied_block(Replica& replica) {
   BULKHEAD_CHECK(replica.is_former_member(), "pair {:016x}", replica.get_id());
-  overwrite_requested_at_.erase(replica.get_id());
   if (replica.get_record().may_hold_missing_blocks()) return;
   replica.record_.set_may_hold_missing_blocks(true);
   save_record(replica);
@@ -745,21 +741,9 @@ bool ReplicaTable::evict_one_candidate(Eviction eviction, PairId spared_id) {
   return victim != nullptr && try_delete_replica(*victim, Cause::kEviction);
 }
 
-DisposalFacts ReplicaTable::collect_disposal_facts(const Replica& replica, Cause cause) {
-  const PairId id = replica.get_id();
-  DisposalFacts facts = replica.collect_disposal_facts(cause);
-  if (replica.get_record().may_hold_missing_blocks() &&
-      (cause == Cause::kCopyFromPrimary || cause == Cause::kCopyFromMirror)) {
-    const Time now = runtime_.get_time();
-    facts.awaits_silent_member =
-        now - overwrite_requested_at_.try_emplace(id, now).first->second < kSilentMemberTimeout;
-  }
-  return facts;
-}
-
 bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
   const PairId id = replica.get_id();
-  if (decide_disposal(collect_disposal_facts(replica, cause)) != Disposal::kDelete) return false;
+  if (decide_disposal(replica.collect_disposal_facts(cause)) != Disposal::kDelete) return false;
   pb::CopyProgress progress;
   if (replica.is_former_member() && cause != Cause::kTombstone &&
       cause != Cause::kOperatorDiscard && !is_bug_injected("delete_on_removal")) {
@@ -777,7 +761,6 @@ bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
 }
 
 void ReplicaTable::erase_replica(PairId id) {
-  overwrite_requested_at_.erase(id);
   undersized_ids_.erase(id);
   unavailable_ids_.erase(id);
   cached_ids_.erase(id);

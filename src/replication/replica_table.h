@@ -154,7 +154,6 @@ class ReplicaTable {
   bool try_reserve_replica(PairId id, Eviction eviction);
   void index_standby(const Replica& replica);
   bool evict_one_candidate(Eviction eviction, PairId spared_id = PairId());
-  DisposalFacts collect_disposal_facts(const Replica& replica, DisposalFacts::Cause cause);
   // Returns whether decide_disposal() has permitted the deletion, which invalidates `replica`. The
   // data of a released former member stays, as a cached copy.
   bool try_delete_replica(Replica& replica, DisposalFacts::Cause cause);
@@ -188,8 +187,6 @@ class ReplicaTable {
   absl::btree_set<PairId> standby_ids_;      // The evictable ones.
   absl::btree_set<PairId> unavailable_ids_;  // Of replicas that are not members.
   absl::btree_set<PairId> unsaved_progress_ids_;
-  // For former members that have supplied blocks: when a copy first asked to overwrite them.
-  std::map<PairId, Time> overwrite_requested_at_;
   std::uint64_t last_instance_ = 0;
   bool is_disk_verified_ = false;
   bool was_rolled_back_ = false;

@@ -130,7 +130,7 @@ Status ReplicaTable::create_stored_replica(pb::ReplicaRecord& record) {
 // A copy overwrites only the head, so it need neither wait for a fetch of the snapshots, nor leave
 // them with one copy.
 bool ReplicaTable::try_release_head(const Replica& former_member, DisposalFacts::Cause cause) {
-  DisposalFacts facts = collect_disposal_facts(former_member, cause);
+  DisposalFacts facts = former_member.collect_disposal_facts(cause);
   if (do_members_hold_snapshots(facts)) return false;
   facts.cut_ids.clear();
   if (decide_disposal(facts) != Disposal::kDelete) return false;

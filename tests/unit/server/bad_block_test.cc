@@ -91,16 +91,31 @@ TEST_F(InheritedBadBlockTest, FormerMemberIsKeptWhileAMemberWithMarksIsAway) {
   EXPECT_EQ(find_replica(2)->get_bad_block_count(), 0);
 }
 
-TEST_F(InheritedBadBlockTest,
-       CopyOverwritesTheFormerMemberOnlyAfterALongWaitForTheUnrepairedMember) {
-  kill_server(2);
-  start_server(1);
-  ASSERT_TRUE(world.run_until([&] { return find_replica(0)->get_bad_block_count() == 0; }, 30s));
-  kill_server(1);
-  start_server(1);
-  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
-  world.run_for(280s);
-  EXPECT_TRUE(find_replica(1)->is_former_member());
+// Node 1 has repaired node 0, and is the target of its copy while node 2 is away unrepaired.
+class SilentUnrepairedMemberTest : public InheritedBadBlockTest {
+ protected:
+  void SetUp() override {
+    InheritedBadBlockTest::SetUp();
+    kill_server(2);
+    start_server(1);
+    ASSERT_TRUE(world.run_until([&] { return find_replica(0)->get_bad_block_count() == 0; }, 30s));
+    kill_server(1);
+    start_server(1);
+    grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+    world.run_for(20min);
+    ASSERT_TRUE(find_replica(1)->is_former_member());
+  }
+};
+
+TEST_F(SilentUnrepairedMemberTest, FormerMemberRepairsItAfterTheLossOfTheSource) {
+  kill_server(0);
+  start_server(2);
+  world.run_for(60s);
+  EXPECT_EQ(find_replica(2)->get_bad_block_count(), 0);
+}
+
+TEST_F(SilentUnrepairedMemberTest, DiscardOfTheFormerMemberAdmitsTheCopy) {
+  servers[1].shard->get_node()->get_replicas().discard_former_member(find_replica(1)->get_id());
   EXPECT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
 }
 
@@ -122,10 +137,8 @@ TEST_F(BadBlockTest, FormerMemberWaitsForASilentMemberWhoseMarkAnUncommittedWrit
   config.clear_retained_node_id();
   commit_epoch(0, 2, {0});
   grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
-  world.run_for(280s);
+  world.run_for(20min);
   EXPECT_TRUE(find_replica(1)->is_former_member());
-  world.run_for(30s);
-  EXPECT_FALSE(find_replica(1)->is_former_member());
 }
 
 TEST_F(InheritedBadBlockTest, ReadWaitsForTheFormerMemberAndKeepsALaterWrite) {
