@@ -29,3 +29,15 @@ and two fetched copies got no clone. The median create took 89 ms, and the slowe
   only the choice of servers to the common planner, and purges on the holders first.
 - The rebalancer counted a volume's size, but a move also takes its snapshots' bytes. It overshot, and in one seed moved three volumes between
   two servers every 10 s for ever. No check fails on that; it was seen in the trace of another failure.
+
+## A clone whose second replica never existed
+
+A create counted as confirmed after any cutover. In 1 of 12,000 seeds with scattered rot, one first member was away from before the create
+until after the cutover, and the other had an undetected bad block in the snapshot. The removed member had no replica to repair it from, so a read
+of the confirmed clone waited for 10 minutes and failed.
+
+| Option | Outcome |
+|---|---|
+| The removed member creates its replica afterwards | Not built: it would have to invent the first config, and may have dropped the snapshot |
+| The controller refuses that cutover | Not built: the copy would repeat for as long as the member is away |
+| The create fails if a cutover has carried bad blocks before any attachment | Chosen. Such a clone has no data of its own |

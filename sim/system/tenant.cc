@@ -1,5 +1,7 @@
 #include "sim/system/tenant.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "protocol/placement.pb.h"
@@ -336,7 +338,8 @@ bool Tenant::is_refusal_allowed(const pb::ControllerRequest& request, const Stat
     return absl::IsAborted(status) || absl::IsNotFound(status) || absl::IsAlreadyExists(status) ||
            absl::IsFailedPrecondition(status);
   if (request.create_volume().has_source_volume())
-    return absl::IsNotFound(status) || absl::IsResourceExhausted(status);
+    return absl::IsNotFound(status) || absl::IsResourceExhausted(status) ||
+           (absl::IsAborted(status) && absl::StrContains(status.message(), "bad block"));
   // A create or a resize without space purges deleted volumes.
   if (request.has_undelete_volume()) return absl::IsNotFound(status) && has_zone_been_full_;
   if (!request.has_update_volume()) return false;

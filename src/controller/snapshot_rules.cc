@@ -171,6 +171,13 @@ std::optional<Status> find_cloned_pair_outcome(const ZoneState& zone,
     return node != nullptr && node->is_up() &&
            node->get_condition(VolumeId(record.volume_id())) == pb::ReplicaCondition::UNUSABLE;
   };
+  // The removed member may never have created its replica, and then cannot supply the bad blocks.
+  if (record.retained_node_id() != 0 && record.attachment_number() == 0) {
+    return make_error(StatusCode::kAborted,
+                      "one server of clone {} has failed, and the other has a bad block in the "
+                      "snapshot: delete the clone, and create it again",
+                      record.name());
+  }
   const auto reports = get_member_reports(zone.snapshots, record);
   if (record.were_replicas_created() || std::ranges::all_of(reports, has_origin)) return Status();
   if (std::ranges::any_of(reports, has_origin) || !is_unusable(record.primary_node_id()) ||

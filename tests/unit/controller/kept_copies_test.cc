@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "controller/snapshot_rules.h"
 #include "tests/unit/controller/test_zone.h"
 
 namespace bulkhead {
@@ -115,6 +116,19 @@ TEST_F(KeptCopiesTest, ServerWithARetainedReplicaIsNotRemoved) {
   get_node(NodeId(1)).propose(pb::Proposal::RELEASE_RETAINED, id_, Epoch(2));
   world_.run_for(1s);
   EXPECT_EQ(try_remove_server("server-2"), "");
+}
+
+TEST_F(KeptCopiesTest, CreateOfACloneFailsIfItsFirstCutoverCarriesBadBlocks) {
+  const ZoneState& zone = get_leader().controller.get_term()->get_zone();
+  pb::VolumeRecord clone = *zone.volumes.find(id_);
+  clone.mutable_origin()->set_cut_id(5);
+  clone.set_were_replicas_created(true);
+  EXPECT_EQ(find_clone_outcome(zone, clone), Status());
+  clone.set_retained_node_id(3);
+  EXPECT_TRUE(absl::IsAborted(find_clone_outcome(zone, clone).value_or(Status())));
+  // A repeated create must not advise deleting a clone that may have writes.
+  clone.set_attachment_number(1);
+  EXPECT_EQ(find_clone_outcome(zone, clone), Status());
 }
 
 TEST_F(KeptCopiesTest, StoppedServerIsNotRemovedWhileAVolumeIsUnavailable) {
