@@ -35,7 +35,7 @@ install(DIRECTORY src/backup src/api_client src/http src/client src/protocol src
         FILES_MATCHING PATTERN *.h PATTERN bugs EXCLUDE)
 install(EXPORT BulkheadTargets NAMESPACE Bulkhead:: DESTINATION ${package_directory}
         COMPONENT development)
-write_basic_package_version_file(BulkheadConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(BulkheadConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/BulkheadConfig.cmake ${PROJECT_BINARY_DIR}/BulkheadConfigVersion.cmake
         DESTINATION ${package_directory} COMPONENT development)
 install(DIRECTORY examples DESTINATION share/doc/libbulkhead-dev COMPONENT development)

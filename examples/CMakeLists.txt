@@ -2,7 +2,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(bulkhead_examples LANGUAGES CXX)
 
-find_package(Bulkhead 0.2 REQUIRED)
+find_package(Bulkhead 0.3 REQUIRED)
 
 add_executable(attach_volume attach_volume.cc)
 target_link_libraries(attach_volume PRIVATE Bulkhead::api_client)
