@@ -37,7 +37,8 @@ void ManifestArray::encode(std::string& output) const {
 bool ManifestArray::decode(Decoder& decoder) {
   std::string rest;
   if (!decoder.read_array(checksums_) || !decoder.read_array(rest)) return false;
-  size_ = checksums_.size() * kBlockSize + rest.size();
+  stored_block_count_ = checksums_.size();
+  size_ = stored_block_count_ * kBlockSize + rest.size();
   if (rest.size() >= kBlockSize || size_ > size_limit_) return false;
   while (blocks_.size() * kBlockSize < size_) blocks_.push_back(std::make_unique<Block>());
   if (!rest.empty()) std::ranges::copy(rest, blocks_.back()->data());

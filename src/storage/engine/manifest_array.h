@@ -54,9 +54,10 @@ class ManifestArray {
 
   // Format 2 has all values in the root, after a count that this can never be.
   static constexpr std::uint32_t kMarker = ~std::uint32_t{0};
-  // Reads what follows the marker. Recovery then calls load_block() for each full block.
+  // Reads what follows the marker. Recovery then calls load_block() for each stored block.
   [[nodiscard]] bool decode(Decoder& decoder);
-  [[nodiscard]] std::size_t get_full_block_count() const { return checksums_.size(); }
+  // The blocks outside the decoded root. Format 2 has none, however many values its root holds.
+  [[nodiscard]] std::size_t get_stored_block_count() const { return stored_block_count_; }
   [[nodiscard]] std::uint64_t get_slot_offset(std::size_t block) const {
     return slot_offset_ + block * kBlockSize;
   }
@@ -75,6 +76,7 @@ class ManifestArray {
   std::uint64_t slot_offset_;
   std::uint64_t size_limit_;
   std::uint64_t size_ = 0;
+  std::size_t stored_block_count_ = 0;
   std::vector<std::unique_ptr<Block>> blocks_;  // Growing copies none of them.
   std::vector<Checksum> checksums_;             // Of the full blocks.
   absl::btree_set<std::size_t> changed_blocks_;

@@ -211,9 +211,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   Status read_next_array() {
     for (; array_index_ < state_->list_manifest_arrays().size(); ++array_index_) {
-      if (get_array().get_full_block_count() == 0) continue;
+      if (get_array().get_stored_block_count() == 0) continue;
       return read_both_slots({get_array_offset(0), get_array_offset(1)},
-                             get_array().get_full_block_count() * kBlockSize,
+                             get_array().get_stored_block_count() * kBlockSize,
                              &Recovery::load_array);
     }
     state_->overlay.load_pages();

@@ -34,7 +34,7 @@ TEST(ManifestArrayTest, RootAndChangedBlocksRestoreEveryValue) {
       Decoder decoder(root);
       array = create_array();
       ASSERT_TRUE(decoder.skip_value(ManifestArray::kMarker) && array.decode(decoder));
-      for (std::size_t block = 0; block < array.get_full_block_count(); ++block) {
+      for (std::size_t block = 0; block < array.get_stored_block_count(); ++block) {
         const std::string_view copy = slot.at(array.get_slot_offset(block)).as_string_view();
         ASSERT_EQ(array.load_block(block, copy, copy), copy);
       }
@@ -56,6 +56,7 @@ TEST(ManifestArrayTest, DirectoryOfAnEarlierFormatIsWrittenInFull) {
   ASSERT_TRUE(directory.decode(decoder));
   EXPECT_EQ(directory.get_page_count(), entries.size());
   EXPECT_EQ(directory.get_slot(entries.size() - 1), 1);
+  EXPECT_EQ(directory.get_array().get_stored_block_count(), 0);
   EXPECT_EQ(directory.get_array().take_changed_block().slot_offset, kMiB);
   EXPECT_EQ(directory.get_array().take_changed_block().slot_offset, kMiB + kBlockSize);
   EXPECT_FALSE(directory.get_array().has_changed_block());
