@@ -178,7 +178,7 @@ bool VolumeModel::is_write_stored(const Write& write, std::uint64_t offset,
 }
 
 VolumeModel::Read VolumeModel::begin_read(ByteRange range, std::uint64_t writer_number) const {
-  Read read{.range = range, .revert_count = revert_count_};
+  Read read{.range = range, .revert_count = revert_count_, .writer_number = writer_number};
   read.oldest_allowed.reserve(range.length / kSectorSize);
   for (std::uint64_t offset = range.offset; offset < range.get_end(); offset += kSectorSize) {
     const Sector& sector = get_sector(offset);
@@ -239,7 +239,9 @@ std::optional<Violation> VolumeModel::match_writes(const Read& read,
     const std::uint64_t offset = read.range.offset + index * kSectorSize;
     const auto sector = data.subspan(index * kSectorSize, kSectorSize);
     const std::uint64_t word = load_word(sector, 0);
-    const Order oldest_allowed = read.oldest_allowed[index];
+    Order oldest_allowed = read.oldest_allowed[index];
+    // The read may have been waiting since before the rollback.
+    if (may_be_outdated_ && oldest_allowed.writer_number != read.writer_number) oldest_allowed = {};
     const bool is_uniform =
         std::memcmp(sector.data(), &sector[kWordSize], kSectorSize - kWordSize) == 0;
     const Write* write = is_uniform ? find_write(offset, word, oldest_allowed) : nullptr;

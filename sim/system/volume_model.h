@@ -48,6 +48,7 @@ class VolumeModel {
     ByteRange range;
     std::vector<Order> oldest_allowed;  // For each sector.
     std::uint32_t revert_count = 0;
+    std::uint64_t writer_number = 0;
   };
 
   explicit VolumeModel(VolumeId id);
