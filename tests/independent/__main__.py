@@ -73,6 +73,7 @@ def summarize_record(record: Record) -> dict[str, object]:
         "sick_period_p99_seconds": round(get_p99_seconds(get_sick_period_calls(record)), 4),
         "rejection_count": len(record.rejections),
         "outcome_count": len(record.outcomes),
+        "comparison_count": len(record.comparisons),
         "kept_copy_counts": Counter(copy.reason for copy in record.kept_copies),
     }
 

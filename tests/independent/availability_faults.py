@@ -8,8 +8,8 @@ from typing import Any
 from independent.client import connect_to_export
 from independent.cluster import wait_until
 from independent.faults import (
-    DEFAULT_BUDGET, GRANT_SECONDS, METHODS, Episode, choose_member, grow_export,
-    interrupt_process, interrupt_roles, recreate_volume)
+    DEFAULT_BUDGET, GRANT_SECONDS, METHODS, Episode, choose_flaps, choose_member, grow_export,
+    interrupt_process, interrupt_roles, recreate_volume, run_concurrently)
 from independent.record import Kind
 from independent.testbed import MIB, ZONE, Testbed, log_event
 
@@ -52,6 +52,18 @@ def run_placement_outage_episode(testbed: Testbed, generator: random.Random) -> 
         testbed.expect_service(Kind.WRITE, "a placement outage, after a server's return")
         for command in (["attach"], ["detach"], ["delete", "--purge"]):
             cluster.run_client("volume", *command, spare_id)
+
+
+def run_controller_grants_episode(testbed: Testbed, generator: random.Random) -> None:
+    """A lost member is replaced without placement, also through a change of the controller."""
+    testbed.record.fault_names.append("controller_grants")
+    with interrupt_roles(testbed, ["placement"], generator.choice(METHODS)):
+        for _ in range(2):
+            name = choose_member(testbed, generator, testbed.volumes[0])
+            with interrupt_process(testbed, name, generator.choice(METHODS)):
+                roles = generator.sample(("controller", "etcd"), generator.choice((0, 1)))
+                run_concurrently(choose_flaps(testbed, generator, roles), generator)
+                testbed.expect_service(Kind.WRITE, "an outage of placement and a member")
 
 
 def run_rejoin_episode(testbed: Testbed, generator: random.Random) -> None:
@@ -119,6 +131,7 @@ def run_standby_episode(testbed: Testbed, generator: random.Random) -> None:
 AVAILABILITY_EPISODES: dict[str, tuple[Episode, int]] = {
     "control_plane_outage": (run_control_plane_outage_episode, 2),
     "placement_outage": (run_placement_outage_episode, 2),
+    "controller_grants": (run_controller_grants_episode, 2),
     "rejoin": (run_rejoin_episode, 2),
     "server_loss": (run_server_loss_episode, 2),
     "standby": (run_standby_episode, 2),

@@ -7,7 +7,8 @@ from collections.abc import Iterator
 
 from independent.linearizability import find_register_violations, find_torn_blocks
 from independent.record import (
-    ABANDONED, DISCONNECTED, ApiCall, Interval, Kind, Membership, Operation, Record, VolumeHistory)
+    ABANDONED, DISCONNECTED, UPDATE_KINDS, ApiCall, Interval, Kind, Membership, Operation, Record,
+    VolumeHistory)
 
 API_LATENCY_LIMIT_SECONDS = 0.2
 RECOVERY_TIMEOUT_SECONDS = 90.0
@@ -94,9 +95,24 @@ def check_fencing(record: Record) -> Iterator[str]:
                      if operation.error is None and operation.kind != Kind.FLUSH]
         for fence in history.fences:
             for operation in successes:
-                if operation.attachment == fence.attachment and operation.start > fence.end:
+                if fence.covers_operation(operation) and operation.start > fence.end:
                     yield (f"{volume_id}: the {operation.kind.value} at {operation.start:.4f} "
                            f"succeeded after {fence}")
+
+
+def check_single_writer(record: Record) -> Iterator[str]:
+    """The source writes nothing between the destination's first write and a hand-back."""
+    for volume_id, history in record.volumes.items():
+        for migration in history.migrations:
+            updates = [update for update in history.operations if update.is_acknowledged_update
+                       and update.attachment == migration.attachment]
+            handover_end = min((update.end for update in updates if update.is_destination),
+                               default=math.inf)
+            for update in updates:
+                if (not update.is_destination and handover_end < update.start
+                        and update.end < migration.hand_back_start):
+                    yield (f"{volume_id}: the source's {update.kind.value} at {update.start:.4f} "
+                           f"succeeded after the handover at {handover_end:.4f}")
 
 
 def overlaps_disruption(record: Record, role: str, start: float, end: float) -> bool:
@@ -108,7 +124,12 @@ def overlaps_disruption(record: Record, role: str, start: float, end: float) -> 
 def is_error_documented(record: Record, history: VolumeHistory, operation: Operation) -> bool:
     if operation.error == ABANDONED:
         return True
-    if any(fence.attachment == operation.attachment and fence.start < operation.end
+    if operation.error == "EIO":  # A write of a migration's source that the handover overtook.
+        return operation.kind in UPDATE_KINDS and not operation.is_destination and any(
+            migration.attachment == operation.attachment and migration.is_source_writing
+            and migration.handover_start < operation.end and operation.start < migration.end
+            for migration in history.migrations)
+    if any(fence.covers_operation(operation) and fence.start < operation.end
            for fence in history.fences):
         return operation.error in ("EPERM", DISCONNECTED)
     # A client notices a closed connection only when it is next scheduled.
@@ -181,6 +202,14 @@ def check_outcomes(record: Record) -> Iterator[str]:
             yield f"{outcome.description}: got {outcome.actual}, expected {outcome.expected}"
 
 
+def check_contents(record: Record) -> Iterator[str]:
+    for comparison in record.comparisons:
+        if comparison.differences:
+            block, (actual, expected) = min(comparison.differences.items())
+            yield (f"{comparison.description} differs in {len(comparison.differences)} blocks: "
+                   f"block {block} has write {actual}, expected {expected}")
+
+
 def check_kept_copies(record: Record) -> Iterator[str]:
     """Only the causes in docs/former-members.md may leave a copy for an operator to discard."""
     for copy in record.kept_copies:
@@ -209,6 +238,8 @@ def check_record(record: Record,
         "configurations": check_configurations(record),
         "availability": check_availability(record),
         "fencing": check_fencing(record),
+        "single_writer": check_single_writer(record),
+        "contents": check_contents(record),
         "io_errors": check_io_errors(record),
         "copy_rate": check_copy_rate(record),
         "wire_rate": check_wire_rate(record),

@@ -41,6 +41,8 @@ class ClientOptions:
     queue_depth: int
     should_fill: bool
     output_path: Path
+    is_read_only: bool
+    is_destination: bool
 
 
 def connect_to_export(uri: str) -> Any:
@@ -109,6 +111,8 @@ class Workload:
 
     def choose_request(self) -> tuple[Kind, int, int]:
         kind = self.random.choices(list(KIND_WEIGHTS), list(KIND_WEIGHTS.values()))[0]
+        if self.options.is_read_only and kind in UPDATE_KINDS:
+            kind = Kind.READ
         cells_per_block = self.layout.cells_per_block
         is_hot = self.random.random() < 0.5
         first_cell = self.random.randrange(
@@ -144,7 +148,8 @@ class Workload:
         values = [next(self.write_ids) if kind == Kind.WRITE else ZERO_VALUE] * cell_count
         data = bytearray(
             self.layout.encode_cells(first_cell, values) if kind == Kind.WRITE else bytes(length))
-        operation = Operation(kind, self.options.attachment, first_cell, values, time.monotonic())
+        operation = Operation(kind, self.options.attachment, first_cell, values, time.monotonic(),
+                              is_destination=self.options.is_destination)
         self.operations.append(operation)
         self.pending[id(operation)] = operation
         self.last_send_times[kind in UPDATE_KINDS] = operation.start
@@ -180,7 +185,7 @@ class Workload:
             if cells and flags & nbd.STATE_ZERO:
                 self.operations.append(Operation(
                     Kind.READ, request.attachment, cells[0], [ZERO_VALUE] * len(cells),
-                    request.start, time.monotonic()))
+                    request.start, time.monotonic(), is_destination=request.is_destination))
             offset += length
 
     def complete_operation(self, operation: Operation, error_number: int, data: bytearray) -> None:

@@ -9,11 +9,12 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from independent.checks import RECOVERY_TIMEOUT_SECONDS
 from independent.client import connect_to_export
@@ -290,6 +291,24 @@ def read_new_snapshot(testbed: Testbed, volume: Volume, generator: random.Random
         pass
 
 
+def repeat_command(testbed: Testbed, transient_errors: tuple[str, ...], *arguments: str) -> Any:
+    """Repeats a client command while its error message contains one of `transient_errors`."""
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+    while True:
+        try:
+            return testbed.cluster.run_client(*arguments)
+        except CommandError as error:
+            if time.monotonic() > deadline or not any(
+                    text in str(error) for text in transient_errors):
+                raise
+            log_event(str(error))
+        time.sleep(0.05)
+
+
+def revert_volume(testbed: Testbed, snapshot_name: str) -> None:
+    repeat_command(testbed, ("degraded", "repeat the revert"), "volume", "revert", snapshot_name)
+
+
 def undo_overwrite(testbed: Testbed, volume: Volume, generator: random.Random) -> None:
     """The overwrite is not recorded, so any block that misses the revert is a violation."""
     testbed.record.fault_names.append("revert")
@@ -300,18 +319,7 @@ def undo_overwrite(testbed: Testbed, volume: Volume, generator: random.Random) -
         writer.pwrite(generator.randbytes(volume.size_bytes), 0)
         writer.shutdown()
         cluster.run_client("volume", "detach", volume.id, agent=volume.agent)
-
-        def try_revert() -> bool:
-            try:
-                cluster.run_client("volume", "revert", name)
-            except CommandError as error:
-                if "degraded" not in str(error) and "repeat the revert" not in str(error):
-                    raise
-                log_event(str(error))
-                return False
-            return True
-
-        wait_until(try_revert, RECOVERY_TIMEOUT_SECONDS, f"the revert to {name}")
+        revert_volume(testbed, name)
     testbed.attach_volume(volume)
     testbed.start_client(volume)
 
@@ -353,6 +361,11 @@ def choose_roles(generator: random.Random, *further_roles: str) -> list[str]:
     return ["server"] * (generator.random() < 0.85) + [
         role for role in ("controller", "placement", "etcd", "api", *further_roles)
         if generator.random() < 0.25]
+
+
+def run_with_flaps(testbed: Testbed, action: Fault, generator: random.Random) -> None:
+    run_concurrently([action, *choose_flaps(testbed, generator, choose_roles(generator))],
+                     generator)
 
 
 def run_crash_episode(testbed: Testbed, generator: random.Random) -> None:
@@ -574,6 +587,12 @@ def run_etcd_command(testbed: Testbed, command: str, backup_path: Path) -> None:
         namespace=testbed.cluster.router_namespace)
 
 
+def prepare_etcd_loss(testbed: Testbed) -> None:
+    """The tombstones are lost too, so no replica of a deleted volume may be left in any image."""
+    testbed.measure_leaked_space()
+    testbed.disk_images.clear()
+
+
 def lose_etcd(testbed: Testbed, backup_path: Path | None, generator: random.Random) -> None:
     testbed.record.fault_names.append("lose_etcd")
     members = get_names(testbed, "etcd")
@@ -602,9 +621,7 @@ def run_etcd_loss_episode(testbed: Testbed, generator: random.Random) -> None:
                 (run_fencing_episode, run_life_cycle_episode, run_empty_disk_episode), 2):
             episode(testbed, generator)
             testbed.wait_for_recovery()
-    # The tombstones are lost too, so no replica of a deleted volume may be left, even in an image.
-    testbed.measure_leaked_space()
-    testbed.disk_images.clear()
+    prepare_etcd_loss(testbed)
     name = choose_member(testbed, generator, generator.choice(testbed.volumes))
 
     def keep_server_away(generator: random.Random) -> None:
@@ -617,12 +634,18 @@ def run_etcd_loss_episode(testbed: Testbed, generator: random.Random) -> None:
         accept_rebuild(testbed)
 
 
-def accept_rebuild(testbed: Testbed) -> None:
-    """The operator's last step. Every server is back, so no single volume may need a decision."""
+def wait_for_rebuild(testbed: Testbed) -> None:
+    """Repeats `rebuild accept` until it succeeds."""
     api = ApiConnection(testbed.cluster)
     path = f"/v1/zones/{ZONE}/rebuild"
     wait_until(lambda: api.call("POST", path, {"action": "accept"}) is not None, 120,
                "the acceptance of the rebuild")
+
+
+def accept_rebuild(testbed: Testbed, modeled_ids: Sequence[str] = ()) -> None:
+    """The operator's last step. Every server is back, so no single volume may need a decision."""
+    wait_for_rebuild(testbed)
+    api = ApiConnection(testbed.cluster)
 
     def list_volume_ids() -> list[str] | None:
         page = api.call("GET", f"/v1/volumes?zone={ZONE}")
@@ -632,7 +655,7 @@ def accept_rebuild(testbed: Testbed) -> None:
 
     wait_until(lambda: list_volume_ids() is not None, 120, "a complete listing")
     testbed.expect_outcome("the volumes after a rebuild", list_volume_ids(),
-                           sorted(volume.id for volume in testbed.volumes))
+                           sorted([*modeled_ids, *(volume.id for volume in testbed.volumes)]))
 
 
 def run_budget_episode(testbed: Testbed, generator: random.Random) -> None:

@@ -8,10 +8,12 @@ from functools import partial
 
 from independent.faults import (
     DEFAULT_BUDGET, GRANT_SECONDS, HOLD_SECONDS, Episode, Fault, choose_flaps, choose_member,
-    choose_roles, get_names, interrupt_process, move_attachment, run_concurrently)
+    choose_roles, get_names, interrupt_process, interrupt_roles, move_attachment, read_new_snapshot,
+    run_concurrently)
+from independent.migration_faults import migrate_volume
 from independent.network import VERDICTS, RecoveryMeter, install_rules, make_cut_rules
 from independent.record import BudgetPeriod, CounterSample, Interval, Kind
-from independent.testbed import MIB, Testbed, log_event
+from independent.testbed import MIB, ZONE, Testbed, log_event
 
 ROLES = ("server", "controller", "placement", "etcd", "agent")
 
@@ -119,9 +121,44 @@ def run_relay_episode(testbed: Testbed, generator: random.Random) -> None:
         testbed.expect_service(Kind.WRITE, "a cut of all links, after a member's return")
 
 
+def run_wire_grants_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Meters a slow copy while the grants pass from placement to the controller, and back."""
+    testbed.record.fault_names.append("controller_grants")
+    period = begin_wire_period(testbed, generator)
+    name = choose_member(testbed, generator, testbed.volumes[0])
+    with RecoveryMeter(testbed.cluster) as meter, interrupt_process(testbed, name, "kill"):
+        sample_meter(meter, period, generator.uniform(0, 1.5))
+        with interrupt_roles(testbed, ["placement"], generator.choice(("kill", "pause"))):
+            sample_meter(meter, period, generator.uniform(5, 7))
+        sample_meter(meter, period, 4)
+    testbed.set_budget(DEFAULT_BUDGET)
+
+
+def run_relayed_calls_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Relays start without a control plane. They then carry a snapshot, a fence and a migration."""
+    testbed.record.fault_names.append("relayed_calls")
+    servers = get_names(testbed, "server")
+    # A move that was about to finish would leave its volume sealed.
+    testbed.cluster.run_client("recovery", "pause", "--zone", ZONE)
+    time.sleep(GRANT_SECONDS)
+    testbed.wait_for_recovery()
+    with contextlib.ExitStack() as link_outage:
+        with interrupt_roles(testbed, ["placement", "controller"], "kill"):
+            link_outage.enter_context(
+                cut_links(testbed, servers, servers, generator.choice(("drop", "reset")), False))
+            testbed.expect_service(Kind.WRITE, "a cut of all links without a control plane")
+        testbed.cluster.run_client("recovery", "resume", "--zone", ZONE)
+        actions = (read_new_snapshot, move_attachment, migrate_volume)
+        for action, volume in zip(actions, generator.sample(testbed.volumes, len(actions))):
+            action(testbed, volume, generator)
+        testbed.expect_service(Kind.WRITE, "a cut of all links, after changes of the writers")
+
+
 NETWORK_EPISODES: dict[str, tuple[Episode, int]] = {
     "partition": (run_partition_episode, 8),
     "relay": (run_relay_episode, 4),
+    "relayed_calls": (run_relayed_calls_episode, 2),
     "split_brain": (run_split_brain_episode, 4),
     "wire_budget": (run_wire_budget_episode, 1),
+    "wire_grants": (run_wire_grants_episode, 2),
 }

@@ -40,6 +40,7 @@ class Operation:
     end: float = 0.0
     error: str | None = None
     is_snapshot: bool = False  # A read whose times are those of the snapshot's create.
+    is_destination: bool = False  # Sent by the destination host of a live migration.
 
     @property
     def cells(self) -> range:
@@ -63,11 +64,27 @@ class Membership:
 
 @dataclass
 class Fence:
-    """A forced detach, first called at `start`, that first succeeded at `end`."""
+    """A detach or a hand-back, first called at `start`, that first succeeded at `end`."""
 
     attachment: int
     start: float
     end: float
+    is_destination: bool = False
+
+    def covers_operation(self, operation: Operation) -> bool:
+        return (operation.attachment == self.attachment
+                and operation.is_destination == self.is_destination)
+
+
+@dataclass
+class Migration:
+    """A live migration. Both of its hosts record their operations under `attachment`."""
+
+    attachment: int
+    is_source_writing: bool  # The source does not complete its writes before the handover.
+    handover_start: float = math.inf
+    hand_back_start: float = math.inf
+    end: float = math.inf
 
 
 @dataclass
@@ -87,6 +104,7 @@ class VolumeHistory:
     memberships: list[Membership] = field(default_factory=list)
     fences: list[Fence] = field(default_factory=list)
     service_periods: list[ServicePeriod] = field(default_factory=list)
+    migrations: list[Migration] = field(default_factory=list)
     cells_per_segment: int = sys.maxsize
 
     def group_memberships(self) -> dict[int, list[Membership]]:
@@ -152,6 +170,14 @@ class Outcome:
 
 
 @dataclass
+class Comparison:
+    """A whole image, compared with its model."""
+
+    description: str
+    differences: dict[int, tuple[int, int]]  # The actual and the expected write id, by block.
+
+
+@dataclass
 class KeptCopy:
     """A copy that waited for an operator."""
 
@@ -177,6 +203,7 @@ class Record:
     sick_periods: list[Interval] = field(default_factory=list)
     rejections: list[Rejection] = field(default_factory=list)
     outcomes: list[Outcome] = field(default_factory=list)
+    comparisons: list[Comparison] = field(default_factory=list)
     racks: dict[str, str] = field(default_factory=dict)
     etcd_loss_times: list[float] = field(default_factory=list)
     recovery_seconds: list[float] = field(default_factory=list)

@@ -16,13 +16,19 @@ from independent.availability_faults import AVAILABILITY_EPISODES
 from independent.cluster import Cluster, halt_process
 from independent.disk_faults import DISK_EPISODES
 from independent.faults import PROCESS_EPISODES, Episode
+from independent.former_member_faults import FORMER_MEMBER_EPISODES
+from independent.migration_faults import MIGRATION_EPISODES
 from independent.network_faults import NETWORK_EPISODES
 from independent.record import Interval, Record
+from independent.segment_faults import SEGMENT_EPISODES
+from independent.snapshot_faults import SNAPSHOT_EPISODES
 from independent.testbed import Testbed, log_event
 from independent.upgrade import list_upgrade_episodes
 from independent.writer_faults import WRITER_EPISODES
 
-ROOTLESS_EPISODES = PROCESS_EPISODES | AVAILABILITY_EPISODES | API_EPISODES | WRITER_EPISODES
+ROOTLESS_EPISODES = (
+    PROCESS_EPISODES | AVAILABILITY_EPISODES | API_EPISODES | WRITER_EPISODES
+    | FORMER_MEMBER_EPISODES | MIGRATION_EPISODES | SEGMENT_EPISODES | SNAPSHOT_EPISODES)
 EPISODES = ROOTLESS_EPISODES | NETWORK_EPISODES | DISK_EPISODES
 
 
@@ -106,7 +112,7 @@ def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
             observer.join()
         read_both_replicas(testbed)
     except Exception:  # What was recorded until then is still checked.
-        testbed.record.abort_reason = traceback.format_exc(limit=-3)
+        testbed.record.abort_reason = traceback.format_exc(limit=-6)
     finally:
         testbed.is_finished.set()
         testbed.record.disruptions += [

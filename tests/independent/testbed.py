@@ -50,6 +50,7 @@ class Volume:
     attachment: int = 0
     uri: str = ""
     client: Client | None = None
+    is_destination: bool = False  # Of a live migration.
 
 
 class Testbed:
@@ -88,12 +89,13 @@ class Testbed:
             "volume", "attach", volume.id, agent=volume.agent)["nbd_uri"]
         volume.attachment += 1
 
-    def start_client(self, volume: Volume, should_fill: bool = False) -> None:
+    def start_client(self, volume: Volume, should_fill: bool = False,
+                     is_read_only: bool = False) -> None:
         index = next(self.client_indexes)
         volume.client = Client(ClientOptions(
             index, self.seed * 1000 + index, volume.uri, volume.attachment, volume.layout,
             volume.size_bytes, self.requests_per_second, volume.queue_depth, should_fill,
-            self.cluster.directory / f"client-{index}.pickle"))
+            self.cluster.directory / f"client-{index}.pickle", is_read_only, volume.is_destination))
 
     def stop_client(self, volume: Volume) -> None:
         client, volume.client = volume.client, None
