@@ -587,6 +587,13 @@ def run_etcd_command(testbed: Testbed, command: str, backup_path: Path) -> None:
         namespace=testbed.cluster.router_namespace)
 
 
+def back_up_etcd_at_random(testbed: Testbed, generator: random.Random) -> Path | None:
+    backup_path = generator.choice((None, testbed.cluster.directory / "etcd.backup"))
+    if backup_path:
+        run_etcd_command(testbed, "backup", backup_path)
+    return backup_path
+
+
 def prepare_etcd_loss(testbed: Testbed) -> None:
     """The tombstones are lost too, so no replica of a deleted volume may be left in any image."""
     testbed.measure_leaked_space()
@@ -614,9 +621,8 @@ def lose_etcd(testbed: Testbed, backup_path: Path | None, generator: random.Rand
 
 def run_etcd_loss_episode(testbed: Testbed, generator: random.Random) -> None:
     """The records are rebuilt from an outdated backup or none, while a server may stay away."""
-    backup_path = generator.choice((None, testbed.cluster.directory / "etcd.backup"))
+    backup_path = back_up_etcd_at_random(testbed, generator)
     if backup_path:
-        run_etcd_command(testbed, "backup", backup_path)
         for episode in generator.sample(
                 (run_fencing_episode, run_life_cycle_episode, run_empty_disk_episode), 2):
             episode(testbed, generator)

@@ -7,7 +7,9 @@ from functools import partial
 
 from independent.checks import RECOVERY_TIMEOUT_SECONDS
 from independent.cluster import wait_until
-from independent.faults import Episode, flap_process, get_other_agent, run_with_flaps
+from independent.faults import (
+    Episode, Fault, accept_rebuild, back_up_etcd_at_random, flap_process, get_other_agent,
+    lose_etcd, prepare_etcd_loss, run_with_flaps)
 from independent.record import Fence, Kind, Migration
 from independent.testbed import Testbed, Volume, log_event
 
@@ -18,8 +20,12 @@ def wait_for_success(volume: Volume, kind: Kind) -> None:
                RECOVERY_TIMEOUT_SECONDS, f"a {kind.value} of {volume.id} on {volume.agent}")
 
 
-def migrate_volume(testbed: Testbed, source: Volume, generator: random.Random) -> None:
-    """Both hosts read throughout. The source may keep writing through the handover."""
+def migrate_volume(testbed: Testbed, source: Volume, generator: random.Random,
+                   fault: Fault | None = None) -> None:
+    """Both hosts read throughout. The source may keep writing through the handover.
+
+    `fault` runs either before or after the handover.
+    """
     cluster = testbed.cluster
     history = testbed.record.volumes[source.id]
     ending = generator.choice(("detach", "hand_back", "hand_back", "fence_source"))
@@ -31,8 +37,11 @@ def migrate_volume(testbed: Testbed, source: Volume, generator: random.Random) -
     uri = cluster.run_client("volume", "attach", source.id, "--migrate", agent=agent)["nbd_uri"]
     reader, writer = (replace(source, agent=agent, uri=uri, client=None, is_destination=True)
                       for _ in range(2))
+    fault_phase = generator.randrange(2)
 
-    def run_clients() -> None:
+    def run_clients(phase: int) -> None:
+        if fault and phase == fault_phase:
+            fault(generator)
         if generator.random() < 0.3:
             flap_process(testbed, generator.choice((agent, source.agent)), generator)
         time.sleep(generator.uniform(0.2, 1.5))
@@ -40,7 +49,7 @@ def migrate_volume(testbed: Testbed, source: Volume, generator: random.Random) -
     try:
         testbed.start_client(reader, is_read_only=True)
         wait_for_success(reader, Kind.READ)
-        run_clients()
+        run_clients(0)
         wait_for_success(source, Kind.WRITE)
         if not migration.is_source_writing:
             testbed.stop_client(source)
@@ -49,7 +58,7 @@ def migrate_volume(testbed: Testbed, source: Volume, generator: random.Random) -
         log_event(f"hand {source.id} over")
         testbed.start_client(writer)
         wait_for_success(writer, Kind.WRITE)
-        run_clients()
+        run_clients(1)
         log_event(f"end the migration of {source.id}")
         start = time.monotonic()
         if ending == "detach":
@@ -83,4 +92,18 @@ def run_migration_episode(testbed: Testbed, generator: random.Random) -> None:
     run_with_flaps(testbed, partial(migrate_volume, testbed, volume), generator)
 
 
-MIGRATION_EPISODES: dict[str, tuple[Episode, int]] = {"migration": (run_migration_episode, 4)}
+def run_migration_etcd_loss_episode(testbed: Testbed, generator: random.Random) -> None:
+    prepare_etcd_loss(testbed)
+    backup_path = back_up_etcd_at_random(testbed, generator)
+
+    def rebuild_etcd(generator: random.Random) -> None:
+        lose_etcd(testbed, backup_path, generator)
+        accept_rebuild(testbed)
+
+    migrate_volume(testbed, generator.choice(testbed.volumes), generator, rebuild_etcd)
+
+
+MIGRATION_EPISODES: dict[str, tuple[Episode, int]] = {
+    "migration": (run_migration_episode, 4),
+    "migration_etcd_loss": (run_migration_etcd_loss_episode, 1),
+}

@@ -148,9 +148,10 @@ def run_relayed_calls_episode(testbed: Testbed, generator: random.Random) -> Non
                 cut_links(testbed, servers, servers, generator.choice(("drop", "reset")), False))
             testbed.expect_service(Kind.WRITE, "a cut of all links without a control plane")
         testbed.cluster.run_client("recovery", "resume", "--zone", ZONE)
-        actions = (read_new_snapshot, move_attachment, migrate_volume)
-        for action, volume in zip(actions, generator.sample(testbed.volumes, len(actions))):
-            action(testbed, volume, generator)
+        volumes = generator.sample(testbed.volumes, 3)
+        read_new_snapshot(testbed, volumes[0], generator)
+        move_attachment(testbed, volumes[1], generator)
+        migrate_volume(testbed, volumes[2], generator)
         testbed.expect_service(Kind.WRITE, "a cut of all links, after changes of the writers")
 
 

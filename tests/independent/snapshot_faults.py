@@ -1,17 +1,17 @@
 """Episodes that check the content of snapshots, clones, reverts and backups through faults."""
 
+import contextlib
 import random
 import shutil
+from collections.abc import Iterator
 
 from independent.faults import (
-    Episode, accept_rebuild, erase_directory, interrupt_process, lose_etcd, prepare_etcd_loss,
-    repeat_command, revert_volume, run_with_flaps)
+    METHODS, Episode, accept_rebuild, back_up_etcd_at_random, erase_directory, interrupt_process,
+    lose_etcd, prepare_etcd_loss, repeat_command, revert_volume, run_with_flaps)
 from independent.layout import BLOCK_SIZE
 from independent.modeled_volume import (
     ModeledVolume, compare_content, create_modeled_volume, read_detached)
 from independent.testbed import MIB, ZONE, Testbed, log_event
-
-STEP_COUNT = 16
 
 
 class VolumeTree:
@@ -74,10 +74,11 @@ class VolumeTree:
             "backup", "create", name, "--to", self.store_directory.as_uri())
         self.backups[backup["id"]] = volume.snapshots[name]
 
-    def run_steps(self, generator: random.Random) -> None:
-        steps = [self.delete_snapshot, self.grow_volume, self.revert_to_snapshot,
-                 *[self.create_clone, self.create_backup] * 2, *[self.create_snapshot] * 3]
-        for step in generator.choices(steps, k=STEP_COUNT):
+    def run_steps(self, generator: random.Random, step_count: int = 10) -> None:
+        steps = [self.grow_volume, *[self.create_snapshot] * 3, *[
+            self.delete_snapshot, self.revert_to_snapshot, self.create_clone,
+            self.create_backup] * 2]
+        for step in generator.choices(steps, k=step_count):
             volume = generator.choice((self.volumes[0], self.volumes[-1]))
             self.testbed.record.fault_names.append(step.__name__)
             log_event(f"{step.__name__} {volume.id}")
@@ -100,31 +101,26 @@ class VolumeTree:
         for volume in self.volumes:
             volume.wait_until_healthy()
 
+    def update_volumes(self) -> None:
+        for volume in self.volumes:
+            volume.update_blocks(self.generator, 2)
+
     def replace_disk(self, name: str) -> None:
         """Erases the disk once all are reported healthy, and writes while its server is down."""
         self.testbed.wait_for_recovery()
         self.wait_until_healthy()
         with interrupt_process(self.testbed, name, "kill"):
             erase_directory(self.testbed, name)
-            for volume in self.volumes:
-                volume.update_blocks(self.generator, 2)
+            self.update_volumes()
 
 
-def run_snapshot_tree_episode(testbed: Testbed, generator: random.Random) -> None:
-    """Builds a tree while processes flap. Then loses etcd, or both of the root's disks in turn."""
-    loses_etcd = generator.random() < 0.3
-    if loses_etcd:
-        prepare_etcd_loss(testbed)
+@contextlib.contextmanager
+def create_tree(testbed: Testbed, generator: random.Random) -> Iterator[VolumeTree]:
+    """Compares all content at the exit; that of clones and backups after the root's deletion."""
     with create_modeled_volume(testbed, generator, 6 * MIB, testbed.has_segments) as root:
         tree = VolumeTree(root, random.Random(generator.random()))
         run_with_flaps(testbed, tree.run_steps, generator)
-        if loses_etcd:
-            lose_etcd(testbed, None, generator)
-            accept_rebuild(testbed, [volume.id for volume in tree.volumes])
-        else:
-            configuration = root.get_configuration()
-            for role in generator.sample(("primary", "mirror"), 2):
-                tree.replace_disk(configuration[role])
+        yield tree
         root.compare_reads()
     run_with_flaps(testbed, tree.restore_backups, generator)
     for clone in tree.volumes[1:]:
@@ -132,6 +128,40 @@ def run_snapshot_tree_episode(testbed: Testbed, generator: random.Random) -> Non
         clone.delete_volume()
 
 
+def run_tree_disk_loss_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Erases both disks of the root in turn, so that all that is read has been fetched."""
+    with create_tree(testbed, generator) as tree:
+        configuration = tree.volumes[0].get_configuration()
+        for role in generator.sample(("primary", "mirror"), 2):
+            tree.replace_disk(configuration[role])
+            tree.run_steps(generator, 3)
+
+
+def run_tree_former_member_episode(testbed: Testbed, generator: random.Random) -> None:
+    """Members miss snapshots, deletions and reverts, and then become the targets of copies."""
+    with create_tree(testbed, generator) as tree:
+        for _ in range(4):
+            tree.wait_until_healthy()
+            name = tree.volumes[0].get_configuration()[generator.choice(("primary", "mirror"))]
+            with interrupt_process(testbed, name, generator.choice(METHODS)):
+                tree.update_volumes()
+                tree.run_steps(generator, 3)
+        generator.choice(tree.volumes).compare_replicas()
+
+
+def run_tree_etcd_loss_episode(testbed: Testbed, generator: random.Random) -> None:
+    """The tree changes after etcd's backup, if there is one, and again after the rebuild."""
+    prepare_etcd_loss(testbed)
+    with create_tree(testbed, generator) as tree:
+        backup_path = back_up_etcd_at_random(testbed, generator)
+        tree.run_steps(generator)
+        lose_etcd(testbed, backup_path, generator)
+        accept_rebuild(testbed, [volume.id for volume in tree.volumes])
+        tree.run_steps(generator)
+
+
 SNAPSHOT_EPISODES: dict[str, tuple[Episode, int]] = {
-    "snapshot_tree": (run_snapshot_tree_episode, 4),
+    "tree_disk_loss": (run_tree_disk_loss_episode, 2),
+    "tree_former_member": (run_tree_former_member_episode, 2),
+    "tree_etcd_loss": (run_tree_etcd_loss_episode, 1),
 }
