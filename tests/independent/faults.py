@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import math
 import random
 import re
 import shutil
@@ -18,7 +17,7 @@ from typing import Any
 
 from independent.checks import RECOVERY_TIMEOUT_SECONDS
 from independent.client import connect_to_export
-from independent.cluster import AGENTS, API, ApiConnection, CommandError, halt_process, wait_until
+from independent.cluster import AGENTS, ApiConnection, CommandError, halt_process, wait_until
 from independent.layout import BLOCK_SIZE
 from independent.record import BudgetPeriod, CounterSample, Fence, Interval
 from independent.testbed import MIB, ZONE, Testbed, Volume, log_event
@@ -258,11 +257,8 @@ def recreate_volume(testbed: Testbed, volume: Volume, generator: random.Random) 
     testbed.stop_client(volume)
     log_event(f"delete {volume.id}")
     testbed.cluster.run_client("volume", "detach", volume.id, agent=volume.agent)
-    # The previous release has no --purge, and always deletes for good.
-    is_previous_release = (testbed.record.upgrade_end_time == math.inf
-                           and API not in testbed.cluster.upgraded_programs)
     testbed.cluster.run_client("volume", "delete", volume.id,
-                               *([] if is_previous_release else ["--purge"]))
+                               *["--purge"] * testbed.has_purge_option())
     volume.agent = generator.choice(AGENTS)
     testbed.create_volume(volume)
 

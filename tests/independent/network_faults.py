@@ -6,11 +6,15 @@ import time
 from collections.abc import Iterator
 from functools import partial
 
+from independent.client import connect_to_export
+from independent.cluster import AGENTS
 from independent.faults import (
-    DEFAULT_BUDGET, GRANT_SECONDS, HOLD_SECONDS, Episode, Fault, choose_flaps, choose_member,
-    choose_roles, get_names, interrupt_process, interrupt_roles, move_attachment, read_new_snapshot,
-    run_concurrently)
+    DEFAULT_BUDGET, GRANT_SECONDS, HOLD_SECONDS, METHODS, Episode, Fault, choose_flaps,
+    choose_member, choose_roles, get_names, interrupt_process, interrupt_roles, move_attachment,
+    read_new_snapshot, run_concurrently)
+from independent.layout import BLOCK_SIZE
 from independent.migration_faults import migrate_volume
+from independent.modeled_volume import create_modeled_volume
 from independent.network import VERDICTS, RecoveryMeter, install_rules, make_cut_rules
 from independent.record import BudgetPeriod, CounterSample, Interval, Kind
 from independent.testbed import MIB, ZONE, Testbed, log_event
@@ -155,7 +159,33 @@ def run_relayed_calls_episode(testbed: Testbed, generator: random.Random) -> Non
         testbed.expect_service(Kind.WRITE, "a cut of all links, after changes of the writers")
 
 
+def run_dirty_copy_episode(testbed: Testbed, generator: random.Random) -> None:
+    """A former primary with writes that never committed becomes the target of a delta copy."""
+    testbed.record.fault_names.append("dirty_copy")
+    with create_modeled_volume(testbed, generator, 8 * MIB, has_segments=False) as volume:
+        testbed.set_budget("0")
+        time.sleep(GRANT_SECONDS)
+        primary, mirror = (volume.get_configuration()[role] for role in ("primary", "mirror"))
+        connection = connect_to_export(volume.uri)
+        with contextlib.ExitStack() as primary_outage:
+            with cut_links(testbed, [primary, AGENTS[0]], [mirror], "reset", True):
+                for offset in range(0, 8 * MIB, MIB):
+                    connection.aio_pwrite(bytearray(b"x" * BLOCK_SIZE), offset)
+                time.sleep(0.3)
+                with interrupt_process(testbed, AGENTS[0], "kill"):
+                    primary_outage.enter_context(interrupt_process(testbed, primary, "kill"))
+            testbed.set_budget(DEFAULT_BUDGET)
+            volume.update_blocks(generator, 2)
+            volume.compare_reads()
+        time.sleep(2)
+        name = volume.get_configuration()[generator.choice(("primary", "mirror"))]
+        with interrupt_process(testbed, name, generator.choice(METHODS)):
+            volume.update_blocks(generator, 2)
+        volume.compare_replicas()
+
+
 NETWORK_EPISODES: dict[str, tuple[Episode, int]] = {
+    "dirty_copy": (run_dirty_copy_episode, 2),
     "partition": (run_partition_episode, 8),
     "relay": (run_relay_episode, 4),
     "relayed_calls": (run_relayed_calls_episode, 2),

@@ -76,6 +76,8 @@ def read_both_replicas(testbed: Testbed) -> None:
 def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
     cluster = Cluster(options.previous_program or options.program, options.directory)
     testbed = Testbed(cluster, options.seed, options.requests_per_second, options.has_segments)
+    if options.previous_program:
+        testbed.record.upgrade_end_time = math.inf
     observers = [threading.Thread(target=testbed.observe_memberships, daemon=True)]
     if options.zone_count > 1:
         observers.append(threading.Thread(target=testbed.probe_healthy_zone, daemon=True))
@@ -92,7 +94,6 @@ def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
         episodes: Iterator[tuple[str, Episode]] = (
             (name, EPISODES[name][0]) for name in episode_names)
         if options.previous_program:
-            testbed.record.upgrade_end_time = math.inf
             episodes = itertools.chain(list_upgrade_episodes(
                 testbed, options.program, options.is_upgrade_shuffled), episodes)
         for index, (name, run_episode) in enumerate(episodes):

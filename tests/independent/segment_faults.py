@@ -3,24 +3,28 @@
 import contextlib
 import random
 import signal
+import time
 from collections.abc import Callable, Iterator
 from concurrent import futures
 from dataclasses import dataclass
 from functools import partial
+from typing import Any
 
 import nbd
 
 from independent.api_faults import COLLECTION, call_until_final
+from independent.availability_faults import LEASE_SECONDS
 from independent.client import connect_to_export
 from independent.cluster import AGENTS, ApiConnection, CommandError, Reply, halt_process
 from independent.faults import (
-    Episode, get_names, interrupt_process, interrupt_roles, lose_etcd, prepare_etcd_loss,
-    revert_volume, wait_for_rebuild)
+    DEFAULT_BUDGET, Episode, get_names, interrupt_process, interrupt_roles, lose_etcd,
+    prepare_etcd_loss, revert_volume, wait_for_rebuild)
 from independent.layout import BLOCK_SIZE
 from independent.modeled_volume import (
     ModeledVolume, create_modeled_volume, decode_image, read_detached, wait_for_reply)
 from independent.record import ZERO_VALUE
 from independent.testbed import SEGMENT_SIZE, ZONE, Testbed, log_event
+from independent.writer_faults import UNWITNESSED_REJOIN_SECONDS
 
 # An etcd transaction carries up to 126 records.
 SEGMENT_COUNTS = (5, 40, 140)
@@ -33,6 +37,7 @@ class InterruptedCall:
     generator: random.Random
     loses_etcd: bool
     request: tuple[str, str, object, str] = ("", "", None, "")
+    has_dead_members: bool = False
     is_successful: bool = False
 
     def draw_size(self) -> int:
@@ -40,6 +45,17 @@ class InterruptedCall:
 
     def create_volume(self) -> contextlib.AbstractContextManager[ModeledVolume]:
         return create_modeled_volume(self.testbed, self.generator, self.draw_size(), True)
+
+    @contextlib.contextmanager
+    def kill_members(self, pair: Any, member_count: int) -> Iterator[None]:
+        """The budget is 0 until the end of send_request, so that no member is replaced."""
+        self.has_dead_members = member_count > 0
+        if self.has_dead_members:
+            self.testbed.set_budget("0")
+        with contextlib.ExitStack() as stack:
+            for role in self.generator.sample(("primary", "mirror"), member_count):
+                stack.enter_context(interrupt_process(self.testbed, pair[role], "kill"))
+            yield
 
     @contextlib.contextmanager
     def send_request(self, method: str, path: str, body: object) -> Iterator[None]:
@@ -53,6 +69,8 @@ class InterruptedCall:
         with futures.ThreadPoolExecutor(1) as executor:
             reply = executor.submit(api.send_request, *self.request)
             delay_seconds = 0.001 * 2 ** self.generator.uniform(0, 8)
+            if self.has_dead_members:
+                delay_seconds += 2 * LEASE_SECONDS
             futures.wait([reply], delay_seconds)
             for pid in pids:
                 halt_process(pid, signal.SIGSTOP)
@@ -69,6 +87,8 @@ class InterruptedCall:
                     pass
         if self.loses_etcd:
             wait_for_rebuild(testbed)
+        if self.has_dead_members:
+            testbed.set_budget(DEFAULT_BUDGET)
 
     def repeat_request(self) -> Reply:
         reply = call_until_final(self.testbed.cluster, None, *self.request)
@@ -105,9 +125,12 @@ def interrupt_create(call: InterruptedCall) -> None:
 def interrupt_resize(call: InterruptedCall) -> None:
     with call.create_volume() as volume:
         block_count = len(volume.values) + call.draw_size() // BLOCK_SIZE
-        with call.send_request("PATCH", f"/v1/volumes/{volume.id}",
-                               {"size_bytes": block_count * BLOCK_SIZE}):
-            pass
+        last_pair = volume.get_configuration()["segments"][-1]
+        with (call.kill_members(last_pair, call.generator.choice((0, 0, 1))),
+              call.send_request("PATCH", f"/v1/volumes/{volume.id}",
+                                {"size_bytes": block_count * BLOCK_SIZE})):
+            call.testbed.expect_outcome(f"{volume.id} is resized without a member's reservation",
+                                        call.is_successful and call.has_dead_members, False)
         if not call.is_successful:
             call.repeat_request()
         call.testbed.expect_outcome(
@@ -139,10 +162,15 @@ def interrupt_fence(call: InterruptedCall) -> None:
                     written_offsets.append(offset)
             testbed.expect_outcome(f"writes to {volume.id} after its fence", written_offsets, [])
 
-        with call.send_request("POST", f"/v1/volumes/{volume.id}/detach", {"force": True}):
-            writes_early = call.is_successful and call.generator.random() < 0.5
-            if writes_early:
-                write_each_segment()
+        with contextlib.ExitStack() as member_outage:
+            pair = call.generator.choice(volume.get_configuration()["segments"])
+            member_outage.enter_context(call.kill_members(pair, call.generator.choice((0, 1, 2))))
+            with call.send_request("POST", f"/v1/volumes/{volume.id}/detach", {"force": True}):
+                member_outage.close()
+                writes_early = call.is_successful and call.generator.random() < 0.7
+                if writes_early:
+                    time.sleep(UNWITNESSED_REJOIN_SECONDS * call.has_dead_members)
+                    write_each_segment()
         if not call.is_successful:
             call.repeat_request()
         if not writes_early:

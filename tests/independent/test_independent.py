@@ -15,9 +15,9 @@ from independent.checks import (
 from independent.layout import UNALIGNED_LAYOUT
 from independent.linearizability import find_cell_violation
 from independent.record import (
-    ABANDONED, CORRUPT_VALUE, DISCONNECTED, ZERO_VALUE, ApiCall, BudgetPeriod, CounterSample, Fence,
-    Interval, KeptCopy, Kind, Membership, Operation, Outcome, Record, Rejection, ServicePeriod,
-    VolumeHistory)
+    ABANDONED, CORRUPT_VALUE, DISCONNECTED, ZERO_VALUE, ApiCall, BudgetPeriod, Comparison,
+    CounterSample, Fence, Interval, KeptCopy, Kind, Membership, Migration, Operation, Outcome,
+    Record, Rejection, ServicePeriod, VolumeHistory)
 from independent.runner import RunOptions, run_episodes
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -126,13 +126,19 @@ def make_read(value, start, end, error=None, attachment=1):
     return Operation(Kind.READ, attachment, 0, [value], start, end, error)
 
 
-def make_record(*operations, memberships=(), fences=(), periods=(), **fields):
-    history = VolumeHistory(8, list(operations), list(memberships), list(fences), list(periods))
+def assign_to_destination(operation):
+    return dataclasses.replace(operation, is_destination=True)
+
+
+def make_record(*operations, memberships=(), fences=(), periods=(), migrations=(), **fields):
+    history = VolumeHistory(8, list(operations), list(memberships), list(fences), list(periods),
+                            list(migrations))
     return Record(volumes={"volume": history}, **fields)
 
 
 AGENT_RESTART = [Interval("agent-1", 0, 2)]
 MEMBERS = ("a-server-1", "a-server-2")
+MIGRATION = Migration(1, is_source_writing=True, handover_start=1, hand_back_start=5, end=6)
 CONTROLS = {
     "lost_write": ("linearizability", make_record(make_write(1, 0, 1), make_read(0, 2, 3))),
     "lost_zeroing": ("linearizability", make_record(
@@ -180,6 +186,19 @@ CONTROLS = {
         make_read(0, 1, 3), periods=[ServicePeriod(Kind.READ, 0, 2, "fault")])),
     "read_after_detach": ("fencing", make_record(
         make_read(0, 2, 3), fences=[Fence(1, 0, 1)])),
+    "destination_reads_after_hand_back": ("fencing", make_record(
+        assign_to_destination(make_read(0, 2, 3)), fences=[Fence(1, 0, 1, is_destination=True)])),
+    "source_writes_after_handover": ("single_writer", make_record(
+        assign_to_destination(make_write(1, 1, 2)), make_write(2, 3, 4), migrations=[MIGRATION])),
+    "source_write_waits_for_hand_back": (None, make_record(
+        assign_to_destination(make_write(1, 1, 2)), make_write(2, 3, 6), migrations=[MIGRATION])),
+    "source_write_fails_at_handover": (None, make_record(
+        make_write(1, 0, 2, "EIO"), migrations=[MIGRATION])),
+    "source_write_fails_after_hand_back": ("io_errors", make_record(
+        make_write(1, 7, 8, "EIO"), migrations=[MIGRATION])),
+    "destination_write_fails": ("io_errors", make_record(
+        assign_to_destination(make_write(1, 1, 2, "EIO")), migrations=[MIGRATION])),
+    "wrong_block": ("contents", make_record(comparisons=[Comparison("clone", {3: (1, 2)})])),
     "unexplained_disconnection": ("io_errors", make_record(make_read(0, 0, 1, DISCONNECTED))),
     "burst_on_the_wire": ("wire_rate", make_record(wire_periods=[BudgetPeriod(100, [
         CounterSample(0, 0, 0), CounterSample(2, 2, 0), CounterSample(2.9, 2.9, 101)])])),
