@@ -12,9 +12,9 @@ from independent.faults import (
     DEFAULT_BUDGET, GRANT_SECONDS, HOLD_SECONDS, METHODS, Episode, Fault, choose_flaps,
     choose_member, choose_roles, get_names, interrupt_process, interrupt_roles, move_attachment,
     read_new_snapshot, run_concurrently)
-from independent.layout import BLOCK_SIZE
+from independent.layout import BLOCK_LAYOUT, BLOCK_SIZE
 from independent.migration_faults import migrate_volume
-from independent.modeled_volume import create_modeled_volume
+from independent.modeled_volume import WRITE_IDS, create_modeled_volume, decode_image, read_export
 from independent.network import VERDICTS, RecoveryMeter, install_rules, make_cut_rules
 from independent.record import BudgetPeriod, CounterSample, Interval, Kind
 from independent.testbed import MIB, ZONE, Testbed, log_event
@@ -166,17 +166,22 @@ def run_dirty_copy_episode(testbed: Testbed, generator: random.Random) -> None:
         testbed.set_budget("0")
         time.sleep(GRANT_SECONDS)
         primary, mirror = (volume.get_configuration()[role] for role in ("primary", "mirror"))
+        unanswered_values = {block: next(WRITE_IDS) for block in range(0, len(volume.values), 256)}
         connection = connect_to_export(volume.uri)
         with contextlib.ExitStack() as primary_outage:
-            with cut_links(testbed, [primary, AGENTS[0]], [mirror], "reset", True):
-                for offset in range(0, 8 * MIB, MIB):
-                    connection.aio_pwrite(bytearray(b"x" * BLOCK_SIZE), offset)
-                time.sleep(0.3)
+            with cut_links(testbed, [primary, AGENTS[0]], [mirror], "drop", True):
+                for block, value in unanswered_values.items():
+                    connection.aio_pwrite(
+                        bytearray(BLOCK_LAYOUT.encode_cell(block, value)), block * BLOCK_SIZE)
+                time.sleep(1)
                 with interrupt_process(testbed, AGENTS[0], "kill"):
                     primary_outage.enter_context(interrupt_process(testbed, primary, "kill"))
             testbed.set_budget(DEFAULT_BUDGET)
             volume.update_blocks(generator, 2)
-            volume.compare_reads()
+            values = decode_image(read_export(volume.uri))
+            for block, value in unanswered_values.items():
+                if values[block] == value:  # The first read decides whether it has applied.
+                    volume.values[block] = value
         time.sleep(2)
         name = volume.get_configuration()[generator.choice(("primary", "mirror"))]
         with interrupt_process(testbed, name, generator.choice(METHODS)):

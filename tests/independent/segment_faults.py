@@ -37,7 +37,7 @@ class InterruptedCall:
     generator: random.Random
     loses_etcd: bool
     request: tuple[str, str, object, str] = ("", "", None, "")
-    has_dead_members: bool = False
+    dead_member_count: int = 0
     is_successful: bool = False
 
     def draw_size(self) -> int:
@@ -47,15 +47,15 @@ class InterruptedCall:
         return create_modeled_volume(self.testbed, self.generator, self.draw_size(), True)
 
     @contextlib.contextmanager
-    def kill_members(self, pair: Any, member_count: int) -> Iterator[None]:
+    def kill_members(self, pair: Any, member_count: int) -> Iterator[contextlib.ExitStack]:
         """The budget is 0 until the end of send_request, so that no member is replaced."""
-        self.has_dead_members = member_count > 0
-        if self.has_dead_members:
+        self.dead_member_count = member_count
+        if self.dead_member_count:
             self.testbed.set_budget("0")
         with contextlib.ExitStack() as stack:
             for role in self.generator.sample(("primary", "mirror"), member_count):
                 stack.enter_context(interrupt_process(self.testbed, pair[role], "kill"))
-            yield
+            yield stack
 
     @contextlib.contextmanager
     def send_request(self, method: str, path: str, body: object) -> Iterator[None]:
@@ -69,7 +69,7 @@ class InterruptedCall:
         with futures.ThreadPoolExecutor(1) as executor:
             reply = executor.submit(api.send_request, *self.request)
             delay_seconds = 0.001 * 2 ** self.generator.uniform(0, 8)
-            if self.has_dead_members:
+            if self.dead_member_count:
                 delay_seconds += 2 * LEASE_SECONDS
             futures.wait([reply], delay_seconds)
             for pid in pids:
@@ -87,7 +87,7 @@ class InterruptedCall:
                     pass
         if self.loses_etcd:
             wait_for_rebuild(testbed)
-        if self.has_dead_members:
+        if self.dead_member_count:
             testbed.set_budget(DEFAULT_BUDGET)
 
     def repeat_request(self) -> Reply:
@@ -126,11 +126,12 @@ def interrupt_resize(call: InterruptedCall) -> None:
     with call.create_volume() as volume:
         block_count = len(volume.values) + call.draw_size() // BLOCK_SIZE
         last_pair = volume.get_configuration()["segments"][-1]
-        with (call.kill_members(last_pair, call.generator.choice((0, 0, 1))),
+        with (call.kill_members(last_pair, call.generator.choice((0, 0, 1))) as member_outage,
               call.send_request("PATCH", f"/v1/volumes/{volume.id}",
                                 {"size_bytes": block_count * BLOCK_SIZE})):
+            member_outage.close()
             call.testbed.expect_outcome(f"{volume.id} is resized without a member's reservation",
-                                        call.is_successful and call.has_dead_members, False)
+                                        call.is_successful and call.dead_member_count > 0, False)
         if not call.is_successful:
             call.repeat_request()
         call.testbed.expect_outcome(
@@ -148,6 +149,7 @@ def interrupt_fence(call: InterruptedCall) -> None:
     """The agent is paused, so that it sends the writes before it hears of the fence."""
     testbed = call.testbed
     with call.create_volume() as volume, contextlib.ExitStack() as agent_outage:
+        pair = call.generator.choice(volume.get_configuration()["segments"])
         connection = connect_to_export(volume.uri)
         agent_outage.enter_context(interrupt_process(testbed, AGENTS[0], "pause"))
 
@@ -162,15 +164,15 @@ def interrupt_fence(call: InterruptedCall) -> None:
                     written_offsets.append(offset)
             testbed.expect_outcome(f"writes to {volume.id} after its fence", written_offsets, [])
 
-        with contextlib.ExitStack() as member_outage:
-            pair = call.generator.choice(volume.get_configuration()["segments"])
-            member_outage.enter_context(call.kill_members(pair, call.generator.choice((0, 1, 2))))
-            with call.send_request("POST", f"/v1/volumes/{volume.id}/detach", {"force": True}):
-                member_outage.close()
-                writes_early = call.is_successful and call.generator.random() < 0.7
-                if writes_early:
-                    time.sleep(UNWITNESSED_REJOIN_SECONDS * call.has_dead_members)
-                    write_each_segment()
+        with (call.kill_members(pair, call.generator.choice((0, 0, 1, 2))) as member_outage,
+              call.send_request("POST", f"/v1/volumes/{volume.id}/detach", {"force": True})):
+            member_outage.close()
+            testbed.expect_outcome(f"{volume.id} is fenced while a segment's members are down",
+                                   call.is_successful and call.dead_member_count == 2, False)
+            writes_early = call.is_successful and call.generator.random() < 0.7
+            if writes_early:
+                time.sleep(UNWITNESSED_REJOIN_SECONDS if call.dead_member_count else 0)
+                write_each_segment()
         if not call.is_successful:
             call.repeat_request()
         if not writes_early:
