@@ -16,6 +16,7 @@ MAX_SHARD_COUNT = 64
 ETHERNET_HEADER_SIZE = 14
 VERDICTS = {
     "drop": "drop",
+    "drop_large": "meta length > 1400 drop",
     "reset": "meta l4proto tcp reject with tcp reset",
     "lose": "numgen random mod 100 < 30 drop",
 }

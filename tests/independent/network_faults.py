@@ -169,7 +169,8 @@ def run_dirty_copy_episode(testbed: Testbed, generator: random.Random) -> None:
         unanswered_values = {block: next(WRITE_IDS) for block in range(0, len(volume.values), 256)}
         connection = connect_to_export(volume.uri)
         with contextlib.ExitStack() as primary_outage:
-            with cut_links(testbed, [primary, AGENTS[0]], [mirror], "drop", True):
+            # A primary logs a write only once the mirror has answered a small message.
+            with cut_links(testbed, [primary, AGENTS[0]], [mirror], "drop_large", True):
                 for block, value in unanswered_values.items():
                     connection.aio_pwrite(
                         bytearray(BLOCK_LAYOUT.encode_cell(block, value)), block * BLOCK_SIZE)

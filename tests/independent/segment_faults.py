@@ -164,7 +164,7 @@ def interrupt_fence(call: InterruptedCall) -> None:
                     written_offsets.append(offset)
             testbed.expect_outcome(f"writes to {volume.id} after its fence", written_offsets, [])
 
-        with (call.kill_members(pair, call.generator.choice((0, 0, 1, 2))) as member_outage,
+        with (call.kill_members(pair, call.generator.choice((0, 1, 2))) as member_outage,
               call.send_request("POST", f"/v1/volumes/{volume.id}/detach", {"force": True})):
             member_outage.close()
             testbed.expect_outcome(f"{volume.id} is fenced while a segment's members are down",
