@@ -145,11 +145,17 @@ def interrupt_resize(call: InterruptedCall) -> None:
         volume.wait_until_healthy()
 
 
+def get_members(pair: Any) -> set[str]:
+    return {pair["primary"], pair["mirror"]}
+
+
 def interrupt_fence(call: InterruptedCall) -> None:
     """The agent is paused, so that it sends the writes before it hears of the fence."""
     testbed = call.testbed
     with call.create_volume() as volume, contextlib.ExitStack() as agent_outage:
-        pair = call.generator.choice(volume.get_configuration()["segments"])
+        pairs = volume.get_configuration()["segments"]
+        # The fence of segment 0 should be able to complete without this pair's servers.
+        pair = min(pairs, key=lambda pair: len(get_members(pair) & get_members(pairs[0])))
         connection = connect_to_export(volume.uri)
         agent_outage.enter_context(interrupt_process(testbed, AGENTS[0], "pause"))
 

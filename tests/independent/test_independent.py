@@ -108,6 +108,14 @@ def test_promises_hold_for_segments(tmp_path):
     assert check_record(record) == {}
 
 
+def test_promises_hold_for_migrations_and_snapshot_trees(tmp_path):
+    options = RunOptions(PROGRAM, tmp_path / "cluster", seed=1, zone_count=1,
+                         requests_per_second=100)
+    record = run_episodes(options, ["migration", "tree_disk_loss"])
+    assert check_record(record) == {}
+    assert record.comparisons
+
+
 @pytest.mark.skipif("BULKHEAD_PREVIOUS_PROGRAM" not in os.environ,
                     reason="BULKHEAD_PREVIOUS_PROGRAM does not name the previous release")
 def test_rolling_upgrade_keeps_the_promises(tmp_path):
