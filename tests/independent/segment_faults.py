@@ -66,11 +66,13 @@ class InterruptedCall:
         pids = [processes[name]["pid"] for name in get_names(testbed, "controller")]
         api = ApiConnection(testbed.cluster)
         api.call("GET", "/v1/zones")  # Opens the connection.
+        if self.dead_member_count:  # Only a repetition follows the live members' confirmations.
+            api.send_request(*self.request)
+            time.sleep(LEASE_SECONDS)
         with futures.ThreadPoolExecutor(1) as executor:
             reply = executor.submit(api.send_request, *self.request)
             delay_seconds = 0.001 * 2 ** self.generator.uniform(0, 8)
-            if self.dead_member_count:
-                delay_seconds += 2 * LEASE_SECONDS
+            delay_seconds += LEASE_SECONDS * self.dead_member_count
             futures.wait([reply], delay_seconds)
             for pid in pids:
                 halt_process(pid, signal.SIGSTOP)
