@@ -162,7 +162,7 @@ def run_relayed_calls_episode(testbed: Testbed, generator: random.Random) -> Non
 def run_dirty_copy_episode(testbed: Testbed, generator: random.Random) -> None:
     """A former primary with writes that never committed becomes the target of a delta copy."""
     testbed.record.fault_names.append("dirty_copy")
-    with create_modeled_volume(testbed, generator, 8 * MIB, has_segments=False) as volume:
+    with create_modeled_volume(testbed, generator, 8 * MIB, testbed.has_segments) as volume:
         testbed.set_budget("0")
         time.sleep(GRANT_SECONDS)
         primary, mirror = (volume.get_configuration()[role] for role in ("primary", "mirror"))
