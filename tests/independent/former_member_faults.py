@@ -7,7 +7,7 @@ import time
 from independent.checks import RECOVERY_TIMEOUT_SECONDS
 from independent.cluster import wait_until
 from independent.faults import (
-    DEFAULT_BUDGET, GRANT_SECONDS, METHODS, Episode, interrupt_process, repeat_command)
+    DEFAULT_BUDGET, GRANT_SECONDS, METHODS, Episode, get_names, interrupt_process, repeat_command)
 from independent.modeled_volume import create_modeled_volume
 from independent.testbed import MIB, Testbed
 
@@ -30,6 +30,8 @@ def run_delta_copy_episode(testbed: Testbed, generator: random.Random) -> None:
 
 def run_promotion_episode(testbed: Testbed, generator: random.Random) -> None:
     """The volume continues from a former member, also after both members have returned."""
+    if len(get_names(testbed, "server")) < 4:
+        return  # The promoted copy would have no target.
     testbed.record.fault_names.append("promote")
     cluster = testbed.cluster
 
