@@ -11,7 +11,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from bench.measurement import Job, run_fio
+from bench.healthy_io import age_volumes
+from bench.measurement import Job, get_written_bytes, run_fio
 from harness import GIB, KIB, MIB, Cluster, connect_nbd, generate_data, wait_until, write_range
 from scenarios.resources import set_session_niceness
 
@@ -110,6 +111,42 @@ def measure_link_share(directory: Path) -> None:
               "of the link", flush=True)
 
 
+def wait_for_idle_disks(cluster: Cluster) -> None:
+    """An idle store runs a checkpoint at least every 3 s until its overlay is empty."""
+    pids = [server.pid for server in cluster.list_processes("server") if server.pid]
+
+    def are_disks_idle() -> bool:
+        initial_bytes = get_written_bytes(pids)
+        time.sleep(5)
+        return get_written_bytes(pids) - initial_bytes < MIB
+
+    wait_until(are_disks_idle, "the servers have merged their overlays", 600)
+
+
+def measure_overlay_copy(directory: Path) -> None:
+    """The servers are 67% full, and their bandwidth setting is above the disk's rate.
+
+    A store on tmpfs has no overlay, so `directory` must be on a disk.
+    """
+    size = 1536 * MIB
+    for state in ("fresh", "aged", "aged, then idle"):
+        with Cluster(directory, zones=1, servers_per_zone=3, server_bandwidth="100Gbit",
+                     recovery_budget="100%", server_capacity=size * 3 // 2,
+                     set=["server.preallocate=true"]) as cluster:
+            configure_standbys(cluster, "off")
+            uri = create_full_volume(cluster, size)
+            time.sleep(5)  # A server that has just started waits for a rejoin.
+            if state != "fresh":
+                age_volumes([uri])
+            start = time.monotonic()
+            if state == "aged, then idle":
+                wait_for_idle_disks(cluster)
+            idle_seconds = time.monotonic() - start
+            seconds = measure_stall(cluster, uri, size, "mirror")
+        print(f"{state}: idle for {idle_seconds:.0f} s, stall {seconds:.2f} s, "
+              f"{size / MIB / seconds:.0f} MiB/s", flush=True)
+
+
 def measure_move(cluster: Cluster, uri: str, size: int, *command: str) -> None:
     """Runs the command until the mirror of the volume has moved."""
     before: Any = cluster.get_volume("volume")
@@ -158,7 +195,7 @@ def measure_reboot(directory: Path) -> None:
 
 CASES: dict[str, Callable[[Path], None]] = {
     "link-share": measure_link_share, "fast-writer": measure_fast_writer,
-    "reboot": measure_reboot}
+    "reboot": measure_reboot, "overlay": measure_overlay_copy}
 
 
 def main() -> None:

@@ -104,7 +104,7 @@ def run_library_job(
         raise RuntimeError(f"{job.name} failed verification: {report['violations']}")
     latency = report["summary"]["writes" if job.is_write else "reads"]
     return Sample(report["summary"]["iops"],
-                  *(latency[f"{name}_seconds"] * 1e6 for name in ("mean", "p99", "p999")))
+                  *(latency[f"{name}_seconds"] * 1e6 for name in ("mean", "p99", "p999", "max")))
 
 
 def read_server_costs(cluster: Cluster) -> tuple[float, float, float]:

@@ -1,12 +1,18 @@
 import json
+import multiprocessing
 import os
+import signal
 import statistics
 import subprocess
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 from harness import KIB, MIB
+
+Result = TypeVar("Result")
 
 
 @dataclass(frozen=True)
@@ -36,6 +42,7 @@ class Sample:
     mean_us: float
     p99_us: float
     p999_us: float
+    max_us: float
     server_cpu_us: float | None = None  # For each request, over all servers.
     # For each request, and for a write also for each replica.
     written_block_count: float | None = None
@@ -59,7 +66,15 @@ def run_fio(job: Job, targets: Sequence[str], seconds: float, *options: str) -> 
     report = json.loads(output[output.index("{"):])["jobs"][0]["write" if job.is_write else "read"]
     latency = report["lat_ns"]
     return Sample(report["iops"], latency["mean"] / 1000, latency["percentile"]["99.000000"] / 1000,
-                  latency["percentile"]["99.900000"] / 1000)
+                  latency["percentile"]["99.900000"] / 1000, latency["max"] / 1000)
+
+
+def run_with_build(build_directory: Path, function: Callable[[], Result]) -> Result:
+    """The harness chooses its binaries when it is imported, so each run has a new process."""
+    os.environ["BULKHEAD_BUILD_DIRECTORY"] = str(build_directory.resolve())
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), signal.signal,
+                             (signal.SIGTERM, signal.default_int_handler)) as executor:
+        return executor.submit(function).result()
 
 
 def get_cpu_seconds(pids: Iterable[int]) -> float:

@@ -1,19 +1,17 @@
 """Measures read and write stall when a server fails under a skewed, verified load. Needs root."""
 
 import argparse
-import multiprocessing
 import os
 import random
-import signal
 import tempfile
 import time
 from collections import defaultdict
-from concurrent.futures import ProcessPoolExecutor
 from dataclasses import astuple, dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
-from bench.measurement import format_range, print_header, print_row
+from bench.measurement import format_range, print_header, print_row, run_with_build
 from bench.stall_cases import CASES, Case, Failure
 from harness import BINARY_DIRECTORY, Cluster, Process, TenantLoad
 from scenarios.faults.server_failure import fail_server
@@ -156,16 +154,6 @@ def run_case(case: Case, data_directory: Path, seed: int) -> dict[Failure, Sampl
     return samples
 
 
-def run_case_with_build(
-    build_directory: Path, case: Case, data_directory: Path, seed: int
-) -> dict[Failure, Sample]:
-    """The harness chooses its binaries when it is imported, so each run has a new process."""
-    os.environ["BULKHEAD_BUILD_DIRECTORY"] = str(build_directory.resolve())
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), signal.signal,
-                             (signal.SIGTERM, signal.default_int_handler)) as executor:
-        return executor.submit(run_case, case, data_directory, seed).result()
-
-
 def format_column(values: tuple[float | None, ...]) -> str:
     measured = [value for value in values if value is not None]
     return format_range(measured) if measured else ""
@@ -193,7 +181,8 @@ def main() -> None:
         samples: dict[Failure, dict[Path, list[Sample]]] = defaultdict(lambda: defaultdict(list))
         for seed in range(1, options.repeat_count + 1):
             for build in options.builds:
-                result = run_case_with_build(build, CASES[name], options.directory, seed)
+                result = run_with_build(
+                    build, partial(run_case, CASES[name], options.directory, seed))
                 for failure, sample in result.items():
                     samples[failure][build].append(sample)
         for failure, samples_by_build in samples.items():

@@ -1,0 +1,187 @@
+"""Compares builds through NBD, the client library, the API and the CLI, in alternating runs."""
+
+import argparse
+import http.client
+import json
+import ssl
+import statistics
+import subprocess
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from bench.healthy_io import JOBS, prefill_volumes, run_library_job
+from bench.measurement import Job, format_range, print_header, print_row, run_fio, run_with_build
+from bench.operations import TIB, measure_milliseconds, run_nbd_job
+from harness import GIB, KIB, MIB, Cli, Cluster, wait_until
+from harness.api import Api, ApiLoad
+
+Measurements = Iterator[tuple[str, float]]
+
+IO_JOBS = [job for job in JOBS if job.name in (
+    "write-8x32", "read-8x32", "read-1m", "write-qd1", "read-qd1", "write-1m")]
+STALL_JOB = Job("stall", "randwrite", 4 * KIB, 1, 1, fio_options=("--rate_iops=200",))
+VOLUME_SIZES = {"1 MiB": MIB, "1 TiB": TIB}
+VOLUMES_PATH = "/v1/zones/a/volumes"
+
+
+def load_api(cluster: Cluster) -> Api:
+    """The responses of an older version do not match the current OpenAPI document."""
+    return replace(Api.load(cluster.config_path), validates_responses=False)
+
+
+def measure_io(directory: Path, options: argparse.Namespace) -> Measurements:
+    """Eight volumes fill four servers to 92%. They are not aged."""
+    names = [f"volume-{index}" for index in range(8)]
+    with Cluster(directory, zones=1, servers_per_zone=4,
+                 server_capacity=round(4 * options.volume_mib / 0.92) * MIB) as cluster:
+        api = load_api(cluster)
+        api.call("PATCH", "/v1/zones/a/recovery", {"is_standby_enabled": False})
+        for name in names:
+            cluster.create_volume(name, options.volume_mib * MIB)
+        attachments = [api.call("POST", f"{VOLUMES_PATH}/{name}/attach", {"host": "bench"})
+                       for name in names]
+        prefill_volumes(cluster, attachments, options)
+        for job in IO_JOBS:
+            sample = run_library_job(cluster, attachments, job, options)
+            yield f"Library {job.name}, IOPS", sample.iops
+        targets = ["--uri=" + cluster.cli.run("volume", "attach", name, "--force")["nbd_uri"]
+                   for name in names]
+        for job in IO_JOBS:
+            sample = run_fio(job, targets, options.seconds, "--ioengine=nbd")
+            yield f"NBD {job.name}, IOPS", sample.iops
+
+
+def measure_steps(steps: dict[str, Callable[[], object]], seconds: float) -> Measurements:
+    """Runs the steps in a loop, and yields the median duration of each."""
+    durations = defaultdict(list)
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        for name, step in steps.items():
+            durations[name].append(measure_milliseconds(step))
+    for name, values in durations.items():
+        yield f"{name}, ms", statistics.median(values)
+
+
+def measure_api(cluster: Cluster, has_purge: bool, seconds: float) -> Measurements:
+    """Uses one connection, so that no call includes a TLS handshake."""
+    api = load_api(cluster)
+    context = ssl.create_default_context(cafile=api.ca_path)
+    connection = http.client.HTTPSConnection(api.address, context=context, timeout=30)
+
+    def call_api(method: str, path: str, body: Any = None) -> None:
+        connection.request(method, VOLUMES_PATH + path, body and json.dumps(body).encode(),
+                           {"Authorization": f"Bearer {api.token}"})
+        response = connection.getresponse()
+        content = response.read().decode()
+        if response.status >= 400:
+            raise RuntimeError(f"{method} {path} returned {response.status}: {content}")
+
+    with closing(connection):
+        for label, size in VOLUME_SIZES.items():
+            yield from measure_steps({
+                f"API create {label}": partial(
+                    call_api, "POST", "", {"name": "api", "size_bytes": size}),
+                f"API show {label}": partial(call_api, "GET", "/api"),
+                f"API delete {label}": partial(
+                    call_api, "DELETE", "/api?purge=true" if has_purge else "/api"),
+            }, seconds)
+
+
+def measure_cli(cluster: Cluster, has_purge: bool, seconds: float) -> Measurements:
+    yield from measure_steps({"CLI start": partial(cluster.cli.run_text, "--version")}, seconds / 4)
+    for label, size in VOLUME_SIZES.items():
+        commands = {"create": ["--zone=a", f"--size={size}"], "show": [], "attach": [],
+                    "detach": [], "delete": ["--purge"] if has_purge else []}
+        yield from measure_steps({
+            f"CLI {verb} {label}": partial(cluster.cli.run, "volume", verb, "cli", *arguments)
+            for verb, arguments in commands.items()}, seconds)
+
+
+def measure_control_plane(directory: Path, options: argparse.Namespace) -> Measurements:
+    # Before version 0.3.0, every delete was a purge.
+    has_purge = "--purge" in Cli().run_text("volume", "delete", "--help")
+    with Cluster(directory, zones=1, servers_per_zone=4, server_capacity=4 * TIB) as cluster:
+        yield from measure_api(cluster, has_purge, options.seconds)
+        yield from measure_cli(cluster, has_purge, options.seconds)
+        count = options.volume_count
+        with ApiLoad(cluster.config_path, "bulk", "--zone", "a", "--count", count,
+                     "--size", MIB) as load:
+            yield f"API create {count:,} volumes, ms", 1000 * load.wait_for_result()["seconds"]
+        yield from measure_steps(
+            {f"CLI list {count:,} volumes": partial(cluster.cli.run_text, "volume", "list")},
+            options.seconds)
+
+
+def measure_primary_kill(directory: Path, size: int, has_standby: bool) -> float:
+    """Returns the longest write in seconds. The recovery budget is the default."""
+    with (Cluster(directory, zones=1, servers_per_zone=4, server_capacity=16 * GIB,
+                  server_bandwidth="10Gbit") as cluster, ThreadPoolExecutor(1) as executor):
+        load_api(cluster).call("PATCH", "/v1/zones/a/recovery", {"is_standby_enabled": has_standby})
+        cluster.create_volume("volume", size)
+        uri = cluster.attach_volume("volume")
+        subprocess.run(["fio", "--name=fill", "--ioengine=nbd", f"--uri={uri}", "--rw=write",
+                        "--bs=1M", "--iodepth=8", "--refill_buffers"],
+                       check=True, capture_output=True)
+        if has_standby:
+            wait_until(lambda: cluster.get_recovery_status()["copied_bytes_total"] >= size,
+                       "the standby's first pass is complete", 300)
+        primary = cluster.get_volume("volume")["primary"]
+        writer = executor.submit(run_nbd_job, STALL_JOB, uri, 8)
+        time.sleep(5)  # A server that has just started waits for a rejoin.
+        cluster.kill_processes(primary)
+        if writer.done():
+            raise RuntimeError(f"fio exited before {primary} was killed")
+        return writer.result().max_us / 1e6
+
+
+def measure_stalls(directory: Path, options: argparse.Namespace) -> Measurements:
+    large_mib = options.stall_volume_mib
+    for size_mib, has_standby in ((64, False), (large_mib, False), (large_mib, True)):
+        yield (f"Stall of {size_mib} MiB {'with' if has_standby else 'without'} a standby, s",
+               measure_primary_kill(directory, size_mib * MIB, has_standby))
+
+
+SUITES = {"io": measure_io, "control-plane": measure_control_plane, "stall": measure_stalls}
+
+
+def run_suites(options: argparse.Namespace) -> dict[str, float]:
+    with tempfile.TemporaryDirectory(prefix="bulkhead-bench-", dir=options.directory) as directory:
+        return {name: value for suite in options.suites
+                for name, value in SUITES[suite](Path(directory, "cluster"), options)}
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m bench.versions", description=__doc__)
+    parser.add_argument("suites", nargs="+", choices=SUITES)
+    parser.add_argument("--builds", nargs="+", type=Path, required=True, help="build directories")
+    parser.add_argument("--directory", type=Path, help="where the data goes; /dev/shm for tmpfs")
+    parser.add_argument("--repeat-count", type=int, default=3)
+    parser.add_argument("--seconds", type=float, default=1.5, help="of each job")
+    parser.add_argument("--volume-mib", type=int, default=512, help="of each volume of `io`")
+    parser.add_argument("--volume-count", type=int, default=10_000, help="of `control-plane`")
+    parser.add_argument("--stall-volume-mib", type=int, default=2048)
+    parser.set_defaults(encrypt=False)
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    samples: dict[str, dict[Path, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for build in options.builds * options.repeat_count:
+        for name, value in run_with_build(build, partial(run_suites, options)).items():
+            samples[name][build].append(value)
+    print_header("Measure", *map(str, options.builds))
+    for name, samples_by_build in samples.items():
+        print_row(name, *map(format_range, samples_by_build.values()))
+
+
+if __name__ == "__main__":
+    main()
