@@ -141,7 +141,7 @@ def prefill_volumes(cluster: Cluster, volumes: list[Any], options: argparse.Name
 def age_volumes(uris: list[str]) -> None:
     """Overwrites each block once, in random order."""
     command = ["fio", "--thread", "--ioengine=nbd", "--rw=randwrite", "--bs=4k", "--iodepth=32",
-               "--random_generator=lfsr"]
+               "--random_generator=lfsr", "--refill_buffers"]
     for index, uri in enumerate(uris):
         command += [f"--name=job{index}", f"--uri={uri}"]
     subprocess.run(command, check=True, capture_output=True)

@@ -28,7 +28,8 @@ Measurements = Iterator[tuple[str, float]]
 IO_JOBS = [job for job in JOBS if job.name in (
     "write-8x32", "read-8x32", "read-1m", "write-qd1", "read-qd1", "write-1m")]
 STALL_JOB = Job("stall", "randwrite", 4 * KIB, 1, 1, fio_options=("--rate_iops=200",))
-VOLUME_SIZES = {"1 MiB": MIB, "1 TiB": TIB}
+# The label, the size, and how many are created and deleted.
+VOLUME_CASES = [("1 MiB", MIB, 100), ("1 TiB", TIB, 8)]
 VOLUMES_PATH = "/v1/zones/a/volumes"
 
 
@@ -46,31 +47,33 @@ def measure_io(directory: Path, options: argparse.Namespace) -> Measurements:
         api.call("PATCH", "/v1/zones/a/recovery", {"is_standby_enabled": False})
         for name in names:
             cluster.create_volume(name, options.volume_mib * MIB)
+        uris = list(map(cluster.attach_volume, names))
+        prefill_volumes(cluster, [{"nbd_uri": uri} for uri in uris], options)
+        targets = [f"--uri={uri}" for uri in uris]
+        for job in IO_JOBS:
+            sample = run_fio(job, targets, options.seconds, "--ioengine=nbd")
+            yield f"NBD {job.name}, IOPS", sample.iops
+        for name in names:
+            cluster.cli.run("volume", "detach", name)
         attachments = [api.call("POST", f"{VOLUMES_PATH}/{name}/attach", {"host": "bench"})
                        for name in names]
         prefill_volumes(cluster, attachments, options)
         for job in IO_JOBS:
             sample = run_library_job(cluster, attachments, job, options)
             yield f"Library {job.name}, IOPS", sample.iops
-        targets = ["--uri=" + cluster.cli.run("volume", "attach", name, "--force")["nbd_uri"]
-                   for name in names]
-        for job in IO_JOBS:
-            sample = run_fio(job, targets, options.seconds, "--ioengine=nbd")
-            yield f"NBD {job.name}, IOPS", sample.iops
 
 
-def measure_steps(steps: dict[str, Callable[[], object]], seconds: float) -> Measurements:
-    """Runs the steps in a loop, and yields the median duration of each."""
+def measure_steps(steps: dict[str, Callable[[], object]], iteration_count: int) -> Measurements:
+    """Runs the steps in a loop, and yields the mean duration of each."""
     durations = defaultdict(list)
-    deadline = time.monotonic() + seconds
-    while time.monotonic() < deadline:
+    for _ in range(iteration_count):
         for name, step in steps.items():
             durations[name].append(measure_milliseconds(step))
     for name, values in durations.items():
-        yield f"{name}, ms", statistics.median(values)
+        yield f"{name}, ms", statistics.mean(values)
 
 
-def measure_api(cluster: Cluster, has_purge: bool, seconds: float) -> Measurements:
+def measure_api(cluster: Cluster, has_purge: bool) -> Measurements:
     """Uses one connection, so that no call includes a TLS handshake."""
     api = load_api(cluster)
     context = ssl.create_default_context(cafile=api.ca_path)
@@ -85,39 +88,38 @@ def measure_api(cluster: Cluster, has_purge: bool, seconds: float) -> Measuremen
             raise RuntimeError(f"{method} {path} returned {response.status}: {content}")
 
     with closing(connection):
-        for label, size in VOLUME_SIZES.items():
+        for label, size, count in VOLUME_CASES:
             yield from measure_steps({
                 f"API create {label}": partial(
                     call_api, "POST", "", {"name": "api", "size_bytes": size}),
                 f"API show {label}": partial(call_api, "GET", "/api"),
                 f"API delete {label}": partial(
                     call_api, "DELETE", "/api?purge=true" if has_purge else "/api"),
-            }, seconds)
+            }, count)
 
 
-def measure_cli(cluster: Cluster, has_purge: bool, seconds: float) -> Measurements:
-    yield from measure_steps({"CLI start": partial(cluster.cli.run_text, "--version")}, seconds / 4)
-    for label, size in VOLUME_SIZES.items():
+def measure_cli(cluster: Cluster, has_purge: bool) -> Measurements:
+    yield from measure_steps({"CLI start": partial(cluster.cli.run_text, "--version")}, 20)
+    for label, size, count in VOLUME_CASES:
         commands = {"create": ["--zone=a", f"--size={size}"], "show": [], "attach": [],
                     "detach": [], "delete": ["--purge"] if has_purge else []}
         yield from measure_steps({
             f"CLI {verb} {label}": partial(cluster.cli.run, "volume", verb, "cli", *arguments)
-            for verb, arguments in commands.items()}, seconds)
+            for verb, arguments in commands.items()}, min(count, 20))
 
 
 def measure_control_plane(directory: Path, options: argparse.Namespace) -> Measurements:
     # Before version 0.3.0, every delete was a purge.
     has_purge = "--purge" in Cli().run_text("volume", "delete", "--help")
-    with Cluster(directory, zones=1, servers_per_zone=4, server_capacity=4 * TIB) as cluster:
-        yield from measure_api(cluster, has_purge, options.seconds)
-        yield from measure_cli(cluster, has_purge, options.seconds)
+    with Cluster(directory, zones=1, servers_per_zone=4, server_capacity=12 * TIB) as cluster:
+        yield from measure_api(cluster, has_purge)
+        yield from measure_cli(cluster, has_purge)
         count = options.volume_count
         with ApiLoad(cluster.config_path, "bulk", "--zone", "a", "--count", count,
                      "--size", MIB) as load:
             yield f"API create {count:,} volumes, ms", 1000 * load.wait_for_result()["seconds"]
         yield from measure_steps(
-            {f"CLI list {count:,} volumes": partial(cluster.cli.run_text, "volume", "list")},
-            options.seconds)
+            {f"CLI list {count:,} volumes": partial(cluster.cli.run_text, "volume", "list")}, 2)
 
 
 def measure_primary_kill(directory: Path, size: int, has_standby: bool) -> float:
