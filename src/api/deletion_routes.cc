@@ -58,9 +58,10 @@ Status list_deleted_volumes(const CallPointer& call) {
   zone->call_controller(
       std::move(request), call->make_ticket(),
       forward_errors(call, [zone](const CallPointer& call, const pb::ControllerReply& reply) {
-        call->respond({{"volumes", render_array(reply.page().volumes(),
-                                                std::bind_front(render_volume, zone->get_name()))},
-                       {"next_page_token", render_optional_text(reply.page().next_page_token())}});
+        call->respond(render_object(
+            {{"volumes", render_array(reply.page().volumes(),
+                                      std::bind_front(render_volume, zone->get_name()))},
+             {"next_page_token", render_optional_text(reply.page().next_page_token())}}));
       }));
   return {};
 }

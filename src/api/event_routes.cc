@@ -105,10 +105,10 @@ Status send_event_request(const CallPointer& call, VolumeRequest target) {
       forward_errors(
           call, [zone = target.zone](const CallPointer& call, const pb::ControllerReply& reply) {
             const std::uint64_t token = reply.event_page().next_page_token();
-            call->respond(
+            call->respond(render_object(
                 {{"events", render_array(reply.event_page().entries(),
                                          std::bind_front(render_event, zone->get_name()))},
-                 {"next_page_token", token != 0 ? JsonView(std::to_string(token)) : JsonView()}});
+                 {"next_page_token", token != 0 ? JsonView(std::to_string(token)) : JsonView()}}));
           }));
   return {};
 }

@@ -97,20 +97,21 @@ JsonView render_labels(const pb::VolumeAttributes& attributes) {
 }
 
 JsonView render_limits(const pb::IoLimits& limits) {
-  return {{"iops", limits.iops()}, {"bytes_per_second", limits.bytes_per_second()}};
+  return render_object({{"iops", limits.iops()}, {"bytes_per_second", limits.bytes_per_second()}});
 }
 
 JsonView render_activity(const pb::IoRates& rates) {
   const auto compute_mean = [](double wait, double iops) { return iops > 0 ? wait / iops : 0; };
-  return {{"read_iops", rates.read_iops()},
-          {"write_iops", rates.write_iops()},
-          {"read_bytes_per_second", std::llround(rates.read_bytes_per_second())},
-          {"write_bytes_per_second", std::llround(rates.write_bytes_per_second())},
-          {"read_latency_seconds", compute_mean(rates.read_wait(), rates.read_iops())},
-          {"write_latency_seconds", compute_mean(rates.write_wait(), rates.write_iops())},
-          {"throttled_seconds",
-           compute_mean(rates.throttled_wait(), rates.read_iops() + rates.write_iops())},
-          {"is_throttled", 2 * rates.throttled_wait() > rates.read_wait() + rates.write_wait()}};
+  return render_object(
+      {{"read_iops", rates.read_iops()},
+       {"write_iops", rates.write_iops()},
+       {"read_bytes_per_second", std::llround(rates.read_bytes_per_second())},
+       {"write_bytes_per_second", std::llround(rates.write_bytes_per_second())},
+       {"read_latency_seconds", compute_mean(rates.read_wait(), rates.read_iops())},
+       {"write_latency_seconds", compute_mean(rates.write_wait(), rates.write_iops())},
+       {"throttled_seconds",
+        compute_mean(rates.throttled_wait(), rates.read_iops() + rates.write_iops())},
+       {"is_throttled", 2 * rates.throttled_wait() > rates.read_wait() + rates.write_wait()}});
 }
 
 // Empty if no command shortens the wait.
@@ -138,6 +139,13 @@ JsonView render_migration(const pb::Volume& volume) {
 
 }  // namespace
 
+JsonView render_object(std::initializer_list<JsonField> fields) {
+  JsonView::object_t object;
+  object.reserve(fields.size());
+  for (const JsonField& field : fields) object.emplace_back(field.key, std::move(field.value));
+  return object;
+}
+
 JsonView render_error(const ApiError& error) {
   return {{"code", error.code}, {"cause", error.cause}, {"remedy", error.remedy}};
 }
@@ -150,42 +158,43 @@ JsonView render_purge_time(const pb::VolumeConfig& config) {
 
 JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
   const pb::VolumeConfig& config = volume.config();
-  return {{"id", format_volume_id(zone, VolumeId(config.volume_id()))},
-          {"name", volume.name()},
-          {"zone", zone},
-          {"tenant", config.tenant()},
-          {"size_bytes", config.size_bytes()},
-          {"used_bytes", volume.has_used_bytes() ? JsonView(volume.used_bytes()) : JsonView()},
-          {"snapshot_bytes", volume.snapshot_bytes()},
-          {"is_waiting_for_snapshot_space", volume.is_waiting_for_snapshot_space()},
-          {"activity", render_activity(volume.rates())},
-          {"epoch", config.epoch()},
-          {"standby", absl::AsciiStrToLower(
-                          pb::PlacementRules::Standby_Name(config.placement_rules().standby()))},
-          {"spread_group", render_optional_text(config.placement_rules().spread_group())},
-          {"primary", config.primary().server_name()},
-          {"mirror", config.mirror().server_name()},
-          {"health", absl::AsciiStrToLower(pb::Volume::Health_Name(volume.health()))},
-          {"health_reason", volume.health_reason()},
-          {"segment_size_bytes", config.layout().segment_size_bytes()},
-          {"segments", render_segments(zone, volume)},
-          {"is_relayed", volume.is_relayed()},
-          {"bad_block_count", volume.bad_block_count()},
-          {"client_wait_seconds", volume.client_wait_seconds()},
-          {"attached_host", volume.is_attached() ? JsonView(volume.attached_host()) : JsonView()},
-          {"attached_agent_id", render_optional_text(volume.agent_id())},
-          {"migration", render_migration(volume)},
-          {"pending_operations", render_array(config.operations(), render_operation)},
-          {"revision", volume.revision() != 0 ? JsonView(fmt::format("{:016x}", volume.revision()))
-                                              : JsonView()},
-          {"labels", render_labels(config.attributes())},
-          {"is_protected", config.attributes().is_protected()},
-          {"restoring_from", render_optional_text(config.attributes().restoring_from())},
-          {"restorable_until", render_purge_time(config)},
-          {"limits", render_limits(config.limits())},
-          {"limit_ceilings", render_limits(config.limit_ceilings())},
-          {"created_at",
-           format_wall_time(WallTime(std::chrono::seconds(volume.created_unix_seconds())))}};
+  return render_object(
+      {{"id", format_volume_id(zone, VolumeId(config.volume_id()))},
+       {"name", volume.name()},
+       {"zone", zone},
+       {"tenant", config.tenant()},
+       {"size_bytes", config.size_bytes()},
+       {"used_bytes", volume.has_used_bytes() ? JsonView(volume.used_bytes()) : JsonView()},
+       {"snapshot_bytes", volume.snapshot_bytes()},
+       {"is_waiting_for_snapshot_space", volume.is_waiting_for_snapshot_space()},
+       {"activity", render_activity(volume.rates())},
+       {"epoch", config.epoch()},
+       {"standby", absl::AsciiStrToLower(
+                       pb::PlacementRules::Standby_Name(config.placement_rules().standby()))},
+       {"spread_group", render_optional_text(config.placement_rules().spread_group())},
+       {"primary", config.primary().server_name()},
+       {"mirror", config.mirror().server_name()},
+       {"health", absl::AsciiStrToLower(pb::Volume::Health_Name(volume.health()))},
+       {"health_reason", volume.health_reason()},
+       {"segment_size_bytes", config.layout().segment_size_bytes()},
+       {"segments", render_segments(zone, volume)},
+       {"is_relayed", volume.is_relayed()},
+       {"bad_block_count", volume.bad_block_count()},
+       {"client_wait_seconds", volume.client_wait_seconds()},
+       {"attached_host", volume.is_attached() ? JsonView(volume.attached_host()) : JsonView()},
+       {"attached_agent_id", render_optional_text(volume.agent_id())},
+       {"migration", render_migration(volume)},
+       {"pending_operations", render_array(config.operations(), render_operation)},
+       {"revision",
+        volume.revision() != 0 ? JsonView(fmt::format("{:016x}", volume.revision())) : JsonView()},
+       {"labels", render_labels(config.attributes())},
+       {"is_protected", config.attributes().is_protected()},
+       {"restoring_from", render_optional_text(config.attributes().restoring_from())},
+       {"restorable_until", render_purge_time(config)},
+       {"limits", render_limits(config.limits())},
+       {"limit_ceilings", render_limits(config.limit_ceilings())},
+       {"created_at",
+        format_wall_time(WallTime(std::chrono::seconds(volume.created_unix_seconds())))}});
 }
 
 JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume) {

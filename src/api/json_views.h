@@ -14,6 +14,14 @@ namespace bulkhead {
 // Keeps fields in the documented order.
 using JsonView = nlohmann::ordered_json;
 
+struct JsonField {
+  const char* key;
+  mutable JsonView value;  // Is moved out of an initializer list.
+};
+
+// JsonView's own constructor appends to a vector that deep-copies its values whenever it grows.
+JsonView render_object(std::initializer_list<JsonField> fields);
+
 template <typename Range, typename Render>
 JsonView render_array(const Range& range, Render render) {
   JsonView array = JsonView::array();

@@ -99,9 +99,10 @@ class Listing : public std::enable_shared_from_this<Listing> {
   }
 
   void respond_with_page() {
-    call_->respond({{"volumes", std::move(volumes_)},
-                    {"next_page_token", cursor_ ? JsonView(encode_cursor(*cursor_)) : JsonView()},
-                    {"unreachable_zones", unreachable_zones_}});
+    call_->respond(render_object(
+        {{"volumes", std::move(volumes_)},
+         {"next_page_token", cursor_ ? JsonView(encode_cursor(*cursor_)) : JsonView()},
+         {"unreachable_zones", unreachable_zones_}}));
   }
 
   CallPointer call_;
@@ -193,8 +194,9 @@ Status list_usage(const CallPointer& call) {
       std::move(request), call->make_ticket(),
       forward_errors(call, [](const CallPointer& call, const pb::ControllerReply& reply) {
         const pb::UsagePage& page = reply.usage_page();
-        call->respond({{"tenants", render_array(page.entries(), render_usage)},
-                       {"next_page_token", render_optional_text(page.next_page_token())}});
+        call->respond(
+            render_object({{"tenants", render_array(page.entries(), render_usage)},
+                           {"next_page_token", render_optional_text(page.next_page_token())}}));
       }));
   return {};
 }

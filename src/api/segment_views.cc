@@ -17,13 +17,13 @@ JsonView render_segments(const std::string& zone, const pb::Volume& volume) {
   JsonView segments = JsonView::array();
   for (const pb::Volume::Segment& segment : list_segments(volume)) {
     const pb::VolumeConfig& config = segment.config();
-    segments.push_back(
+    segments.push_back(render_object(
         {{"id", format_volume_id(zone, VolumeId(config.volume_id()))},
          {"offset", segments.size() * volume.config().layout().segment_size_bytes()},
          {"epoch", config.epoch()},
          {"primary", config.primary().server_name()},
          {"mirror", config.mirror().server_name()},
-         {"health", absl::AsciiStrToLower(pb::Volume::Health_Name(segment.health()))}});
+         {"health", absl::AsciiStrToLower(pb::Volume::Health_Name(segment.health()))}}));
   }
   return segments;
 }

@@ -1,6 +1,7 @@
 #include "cli/volume_view.h"
 
 #include <set>
+#include <span>
 
 #include "cli/output.h"
 #include "cli/recovery_view.h"
@@ -59,7 +60,10 @@ std::string format_bad_blocks(const json& volume) {
 bool is_segmented(const json& volume) { return volume.value("segment_size_bytes", json(0)) != 0; }
 
 // An API of an earlier release lists no segments.
-json list_pairs(const json& volume) { return volume.value("segments", json::array({volume})); }
+std::span<const json> list_pairs(const json& volume) {
+  if (!volume.contains("segments")) return {&volume, 1};
+  return volume.at("segments").get_ref<const json::array_t&>();
+}
 
 // `role` is "primary" or "mirror".
 std::string format_members(const json& volume, const char* role) {
