@@ -4,6 +4,7 @@ Aging takes minutes, so the cluster's directory is kept for later runs. Remove i
 """
 
 import argparse
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -59,12 +60,14 @@ def create_aged_volumes(cluster: Cluster, names: list[str], options: argparse.Na
     age_volumes(uris)
 
 
-def wait_for_standbys(cluster: Cluster, volume_size: int) -> None:
+def wait_for_standbys(cluster: Cluster) -> None:
     def is_first_pass_complete() -> bool:
+        initial_bytes = cluster.get_recovery_status()["copied_bytes_total"]
+        time.sleep(2)
         status = cluster.get_recovery_status()
-        return bool(0 < status["standby_count"] * volume_size <= status["copied_bytes_total"])
+        return bool(status["standby_count"] and 0 < initial_bytes == status["copied_bytes_total"])
 
-    wait_until(is_first_pass_complete, "the standbys' first passes are complete")
+    wait_until(is_first_pass_complete, "the standbys' first passes are complete", 120)
 
 
 def measure_variant(
@@ -78,7 +81,7 @@ def measure_variant(
         # Only a recently written volume gets a standby.
         run_fio(jobs[0], targets, 0.5, "--ioengine=nbd")
         set_standbys(cluster, True)
-        wait_for_standbys(cluster, options.volume_mib * MIB)
+        wait_for_standbys(cluster)
     run_fio(jobs[0], targets, options.warmup_seconds, "--ioengine=nbd")
     for job in jobs:
         sample = run_fio(job, targets, options.seconds, "--ioengine=nbd")

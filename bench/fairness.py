@@ -23,7 +23,7 @@ from typing import Any
 
 import nbd
 
-from bench.measurement import Job, format_range, print_header, print_row, run_fio
+from bench.measurement import Job, format_range, has_purge_option, print_header, print_row, run_fio
 from harness import KIB, MIB, Cluster
 from harness.api import Api
 from harness.cli import BINARY_DIRECTORY, Cli
@@ -123,12 +123,16 @@ def repeat_create(api: Api, body: str, connection_count: int, seconds: float) ->
     return asyncio.run(run_connections()) / seconds
 
 
-def create_and_delete(api: Api, seconds: float) -> float:
+def create_and_delete(api: Api, has_purge: bool, seconds: float) -> float:
     connection, deadline = ApiConnection(api), time.monotonic() + seconds
+    query = "?purge=true" if has_purge else ""
     cycle_count = 0
     while time.monotonic() < deadline:
-        connection.send_request("POST", VOLUMES_PATH, {"name": "brief", "size_bytes": MIB})
-        connection.send_request("DELETE", f"{VOLUMES_PATH}/brief?purge=true")
+        statuses = (
+            connection.send_request("POST", VOLUMES_PATH, {"name": "brief", "size_bytes": MIB}),
+            connection.send_request("DELETE", f"{VOLUMES_PATH}/brief{query}"))
+        if statuses != (201, 200):
+            raise RuntimeError(f"create and delete returned {statuses}, expected (201, 200)")
         cycle_count += 1
     return cycle_count / seconds
 
@@ -179,7 +183,8 @@ def prepare_cases(cluster: Cluster) -> dict[str, tuple[Callable[[], object] | No
         "api-quiet": (get_volume, stay_idle),
         "api-invalid-bodies": (
             get_volume, functools.partial(repeat_create, loud, nested_body, 200)),
-        "api-tombstones": (get_volume, functools.partial(create_and_delete, loud)),
+        "api-tombstones": (get_volume, functools.partial(
+            create_and_delete, loud, has_purge_option(cluster.cli))),
         "api-full-zone": (functools.partial(call_api, "POST", VOLUMES_PATH, oversized),
                           functools.partial(repeat_create, loud, json.dumps(oversized), 50)),
     }

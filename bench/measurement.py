@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
-from harness import KIB, MIB
+from harness import KIB, MIB, Cli
 
 Result = TypeVar("Result")
 
@@ -75,6 +75,11 @@ def run_with_build(build_directory: Path, function: Callable[[], Result]) -> Res
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), signal.signal,
                              (signal.SIGTERM, signal.default_int_handler)) as executor:
         return executor.submit(function).result()
+
+
+def has_purge_option(cli: Cli) -> bool:
+    """Before version 0.3.0, every delete was a purge, and the option is refused."""
+    return "--purge" in cli.run_text("volume", "delete", "--help")
 
 
 def get_cpu_seconds(pids: Iterable[int]) -> float:

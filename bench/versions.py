@@ -18,7 +18,8 @@ from pathlib import Path
 from typing import Any
 
 from bench.healthy_io import JOBS, prefill_volumes, run_library_job
-from bench.measurement import Job, format_range, print_header, print_row, run_fio, run_with_build
+from bench.measurement import (
+    Job, format_range, has_purge_option, print_header, print_row, run_fio, run_with_build)
 from bench.operations import TIB, measure_milliseconds, run_nbd_job
 from harness import GIB, KIB, MIB, Cli, Cluster, wait_until
 from harness.api import Api, ApiLoad
@@ -109,8 +110,7 @@ def measure_cli(cluster: Cluster, has_purge: bool) -> Measurements:
 
 
 def measure_control_plane(directory: Path, options: argparse.Namespace) -> Measurements:
-    # Before version 0.3.0, every delete was a purge.
-    has_purge = "--purge" in Cli().run_text("volume", "delete", "--help")
+    has_purge = has_purge_option(Cli())
     with Cluster(directory, zones=1, servers_per_zone=4, server_capacity=12 * TIB) as cluster:
         yield from measure_api(cluster, has_purge)
         yield from measure_cli(cluster, has_purge)
