@@ -10,9 +10,8 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from bench.healthy_io import JOBS, age_volumes, prefill_volumes, spread_job
-from bench.measurement import format_range, print_header, print_row, run_fio
+from bench.measurement import format_range, load_api, print_header, print_row, run_fio
 from harness import MIB, Cluster, wait_until
-from harness.api import Api
 
 SERVER_COUNT = 4
 AGED_JOBS = JOBS[:6]
@@ -41,7 +40,7 @@ def set_encryption(cluster: Cluster, is_enabled: bool) -> None:
 
 
 def set_standbys(cluster: Cluster, is_enabled: bool) -> None:
-    Api.load(cluster.config_path).call("PATCH", "/v1/zones/a/recovery", {
+    load_api(cluster).call("PATCH", "/v1/zones/a/recovery", {
         "is_standby_enabled": is_enabled, "standby_threshold_bytes": MIB})
 
 

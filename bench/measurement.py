@@ -6,11 +6,12 @@ import statistics
 import subprocess
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TypeVar
 
-from harness import KIB, MIB, Cli
+from harness import KIB, MIB, Cli, Cluster
+from harness.api import Api
 
 Result = TypeVar("Result")
 
@@ -75,6 +76,11 @@ def run_with_build(build_directory: Path, function: Callable[[], Result]) -> Res
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), signal.signal,
                              (signal.SIGTERM, signal.default_int_handler)) as executor:
         return executor.submit(function).result()
+
+
+def load_api(cluster: Cluster) -> Api:
+    """The responses of an older version do not match the current OpenAPI document."""
+    return replace(Api.load(cluster.config_path), validates_responses=False)
 
 
 def has_purge_option(cli: Cli) -> bool:

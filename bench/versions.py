@@ -12,17 +12,17 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+from bench.aged_set import set_standbys, wait_for_standbys
 from bench.healthy_io import JOBS, prefill_volumes, run_library_job
 from bench.measurement import (
-    Job, format_range, has_purge_option, print_header, print_row, run_fio, run_with_build)
+    Job, format_range, has_purge_option, load_api, print_header, print_row, run_fio, run_with_build)
 from bench.operations import TIB, measure_milliseconds, run_nbd_job
-from harness import GIB, KIB, MIB, Cli, Cluster, wait_until
-from harness.api import Api, ApiLoad
+from harness import GIB, KIB, MIB, Cli, Cluster
+from harness.api import ApiLoad
 
 Measurements = Iterator[tuple[str, float]]
 
@@ -34,18 +34,13 @@ VOLUME_CASES = [("1 MiB", MIB, 100), ("1 TiB", TIB, 8)]
 VOLUMES_PATH = "/v1/zones/a/volumes"
 
 
-def load_api(cluster: Cluster) -> Api:
-    """The responses of an older version do not match the current OpenAPI document."""
-    return replace(Api.load(cluster.config_path), validates_responses=False)
-
-
 def measure_io(directory: Path, options: argparse.Namespace) -> Measurements:
     """Eight volumes fill four servers to 92%. They are not aged."""
     names = [f"volume-{index}" for index in range(8)]
     with Cluster(directory, zones=1, servers_per_zone=4,
                  server_capacity=round(4 * options.volume_mib / 0.92) * MIB) as cluster:
         api = load_api(cluster)
-        api.call("PATCH", "/v1/zones/a/recovery", {"is_standby_enabled": False})
+        set_standbys(cluster, False)
         for name in names:
             cluster.create_volume(name, options.volume_mib * MIB)
         uris = list(map(cluster.attach_volume, names))
@@ -102,8 +97,9 @@ def measure_api(cluster: Cluster, has_purge: bool) -> Measurements:
 def measure_cli(cluster: Cluster, has_purge: bool) -> Measurements:
     yield from measure_steps({"CLI start": partial(cluster.cli.run_text, "--version")}, 20)
     for label, size, count in VOLUME_CASES:
-        commands = {"create": ["--zone=a", f"--size={size}"], "show": [], "attach": [],
-                    "detach": [], "delete": ["--purge"] if has_purge else []}
+        commands: dict[str, list[str]] = {
+            "create": ["--zone=a", f"--size={size}"], "show": [], "attach": [], "detach": [],
+            "delete": ["--purge"] if has_purge else []}
         yield from measure_steps({
             f"CLI {verb} {label}": partial(cluster.cli.run, "volume", verb, "cli", *arguments)
             for verb, arguments in commands.items()}, min(count, 20))
@@ -126,15 +122,14 @@ def measure_primary_kill(directory: Path, size: int, has_standby: bool) -> float
     """Returns the longest write in seconds. The recovery budget is the default."""
     with (Cluster(directory, zones=1, servers_per_zone=4, server_capacity=16 * GIB,
                   server_bandwidth="10Gbit") as cluster, ThreadPoolExecutor(1) as executor):
-        load_api(cluster).call("PATCH", "/v1/zones/a/recovery", {"is_standby_enabled": has_standby})
+        set_standbys(cluster, has_standby)
         cluster.create_volume("volume", size)
         uri = cluster.attach_volume("volume")
         subprocess.run(["fio", "--name=fill", "--ioengine=nbd", f"--uri={uri}", "--rw=write",
                         "--bs=1M", "--iodepth=8", "--refill_buffers"],
                        check=True, capture_output=True)
         if has_standby:
-            wait_until(lambda: cluster.get_recovery_status()["copied_bytes_total"] >= size,
-                       "the standby's first pass is complete", 300)
+            wait_for_standbys(cluster)
         primary = cluster.get_volume("volume")["primary"]
         writer = executor.submit(run_nbd_job, STALL_JOB, uri, 8)
         time.sleep(5)  # A server that has just started waits for a rejoin.
