@@ -213,6 +213,7 @@ class Simulation {
       };
       if (!wait_until_clear(audit_until_readable)) return;
     }
+    verdict_.resume_checks({"long_turn"});
     for (Tenant* tenant : list_served_tenants()) {
       if (tenant->is_drained()) tenant->get_guest().read_whole_volume();
     }

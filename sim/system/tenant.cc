@@ -293,6 +293,7 @@ void Tenant::delete_volume() {
     return call_controller(request, [this](const auto&) { create_volume(); });
   }
   request.mutable_delete_volume()->set_is_restorable(true);
+  has_zone_been_full_ = false;
   call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
     if (reply->volume().config().is_deleted()) return create_volume();
     workload_.world.schedule(random_.draw_duration({}, 5s), [this] { undelete_volume(); });

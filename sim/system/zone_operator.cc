@@ -17,6 +17,19 @@ bool awaits_repair(const std::optional<MemberReport>& member) {
   return is_usable(member) && member->has_missing_blocks;
 }
 
+// Whether a running server has no replica of the pair, and shares no rack with a member.
+bool has_other_target(Zone& zone, PairId id) {
+  const auto members = zone.get_members(zone.get_volumes().at(get_volume_id(id)).back());
+  return std::ranges::any_of(zone.get_servers(), [&](const auto& server) {
+    const auto shares_rack = [&](const ServerHost* member) {
+      return member->get_options().rack == server->get_options().rack;
+    };
+    return server->get_node() != nullptr &&
+           server->get_node()->get_replicas().find_replica(id) == nullptr &&
+           std::ranges::none_of(members, shares_rack);
+  });
+}
+
 }  // namespace
 
 ZoneOperator::ZoneOperator(Workload& workload, DiskDamager& damager)
@@ -90,8 +103,10 @@ void ZoneOperator::discard_kept_copies() {
       const bool supplies_blocks = awaits_repair(facts.primary) || awaits_repair(facts.mirror);
       // This server is no target while it holds blocks that only a pair can take, or that a silent
       // member may lack.
-      if ((supplies_blocks && (!is_usable(facts.primary) || !is_usable(facts.mirror))) ||
-          (facts.may_hold_missing_blocks && (!facts.primary || !facts.mirror))) {
+      const bool is_needed =
+          (supplies_blocks && (!is_usable(facts.primary) || !is_usable(facts.mirror))) ||
+          (facts.may_hold_missing_blocks && (!facts.primary || !facts.mirror));
+      if (replica.is_former_member() && is_needed && !has_other_target(zone_, id)) {
         world_.schedule({}, [this] { add_capacity(); });
       }
       if (disposal < Disposal::kKeepLaterWrites || (is_outdated && !accepts_data_loss_)) continue;
