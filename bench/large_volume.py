@@ -1,6 +1,7 @@
 """Copies, promotes, compares and deletes a volume with the chunk table of terabytes of data."""
 
 import argparse
+import signal
 import socket
 import struct
 import tempfile
@@ -85,8 +86,9 @@ def measure_volume(cluster: Cluster, size: int, data_chunk_count: int) -> None:
     for role in ("mirror", "primary"):
         victim = cluster.get_volume("large")[role]
         with measure_phase(cluster, f"promote after the kill of the {role}, {victim}"):
-            cluster.kill_processes(victim)
+            cluster.send_signal(signal.SIGKILL, victim)
             handle.pwrite(block, 0)
+        cluster.stop_processes(victim)
         with measure_phase(cluster, "compare"):
             cluster.start_processes(victim)
             wait_for_standby(cluster, victim)

@@ -1,3 +1,6 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <iostream>
 #include <nlohmann/json.hpp>
@@ -102,5 +105,6 @@ int run_program(int argument_count, char** arguments) {
 
 // NOLINTNEXTLINE(bugprone-exception-escape)
 int main(int argument_count, char** arguments) {
+  spdlog::set_default_logger(spdlog::stderr_logger_st("region"));  // Standard output is JSON.
   return bulkhead::region::run_program(argument_count, arguments);
 }
