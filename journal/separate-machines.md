@@ -201,3 +201,16 @@ stand-in belong to its shared processors.
 - A standby counted as a surplus replica.
 - `copied_bytes_total` omits the copies that the controller grants while placement is down: it rose by 67 MB while
   the meters counted 17.7 GB. That is not fixed.
+
+## The final runs
+
+### The upgrade refused every disk that stored 4 GiB
+
+In the first rolling upgrade from 48ff492, the three servers that stored 4 GiB did not start again: a block of the
+manifest had "no intact copy". Those with 2 GiB started. Two of the three held one volume, which was unavailable,
+because the script, unlike `server restart-all`, went on after a failure.
+
+Format 2 keeps a directory's entries in the manifest's root. Decoding 1,024 of them filled a block of the new array,
+and recovery then looked for that block on the disk. The fixture of format 2 is too small to fill one, and the unit
+test of the conversion did not run recovery. Recovery now reads only the blocks that the decoded root names (a6b9bf9).
+The three disks then opened, and the upgrade was repeated from the start.
