@@ -214,3 +214,16 @@ Format 2 keeps a directory's entries in the manifest's root. Decoding 1,024 of t
 and recovery then looked for that block on the disk. The fixture of format 2 is too small to fill one, and the unit
 test of the conversion did not run recovery. Recovery now reads only the blocks that the decoded root names (a6b9bf9).
 The three disks then opened, and the upgrade was repeated from the start.
+
+### Left open
+
+- **A source with many waiting writers finishes last.** In `mass-loss` the copies ran at 2.1 GB/s for 40 s, and then
+  tailed off for 50 s. Ranking a copy also by its source's backlog should shorten the tail. It was not tried.
+- **`link-cut` misses its target with 625 writers on a client thread.** The median stall was 0.8 to 3.7 s, by client machine. The
+  client's handshakes with about 700 recovery ports are the likely cost; they were not profiled.
+- **1,065 healthy volumes were listed as stalled** for at least 13 s before the link cut, while placement knew of no degraded one.
+  The controller keeps a client's stall report for 30 s. The fill's processes had just exited without detaching, probably
+  before they reported the end of their stalls.
+- **Listing is slow under contention.** When 24 machines each listed 13,333 volumes through one API instance, some pages named the
+  zone as unreachable, and the loads needed about 35 s to start.
+- **The storm ran out of machine time** before `verify` and `digest`.
