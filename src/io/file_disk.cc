@@ -122,21 +122,11 @@ void prepare_entry(const Operation& operation, io_uring_sqe* entry) {
   }
 }
 
-void start_operation(std::unique_ptr<Operation> operation) {
+void submit_operation(std::unique_ptr<Operation> operation) {
   const Operation& request = *operation;
   EventLoop& loop = request.disk->loop;
-  const bool is_write = request.kind == Operation::Kind::kWrite;
-  const bool is_large = request.remaining_size > kMaxInlineSize;
-  // A write to tmpfs locks the whole file, so an inline one would spin behind a large one.
-  if (request.disk->file->is_in_memory && !is_large &&
-      (!is_write || request.disk->large_write_count == 0)) {
-    const int result = transfer_inline(request);
-    loop.schedule(Duration::zero(), [operation = std::move(operation), result]() mutable {
-      handle_result(std::move(operation), result);
-    });
-    return;
-  }
-  const int large_write_count = is_write && is_large ? 1 : 0;
+  const int large_write_count =
+      request.kind == Operation::Kind::kWrite && request.remaining_size > kMaxInlineSize ? 1 : 0;
   request.disk->large_write_count += large_write_count;
   loop.add_disk_operations(1);
   loop.get_ring().start_operation([&](io_uring_sqe* entry) { prepare_entry(request, entry); },
@@ -146,6 +136,27 @@ void start_operation(std::unique_ptr<Operation> operation) {
                                     loop.add_disk_operations(-1);
                                     handle_result(std::move(operation), result);
                                   });
+}
+
+// A write to tmpfs locks the whole file, so an inline one would spin behind a large one.
+bool can_transfer_inline(const Operation& operation) {
+  return operation.disk->file->is_in_memory && operation.remaining_size <= kMaxInlineSize &&
+         (operation.kind != Operation::Kind::kWrite || operation.disk->large_write_count == 0);
+}
+
+void start_operation(std::unique_ptr<Operation> operation) {
+  if (!can_transfer_inline(*operation)) return submit_operation(std::move(operation));
+  // The no-op completes when this iteration's sends are submitted, so that their round trips
+  // overlap with the transfer, as they do on a disk (journal/confirmation-latency.md).
+  Ring& ring = operation->disk->loop.get_ring();
+  ring.start_operation(io_uring_prep_nop,
+                       [operation = std::move(operation)](int, std::uint32_t) mutable {
+                         if (operation->disk->is_destroyed) return;
+                         if (!can_transfer_inline(*operation))
+                           return submit_operation(std::move(operation));
+                         const int result = transfer_inline(*operation);
+                         handle_result(std::move(operation), result);
+                       });
 }
 
 class FileDisk final : public Disk {

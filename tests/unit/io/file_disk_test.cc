@@ -62,6 +62,19 @@ TEST_P(FileDiskTest, ReadPastTruncationFails) {
   EXPECT_FALSE(read_text(*disk, 0, 2 * kBlockSize).ok());
 }
 
+TEST_P(FileDiskTest, TransferDoesNotDelayTheSendsOfItsIteration) {
+  const auto disk = open_file_disk(*loop_, options_).value();
+  const Buffer buffer = Buffer::copy_from(std::string(kBlockSize, 'x'));
+  std::uint8_t byte_at_send = 0;
+  EXPECT_EQ(wait_for_completion([&](auto done) {
+              disk->read(0, buffer, std::move(done));
+              loop_->schedule_flush([&] { byte_at_send = *buffer.data(); });
+            }),
+            Status());
+  EXPECT_EQ(byte_at_send, 'x');
+  EXPECT_EQ(*buffer.data(), 0);
+}
+
 TEST_P(FileDiskTest, DestructionStopsCallbacks) {
   auto disk = open_file_disk(*loop_, options_).value();
   int call_count = 0;
