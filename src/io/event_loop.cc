@@ -53,9 +53,11 @@ struct EventLoop::State {
     for (int round = 0; round < kMaxImmediateRounds && timers.has_immediates(); ++round) {
       timers.run_immediates();
     }
-    running_flushes.swap(flushes);
-    for (Callback& callback : running_flushes) callback();
-    running_flushes.clear();
+    while (!flushes.empty()) {
+      running_flushes.swap(flushes);
+      for (Callback& callback : running_flushes) callback();
+      running_flushes.clear();
+    }
   }
 
   // The budget grows with the loop's other work, or a saturated loop would finish no handshake.

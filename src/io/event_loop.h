@@ -45,7 +45,8 @@ class EventLoop final : public Runtime {
   Ring& get_ring();
   // Counts disk operations in flight: +1 at submission, -1 at completion.
   void add_disk_operations(int count);
-  // Runs `callback` after the zero-delay timers of this iteration, just before submission.
+  // Runs `callback` after the zero-delay timers of this iteration, just before submission. A
+  // callback may schedule another, which follows all the others.
   void schedule_flush(Callback callback);
   // Queues processor-heavy work, such as a TLS handshake step. Each iteration spends half a
   // millisecond on the queue, or a third of its time if that is more, so a crowd of new connections

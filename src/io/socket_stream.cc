@@ -16,6 +16,9 @@ constexpr std::size_t kMinSharedTlsWriteSize = TlsSession::kMaxRecordSize;
 // A unit that lacks at least this much is received in place.
 constexpr std::size_t kMinDirectReceiveSize = 32 * kKiB;
 constexpr std::size_t kMaxSendSliceCount = 256;
+// The kernel copies an iteration's sends one by one. Those without a block go first, because many
+// requests may wait for a confirmation or an acknowledgement (journal/confirmation-latency.md).
+constexpr std::size_t kMaxPrioritySendSize = 2 * kKiB;
 // Encryption runs only this far ahead of the socket, so the peer starts decrypting early.
 constexpr std::size_t kMaxCiphertextBacklog = 256 * kKiB;
 // With this much left to encrypt, a kernel thread sends while the loop encrypts the next part.
@@ -294,12 +297,13 @@ void SocketStream::request_flush() {
   // The completion of a send in flight requests the next flush.
   if (send_id_ != 0 || std::exchange(is_flush_scheduled_, true)) return;
   loop_.schedule_flush([self = shared_from_this()] {
-    self->is_flush_scheduled_ = false;
-    self->flush();
+    if (self->get_unsent_bytes() <= kMaxPrioritySendSize) return self->flush();
+    self->loop_.schedule_flush([self] { self->flush(); });
   });
 }
 
 void SocketStream::flush() {
+  is_flush_scheduled_ = false;
   if (state_ == State::kConnecting || state_ >= State::kLingering || send_error_ != 0) return;
   if (state_ == State::kOpen) {
     if (const Status status = encrypt_output(kMaxCiphertextBacklog); !status.ok()) {

@@ -60,6 +60,25 @@ class StreamTest : public LoopTestBase, public TestPki {
   std::vector<std::unique_ptr<Endpoint>> clients_;
 };
 
+TEST_F(StreamTest, SmallSendPrecedesAnEarlierLargeOneOfItsIteration) {
+  listen({.address = make_unix_address(directory / "s")});
+  Endpoint& large_sender = connect();
+  Endpoint& small_sender = connect();
+  ASSERT_TRUE(wait_for_servers(2));
+  for (const auto& client : clients_) client->stream->write(Buffer::allocate_zeroed(1));
+  ASSERT_TRUE(run_until([&] { return servers_[0]->unit_count + servers_[1]->unit_count == 2; }));
+  std::vector<std::size_t> sent_sizes;
+  const auto send_bytes = [&](Endpoint& sender, std::size_t size) {
+    sender.stream->set_handlers(
+        {.on_drained = [&sent_sizes, size] { sent_sizes.push_back(size); }});
+    sender.stream->write(Buffer::allocate_zeroed(size));
+  };
+  send_bytes(large_sender, kBlockSize);
+  send_bytes(small_sender, 1);
+  ASSERT_TRUE(run_until([&] { return sent_sizes.size() == 2; }));
+  EXPECT_THAT(sent_sizes, testing::ElementsAre(1, kBlockSize));
+}
+
 enum class Transport { kTcp, kUnix, kTls };
 
 class TransportTest : public StreamTest, public testing::WithParamInterface<Transport> {
