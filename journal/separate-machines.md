@@ -213,7 +213,7 @@ because the script, unlike `server restart-all`, went on after a failure.
 Format 2 keeps a directory's entries in the manifest's root. Decoding 1,024 of them filled a block of the new array,
 and recovery then looked for that block on the disk. The fixture of format 2 is too small to fill one, and the unit
 test of the conversion did not run recovery. Recovery now reads only the blocks that the decoded root names (a6b9bf9).
-The three disks then opened, and the upgrade was repeated from the start.
+The three disks then opened, and the upgrade was repeated from the start. A fixture with 6 GiB of chunks now covers it.
 
 ### Left open
 

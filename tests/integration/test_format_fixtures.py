@@ -4,8 +4,10 @@ import hashlib
 
 import pytest
 
-from harness import REPOSITORY_ROOT, connect_nbd, generate_data, read_range, wait_until, write_range
-from harness.format_fixture import CLUSTER_OPTIONS, install_fixture
+from harness import (
+    REPOSITORY_ROOT, Cli, connect_nbd, generate_data, read_range, wait_until, write_range,
+)
+from harness.format_fixture import CLUSTER_OPTIONS, install_fixture, run_command
 
 
 def read_digests(uris):
@@ -62,3 +64,12 @@ def test_both_replicas_of_every_volume_have_their_data(start_cluster, tmp_path, 
         return identities == {(cluster.directory / "pki/a.id").read_text().strip()}
 
     wait_until(have_zone_labels, "every disk's label names the zone", 60)
+
+
+def test_format_2_disk_with_over_4_gib_of_chunks_opens(tmp_path):
+    run_command("tar", "--extract", "--directory", tmp_path, "--file",
+                REPOSITORY_ROOT / "tests/fixtures/format-2-large-store.tar.xz")
+    disk = Cli(tmp_path / "unused.toml").run("disk", "show", tmp_path / "disk")
+    assert disk["error"] is None
+    # A disk of format 2 does not name its zone.
+    assert disk["replicas"] == [(tmp_path / "volume_id").read_text().replace("-a-", "-*-")]
