@@ -16,7 +16,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from bench.aged_set import set_standbys, wait_for_standbys
+from bench.aged_set import wait_for_standbys
 from bench.healthy_io import JOBS, prefill_volumes, run_library_job
 from bench.measurement import (
     Job, format_range, has_purge_option, load_api, print_header, print_row, run_fio, run_with_build)
@@ -40,7 +40,7 @@ def measure_io(directory: Path, options: argparse.Namespace) -> Measurements:
     with Cluster(directory, zones=1, servers_per_zone=4,
                  server_capacity=round(4 * options.volume_mib / 0.92) * MIB) as cluster:
         api = load_api(cluster)
-        set_standbys(cluster, False)
+        api.call("PATCH", "/v1/zones/a/recovery", {"is_standby_enabled": False})
         for name in names:
             cluster.create_volume(name, options.volume_mib * MIB)
         uris = list(map(cluster.attach_volume, names))
@@ -122,7 +122,7 @@ def measure_primary_kill(directory: Path, size: int, has_standby: bool) -> float
     """Returns the longest write in seconds. The recovery budget is the default."""
     with (Cluster(directory, zones=1, servers_per_zone=4, server_capacity=16 * GIB,
                   server_bandwidth="10Gbit") as cluster, ThreadPoolExecutor(1) as executor):
-        set_standbys(cluster, has_standby)
+        load_api(cluster).call("PATCH", "/v1/zones/a/recovery", {"is_standby_enabled": has_standby})
         cluster.create_volume("volume", size)
         uri = cluster.attach_volume("volume")
         subprocess.run(["fio", "--name=fill", "--ioengine=nbd", f"--uri={uri}", "--rw=write",
@@ -140,13 +140,18 @@ def measure_primary_kill(directory: Path, size: int, has_standby: bool) -> float
 
 
 def measure_stalls(directory: Path, options: argparse.Namespace) -> Measurements:
-    large_mib = options.stall_volume_mib
-    for size_mib, has_standby in ((64, False), (large_mib, False), (large_mib, True)):
-        yield (f"Stall of {size_mib} MiB {'with' if has_standby else 'without'} a standby, s",
-               measure_primary_kill(directory, size_mib * MIB, has_standby))
+    for size_mib in (64, options.stall_volume_mib):
+        yield f"Stall of {size_mib} MiB, s", measure_primary_kill(directory, size_mib * MIB, False)
 
 
-SUITES = {"io": measure_io, "control-plane": measure_control_plane, "stall": measure_stalls}
+def measure_standby_stall(directory: Path, options: argparse.Namespace) -> Measurements:
+    """Version 0.2.0 gives no standby to a volume that it can copy within 5 s."""
+    yield (f"Stall of {options.stall_volume_mib} MiB with a standby, s",
+           measure_primary_kill(directory, options.stall_volume_mib * MIB, True))
+
+
+SUITES = {"io": measure_io, "control-plane": measure_control_plane, "stall": measure_stalls,
+          "standby-stall": measure_standby_stall}
 
 
 def run_suites(options: argparse.Namespace) -> dict[str, float]:
