@@ -38,8 +38,10 @@ machine, each with two runs of 0.7 s. That machine was about 10% slower than the
 Before A, a read on tmpfs ran before its confirmation was even requested, so the two never overlapped as they do on a disk. At depth 1, A
 changed writes from 5.3 (5.2-5.9) to 5.5 (5.1-5.6) kIOPS, and reads from 7.5 (7.4-8.1) to 7.7 (7.5-7.9).
 
+The final code of A and B was not timed again, on tmpfs or on a disk.
+
 C has a hazard: the mirror answers a new writer's confirmation only after a flush, so a later answer would pass it and be taken for it. On
-a machine with a load average of 20 to 40, A seemed to gain up to 23% and C up to 14% more. Neither repeated on the idle one.
+a machine with a load average of 20 to 40, A seemed to gain up to 23% and C up to 9%. Neither repeated on the idle one.
 
 | 1 MiB requests of one volume, MiB/s | Writes | Reads |
 |---|---|---|
