@@ -139,3 +139,18 @@ so that it met the same state.
 | 30310977, 30356703 | Of three servers, the only target held a kept copy. That is a documented limit, but the simulated operator waited for a repair that could not happen, instead of discarding the copy or adding a server | afdd313 | Both pass with the fix |
 
 Seed 30270710 failed only a check of liveness, but its cause had forked the volume's history.
+
+## A writer that did not know what another client had read
+
+Seed 60215178 at 8db2b7d was the only `lost_write` of a million, and concerned a write that was never acknowledged. The pair
+committed it, and a second client read it. Both members then lost power before the writer had its answer, and the mirror's last batch
+rotted. The writer's last known sequence number verified the mirror, which was copied without that write.
+
+| Option | Outcome |
+|---|---|
+| Record each reader durably before its first read | Not built: a flush on both members for each new reader |
+| No client verifies a replica with a damaged batch | Not needed for a client without unanswered writes, which knows every committed one |
+| Only such a client verifies it | Chosen. Under load, rot in the last batch now waits for the peer or an operator. A torn batch does not |
+
+Two `stale_read` seeds in 120,000 were faults of the check. A read that began before an unwitnessed rollback and ended after it was held to
+the content from before.

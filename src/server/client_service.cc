@@ -121,6 +121,8 @@ void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
   if (open.epoch() > replica.get_epoch() || open.acknowledged_sequence() == 0) return;
   context_.replicas.require_sequence(replica, Sequence(open.acknowledged_sequence()));
   if (may_have_other_writer(replica, open)) return;
+  // The damaged batch may have held an unanswered write, which another client may have read.
+  if (replica.get_record().is_unverified() && !open.is_settled()) return;
   // The client is the only writer. While it takes another node for the primary, it may yet receive
   // an acknowledgement from that node.
   if (!replica.is_primary()) {

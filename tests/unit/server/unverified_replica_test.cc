@@ -30,6 +30,26 @@ class UnverifiedReplicaTest : public testing::Test, public ScriptedZone {
     world.get_fabric().reset_connections(get_host(1));
     world.get_fabric().heal();
   }
+  void damage_changed_blocks(std::size_t index, const sim::Medium::Image& earlier_image) {
+    sim::Medium::Image damaged_image = servers[index].medium->get_image();
+    for (auto& [offset, block] : damaged_image) {
+      if (earlier_image.contains(offset) && earlier_image.at(offset) == block) continue;
+      auto damaged_block = std::make_shared<sim::Medium::Block>(*block);
+      damaged_block->at(100) ^= 1;
+      block = damaged_block;
+    }
+    servers[index].medium->restore(damaged_image);
+  }
+  // The last batch of node `index` follows an acknowledged write, and holds no write itself.
+  void damage_batch_without_write(std::size_t index) {
+    ASSERT_TRUE(write_value(volume_, kDamagedBlock, 'c'));
+    const auto earlier_image = servers[index].medium->get_image();
+    ASSERT_TRUE(
+        world.run_until([&] { return servers[index].medium->get_image() != earlier_image; }));
+    world.run_for(5ms);
+    crash_members({});
+    damage_changed_blocks(index, earlier_image);
+  }
   Integrity start_alone(std::size_t index) {
     start_server(index);
     world.run_for(2s);
@@ -80,8 +100,18 @@ TEST_F(UnverifiedReplicaTest, TwoOfThemDoNotPairWithoutAWriteThatTheClientKnows)
   EXPECT_EQ(read_value(open_client(), kDamagedBlock), std::nullopt);
 }
 
-TEST_F(UnverifiedReplicaTest, UninterruptedClientVerifiesIt) {
+// The pair may have committed that write, and returned it to another reader.
+TEST_F(UnverifiedReplicaTest, ClientWithAnUnansweredWriteIsNoWitness) {
   damage_unacknowledged_write(0);
+  EXPECT_EQ(start_alone(0), Integrity::kUnverified);
+  start_server(1);
+  world.run_for(5s);
+  EXPECT_EQ(read_value(volume_, kDamagedBlock), 'b');
+}
+
+TEST_F(UnverifiedReplicaTest, UninterruptedClientVerifiesIt) {
+  damage_batch_without_write(0);
+  start_read(volume_, kDamagedBlock);
   EXPECT_EQ(start_alone(0), Integrity::kProven);
   EXPECT_EQ(read_value(volume_, {kBlockSize, kBlockSize}), 0);
 }
@@ -172,10 +202,8 @@ TEST_F(UnverifiedReplicaTest, SuspectImageWithALostWriteDoesNotMakeItsRestartedP
 }
 
 TEST_F(UnverifiedReplicaTest, ClientVerifiesAMirrorOnlyAfterTheFailover) {
-  world.get_fabric().block_link(get_host(1), get_host(0));
-  start_write(volume_, kDamagedBlock, 'b');
-  world.run_for(20ms);
-  crash_members({1});
+  damage_batch_without_write(1);
+  start_read(volume_, kDamagedBlock);
   EXPECT_EQ(start_alone(1), Integrity::kUnverified);
   EXPECT_TRUE(find_replica(1)->awaits_verifying_client());
   commit_epoch(1, 0, {1});
@@ -196,14 +224,7 @@ TEST_F(UnverifiedReplicaTest, AssumesThatTheDamagedBatchNamedAWriter) {
   ASSERT_FALSE(find_replica(0)->get_stored().uncommitted_writes.empty());
   crash_members({});
   // The mirror's last batch has only the record of the writer.
-  sim::Medium::Image damaged_image = servers[1].medium->get_image();
-  for (auto& [offset, block] : damaged_image) {
-    if (earlier_image.contains(offset) && earlier_image.at(offset) == block) continue;
-    auto damaged_block = std::make_shared<sim::Medium::Block>(*block);
-    damaged_block->at(100) ^= 1;
-    block = damaged_block;
-  }
-  servers[1].medium->restore(damaged_image);
+  damage_changed_blocks(1, earlier_image);
   ASSERT_EQ(start_alone(1), Integrity::kUnverified);
 
   EXPECT_TRUE(find_replica(1)->may_lack_writes_of_others(/*writer_id=*/1));
