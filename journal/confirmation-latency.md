@@ -38,7 +38,8 @@ machine, each with two runs of 0.7 s. That machine was about 10% slower than the
 Before A, a read on tmpfs ran before its confirmation was even requested, so the two never overlapped as they do on a disk. At depth 1, A
 changed writes from 5.3 (5.2-5.9) to 5.5 (5.1-5.6) kIOPS, and reads from 7.5 (7.4-8.1) to 7.7 (7.5-7.9).
 
-The final code of A and B was not timed again, on tmpfs or on a disk.
+**The gain of 9% did not show in the final series.** With A and B, writes and reads at 8 x 32 were 0.81 and 0.59 of 0.2.0's rate, against 0.86 and
+0.58 without them on another machine. Writes at depth 1 were 0.89 against 0.88. The gain is therefore unproven. Neither change was timed on a disk.
 
 C has a hazard: the mirror answers a new writer's confirmation only after a flush, so a later answer would pass it and be taken for it. On
 a machine with a load average of 20 to 40, A seemed to gain up to 23% and C up to 9%. Neither repeated on the idle one.
