@@ -71,7 +71,7 @@ The target is 10 s plus 1.25 times the copy floor. The lossy server was judged s
 of its writers had one source. The delayed server was judged slow after 4 s and 14 of its 30 writers
 left. The zone, which lacked a server, then had no space: the idle volumes of the previous slow server
 had taken the writers' reserve. Commits a612d6d and f3e3a25 address both causes, and are measured only in
-the [scenarios](../docs/methods/scenarios.md).
+the [scenarios](stand-in-before-the-relay.md).
 
 ### Sick zone
 

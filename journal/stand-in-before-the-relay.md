@@ -1,10 +1,10 @@
-# Method: failure scenarios
+# The stand-in before the relay
 
-The conditions behind the [results](../results.md), the reasons for their misses, and further figures.
+These are the scenarios of version 0.2.0 with 1,000 servers on one machine. Their stalls led to the relay and to delta copies.
 
 ## Method
 
-The [`stand-in`](../scenarios.md) is 1,000 server processes in three zones, with 40,000 volumes of 64 MiB
+The [`stand-in`](../docs/scenarios.md) is 1,000 server processes in three zones, with 40,000 volumes of 64 MiB
 and 8% spare. Each figure is the last run of
 
 ```
@@ -15,8 +15,8 @@ The machine is a KVM guest with 32 AMD EPYC vCPUs, 125 GiB and Linux 7.3. Low-pr
 tests and a small cluster ran beside every run. Disks are files on tmpfs, so a flush costs nothing.
 Volumes store 512 KiB in zone `a` and 64 KiB elsewhere, 8.8 GB in all. The load is 15,000 IOPS on 10,000
 writers unless stated. The machine saturates at 50,000 IOPS, so the peak of 114,000 needs
-[separate machines](machines.md). Before Linux 6.15,
-[idle links reconnect](../recovery.md#reconnection) too, and a heal costs more than shown here.
+[separate machines](../docs/methods/machines.md). Before Linux 6.15,
+[idle links reconnect](../docs/recovery.md#reconnection) too, and a heal costs more than shown here.
 
 No run violated a check, except the naive control.
 
@@ -26,7 +26,7 @@ In `link-flap`, 100 of zone `a`'s 334 servers flap for 5 minutes, at 30,000 IOPS
 of which rejoin's share leaves copies 2.9 MB/s: enough to copy the affected volumes in 21 minutes, as in
 a real zone. The stall after the heal is over the volumes that were stalled.
 
-![Timelines of the same storm under Bulkhead and under naive recovery](../images/storm.png)
+![Timelines of the same storm under Bulkhead and under naive recovery](stand-in-storm.png)
 
 | | Bulkhead | Naive |
 |---|---|---|
@@ -53,7 +53,7 @@ nothing limits its copies of these small volumes.
 | `power-blip` | 142 | |
 
 On the stand-in, `mass-loss` runs out of space, so its order is judged in the
-[region model](../recovery.md#the-region-model). `bulkhead-region mass-loss --standby 0 --warm-up 5` gives a
+[region model](../docs/recovery.md#the-region-model). `bulkhead-region mass-loss --standby 0 --warm-up 5` gives a
 mean stall of 74 s and an exposure of 27 million volume-seconds.
 
 ## The sick zone
@@ -77,7 +77,7 @@ same volumes and load on each, the p99 is 0.38 s.
 
 The servers take 1.6 cores, `controller` and `placement` 0.6, and nine etcd members 0.6. The first two
 are the cost of 4 heartbeats and 2 reports a second for each server, and their answers.
-[Fewer messages](../../journal/thousand-servers.md#idle-processor-time) would not reach the target.
+[Fewer messages](thousand-servers.md#idle-processor-time) would not reach the target.
 
 ## Unaffected volumes
 
