@@ -119,3 +119,62 @@ Bold results missed their targets. `git show 48ff492:docs/methods` lists the pag
 | ... injected bugs caught | 12 | 26 of 26 |
 | Black-box check: violations by the product in 5.2 million operations under 3,782 faults | 0 | 0 |
 | Fuzzing: failures in 10.8 million inputs | 0 | 0 |
+
+## Healthy I/O
+
+The next two tables are for
+a smaller set (`--volume-mib 512 --fill-percent 92`), without aging. Four servers hold
+the volumes with two durable replicas, and fio reaches them through NBD. Checksums and
+authentication are on, and wire encryption is off, as for the peers. The machine is an otherwise idle
+KVM guest with 32 AMD EPYC vCPUs and one virtio disk with ext4, which all servers share.
+
+Each figure is the median (range) of three runs of 5 s on new clusters, alternating with v0.1.0. A
+server's log of 48 MiB wraps twice in a run at depth 1, and at least seven times at 8 x 32. Ceph 16.2
+with tcmalloc ran three times on the same machine. Vitastor's figures were recorded earlier on a
+machine of the same type. The targets are multiples of the best recorded peer, or of the bare file.
+
+Machines of this type differ by 10 to 15%. The first column has an earlier series on another one, with
+the same code for these jobs, which met the uniform write target. The 1 MiB and 32 MiB writes
+and their roofline ran on a third, for 3 to 4 s.
+
+| Disk | NBD, other machine | Client library | v0.1.0, NBD | Bare file, one copy | Ceph | Vitastor |
+|---|---|---|---|---|---|---|
+| 4 KiB write, depth 1, us | 396 | 336 | 773 | 128 | 1,938 | 1,190 |
+| ... p99 | 700 | 640 | 1,335 | 239 | 2,671 | 3,400 |
+| 4 KiB read, depth 1, us | 170 | 95 | 275 | 66 | 587 | 310 |
+| 4 KiB write, 8 x 32, kIOPS | 45 | 44 | 38 | 113 | 18 | 11.5 |
+| ... Zipf | 61 | 60 | 47 | 119 | | |
+| 4 KiB read, 8 x 32, kIOPS | 125 | 127 | 122 | 135 | 68 | 103 |
+| 1 MiB write, MiB/s | 1,391 | 1,303 | 790 | 2,064 | 837 | 803 |
+| Server memory, MiB | 73 | | 116 | | 858 | 165 |
+
+| tmpfs, NBD | Plaintext | Encrypted | v0.1.0, plaintext | Best recorded peer |
+|---|---|---|---|---|
+| 4 KiB write, depth 1, us | 134 | 180 | 322 | 660 |
+| 4 KiB write, 8 x 32, kIOPS | Above | 125 | 158 | 62.7 |
+| 4 KiB read, 8 x 32, kIOPS | Above | 324 | 532 | 172 |
+| 1 MiB write, MiB/s | Above | 571 | 1,246 | 1,298 |
+
+Encryption is on by default between machines. A primary decrypts and encrypts a write on one thread,
+and OpenSSL 3.0 runs AES-GCM at 3.6 GB/s here. This kernel's default congestion control, BBR, also
+paces with timers: with `net.ipv4.tcp_congestion_control=cubic`, encrypted 1 MiB writes were 36% faster.
+
+### The misses
+
+- **Write, depth 1: 33% over.** Both replicas flush one disk, and two concurrent durable writes to bare
+  files take 206 us each. NBD adds about 90 us. Polling costs a core for each thread on the path.
+- **Read, depth 1: 22% over.** The library needs 29 us more than the disk. The rest is NBD: fio takes
+  68 us against a server that does nothing, mostly for its own wakeup.
+- **Uniform writes: 9% under; Zipf: 24%.** The disk is saturated. A request costs it about 7 us and a
+  block 2 us, and each replica writes a block to the log and then in place. Zipf offsets save only half
+  of the second writes. Against the Ceph of this run, uniform writes are twice as fast, not three times.
+- **Reads on the disk: 83% of its limit**, and 94% through the library. The disk's own rate varied from
+  128,000 to 144,000 between runs.
+- **tmpfs, 4 KiB: 12% under.** All four server threads are saturated, with two thirds of their time in
+  the kernel. With two shards each, the servers reach 240,000 IOPS at 33 us.
+- **tmpfs, 1 MiB: 48% under.** One thread receives, checksums and forwards all of a volume's data. fio
+  reaches only 2,360 MiB/s against a server that does nothing.
+- **Checkpoints.** Two of a checkpoint's writes can be ahead of a log write on the disk. On the other
+  machine, p99.9 was 1.07 ms with checkpoints and 1.03 ms without.
+- **Neighbors.** A hot volume may still have 8 small requests, 256 KiB of a write or a whole 1 MiB read
+  ahead of its neighbor, on the same thread and disk.
