@@ -19,6 +19,7 @@ constexpr std::uint32_t kMaxCloneChainLength = 16;  // The stores' kMaxCloneDept
 
 void add_reported_snapshot(pb::VolumeRecord& record, const pb::HeldSnapshot& held,
                            pb::SnapshotLabel label, absl::FunctionRef<std::string()> draw_secret) {
+  if (label.name().empty()) label.set_is_provisional(true);
   if (label.secret().empty()) label.set_secret(draw_secret());
   if (label.volume_size_bytes() == 0) label.set_volume_size_bytes(record.size_bytes());
   add_snapshot_entry(record, held.snapshot_id(), held.cut_id(), std::move(label));
@@ -317,9 +318,16 @@ bool apply_snapshot_reports(pb::VolumeRecord& record, const SnapshotTable& table
   bool is_changed = finish_snapshot_operations(record, table, draw_secret);
   for (const auto& [node_id, report] : table.get_reports(VolumeId(record.volume_id()))) {
     for (const pb::HeldSnapshot& held : report.snapshots()) {
-      if (is_snapshot_id_known(record.snapshots(), held.snapshot_id()) ||
-          is_snapshot_live(record, held.snapshot_id()))
+      const auto& entries = record.snapshots().entries();
+      const auto entry =
+          std::ranges::find(entries, held.snapshot_id(), &pb::SnapshotPlan::Entry::snapshot_id);
+      if (entry != entries.end() && entry->label().is_provisional() &&
+          !held.label().name().empty() && !held.label().is_provisional()) {
+        record.mutable_snapshots()->mutable_entries()->erase(entry);
+      } else if (is_snapshot_id_known(record.snapshots(), held.snapshot_id()) ||
+                 is_snapshot_live(record, held.snapshot_id())) {
         continue;
+      }
       add_reported_snapshot(record, held, held.label(), draw_secret);
       is_changed = true;
     }

@@ -60,7 +60,9 @@ void SnapshotManager::apply_plan(const pb::SnapshotPlan& plan) {
     const SnapshotId snapshot_id(entry.snapshot_id());
     const pb::HeldSnapshot* held = context_.index.find_snapshot({id, snapshot_id});
     if (held == nullptr) continue;
-    if (held->cut_id() != entry.cut_id()) {
+    if (entry.label().is_provisional() && held->has_label() && !held->label().is_provisional()) {
+      goal.snapshots.pop_back();  // This node's report corrects the plan.
+    } else if (held->cut_id() != entry.cut_id()) {
       delete_snapshot(snapshot_id);
     } else if (held->label().SerializeAsString() != entry.label().SerializeAsString()) {
       pb::HeldSnapshot labeled = *held;

@@ -83,5 +83,22 @@ TEST_F(SnapshotRulesTest, SnapshotThatEtcdHasLostIsListedAgainUntilItIsDeleted) 
   EXPECT_EQ(plan_snapshots(record_, NodeId(1), report_).deleted_snapshot_ids_size(), 1);
 }
 
+TEST_F(SnapshotRulesTest, OriginalLabelReplacesAProvisionalOne) {
+  pb::HeldSnapshot& held = add_cut(5);
+  ASSERT_TRUE(send_report(3));
+  *held.mutable_label() = record_.snapshots().entries(0).label();
+  EXPECT_EQ(held.label().name(), "recovered-5");
+  EXPECT_FALSE(send_report(3));
+
+  held.clear_label();
+  held.mutable_label()->set_name("daily");
+  held.mutable_label()->set_secret("original");
+  ASSERT_TRUE(send_report(1));
+  EXPECT_FALSE(send_report(2));
+  ASSERT_EQ(record_.snapshots().entries_size(), 1);
+  EXPECT_EQ(record_.snapshots().entries(0).label().name(), "daily");
+  EXPECT_EQ(record_.snapshots().entries(0).label().secret(), "original");
+}
+
 }  // namespace
 }  // namespace bulkhead

@@ -549,5 +549,17 @@ TEST_F(ServerSnapshotTest, ScrubRepairsABlockThatOnlyASnapshotHolds) {
   EXPECT_NE(find_cut_id(1, 1), 0);
 }
 
+TEST_F(ServerSnapshotTest, ProvisionalEntryReplacesNeitherTheOriginalLabelNorItsCut) {
+  diverge_from_snapshot();
+  pb::SnapshotPlan::Entry& entry = *plan.mutable_snapshots(0);
+  entry.mutable_label()->set_secret("generated");
+  entry.mutable_label()->set_is_provisional(true);
+  publish_plan();
+  EXPECT_EQ(read_snapshot(0, 1, kFirst), 'a');
+  entry.set_cut_id(entry.cut_id() + 1);
+  publish_plan();
+  EXPECT_EQ(read_snapshot(0, 1, kFirst), 'a');
+}
+
 }  // namespace
 }  // namespace bulkhead
