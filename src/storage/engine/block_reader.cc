@@ -6,6 +6,12 @@
 #include "common/injected_bug.h"
 
 namespace bulkhead::storage {
+namespace {
+
+// One event completes ready operations until it has reached this many blocks.
+constexpr std::size_t kReadyBatchBlockCount = 2 * kMiB / kBlockSize;
+
+}  // namespace
 
 BlockReader::BlockReader(Runtime& runtime, FailStopDisk& disk, StoreState& state,
                          ChecksumCache& checksums, const DirectWrites& direct_writes,
@@ -62,9 +68,16 @@ void BlockReader::start_operation(OperationPointer operation) {
     }
     read_run(operation, first, count);
   }
-  if (operation->pending_count > 0) return;
+  if (operation->pending_count == 0) add_ready_operation(std::move(operation));
+}
+
+void BlockReader::add_ready_operation(OperationPointer operation) {
   ready_operations_.push_back(std::move(operation));
-  if (ready_timer_.is_pending()) return;
+  schedule_ready_operations();
+}
+
+void BlockReader::schedule_ready_operations() {
+  if (ready_operations_.empty() || ready_timer_.is_pending()) return;
   ready_timer_.start(Duration::zero(), [this] { complete_ready_operations(); });
 }
 
@@ -122,7 +135,8 @@ void BlockReader::resolve_span(const OperationPointer& operation, RowIndex row,
   ++operation->pending_count;
   checksums_.load_page(page, [this, operation, copy_checksums](const ChecksumPage& content) {
     copy_checksums(*operation, content);
-    finish_step(*operation);
+    // Any number of reads may wait for one page, so its event does not verify them.
+    if (--operation->pending_count == 0) add_ready_operation(operation);
   });
 }
 
@@ -168,8 +182,15 @@ void BlockReader::complete_operation(Operation& operation) {
 }
 
 void BlockReader::complete_ready_operations() {
+  std::vector<OperationPointer> batch;
+  for (std::size_t block_count = 0;
+       block_count < kReadyBatchBlockCount && !ready_operations_.empty();
+       ready_operations_.pop_front()) {
+    block_count += batch.emplace_back(std::move(ready_operations_.front()))->blocks.size();
+  }
+  schedule_ready_operations();
   const auto lifetime = disk_.get_lifetime();
-  for (const OperationPointer& operation : std::exchange(ready_operations_, {})) {
+  for (const OperationPointer& operation : batch) {
     if (!lifetime.expired()) complete_operation(*operation);
   }
 }

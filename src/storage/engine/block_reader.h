@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -54,6 +55,8 @@ class BlockReader {
   void read_run(const OperationPointer& operation, std::size_t first, std::size_t count);
   void finish_step(Operation& operation);
   void complete_operation(Operation& operation);
+  void add_ready_operation(OperationPointer operation);
+  void schedule_ready_operations();
   void complete_ready_operations();
 
   FailStopDisk& disk_;
@@ -61,7 +64,8 @@ class BlockReader {
   ChecksumCache& checksums_;
   const DirectWrites& direct_writes_;
   Callback on_drained_;
-  std::vector<OperationPointer> ready_operations_;  // Those that needed no disk read.
+  // Those that needed no disk read, or last waited for a checksum page.
+  std::deque<OperationPointer> ready_operations_;
   Timer ready_timer_;
 };
 

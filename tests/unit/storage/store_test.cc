@@ -329,5 +329,25 @@ TEST(StoreOpenTest, TebibyteReplicaCostsOnlyWhatItStores) {
   EXPECT_LT(store.medium.get_counters().written_bytes, 32 * kBlockSize);
 }
 
+TEST_F(StoreTest, ReadsThatWaitForOneChecksumPageAreVerifiedInBoundedEvents) {
+  const Tags tags = make_tags(1, kBlocksPerIo);
+  fill_replica(1);
+  store_.world.set_long_turn_handler([](const std::string&, std::uint64_t work) {
+    ADD_FAILURE() << "one event did " << work << " units of work";
+  });
+  // The disk's latencies are random, so the page arrives after most of the data in some rounds.
+  for (int round = 0; round < 20; ++round) {
+    store_.run_until_idle();
+    int pending_count = 32;
+    for (int count = pending_count; count > 0; --count) {
+      store_->read(kVolume, {0, kMaxIoSize}, [&](const ReadResult& result) {
+        EXPECT_EQ(extract_tags(0, result), tags);
+        --pending_count;
+      });
+    }
+    ASSERT_TRUE(store_.world.run_until([&] { return pending_count == 0; }));
+  }
+}
+
 }  // namespace
 }  // namespace bulkhead::storage
