@@ -24,14 +24,14 @@ PurgeSelector::PurgeSelector(const ZoneState& zone, const std::set<std::string>&
   }
 }
 
-void PurgeSelector::limit_free_space(const pb::RecoveryStatus& status) {
-  for (int index = 0;
-       index < std::min(status.target_node_ids_size(), status.target_free_bytes_size()); ++index) {
+void PurgeSelector::limit_free_space(const pb::RecoveryStatus& status, bool counts_reservations) {
+  const auto& limits =
+      counts_reservations ? status.target_free_bytes() : status.target_reported_free_bytes();
+  for (int index = 0; index < std::min(status.target_node_ids_size(), limits.size()); ++index) {
     const auto node = nodes_.find(NodeId(status.target_node_ids(index)));
-    if (node == nodes_.end() || node->second.free_bytes <= status.target_free_bytes(index))
-      continue;
-    free_bytes_ -= node->second.free_bytes - status.target_free_bytes(index);
-    node->second.free_bytes = status.target_free_bytes(index);
+    if (node == nodes_.end() || node->second.free_bytes <= limits[index]) continue;
+    free_bytes_ -= node->second.free_bytes - limits[index];
+    node->second.free_bytes = limits[index];
   }
 }
 

@@ -20,8 +20,9 @@ class PurgeSelector {
                 std::string tenant);
 
   // Before any other call. Placement also knows the space that standbys, snapshots and kept copies
-  // take. A node that does not report to it is not taken to be full.
-  void limit_free_space(const pb::RecoveryStatus& status);
+  // take. A node that does not report to it is not taken to be full. Its reservations may count a
+  // replica twice, so a selection with `counts_reservations` must not be purged.
+  void limit_free_space(const pb::RecoveryStatus& status, bool counts_reservations = false);
 
   // Each in another rack, and outside `used_racks`.
   bool add_replicas(int count, std::uint64_t size_bytes,

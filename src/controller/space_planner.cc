@@ -130,9 +130,17 @@ void SpacePlanner::request_plan(const pb::VolumeRecord& volume, const Strategy& 
                         const Result<pb::PlacementReply>& reply) mutable {
                       if (!is_space_settled(sent_at)) return purge_and_retry(std::set<VolumeId>());
                       if (!reply.ok()) return purge_and_retry(std::nullopt);
-                      const auto selected =
-                          select_purges(volume, strategy, reply->recovery_status());
-                      purge_and_retry(selected && selected->empty() ? std::nullopt : selected);
+                      const pb::RecoveryStatus& space = reply->recovery_status();
+                      auto selected = select_purges(volume, strategy, space);
+                      if (!selected || !selected->empty()) return purge_and_retry(selected);
+                      selected =
+                          select_purges(volume, strategy, space, /*counts_reservations=*/true);
+                      if (!selected || selected->empty()) return purge_and_retry(std::nullopt);
+                      // Each reservation soon appears in a report, or expires.
+                      runtime_.schedule(kReportInterval,
+                                        scope_.wrap([retry = std::move(purge_and_retry)]() mutable {
+                                          retry(std::set<VolumeId>());
+                                        }));
                     });
   };
   strategy.place_pairs(timeout, std::move(on_answered));
@@ -149,12 +157,13 @@ bool SpacePlanner::is_space_settled(Time time) const {
 }
 
 // No value if no purge would help, and no ids if neither the records nor `status` show a shortage.
-std::optional<std::set<VolumeId>> SpacePlanner::select_purges(
-    const pb::VolumeRecord& volume, const Strategy& strategy,
-    const pb::RecoveryStatus& status) const {
+std::optional<std::set<VolumeId>> SpacePlanner::select_purges(const pb::VolumeRecord& volume,
+                                                              const Strategy& strategy,
+                                                              const pb::RecoveryStatus& status,
+                                                              bool counts_reservations) const {
   if (!purger_.has_candidates()) return {};
   PurgeSelector selector = purger_.make_selector(volume.tenant());
-  selector.limit_free_space(status);
+  selector.limit_free_space(status, counts_reservations);
   for (const Growth& growth : list_growth(volume)) {
     if (!strategy.select_space(selector, growth)) return {};
   }

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "common/callback_scope.h"
 #include "controller/space_ledger.h"
 #include "controller/volume_purger.h"
 #include "protocol/placement.pb.h"
@@ -65,8 +66,8 @@ class SpacePlanner {
   Status check_plan(const Plan& plan, pb::VolumeRecord volume);
   [[nodiscard]] bool is_space_settled(Time time) const;
   [[nodiscard]] std::optional<std::set<VolumeId>> select_purges(
-      const pb::VolumeRecord& volume, const Strategy& strategy,
-      const pb::RecoveryStatus& status) const;
+      const pb::VolumeRecord& volume, const Strategy& strategy, const pb::RecoveryStatus& status,
+      bool counts_reservations = false) const;
 
   Runtime& runtime_;
   const ZoneState& zone_;
@@ -74,6 +75,7 @@ class SpacePlanner {
   SpaceLedger ledger_{zone_};
   RpcClient<pb::PlacementRequest, pb::PlacementReply> placement_;
   Time deleted_at_ = runtime_.get_time();  // Of the last delete. An earlier leader's may be recent.
+  CallbackScope scope_;
 };
 
 // With a reserved standby.

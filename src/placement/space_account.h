@@ -26,10 +26,13 @@ class SpaceAccount {
   enum class Purpose : std::uint8_t { kMember, kStandby };
 
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
-  // The node shares the capacity of `node_count` nodes, of which the others use `used_bytes`.
-  void set_pool(std::uint64_t node_count, std::uint64_t used_bytes) {
+  // The node shares the capacity of `node_count` nodes, of which the others use `used_bytes` and
+  // have reported `provisioned_bytes`.
+  void set_pool(std::uint64_t node_count, std::uint64_t used_bytes,
+                std::uint64_t provisioned_bytes) {
     pool_node_count_ = node_count;
     other_used_bytes_ = used_bytes;
+    other_provisioned_bytes_ = provisioned_bytes;
   }
   void apply_report(const pb::NodeReport& report, Time now);
 
@@ -47,6 +50,12 @@ class SpaceAccount {
   // Unreserved standbys count as free, because they are evicted on demand.
   [[nodiscard]] std::uint64_t get_used_bytes() const {
     return provisioned_bytes_ + reserved_bytes_;
+  }
+  [[nodiscard]] std::uint64_t get_provisioned_bytes() const { return provisioned_bytes_; }
+  // Ignores reservations, which may count a replica twice until they expire.
+  [[nodiscard]] std::uint64_t get_reported_free_bytes() const {
+    const std::uint64_t capacity = pool_node_count_ * capacity_bytes_;
+    return capacity - std::min(capacity, provisioned_bytes_ + other_provisioned_bytes_);
   }
   // What the node can take, and its part of that in a sum over nodes.
   [[nodiscard]] std::uint64_t get_free_bytes() const {
@@ -88,6 +97,7 @@ class SpaceAccount {
   std::uint64_t capacity_bytes_ = 0;
   std::uint64_t pool_node_count_ = 1;
   std::uint64_t other_used_bytes_ = 0;
+  std::uint64_t other_provisioned_bytes_ = 0;
   std::uint64_t provisioned_bytes_ = 0;  // Without unreserved standbys.
   std::optional<std::uint64_t> unwritten_bytes_;
   std::uint64_t standby_bytes_ = 0;

@@ -126,8 +126,10 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
   status.set_rejoin_bytes_total(scheduler_.get_totals().rejoin_bytes);
   if (request.includes_free_space()) {
     for (const auto& [free_bytes, index] : scheduler_.get_zone().get_free_index()) {
-      status.add_target_node_ids(scheduler_.get_zone().get_node(index).id);
+      const Node& node = scheduler_.get_zone().get_node(index);
+      status.add_target_node_ids(node.id);
       status.add_target_free_bytes(free_bytes);
+      status.add_target_reported_free_bytes(node.space.get_reported_free_bytes());
     }
   }
 

@@ -304,14 +304,17 @@ void ZoneMap::add_peer(Node& node, NodeIndex peer) {
 void ZoneMap::index_space(const Node& node) {
   std::vector<Node*> pool;
   std::uint64_t used_bytes = 0;
+  std::uint64_t provisioned_bytes = 0;
   for (const std::uint64_t id : node.description.pool_node_ids()) {
     if (Node* member = find_node(NodeId(id))) {
       pool.push_back(member);
       used_bytes += member->space.get_used_bytes();
+      provisioned_bytes += member->space.get_provisioned_bytes();
     }
   }
   for (Node* member : pool) {
-    member->space.set_pool(pool.size(), used_bytes - member->space.get_used_bytes());
+    member->space.set_pool(pool.size(), used_bytes - member->space.get_used_bytes(),
+                           provisioned_bytes - member->space.get_provisioned_bytes());
     if (member != &node) index_node_space(*member);
   }
   index_node_space(node);

@@ -22,6 +22,7 @@ FakeNode::FakeNode(sim::World& world, NodeId id, const std::string& name)
              .on_disconnected = [this](const Status&) { heartbeat_timer_.stop(); }}),
       heartbeat_timer_(process) {
   description.set_capacity_bytes(kGiB);
+  description.set_rack("rack-of-" + name);
   description.set_supported_feature_level(to_number(kNewestFeatureLevel));
   description.set_controller_count(get_controller_options().addresses.size());
   description.mutable_member()->set_node_id(id);
@@ -181,6 +182,11 @@ void ZoneTest::accept_placement_client(std::unique_ptr<Connection> connection) {
     if (is_placement_silent_) return;
     pb::PlacementReply reply;
     reply.set_request_id(request.request_id());
+    if (request.has_get_recovery_status()) {
+      *reply.mutable_recovery_status() = recovery_status_;
+      client.send(reply);
+      return;
+    }
     *reply.mutable_error() = to_wire_error(placement_status_);
     const pb::PlaceVolume& place = request.place_volume();
     const bool is_odd_segment =

@@ -128,6 +128,7 @@ class ZoneTest : public testing::Test {
 
   // Placement answers with this error, or else with nodes 1 and 2; 3 and 4 for an odd segment.
   Status placement_status_;
+  pb::RecoveryStatus recovery_status_;  // The answer to GetRecoveryStatus.
   bool is_placement_silent_ = false;
   std::vector<pb::PlacementRequest> placement_requests_;
 

@@ -79,5 +79,48 @@ TEST_F(UndeleteTest, OneOfThreeConcurrentClaimsGetsTheName) {
       1);
 }
 
+// Reservations take all free space, and only nodes 1 and 2 have reported any.
+pb::RecoveryStatus make_reserved_status() {
+  pb::RecoveryStatus status;
+  for (std::uint64_t node_id = 1; node_id <= 4; ++node_id) {
+    status.add_target_node_ids(node_id);
+    status.add_target_free_bytes(0);
+    status.add_target_reported_free_bytes(node_id <= 2 ? kGiB / 2 : 0);
+  }
+  return status;
+}
+
+TEST_F(UndeleteTest, CopyPurgesOnlyForAReportedShortage) {
+  const VolumeId id(
+      call_for_volume("create_volume {name: 'v' size_bytes: 536870912}").config().volume_id());
+  call_for_volume(kSoftDelete);
+  recovery_status_ = make_reserved_status();
+  pb::RecoveryEntry& entry = *recovery_status_.add_entries();
+  entry.set_volume_id(create_volume("degraded"));
+  entry.set_reason("no_space");
+  entry.set_purpose("remirror");
+  world_.run_for(3s);
+  EXPECT_TRUE(get_node(NodeId(1)).configs.contains(id));
+  *recovery_status_.mutable_target_reported_free_bytes() = recovery_status_.target_free_bytes();
+  world_.run_for(3s);
+  EXPECT_FALSE(get_node(NodeId(1)).configs.contains(id));
+}
+
+TEST_F(UndeleteTest, CreateWaitsForReservationsAndPurgesOnlyForAReportedShortage) {
+  const VolumeId id(
+      call_for_volume("create_volume {name: 'v' size_bytes: 536870912}").config().volume_id());
+  call_for_volume(kSoftDelete);
+  world_.run_for(3s);
+  recovery_status_ = make_reserved_status();
+  placement_status_ = absl::ResourceExhaustedError("the zone is full");
+  const PendingReply reply = start_call("create_volume {name: 'x' size_bytes: 4096}");
+  world_.run_for(2s);
+  EXPECT_FALSE(reply->has_value());
+  EXPECT_TRUE(get_node(NodeId(1)).configs.contains(id));
+  *recovery_status_.mutable_target_reported_free_bytes() = recovery_status_.target_free_bytes();
+  world_.run_for(2s);
+  EXPECT_FALSE(get_node(NodeId(1)).configs.contains(id));
+}
+
 }  // namespace
 }  // namespace bulkhead

@@ -355,5 +355,18 @@ TEST_F(PlacementServiceTest, AnswersEveryRequestOfLargeBacklog) {
   EXPECT_EQ(placed_count + refused_count, kRequestCount);
 }
 
+TEST_F(PlacementServiceTest, ReportedFreeSpaceIgnoresReservations) {
+  start_zone();
+  ASSERT_TRUE(place_volume(controller_, PairId(1), 10 * kGiB).ok());
+  pb::PlacementRequest request;
+  request.mutable_get_recovery_status()->set_includes_free_space(true);
+  const pb::RecoveryStatus status = call(controller_, request).value().recovery_status();
+  ASSERT_EQ(status.target_reported_free_bytes_size(), status.target_free_bytes_size());
+  std::uint64_t reserved_bytes = 0;
+  for (int index = 0; index < status.target_free_bytes_size(); ++index)
+    reserved_bytes += status.target_reported_free_bytes(index) - status.target_free_bytes(index);
+  EXPECT_EQ(reserved_bytes, 20 * kGiB);
+}
+
 }  // namespace
 }  // namespace bulkhead
