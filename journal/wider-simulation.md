@@ -154,3 +154,18 @@ rotted. The writer's last known sequence number verified the mirror, which was c
 
 Two `stale_read` seeds in 120,000 were faults of the check. A read that began before an unwitnessed rollback and ended after it was held to
 the content from before.
+
+## Five seeds of the million at 8db2b7d
+
+With its fix, each seed's trace is unchanged up to the event in which the fix acts, and the seed passes. For the two
+`long_turn` seeds, the fix was enabled only in the last millisecond before the violation.
+
+| Seeds | Check | Cause | Fix |
+|---|---|---|---|
+| 60677783 | `call_failed` | A deleted volume was purged for a copy of 1.25 MiB, although the target had reported 3 MiB free. Placement still held 2.4 MiB of reservations there. Growth settles a reservation, and a node does not grow when a copy overwrites its former member | Only records and reports justify a purge. A shortage that only reservations show waits for them to end |
+| 60099933 | `stuck_tenant` | After a loss of etcd, a former member that had never stored a snapshot's label reported first. The controller named the snapshot `recovered-8`, and its plans would overwrite the name and secret on both members | A generated label is provisional. It never replaces the original, and the original replaces it |
+| 60564486 | `leaked_space` | A candidate's disk went back to a complete copy from epoch 4, whose cutover had lost against a failover. The cutover of epoch 5 then named that server. It recorded the wrong cutover, became stale, was replaced, and was kept as `other_history` | None in the product. The simulated operator now discards such a copy; it already did if the server had been a member before the rollback |
+| 60659341, 61000651 | `long_turn` | Reads of 11.2 and 9.5 MiB in total waited for one checksum page, whose event then verified all of them | They go through the queue of ready reads, of which one event completes 2 MiB |
+
+Releasing the copy of seed 60564486 by itself would need a rule that deletes a replica whose history the members do not
+continue. That is too much risk for a case that needs an old disk, and costs only space and an alert.

@@ -68,6 +68,7 @@ std::set<VolumeId> DurabilityChecker::list_served_volumes(const ServerHost& serv
 }
 
 void DurabilityChecker::record_rollback(const ServerHost& server) {
+  rolled_back_servers_.insert(server.get_name());
   for (const VolumeId id : list_served_volumes(server)) forkable_ids_.insert(id);
 }
 

@@ -38,6 +38,9 @@ class DurabilityChecker {
   void record_rollback(const ServerHost& server);
   // Whether a member's disk or etcd may have forgotten a cutover or a write of the volume.
   [[nodiscard]] bool may_have_forked(VolumeId id) const { return forkable_ids_.contains(id); }
+  [[nodiscard]] bool was_rolled_back(const ServerHost& server) const {
+    return rolled_back_servers_.contains(server.get_name());
+  }
   // After a rollback that nobody may be able to notice, the members of the volumes that `server`
   // has served may lack acknowledged writes. Suspends the checks that assume otherwise, for those.
   void expect_outdated_members(const ServerHost& server);
@@ -76,6 +79,7 @@ class DurabilityChecker {
   // The start of each volume's latest acknowledged write. Its members were paired after that.
   std::map<VolumeId, Duration> paired_times_;
   std::set<VolumeId> forkable_ids_;
+  std::set<std::string> rolled_back_servers_;
   std::set<VolumeId> outdated_ids_;
   std::uint64_t audit_count_ = 0;
   bool may_have_bad_blocks_ = false;

@@ -30,6 +30,16 @@ bool has_other_target(Zone& zone, PairId id) {
   });
 }
 
+// Whether the last cutover in the replica's history lost against a failover. An old disk that holds
+// its complete copy cannot tell it from a later cutover that named the same server.
+bool has_uncommitted_cutover(const Replica& replica, const Zone::RecordHistory& history) {
+  const Epoch epoch = replica.get_history().get_cutover_epoch();
+  return std::ranges::adjacent_find(history, [&](const auto& previous, const auto& record) {
+           return previous.epoch() == epoch && record.epoch() == epoch + 1 &&
+                  !is_cutover(previous, record);
+         }) != history.end();
+}
+
 }  // namespace
 
 ZoneOperator::ZoneOperator(Workload& workload, DiskDamager& damager)
@@ -110,10 +120,12 @@ void ZoneOperator::discard_kept_copies() {
         world_.schedule({}, [this] { add_capacity(); });
       }
       if (disposal < Disposal::kKeepLaterWrites || (is_outdated && !accepts_data_loss_)) continue;
-      const bool is_justified =
-          disposal == Disposal::kKeepLaterWrites
-              ? durability.was_removed_without_proof(volume_id, *server)
-              : count_cutovers(zone_.get_volumes().at(volume_id)) > PairHistory::kMaxCutoverCount;
+      const Zone::RecordHistory& history = zone_.get_volumes().at(volume_id);
+      const bool is_justified = disposal == Disposal::kKeepLaterWrites
+                                    ? durability.was_removed_without_proof(volume_id, *server)
+                                    : count_cutovers(history) > PairHistory::kMaxCutoverCount ||
+                                          (durability.was_rolled_back(*server) &&
+                                           has_uncommitted_cutover(replica, history));
       if (!is_justified && !durability.may_have_forked(volume_id)) continue;
       if (supplies_blocks && !is_outdated) continue;
       spdlog::debug("DISCARD volume {} on {}", id, server->get_name());
