@@ -321,3 +321,59 @@ The fuzz targets ran for 15 minutes on one 8-core machine at 22a7ff3, without a 
 | `nbd_connection` | 2 | 3.0 million |
 | `disk_records` | 1 | 1.0 million |
 | `node_messages` | 4 | 221,000, of at most about 50 bytes |
+
+## The check after segments, snapshots, backups and live migration
+
+Another reader who wrote none of the code made this check. [The method](../docs/methods/verification.md#black-box-check) has its totals.
+
+The checker had no episode for live migration, clones, backups, promotion or the controller's grants, and none that aimed a
+fault at a call. The simulator never loses etcd while a call is pending. The volumes under load were also rewritten too soon to
+show a missed chunk. The new episodes therefore use a volume with one sequential writer, whose content is compared with a model.
+
+### Controls
+
+| Faulty product | Episode | Check that failed |
+|---|---|---|
+| `write_shared_row`, `fetch_keeps_later_chunks` | The snapshot tree, before it was split into three episodes | `contents` |
+| `revert_keeps_head` | `segment_revert` | `contents` |
+| `copy_ignores_dirty_chunks` | `dirty_copy` | `contents`, on the new mirror's export |
+| `delete_on_removal` | `promotion` | `recovery`: no copy is kept |
+| `fence_first_segment`, `fence_by_lease_expiry` | `segment_fence` | `outcomes` |
+| `resend_after_handover` | `migration`, at 600 requests a second but not at 100 | `linearizability` |
+| `keep_fenced_session` | `migration` | `io_errors`, `recovery` |
+| `ignore_grant_rate` | `wire_grants` | `wire_rate` |
+| 48ff492 | `controller_grants`, `relayed_calls` | `availability` |
+
+`single_writer` has only falsified records as its control. `unconfirmed_resize` passed `segment_resize`,
+`release_without_snapshots` passed `tree_former_member`, and `accept_unconfirmed_config` passed `tree_etcd_loss`.
+`copy_ignores_writes`, `promote_incomplete_copy` and `copy_hides_omitted_trims` passed `delta_copy`.
+
+Two episodes passed their controls at first:
+
+- `dirty_copy` cut the mirror off, but a primary logs a write only once the mirror has confirmed its role. The episode now
+  drops only large packets.
+- `segment_fence` made one call, which fails at once while a segment's members are down. Only its repetition can succeed too early.
+
+### Faults of the checker
+
+- The healthy zone's probe sent `purge=true` to the API of 48ff492, which refuses it, so an upgrade run failed P5.
+- `dirty_copy` exported a volume without segments with `--segment`.
+- `promotion` expected a write with two of three servers down, and `segment_resize` a rebuild's acceptance with a server down.
+
+### Review of changed tests
+
+| Change | Verdict |
+|---|---|
+| df210f2: two bounds on disk writes rise, from 16 to 18 blocks and from 75% to 80% | Looser, for the second copies of the metadata. No check of data changed |
+| df210f2: a full file system no longer ends the server; a damaged data block no longer fails the log | They follow the new rules, and new tests cover both |
+| 404a2e3: under the sanitizers, 50 seeds instead of 250, and no control | The release build is as strict. Memory errors have a fifth of the seeds |
+| 5c7c405: checks are suspended for each volume | Stricter. The other volumes are now checked to the end |
+| d029f71: `unstored_fence` skips the segments of an unfinished resize | As strict for every segment that a client can address |
+| A read that waits across an unwitnessed rollback | As strict. A client must still read its own writes |
+| The simulated operator adds a server while a former member holds needed blocks | Too wide: it did so even when another target existed |
+| An undelete may fail after the zone was full | Too wide: one refusal excused all later deletions too |
+| `long_turn` is off in the audit of snapshots | Justified, but it stayed off for the guests' last reads |
+| etcd is not lost before a migration's start is stored | It matches the other calls, but excludes an I/O error that the guarantees did not list |
+| A clone's create may fail for a bad block | Slightly too wide: it needs no damaged disk |
+
+With the operator, the undelete and `long_turn` narrowed, 9,500 mixed seeds and 1,500 with scattered rot pass.
