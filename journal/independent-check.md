@@ -334,7 +334,8 @@ show a missed chunk. The new episodes therefore use a volume with one sequential
 
 | Faulty product | Episode | Check that failed |
 |---|---|---|
-| `write_shared_row`, `fetch_keeps_later_chunks` | The snapshot tree, before it was split into three episodes | `contents` |
+| `write_shared_row` | `tree_etcd_loss` | `contents` |
+| `fetch_keeps_later_chunks` | `tree_disk_loss` | `contents` |
 | `revert_keeps_head` | `segment_revert` | `contents` |
 | `copy_ignores_dirty_chunks` | `dirty_copy` | `contents`, on the new mirror's export |
 | `delete_on_removal` | `promotion` | `recovery`: no copy is kept |
@@ -346,7 +347,7 @@ show a missed chunk. The new episodes therefore use a volume with one sequential
 
 `single_writer` has only falsified records as its control. `unconfirmed_resize` passed `segment_resize`,
 `release_without_snapshots` passed `tree_former_member`, and `accept_unconfirmed_config` passed `tree_etcd_loss`.
-`copy_ignores_writes`, `promote_incomplete_copy` and `copy_hides_omitted_trims` passed `delta_copy`.
+`copy_ignores_writes`, `promote_incomplete_copy` and both bugs about trims passed `delta_copy`, which therefore has no control of its own.
 
 Two episodes passed their controls at first:
 
