@@ -378,3 +378,11 @@ Two episodes passed their controls at first:
 | A clone's create may fail for a bad block | Slightly too wide: it needs no damaged disk |
 
 With the operator, the undelete and `long_turn` narrowed, 9,500 mixed seeds and 1,500 with scattered rot pass.
+
+## A replaced primary that the API still named
+
+Seed 9108 reported 26 updates that were acknowledged while their primary was paused. That server had been killed 0.7 s earlier, and its pairs'
+cutovers were withheld from everyone but it. It restarted, and the pairs resumed 25 ms after its registration, so it had evidently passed the configs on. It
+was paused before its acknowledgement, and the controller published the cutovers when the leases from before the kill expired, at one time for each of its two
+shards. The check took the API's answers of that second for proof of membership. It now uses an answer that names the stopped server as primary only from
+a lease term after the stop. The same record then has no violation.

@@ -14,6 +14,8 @@ API_LATENCY_LIMIT_SECONDS = 0.2
 RECOVERY_TIMEOUT_SECONDS = 90.0
 # `copied_bytes_total` trails the traffic by the servers' reporting interval.
 COUNTER_DELAY_SECONDS = 1.0
+# The term of a lease and its allowance for clock drift.
+LEASE_SECONDS = 1.01
 # A call's default deadline of 5 s, and a margin.
 REJECTION_LIMIT_SECONDS = 6.0
 REPORTED_VIOLATION_LIMIT = 5
@@ -35,10 +37,11 @@ def is_member_throughout(downtime: Interval, update: Operation,
                          memberships: list[Membership]) -> bool:
     """Whether the samples prove that the stopped server was a member during `update`."""
     after_index = bisect.bisect_right(memberships, update.end, key=lambda sample: sample.start)
-    if after_index == len(memberships):
-        return False
-    after = memberships[after_index]
-    if downtime.process not in after.members:
+    # The API names a replaced primary until its lease has expired.
+    after = next((sample for sample in memberships[after_index:]
+                  if sample.members[0] != downtime.process
+                  or sample.start > downtime.start + LEASE_SECONDS), None)
+    if after is None or downtime.process not in after.members:
         return False
     if after.end < downtime.end:
         return True  # A server that does not run cannot receive the update in a copy.
