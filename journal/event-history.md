@@ -33,7 +33,9 @@ runs record the events of their failovers.
 
 No lease lapsed in a quiet zone or in these rounds. A new leader receives a report for every volume in its first 2 s, which may explain the slower
 takeover; two rounds on a loaded machine cannot tell. At 6,000 servers the reports would add about half a core to a main thread that
-already uses 0.54. That size was not measured.
+already uses 0.54. When that size was measured, with 1.66 million pairs, the reports took 43% of a saturated main thread, and leases lapsed
+37,105 times during 40,000 creates. Each lease now states the interval, which is 10 us for each pair of the zone and at least 2 s. The same stage then had 15 lapses, and
+the quiet main thread fell from 0.79 to 0.63 cores.
 
 ## The operator page with 1,000 servers
 

@@ -1,14 +1,20 @@
 #include "controller/activity_table.h"
 
 #include "protocol/segment_layout.h"
-#include "protocol/timing.h"
 
 namespace bulkhead {
 namespace {
 
-constexpr Duration kRateLifetime = 3 * kActivityInterval;
+// A report takes about 2.5 us of the thread that also answers heartbeats.
+constexpr Duration kReportIntervalPerPair = std::chrono::microseconds(10);
 
 }  // namespace
+
+Duration ActivityTable::update_report_interval(std::size_t pair_count) {
+  report_interval_ =
+      std::max(kActivityInterval, kReportIntervalPerPair * static_cast<Duration::rep>(pair_count));
+  return report_interval_;
+}
 
 void ActivityTable::apply_report(const pb::VolumeRecord& pair, const pb::PairActivity& report) {
   const VolumeId id(pair.volume_id());
@@ -46,13 +52,13 @@ ActivityTable::TenantTotals ActivityTable::get_tenant_totals(const std::string& 
 
 const ActivityTable::ActivePair* ActivityTable::find_active_pair(VolumeId pair_id) const {
   const auto entry = active_pairs_.find(pair_id);
-  const bool is_current = entry != active_pairs_.end() &&
-                          entry->second.reported_at > runtime_.get_time() - kRateLifetime;
+  const bool is_current =
+      entry != active_pairs_.end() && entry->second.reported_at > get_oldest_current_time();
   return is_current ? &entry->second : nullptr;
 }
 
 void ActivityTable::visit_active_pairs(absl::FunctionRef<void(const ActivePair&)> visit) const {
-  const Time oldest = runtime_.get_time() - kRateLifetime;
+  const Time oldest = get_oldest_current_time();
   for (const auto& [id, pair] : active_pairs_) {
     if (pair.reported_at > oldest) visit(pair);
   }

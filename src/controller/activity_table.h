@@ -9,6 +9,7 @@
 #include "io/runtime.h"
 #include "protocol/activity.pb.h"
 #include "protocol/controller_record.pb.h"
+#include "protocol/timing.h"
 
 namespace bulkhead {
 
@@ -27,6 +28,8 @@ class ActivityTable {
 
   explicit ActivityTable(Runtime& runtime) : runtime_(runtime) {}
 
+  // Returns how often nodes should report in a zone of `pair_count` pairs.
+  Duration update_report_interval(std::size_t pair_count);
   void apply_report(const pb::VolumeRecord& pair, const pb::PairActivity& report);
   void erase_pair(const pb::VolumeRecord& pair);
 
@@ -38,7 +41,12 @@ class ActivityTable {
   void visit_active_pairs(absl::FunctionRef<void(const ActivePair&)> visit) const;
 
  private:
+  [[nodiscard]] Time get_oldest_current_time() const {
+    return runtime_.get_time() - 3 * report_interval_;
+  }
+
   Runtime& runtime_;
+  Duration report_interval_ = kActivityInterval;
   absl::flat_hash_map<VolumeId, std::uint64_t> stored_bytes_;
   absl::flat_hash_map<VolumeId, ActivePair> active_pairs_;
   absl::flat_hash_map<std::string, TenantTotals> tenants_;

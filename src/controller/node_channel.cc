@@ -160,6 +160,8 @@ void NodeChannel::send_lease(std::uint64_t heartbeat_number, Time received_at) {
   lease_expires_at_ = std::max(lease_expires_at_, received_at + add_clock_drift(kLeaseTerm));
   pb::ControllerToNode message;
   message.mutable_lease()->set_heartbeat_number(heartbeat_number);
+  message.mutable_lease()->set_activity_interval_ms(
+      to_milliseconds(zone_.activity.update_report_interval(zone_.volumes.get_record_count())));
   connection_->send(message);
 }
 

@@ -1,7 +1,5 @@
 #include "server/activity_reporter.h"
 
-#include "protocol/timing.h"
-
 namespace bulkhead {
 namespace {
 
@@ -41,7 +39,7 @@ void ActivityReporter::record_stall(Totals& totals, const Stall& stall) {
 // The delay spreads the first reports of a zone's nodes, which register together.
 void ActivityReporter::restart_session() {
   for (auto& [id, entry] : entries_) entry.reported_idle_bytes.reset();
-  const std::uint64_t delay_ms = 1 + store_.get_node_id() % to_milliseconds(kActivityInterval);
+  const std::uint64_t delay_ms = 1 + store_.get_node_id() % to_milliseconds(interval_);
   due_at_ = runtime_.get_time() + to_duration(delay_ms);
 }
 
@@ -60,7 +58,7 @@ void ActivityReporter::fill_heartbeat(pb::Heartbeat& heartbeat) {
     iterator = is_needed ? std::next(iterator) : entries_.erase(iterator);
   }
   reported_at_ = now;
-  due_at_ = now + kActivityInterval;
+  due_at_ = now + interval_;
 }
 
 void ActivityReporter::report_pair(PairId id, Entry& entry, Time now, pb::Heartbeat& heartbeat) {

@@ -6,6 +6,7 @@
 
 #include "common/duration_histogram.h"
 #include "protocol/membership.pb.h"
+#include "protocol/timing.h"
 #include "replication/replica_table.h"
 
 namespace bulkhead {
@@ -47,6 +48,7 @@ class ActivityReporter {
 
   // A new leader knows nothing of the node's pairs.
   void restart_session();
+  void set_interval(Duration interval) { interval_ = std::max(interval, kActivityInterval); }
   // Adds a report if one is due.
   void fill_heartbeat(pb::Heartbeat& heartbeat);
 
@@ -63,6 +65,7 @@ class ActivityReporter {
   Store& store_;
   ReplicaTable& replicas_;
   absl::btree_map<PairId, Entry> entries_;
+  Duration interval_ = kActivityInterval;
   Time reported_at_;
   Time due_at_;
   // One of the bounds is 30 s, a guest's I/O timeout.

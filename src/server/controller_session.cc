@@ -265,6 +265,7 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
 void ControllerSession::handle_lease(const pb::Lease& lease) {
   const std::optional<Time> sent_at = heartbeats_.find_sending_time(lease.heartbeat_number());
   if (!sent_at || is_stopped_) return;
+  handlers_.on_activity_interval(to_duration(lease.activity_interval_ms()));
   const bool was_valid = lease_.is_valid(runtime_.get_time());
   lease_.expires_at = std::max(lease_.expires_at, *sent_at + kLeaseTerm);
   const bool was_awaited = lease_.heartbeat_number < awaited_heartbeat_number_;

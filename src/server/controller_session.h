@@ -19,6 +19,7 @@ class ControllerSession final : public LeaseSource {
   struct Handlers {
     Callback on_lease_regained;
     Callback on_prompt_lease;  // A lease has arrived that a read may wait for.
+    absl::AnyInvocable<void(Duration)> on_activity_interval;
     Callback on_registered;
     Callback on_refused;  // The controller does not admit the node. It keeps asking.
     absl::AnyInvocable<bool()> is_resigning;

@@ -122,6 +122,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                  clients_.advance_all_sessions();
                },
            .on_prompt_lease = [this] { clients_.advance_all_sessions(); },
+           .on_activity_interval = [this](Duration interval) { activity_.set_interval(interval); },
            .on_registered =
                [this] {
                  placement_.start();

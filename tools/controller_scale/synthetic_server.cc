@@ -98,7 +98,7 @@ void SyntheticServer::handle_controller_frame(const Frame& frame) {
     BULKHEAD_CHECK(!message.registered().needs_configs() && !message.registered().is_rolled_back());
     controller_.reset_backoff();
     has_reported_idle_pairs_ = false;
-    activity_due_at_ = loop_.get_time() + draw_jitter(loop_, kActivityInterval);
+    activity_due_at_ = loop_.get_time() + draw_jitter(loop_, activity_interval_);
     controller_.keep_spare_connections();
     heartbeat_.mutable_mark()->set_incarnation(message.registered().incarnation());
   }
@@ -120,6 +120,7 @@ void SyntheticServer::handle_controller_frame(const Frame& frame) {
 }
 
 void SyntheticServer::handle_lease(const pb::Lease& lease) {
+  activity_interval_ = to_duration(lease.activity_interval_ms());
   if (!lease_expires_at_) {
     ++counters_.leased_count;
     ++counters_.first_lease_count;
@@ -196,7 +197,7 @@ void SyntheticServer::send_heartbeat() {
 // Like ActivityReporter: every primary once in a session, and then those with a writer.
 void SyntheticServer::report_activity(pb::Heartbeat& heartbeat) {
   if (loop_.get_time() < activity_due_at_) return;
-  activity_due_at_ = loop_.get_time() + kActivityInterval;
+  activity_due_at_ = loop_.get_time() + activity_interval_;
   const bool skips_idle_pairs = std::exchange(has_reported_idle_pairs_, true);
   for (const auto& [id, replica] : replicas_) {
     const bool is_active = id % kVolumesPerWriter == 0 && !replica.degraded_at;

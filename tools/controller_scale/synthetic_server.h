@@ -11,6 +11,7 @@
 #include "protocol/leader_link.h"
 #include "protocol/membership.pb.h"
 #include "protocol/recovery.pb.h"
+#include "protocol/timing.h"
 
 namespace bulkhead {
 
@@ -88,6 +89,7 @@ class SyntheticServer {
   pb::Heartbeat heartbeat_;
   std::array<Time, 64> heartbeat_times_{};  // Indexed by the number, modulo the size.
   std::optional<Time> lease_expires_at_;
+  Duration activity_interval_ = kActivityInterval;
   Time activity_due_at_;
   bool has_reported_idle_pairs_ = false;
   LeaderLink controller_;
