@@ -1,8 +1,16 @@
 #include "placement/group_index.h"
 
+#include <algorithm>
+
 namespace bulkhead::placement {
 
 void GroupIndex::apply_inventory(const Node& node, std::span<const ReportedReplica> previous) {
+  // Most inventories change only the write counts.
+  const auto get_membership = [](const ReportedReplica& replica) {
+    return std::tuple(replica.pair_id, replica.peer, replica.rules.spread_group,
+                      replica.rules.segment_group);
+  };
+  if (std::ranges::equal(previous, node.replicas, {}, get_membership, get_membership)) return;
   for (const ReportedReplica& replica : previous) {
     for (const GroupId group : {replica.rules.spread_group, replica.rules.segment_group}) {
       if (group != 0) members_.erase({group, replica.pair_id, node.index});
