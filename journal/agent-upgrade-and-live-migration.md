@@ -49,6 +49,10 @@ sequenced would not suffice: the server that received it may be gone, and the cl
 hand-back from those after it. Only the caller of the hand-back knows that moment. So `volume hand-back` attaches again and gives
 the reply to the agent, which withdraws the old writes and takes the new number before the command returns.
 
+That number was only in memory until the controller or a server confirmed it. In one of a million seeds (60478530), the source's
+agent was cut off and restarted first. It sent new writes under the old number to a former primary, and failed them when it learned of the hand-back
+again. The library now reports the number like any other change of its config, and the agent stores it before it replies.
+
 The first write after a migration takes 22 ms, or 38 ms with 16 segments, on the same loaded machine.
 
 ## Idle volumes

@@ -100,3 +100,9 @@ acknowledged write. These options were compared by reasoning, and only the last 
 | A list of superseded ids | It is bounded, so a client that is paused for long enough passes for a new one |
 | The client assumes the next number | A predecessor's claim that reached one member only would end its successor |
 | **A number that both members store, and the client accepts before its first write** | One more round trip for each client, once |
+
+Three of a million simulated seeds (60289551, 60856800 and 60971169) had a writer supersede itself. A member dropped the
+log batch with the writer's number, and then became the primary. It took a number above its own for none at all. The rejoin
+restored the number, the session claimed the next one, and the mirror refused the same client's pending watch, which stated the
+earlier one. A session now keeps the number that its client states, and a client's number never rises. Comparing writer ids on the
+mirror would not do, because the id is cleared when a session ends.

@@ -51,10 +51,30 @@ void AttachmentTable::restore(const std::vector<pb::AttachmentDocument>& attachm
 void AttachmentTable::add(const pb::AttachmentDocument& attachment,
                           absl::AnyInvocable<void(Result<ExportedVolume>)> on_done) {
   const auto draining = draining_.find(attachment.id());
-  if (draining == draining_.end()) return on_done(save_and_export(attachment));
-  draining->second.emplace_back([this, attachment, on_done = std::move(on_done)]() mutable {
-    add(attachment, std::move(on_done));
+  if (draining != draining_.end()) {
+    draining->second.emplace_back([this, attachment, on_done = std::move(on_done)]() mutable {
+      add(attachment, std::move(on_done));
+    });
+    return;
+  }
+  const bool was_exported = entries_.contains(attachment.id());
+  Result<ExportedVolume> volume = save_and_export(attachment);
+  if (!volume.ok() || !was_exported) return on_done(std::move(volume));
+  // A hand-back's attachment number must be durable before the reply. The export has posted it to
+  // `loop_` by now, so the entry has it when this callback runs.
+  loop_.post([this, id = attachment.id(), on_done = std::move(on_done)]() mutable {
+    on_done(save_entry(id));
   });
+}
+
+Result<ExportedVolume> AttachmentTable::save_entry(const std::string& volume_id) {
+  const auto entry = entries_.find(volume_id);
+  if (entry == entries_.end()) {
+    return make_error(StatusCode::kUnavailable, "the export of volume {} has stopped", volume_id);
+  }
+  if (Status status = store_.save(entry->second.attachment); !status.ok()) return status;
+  unsaved_ids_.erase(volume_id);
+  return describe(entry->second.attachment);
 }
 
 Result<ExportedVolume> AttachmentTable::save_and_export(pb::AttachmentDocument attachment) {

@@ -61,6 +61,7 @@ class AttachmentTable {
   using EntryMap = std::map<std::string, Entry>;
 
   Result<ExportedVolume> save_and_export(pb::AttachmentDocument attachment);
+  Result<ExportedVolume> save_entry(const std::string& volume_id);
   Status start_export(const pb::AttachmentDocument& attachment,
                       SuspendedExport* suspended = nullptr);
   void stop_export(EntryMap::iterator entry, Duration drain_timeout, Callback on_stopped);

@@ -97,7 +97,11 @@ void store_config(pb::AttachmentDocument& document, const pb::VolumeConfig& conf
   (known != segments.end() ? *known : *segments.Add()) = config;
   const std::uint64_t volume_id = volume.volume_id();
   const std::uint64_t size_bytes = std::max(get_volume_size(volume), get_volume_size(config));
-  if (config.change_count() > volume.change_count()) volume = config;
+  // A client can learn of a later attachment number without the rest of that config.
+  if (std::pair(config.attachment_number(), config.change_count()) >
+      std::pair(volume.attachment_number(), volume.change_count())) {
+    volume = config;
+  }
   volume.set_volume_id(volume_id);
   volume.set_size_bytes(size_bytes);
   volume.mutable_layout()->set_volume_size_bytes(size_bytes);

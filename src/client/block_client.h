@@ -104,7 +104,8 @@ class ResumableVolume : public AttachedVolume {
   // to restore the session. It sends nothing otherwise.
   virtual void restore_idle_session() = 0;
   // `config` is the reply to a repeated attach call. After a live migration's hand-back, call this
-  // before the next write: a volume that has missed the handover would fail that write.
+  // before the next write: a volume that has missed the handover would fail that write. So would
+  // its successor after a restart, so first store what this call passes to `on_config_changed`.
   virtual void refresh_attachment(const pb::VolumeConfig& config) = 0;
 };
 

@@ -169,6 +169,7 @@ void VolumeSession::refresh_attachment(const pb::VolumeConfig& config) {
   restart_as_new_writer();
   current.set_attachment_number(config.attachment_number());
   current.mutable_attachment()->set_is_read_only(config.attachment().is_read_only());
+  if (current.has_primary()) report_config();
   advance();
 }
 

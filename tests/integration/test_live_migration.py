@@ -131,6 +131,29 @@ def test_source_never_repeats_a_write_from_before_the_handover(start_cluster, is
     assert read_range(source, 4096) == b"s" + b"D" * 4095
 
 
+@with_each_layout
+def test_agent_stores_a_hand_back_before_it_replies(start_cluster, layout):
+    cluster = start_cluster(agents=2)
+    destination = Migration(cluster, layout).attach_destination()
+    cluster.kill_processes("agent-1")
+    write_range(destination, b"DEST")
+    api, volume_id = Api.load(cluster.config_path), cluster.get_volume("data")["id"]
+    api.call("POST", f"/v1/volumes/{volume_id}/hand-back", {"host": "agent-1"})
+    holder = {"host": "agent-1", "agent_id": cluster.get_volume("data")["attached_agent_id"]}
+    reply = api.call("POST", f"/v1/volumes/{volume_id}/attach", holder)
+    # The source's agent can learn of the hand-back only from `reply`.
+    for role in ("controller", "server"):
+        cluster.kill_processes(*(process.name for process in cluster.list_processes(role)))
+    cluster.start_processes("agent-1")
+
+    assert call_agent(cluster, "agent-1", "POST", "/v1/attachments", reply)[0] == 200
+    cluster.kill_processes("agent-1")
+    state_path, = cluster.get_process("agent-1").data_directory.rglob(f"{volume_id}.json")
+    state = json.loads(state_path.read_text())
+    for config in [state["config"], *state.get("segments", [])]:
+        assert config["attachment_number"] == reply["config"]["attachment_number"] == "3"
+
+
 def test_held_write_of_a_client_that_exits_never_applies(start_cluster):
     cluster = start_cluster(agents=2)
     migration = Migration(cluster)

@@ -28,6 +28,24 @@ TEST(AttachmentDocumentTest, SurvivesFormattingAndParsing) {
   EXPECT_EQ(attachment.controllers, std::vector<std::string>{"c:1"});
 }
 
+// A segment without a stored config takes the volume's attachment number.
+TEST(AttachmentDocumentTest, VolumeHasTheHighestAttachmentNumberOfItsSegments) {
+  pb::AttachmentDocument document;
+  pb::VolumeConfig segment;
+  segment.mutable_layout()->set_segment_size_bytes(kMiB);
+  segment.set_attachment_number(1);
+  *document.mutable_config() = segment;
+  segment.set_attachment_number(3);
+  store_config(document, segment);
+  EXPECT_EQ(document.config().attachment_number(), 3);
+
+  segment.set_volume_id(1);
+  segment.set_attachment_number(2);
+  segment.set_change_count(1);
+  store_config(document, segment);
+  EXPECT_EQ(document.config().attachment_number(), 3);
+}
+
 TEST(AttachmentDocumentTest, NamesTheInvalidField) {
   EXPECT_THAT(get_error("vol-a-0-1", "../escape"), HasSubstr("field id"));
   EXPECT_THAT(get_error("8192", "8193"), HasSubstr("config.size_bytes"));

@@ -156,6 +156,20 @@ TEST_F(BlockClientTest, HandBackFailsOnlyTheWritesThatPrecedeIt) {
   EXPECT_EQ(content_[kBlockSize], 3);
 }
 
+TEST_F(BlockClientTest, HandBackIsReportedWithoutAServerOrAController) {
+  VolumeAttachment attachment{"a", {"controller:1"}, first_.config};
+  attachment.config.set_volume_id(2);
+  pb::VolumeConfig reported_config;
+  const auto volume = client_.open_volume(
+      attachment,
+      {.on_config_changed = [&](const pb::VolumeConfig& config) { reported_config = config; }});
+  attachment.config.set_attachment_number(3);
+  volume->refresh_attachment(attachment.config);
+  EXPECT_EQ(reported_config.attachment_number(), 3);
+  // A restarted client must still get the write access from the controller.
+  EXPECT_TRUE(reported_config.attachment().is_read_only());
+}
+
 TEST_F(BlockClientTest, IdleVolumeCausesNoEvent) {
   world_.run_for(10s);
   EXPECT_EQ(world_.get_fabric().get_connect_count(), 0);

@@ -157,6 +157,27 @@ TEST_F(OldDiskTest, IncompleteClaimOnAStaleDiskDoesNotEndTheWriter) {
   EXPECT_FALSE(write->has_value());
 }
 
+TEST_F(OldDiskTest, WriterKeepsANumberThatOnlyThePrimaryHasLost) {
+  const sim::Medium::Image image = take_image();
+  const PendingWrite write = start_write(first_, kRolledBackBlock, 'a');
+  ASSERT_TRUE(world.run_until([&] { return find_replica(0)->get_stored().last_sequence > 0; }));
+  kill_server(1);
+  restart_with_image(image);
+  world.get_fabric().block_link(get_host(0), get_host(1));
+  world.get_fabric().block_link(get_host(1), get_host(0));
+  start_server(1);
+  // The client states writer number 1 in a session on node 0, and in a watch on node 1.
+  world.run_for(10s);
+  ASSERT_EQ(find_replica(0)->get_record().writer_number(), 0);
+  ASSERT_EQ(find_replica(1)->get_record().writer_number(), 1);
+  ASSERT_FALSE(write->has_value());
+
+  world.get_fabric().heal();
+  ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 10s));
+  EXPECT_TRUE((*write)->ok()) << **write;
+  EXPECT_EQ(find_replica(1)->get_record().writer_number(), 1);
+}
+
 TEST_F(OldDiskTest, RejoinDropsAClaimThatWasNeverOffered) {
   servers[0].medium->restore(take_image_with_incomplete_claims());
   start_server(0);
