@@ -149,8 +149,8 @@ rotted. The writer's last known sequence number verified the mirror, which was c
 | Option | Outcome |
 |---|---|
 | Record each reader durably before its first read | Not built: a flush on both members for each new reader |
-| No client verifies a replica with a damaged batch | Not needed for a client without unanswered writes, which knows every committed one |
-| Only such a client verifies it | Chosen. Under load, rot in the last batch now waits for the peer or an operator. A torn batch does not |
+| Only a client without unanswered writes verifies a replica with a damaged batch | Built first. By the code, the batch may also have held another client's writer number, which the new pair would then give out again. That was not reproduced |
+| No client verifies such a replica | Chosen. It deletes the failover for a verifying client, and the separate rule for readers. Rot in the last batch now waits for the peer or an operator. A torn batch does not |
 
 Two `stale_read` seeds in 120,000 were faults of the check. A read that began before an unwitnessed rollback and ended after it was held to
 the content from before.

@@ -127,11 +127,6 @@ class Replica {
   [[nodiscard]] bool lacks_required_writes() const {
     return stored_.last_sequence < record_.required_sequence();
   }
-  // Whether it is an unverified mirror whose client would verify it after a failover.
-  [[nodiscard]] bool awaits_verifying_client() const {
-    return role_ == ReplicaRole::kMirror && get_integrity() == Integrity::kUnverified &&
-           verifying_attachment_number_ == get_config().attachment_number();
-  }
 
   // Former members.
   // On a member: those that have asked in this epoch what it holds.
@@ -303,7 +298,6 @@ class Replica {
   std::uint64_t durable_version_ = 0;
   bool has_controller_config_ = false;
   bool has_proof_ = true;
-  std::optional<std::uint64_t> verifying_attachment_number_;
   std::vector<pb::Member> former_members_;
   std::map<NodeId, MemberReport> member_reports_;
   std::vector<std::uint64_t> cut_ids_;  // See DisposalFacts.

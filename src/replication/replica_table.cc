@@ -365,15 +365,6 @@ void ReplicaTable::verify_replica(Replica& replica) {
   if (replica.verify()) save_record(replica);
 }
 
-void ReplicaTable::clear_log_damage(Replica& replica) {
-  if (!is_disk_verified_ || !replica.is_checked() ||
-      replica.get_integrity() != Integrity::kUnverified) {
-    return;
-  }
-  replica.record_.clear_is_unverified();
-  save_record(replica);
-}
-
 // No write has been acknowledged since the replica stored a detach with all earlier writes.
 void ReplicaTable::verify_if_detached(PairId id) {
   Replica* replica = find_replica(id);
@@ -389,12 +380,6 @@ void ReplicaTable::prove_cutovers(Replica& replica, const PairHistory::WriterRep
   if (!history.prove_cutovers(report)) return;
   replica.set_history(history);
   save_record(replica);
-}
-
-void ReplicaTable::note_verifying_client(Replica& replica) {
-  const std::uint64_t number = replica.get_config().attachment_number();
-  if (std::exchange(replica.verifying_attachment_number_, number) != number)
-    notify_change(replica.get_id());
 }
 
 void ReplicaTable::add_former_member(Replica& replica, const pb::Member& former_member) {

@@ -92,11 +92,8 @@ class ReplicaTable {
   void require_sequence(Replica& replica, Sequence sequence);
   // No acknowledged write follows its last one. Does not clear a suspicion.
   void verify_replica(Replica& replica);
-  // The dropped log batch held no acknowledged write. The disk may still be an old one.
-  void clear_log_damage(Replica& replica);
   // See PairHistory::prove_cutovers().
   void prove_cutovers(Replica& replica, const PairHistory::WriterReport& report);
-  void note_verifying_client(Replica& replica);
 
   void add_former_member(Replica& replica, const pb::Member& former_member);
   // Releases the former member `replica` if both members have now shown that they hold its data.

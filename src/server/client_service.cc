@@ -24,8 +24,7 @@ pb::VolumeConfig make_config_for(const Replica& replica, const std::string& secr
 }
 
 // Whether the replica may have lost acknowledged writes of a client other than that of `open`. A
-// client that has only read has superseded nobody. A writer is recorded before its writes are
-// logged, so a damaged log batch cannot hide both.
+// client that has only read has superseded nobody.
 bool may_have_other_writer(const Replica& replica, const pb::Open& open) {
   const std::uint64_t writer_id = replica.get_record().writer_id();
   return open.writer_number() == 0 && writer_id != 0 && writer_id != get_writer_id(open);
@@ -120,28 +119,22 @@ void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
   // The client of a later epoch may count the writes of a pair that this node has left.
   if (open.epoch() > replica.get_epoch() || open.acknowledged_sequence() == 0) return;
   context_.replicas.require_sequence(replica, Sequence(open.acknowledged_sequence()));
-  if (may_have_other_writer(replica, open)) return;
-  // The damaged batch may have held an unanswered write, which another client may have read.
-  if (replica.get_record().is_unverified() && !open.is_settled()) return;
+  // A damaged batch may have held a write that another client has read, or that client's number.
+  if (replica.get_record().is_unverified() || may_have_other_writer(replica, open)) return;
   // The client is the only writer. While it takes another node for the primary, it may yet receive
   // an acknowledgement from that node.
-  if (!replica.is_primary()) {
-    context_.replicas.note_verifying_client(replica);
-  } else if (open.epoch() == replica.get_epoch()) {
-    record_last_writer(replica, open);
-    // An old disk may have forgotten another client's writes together with that client's id, so a
-    // client that has only read speaks for the damaged batch alone.
-    const bool has_only_read = open.has_writer_number() && open.writer_number() == 0;
-    has_only_read ? context_.replicas.clear_log_damage(replica)
-                  : context_.replicas.verify_replica(replica);
-  }
+  if (!replica.is_primary() || open.epoch() != replica.get_epoch()) return;
+  record_last_writer(replica, open);
+  // An old disk may have forgotten another client's writes together with that client's id.
+  const bool has_only_read = open.has_writer_number() && open.writer_number() == 0;
+  if (!has_only_read) context_.replicas.verify_replica(replica);
 }
 
 // Any write after the client's acknowledged_sequence is its own. None can follow `open` before this
 // primary has paired.
 void ClientService::record_last_writer(Replica& replica, const pb::Open& open) {
   const pb::ReplicaRecord& record = replica.get_record();
-  const bool is_unknown = !record.has_writer_id() || record.is_unverified();
+  const bool is_unknown = !record.has_writer_id();
   if (!replica.has_every_write() && (is_unknown || record.writer_id() == get_writer_id(open))) {
     context_.replicas.set_writer(replica, open.is_settled() ? 0 : get_writer_id(open));
   }

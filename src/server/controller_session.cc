@@ -310,12 +310,9 @@ pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
     condition.set_epoch(replica->get_epoch());
     if (replica->is_member()) condition.set_bad_block_count(replica->get_bad_block_count());
     condition.set_is_relayed(replica->is_paired() && replica->is_relayed());
-    // Only a failover lets such a client verify the replica.
-    const bool is_usable = replicas_.is_trusted(*replica) || replica->awaits_verifying_client();
-    if (replica->is_member() && !is_usable) {
+    if (replica->is_member() && !replicas_.is_trusted(*replica)) {
       condition.set_state(pb::ReplicaCondition::UNUSABLE);
-    } else if (replica->is_member() &&
-               (replica->is_in_outage() || replica->awaits_verifying_client())) {
+    } else if (replica->is_member() && replica->is_in_outage()) {
       condition.set_state(pb::ReplicaCondition::LONE);
     }
   }

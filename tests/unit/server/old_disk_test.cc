@@ -80,7 +80,7 @@ TEST_F(OldDiskTest, WriterDoesNotVouchForTheWritesOfItsSuccessor) {
   expect_mirror_to_outlast_rollback();
 }
 
-TEST_F(OldDiskTest, ReaderLetsAReplicaWithADamagedBatchServeWithoutProof) {
+TEST_F(OldDiskTest, ReaderDoesNotLetAReplicaWithADamagedBatchServe) {
   ASSERT_TRUE(write_value(first_, kRolledBackBlock, 'a'));
   ASSERT_EQ(read_value(second_, kRolledBackBlock), 'a');
   const sim::Medium::Image image = take_image();
@@ -100,8 +100,9 @@ TEST_F(OldDiskTest, ReaderLetsAReplicaWithADamagedBatchServeWithoutProof) {
   start_server(0);
   world.run_for(2s);
   ASSERT_EQ(find_replica(0)->get_integrity(), Integrity::kUnverified);
+  EXPECT_EQ(read_value(second_, kRolledBackBlock), std::nullopt);
+  start_server(1);
   EXPECT_EQ(read_value(second_, kRolledBackBlock), 'a');
-  EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kPresumed);
 }
 
 TEST_F(OldDiskTest, DisputeWaitsForTheControllersCheck) {

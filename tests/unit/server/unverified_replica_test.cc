@@ -109,11 +109,14 @@ TEST_F(UnverifiedReplicaTest, ClientWithAnUnansweredWriteIsNoWitness) {
   EXPECT_EQ(read_value(volume_, kDamagedBlock), 'b');
 }
 
-TEST_F(UnverifiedReplicaTest, UninterruptedClientVerifiesIt) {
+// The damaged batch may have held another client's writer number.
+TEST_F(UnverifiedReplicaTest, ClientWithoutAnUnansweredWriteIsNoWitness) {
   damage_batch_without_write(0);
   start_read(volume_, kDamagedBlock);
-  EXPECT_EQ(start_alone(0), Integrity::kProven);
-  EXPECT_EQ(read_value(volume_, {kBlockSize, kBlockSize}), 0);
+  EXPECT_EQ(start_alone(0), Integrity::kUnverified);
+  EXPECT_EQ(read_value(volume_, kDamagedBlock), std::nullopt);
+  start_server(1);
+  EXPECT_EQ(read_value(volume_, kDamagedBlock), 'c');
 }
 
 TEST_F(UnverifiedReplicaTest, ClientThatHasOnlyReadIsAWitness) {
@@ -199,15 +202,6 @@ TEST_F(UnverifiedReplicaTest, SuspectImageWithALostWriteDoesNotMakeItsRestartedP
   get_client_process(1).resume();
   commit_epoch(1, 0, {0, 1});
   EXPECT_EQ(read_value(successor, kDamagedBlock), 'c');
-}
-
-TEST_F(UnverifiedReplicaTest, ClientVerifiesAMirrorOnlyAfterTheFailover) {
-  damage_batch_without_write(1);
-  start_read(volume_, kDamagedBlock);
-  EXPECT_EQ(start_alone(1), Integrity::kUnverified);
-  EXPECT_TRUE(find_replica(1)->awaits_verifying_client());
-  commit_epoch(1, 0, {1});
-  EXPECT_EQ(read_value(volume_, {kBlockSize, kBlockSize}), 0);
 }
 
 TEST_F(UnverifiedReplicaTest, AssumesThatTheDamagedBatchNamedAWriter) {
