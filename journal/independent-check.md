@@ -384,5 +384,7 @@ With the operator, the undelete and `long_turn` narrowed, 9,500 mixed seeds and 
 Seed 9108 reported 26 updates that were acknowledged while their primary was paused. That server had been killed 0.7 s earlier, and its pairs'
 cutovers were withheld from everyone but it. It restarted, and the pairs resumed 25 ms after its registration, so it had evidently passed the configs on. It
 was paused before its acknowledgement, and the controller published the cutovers when the leases from before the kill expired, at one time for each of its two
-shards. The check took the API's answers of that second for proof of membership. It now uses an answer that names the stopped server as primary only from
-a lease term after the stop. The same record then has no violation.
+shards. The check took the API's answers of that second for proof of membership. Using an answer that names the stopped server as primary only from
+a lease term after the stop cleared that record. It was not enough. In seed 9201, a primary with a hung disk kept renewing its lease, and 143 updates were acknowledged in the
+0.83 s before its replacement was published. The lease term now counts from the end of the update. Both causes are inferred from the timing and the code,
+because a commit is not logged.

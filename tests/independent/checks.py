@@ -37,11 +37,13 @@ def is_member_throughout(downtime: Interval, update: Operation,
                          memberships: list[Membership]) -> bool:
     """Whether the samples prove that the stopped server was a member during `update`."""
     after_index = bisect.bisect_right(memberships, update.end, key=lambda sample: sample.start)
-    # The API names a replaced primary until its lease has expired.
+    if after_index == len(memberships):
+        return False
+    # The API names a replaced primary for up to a lease term after the commit of its replacement.
     after = next((sample for sample in memberships[after_index:]
                   if sample.members[0] != downtime.process
-                  or sample.start > downtime.start + LEASE_SECONDS), None)
-    if after is None or downtime.process not in after.members:
+                  or sample.start > update.end + LEASE_SECONDS), memberships[after_index])
+    if downtime.process not in after.members:
         return False
     if after.end < downtime.end:
         return True  # A server that does not run cannot receive the update in a copy.

@@ -240,6 +240,15 @@ def test_two_live_copies_are_required_of_each_written_segment(first_cell, is_vio
     assert list(check_record(record)) == ["two_live_copies"] * is_violation
 
 
+@pytest.mark.parametrize("last_named_at, is_violation", [(5.0, False), (5.1, True)])
+def test_replaced_primary_may_be_named_for_a_lease_term(last_named_at, is_violation):
+    record = make_record(
+        make_write(1, 3, 4), downtimes=[Interval(MEMBERS[0], 0, 9)],
+        memberships=[Membership(last_named_at, 5.2, 1, MEMBERS),
+                     Membership(5.3, 5.4, 2, (MEMBERS[1], "a-server-3"))])
+    assert list(check_record(record)) == ["two_live_copies"] * is_violation
+
+
 @pytest.mark.parametrize("name", CONTROLS)
 def test_control_fails_only_its_check(name):
     expected_check, record = CONTROLS[name]
