@@ -140,7 +140,7 @@ Each is `bulkhead-test` with one injected bug, and 30 s of one kind of episode u
 | `skip_primary_proof` | `split_brain` | `linearizability` |
 | `release_lease_on_reset` | `split_brain` | `linearizability`, `fencing` |
 | `skip_detach_fencing` | `split_brain` | `fencing` |
-| `acknowledge_without_mirror` | `partition`, `failing_disk` | `two_live_copies` |
+| `acknowledge_without_mirror`, now with `skip_primary_proof`, because a write also waits for a confirmation | `partition`, `failing_disk` | `two_live_copies` |
 | `catch_up_without_data` | `partition` | `linearizability` |
 | `copy_ignores_writes`, `promote_incomplete_copy` | `move` | `linearizability` |
 | `ignore_checksum` | `error_marker` | `linearizability` |
