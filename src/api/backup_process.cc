@@ -1,46 +1,31 @@
 #include "api/backup_process.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <google/protobuf/util/delimited_message_util.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/socket.h>
 
 #include <array>
-#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "common/callback_scope.h"
 #include "common/check.h"
 #include "common/file_descriptor.h"
+#include "common/spawn_options.h"
 #include "io/ring.h"
 
 namespace bulkhead {
 namespace {
 
 Status spawn_worker(const FileDescriptor& socket) {
-  posix_spawn_file_actions_t actions;
-  posix_spawnattr_t attributes;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawnattr_init(&attributes);
-  const absl::Cleanup cleanup = [&] {
-    posix_spawn_file_actions_destroy(&actions);
-    posix_spawnattr_destroy(&attributes);
-  };
-  posix_spawn_file_actions_adddup2(&actions, socket.get(), STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, socket.get(), STDOUT_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  sigset_t blocked_signals;
-  sigemptyset(&blocked_signals);
-  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+  SpawnOptions options(socket, socket);
+  posix_spawn_file_actions_addclosefrom_np(&options.actions, STDERR_FILENO + 1);
   std::array<std::string, 3> words{"bulkhead", "backup", "run-worker"};
   std::array<char*, 4> arguments{words[0].data(), words[1].data(), words[2].data()};
   // After a package upgrade, this path is still the program of the running API.
-  const int error =
-      posix_spawn(nullptr, "/proc/self/exe", &actions, &attributes, arguments.data(), environ);
+  const int error = posix_spawn(nullptr, "/proc/self/exe", &options.actions, &options.attributes,
+                                arguments.data(), environ);
   return error == 0 ? Status() : make_system_error(error, "cannot start a backup worker");
 }
 

@@ -1,11 +1,9 @@
 #include "dev/subprocess.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -15,6 +13,7 @@
 
 #include "common/file_descriptor.h"
 #include "common/files.h"
+#include "common/spawn_options.h"
 
 namespace bulkhead {
 namespace {
@@ -45,34 +44,22 @@ Result<pid_t> spawn(std::vector<std::string> arguments, const fs::path& working_
   if (service.stored_descriptor.is_open()) environment.push_back(listen_variable.data());
   environment.push_back(nullptr);
 
-  posix_spawn_file_actions_t actions;
-  posix_spawnattr_t attributes;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawnattr_init(&attributes);
-  const absl::Cleanup cleanup = [&] {
-    posix_spawn_file_actions_destroy(&actions);
-    posix_spawnattr_destroy(&attributes);
-  };
-  posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output.get(), STDERR_FILENO);
+  SpawnOptions options(input, output, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGDEF);
+  posix_spawn_file_actions_adddup2(&options.actions, output.get(), STDERR_FILENO);
   int descriptor_count = STDERR_FILENO + 1;
   if (service.stored_descriptor.is_open()) {
-    posix_spawn_file_actions_adddup2(&actions, service.stored_descriptor.get(), descriptor_count++);
+    posix_spawn_file_actions_adddup2(&options.actions, service.stored_descriptor.get(),
+                                     descriptor_count++);
   }
-  posix_spawn_file_actions_addclosefrom_np(&actions, descriptor_count);
-  posix_spawn_file_actions_addchdir_np(&actions, working_directory.c_str());
+  posix_spawn_file_actions_addclosefrom_np(&options.actions, descriptor_count);
+  posix_spawn_file_actions_addchdir_np(&options.actions, working_directory.c_str());
   sigset_t signals;
-  sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
   sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes,
-                           POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  posix_spawnattr_setsigdefault(&options.attributes, &signals);
 
   pid_t pid = 0;
-  const int error = posix_spawnp(&pid, argument_pointers.front(), &actions, &attributes,
-                                 argument_pointers.data(), environment.data());
+  const int error = posix_spawnp(&pid, argument_pointers.front(), &options.actions,
+                                 &options.attributes, argument_pointers.data(), environment.data());
   if (error == ENOENT) {
     return make_error(StatusCode::kNotFound,
                       "the program {} is not in PATH\nA local cluster needs the Debian packages "
