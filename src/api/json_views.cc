@@ -1,7 +1,6 @@
 #include "api/json_views.h"
 
 #include <absl/strings/ascii.h>
-#include <fmt/chrono.h>
 #include <google/protobuf/util/json_util.h>
 
 #include <map>
@@ -389,10 +388,6 @@ JsonView render_claims(const TokenClaims& claims) {
             {"size_bytes", claims.quota_size_bytes},
             {"iops", claims.quota_iops},
             {"bytes_per_second", claims.quota_bytes_per_second}}}};
-}
-
-std::string format_wall_time(WallTime time) {
-  return fmt::format("{:%FT%TZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
 }
 
 std::string format_json(const JsonView& value) {

@@ -6,6 +6,7 @@
 #include "api/errors.h"
 #include "api/token.h"
 #include "api/zone_client.h"
+#include "common/units.h"
 #include "http/message.h"
 
 // The schemas of docs/openapi.yaml.
@@ -46,8 +47,6 @@ JsonView render_zone_summary(const pb::ZoneStatus& status);
 JsonView render_server_list(const std::string& zone, const pb::ZoneStatus& status);
 JsonView render_claims(const TokenClaims& claims);
 
-// RFC 3339, in UTC.
-std::string format_wall_time(WallTime time);
 // One line. Bytes that are not UTF-8, which errors may quote from a request, are replaced.
 std::string format_json(const JsonView& value);
 

@@ -1,12 +1,11 @@
 #include "backup/requests.h"
 
-#include <fmt/chrono.h>
-
 #include "backup/backup_client.h"
 #include "backup/deletion.h"
 #include "backup/restoration.h"
 #include "common/check.h"
 #include "common/names.h"
+#include "common/units.h"
 
 namespace bulkhead::backup {
 namespace {
@@ -28,13 +27,13 @@ json render_backup(const Backup& backup) {
     return result;
   }
   const pb::BackupManifest& manifest = *backup.manifest;
-  const std::time_t created_at = manifest.created_unix_microseconds() / 1'000'000;
+  const std::chrono::microseconds created_at(manifest.created_unix_microseconds());
   result.update(
       {{"volume_id", manifest.source().volume_id()},
        {"volume_name", manifest.source().volume_name()},
        {"snapshot", manifest.source().snapshot_name()},
        {"snapshot_created_at", manifest.source().snapshot_created_at()},
-       {"created_at", fmt::format("{:%FT%TZ}", fmt::gmtime(created_at))},
+       {"created_at", format_wall_time(WallTime(created_at))},
        {"size_bytes", manifest.source().size_bytes()},
        {"data_bytes", count_data_bytes(manifest)},
        {"changed_bytes", count_owned_bytes(manifest, backup.suffix)},

@@ -3,6 +3,7 @@
 #include <absl/numeric/int128.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <fmt/chrono.h>
 
 #include <array>
 #include <limits>
@@ -251,6 +252,10 @@ std::string format_duration(Duration duration) {
     if (std::abs(value) >= 1) return format_decimal(value) + name;
   }
   return fmt::format("{}ns", duration.count());
+}
+
+std::string format_wall_time(WallTime time) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
 }
 
 }  // namespace bulkhead

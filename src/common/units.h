@@ -28,5 +28,7 @@ Result<Budget> parse_stored_budget(std::string_view text);
 
 std::string format_size(std::uint64_t bytes);
 std::string format_duration(Duration duration);
+// RFC 3339, in UTC.
+std::string format_wall_time(WallTime time);
 
 }  // namespace bulkhead

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "common/check.h"
+#include "common/files.h"
 
 namespace bulkhead {
 namespace {
@@ -47,11 +48,8 @@ Status PayloadWriter::write_payloads() {
   if (!get_file().is_open()) file_ = FileDescriptor(::memfd_create("payloads", MFD_CLOEXEC));
   if (!get_file().is_open()) return make_system_error(errno, "cannot create a memory file");
   for (; written_count_ < payloads_.size(); ++written_count_) {
-    for (std::span rest = payloads_[written_count_].as_span(); !rest.empty();) {
-      const ssize_t size = TEMP_FAILURE_RETRY(::write(get_file().get(), rest.data(), rest.size()));
-      if (size < 0) return make_system_error(errno, "cannot write a memory file");
-      rest = rest.subspan(static_cast<std::size_t>(size));
-    }
+    if (!write_all(get_file().get(), payloads_[written_count_].as_string_view()))
+      return make_system_error(errno, "cannot write a memory file");
   }
   return {};
 }
