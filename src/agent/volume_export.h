@@ -22,8 +22,8 @@ class VolumeExport {
   Status listen(const std::filesystem::path& socket_path);
   // Instead of listen(): continues the export of the previous agent process.
   void resume(SuspendedExport suspended);
-  // `on_suspended` must not destroy the export.
   void collect_payloads(PayloadWriter& payloads) const { server_.collect_payloads(payloads); }
+  // `on_suspended` must not destroy the export.
   void suspend(PayloadWriter& payloads, absl::AnyInvocable<void(SuspendedExport)> on_suspended);
 
   std::size_t count_clients() { return server_.count_clients(); }
