@@ -1,5 +1,7 @@
 #include "api/segment_views.h"
 
+#include <absl/strings/ascii.h>
+
 #include "common/volume_id.h"
 #include "protocol/segment_layout.h"
 
