@@ -12,7 +12,7 @@ using testing::HasSubstr;
 
 class FeatureLevelTest : public ZoneTest {
  protected:
-  // Leaves a zone of level 1, whose controllers and nodes support level 2.
+  // Leaves a zone of level 1, whose controllers and nodes support the newest level.
   std::vector<Etcd::Entry> start_at_level_1() {
     std::vector<Etcd::Entry> entries = read_all_keys();
     std::ranges::find(entries, kFormatKey, &Etcd::Entry::key)->value = std::string("1");
@@ -71,7 +71,8 @@ TEST_F(FeatureLevelTest, RisesOnlyWhenEveryProgramSupportsIt) {
   standby.resume();
   const std::uint64_t incarnation = get_node(NodeId(1)).mark.incarnation();
   world_.run_for(10s);
-  EXPECT_EQ(etcd_.read_range({kFormatKey})->entries.at(0).value, "2");
+  EXPECT_EQ(etcd_.read_range({kFormatKey})->entries.at(0).value,
+            format_feature_level(kNewestFeatureLevel));
   EXPECT_THAT(get_zone_status().notices(), testing::IsEmpty());
   EXPECT_EQ(get_node(NodeId(1)).feature_level, 2);
   EXPECT_EQ(get_node(NodeId(1)).mark.incarnation(), incarnation);
