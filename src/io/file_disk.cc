@@ -11,6 +11,7 @@
 #include "common/check.h"
 #include "io/discard.h"
 #include "io/ring.h"
+#include "io/slot_table.h"
 
 namespace bulkhead {
 namespace {
@@ -31,6 +32,8 @@ struct DiskState {
   std::optional<Time> full_at = {};  // When a write last found no space.
   Time next_warning_at = {};
   int large_write_count = 0;  // Those that kernel threads are running.
+  // Of durable writes and flushes that wait for the results of the operations that overlapped them.
+  SlotTable<Disk::Completion> unconfirmed_completions = {};
 };
 
 struct Operation {
@@ -44,6 +47,9 @@ struct Operation {
   std::vector<Buffer> buffers;
   std::vector<iovec> vectors;  // The remaining bytes.
   Disk::Completion completion;
+  WriteTracker::OperationId tracker_id = 0;  // Of the present attempt of a write or flush.
+
+  [[nodiscard]] WriteTracker& get_tracker() const { return disk->file->write_tracker; }
 
   [[nodiscard]] int get_vector_count() const {
     return static_cast<int>(std::min<std::size_t>(vectors.size(), IOV_MAX));
@@ -82,22 +88,70 @@ void wait_for_space(std::unique_ptr<Operation> operation, int error_number) {
   });
 }
 
+// None of these is an I/O error, so a repeated flush cannot hide one.
+bool is_interruption(int result) {
+  return result == -EINTR || result == -EAGAIN || result == -ECANCELED;
+}
+
+bool must_wait_for_space(const Operation& operation, int result) {
+  return (result == -ENOSPC || result == -EDQUOT) && operation.kind == Operation::Kind::kWrite &&
+         operation.disk->waits_for_space;
+}
+
+Status begin_attempt(Operation& operation) {
+  if (operation.kind == Operation::Kind::kRead) return {};
+  BULKHEAD_ASSIGN_OR_RETURN(id, operation.get_tracker().begin_operation());
+  operation.tracker_id = id;
+  return {};
+}
+
+// Returns OK also if the operation is to be repeated.
+Status end_attempt(const Operation& operation, int result) {
+  if (result == 0 && operation.remaining_size > 0) result = -ENODATA;  // The file was truncated.
+  Status status;
+  if (result < 0 && !is_interruption(result) && !must_wait_for_space(operation, result))
+    status = operation.describe_failure(-result);
+  if (operation.kind != Operation::Kind::kRead)
+    operation.get_tracker().end_operation(operation.tracker_id, status);
+  return status;
+}
+
+// For a write or flush that has succeeded or was not started.
+void complete_with_device_status(Operation& operation) {
+  if (!operation.disk->is_destroyed) operation.completion(operation.get_tracker().get_status());
+}
+
+// Another operation may already have received the error for the data that this one was to make
+// durable. tmpfs has no cache to lose.
+void complete_write(std::unique_ptr<Operation> finished) {
+  const bool is_durable = finished->kind == Operation::Kind::kFlush || finished->flags == RWF_DSYNC;
+  if (!is_durable || finished->disk->file->is_in_memory)
+    return complete_with_device_status(*finished);
+  // The disk owns it meanwhile, so that no other thread destroys its completion.
+  const std::shared_ptr<DiskState> disk = finished->disk;
+  const std::uint64_t id = disk->unconfirmed_completions.insert(std::move(finished->completion));
+  const auto complete = [weak_disk = std::weak_ptr(disk), id] {
+    const std::shared_ptr<DiskState> state = weak_disk.lock();
+    if (!state || state->is_destroyed) return;
+    (*state->unconfirmed_completions.take(id))(state->file->write_tracker.get_status());
+  };
+  if (!finished->get_tracker().wait_for_operations(
+          [post = disk->loop.create_poster(), complete]() mutable { post(complete); })) {
+    complete();
+  }
+}
+
 void handle_result(std::unique_ptr<Operation> operation, int result) {
+  const Status status = end_attempt(*operation, result);
   if (operation->disk->is_destroyed) return;
-  // None of these is an I/O error, so a repeated flush cannot hide one.
-  if (result == -EINTR || result == -EAGAIN || result == -ECANCELED) {
-    return start_operation(std::move(operation));
-  }
-  if ((result == -ENOSPC || result == -EDQUOT) && operation->kind == Operation::Kind::kWrite &&
-      operation->disk->waits_for_space) {
-    return wait_for_space(std::move(operation), -result);
-  }
-  if (result == 0 && operation->remaining_size > 0) result = -ENODATA;  // The file was truncated.
-  if (result < 0) return operation->completion(operation->describe_failure(-result));
+  if (!status.ok()) return operation->completion(status);
+  if (is_interruption(result)) return start_operation(std::move(operation));
+  if (result < 0) return wait_for_space(std::move(operation), -result);
   operation->advance(result);
   if (operation->remaining_size > 0) return start_operation(std::move(operation));
   operation->buffers.clear();
-  operation->completion({});
+  if (operation->kind == Operation::Kind::kRead) return operation->completion({});
+  complete_write(std::move(operation));
 }
 
 int transfer_inline(const Operation& operation) {
@@ -125,17 +179,27 @@ void prepare_entry(const Operation& operation, io_uring_sqe* entry) {
 void submit_operation(std::unique_ptr<Operation> operation) {
   const Operation& request = *operation;
   EventLoop& loop = request.disk->loop;
+  if (!begin_attempt(*operation).ok()) {
+    loop.schedule(Duration::zero(),
+                  [operation = std::move(operation)] { complete_with_device_status(*operation); });
+    return;
+  }
   const int large_write_count =
       request.kind == Operation::Kind::kWrite && request.remaining_size > kMaxInlineSize ? 1 : 0;
   request.disk->large_write_count += large_write_count;
   loop.add_disk_operations(1);
   loop.get_ring().start_operation([&](io_uring_sqe* entry) { prepare_entry(request, entry); },
                                   [&loop, large_write_count, operation = std::move(operation)](
-                                      int result, std::uint32_t) mutable {
+                                      int result, std::uint32_t flags) mutable {
+                                    // The device's other shards need the result even if this one
+                                    // has stopped.
+                                    if (flags == Ring::kAbandonedFlag)
+                                      return end_attempt(*operation, result).IgnoreError();
                                     operation->disk->large_write_count -= large_write_count;
                                     loop.add_disk_operations(-1);
                                     handle_result(std::move(operation), result);
-                                  });
+                                  },
+                                  Ring::OnAbandon::kComplete);
 }
 
 // A write to tmpfs locks the whole file, so an inline one would spin behind a large one.
@@ -154,6 +218,8 @@ void start_operation(std::unique_ptr<Operation> operation) {
                          if (operation->disk->is_destroyed) return;
                          if (!can_transfer_inline(*operation))
                            return submit_operation(std::move(operation));
+                         if (!begin_attempt(*operation).ok())
+                           return complete_with_device_status(*operation);
                          const int result = transfer_inline(*operation);
                          handle_result(std::move(operation), result);
                        });

@@ -9,6 +9,7 @@
 #include "common/types.h"
 #include "io/disk.h"
 #include "io/event_loop.h"
+#include "io/write_tracker.h"
 
 namespace bulkhead {
 
@@ -29,6 +30,8 @@ struct DiskFile {
   bool is_device = false;
   bool is_in_memory = false;  // On tmpfs.
   bool discards = false;      // For Disk::can_discard().
+  // Every write and flush of `descriptor` goes through it.
+  mutable WriteTracker write_tracker;
 };
 
 // Blocks. The result may be shared between threads.
@@ -37,7 +40,8 @@ Result<std::shared_ptr<const DiskFile>> open_disk_file(const DiskFileOptions& op
 // Allocates the holes of a file, and fails unless overwriting it then needs no more space. Blocks.
 Status preallocate_disk_file(const DiskFile& file);
 
-// A Disk over the block-aligned `range` of `file`, so that each shard has its own.
+// A Disk over the block-aligned `range` of `file`, so that each shard has its own. After a
+// failed write or flush on one of them, all writes and flushes of `file` fail.
 std::unique_ptr<Disk> create_file_disk(EventLoop& loop, std::shared_ptr<const DiskFile> file,
                                        ByteRange range);
 

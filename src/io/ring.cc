@@ -111,9 +111,9 @@ void Ring::dispatch_completions() {
       const io_uring_cqe& entry = ring_.cq.cqes[*ring_.cq.khead & ring_.cq.ring_mask];
       const int result = entry.res;
       const std::uint32_t flags = entry.flags;
-      std::optional<Completion> completion = operations_.take(entry.user_data);
+      std::optional<PendingOperation> operation = operations_.take(entry.user_data);
       io_uring_cq_advance(&ring_, 1);
-      if (completion) (*completion)(result, flags);
+      if (operation) operation->completion(result, flags);
     }
     if (!has_overflow) return;
     check_enter_result(io_uring_get_events(&ring_));
@@ -129,8 +129,11 @@ void Ring::abandon_operations() {
     check_enter_result(io_uring_submit_and_wait(&ring_, 2));
     for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(&ring_, &entry) == 0;) {
       const OperationId id = entry->user_data;
+      const int result = entry->res;
       io_uring_cq_advance(&ring_, 1);
-      operations_.take(id);
+      std::optional<PendingOperation> operation = operations_.take(id);
+      if (operation && operation->on_abandon == OnAbandon::kComplete)
+        operation->completion(result, kAbandonedFlag);
     }
   }
 }

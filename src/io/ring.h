@@ -20,6 +20,9 @@ class Ring {
   // Lives until the kernel is done with the operation, so it captures the operation's memory and
   // descriptor. A negative `result` is an errno value.
   using Completion = absl::AnyInvocable<void(int result, std::uint32_t flags)>;
+  // Whether abandon_operations() runs an operation's completion, with kAbandonedFlag as its flags.
+  enum class OnAbandon { kDrop, kComplete };
+  static constexpr std::uint32_t kAbandonedFlag = ~std::uint32_t{0};
 
   static Result<std::unique_ptr<Ring>> create();
   Ring(const Ring&) = delete;
@@ -28,10 +31,11 @@ class Ring {
 
   // Queues the operation that `prepare(io_uring_sqe*)` describes, for the next submission.
   template <typename Prepare>
-  OperationId start_operation(Prepare prepare, Completion completion) {
+  OperationId start_operation(Prepare prepare, Completion completion,
+                              OnAbandon on_abandon = OnAbandon::kDrop) {
     io_uring_sqe* entry = get_entry();
     prepare(entry);
-    entry->user_data = operations_.insert(std::move(completion));
+    entry->user_data = operations_.insert({std::move(completion), on_abandon});
     return entry->user_data;
   }
   OperationId start_poll(int descriptor, unsigned events, Completion completion);
@@ -47,16 +51,21 @@ class Ring {
   // Makes no system call.
   [[nodiscard]] bool has_pending_completions() const;
   void dispatch_completions();
-  // Cancels all operations and waits for them, without running their completions.
+  // Cancels all operations and waits for them. See OnAbandon.
   void abandon_operations();
 
  private:
+  struct PendingOperation {
+    Completion completion;
+    OnAbandon on_abandon;
+  };
+
   Ring() = default;
   io_uring_sqe* get_entry();
 
   io_uring ring_{};
   bool is_initialized_ = false;
-  SlotTable<Completion> operations_;
+  SlotTable<PendingOperation> operations_;
   ReceiveBuffers receive_buffers_;
 };
 

@@ -1,5 +1,6 @@
 #include "storage/device/blocking_io.h"
 
+#include <absl/functional/function_ref.h>
 #include <unistd.h>
 
 namespace bulkhead {
@@ -22,6 +23,13 @@ Status transfer_fully(Function transfer, std::string_view verb, const DiskFile& 
   return {};
 }
 
+// A label may be written while the disk's shards run.
+Status run_tracked(const DiskFile& file, absl::FunctionRef<Status()> operation) {
+  BULKHEAD_ASSIGN_OR_RETURN(id, file.write_tracker.begin_operation());
+  file.write_tracker.end_operation(id, operation());
+  return file.write_tracker.get_status();
+}
+
 }  // namespace
 
 Result<Buffer> read_disk_range(const DiskFile& file, ByteRange range) {
@@ -31,12 +39,14 @@ Result<Buffer> read_disk_range(const DiskFile& file, ByteRange range) {
 }
 
 Status write_disk_range(const DiskFile& file, std::uint64_t offset, const Buffer& data) {
-  return transfer_fully(::pwrite, "write", file, offset, data);
+  return run_tracked(file, [&] { return transfer_fully(::pwrite, "write", file, offset, data); });
 }
 
 Status flush_disk(const DiskFile& file) {
-  if (::fdatasync(file.descriptor.get()) == 0) return {};
-  return make_system_error(errno, "cannot flush {}", file.path.string());
+  return run_tracked(file, [&] {
+    if (::fdatasync(file.descriptor.get()) == 0) return Status();
+    return make_system_error(errno, "cannot flush {}", file.path.string());
+  });
 }
 
 }  // namespace bulkhead

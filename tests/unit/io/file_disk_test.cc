@@ -1,5 +1,8 @@
 #include "io/file_disk.h"
 
+#include <sys/mman.h>
+
+#include "io/ring.h"
 #include "tests/unit/io/loop_test_base.h"
 #include "tests/unit/security/test_pki.h"
 
@@ -87,6 +90,92 @@ TEST_P(FileDiskTest, DestructionStopsCallbacks) {
   ASSERT_TRUE(run_until([&] { return !disk; }));
   run_for(std::chrono::milliseconds(5));
   EXPECT_EQ(call_count, 1);
+}
+
+// The kernel refuses a write to memory that the process cannot read.
+class UnreadableBlock {
+ public:
+  UnreadableBlock() { EXPECT_EQ(::mprotect(buffer_.data(), kBlockSize, PROT_NONE), 0); }
+  UnreadableBlock(const UnreadableBlock&) = delete;
+  UnreadableBlock& operator=(const UnreadableBlock&) = delete;
+  ~UnreadableBlock() { ::mprotect(buffer_.data(), kBlockSize, PROT_READ | PROT_WRITE); }
+
+  [[nodiscard]] const Buffer& get_buffer() const { return buffer_; }
+
+ private:
+  Buffer buffer_ = Buffer::allocate(kBlockSize);
+};
+
+TEST_P(FileDiskTest, FailedWriteOfOneShardFailsTheWritesAndFlushesOfAnother) {
+  const auto file = open_disk_file(options_).value();
+  const auto first = create_file_disk(*loop_, file, {0, 8 * kMiB});
+  const auto second = create_file_disk(*loop_, file, {8 * kMiB, 8 * kMiB});
+  const UnreadableBlock block;
+  const Status error = wait_for_completion([&](auto done) {
+    first->write(0, {block.get_buffer()}, Disk::Durability::kCached, std::move(done));
+  });
+  ASSERT_FALSE(error.ok());
+
+  EXPECT_EQ(wait_for_completion([&](auto done) { second->flush(std::move(done)); }), error);
+  EXPECT_EQ(wait_for_completion([&](auto done) {
+              second->write(0, {Buffer::copy_from(std::string(kBlockSize, 'x'))},
+                            Disk::Durability::kDurable, std::move(done));
+            }),
+            error);
+  EXPECT_EQ(read_text(*second, 0, kBlockSize).value(), std::string(kBlockSize, '\0'));
+}
+
+// Two shards with their own loops. The other shard has a write in flight whose result it has not
+// seen when this one's flush and log write return from the kernel.
+class OverlappingWriteTest : public FileDiskTest {
+ protected:
+  void start_operations(const Buffer& other_data) {
+    other_disk_->write(0, {other_data}, Disk::Durability::kDurable, [](const Status&) {});
+    other_loop_->get_ring().submit_and_wait(std::chrono::seconds(30));
+    const auto record_result = [this](const Status& status) { results_.push_back(status); };
+    disk_->flush(record_result);
+    disk_->write(0, {Buffer::allocate_zeroed(kBlockSize)}, Disk::Durability::kDurable,
+                 record_result);
+    run_for(std::chrono::milliseconds(200));
+    EXPECT_THAT(results_, testing::IsEmpty());
+  }
+
+  void expect_results(bool is_ok) {
+    ASSERT_TRUE(run_until([&] { return results_.size() == 2; }));
+    for (const Status& result : results_) EXPECT_EQ(result.ok(), is_ok) << result;
+  }
+
+  void stop_other_shard() {
+    other_disk_.reset();
+    other_loop_.reset();
+  }
+
+  const UnreadableBlock unreadable_block_;
+  const std::shared_ptr<const DiskFile> file_ = open_disk_file(options_).value();
+  std::unique_ptr<EventLoop> other_loop_ = EventLoop::create().value();
+  std::unique_ptr<Disk> other_disk_ = create_file_disk(*other_loop_, file_, {0, 8 * kMiB});
+  std::unique_ptr<Disk> disk_ = create_file_disk(*loop_, file_, {8 * kMiB, 8 * kMiB});
+  std::vector<Status> results_;
+};
+
+INSTANTIATE_TEST_SUITE_P(All, OverlappingWriteTest, testing::Values("/var/tmp"));
+
+TEST_P(OverlappingWriteTest, LateErrorFailsFlushAndLogWriteThatTheKernelCompleted) {
+  start_operations(unreadable_block_.get_buffer());
+  other_loop_->get_ring().dispatch_completions();
+  expect_results(/*is_ok=*/false);
+}
+
+TEST_P(OverlappingWriteTest, ErrorOfAStoppedShardIsNotLost) {
+  start_operations(unreadable_block_.get_buffer());
+  stop_other_shard();
+  expect_results(/*is_ok=*/false);
+}
+
+TEST_P(OverlappingWriteTest, SuccessOfAStoppedShardCompletesTheOthers) {
+  start_operations(Buffer::allocate_zeroed(kBlockSize));
+  stop_other_shard();
+  expect_results(/*is_ok=*/true);
 }
 
 }  // namespace
