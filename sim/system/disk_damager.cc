@@ -3,22 +3,11 @@
 #include "common/check.h"
 #include "protocol/membership.pb.h"
 #include "protocol/node_state.pb.h"
-#include "protocol/timing.h"
 #include "sim/system/volume_model.h"
 #include "storage/engine/format.h"
 
 namespace bulkhead::sim {
 namespace {
-
-constexpr Duration kWitnessPollInterval = std::chrono::milliseconds(100);
-
-bool has_stored_version(const ServerHost& server, VolumeId id, std::uint64_t version) {
-  if (server.get_node() == nullptr) return false;
-  const Replica* replica = server.get_node()->get_replicas().find_replica(get_pair_id(id));
-  // The deletion of a replica may not be durable yet.
-  return replica != nullptr ? replica->get_durable_version() >= version
-                            : server.get_store()->get_pending_bytes() == 0;
-}
 
 storage::Geometry compute_geometry(const Zone& zone) {
   return storage::Geometry::compute(zone.get_options().server_capacity, kLogSizeLimit);
@@ -46,54 +35,11 @@ ByteRange find_last_batch(const Medium& medium, std::uint64_t log_end_offset) {
 }  // namespace
 
 DiskDamager::DiskDamager(World& world, Zone& zone)
-    : world_(world),
-      random_(world.get_random().draw()),
+    : random_(world.get_random().draw()),
       zone_(zone),
       victim_(*random_.draw_element(zone.get_servers())),
       log_end_offset_(compute_geometry(zone).get_manifest_offset(0)),
-      data_offset_(compute_geometry(zone).get_extent_offset(0)) {
-  zone.add_frame_observer([this](const SentFrame& frame) {
-    pb::NodeToController message;
-    if (frame.receiver.role == Role::kController && frame.sender.name == victim_.get_name() &&
-        frame.frame.parse_into(message) && message.has_proposal() &&
-        message.proposal().kind() == pb::Proposal::CUTOVER) {
-      proposed_epochs_.emplace(message.proposal().volume_id(), message.proposal().epoch());
-    }
-  });
-}
-
-bool DiskDamager::do_peers_know_all_changes() const {
-  for (const auto& [id, history] : zone_.get_volumes()) {
-    // A proposal that the network has delayed may yet commit.
-    if (!history.back().is_deleted() &&
-        proposed_epochs_.contains({id, Epoch(history.back().epoch())}))
-      return false;
-    for (std::size_t index = 1; index < history.size(); ++index) {
-      const pb::VolumeRecord& record = history[index];
-      const pb::VolumeRecord& previous = history[index - 1];
-      const auto members = zone_.get_members(previous);
-      const bool is_change = record.attachment_number() != previous.attachment_number() ||
-                             !std::ranges::is_permutation(members, zone_.get_members(record));
-      if (!is_change || std::ranges::count(members, &victim_) == 0) continue;
-      const ServerHost& peer = *members[members[0] == &victim_ ? 1 : 0];
-      if (!has_stored_version(peer, id, record.version())) return false;
-    }
-  }
-  return true;
-}
-
-void DiskDamager::prevent_unwitnessed_rejoin() {
-  Node* node = victim_.get_node();
-  if (node != nullptr && node->get_lease().expires_at > Time::min()) return;
-  const Duration uptime = world_.get_time() - victim_.get_start_time();
-  if (node != nullptr && !node->get_replicas().is_disk_verified() &&
-      uptime > kStartupCheckTimeout - 2 * kWitnessPollInterval && !do_peers_know_all_changes()) {
-    spdlog::debug("NO WITNESS for {}", victim_.get_name());
-    victim_.kill();
-    victim_.start();
-  }
-  world_.schedule(kWitnessPollInterval, [this] { prevent_unwitnessed_rejoin(); });
-}
+      data_offset_(compute_geometry(zone).get_extent_offset(0)) {}
 
 void DiskDamager::take_image() {
   const Store* store = victim_.get_store();
@@ -121,7 +67,6 @@ void DiskDamager::install_old_disk() {
   if (image == nullptr) return;
   spdlog::debug("OLD DISK of node {} at {}", image->node_id, image->mark.ShortDebugString());
   victim_.roll_back(image->blocks);
-  prevent_unwitnessed_rejoin();
 }
 
 bool DiskDamager::install_recent_disk() {

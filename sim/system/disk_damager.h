@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-#include <utility>
 #include <vector>
 
 #include "sim/system/zone.h"
@@ -47,20 +45,12 @@ class DiskDamager {
 
   void damage_block(std::uint64_t offset);
 
-  [[nodiscard]] bool do_peers_know_all_changes() const;
-  // Until it has a lease, restarts the victim whenever it is about to give up on the controller
-  // while a peer lacks a cutover or a detach. This excludes the second limit in
-  // docs/guarantees.md.
-  void prevent_unwitnessed_rejoin();
-
-  World& world_;
   Random random_;
   Zone& zone_;
   ServerHost& victim_;
   std::uint64_t log_end_offset_;
   std::uint64_t data_offset_;
   std::vector<Image> images_;
-  std::set<std::pair<VolumeId, Epoch>> proposed_epochs_;  // Of the victim's cutovers.
 };
 
 }  // namespace bulkhead::sim

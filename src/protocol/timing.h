@@ -15,9 +15,6 @@ inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
 // A read lease lasts this long from the sending of the heartbeat that it answers.
 inline constexpr Duration kLeaseTerm = std::chrono::milliseconds(1000);
 
-// How long a restarted node tries to reach the controller before it rejoins without it.
-inline constexpr Duration kStartupCheckTimeout = std::chrono::seconds(5);
-
 // Between a node's reports of its primaries' sizes, rates and stalls.
 inline constexpr Duration kActivityInterval = std::chrono::seconds(2);
 

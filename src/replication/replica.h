@@ -32,10 +32,6 @@ enum class Integrity {
 // first.
 enum class PairState { kUnpaired, kSyncing, kPaired };
 
-// A loaded replica may have forgotten a seal or a detach, so it waits for the controller's configs
-// before it pairs. One that is known to have lost records waits beyond the timeout.
-enum class StartupCheck { kPending, kTimedOut, kAnswered };
-
 // Whether `range` is one or more whole blocks below `size`.
 inline bool is_block_range(ByteRange range, std::uint64_t size) {
   return range.offset % kBlockSize == 0 && range.length % kBlockSize == 0 && range.length > 0 &&
@@ -201,13 +197,11 @@ class Replica {
   [[nodiscard]] std::uint64_t get_pairing_id() const { return pairing_.id; }
   [[nodiscard]] StreamProgress& get_progress() { return pairing_.progress; }
   [[nodiscard]] const StreamProgress& get_progress() const { return pairing_.progress; }
-  // Whether the controller has checked its disk and its config since it was loaded.
-  [[nodiscard]] bool is_checked() const { return startup_check_ == StartupCheck::kAnswered; }
-  [[nodiscard]] bool can_pair() const {
-    const bool is_check_complete = is_checked() || (startup_check_ == StartupCheck::kTimedOut &&
-                                                    get_integrity() <= Integrity::kPresumed);
-    return is_intact() && !is_sealed() && is_check_complete;
-  }
+  // Whether the controller has checked its disk and its config since it was loaded. Until then it
+  // may have forgotten a seal or a detach of which its peer never heard, so no timeout ends the
+  // wait.
+  [[nodiscard]] bool is_checked() const { return is_checked_; }
+  [[nodiscard]] bool can_pair() const { return is_intact() && !is_sealed() && is_checked(); }
   [[nodiscard]] bool has_paired_since_start() const { return has_paired_; }
   // Whether it has been the primary ever since it last paired.
   [[nodiscard]] bool has_every_write() const { return has_every_write_; }
@@ -308,7 +302,7 @@ class Replica {
   Pairing pairing_;
   LastSync last_sync_;
   bool needs_sync_ = true;
-  StartupCheck startup_check_ = StartupCheck::kAnswered;
+  bool is_checked_ = true;
   bool has_paired_ = false;
   bool has_every_write_ = false;
   bool has_last_paired_as_primary_ = false;

@@ -62,7 +62,7 @@ Status ReplicaTable::load_replicas() {
     replica.durable_epoch_ = replica.get_epoch();
     replica.durable_version_ = replica.get_config().version();
     replica.has_proof_ = false;
-    if (!is_bug_injected("skip_startup_check")) replica.startup_check_ = StartupCheck::kPending;
+    replica.is_checked_ = is_bug_injected("skip_startup_check");
     recover_snapshot_record(replica);
     resize_replica(replica, Eviction::kNone);
     if (replica.get_record().has_markers()) import_markers(replica);
@@ -127,26 +127,17 @@ void ReplicaTable::set_disk_verified(bool is_rolled_back,
       unpair_replica(replica);
     }
     // The controller does not know an unconfirmed volume's config, and may have heard of a cutover
-    // that the replica has forgotten. Only a pair that has formed after the timeout goes on.
+    // that the replica has forgotten.
     if (!unconfirmed_ids.contains(id)) {
-      set_startup_check(replica, StartupCheck::kAnswered);
-    } else if (is_rolled_back || (!replica.is_checked() && !replica.has_paired_since_start())) {
-      set_startup_check(replica, StartupCheck::kPending);
+      set_checked(replica, true);
+    } else if (is_rolled_back) {
+      set_checked(replica, false);
     }
   }
 }
 
-void ReplicaTable::expire_startup_check() {
-  for (auto& [id, replica] : replicas_) {
-    if (!replica.is_checked()) set_startup_check(replica, StartupCheck::kTimedOut);
-  }
-}
-
-void ReplicaTable::set_startup_check(Replica& replica, StartupCheck wait) {
-  const bool could_pair = replica.can_pair();
-  if (std::exchange(replica.startup_check_, wait) == wait) return;
-  if (could_pair && replica.can_pair()) return notify_change(replica.get_id());
-  unpair_replica(replica);
+void ReplicaTable::set_checked(Replica& replica, bool is_checked) {
+  if (std::exchange(replica.is_checked_, is_checked) != is_checked) unpair_replica(replica);
 }
 
 void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource source) {

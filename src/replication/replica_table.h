@@ -50,10 +50,6 @@ class ReplicaTable {
   void inherit_rollback() { was_rolled_back_ = true; }
   [[nodiscard]] bool is_disk_verified() const { return is_disk_verified_; }
 
-  // Lets the replicas that load_replicas() found rejoin their peers without the controller, unless
-  // they are known to have lost records.
-  void expire_startup_check();
-
   void apply_config(const pb::VolumeConfig& config, ConfigSource source);
   // Appends the next write. Empty `data` zeroes the range. Requires make_room_for_write().
   void append_write(Replica& replica, ByteRange range, Buffer data,
@@ -163,7 +159,7 @@ class ReplicaTable {
   Status resume_candidate(Replica& replica, const pb::BeginCopy& begin);
   void clear_sequence(PairId id);
   void verify_if_detached(PairId id);
-  void set_startup_check(Replica& replica, StartupCheck wait);
+  void set_checked(Replica& replica, bool is_checked);
 
   void schedule_allocations();
   void retry_allocations();

@@ -26,7 +26,6 @@ ControllerSession::ControllerSession(Runtime& runtime, Network& network, LeaderO
       zone_(leader.zone),
       description_(std::move(description)),
       handlers_(std::move(handlers)),
-      startup_check_timer_(runtime),
       heartbeats_(runtime, store.get_node_id(), kHeartbeatInterval, kSustainedHeartbeatRate,
                   [this](std::uint64_t number) { send_heartbeat(number); }),
       link_(runtime, network, std::move(leader),
@@ -57,20 +56,7 @@ Status ControllerSession::start() {
   state_ = durable_state_;
   if (durable_state_.has_unreplaced_losses()) replicas_.inherit_rollback();
   link_.start();
-  wait_for_startup_check(kStartupCheckTimeout);
   return {};
-}
-
-// In steps, so that time in which the process is paused does not count.
-void ControllerSession::wait_for_startup_check(Duration remaining) {
-  if (replicas_.is_disk_verified()) return;
-  if (remaining <= Duration::zero()) {
-    spdlog::warn("no controller has checked this disk; rejoining after the peers' check alone");
-    return replicas_.expire_startup_check();
-  }
-  startup_check_timer_.start(kHeartbeatInterval, [this, remaining] {
-    wait_for_startup_check(remaining - kHeartbeatInterval);
-  });
 }
 
 pb::DiskMark ControllerSession::get_mark() const {
@@ -185,7 +171,6 @@ void ControllerSession::handle_refusal(const std::string& refusal) {
   if (std::exchange(last_refusal_, refusal) != refusal) {
     spdlog::error("this server cannot join zone {}: {}", zone_, refusal);
   }
-  if (startup_check_timer_.is_pending()) wait_for_startup_check(kStartupCheckTimeout);
   handlers_.on_refused();
   link_.redirect();
 }

@@ -56,7 +56,6 @@ class ControllerSession final : public LeaseSource {
   bool send_placement_message(std::string placement_message);
 
  private:
-  void wait_for_startup_check(Duration remaining);
   void send_registration(bool includes_configs);
   void handle_frame(const Frame& frame);
   void handle_registered(const pb::Registered& registered);
@@ -97,7 +96,6 @@ class ControllerSession final : public LeaseSource {
   std::map<PairId, pb::ReplicaCondition> conditions_;  // All that are not PAIRED.
   absl::btree_set<PairId> unreported_ids_;
   KeptCopyReporter kept_copies_{replicas_};
-  Timer startup_check_timer_;
   std::string unreported_address_;
   PeriodicSender heartbeats_;
   LeaderLink link_;

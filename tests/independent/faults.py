@@ -533,8 +533,6 @@ def run_cutover_race_episode(testbed: Testbed, generator: random.Random) -> None
     testbed.wait_for_recovery()
     testbed.set_budget(DEFAULT_BUDGET)
     restore_disk_image(testbed, imaged_name, generator)
-    # A later episode could restore it without a controller, which is the cutover's only witness.
-    shutil.rmtree(testbed.disk_images.pop(imaged_name))
     cluster.run_client("recovery", "prioritize", volume_id, "--undo")
 
 

@@ -14,7 +14,7 @@ from independent.faults import (
 from independent.record import Fence, Kind
 from independent.testbed import Testbed, log_event
 
-# A restarted server rejoins without a controller after 5 s.
+# A restarted server of feature level 2 or lower rejoins without a controller after 5 s.
 UNWITNESSED_REJOIN_SECONDS = 7
 
 

@@ -357,12 +357,7 @@ TEST_F(NodeTest, OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers
     start_server(index);
   }
   const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
-  world.run_for(1s);
-  // A pause must not use up the timeout.
-  for (const std::size_t index : {0, 1}) servers.at(index).process->pause();
-  world.run_for(2 * kStartupCheckTimeout);
-  for (const std::size_t index : {0, 1}) servers.at(index).process->resume();
-  world.run_for(2s);
+  world.run_for(10min);
   EXPECT_FALSE(write->has_value());
 
   world.get_fabric().heal();
@@ -371,14 +366,46 @@ TEST_F(NodeTest, OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers
   EXPECT_TRUE(find_replica(0)->get_record().is_stale());
 }
 
-TEST_F(NodeTest, RestartedNodeRejoinsWithoutTheControllerAfterTheStartupCheckTimeout) {
+TEST_F(NodeTest, OldDiskThatForgotADetachDoesNotServeTheFencedClient) {
+  kill_server(1);
+  world.run_for(100ms);
+  const sim::Medium::Image old_disk = servers[0].medium->get_image();
+  world.get_fabric().block_link(get_host(0), "client-0");
+  force_new_attachment({0});
+  world.run_for(1s);
+  kill_server(0);
+  world.get_fabric().reset_connections("client-0");
+  world.get_fabric().heal();
+  servers[0].medium->restore(old_disk);
+  for (const std::size_t index : {0, 1}) {
+    world.get_fabric().block_link("controller", get_host(index));
+    start_server(index);
+  }
+  const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
+  world.run_for(10min);
+  EXPECT_FALSE(write->has_value());
+
+  world.get_fabric().heal();
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), 'a');
+  ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 10s));
+  EXPECT_FALSE((*write)->ok());
+}
+
+TEST_F(NodeTest, RestartedNodeRejoinsOnlyOnceTheControllerAnswers) {
   kill_server(1);
   for (const std::size_t index : {0, 1})
     world.get_fabric().block_link("controller", get_host(index));
   world.run_for(3s);
   start_server(1);
   const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
-  EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, kStartupCheckTimeout + 1s));
+  world.run_for(10min);
+  EXPECT_FALSE(write->has_value());
+
+  // The node that has not restarted needs no controller.
+  world.get_fabric().heal();
+  world.get_fabric().block_link("controller", get_host(0));
+  ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 6s));
+  EXPECT_TRUE((*write)->ok());
 }
 
 TEST_F(NodeTest, OldDiskWithAnUncommittedWriteIsStale) {

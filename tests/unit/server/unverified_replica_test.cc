@@ -166,6 +166,9 @@ TEST_F(UnverifiedReplicaTest, ImageWithALostWriteDoesNotPairAtItsReusedSequence)
   ASSERT_EQ(find_replica(0)->get_stored().last_sequence,
             find_replica(1)->get_stored().last_sequence);
   EXPECT_EQ(read_value(successor, kDamagedBlock), std::nullopt);
+  // The controller does not notice the old disk.
+  world.get_fabric().heal();
+  EXPECT_EQ(read_value(successor, kDamagedBlock), std::nullopt);
   EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kStale);
   EXPECT_EQ(find_replica(1)->get_integrity(), Integrity::kProven);
 }
