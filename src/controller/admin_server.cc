@@ -95,10 +95,17 @@ void AdminServer::handle_frame(std::uint64_t client_id, const Frame& frame) {
   // Parsing a frame of the largest size would delay the zone's leases.
   const bool is_oversized =
       client.connection->get_peer().role == Role::kAgent && frame.message.size() > kMaxRequestSize;
-  if (is_oversized || !frame.parse_into(request) ||
+  const bool is_parsed = !is_oversized && frame.parse_into(request);
+  // The id is the first field, so a request with invalid text has one, and fails alone.
+  if ((!is_parsed && request.request_id() == 0) ||
       client.connection->get_unsent_bytes() > kMaxUnsentBytes) {
     clients_.erase(client_id);
     return;
+  }
+  if (!is_parsed) {
+    pb::ControllerReply reply;
+    *reply.mutable_error() = to_wire_error(absl::InvalidArgumentError("the request is malformed"));
+    return send_reply(client, request, std::move(reply));
   }
   if (!handlers_.is_leader()) {
     pb::ControllerReply reply;

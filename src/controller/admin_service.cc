@@ -143,11 +143,14 @@ void AdminService::create_volume(const AdminCallPointer& call) {
   if (const auto pending = claimed_names_.find(name); pending != claimed_names_.end()) {
     return pending->second.push_back(call);
   }
-  const pb::VolumeRecord* existing =
-      zone_.volumes.find_by_fingerprint(record->create_fingerprint());
-  if (existing == nullptr || existing->tenant() != record->tenant()) {
-    existing = zone_.volumes.find_by_name(record->tenant(), record->name());
+  const std::uint64_t fingerprint = record->create_fingerprint();
+  if (const auto pending = creating_names_.find(fingerprint); pending != creating_names_.end()) {
+    return claimed_names_.at(pending->second).push_back(call);
   }
+  const pb::VolumeRecord* existing = zone_.volumes.find_by_fingerprint(
+      fingerprint,
+      [&](const pb::VolumeRecord& other) { return other.tenant() == record->tenant(); });
+  if (existing == nullptr) existing = zone_.volumes.find_by_name(record->tenant(), record->name());
   if (existing != nullptr) {
     const Status status = check_repeated_create(*existing, request);
     if (!status.ok()) return reply_after_confirmation(call, status);
@@ -173,6 +176,7 @@ void AdminService::create_volume(const AdminCallPointer& call) {
   record->set_volume_id(draw_volume_id(record->has_layout()));
   add_reservation(request.tenant(), reservation);
   claimed_names_.try_emplace(name);
+  if (fingerprint != 0) creating_names_.emplace(fingerprint, name);
   if (record->has_layout())
     record->mutable_placement_rules()->set_segmented_volume_id(record->volume_id());
   record->set_created_unix_seconds(std::chrono::system_clock::to_time_t(runtime_.get_wall_time()));
@@ -238,6 +242,7 @@ void AdminService::reply_with_snapshots(const AdminCallPointer& call) {
 void AdminService::finish_create(const AdminCall& call, Reservation reservation) {
   const Request& request = call.get_request();
   remove_reservation(request.tenant(), reservation);
+  creating_names_.erase(compute_request_fingerprint(request));
   release_name({request.tenant(), request.create_volume().name()});
 }
 
@@ -293,7 +298,7 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
       return reply_after_confirmation(call, status);
     }
   }
-  if (request.delete_volume().is_restorable() && zone_.feature_level >= FeatureLevel::kLevel2) {
+  if (is_restorable_deletion(request) && zone_.feature_level >= FeatureLevel::kLevel2) {
     soften_deletion(current, purger_.get_deletion_time(), **planned);
   }
   if (Status status = require_second_feature_level(zone_);
@@ -611,9 +616,10 @@ Result<const pb::VolumeRecord*> AdminService::find_volume(const Request& request
       record = request.has_get_volume() ? zone_.volumes.find(get_owner_id(*record)) : nullptr;
     }
   } else {
-    record = zone_.volumes.find_by_fingerprint(fingerprint);
-    if (record == nullptr || record->tenant() != request.tenant() ||
-        !has_had_name(*record, reference.name())) {
+    record = zone_.volumes.find_by_fingerprint(fingerprint, [&](const pb::VolumeRecord& other) {
+      return other.tenant() == request.tenant() && has_had_name(other, reference.name());
+    });
+    if (record == nullptr) {
       record = request.has_undelete_volume()
                    ? find_soft_deleted_volume(zone_.volumes, request.tenant(), reference.name())
                    : zone_.volumes.find_by_name(request.tenant(), reference.name());

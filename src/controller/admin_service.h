@@ -84,6 +84,8 @@ class AdminService {
                                 [this] { return draw_secret(); }};
   // For each name that a create, rename or undelete is taking, the later changes that address it.
   std::map<VolumeName, std::vector<AdminCallPointer>> claimed_names_;
+  // The name that each create under way has claimed, by the fingerprint of its idempotency key.
+  std::map<std::uint64_t, VolumeName> creating_names_;
   std::map<std::string, Reservation> reservations_;
   bool is_storing_default_layout_ = false;
 };

@@ -49,6 +49,8 @@ void remove_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase ki
 std::uint64_t compute_revision(const pb::VolumeRecord& record);
 // Empty if the volume is detached, or was attached without an agent id.
 std::string get_agent_id(const pb::VolumeRecord& record);
+// Whether `request` is a delete that does not ask for a purge.
+bool is_restorable_deletion(const pb::ControllerRequest& request);
 bool has_applied_request(const pb::VolumeRecord& record, std::uint64_t fingerprint);
 // For a locate, or an attach that has been applied. kNone for any other request.
 ClientRole find_caller_role(const pb::VolumeRecord& record, const pb::ControllerRequest& request);

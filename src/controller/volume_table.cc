@@ -120,9 +120,13 @@ const pb::VolumeRecord* VolumeTable::find_by_name(const std::string& tenant,
   return entry != entries.end() && entry->first == name ? find(entry->second) : nullptr;
 }
 
-const pb::VolumeRecord* VolumeTable::find_by_fingerprint(std::uint64_t fingerprint) const {
-  const VolumeId* id = find_value(ids_by_fingerprint_, fingerprint);
-  return id != nullptr ? find(*id) : nullptr;
+const pb::VolumeRecord* VolumeTable::find_by_fingerprint(
+    std::uint64_t fingerprint, absl::FunctionRef<bool(const pb::VolumeRecord&)> is_match) const {
+  for (auto entry = ids_by_fingerprint_.lower_bound({fingerprint, VolumeId()});
+       entry != ids_by_fingerprint_.end() && entry->first == fingerprint; ++entry) {
+    if (const pb::VolumeRecord* record = find(entry->second); is_match(*record)) return record;
+  }
+  return nullptr;
 }
 
 std::optional<std::uint64_t> VolumeTable::find_committed_version(VolumeId id) const {
@@ -175,11 +179,12 @@ const VolumeTable::TenantUsage& VolumeTable::get_tenant_usage(const std::string&
 
 void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
   const VolumeId id(record.volume_id());
-  if (record.create_fingerprint() != 0) ids_by_fingerprint_[record.create_fingerprint()] = id;
+  if (record.create_fingerprint() != 0)
+    ids_by_fingerprint_.emplace(record.create_fingerprint(), id);
   if (record.is_unconfirmed()) unconfirmed_ids_.insert(id);
   if (has_released_name(record)) {
     for (const std::uint64_t fingerprint : record.request_fingerprints()) {
-      ids_by_fingerprint_[fingerprint] = id;
+      ids_by_fingerprint_.emplace(fingerprint, id);
     }
   }
   if (record.is_deleted()) {
@@ -230,11 +235,11 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
 }
 
 void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
-  ids_by_fingerprint_.erase(record.create_fingerprint());
+  ids_by_fingerprint_.erase({record.create_fingerprint(), VolumeId(record.volume_id())});
   if (record.is_unconfirmed()) unconfirmed_ids_.erase(VolumeId(record.volume_id()));
   if (has_released_name(record)) {
     for (const std::uint64_t fingerprint : record.request_fingerprints()) {
-      ids_by_fingerprint_.erase(fingerprint);
+      ids_by_fingerprint_.erase({fingerprint, VolumeId(record.volume_id())});
     }
   }
   if (record.is_deleted()) {

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <optional>
@@ -87,7 +88,8 @@ class VolumeTable {
                                                      const std::string& name) const;
   // Finds the volume that a request created, or that it changed and that has given up a name since:
   // the cases in which the request's name may lead elsewhere.
-  [[nodiscard]] const pb::VolumeRecord* find_by_fingerprint(std::uint64_t fingerprint) const;
+  [[nodiscard]] const pb::VolumeRecord* find_by_fingerprint(
+      std::uint64_t fingerprint, absl::FunctionRef<bool(const pb::VolumeRecord&)> is_match) const;
   // Counts a withheld record.
   [[nodiscard]] std::optional<std::uint64_t> find_committed_version(VolumeId id) const;
   // True only if the node lists exactly its volumes, at their committed versions. It reads no
@@ -143,7 +145,8 @@ class VolumeTable {
 
   absl::node_hash_map<VolumeId, pb::VolumeRecord> records_;
   absl::node_hash_map<VolumeId, pb::VolumeRecord> withheld_records_;
-  absl::flat_hash_map<std::uint64_t, VolumeId> ids_by_fingerprint_;
+  // One idempotency key may be used for several volumes.
+  absl::btree_set<std::pair<std::uint64_t, VolumeId>> ids_by_fingerprint_;
   absl::node_hash_map<NodeId, NodeUsage> nodes_;
   absl::flat_hash_map<std::pair<std::uint64_t, NodeId>, std::size_t> clone_counts_;
   std::map<std::string, TenantUsage> tenants_;

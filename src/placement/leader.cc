@@ -114,12 +114,19 @@ void Leader::add_caller_connection(std::unique_ptr<Connection> connection) {
 void Leader::handle_request(CallerId caller_id, const Frame& frame) {
   const Connection& connection = *callers_.at(caller_id);
   pb::PlacementRequest request;
+  // The id is the first field, so a request with invalid text has one, and fails alone.
+  const bool is_parsed = frame.parse_into(request);
   // A caller that does not read its replies would otherwise hold unbounded memory.
-  if (!frame.parse_into(request) || connection.get_unsent_bytes() > kMaxUnsentBytes) {
+  if ((!is_parsed && request.request_id() == 0) ||
+      connection.get_unsent_bytes() > kMaxUnsentBytes) {
     callers_.erase(caller_id);
     return;
   }
   const std::uint64_t request_id = request.request_id();
+  if (!is_parsed) {
+    return send_reply(caller_id, request_id,
+                      absl::InvalidArgumentError("the request is malformed"));
+  }
   if (request.timeout_ms() == 0) {
     return send_reply(caller_id, request_id, absl::DeadlineExceededError("the request expired"));
   }

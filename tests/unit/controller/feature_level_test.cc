@@ -65,7 +65,7 @@ TEST_F(FeatureLevelTest, RisesOnlyWhenEveryProgramSupportsIt) {
   sim::Process& standby = controllers_[&get_leader() == &controllers_[0] ? 1 : 0].process;
   standby.pause();
   world_.run_for(5s);
-  set_supported_level(NodeId(3), 2);
+  set_supported_level(NodeId(3), to_number(kNewestFeatureLevel));
   expect_blocker("a controller");
 
   standby.resume();
@@ -74,7 +74,7 @@ TEST_F(FeatureLevelTest, RisesOnlyWhenEveryProgramSupportsIt) {
   EXPECT_EQ(etcd_.read_range({kFormatKey})->entries.at(0).value,
             format_feature_level(kNewestFeatureLevel));
   EXPECT_THAT(get_zone_status().notices(), testing::IsEmpty());
-  EXPECT_EQ(get_node(NodeId(1)).feature_level, 2);
+  EXPECT_EQ(get_node(NodeId(1)).feature_level, to_number(kNewestFeatureLevel));
   EXPECT_EQ(get_node(NodeId(1)).mark.incarnation(), incarnation);
 }
 
@@ -85,7 +85,7 @@ TEST_F(FeatureLevelTest, RestoreOfAnOlderBackupDoesNotLowerIt) {
   placement_monitor_.reset();
   roll_back_etcd(backup);
   world_.run_for(20s);
-  EXPECT_EQ(get_zone_status().feature_level(), 2);
+  EXPECT_EQ(get_zone_status().feature_level(), to_number(kNewestFeatureLevel));
 }
 
 }  // namespace

@@ -141,5 +141,38 @@ TEST_F(RequestOrderTest, DeleteWaitsForACreateOfItsName) {
   EXPECT_EQ(wait_for_reply(deletion).status().code(), StatusCode::kNotFound);
 }
 
+TEST_F(ZoneTest, KeyThatDeletedTwoVolumesReachesNoLaterVolumeOfEitherName) {
+  const auto delete_volume = [&](const char* name) {
+    return get_code(
+        fmt::format("volume {{name: '{}'}} idempotency_key: 'k' delete_volume {{}}", name));
+  };
+  for (const char* name : {"db", "log"}) {
+    create_volume(name);
+    EXPECT_EQ(delete_volume(name), StatusCode::kOk);
+  }
+  for (const char* name : {"db", "log"}) {
+    const VolumeId later_id = create_volume(name);
+    EXPECT_EQ(delete_volume(name), StatusCode::kOk);
+    EXPECT_EQ(get_volume(name).config().volume_id(), later_id);
+  }
+}
+
+TEST_F(ZoneTest, ConcurrentCreatesWithOneKeyCreateOneVolume) {
+  const auto start_create = [&](const char* name) {
+    return start_call(
+        fmt::format("idempotency_key: 'k' create_volume {{name: '{}' size_bytes: 4096}}", name));
+  };
+  const PendingReply first = start_create("db");
+  const PendingReply second = start_create("log");
+  EXPECT_EQ(wait_for_reply(first).status().code(), StatusCode::kOk);
+  EXPECT_EQ(wait_for_reply(second).status().code(), StatusCode::kAlreadyExists);
+}
+
+TEST_F(ZoneTest, RequestThatCannotBeParsedFailsAlone) {
+  const PendingReply invalid = start_call(R"(list_volumes {filter {search: 'caf\351'}})");
+  EXPECT_EQ(get_code("list_volumes {}"), StatusCode::kOk);
+  EXPECT_EQ(wait_for_reply(invalid).status().code(), StatusCode::kInvalidArgument);
+}
+
 }  // namespace
 }  // namespace bulkhead

@@ -22,8 +22,8 @@ class TombstoneTest : public ZoneTest {
       replies.reserve(kQuota);
       for (std::size_t index = 0; index < kQuota; ++index) {
         replies.push_back(
-            start_call(fmt::format("tenant: '{}' quota {{volume_count: {}}} {}", tenant, kQuota,
-                                   fmt::format(fmt::runtime(call), index))));
+            start_call(fmt::format("tenant: '{}' quota {{volume_count: {} limit_ceilings {{}}}} {}",
+                                   tenant, kQuota, fmt::format(fmt::runtime(call), index))));
       }
       for (const PendingReply& reply : replies) code = wait_for_reply(reply).status().code();
       if (code != StatusCode::kOk) break;
