@@ -17,6 +17,18 @@ constexpr Duration kDrainTimeout = std::chrono::seconds(5);
 constexpr Duration kExitTimeout = std::chrono::milliseconds(500);
 // A stored config only saves a call to the controller after a restart, so it is not urgent.
 constexpr Duration kSaveInterval = std::chrono::milliseconds(5);
+constexpr Duration kSaveRetryInterval = std::chrono::seconds(1);
+
+// Returns the attachment that the previous agent served through `saved`, or null.
+const pb::AttachmentDocument* find_attachment(const pb::SavedExport& saved,
+                                              const std::vector<pb::AttachmentDocument>& stored) {
+  if (saved.has_attachment()) return &saved.attachment();
+  const std::filesystem::path path = saved.socket_path();
+  const auto found = std::ranges::find_if(stored, [&](const pb::AttachmentDocument& attachment) {
+    return get_nbd_socket_path(path.parent_path(), attachment) == path;
+  });
+  return found != stored.end() ? &*found : nullptr;
+}
 
 }  // namespace
 
@@ -35,17 +47,30 @@ AttachmentTable::AttachmentTable(EventLoop& loop, AttachmentStore store,
 
 void AttachmentTable::restore(const std::vector<pb::AttachmentDocument>& attachments,
                               std::vector<SuspendedExport> suspended_exports) {
-  std::map<std::filesystem::path, SuspendedExport*> suspended_by_path;
-  for (SuspendedExport& entry : suspended_exports) {
-    suspended_by_path[entry.state.socket_path()] = &entry;
-  }
-  for (const pb::AttachmentDocument& attachment : attachments) {
-    SuspendedExport* suspended =
-        suspended_by_path[get_nbd_socket_path(socket_directory_, attachment)];
+  const auto restore_export = [this](const pb::AttachmentDocument& attachment,
+                                     SuspendedExport* suspended) {
     if (const Status status = start_export(attachment, suspended); !status.ok()) {
       spdlog::error("cannot export volume {}: {}", attachment.id(), get_message(status));
     }
+  };
+  for (SuspendedExport& suspended : suspended_exports) {
+    if (const auto* attachment = find_attachment(suspended.state, attachments)) {
+      restore_export(pb::AttachmentDocument(*attachment), &suspended);
+    } else {
+      spdlog::error("closing {} NBD connections of {}, which has no stored attachment",
+                    suspended.sockets.size(), suspended.state.socket_path());
+    }
   }
+  for (const auto& [id, entry] : entries_) unsaved_ids_.insert(id);
+  for (const pb::AttachmentDocument& attachment : attachments) {
+    const auto entry = entries_.find(attachment.id());
+    if (entry == entries_.end()) {
+      restore_export(attachment, nullptr);
+    } else if (entry->second.attachment.SerializeAsString() == attachment.SerializeAsString()) {
+      unsaved_ids_.erase(attachment.id());
+    }
+  }
+  save_timer_.start(kSaveInterval, [this] { save_next_config(); });
 }
 
 void AttachmentTable::add(const pb::AttachmentDocument& attachment,
@@ -72,8 +97,7 @@ Result<ExportedVolume> AttachmentTable::save_entry(const std::string& volume_id)
   if (entry == entries_.end()) {
     return make_error(StatusCode::kUnavailable, "the export of volume {} has stopped", volume_id);
   }
-  if (Status status = store_.save(entry->second.attachment); !status.ok()) return status;
-  unsaved_ids_.erase(volume_id);
+  BULKHEAD_RETURN_IF_ERROR(save_config(volume_id));
   return describe(entry->second.attachment);
 }
 
@@ -176,12 +200,13 @@ Status AttachmentTable::start_export(const pb::AttachmentDocument& attachment,
   const ExportThread::ExportId export_id = ++last_export_id_;
   ExportThread& thread = *threads_[thread_index];
   VolumeHandlers handlers = make_handlers(attachment.id(), export_id);
+  const std::filesystem::path socket_path = get_nbd_socket_path(socket_directory_, attachment);
   if (suspended != nullptr) {
-    thread.resume_export(export_id, attachment, std::move(*suspended), std::move(handlers));
+    thread.resume_export(export_id, attachment, socket_path, std::move(*suspended),
+                         std::move(handlers));
   } else {
-    BULKHEAD_RETURN_IF_ERROR(thread.add_export(export_id, attachment,
-                                               get_nbd_socket_path(socket_directory_, attachment),
-                                               std::move(handlers)));
+    BULKHEAD_RETURN_IF_ERROR(
+        thread.add_export(export_id, attachment, socket_path, std::move(handlers)));
   }
   ++export_counts_[thread_index];
   entries_[attachment.id()] = {attachment, export_id, thread_index};
@@ -247,15 +272,29 @@ void AttachmentTable::save_later(const std::string& volume_id) {
 // Saves one at a time, so that control calls are answered while many volumes fail over.
 void AttachmentTable::save_next_config() {
   if (unsaved_ids_.empty()) return;
-  const std::string id = unsaved_ids_.extract(unsaved_ids_.begin()).value();
-  if (const Status status = store_.save(entries_.at(id).attachment); !status.ok()) {
-    spdlog::warn("cannot store the config of volume {}: {}", id, get_message(status));
+  // In turns, so that a file that cannot be written does not hold up the others.
+  const auto next = unsaved_ids_.upper_bound(last_saved_id_);
+  last_saved_id_ = next != unsaved_ids_.end() ? *next : *unsaved_ids_.begin();
+  const Duration delay = save_config(last_saved_id_).ok() ? kSaveInterval : kSaveRetryInterval;
+  save_timer_.start(delay, [this] { save_next_config(); });
+}
+
+void AttachmentTable::save_remaining_configs() {
+  for (const std::string& id : std::set(unsaved_ids_)) save_config(id).IgnoreError();
+}
+
+Status AttachmentTable::save_config(const std::string& volume_id) {
+  Status status = store_.save(entries_.at(volume_id).attachment);
+  if (status.ok()) {
+    unsaved_ids_.erase(volume_id);
+  } else {
+    spdlog::warn("cannot store the config of volume {}: {}", volume_id, get_message(status));
   }
-  save_timer_.start(kSaveInterval, [this] { save_next_config(); });
+  return status;
 }
 
 void AttachmentTable::stop_exports() {
-  while (!unsaved_ids_.empty()) save_next_config();
+  save_remaining_configs();
   const auto latch = std::make_shared<std::latch>(std::ssize(entries_));
   while (!entries_.empty()) {
     stop_export(entries_.begin(), kExitTimeout, [latch] { latch->count_down(); });
@@ -268,7 +307,7 @@ void AttachmentTable::collect_payloads(PayloadWriter& payloads) {
 }
 
 std::vector<SuspendedExport> AttachmentTable::suspend_exports(PayloadWriter& payloads) {
-  while (!unsaved_ids_.empty()) save_next_config();
+  save_remaining_configs();
   std::vector<std::future<SuspendedExport>> results;
   results.reserve(entries_.size());
   for (const auto& [id, entry] : entries_) {

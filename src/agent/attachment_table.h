@@ -69,6 +69,8 @@ class AttachmentTable {
   Entry* find_entry(const std::string& volume_id, ExportThread::ExportId export_id);
   void save_later(const std::string& volume_id);
   void save_next_config();
+  void save_remaining_configs();
+  Status save_config(const std::string& volume_id);
   [[nodiscard]] ExportedVolume describe(const pb::AttachmentDocument& attachment) const;
 
   EventLoop& loop_;
@@ -80,6 +82,7 @@ class AttachmentTable {
   std::map<std::uint64_t, SettleCall> settle_calls_;
   std::uint64_t last_settle_call_id_ = 0;
   std::set<std::string> unsaved_ids_;
+  std::string last_saved_id_;  // Also if that attempt failed.
   Timer save_timer_;
   ExportThread::ExportId last_export_id_ = 0;
   std::vector<std::size_t> export_counts_;  // By thread.

@@ -34,10 +34,12 @@ Status ExportThread::add_export(ExportId id, const pb::AttachmentDocument& attac
 }
 
 void ExportThread::resume_export(ExportId id, pb::AttachmentDocument attachment,
-                                 SuspendedExport suspended, VolumeHandlers handlers) {
+                                 std::filesystem::path socket_path, SuspendedExport suspended,
+                                 VolumeHandlers handlers) {
   context_.loop->post([this, id, attachment = std::move(attachment),
-                       suspended = std::move(suspended), handlers = std::move(handlers)]() mutable {
-    create_export(id, attachment, std::move(handlers)).resume(std::move(suspended));
+                       socket_path = std::move(socket_path), suspended = std::move(suspended),
+                       handlers = std::move(handlers)]() mutable {
+    create_export(id, attachment, std::move(handlers)).resume(std::move(suspended), socket_path);
   });
 }
 

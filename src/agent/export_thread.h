@@ -25,7 +25,8 @@ class ExportThread {
   Status add_export(ExportId id, const pb::AttachmentDocument& attachment,
                     const std::filesystem::path& socket_path, VolumeHandlers handlers);
   // Returns at once, so that the threads resume their exports in parallel.
-  void resume_export(ExportId id, pb::AttachmentDocument attachment, SuspendedExport suspended,
+  void resume_export(ExportId id, pb::AttachmentDocument attachment,
+                     std::filesystem::path socket_path, SuspendedExport suspended,
                      VolumeHandlers handlers);
   void collect_payloads(PayloadWriter& payloads);
   std::future<SuspendedExport> suspend_export(ExportId id, PayloadWriter& payloads);

@@ -1,5 +1,7 @@
 #include "agent/volume_export.h"
 
+#include <spdlog/spdlog.h>
+
 #include <functional>
 
 #include "agent/socket_path.h"
@@ -21,13 +23,30 @@ StreamListenOptions make_listen_options(const std::filesystem::path& socket_path
 VolumeExport::VolumeExport(EventLoop& loop, BlockClient& client, nbd::MemoryPool& memory_pool,
                            const pb::AttachmentDocument& attachment, VolumeHandlers handlers)
     : loop_(loop),
+      attachment_(attachment),
       server_(loop, memory_pool,
-              client.open_volume(to_volume_attachment(attachment), std::move(handlers)),
+              client.open_volume(to_volume_attachment(attachment),
+                                 track_attachment(std::move(handlers))),
               {attachment.name(), attachment.id()}),
       refresh_timer_(loop),
       session_timer_(loop),
       drain_timer_(loop) {
   schedule_session_check();
+}
+
+// The owner of `handlers` stores the attachment later, and not at all once the agent is stopping.
+VolumeHandlers VolumeExport::track_attachment(VolumeHandlers handlers) {
+  handlers.on_config_changed =
+      [this, next = std::move(handlers.on_config_changed)](const pb::VolumeConfig& config) mutable {
+        store_config(attachment_, config);
+        next(config);
+      };
+  handlers.on_controllers_changed = [this, next = std::move(handlers.on_controllers_changed)](
+                                        const std::vector<std::string>& addresses) mutable {
+    attachment_.mutable_controllers()->Assign(addresses.begin(), addresses.end());
+    next(addresses);
+  };
+  return handlers;
 }
 
 void VolumeExport::schedule_session_check() {
@@ -37,22 +56,34 @@ void VolumeExport::schedule_session_check() {
   });
 }
 
-Status VolumeExport::listen(const std::filesystem::path& socket_path) {
-  socket_path_ = socket_path;
+Status VolumeExport::open_listener() {
   BULKHEAD_ASSIGN_OR_RETURN(
-      listener, listen_for_streams(loop_, make_listen_options(socket_path),
+      listener, listen_for_streams(loop_, make_listen_options(socket_path_),
                                    std::bind_front(&VolumeExport::accept_connection, this)));
   listener_ = std::move(listener);
+  return {};
+}
+
+Status VolumeExport::listen(const std::filesystem::path& socket_path) {
+  socket_path_ = socket_path;
+  BULKHEAD_RETURN_IF_ERROR(open_listener());
   // The attachment may have ended while no agent was running.
   refresh_config();
   return share_with_directory_group(socket_path);
 }
 
-void VolumeExport::resume(SuspendedExport suspended) {
-  socket_path_ = suspended.state.socket_path();
-  listener_ =
-      adopt_listener(loop_, make_listen_options(socket_path_), std::move(suspended.listener),
-                     std::bind_front(&VolumeExport::accept_connection, this));
+void VolumeExport::resume(SuspendedExport suspended, const std::filesystem::path& socket_path) {
+  socket_path_ = socket_path;
+  Status status;
+  if (!is_same_socket_path(socket_path, suspended.state.socket_path())) status = open_listener();
+  if (!status.ok()) socket_path_ = suspended.state.socket_path();
+  if (listener_ == nullptr) {
+    listener_ =
+        adopt_listener(loop_, make_listen_options(socket_path_), std::move(suspended.listener),
+                       std::bind_front(&VolumeExport::accept_connection, this));
+  }
+  status.Update(share_with_directory_group(socket_path_));
+  if (!status.ok()) spdlog::error("volume {}: {}", attachment_.id(), get_message(status));
   std::vector<std::unique_ptr<Stream>> streams;
   for (const pb::SavedConnection& connection : suspended.state.connections()) {
     streams.push_back(
@@ -69,6 +100,7 @@ void VolumeExport::suspend(PayloadWriter& payloads,
       [this, listener = listener_->release_socket(), on_suspended = std::move(on_suspended)](
           pb::SavedExport state, std::vector<FileDescriptor> sockets) mutable {
         state.set_socket_path(socket_path_);
+        *state.mutable_attachment() = attachment_;
         on_suspended({std::move(state), std::move(listener), std::move(sockets)});
       });
 }

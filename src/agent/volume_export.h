@@ -21,7 +21,7 @@ class VolumeExport {
 
   Status listen(const std::filesystem::path& socket_path);
   // Instead of listen(): continues the export of the previous agent process.
-  void resume(SuspendedExport suspended);
+  void resume(SuspendedExport suspended, const std::filesystem::path& socket_path);
   void collect_payloads(PayloadWriter& payloads) const { server_.collect_payloads(payloads); }
   // `on_suspended` must not destroy the export.
   void suspend(PayloadWriter& payloads, absl::AnyInvocable<void(SuspendedExport)> on_suspended);
@@ -38,11 +38,14 @@ class VolumeExport {
   void drain(Duration timeout, Callback on_drained);
 
  private:
+  VolumeHandlers track_attachment(VolumeHandlers handlers);
+  Status open_listener();
   void accept_connection(std::unique_ptr<Stream> stream);
   void refresh_config();
   void schedule_session_check();
 
   EventLoop& loop_;
+  pb::AttachmentDocument attachment_;  // With every config that the volume has reported.
   nbd::VolumeServer server_;
   std::filesystem::path socket_path_;
   std::unique_ptr<StreamListener> listener_;

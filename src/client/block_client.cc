@@ -124,7 +124,8 @@ class SplittingVolume final : public ResumableVolume {
   }
 
   void wait_for_writes(ByteRange range, WriteCallback on_done) override {
-    if (!overlaps_pending_write(range)) return deferred_.add(Status(), std::move(on_done));
+    if (!overlaps_pending_write(range))
+      return deferred_.add(make_missing_write_error(range), std::move(on_done));
     const auto joiner = std::make_shared<PieceJoiner>(std::move(on_done));
     session_.get_queue().add_write_completions(expand_to_blocks(range), [&] {
       joiner->add_piece();

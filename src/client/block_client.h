@@ -98,7 +98,8 @@ class ResumableVolume : public AttachedVolume {
                        absl::AnyInvocable<void(pb::SavedVolume)> on_saved) = 0;
   // Continues those writes. It must be the first call.
   virtual void resume(const pb::SavedVolume& saved, const PayloadReader& payloads) = 0;
-  // Completes after the unfinished writes that overlap `range`, with their first error.
+  // Completes after the unfinished writes that overlap `range`, with their first error. Fails with
+  // ABORTED if there is none, because only an acknowledgement shows that a write is saved.
   virtual void wait_for_writes(ByteRange range, WriteCallback on_done) = 0;
   // An idle volume that has lost its session does not hear of a detach. Call this every few seconds
   // to restore the session. It sends nothing otherwise.

@@ -353,6 +353,13 @@ void IoQueue::restore_writes(const pb::SavedSession& saved, const PayloadReader&
   if (saved.has_barrier() && has_write()) push_barrier([] {});
 }
 
+std::uint64_t get_end_of_writes(const pb::SavedSession& saved) {
+  std::uint64_t end = 0;
+  for (const pb::SavedWrite& write : saved.writes())
+    end = std::max(end, write.request().offset() + write.request().length());
+  return end;
+}
+
 void IoQueue::add_write_completions(ByteRange range,
                                     absl::FunctionRef<Completion()> make_completion) {
   for (auto interval = find_first_interval_after(range.offset);

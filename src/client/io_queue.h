@@ -171,4 +171,7 @@ class IoQueue {
   bool allows_overlapping_writes_ = is_bug_injected("overlapping_writes");
 };
 
+// A lower bound for the pair's size, which the stored config of a resumed volume may be below.
+std::uint64_t get_end_of_writes(const pb::SavedSession& saved);
+
 }  // namespace bulkhead

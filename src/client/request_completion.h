@@ -7,14 +7,15 @@
 
 namespace bulkhead {
 
-// Completes a request when all its pieces have, with the first error.
+// Completes a request when all its pieces have, with the first error. Any other error replaces
+// CANCELLED, which states that the next process continues every unfinished piece.
 class PieceJoiner {
  public:
   explicit PieceJoiner(AttachedVolume::WriteCallback on_done) : on_done_(std::move(on_done)) {}
 
   void add_piece() { ++pending_count_; }
   void complete_piece(const Status& status) {
-    status_.Update(status);
+    if (!status.ok() && (status_.ok() || absl::IsCancelled(status_))) status_ = status;
     if (--pending_count_ == 0) on_done_(status_);
   }
 
@@ -47,6 +48,11 @@ class DeferredCompletions {
   std::vector<Callback> callbacks_;
   Timer timer_;
 };
+
+inline Status make_missing_write_error(ByteRange range) {
+  return make_error(StatusCode::kAborted, "the volume has no write at offset {} with length {}",
+                    range.offset, range.length);
+}
 
 inline Status check_request_range(ByteRange range, std::uint64_t volume_size) {
   if (range.offset <= volume_size && range.length <= volume_size - range.offset) return {};

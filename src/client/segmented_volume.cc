@@ -4,6 +4,7 @@
 #include <cstring>
 #include <map>
 
+#include "client/io_queue.h"
 #include "common/check.h"
 #include "common/injected_bug.h"
 #include "protocol/saved_state.pb.h"
@@ -152,9 +153,13 @@ void SegmentedVolume::write_zeros(ByteRange range, WriteCallback on_done) {
 }
 
 void SegmentedVolume::wait_for_writes(ByteRange range, WriteCallback on_done) {
-  if (!overlaps_pending_write(range)) return deferred_.add(Status(), std::move(on_done));
+  if (!overlaps_pending_write(range))
+    return deferred_.add(make_missing_write_error(range), std::move(on_done));
   split_request(range, std::move(on_done),
-                [](const Piece& piece, std::uint64_t, WriteCallback on_written) {
+                [this](const Piece& piece, std::uint64_t, WriteCallback on_written) {
+                  // The previous process has received the acknowledgement of this piece.
+                  if (!piece.segment.overlaps_pending_write(piece.range))
+                    return deferred_.add(Status(), std::move(on_written));
                   piece.segment.wait_for_writes(piece.range, std::move(on_written));
                 });
 }
@@ -210,7 +215,10 @@ void SegmentedVolume::suspend(PayloadWriter& payloads,
 
 void SegmentedVolume::resume(const pb::SavedVolume& saved, const PayloadReader& payloads) {
   for (const auto& [pair_id, session] : saved.sessions()) {
-    open_unknown_segments(pair_id % kMaxSegmentCount + 1);
+    const std::uint64_t index = pair_id % kMaxSegmentCount;
+    open_unknown_segments(index + 1);
+    if (const std::uint64_t end = get_end_of_writes(session); end > 0)
+      size_ = std::max(size_, index * segment_size_ + end);
   }
   for (const auto& segment : segments_) segment->resume(saved, payloads);
 }

@@ -113,12 +113,13 @@ void VolumeSession::add_controllers(std::vector<std::string> addresses) {
 
 pb::SavedVolume VolumeSession::suspend(PayloadWriter& payloads) {
   pb::SavedVolume saved;
+  // Also after the end of the attachment: a superseded client must not pass for a new one.
+  pb::SavedSession& session = (*saved.mutable_sessions())[attachment_.config.volume_id()];
+  session.set_attachment_number(attachment_.config.attachment_number());
+  session.set_writer_id(writer_id_);
+  session.set_writer_number(writer_number_);
+  session.set_acknowledged_sequence(acknowledged_sequence_);
   if (end_status_.ok()) {
-    pb::SavedSession& session = (*saved.mutable_sessions())[attachment_.config.volume_id()];
-    session.set_attachment_number(attachment_.config.attachment_number());
-    session.set_writer_id(writer_id_);
-    session.set_writer_number(writer_number_);
-    session.set_acknowledged_sequence(acknowledged_sequence_);
     queue_.save_writes(session, payloads);
     handlers_.on_ended = nullptr;
     end_attachment(absl::CancelledError("the volume was suspended"));
@@ -132,6 +133,8 @@ void VolumeSession::resume(const pb::SavedVolume& saved, const PayloadReader& pa
   if (found == saved.sessions().end()) return;
   const pb::SavedSession& session = found->second;
   attachment_.config.set_attachment_number(session.attachment_number());
+  attachment_.config.set_size_bytes(
+      std::max(attachment_.config.size_bytes(), get_end_of_writes(session)));
   writer_id_ = session.writer_id();
   writer_number_ = session.writer_number();
   acknowledged_sequence_ = Sequence(session.acknowledged_sequence());

@@ -1,8 +1,12 @@
 """An agent that is restarted for an upgrade keeps its NBD connections."""
 
 import os
+import re
 import socket
+import stat
 import struct
+import tempfile
+from pathlib import Path
 from urllib.parse import unquote
 
 import nbd
@@ -17,10 +21,14 @@ def start_write(handle, data, offset):
     return handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), offset)
 
 
+def get_socket_path(uri):
+    return Path(unquote(uri.partition("socket=")[2]))
+
+
 def connect_socket(uri):
     connection = socket.socket(socket.AF_UNIX)
     connection.settimeout(60)
-    connection.connect(unquote(uri.partition("socket=")[2]))
+    connection.connect(str(get_socket_path(uri)))
     return connection
 
 
@@ -133,3 +141,90 @@ def test_upgrades_leak_no_descriptor_and_a_stop_closes_the_connections(cluster):
     cluster.stop_processes("agent-1")
     with pytest.raises(nbd.Error):
         read_range(handle, 1)
+
+
+def get_attachment_path(cluster, volume):
+    return cluster.get_process("agent-1").data_directory / f"{volume['id']}.json"
+
+
+@pytest.mark.parametrize("segment_size", ["0", "4MiB"])
+def test_upgrade_with_an_outdated_stored_size_keeps_a_write_waiting(start_cluster, segment_size):
+    cluster = start_cluster(servers_per_zone=2)
+    volume = cluster.cli.run("volume", "create", "data", "--zone", "a", "--size", "8MiB",
+                             "--segment-size", segment_size)
+    uri = cluster.attach_volume("data")
+    path = get_attachment_path(cluster, volume)
+    outdated_content = path.read_text()
+    cluster.cli.run("volume", "resize", "data", "--size", "16MiB")
+    handle = connect_nbd(uri)
+    write_range(handle, b"o" * 4096, 12 * MIB)
+    cluster.kill_processes("a-server-1")
+    cookie = start_write(handle, b"n" * 4096, 12 * MIB)
+    assert not poll_command(handle, cookie, 2)
+    path.write_text(outdated_content)
+    cluster.restart_processes("agent-1")
+    assert not poll_command(handle, cookie, 1)
+    assert read_range(handle, 4096, 15 * MIB) == bytes(4096)
+    cluster.start_processes("a-server-1")
+    assert poll_command(handle, cookie, 60)
+    cluster.kill_processes("agent-1")
+    cluster.start_processes("agent-1")
+    assert read_range(connect_nbd(uri), 4096, 12 * MIB) == b"n" * 4096
+
+
+def test_failed_save_of_a_config_is_repeated(cluster):
+    volume = cluster.create_volume("data", "8MiB")
+    uri = cluster.attach_volume("data")
+    path = get_attachment_path(cluster, volume)
+    hidden_directory = path.parent.rename(path.parent.with_name("hidden"))
+    path.parent.touch()
+    cluster.cli.run("volume", "resize", "data", "--size", "16MiB")
+    assert connect_nbd(uri).get_size() == 16 * MIB
+    wait_until(lambda: "cannot store the config" in cluster.read_logs()["agent-1"], "a failed save")
+    path.parent.unlink()
+    hidden_directory.rename(path.parent)
+    wait_until(lambda: f'"size_bytes":"{16 * MIB}"' in path.read_text(), "the stored size")
+
+
+def test_upgrade_keeps_the_connections_of_a_damaged_attachment_file_and_rewrites_it(cluster):
+    volume = cluster.create_volume("data")
+    handle = connect_nbd(cluster.attach_volume("data"))
+    write_range(handle, b"content")
+    path = get_attachment_path(cluster, volume)
+    path.write_text("")
+    cluster.restart_processes("agent-1")
+    assert read_range(handle, 7) == b"content"
+    wait_until(lambda: volume["id"] in path.read_text(), "the stored attachment")
+
+
+def test_upgrade_keeps_the_connections_when_socket_directory_changes(cluster):
+    cluster.create_volume("data")
+    uri = cluster.attach_volume("data")
+    handle = connect_nbd(uri)
+    write_range(handle, b"content")
+
+    def upgrade_with_directory(directory):
+        path = cluster.get_process("agent-1").config_path
+        path.write_text(re.sub(r"socket_directory = .*", f'socket_directory = "{directory}"',
+                               path.read_text()))
+        cluster.restart_processes("agent-1")
+        assert read_range(handle, 7) == read_range(connect_nbd(uri), 7) == b"content"
+
+    directory = get_socket_path(uri).parent
+    with tempfile.TemporaryDirectory() as parent:  # Short enough for a socket's path.
+        link = Path(parent) / "sockets"
+        link.symlink_to(directory)
+        upgrade_with_directory(link)
+        link.unlink()
+        directory.rename(link)
+        upgrade_with_directory(directory)
+
+
+def test_upgrade_opens_the_sockets_to_the_group_of_their_directory(cluster):
+    cluster.create_volume("data")
+    uri = cluster.attach_volume("data")
+    path = get_socket_path(uri)
+    path.parent.chmod(0o2710)
+    cluster.restart_processes("agent-1")
+    connect_nbd(uri)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o660

@@ -6,8 +6,10 @@
 #include <optional>
 #include <random>
 
+#include "client/request_completion.h"
 #include "protocol/admin.pb.h"
 #include "protocol/error.h"
+#include "protocol/payload_file.h"
 #include "tests/unit/client/fake_node.h"
 #include "tests/unit/client/filled_buffer.h"
 
@@ -386,6 +388,44 @@ TEST_F(BlockClientTest, LearnsAGrownSize) {
   open_session();
   EXPECT_EQ(volume_->get_size(), 2 * kVolumeSize);
   EXPECT_TRUE(read({kVolumeSize, kBlockSize}).ok());
+}
+
+TEST_F(BlockClientTest, ResumedWriteBeyondTheStoredSizeWaitsForItsAcknowledgement) {
+  first_.config.set_version(2);
+  first_.config.set_size_bytes(2 * kVolumeSize);
+  open_session();
+  first_.holds_writes = true;
+  const ByteRange range{kVolumeSize, kBlockSize};
+  volume_->write_zeros(range, [](const Status&) {});
+  PayloadWriter payloads;
+  pb::SavedVolume saved;
+  volume_->suspend(payloads, [&](pb::SavedVolume result) { saved = std::move(result); });
+  world_.run_for(10ms);
+
+  volume_ = open_volume(VolumeId(1));
+  volume_->resume(saved, PayloadReader());
+  volume_->wait_for_writes(range, record_write());
+  EXPECT_FALSE(wait_for_writes(1s));
+  first_.release_writes();
+  EXPECT_TRUE(wait_for_writes(1s));
+  EXPECT_TRUE(write_status_.ok()) << write_status_;
+}
+
+TEST_F(BlockClientTest, WaitForAWriteThatWasNotSavedFails) {
+  volume_->resume({}, PayloadReader());
+  volume_->wait_for_writes({0, kBlockSize}, record_write());
+  ASSERT_TRUE(wait_for_writes(1s));
+  EXPECT_TRUE(absl::IsAborted(write_status_)) << write_status_;
+}
+
+TEST(PieceJoinerTest, FailureOfAPieceReplacesTheCancellationOfAnother) {
+  Status result;
+  PieceJoiner joiner([&](const Status& status) { result = status; });
+  joiner.add_piece();
+  joiner.add_piece();
+  joiner.complete_piece(absl::CancelledError("suspended"));
+  joiner.complete_piece(absl::AbortedError("withdrawn"));
+  EXPECT_TRUE(absl::IsAborted(result)) << result;
 }
 
 TEST_F(BlockClientTest, FencingFailsPendingAndLaterRequests) {

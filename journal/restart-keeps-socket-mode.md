@@ -1,0 +1,12 @@
+# A restart left the NBD sockets owner-only
+
+A tester of the clients followed the steps that admit QEMU's group: give the socket directory a group and the mode 2710, and
+restart the agent. The existing sockets kept the mode 600.
+
+**Cause.** A restart adopts the listening sockets, and only a new socket got its mode. It also kept the group that it had been
+created with.
+
+**Fix.** An adopted socket gets the directory's group and the mode 660 too. If the directory has lost its set-group-ID bit, the socket
+becomes owner-only again.
+
+**Test.** `test_upgrade_opens_the_sockets_to_the_group_of_their_directory` in `test_agent_upgrade.py`.
