@@ -1359,7 +1359,7 @@ components:
       properties:
         zone: {type: string}
         servers: {type: array, items: {type: string}}
-        may_stop: {type: boolean, description: Whether the last three counts are all 0}
+        may_stop: {type: boolean, description: Whether the last three counts are 0 and both lists of ids are empty}
         expected_stall_seconds:
           description: The longest write stall. Null if some pair would wait for the servers' return
           type: [number, "null"]
@@ -1369,6 +1369,10 @@ components:
         no_target_count: {type: integer, description: Written pairs that could not be copied}
         unavailable_count: {type: integer, description: Pairs that would have no live copy}
         unavailable_volume_ids: {type: array, items: {type: string}, description: At most 1000}
+        last_snapshot_volume_ids:
+          description: At most 1000 volumes with a snapshot that would have no live copy
+          type: array
+          items: {type: string}
     ServerMode: {enum: [in_service, maintenance, draining]}
     ServerCondition:
       description: >
@@ -1400,7 +1404,7 @@ components:
           server: {type: string}
           is_up: {type: boolean}
           segment: {type: integer, description: An index into the volume's `segments`}
-          reason: {enum: [unconfirmed, later_writes, other_history, missing_blocks, untrusted_member]}
+          reason: {enum: [unconfirmed, later_writes, other_history, missing_blocks, untrusted_member, snapshots_only]}
           member_epoch: {type: integer, description: The last epoch in which the server was a member}
           last_sequence: {type: integer, description: The sequence number of the copy's last write}
           size_bytes: *count
@@ -1467,6 +1471,12 @@ components:
         degraded_count: *count
         unavailable_count: *count
         stalled_count: *count
+        degraded_snapshot_volume_count:
+          type: integer
+          description: Volumes with a snapshot that one member holds and the other has yet to fetch
+        unavailable_snapshot_volume_count:
+          type: integer
+          description: Volumes with a snapshot that a member lacks and no running member holds intact
         feature_level: *count
         notices: {type: array, items: {type: string}, description: What waits for an operator}
     ServerList:

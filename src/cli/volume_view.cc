@@ -126,13 +126,15 @@ std::string format_kept_copies(const json& volume, const json& copies) {
                         format_field(copy, "member_epoch"), format_field(copy, "last_sequence"),
                         describe_kept_copy(copy));
   }
-  if (copies.empty() || volume.at("health") != "unavailable") return text;
-  return text + fmt::format(
-                    "If both members are lost for good, this says what a promotion loses:\n"
-                    "  bulkhead volume promote {} --from {}\n",
-                    format_field(volume, "id"),
-                    is_segmented(volume) ? "SERVER --segment INDEX"
-                                         : format_field(copies.front(), "server"));
+  const auto newest = std::ranges::find_if(
+      copies, [](const json& copy) { return copy.at("reason") != "snapshots_only"; });
+  if (newest == copies.end() || volume.at("health") != "unavailable") return text;
+  return text +
+         fmt::format(
+             "If both members are lost for good, this says what a promotion loses:\n"
+             "  bulkhead volume promote {} --from {}\n",
+             format_field(volume, "id"),
+             is_segmented(volume) ? "SERVER --segment INDEX" : format_field(*newest, "server"));
 }
 
 std::string format_attached_hosts(const json& volume) {
@@ -151,6 +153,7 @@ std::string describe_kept_copy(const json& copy) {
   if (reason == "later_writes") return "has writes that the members lack";
   if (reason == "other_history") return "belongs to another history than the members";
   if (reason == "missing_blocks") return "may have blocks that a member cannot read";
+  if (reason == "snapshots_only") return "has only snapshots, which a member may lack";
   if (reason == "untrusted_member")
     return "is a member's replica that may lack acknowledged writes";
   return "is kept until both members have shown that they hold its data";

@@ -98,6 +98,11 @@ Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
                       member->get_member().server_name(), record.name());
   }
   BULKHEAD_ASSIGN_OR_RETURN(holder, find_holder(zone, id, selector));
+  if (holder->kept_copies.at(id).reason() == pb::KeptCopy::SNAPSHOTS_ONLY) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the copy on server {} has only snapshots of volume {}: promote another copy",
+                      selector.server_name(), record.name());
+  }
   if (index == 0) {
     start_history(record, holder->get_id());
     return {};

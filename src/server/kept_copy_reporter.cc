@@ -6,7 +6,13 @@ namespace bulkhead {
 namespace {
 
 std::optional<pb::KeptCopy::Reason> derive_reason(const Replica& replica) {
-  if (replica.get_record().is_partial()) return std::nullopt;
+  if (replica.has_needed_snapshots()) return pb::KeptCopy::SNAPSHOTS_ONLY;
+  if (replica.get_record().is_partial()) {
+    const bool has_snapshots =
+        !replica.collect_disposal_facts(DisposalFacts::Cause::kRelease).cut_ids.empty();
+    if (replica.is_former_member() && has_snapshots) return pb::KeptCopy::SNAPSHOTS_ONLY;
+    return std::nullopt;
+  }
   if (replica.is_member() && replica.get_integrity() > Integrity::kPresumed) {
     return pb::KeptCopy::UNTRUSTED_MEMBER;
   }

@@ -7,7 +7,7 @@
 
 namespace bulkhead {
 
-// Tells the controller of the whole copies on this node that serve nobody, so that an operator can
+// Tells the controller of the copies on this node that serve nobody, so that an operator can
 // promote one, and cannot remove the node by mistake.
 class KeptCopyReporter {
  public:

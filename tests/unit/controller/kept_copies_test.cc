@@ -70,6 +70,15 @@ TEST_F(KeptCopiesTest, PromotionIsRefusedWhileAMemberMayServeOrForAnotherCopy) {
   EXPECT_EQ(get_code(kPromote), StatusCode::kNotFound);
 }
 
+TEST_F(KeptCopiesTest, CopyWithOnlySnapshotsIsNeitherPromotedNorRemoved) {
+  get_node(NodeId(3)).kept_copies[id_].set_reason(pb::KeptCopy::SNAPSHOTS_ONLY);
+  keep_copy(NodeId(3), id_, 7);
+  crash_nodes({1, 2});
+  EXPECT_THAT(get_message(call(kPromote).status()), HasSubstr("has only snapshots"));
+  crash_nodes({3});
+  EXPECT_THAT(try_remove_server("server-3"), HasSubstr("keeps a copy"));
+}
+
 TEST_F(KeptCopiesTest, DiscardsACopyUnlessItMayBeTheLast) {
   keep_copy(NodeId(3), id_, 7);
   EXPECT_EQ(get_code(kDiscard), StatusCode::kOk);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/data.pb.h"
+#include "server/kept_copy_reporter.h"
 #include "tests/unit/server/scripted_zone.h"
 
 namespace bulkhead {
@@ -344,6 +345,23 @@ TEST_F(LastSnapshotHolderTest, KeepsItThroughEvictionsAndARestartWhenTheCopyIsAb
   set_snapshot_rate(kGiB);
   for (const std::size_t index : {2, 3}) expect_snapshot_on(index);
   EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
+}
+
+TEST_F(LastSnapshotHolderTest, IsReportedAsKeptDuringAndAfterAnAbandonedCopy) {
+  const auto expect_report = [this] {
+    KeptCopyReporter reporter(servers[1].shard->get_node()->get_replicas());
+    reporter.update_replica(kVolumeId);
+    pb::Heartbeat heartbeat;
+    reporter.fill_heartbeat(heartbeat);
+    ASSERT_EQ(heartbeat.kept_copies_size(), 1);
+    EXPECT_EQ(heartbeat.kept_copies(0).reason(), pb::KeptCopy::SNAPSHOTS_ONLY);
+  };
+  start_slow_copy();
+  ASSERT_EQ(find_replica(1)->get_role(), ReplicaRole::kCandidate);
+  expect_report();
+  world.run_for(30s);
+  ASSERT_TRUE(find_replica(1)->is_former_member());
+  expect_report();
 }
 
 TEST_F(LastSnapshotHolderTest, TakesASecondCopyAfterAnAbandonedOne) {
