@@ -217,6 +217,7 @@ def test_upgrade_keeps_the_connections_when_socket_directory_changes(cluster):
         upgrade_with_directory(link)
         link.unlink()
         directory.rename(link)
+        directory.mkdir(0o700)
         upgrade_with_directory(directory)
 
 
