@@ -20,10 +20,18 @@
 #define HAS_OLD_DISK 0
 #endif
 
+/* 1: nodes stay away, and their stops are recorded. 0: an operator may remove any of them. */
+#ifndef HAS_STOPS
+#define HAS_STOPS 0
+#endif
+
 #define TRUST_DAMAGED_LOG 1
 #define IGNORE_CLIENT_EVIDENCE 2
 #define DELETE_ON_REMOVAL 3
 #define ASSUME_PROOF 4
+#define SERVE_WITHOUT_WITNESS 5
+#define RECORD_STOP_WITHOUT_PROOF 6
+#define IGNORE_REGISTRATION 7
 #ifndef BUG
 #define BUG 0
 #endif
@@ -51,9 +59,16 @@ typedef Replica {
   unsigned required_sequence : 2;
   unsigned integrity : 3;
   unsigned is_commit_exact : 1;
+  unsigned is_witness_waived : 1;
+  /* The positions in its log of the records of its own and its peer's stop: the last sequence + 1. */
+  unsigned stop_position : 2;
+  unsigned peer_stop_position : 2;
   unsigned was_refuted : 1 /* For the properties: a client has shown it a later sequence. */
 };
 Replica replicas[NODE_COUNT];
+
+/* The node has stopped, and has not registered since. */
+bit is_stopped[NODE_COUNT];
 
 #define NOBODY 7
 byte paired_primary = 0;
@@ -64,6 +79,7 @@ byte write_count;
 byte acknowledged_writes;
 byte client_writes;
 bool had_old_disk;
+bool had_false_removal;
 
 #define latest configs[cutover_count]
 #define is_member(n) (latest.source == n || latest.target == n)
@@ -71,7 +87,12 @@ bool had_old_disk;
 #define count_bits(mask) (((mask) & 1) + (((mask) >> 1) & 1) + (((mask) >> 2) & 1))
 #define highest_bit(mask) ((mask) >= 4 -> 4 : ((mask) >= 2 -> 2 : (mask)))
 #define last_sequence_of(n) count_bits(replicas[n].writes)
-#define is_trusted(n) (is_member(n) && replicas[n].integrity <= PRESUMED)
+#define is_usable(n) (is_member(n) && replicas[n].integrity <= PRESUMED)
+#define is_trusted(n)                                                                   \
+  (is_usable(n) && (replicas[n].integrity == PROVEN || replicas[n].is_witness_waived || \
+                    BUG == SERVE_WITHOUT_WITNESS))
+#define can_record_stop(n) \
+  (is_member(n) && replicas[n].integrity <= (BUG == RECORD_STOP_WITHOUT_PROOF -> PRESUMED : PROVEN))
 #define holds(n, mask) ((replicas[n].writes & (mask)) == (mask))
 
 /* decide_disposal. The first later cutover has the lowest sequence unless a disk went back. */
@@ -80,7 +101,7 @@ bool had_old_disk;
   (removal_of(n).has_proof || replicas[n].is_commit_exact || BUG == ASSUME_PROOF \
        -> replicas[n].committed_sequence : last_sequence_of(n))
 #define is_covered_by(n, member)                                                           \
-  (is_trusted(member) && needed_sequence(n) <= last_sequence_of(member) &&                  \
+  (is_usable(member) && needed_sequence(n) <= last_sequence_of(member) &&                  \
    needed_sequence(n) <= removal_of(n).last_sequence && needed_sequence(n) <= latest.last_sequence)
 
 #define self replicas[n]
@@ -98,16 +119,25 @@ inline delete_replica(node) {
   replicas[node].required_sequence = 0;
   replicas[node].integrity = PROVEN;
   replicas[node].is_commit_exact = false;
+  replicas[node].is_witness_waived = false;
+  replicas[node].stop_position = 0;
+  replicas[node].peer_stop_position = 0;
   replicas[node].was_refuted = false
 }
 
 inline restart(node) {
   unpair(node);
   replicas[node].is_commit_exact = false;
+  replicas[node].is_witness_waived = false;
   replicas[node].integrity = (replicas[node].integrity == PROVEN -> PRESUMED : replicas[node].integrity)
 }
 
+/* The records that follow the write in the log are lost with it. */
 inline drop_last_write(node) {
+  replicas[node].stop_position =
+      (replicas[node].stop_position > last_sequence_of(node) -> 0 : replicas[node].stop_position);
+  replicas[node].peer_stop_position =
+      (replicas[node].peer_stop_position > last_sequence_of(node) -> 0 : replicas[node].peer_stop_position);
   replicas[node].writes = replicas[node].writes - highest_bit(replicas[node].writes);
   if
   :: replicas[node].committed_sequence > last_sequence_of(node) -> replicas[node].committed_sequence--
@@ -123,7 +153,8 @@ inline finish_pairing(node) {
 }
 
 #define is_open_pair(n) \
-  (is_member(n) && paired_primary == NOBODY && self.integrity != STALE && peer.integrity != STALE)
+  (is_member(n) && paired_primary == NOBODY && self.integrity != STALE && peer.integrity != STALE && \
+   !is_stopped[n] && !is_stopped[peer_of(n)])
 #define is_stale(n, witness)                                                          \
   (last_sequence_of(n) < replicas[witness].committed_sequence ||                       \
    (replicas[n].integrity == SUSPECT && replicas[witness].integrity != SUSPECT &&      \
@@ -168,6 +199,27 @@ proctype Node(byte n) {
     }
   :: d_step { HAS_OLD_DISK && can_lose_write(n) ->
               restart(n); drop_last_write(n); had_old_disk = true }
+  /* An operator forces the removal of a peer that still has its data, and returns. */
+  :: d_step { !HAS_STOPS && is_member(n) && self.integrity == PRESUMED ->
+              self.is_witness_waived = true; had_false_removal = true }
+  /* A clean stop, an exit that the controller sees, and the peer's record of either. */
+  :: d_step { HAS_STOPS && !is_stopped[n] && can_record_stop(n) ->
+              self.stop_position = last_sequence_of(n) + 1; restart(n); is_stopped[n] = true }
+  :: d_step { HAS_STOPS && !is_stopped[n] && is_member(n) -> restart(n); is_stopped[n] = true }
+  :: d_step { !is_stopped[n] && can_record_stop(n) && is_stopped[peer_of(n)] ->
+              self.peer_stop_position = last_sequence_of(n) + 1 }
+  /* A registration voids the records that name the node's earlier incarnation. */
+  :: d_step {
+      is_stopped[n] ->
+      is_stopped[n] = false;
+      self.integrity = (self.stop_position > 0 && self.integrity <= UNVERIFIED -> PROVEN : self.integrity);
+      if
+      :: BUG != IGNORE_REGISTRATION && is_member(n) -> self.stop_position = 0; peer.peer_stop_position = 0
+      :: else
+      fi
+    }
+  :: d_step { is_member(n) && !is_stopped[n] && self.integrity == PRESUMED && peer.integrity == STALE &&
+              !is_stale(n, peer_of(n)) -> self.is_witness_waived = true }
   /* The client opens a session, and names its last acknowledged sequence. */
   :: d_step {
       is_member(n) && self.integrity != STALE && client_sequence > last_sequence_of(n) ->
@@ -180,10 +232,11 @@ proctype Node(byte n) {
       :: else
       fi
     }
-  /* Verification by the client that wrote last, or by a peer whose history is no longer. */
+  /* Verification by the peer's stop, by the client that wrote last, or by a peer whose history is no longer. */
   :: d_step {
-      is_member(n) && self.integrity <= UNVERIFIED &&
-      ((client_sequence > 0 && client_sequence <= last_sequence_of(n)) ||
+      is_member(n) && !is_stopped[n] && self.integrity <= UNVERIFIED &&
+      (self.peer_stop_position > 0 ||
+       (client_sequence > 0 && client_sequence <= last_sequence_of(n)) ||
        (last_sequence_of(peer_of(n)) <= last_sequence_of(n) && peer.required_sequence <= last_sequence_of(n))) ->
       self.integrity = PROVEN
     }
@@ -215,6 +268,7 @@ proctype Cutover(byte n; byte target) {
   do
   :: d_step {
       cutover_count < MAX_CUTOVER_COUNT && is_trusted(n) && !is_member(target) &&
+      !is_stopped[n] && !is_stopped[target] &&
       (!replicas[target].exists || is_covered_by(target, n)) ->
       paired_primary = NOBODY;
       cutover_count++;
@@ -223,6 +277,7 @@ proctype Cutover(byte n; byte target) {
       latest.last_sequence = last_sequence_of(n);
       latest.has_proof = self.integrity == PROVEN;
       self.cutover_count = cutover_count;
+      self.peer_stop_position = 0;
       delete_replica(target);
       replicas[target].exists = true;
       replicas[target].cutover_count = cutover_count;
@@ -250,8 +305,8 @@ proctype Monitor() {
         stored_writes = stored_writes | replicas[other].writes;
         if
         :: is_trusted(other) ->
-          /* A member that may serve alone has every acknowledged write, if anybody could know. */
-          assert(had_old_disk || holds(other, acknowledged_writes));
+          /* A member that may serve alone has every acknowledged write, unless the operator gave it up. */
+          assert((had_old_disk && had_false_removal) || holds(other, acknowledged_writes));
           assert(client_sequence > last_sequence_of(other) || holds(other, client_writes));
           assert(!replicas[other].was_refuted)
         :: else

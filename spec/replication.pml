@@ -26,6 +26,11 @@
 #define HAS_READS 1
 #endif
 
+/* 1 lets the disk of node 0 forget its seal and its last config. history.pml covers lost writes. */
+#ifndef HAS_OLD_DISK
+#define HAS_OLD_DISK 0
+#endif
+
 /* -DBUG=NAME removes one mechanism. */
 #define NO_SEAL 1
 #define NO_LEASE_WAIT 2
@@ -37,6 +42,7 @@
 #define READ_UNSETTLED 8
 #define VOLATILE_SEAL 9
 #define FENCE_BY_LEASE_EXPIRY 10
+#define REJOIN_ON_TIMEOUT 11
 #ifndef BUG
 #define BUG 0
 #endif
@@ -71,7 +77,9 @@ typedef Replica {
   unsigned is_unflushed : 1;
   unsigned previous_value : 2; /* What a crash leaves while is_unflushed. */
   unsigned is_paired : 1;      /* Each end of a pair has its own view. */
-  unsigned has_lease : 1
+  unsigned has_lease : 1;
+  unsigned is_unchecked : 1;     /* It has restarted, and no controller has answered it. */
+  unsigned can_forget_config : 1 /* No write follows its last config in the log. */
 };
 Replica replicas[NODE_COUNT];
 
@@ -127,7 +135,8 @@ bool is_fenced;     /* The detach was reported, so the first attachment must hav
 #define view(n) configs[replicas[n].version]
 #define peer_of(n) (view(n).primary + view(n).mirror - n)
 #define is_primary(n) (replicas[n].kind == MEMBER && view(n).primary == n)
-#define is_open(n) (replicas[n].kind == MEMBER && (!replicas[n].is_sealed || BUG == NO_SEAL))
+#define is_open(n) \
+  (replicas[n].kind == MEMBER && !replicas[n].is_unchecked && (!replicas[n].is_sealed || BUG == NO_SEAL))
 #define is_withheld (published_version < latest_version)
 #define visible_version(n) \
   (configs[published_version].primary == n -> latest_version : published_version)
@@ -181,6 +190,8 @@ inline leave_pair(node) {
 }
 
 inline apply_config(node, new_version) {
+  replicas[node].can_forget_config =
+      HAS_OLD_DISK && node == 0 && replicas[node].kind == MEMBER && new_version == replicas[node].version + 1;
   leave_pair(node);
   if
   :: configs[new_version].primary != node || configs[new_version].attachment != view(node).attachment ->
@@ -323,6 +334,7 @@ proctype Frontend(byte n) {
       self.is_in_doubt = true;
       self.value = request.value;
       self.sequence++;
+      self.can_forget_config = false;
       if
       :: is_connected(n) -> set_transfer(peer_of(n), self.sequence, self.value, false)
       :: else
@@ -348,6 +360,7 @@ proctype Backend(byte n) {
       :: is_open(n) && transfers[n].sequence == self.sequence + 1 ->
         flush_log(n);
         self.sequence++;
+        self.can_forget_config = false;
         self.value = transfers[n].value;
         self.is_in_doubt = true;
         if
@@ -404,18 +417,38 @@ proctype Backend(byte n) {
       :: else
       fi
     }
+  /* A restart with an old disk. */
+  :: d_step {
+      HAS_OLD_DISK && n == 0 && self.kind == MEMBER && !self.is_unflushed ->
+      leave_pair(n);
+      clear_request(n);
+      set_transfer(n, 0, 0, false);
+      self.has_lease = false;
+      self.is_sealed = false;
+      self.version = self.version - self.can_forget_config;
+      self.can_forget_config = false;
+      self.is_unchecked = true
+    }
+  /* The controller's answer waits for the node's cutover, and voids its other proposals. */
+  :: d_step {
+      self.is_unchecked && self.version >= visible_version(n) && !(is_withheld && latest.primary == n) ->
+      self.is_unchecked = false;
+      proposals[n].epoch = 0;
+      proposals[n].candidate = 0
+    }
+  :: d_step { self.is_unchecked && BUG == REJOIN_ON_TIMEOUT -> self.is_unchecked = false }
   /* A config arrives from anyone who knows it: the next one, or the newest. */
   :: d_step { self.version < visible_version(n) && self.kind != ABSENT ->
               apply_config(n, self.version + 1) }
   :: d_step { self.version < visible_version(n) && self.kind != ABSENT ->
               newest_version = visible_version(n); apply_config(n, newest_version) }
   /* A lease follows every config that the controller has sent. It expires at any time. */
-  :: d_step { HAS_READS && is_primary(n) && self.version >= visible_version(n) ->
+  :: d_step { HAS_READS && is_primary(n) && !self.is_unchecked && self.version >= visible_version(n) ->
               self.has_lease = true }
   :: d_step { self.has_lease -> self.has_lease = false }
   /* Seal, and propose unchanged members. */
   :: d_step {
-      self.kind == MEMBER && view(n).epoch < MAX_EPOCH && NODE_COUNT > 2 ->
+      self.kind == MEMBER && !self.is_unchecked && view(n).epoch < MAX_EPOCH && NODE_COUNT > 2 ->
       flush_log(n);
       leave_pair(n);
       self.is_sealed = true
