@@ -9,6 +9,7 @@
 
 #include "common/check.h"
 #include "common/injected_bug.h"
+#include "storage/engine/bit_correction.h"
 
 namespace bulkhead::storage {
 namespace {
@@ -21,9 +22,6 @@ constexpr int kMaxSaltDistance = 8;
 // Returns nothing unless the records of the batch at the start of `bytes` are intact.
 std::optional<std::vector<Record>> decode_records(const BatchHeader& header,
                                                   std::string_view bytes) {
-  if (compute_batch_size(header.records_size, header.block_count) > bytes.size()) {
-    return std::nullopt;
-  }
   const std::string_view encoded = bytes.substr(sizeof(header), header.records_size);
   if (encoded.empty() || compute_checksum(encoded) != header.records_checksum) return std::nullopt;
   std::vector<Record> records;
@@ -66,6 +64,15 @@ bool load_blocks(const BatchHeader& header, std::string_view bytes, std::vector<
   return true;
 }
 
+// The records of a damaged batch, which only say whose mutations it held.
+std::optional<std::vector<Record>> identify_records(std::string_view bytes, std::uint64_t log_salt,
+                                                    const LogPosition& position) {
+  const std::optional<std::string> head = correct_batch_head(bytes, log_salt);
+  const auto header = head ? decode_batch_header(*head, log_salt) : std::nullopt;
+  if (!header || header->number != position.batch_number) return std::nullopt;
+  return decode_records(*header, *head);
+}
+
 LogDamage derive_damage(const std::optional<std::vector<Record>>& records) {
   if (!records) return {.affects_all_replicas = true};
   absl::btree_set<PairId> ids;
@@ -92,6 +99,7 @@ Status LogReplayer::replay_log_area(std::uint64_t generation, std::string_view l
     const std::string_view bytes = log_area.substr(end.log_area_offset);
     const auto header = decode_batch_header(bytes, state_.superblock.log_salt);
     if (!header || header->number != end.batch_number) break;
+    if (compute_batch_size(header->records_size, header->block_count) > bytes.size()) break;
     auto records = decode_records(*header, bytes);
     if (!records || !load_blocks(*header, bytes, *records)) break;
     next_sector_checksum_ = find_next_sector_checksum(*header, bytes);
@@ -159,10 +167,12 @@ Status LogReplayer::check_for_later_batches(std::uint64_t generation, std::strin
 void LogReplayer::examine_tail(std::string_view tail) {
   tail_block_ = Buffer::copy_from(tail.substr(0, kBlockSize));
   const auto header = decode_batch_header(tail, state_.superblock.log_salt);
-  if (!header || header->number != state_.log_end.batch_number) return;
-  is_tail_torn_ =
-      has_unwritten_sector(*header, tail) || is_bug_injected("treat_damage_as_torn_write");
-  if (!is_tail_torn_) tail_damage_ = derive_damage(decode_records(*header, tail));
+  if (header && header->number != state_.log_end.batch_number) return;
+  is_tail_torn_ = header && (has_unwritten_sector(*header, tail) ||
+                             is_bug_injected("treat_damage_as_torn_write"));
+  if (is_tail_torn_ || is_bug_injected("treat_damage_as_torn_write")) return;
+  const auto records = identify_records(tail, state_.superblock.log_salt, state_.log_end);
+  if (header || records) tail_damage_ = derive_damage(records);
 }
 
 // The tail does not begin with the next batch's header. It must then be as the last batch found it.

@@ -68,7 +68,17 @@ TEST_F(LogDamageTest, NoFlippedBitIsTakenForATornWrite) {
     ASSERT_EQ(has_write(), is_padding) << byte;
     const auto& damage = store_->get_log_damage();
     ASSERT_EQ(damage && damage->affects(kWrittenPair), !is_padding) << byte;
-    ASSERT_EQ(damage && damage->affects(kIdlePair), byte < kSectorSize) << byte;
+    ASSERT_FALSE(damage && damage->affects(kIdlePair)) << byte;
+  }
+}
+
+TEST_F(LogDamageTest, TwoFlippedBitsInTheHeaderOrTheRecordsAffectAllReplicas) {
+  write_last_batch(make_content(0, {kTag}).data);
+  for (std::size_t byte = 0; byte < kSectorSize; ++byte) {
+    modify_batch([byte](auto bytes) { bytes[byte] ^= 0x11; });
+    ASSERT_TRUE(store_.open().ok()) << byte;
+    const auto& damage = store_->get_log_damage();
+    ASSERT_TRUE(damage && damage->affects_all_replicas) << byte;
   }
 }
 
