@@ -14,9 +14,15 @@
 #define HAS_EARLY_ACCEPT 0
 #endif
 
+/* 1: one of the first members may come back with its first disk before the first report. */
+#ifndef HAS_OLD_DISK
+#define HAS_OLD_DISK 0
+#endif
+
 #define TRUST_ABSENCE 1
 #define IGNORE_SEALS 2
 #define DELETE_ON_REMOVAL 3
+#define TRUST_RESTARTED_MEMBER 4
 #ifndef BUG
 #define BUG 0
 #endif
@@ -44,7 +50,8 @@ Replica replicas[NODE_COUNT];
 byte phase;
 /* Sets of nodes. */
 byte reported_nodes;
-byte confirming_nodes; /* They hold a replica, and have not sealed it. */
+byte confirming_nodes; /* They hold a replica, have not sealed it, and have not restarted. */
+byte restarted_nodes;  /* They pair with nobody until their config is confirmed. */
 byte rebuilt_version;  /* The highest that was reported. */
 bool is_volume_known;
 
@@ -77,7 +84,8 @@ proctype Node(byte n) {
   /* A pair takes writes with or without a controller. */
   :: d_step {
       phase != REBUILT && configs[self.version].source == n && is_open_member(n, self.version) &&
-      is_open_member(configs[self.version].target, self.version) ->
+      is_open_member(configs[self.version].target, self.version) &&
+      (restarted_nodes & members_of(self.version)) == 0 ->
       acknowledged_data = self.version + 1;
       self.data = acknowledged_data;
       target_of(self.version).data = acknowledged_data
@@ -95,11 +103,19 @@ proctype Node(byte n) {
   :: d_step { phase != REBUILT && self.exists && !names(self.version, n) &&
               self.cutover_count <= self.version && is_released(n, self.version) -> delete_replica(n) }
   :: d_step {
+      HAS_OLD_DISK && phase == REBUILDING && reported_nodes == 0 && restarted_nodes == 0 && names(0, n) ->
+      restarted_nodes = 1 << n;
+      delete_replica(n);
+      self.exists = true
+    }
+  :: d_step {
       phase == REBUILDING && !contains(reported_nodes, 1 << n) ->
       reported_nodes = reported_nodes | (1 << n);
       is_volume_known = is_volume_known || self.exists;
       rebuilt_version = (self.version > rebuilt_version -> self.version : rebuilt_version);
-      confirming_nodes = confirming_nodes | ((self.exists && (!self.is_sealed || BUG == IGNORE_SEALS)) << n)
+      confirming_nodes = confirming_nodes |
+        ((self.exists && (!self.is_sealed || BUG == IGNORE_SEALS) &&
+          (!contains(restarted_nodes, 1 << n) || BUG == TRUST_RESTARTED_MEMBER)) << n)
     }
   /* The rebuilt config has a higher epoch than any other, so it removes every node that it omits. */
   :: d_step { phase == REBUILT && self.exists && !names(rebuilt_version, n) &&
@@ -126,19 +142,24 @@ proctype Cutover(byte n; byte target) {
 
 #define can_finish (phase == REBUILDING && is_volume_known)
 #define is_complete(replica) (replica.data == acknowledged_data)
+/* A complete peer exposes an old disk when the two pair. */
+#define can_catch_up(n) (is_complete(replicas[n]) || contains(restarted_nodes, 1 << n))
+/* Otherwise the volume waits for `accept-volume`. Without an old disk, the property holds anyway. */
+#define have_members_replicas (source_of(rebuilt_version).exists && target_of(rebuilt_version).exists)
 
 proctype Controller() {
   do
   :: d_step { phase == RUNNING -> phase = REBUILDING }
   :: d_step {
       can_finish && contains(confirming_nodes, members_of(rebuilt_version)) ->
-      assert(is_complete(source_of(rebuilt_version)) && is_complete(target_of(rebuilt_version)));
+      assert(can_catch_up(configs[rebuilt_version].source) && can_catch_up(configs[rebuilt_version].target));
       phase = REBUILT
     }
   /* The operator accepts the config once all servers have reported. TRUST_ABSENCE does that by
      itself once those that the config names have. A member without a replica is then suspect. */
   :: d_step {
-      can_finish && contains(reported_nodes, (BUG == TRUST_ABSENCE -> members_of(rebuilt_version) : (1 << NODE_COUNT) - 1)) ->
+      can_finish && contains(reported_nodes, (BUG == TRUST_ABSENCE -> members_of(rebuilt_version) : (1 << NODE_COUNT) - 1)) &&
+      (restarted_nodes == 0 || have_members_replicas) ->
       assert(is_complete(source_of(rebuilt_version)) || is_complete(target_of(rebuilt_version)));
       phase = REBUILT
     }

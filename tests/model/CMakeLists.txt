@@ -49,8 +49,14 @@ add_model_controls(copy BUGS IGNORE_DIRTY_CHUNKS FORMER_WATERMARK_IS_LAST WATERM
 add_model_controls(copy MACROS HAS_LOST_WRITE=1 BUGS KEEP_WATERMARK_WITHOUT_PROOF)
 
 add_model_test(rebuild late_servers holds HAS_EARLY_ACCEPT=1)
+add_model_test(rebuild old_disk holds HAS_OLD_DISK=1)
+add_model_controls(rebuild MACROS HAS_OLD_DISK=1 BUGS TRUST_RESTARTED_MEMBER)
 add_model_controls(rebuild BUGS TRUST_ABSENCE IGNORE_SEALS)
 add_model_controls(rebuild MACROS HAS_EARLY_ACCEPT=1 BUGS DELETE_ON_REMOVAL)
+
+add_model_test(hints lost_server holds)
+add_model_controls(hints BUGS SKIP_HINTS TRUST_SILENT_MEMBERS TRUST_RESTARTED_MEMBER
+                   ACCEPT_SURVIVOR_EARLY KEEP_ATTACHMENT FENCE_ON_ONE_SERVER)
 
 add_model_test(attachment late_requests holds)
 add_model_controls(attachment BUGS ATTACH_BY_HOST_NAME NO_REVISION DETACH_ANY_HOLDER)
