@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/snapshot_rules.h"
+#include "controller/snapshot_summary.h"
 #include "controller/zone_views.h"
 #include "protocol/timing.h"
 
@@ -25,6 +26,7 @@ void NodeChannel::open(Connection& connection, const pb::Register& registration,
   close();
   connection_ = &connection;
   add_missing_configs(registration, registered);
+  for (const pb::VolumeConfig& hint : registration.hints()) zone_.hints.add_hint(node_id_, hint);
   if (const auto& unconfirmed_ids = zone_.volumes.get_unconfirmed_ids(); !unconfirmed_ids.empty()) {
     for (const VolumeId id : convert_integers<VolumeId>(registration.volume_ids())) {
       if (unconfirmed_ids.contains(id)) registered.add_unconfirmed_volume_ids(id);
@@ -67,7 +69,7 @@ void NodeChannel::add_missing_configs(const pb::Register& registration,
         !zone_.nodes.get_node(get_peer_id(*record, node_id_)).record.has_moved()) {
       continue;
     }
-    zone_.nodes.fill_config(*record, *registered.add_configs());
+    fill_stored_config(zone_, *record, *registered.add_configs());
   }
 }
 
@@ -76,6 +78,7 @@ void NodeChannel::close() {
   flush_timer_.stop();
   unsent_volume_ids_.clear();
   unsent_discarded_ids_.clear();
+  unsent_hints_.clear();
   unsent_peer_ids_.clear();
   unsent_origin_requests_.clear();
   down_peer_ids_.clear();
@@ -94,6 +97,18 @@ void NodeChannel::push_config(VolumeId id) {
 void NodeChannel::push_discard(VolumeId id) {
   push_config(id);
   if (connection_ != nullptr) unsent_discarded_ids_.insert(id);
+}
+
+void NodeChannel::push_hint(const pb::VolumeConfig& hint) {
+  if (connection_ == nullptr) return;
+  unsent_hints_[VolumeId(hint.volume_id())] = hint;
+  schedule_flush();
+}
+
+void NodeChannel::push_hint_release(VolumeId id) {
+  if (connection_ == nullptr) return;
+  unsent_hints_[id].reset();
+  schedule_flush();
 }
 
 void NodeChannel::push_origin_request(pb::OriginRequest request) {
@@ -120,8 +135,10 @@ void NodeChannel::schedule_flush() {
 }
 
 void NodeChannel::flush() {
-  if (!unsent_volume_ids_.empty() || !unsent_peer_ids_.empty() || !unsent_origin_requests_.empty())
+  if (!unsent_volume_ids_.empty() || !unsent_peer_ids_.empty() ||
+      !unsent_origin_requests_.empty() || !unsent_hints_.empty()) {
     send_update();
+  }
 }
 
 void NodeChannel::send_update() {
@@ -132,7 +149,7 @@ void NodeChannel::send_update() {
   for (const VolumeId id : std::exchange(unsent_volume_ids_, {})) {
     const pb::VolumeRecord* record = zone_.volumes.find_for_node(id, node_id_);
     if (record == nullptr) continue;
-    zone_.nodes.fill_config(*record, *update.add_configs());
+    fill_stored_config(zone_, *record, *update.add_configs());
     if (record->has_snapshots()) {
       *update.add_snapshot_plans() =
           plan_snapshots(*record, node_id_, zone_.snapshots.get_report(id, node_id_));
@@ -145,6 +162,13 @@ void NodeChannel::send_update() {
   }
   for (const VolumeId id : std::exchange(unsent_discarded_ids_, {})) {
     update.add_discarded_volume_ids(id);
+  }
+  for (auto& [id, hint] : std::exchange(unsent_hints_, {})) {
+    if (hint) {
+      *update.add_hints() = *std::move(hint);
+    } else {
+      update.add_released_hint_ids(id);
+    }
   }
   for (pb::OriginRequest& request : std::exchange(unsent_origin_requests_, {}))
     *update.add_origin_requests() = std::move(request);

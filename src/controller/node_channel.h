@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -33,6 +34,9 @@ class NodeChannel {
   void push_config(VolumeId id);
   // See ConfigUpdate.discarded_volume_ids.
   void push_discard(VolumeId id);
+  // See ConfigUpdate.hints. Each replaces an unsent hint or release of the volume.
+  void push_hint(const pb::VolumeConfig& hint);
+  void push_hint_release(VolumeId id);
   // It follows the configs that were pushed before it.
   void push_origin_request(pb::OriginRequest request);
   // Tells the node that `peer` is presumed down or is up again, unless it has been told.
@@ -71,6 +75,7 @@ class NodeChannel {
   Connection* connection_ = nullptr;
   absl::btree_set<VolumeId> unsent_volume_ids_;
   absl::btree_set<VolumeId> unsent_discarded_ids_;
+  std::map<VolumeId, std::optional<pb::VolumeConfig>> unsent_hints_;  // Empty for a release.
   absl::btree_set<NodeId> unsent_peer_ids_;
   std::vector<pb::OriginRequest> unsent_origin_requests_;
   absl::btree_set<NodeId> down_peer_ids_;

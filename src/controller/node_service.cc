@@ -169,14 +169,20 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
 bool NodeService::is_ahead_of_etcd(const NodeState& node, const pb::Register& registration) const {
   if (registration.mark().incarnation() > node.record.issued_incarnation()) return true;
   if (to_feature_level(registration.feature_level()) > zone_.feature_level) return true;
+  const auto is_later = [this](VolumeId id, std::uint64_t stored_version) {
+    // An unconfirmed record is known to be outdated, and its rebuild asks all nodes again.
+    if (zone_.volumes.get_unconfirmed_ids().contains(id)) return false;
+    const auto version = zone_.volumes.find_committed_version(id);
+    return version && stored_version > *version;
+  };
+  for (const pb::VolumeConfig& hint : registration.hints()) {
+    if (is_later(VolumeId(hint.volume_id()), hint.version())) return true;
+  }
   if (zone_.volumes.has_current_versions(registration)) return false;
   const int count = std::min(registration.volume_ids_size(), registration.versions_size());
   for (int index = 0; index < count; ++index) {
-    const VolumeId id(registration.volume_ids(index));
-    // An unconfirmed record is known to be outdated, and its rebuild asks all nodes again.
-    if (zone_.volumes.get_unconfirmed_ids().contains(id)) continue;
-    const auto version = zone_.volumes.find_committed_version(id);
-    if (version && registration.versions(index) > *version) return true;
+    if (is_later(VolumeId(registration.volume_ids(index)), registration.versions(index)))
+      return true;
   }
   return false;
 }
@@ -203,8 +209,9 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   const bool is_first = std::exchange(session.phase, Phase::kActive) == Phase::kRegistered;
   session.last_heartbeat_at = detector_.get_running_time();
   node.raise_mark(heartbeat.mark());
-  if (is_first || heartbeat.is_stopped()) store_mark(node);
+  if (is_first) store_mark(node);
   if (heartbeat.is_stopped()) {
+    record_exit(session);
     session.phase = Phase::kStopped;
     set_liveness(session, Liveness::kDown);
     session.channel.handle_acknowledgement(heartbeat.applied_update_number());
@@ -282,11 +289,21 @@ void NodeService::handle_closed(NodeId id, bool has_exited) {
   session.channel.close();
   // Before its first heartbeat, the session may be an old one whose Register was delayed.
   if (std::exchange(session.phase, Phase::kDisconnected) != Phase::kActive) return;
-  store_mark(session.node);
+  if (has_exited && session.has_direct_connection) {
+    record_exit(session);
+  } else {
+    store_mark(session.node);
+  }
   has_exited |= is_bug_injected("release_lease_on_reset");
   if (!has_exited || !session.has_direct_connection) return;
   session.last_heartbeat_at -= kLeaseTerm;
   session.channel.release_lease();
+}
+
+// It stores the node's last mark too.
+void NodeService::record_exit(const Session& session) {
+  session.node.record.set_exited_incarnation(session.incarnation);
+  zone_.nodes.store_record(session.node.get_id());
 }
 
 void NodeService::store_mark(const NodeState& node) {

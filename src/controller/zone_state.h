@@ -2,6 +2,7 @@
 
 #include "controller/activity_table.h"
 #include "controller/event_log.h"
+#include "controller/hint_table.h"
 #include "controller/node_table.h"
 #include "controller/notice_list.h"
 #include "controller/record_writer.h"
@@ -31,6 +32,18 @@ struct ZoneState {
            nodes.get_nodes().empty();
   }
 
+  // Whether the node's replicas serve nobody before a controller has given them their configs. An
+  // operator vouches for a disk that was replaced or removed.
+  [[nodiscard]] bool has_stopped(NodeId id) const {
+    const NodeState* node = nodes.find(id);
+    if (node == nullptr) return false;
+    const pb::NodeRecord& record = node->record;
+    // A server of an earlier level rejoins its peers on a timeout.
+    return record.is_replaced() || (feature_level >= FeatureLevel::kLevel3 &&
+                                    !record.is_unreported() && record.exited_incarnation() != 0 &&
+                                    record.exited_incarnation() == record.issued_incarnation());
+  }
+
   struct DeferredBatch {
     std::string key;
     std::vector<VolumeId> volume_ids;  // Those whose own keys may be outdated.
@@ -39,6 +52,7 @@ struct ZoneState {
   RecordWriter writer;
   NodeTable nodes;
   VolumeTable volumes;
+  HintTable hints;
   RevocationSet revocations;
   NoticeList notices;
   StallTable stalls;

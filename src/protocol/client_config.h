@@ -20,6 +20,7 @@ ClientRole find_client_role(const Volume& volume, const std::string& secret) {
 
 // Leaves only the secret of `role`, as `attachment_secret`.
 inline pb::VolumeConfig make_client_config(pb::VolumeConfig config, ClientRole role) {
+  config.clear_snapshot_summary();
   if (role != ClientRole::kHolder) config.clear_attachment_secret();
   if (!config.attachment().has_peer()) return config;
   pb::Attachment& attachment = *config.mutable_attachment();

@@ -8,7 +8,8 @@
 namespace bulkhead {
 
 Status check_config_size(const pb::VolumeConfig& config) {
-  const std::size_t size = config.ByteSizeLong() - config.attributes().labels().ByteSizeLong();
+  const std::size_t size = config.ByteSizeLong() - config.attributes().labels().ByteSizeLong() -
+                           config.snapshot_summary().ByteSizeLong();
   if (size <= kMaxConfigSize) return {};
   return make_error(StatusCode::kInvalidArgument,
                     "the config of volume {} has {} bytes; a replica's record holds at most {}",
@@ -28,6 +29,11 @@ std::string encode_record(const pb::ReplicaRecord& record) {
     pb::ReplicaRecord unlabeled = record;
     unlabeled.mutable_config()->mutable_attributes()->clear_labels();
     return encode_record(unlabeled);
+  }
+  if (bytes.size() > kLimit && record.config().has_snapshot_summary()) {
+    pb::ReplicaRecord unsummarized = record;
+    unsummarized.mutable_config()->clear_snapshot_summary();
+    return encode_record(unsummarized);
   }
   BULKHEAD_CHECK(bytes.size() <= kLimit, "pair {:016x}: the record has {} bytes; the limit is {}",
                  record.config().volume_id(), bytes.size(), kLimit);

@@ -11,12 +11,13 @@ namespace bulkhead {
 // ReplicaRecordTest fails if either part can outgrow its share.
 inline constexpr std::size_t kMaxConfigSize = 3250;
 
-// Every config from another process must pass this before it enters a record. Its labels do not
-// count, because no tenant's labels may keep a failover or a fence from being stored.
+// Every config from another process must pass this before it enters a record. Its labels and its
+// snapshot summary do not count, because no tenant may keep a failover or a fence from being
+// stored.
 Status check_config_size(const pb::VolumeConfig& config);
 
-// Omits the labels if they do not fit. Aborts if the record still exceeds the store's limit, which
-// could otherwise overflow the manifest.
+// Omits the labels, and then the snapshot summary, if they do not fit. Aborts if the record still
+// exceeds the store's limit, which could otherwise overflow the manifest.
 std::string encode_record(const pb::ReplicaRecord& record);
 
 }  // namespace bulkhead

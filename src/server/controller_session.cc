@@ -79,6 +79,7 @@ void ControllerSession::send_registration(bool includes_configs) {
   if (includes_configs || replicas_.get_replicas().empty()) {
     *registration.mutable_deleted_volume_ids() = state_.deleted_volume_ids();
   }
+  *registration.mutable_hints() = state_.hints();
   registration.set_is_restart(!replicas_.is_disk_verified());
   for (const auto& [id, replica] : replicas_.get_replicas()) {
     registered_instance_ = std::max(registered_instance_, replica.get_instance());
@@ -92,6 +93,7 @@ void ControllerSession::send_registration(bool includes_configs) {
       candidate.set_source_node_id(replica.get_record().source_node_id());
     }
     if (replica.is_sealed()) registration.add_sealed_volume_ids(id);
+    if (!replica.is_checked()) registration.add_unchecked_volume_ids(id);
   }
   link_.send(message);
   link_.expect_frame();
@@ -195,6 +197,21 @@ bool ControllerSession::remember_tombstones(
   return has_changed;
 }
 
+// The controller bounds their size. See HintTable.
+bool ControllerSession::update_hints(const pb::ConfigUpdate& update) {
+  absl::flat_hash_set<std::uint64_t> ids(update.released_hint_ids().begin(),
+                                         update.released_hint_ids().end());
+  for (const pb::VolumeConfig& hint : update.hints()) ids.insert(hint.volume_id());
+  if (ids.empty()) return false;
+  auto& hints = *state_.mutable_hints();
+  const auto is_outdated = [&](const pb::VolumeConfig& hint) {
+    return ids.contains(hint.volume_id());
+  };
+  hints.erase(std::remove_if(hints.begin(), hints.end(), is_outdated), hints.end());
+  hints.MergeFrom(update.hints());
+  return true;
+}
+
 void ControllerSession::save_standing_rejoin_rate(std::uint64_t rate) {
   state_.set_standing_rejoin_rate(rate);
   save_state();
@@ -223,7 +240,8 @@ void ControllerSession::query_unlisted_replicas() {
 void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
   const bool is_new_level = update.feature_level() > state_.feature_level();
   if (is_new_level) state_.set_feature_level(update.feature_level());
-  if (remember_tombstones(update.configs()) || is_new_level) save_state();
+  const bool has_new_hints = update_hints(update);
+  if (remember_tombstones(update.configs()) || has_new_hints || is_new_level) save_state();
   for (const pb::VolumeConfig& config : update.configs())
     replicas_.set_volume_available(PairId(config.volume_id()), true);
   for (const PairId id : convert_integers<PairId>(update.unavailable_volume_ids()))

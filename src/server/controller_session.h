@@ -63,6 +63,8 @@ class ControllerSession final : public LeaseSource {
   void store_counter_floor(std::uint64_t counter_floor);
   // Returns whether `state_` has changed.
   bool remember_tombstones(const google::protobuf::RepeatedPtrField<pb::VolumeConfig>& configs);
+  // Likewise.
+  bool update_hints(const pb::ConfigUpdate& update);
   void save_state();
   void query_unlisted_replicas();
   void handle_update(const pb::ConfigUpdate& update);

@@ -53,6 +53,8 @@ void FakeNode::send_registration(bool includes_configs) {
     candidate.set_source_node_id(source_id);
   }
   for (const VolumeId id : sealed_volume_ids) registration.add_sealed_volume_ids(id);
+  for (const VolumeId id : unchecked_volume_ids) registration.add_unchecked_volume_ids(id);
+  for (const auto& [id, hint] : hints) *registration.add_hints() = hint;
   for (const auto& [id, config] : configs) {
     registration.add_volume_ids(id);
     registration.add_versions(config.version());
@@ -75,6 +77,8 @@ void FakeNode::send_heartbeat() {
   for (const VolumeId id : undersized_ids) heartbeat.add_undersized_volume_ids(id);
   for (const auto& [id, copy] : kept_copies) *heartbeat.add_kept_copies() = copy;
   for (const VolumeId id : std::exchange(unkept_ids_, {})) heartbeat.add_unkept_volume_ids(id);
+  for (const pb::SnapshotReport& report : std::exchange(snapshot_reports, {}))
+    *heartbeat.add_snapshot_reports() = report;
   for (const auto& [id, state] : conditions_) {
     pb::ReplicaCondition& condition = *heartbeat.add_conditions();
     condition.set_volume_id(id);
@@ -127,6 +131,9 @@ void FakeNode::handle_frame(const Frame& frame) {
                      last_registered.down_node_ids().end()};
     apply_configs(last_registered.configs());
   }
+  for (const pb::VolumeConfig& hint : message.update().hints())
+    hints[VolumeId(hint.volume_id())] = hint;
+  for (const std::uint64_t id : message.update().released_hint_ids()) hints.erase(VolumeId(id));
   apply_configs(message.update().configs());
   for (const std::uint64_t id : message.update().discarded_volume_ids()) {
     kept_copies.erase(VolumeId(id));
@@ -142,6 +149,13 @@ void FakeNode::handle_frame(const Frame& frame) {
 
 void FakeNode::apply_configs(const google::protobuf::RepeatedPtrField<pb::VolumeConfig>& updates) {
   for (const pb::VolumeConfig& config : updates) {
+    // The config that accompanies a hint makes no replica.
+    if (const VolumeId id(config.volume_id());
+        hints.contains(id) && !configs.contains(id) && !config.is_deleted() &&
+        config.primary().node_id() != description.member().node_id() &&
+        config.mirror().node_id() != description.member().node_id()) {
+      continue;
+    }
     pb::VolumeConfig& stored = configs[VolumeId(config.volume_id())];
     EXPECT_GE(config.version(), stored.version());
     stored = config;
@@ -243,6 +257,31 @@ void ZoneTest::roll_back_etcd(const std::vector<Etcd::Entry>& backup) {
     if (entry.key.starts_with(kControllerElectionPrefix)) continue;
     ASSERT_TRUE(etcd_.commit({.operations = {{entry.key, entry.value}}}).ok());
   }
+}
+
+void ZoneTest::lose_etcd(std::vector<Etcd::Entry> backup) {
+  backup.push_back({kRebuildKey, ""});
+  roll_back_etcd(backup);
+  world_.run_for(15s);
+}
+
+StatusCode ZoneTest::control_rebuild(const char* action, VolumeId id) {
+  const std::string text =
+      fmt::format("is_operator: true control_rebuild {{action: {} volume_id: {}}}", action, id);
+  StatusCode code = StatusCode::kUnavailable;
+  for (int attempt = 0; attempt < 30 && code == StatusCode::kUnavailable; ++attempt) {
+    code = get_code(text);
+    world_.run_for(1s);
+  }
+  return code;
+}
+
+void ZoneTest::force_removal(NodeId id) {
+  const auto reply =
+      call(fmt::format("is_operator: true remove_server {{server_name: '{}' is_forced: true}}",
+                       get_node(id).description.member().server_name()));
+  EXPECT_EQ(reply.status(), Status());
+  world_.run_for(15s);
 }
 
 pb::ZoneStatus ZoneTest::get_zone_status() {

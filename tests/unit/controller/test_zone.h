@@ -34,6 +34,9 @@ class FakeNode {
   std::set<VolumeId> undersized_ids;
   std::set<NodeId> down_node_ids;
   std::vector<VolumeId> deleted_volume_ids;
+  std::map<VolumeId, pb::VolumeConfig> hints;
+  std::set<VolumeId> unchecked_volume_ids;
+  std::vector<pb::SnapshotReport> snapshot_reports;
   std::set<VolumeId> unavailable_volume_ids;
   std::uint32_t feature_level = 0;
   std::uint64_t counter_floor = 0;
@@ -113,6 +116,12 @@ class ZoneTest : public testing::Test {
   std::vector<Etcd::Entry> read_all_keys();
   // Like a restore by hand, it leaves no kRebuildKey.
   void roll_back_etcd(const std::vector<Etcd::Entry>& backup);
+  // Restores `backup`, and lets the rebuild run.
+  void lose_etcd(std::vector<Etcd::Entry> backup = {});
+  // Repeats the call while the rebuild runs.
+  StatusCode control_rebuild(const char* action, VolumeId id = VolumeId());
+  // Of the node's server. Lets a rebuild that it resumes run.
+  void force_removal(NodeId id);
   pb::ZoneStatus get_zone_status();
 
   FakeNode& get_node(NodeId id) { return nodes_.at(id - 1); }

@@ -34,6 +34,9 @@ int get_field_limit(const FieldDescriptor& field) {
       {"Member.recovery_address", kMaxAddressSize},
       {"Member.server_name", 64},  // A certificate's common name.
       {"PlacementRules.spread_group", kMaxNameSize},
+      {"SnapshotSummary.deleted_ids", kMaxSnapshotCount},
+      {"SnapshotSummary.known_id_bounds", kMaxSnapshotCount},
+      {"SnapshotSummary.live_ids", kMaxSnapshotCount},
       {"VolumeAttributes.Label.key", kMaxNameSize},
       {"VolumeAttributes.Label.value", 128},
       {"VolumeAttributes.Labels.entries", 16},
@@ -58,8 +61,12 @@ void fill_message(Message& message, int list_index = -1);
 void fill_field(Message& message, const FieldDescriptor& field) {
   const auto& reflection = *message.GetReflection();
   if (field.is_repeated()) {
-    ASSERT_EQ(field.cpp_type(), FieldDescriptor::CPPTYPE_MESSAGE) << field.full_name();
     for (int index = 0; index < get_field_limit(field); ++index) {
+      if (field.cpp_type() == FieldDescriptor::CPPTYPE_UINT64) {
+        reflection.AddUInt64(&message, &field, UINT64_MAX);
+        continue;
+      }
+      ASSERT_EQ(field.cpp_type(), FieldDescriptor::CPPTYPE_MESSAGE) << field.full_name();
       fill_message(*reflection.AddMessage(&message, &field), index);
     }
     return;
@@ -119,6 +126,7 @@ TEST(ReplicaRecordTest, LargestRecordFitsTheSmallestReplica) {
   while (check_config_size(config).ok()) config.mutable_name()->push_back('x');
   const std::string bytes = encode_record(record);
   config.mutable_attributes()->clear_labels();
+  config.clear_snapshot_summary();
   RecordProperty("record_size", static_cast<int>(record.ByteSizeLong()));
   ASSERT_LE(record.ByteSizeLong(), get_replica_metadata_limit(kBlockSize));
   EXPECT_EQ(bytes, record.SerializeAsString());
@@ -129,6 +137,21 @@ TEST(ReplicaRecordTest, LargestLabelsAreStoredBesideOrdinaryNames) {
   fill_message(*record.mutable_config()->mutable_attributes());
   record.mutable_config()->set_name(std::string(1000, 'x'));
   EXPECT_EQ(check_config_size(record.config()), Status());
+  EXPECT_EQ(encode_record(record), record.SerializeAsString());
+}
+
+TEST(ReplicaRecordTest, SummaryOfTheMostSnapshotsIsStoredBesideOrdinaryNames) {
+  pb::ReplicaRecord record;
+  fill_message(record);
+  record.clear_markers();
+  record.clear_config();
+  record.mutable_config()->set_name(std::string(1000, 'x'));
+  pb::SnapshotSummary& summary = *record.mutable_config()->mutable_snapshot_summary();
+  // Each rebuild of etcd adds 2^20 to the ids.
+  for (std::size_t index = 0; index < kMaxSnapshotCount; ++index) {
+    summary.add_live_ids((100U << 20U) + index);
+    summary.add_deleted_ids((99U << 20U) + index);
+  }
   EXPECT_EQ(encode_record(record), record.SerializeAsString());
 }
 
