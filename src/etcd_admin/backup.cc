@@ -16,11 +16,37 @@ std::string make_header(FeatureLevel level, std::string_view body) {
   return fmt::format("{}{} {:016x}\n", kMagic, to_number(level), compute_fingerprint(body));
 }
 
+// Nodes come after volumes, so that the backup has the members of all its volumes.
+std::vector<std::string> list_backup_prefixes() {
+  std::vector<std::string> prefixes = list_volume_partitions();
+  prefixes.insert(prefixes.end(), {kNodePrefix, kRevocationPrefix, kPlacementPrefix,
+                                   kZoneIdentityKey, kDefaultLayoutKey});
+  return prefixes;
+}
+
+// Ends an unfinished restore, which may be of another backup, and deletes what it has written.
+Result<std::int64_t> replace_restore(BlockingEtcd& etcd, std::int64_t marker_revision,
+                                     const std::string& marker) {
+  BULKHEAD_ASSIGN_OR_RETURN(revision, etcd.commit({.conditions = {{kFormatKey, marker_revision}},
+                                                   .operations = {{kFormatKey, marker}}}));
+  std::vector<Etcd::Operation> deletions;
+  for (const std::string& prefix : list_backup_prefixes()) {
+    BULKHEAD_RETURN_IF_ERROR(etcd.read_prefix(prefix, [&](const Etcd::Entry& entry) {
+      deletions.push_back({.key = entry.key, .is_delete = true});
+      return Status();
+    }));
+  }
+  BULKHEAD_RETURN_IF_ERROR(etcd.commit_in_batches({{kFormatKey, revision}}, std::move(deletions)));
+  // A deletion that was sent twice must not follow the write of its key.
+  return etcd.commit(
+      {.conditions = {{kFormatKey, revision}}, .operations = {{kFormatKey, marker}}});
+}
+
 // Sets the format key to `marker`, which keeps controllers out. Returns the key's revision.
 Result<std::int64_t> claim_etcd(BlockingEtcd& etcd, const std::string& marker) {
   BULKHEAD_ASSIGN_OR_RETURN(format, etcd.read_range({.start_key = kFormatKey}));
-  if (!format.entries.empty() && format.entries[0].value == marker) {
-    return format.entries[0].mod_revision;
+  if (!format.entries.empty() && format.entries[0].value.starts_with(kRestoringFormat)) {
+    return replace_restore(etcd, format.entries[0].mod_revision, marker);
   }
   BULKHEAD_ASSIGN_OR_RETURN(any,
                             etcd.read_range({.start_key = "\x01", .end_key = "\xff", .limit = 1}));
@@ -54,14 +80,10 @@ Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd) {
                       etcd.get_zone());
   }
   BULKHEAD_ASSIGN_OR_RETURN(level, parse_format(state.entries[0].value));
-  // Nodes come after volumes, so that the backup has the members of all its volumes.
-  std::vector<std::string> prefixes = list_volume_partitions();
-  prefixes.insert(prefixes.end(), {kNodePrefix, kRevocationPrefix, kPlacementPrefix,
-                                   kZoneIdentityKey, kDefaultLayoutKey});
   pb::ZoneBackup backup;
   backup.set_zone(etcd.get_zone());
   backup.set_feature_level(to_number(level));
-  for (const std::string& prefix : prefixes) {
+  for (const std::string& prefix : list_backup_prefixes()) {
     BULKHEAD_RETURN_IF_ERROR(etcd.read_prefix(prefix, [&](const Etcd::Entry& entry) {
       pb::EtcdEntry& copy = *backup.add_entries();
       copy.set_key(entry.key);
@@ -87,9 +109,7 @@ Status restore_backup(BlockingEtcd& etcd, const ZoneIdentity& identity,
                       backup.zone(), etcd.get_zone());
   }
   BULKHEAD_RETURN_IF_ERROR(check_backup_identity(backup, identity));
-  const std::string marker =
-      fmt::format("{}{:016x}", kRestoringFormat, compute_fingerprint(backup.SerializeAsString()));
-  BULKHEAD_ASSIGN_OR_RETURN(revision, claim_etcd(etcd, marker));
+  BULKHEAD_ASSIGN_OR_RETURN(revision, claim_etcd(etcd, kRestoringFormat));
   // No delayed transaction can commit after the last one.
   const std::vector<Etcd::Condition> conditions{{kFormatKey, revision}};
   std::vector<Etcd::Operation> operations;

@@ -9,6 +9,8 @@ constexpr Duration kCommitTimeout = std::chrono::seconds(30);
 constexpr int kCommitAttemptCount = 10;
 constexpr Duration kCommitRetryDelay = std::chrono::milliseconds(500);
 constexpr std::size_t kConcurrentCommitCount = 16;
+// A larger record is alone in its transaction, and etcd has accepted it before.
+constexpr std::size_t kMaxBatchSize = Etcd::kMaxRequestSize / 4;
 
 Result<std::int64_t> get_revision(const Result<Etcd::TransactionReply>& reply) {
   BULKHEAD_RETURN_IF_ERROR(reply.status());
@@ -60,7 +62,10 @@ Status BlockingEtcd::commit_in_batches(const std::vector<Etcd::Condition>& condi
       continue;
     }
     Etcd::Transaction transaction{.conditions = conditions};
-    while (next != operations.end() && transaction.operations.size() < Etcd::kMaxOperationCount) {
+    for (std::size_t size = 0;
+         next != operations.end() && transaction.operations.size() < Etcd::kMaxOperationCount;) {
+      size += next->key.size() + next->value.size();
+      if (size > kMaxBatchSize && !transaction.operations.empty()) break;
       transaction.operations.push_back(std::move(*next++));
     }
     ++pending_count;
