@@ -11,6 +11,8 @@ EXCLUSIVE_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 1 : $(JOBS) / 4 )))
 UNITY_BUILD ?= OFF
 BUILD_DIRECTORY ?= build
 SANITIZE_DIRECTORY := $(BUILD_DIRECTORY)-sanitize
+# The commits of versions 0.2.0 and 0.3.0, from which a zone must be able to upgrade.
+RELEASE_COMMITS := 48ff492 9ba5358
 export BULKHEAD_BUILD_DIRECTORY := $(BUILD_DIRECTORY)
 CONFIGURE := cmake --log-level=WARNING -DCMAKE_UNITY_BUILD=$(UNITY_BUILD) --preset
 # Debian's interpreter is the one that sees Debian's python3-* packages.
@@ -23,7 +25,7 @@ TYPED_PYTHON_SOURCES = $(filter-out tests/integration/% %/conftest.py,\
                          $(filter-out $(call list_files,test_*.py),$(call list_files,*.py)))
 
 .NOTPARALLEL:
-.PHONY: bench build build-all demo test lint lint-python lint-format lint-tidy lint-names \
+.PHONY: bench build build-all build-releases demo test lint lint-python lint-format lint-tidy lint-names \
         format package scenario test-concurrent test-exclusive build-sanitize test-sanitize \
         test-delayed install-build-packages install-test-packages clean
 
@@ -34,6 +36,16 @@ build: install-build-packages
 build-all: install-test-packages
 	$(CONFIGURE) release -B $(BUILD_DIRECTORY)
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
+
+# The upgrade tests are skipped without these programs. It needs the repository's history.
+build-releases: $(RELEASE_COMMITS:%=$(BUILD_DIRECTORY)/releases/%/bulkhead)
+
+$(BUILD_DIRECTORY)/releases/%/bulkhead: | install-build-packages
+	rm -rf $(@D) && mkdir -p $(@D)/source
+	git archive $* | tar -x -C $(@D)/source
+	$(MAKE) -C $(@D)/source build UNITY_BUILD=ON BUILD_DIRECTORY=build
+	mv $(@D)/source/build/bin/bulkhead $@
+	rm -r $(@D)/source
 
 demo: build
 	$(PYTHON) tools/demo/demo.py --bulkhead $(BUILD_DIRECTORY)/bin/bulkhead

@@ -22,6 +22,7 @@ from independent.runner import RunOptions, run_episodes
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = REPOSITORY / os.environ.get("BULKHEAD_BUILD_DIRECTORY", "build") / "bin" / "bulkhead"
+RELEASED_PROGRAMS = sorted(PROGRAM.parents[1].glob("releases/*/bulkhead"))
 EPISODE_NAMES = ["budget", "crash", "fencing", "empty_disk", "life_cycle", "old_disk", "outage",
                  "departed_writer"]
 # Tests share their processors, so this limit detects only calls that fail or wait for the other
@@ -116,12 +117,11 @@ def test_promises_hold_for_migrations_and_snapshot_trees(tmp_path):
     assert record.comparisons
 
 
-@pytest.mark.skipif("BULKHEAD_PREVIOUS_PROGRAM" not in os.environ,
-                    reason="BULKHEAD_PREVIOUS_PROGRAM does not name the previous release")
-def test_rolling_upgrade_keeps_the_promises(tmp_path):
+# Without `make build-releases` the list is empty, and the test is skipped.
+@pytest.mark.parametrize("previous_program", RELEASED_PROGRAMS, ids=lambda path: path.parent.name)
+def test_rolling_upgrade_keeps_the_promises(tmp_path, previous_program):
     options = RunOptions(PROGRAM, tmp_path / "cluster", seed=1, zone_count=1,
-                         requests_per_second=150,
-                         previous_program=Path(os.environ["BULKHEAD_PREVIOUS_PROGRAM"]).resolve())
+                         requests_per_second=150, previous_program=previous_program)
     assert check_record(run_episodes(options, ["departed_writer", "outage"])) == {}
 
 
