@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "api/json_reader.h"
 #include "common/injected_bug.h"
 #include "common/names.h"
 
@@ -113,6 +114,9 @@ Status ApiService::start_call(const Route& route, const CallPointer& call) {
     if (std::ranges::find(route.query_keys, key) != route.query_keys.end()) continue;
     return make_error(StatusCode::kInvalidArgument, "query parameter '{}' is unknown", key);
   }
+  // An ignored field could be a guard, such as a revision, that the caller relies on.
+  if (route.method == "GET" || route.method == "DELETE")
+    BULKHEAD_RETURN_IF_ERROR(JsonReader::parse(call->request.body).finish());
   BULKHEAD_ASSIGN_OR_RETURN(timeout, read_timeout(call->request));
   const Time now = context_.runtime.get_time();
   call->deadline = call->request.received_at.value_or(now) + timeout;

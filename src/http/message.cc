@@ -32,7 +32,8 @@ Result<HttpTarget> parse_target(std::string_view target) {
     return absl::InvalidArgumentError("the request target is not a percent-encoded absolute path");
   }
   if (!is_utf8(url->path()) || !is_utf8(url->query())) {
-    return absl::InvalidArgumentError("the request target is not UTF-8 after percent-decoding");
+    return absl::InvalidArgumentError(
+        "the request target is invalid: its decoded text is not UTF-8");
   }
   HttpTarget result;
   for (std::string segment : url->segments()) result.segments.push_back(std::move(segment));

@@ -143,6 +143,17 @@ def test_every_documented_operation_checks_the_token(tenant: Api) -> None:
             assert is_denied == ("(operators)" in operations[method]["summary"]), (method, path)
 
 
+def test_every_documented_operation_refuses_an_unknown_field(operator: Api) -> None:
+    values = {"{zone}": "a", "{volume_id}": "vol-a-0-5f3a9c0e12d4b768"}
+    for template, operations in load_openapi_document()["paths"].items():
+        path = re.sub(r"\{\w+\}", lambda match: values.get(match[0], "x"), template)
+        for method in operations.keys() - {"parameters"}:
+            if operations[method].get("security") != []:
+                response = operator.send(method.upper(), path, {"revision": "1"})
+                assert response.status == 400, (method, path)
+                assert "'revision' is unknown" in response.body["error"]["cause"], (method, path)
+
+
 def test_quota_bounds_count_and_size(operator: Api, volume_name: str) -> None:
     tenant = operator.create_tenant(volume_name, quota={"volume_count": 2, "size_bytes": 3 * MIB})
     create_volume(tenant, "v1")

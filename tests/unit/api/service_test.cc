@@ -312,5 +312,15 @@ TEST_F(ApiServiceTest, NewInstanceIssuesNoTokenUntilItHasReadMostZones) {
   EXPECT_EQ(send_request(make_create("a")).response.status, 201);
 }
 
+TEST_F(ApiServiceTest, RefusesATargetThatIsNotUtf8) {
+  for (const char* target : {"/v1/volumes?search=caf%E9", "/v1/volumes?host=%ED%A0%80",
+                             "/v1/zones/a/usage?page_token=%C3", "/v1/zones/a/servers/%FF"}) {
+    const Outcome outcome = send_request(make_request("GET", target));
+    EXPECT_EQ(outcome.response.status, 400) << target;
+    EXPECT_THAT(outcome.response.body, HasSubstr("UTF-8"));
+  }
+  EXPECT_EQ(send_request(make_request("GET", "/v1/volumes?search=caf%C3%A9")).response.status, 200);
+}
+
 }  // namespace
 }  // namespace bulkhead
