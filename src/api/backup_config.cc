@@ -7,6 +7,12 @@
 namespace bulkhead {
 namespace {
 
+// Under systemd's PrivateTmp, these exist and are empty. A job refuses a missing directory in them.
+bool is_private_directory(const std::filesystem::path& path) {
+  const std::filesystem::path directory = (path / "").lexically_normal();
+  return directory == "/tmp/" || directory == "/var/tmp/";
+}
+
 pb::BackupStoreConfig read_backup_store(ConfigReader& config, const std::string& table) {
   pb::BackupStoreConfig store;
   store.set_url(config.get_string(table + ".url"));
@@ -20,6 +26,9 @@ pb::BackupStoreConfig read_backup_store(ConfigReader& config, const std::string&
       store.set_ca_bundle_path(config.get_path(table + ".ca_bundle"));
   } else if (!absl::StartsWithIgnoreCase(store.url(), "file:///")) {
     config.reject_value(table + ".url", "expected file:///PATH or s3://BUCKET/PREFIX");
+  } else if (is_private_directory(store.url().substr(std::string_view("file://").size()))) {
+    config.reject_value(table + ".url",
+                        "the service's /tmp and /var/tmp are deleted when it stops");
   }
   return store;
 }

@@ -16,14 +16,17 @@ bool is_job_visible(const BackupJob& job, const TokenClaims& claims) {
                                                           job.call.claims.tenant == claims.tenant));
 }
 
-bool is_repetition(const BackupJob& job, const BackupCall& call) {
-  const BackupCall& first = job.call;
-  return (job.worker != nullptr ||
-          (!call.idempotency_key.empty() && call.idempotency_key == first.idempotency_key)) &&
-         call.claims.tenant == first.claims.tenant &&
+// Without the field that the API adds.
+std::string serialize_parameters(pb::BackupRequest request) {
+  request.clear_content_id();
+  return request.SerializeAsString();
+}
+
+bool have_same_parameters(const BackupCall& first, const BackupCall& call) {
+  return call.claims.tenant == first.claims.tenant &&
          call.claims.is_operator == first.claims.is_operator &&
          call.store_name == first.store_name &&
-         call.request.SerializeAsString() == first.request.SerializeAsString();
+         serialize_parameters(call.request) == serialize_parameters(first.request);
 }
 
 }  // namespace
@@ -35,11 +38,29 @@ std::vector<std::string> BackupJobs::list_store_names() const {
   return names;
 }
 
-Result<const BackupJob*> BackupJobs::start_job(BackupCall call) {
+const BackupJob* BackupJobs::find_repeated_job(const BackupCall& call) const {
+  if (call.idempotency_key.empty()) return nullptr;
   for (const auto& [id, job] : jobs_) {
-    if (is_repetition(job, call)) return &job;
+    if (job.call.idempotency_key == call.idempotency_key && have_same_parameters(job.call, call))
+      return &job;
+  }
+  return nullptr;
+}
+
+Result<const BackupJob*> BackupJobs::start_job(BackupCall call) {
+  if (const BackupJob* job = find_repeated_job(call)) return job;
+  for (const auto& [id, job] : jobs_) {
+    if (job.worker != nullptr && have_same_parameters(job.call, call) &&
+        job.call.request.content_id() == call.request.content_id())
+      return &job;
   }
   return add_job(std::move(call));
+}
+
+const BackupJob* BackupJobs::add_failed_job(BackupCall call, const Status& error) {
+  BackupJob& job = insert_job(draw_job_id(), std::move(call));
+  record_result(job, error);
+  return &job;
 }
 
 Status BackupJobs::start_listing(BackupCall call, Time deadline,
@@ -77,7 +98,10 @@ void BackupJobs::end_job(const std::string& id, Result<std::string> result) {
   if (entry == jobs_.end() || entry->second.worker == nullptr) return;
   if (is_listing(entry->second.call))
     return jobs_.extract(entry).mapped().on_listed(std::move(result));
-  BackupJob& job = entry->second;
+  record_result(entry->second, std::move(result));
+}
+
+void BackupJobs::record_result(BackupJob& job, Result<std::string> result) {
   spdlog::info("backup {} of tenant {} has ended: {:?}", job.id, job.call.claims.tenant,
                result.status().ToString());
   job.result = std::move(result);
@@ -92,11 +116,15 @@ Status BackupJobs::check_capacity(const BackupCall& call) const {
   std::size_t total_count = 0;
   std::size_t tenant_count = 0;
   for (const auto& [id, job] : jobs_) {
-    if (job.worker == nullptr || is_listing(job.call) != is_listing(call)) continue;
+    // The jobs of a zone wait for as long as its volumes do, so zones share no limit.
+    if (job.worker == nullptr || is_listing(job.call) != is_listing(call) ||
+        job.call.zone != call.zone)
+      continue;
     ++total_count;
     if (job.call.claims.tenant == call.claims.tenant) ++tenant_count;
   }
-  const char* kind = is_listing(call) ? "listings" : "jobs";
+  std::string kind = is_listing(call) ? "listings" : "jobs";
+  if (!call.zone.empty()) kind += " of zone " + call.zone;
   if (!call.claims.is_operator && 4 * tenant_count >= options_.max_job_count) {
     return make_shed_error(
         StatusCode::kResourceExhausted,
@@ -120,22 +148,30 @@ Result<BackupJob*> BackupJobs::add_job(BackupCall call) {
   pb::BackupWorkerInput input;
   *input.mutable_request() = call.request;
   *input.mutable_store() = store->second;
-  input.set_token(std::exchange(call.token, {}));
+  input.set_token(call.token);
   const std::uint64_t rate = call.request.bytes_per_second();
   if (const std::uint64_t ceiling = store->second.bytes_per_second(); ceiling != 0) {
     input.mutable_request()->set_bytes_per_second(rate == 0 ? ceiling : std::min(rate, ceiling));
   }
-  const std::string id = fmt::format("job-{:016x}", runtime_.get_random());
+  const std::string id = draw_job_id();
   BackupWorker::Handlers handlers{
       [this, id](std::string progress) { jobs_.at(id).progress = std::move(progress); },
       [this, id](Result<std::string> result) { end_job(id, std::move(result)); }};
   BULKHEAD_ASSIGN_OR_RETURN(worker, options_.start_worker(std::move(input), std::move(handlers)));
+  BackupJob& job = insert_job(id, std::move(call));
+  job.worker = std::move(worker);
+  return &job;
+}
+
+std::string BackupJobs::draw_job_id() { return fmt::format("job-{:016x}", runtime_.get_random()); }
+
+BackupJob& BackupJobs::insert_job(const std::string& id, BackupCall call) {
   BackupJob& job = jobs_[id];
   job.id = id;
   job.call = std::move(call);
+  job.call.token.clear();
   job.started_at = runtime_.get_wall_time();
-  job.worker = std::move(worker);
-  return &job;
+  return job;
 }
 
 }  // namespace bulkhead

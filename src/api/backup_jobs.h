@@ -27,7 +27,8 @@ class BackupWorker {
 
 struct BackupJobOptions {
   std::map<std::string, pb::BackupStoreConfig> stores;
-  // Of running jobs, and separately of listings. One tenant gets a quarter.
+  // Of running jobs in each zone, of those without a zone, and of listings. One tenant gets a
+  // quarter.
   std::size_t max_job_count = 8;
   // Receives the request, the store and the token. Required if there are stores.
   absl::AnyInvocable<Result<std::unique_ptr<BackupWorker>>(pb::BackupWorkerInput,
@@ -41,6 +42,7 @@ struct BackupCall {
   TokenClaims claims;
   std::string token;
   std::string idempotency_key;
+  std::string zone;  // Of the volume that the job reads or writes. Empty if it uses only the store.
 };
 
 struct BackupJob {
@@ -63,8 +65,12 @@ class BackupJobs {
       : runtime_(runtime), options_(std::move(options)) {}
 
   [[nodiscard]] std::vector<std::string> list_store_names() const;
+  // The job of an equal call with the same idempotency key, whichever snapshot it found, or null.
+  [[nodiscard]] const BackupJob* find_repeated_job(const BackupCall& call) const;
   // Returns the job of an equal call instead, if that is running or has the same idempotency key.
   Result<const BackupJob*> start_job(BackupCall call);
+  // Adds a job that has ended with `error`, without a worker.
+  const BackupJob* add_failed_job(BackupCall call, const Status& error);
   // Unless it fails, `on_listed` runs once, by `deadline`.
   Status start_listing(BackupCall call, Time deadline,
                        absl::AnyInvocable<void(Result<std::string>)> on_listed);
@@ -78,6 +84,9 @@ class BackupJobs {
  private:
   [[nodiscard]] Status check_capacity(const BackupCall& call) const;
   Result<BackupJob*> add_job(BackupCall call);
+  std::string draw_job_id();
+  BackupJob& insert_job(const std::string& id, BackupCall call);
+  void record_result(BackupJob& job, Result<std::string> result);
 
   Runtime& runtime_;
   BackupJobOptions options_;

@@ -4,6 +4,7 @@
 
 #include "api/json_reader.h"
 #include "api/router.h"
+#include "api/volume_request.h"
 #include "common/names.h"
 #include "common/volume_id.h"
 
@@ -84,6 +85,39 @@ void read_job_fields(JsonReader& body, pb::BackupRequest& request) {
   }
 }
 
+void respond_with_job(RoutedCall& call, const Result<const BackupJob*>& job) {
+  if (!job.ok()) return call.fail(job.status());
+  call.subject_id = (*job)->id;
+  call.respond(render_job(*job), 202);
+}
+
+// A running job may be of an earlier snapshot with the same name, so the name is resolved first.
+Status start_snapshot_backup(const CallPointer& call, BackupCall backup_call) {
+  BULKHEAD_ASSIGN_OR_RETURN(id, parse_volume_id(backup_call.request.volume_id()));
+  BULKHEAD_ASSIGN_OR_RETURN(zone, call->context.find_zone(id.zone));
+  backup_call.zone = id.zone;
+  pb::ControllerRequest request = call->make_controller_request();
+  request.mutable_volume()->set_volume_id(id.number);
+  request.set_list_snapshots(true);
+  zone->call_controller(
+      std::move(request), call->make_ticket(),
+      [call,
+       backup_call = std::move(backup_call)](const Result<pb::ControllerReply>& reply) mutable {
+        BackupJobs& jobs = *call->context.backup_jobs;
+        const Result<pb::SnapshotList::Snapshot> snapshot =
+            reply.ok()
+                ? find_created_snapshot(reply->snapshot_list(), backup_call.request.snapshot_name())
+                : reply.status();
+        if (absl::IsNotFound(snapshot.status()))
+          return respond_with_job(*call,
+                                  jobs.add_failed_job(std::move(backup_call), snapshot.status()));
+        if (!snapshot.ok()) return call->fail(snapshot.status());
+        backup_call.request.set_content_id(format_content_id(*snapshot));
+        respond_with_job(*call, jobs.start_job(std::move(backup_call)));
+      });
+  return {};
+}
+
 template <pb::BackupRequest::Action kAction>
 Status start_backup_job(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(backup_call, make_backup_call(*call, kAction));
@@ -91,9 +125,14 @@ Status start_backup_job(const CallPointer& call) {
   read_job_fields(body, backup_call.request);
   BULKHEAD_RETURN_IF_ERROR(body.finish());
   BULKHEAD_RETURN_IF_ERROR(check_revocations_are_known(*call));
-  BULKHEAD_ASSIGN_OR_RETURN(job, call->context.backup_jobs->start_job(std::move(backup_call)));
-  call->subject_id = job->id;
-  call->respond(render_job(job), 202);
+  BackupJobs& jobs = *call->context.backup_jobs;
+  if (kAction == pb::BackupRequest::CREATE && jobs.find_repeated_job(backup_call) == nullptr)
+    return start_snapshot_backup(call, std::move(backup_call));
+  if (kAction == pb::BackupRequest::RESTORE) {
+    backup_call.zone = backup_call.request.zone();
+    BULKHEAD_RETURN_IF_ERROR(call->context.find_zone(backup_call.zone).status());
+  }
+  respond_with_job(*call, jobs.start_job(std::move(backup_call)));
   return {};
 }
 

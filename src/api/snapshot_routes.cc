@@ -21,19 +21,11 @@ JsonView render_snapshot(const ListedSnapshot& snapshot) {
   const pb::SnapshotLabel& label = snapshot.label();
   return {{"name", label.name()},
           {"snapshot_id", snapshot.snapshot_id()},
-          {"content_id", fmt::format("{:016x}", snapshot.cut_id())},
+          {"content_id", format_content_id(snapshot)},
           {"size_bytes", label.volume_size_bytes()},
           {"health", get_snapshot_health(snapshot)},
           {"created_at",
            format_wall_time(WallTime(std::chrono::seconds(label.created_unix_seconds())))}};
-}
-
-Result<ListedSnapshot> find_created_snapshot(const pb::SnapshotList& list,
-                                             const std::string& name) {
-  for (const ListedSnapshot& snapshot : list.snapshots()) {
-    if (snapshot.label().name() == name && snapshot.cut_id() != 0) return snapshot;
-  }
-  return make_error(StatusCode::kNotFound, "the volume has no snapshot {}", name);
 }
 
 // Responds with the result of `render_list`, which receives the zone and the reply's SnapshotList.
@@ -75,6 +67,7 @@ Status create_snapshot(const CallPointer& call) {
 
 template <pb::ChangeSnapshot::Action kAction>
 Status change_snapshot(const CallPointer& call) {
+  BULKHEAD_RETURN_IF_ERROR(JsonReader::parse(call->request.body).finish());
   BULKHEAD_ASSIGN_OR_RETURN(
       target, make_snapshot_change(*call, kAction, call->path_parameters.at("snapshot")));
   return send_snapshot_request(
@@ -108,6 +101,7 @@ void add_snapshot_segments(const pb::SnapshotList& list, pb::Volume& reader) {
 
 // Changes nothing, so any number of hosts may read a snapshot.
 Status attach_snapshot(const CallPointer& call) {
+  BULKHEAD_RETURN_IF_ERROR(JsonReader::parse(call->request.body).finish());
   BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
   target.request.set_list_snapshots(true);
   const auto render_reader = [name = call->path_parameters.at("snapshot")](

@@ -24,4 +24,16 @@ Result<VolumeRequest> make_volume_request(const RoutedCall& call) {
   return VolumeRequest{*zone, std::move(request)};
 }
 
+Result<pb::SnapshotList::Snapshot> find_created_snapshot(const pb::SnapshotList& list,
+                                                         const std::string& name) {
+  for (const pb::SnapshotList::Snapshot& snapshot : list.snapshots()) {
+    if (snapshot.label().name() == name && snapshot.cut_id() != 0) return snapshot;
+  }
+  return make_error(StatusCode::kNotFound, "the volume has no snapshot {}", name);
+}
+
+std::string format_content_id(const pb::SnapshotList::Snapshot& snapshot) {
+  return fmt::format("{:016x}", snapshot.cut_id());
+}
+
 }  // namespace bulkhead

@@ -19,6 +19,9 @@ struct VolumeRequest {
 
 // For the volume of the call's path.
 Result<VolumeRequest> make_volume_request(const RoutedCall& call);
+Result<pb::SnapshotList::Snapshot> find_created_snapshot(const pb::SnapshotList& list,
+                                                         const std::string& name);
+std::string format_content_id(const pb::SnapshotList::Snapshot& snapshot);
 
 // Passes the volume of the reply to `on_volume`.
 template <typename Function>

@@ -56,8 +56,8 @@ Result<SnapshotContents> fetch_snapshot_contents(ApiClient& api, const std::stri
 
 Result<CreateResult> BackupClient::back_up_snapshot(ObjectStore& store,
                                                     const std::string& volume_id,
-                                                    const std::string& snapshot_name,
-                                                    bool is_full) {
+                                                    const std::string& snapshot_name, bool is_full,
+                                                    const std::string& expected_content_id) {
   const std::string target = make_volume_target(volume_id) + "/snapshots";
   BULKHEAD_ASSIGN_OR_RETURN(volume, api_.call({"GET", make_volume_target(volume_id)}));
   BULKHEAD_ASSIGN_OR_RETURN(attachment,
@@ -65,6 +65,10 @@ Result<CreateResult> BackupClient::back_up_snapshot(ObjectStore& store,
                                                            encode_url_component(snapshot_name))}));
   BULKHEAD_ASSIGN_OR_RETURN(snapshot_list, api_.call({"GET", target}));
   BULKHEAD_ASSIGN_OR_RETURN(source, describe_source(volume, snapshot_list, attachment));
+  if (!expected_content_id.empty() && source.content_id() != expected_content_id) {
+    return make_error(StatusCode::kNotFound, "snapshot {} was replaced after the job started",
+                      snapshot_name);
+  }
   BULKHEAD_ASSIGN_OR_RETURN(device, open_attached_device(attachment.dump(), credentials_));
   CreateOptions options{.tenant = get_text_field(volume, "tenant"), .source = source};
   if (!is_full) options.list_snapshots = [&] { return fetch_snapshot_contents(api_, target); };

@@ -32,9 +32,11 @@ class BackupClient {
   BackupClient(ApiClient& api, TlsFiles credentials, TransferOptions transfer = {})
       : api_(api), credentials_(std::move(credentials)), transfer_(std::move(transfer)) {}
 
-  // With `is_full`, the backup shares no data with an earlier one.
+  // With `is_full`, the backup shares no data with an earlier one. With `expected_content_id`, it
+  // fails if the name belongs to another snapshot.
   Result<CreateResult> back_up_snapshot(ObjectStore& store, const std::string& volume_id,
-                                        const std::string& snapshot_name, bool is_full = false);
+                                        const std::string& snapshot_name, bool is_full = false,
+                                        const std::string& expected_content_id = "");
   // Creates the volume, or resumes its interrupted restore from the same backup. Nobody else can
   // attach it until its data is verified.
   Result<RestoreResult> restore_volume(const Backup& backup, const RestoreTarget& target);

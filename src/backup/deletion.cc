@@ -102,10 +102,25 @@ class ReferenceScan {
   absl::flat_hash_set<std::string> used_keys_;
 };
 
+// A full store has no room for the tombstone until something is removed. Before the tombstone, that
+// can only be the manifests that a later stage has replaced.
+Status mark_as_deleted(const Series& series, const std::string& suffix) {
+  Status status = series.write_tombstone(suffix);
+  if (status.ok() || absl::IsUnavailable(status)) return status;
+  BULKHEAD_ASSIGN_OR_RETURN(states, series.list_states());
+  const Stage last_stage = states[suffix].stage;
+  if (last_stage == Stage::kDeleted) return {};
+  for (const Stage stage : {Stage::kStarted, Stage::kPlanned}) {
+    if (stage < last_stage)
+      BULKHEAD_RETURN_IF_ERROR(series.remove_object(series.get_record_key(suffix, stage)));
+  }
+  return series.write_tombstone(suffix);
+}
+
 }  // namespace
 
 Status delete_backup(const Series& series, const std::string& suffix, std::size_t thread_count) {
-  BULKHEAD_RETURN_IF_ERROR(series.write_tombstone(suffix));
+  BULKHEAD_RETURN_IF_ERROR(mark_as_deleted(series, suffix));
   for (int scan_count = 0; scan_count < kMaxScanCount; ++scan_count) {
     ReferenceScan scan(series, thread_count);
     BULKHEAD_ASSIGN_OR_RETURN(is_final, scan.scan_series());

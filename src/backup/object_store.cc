@@ -55,6 +55,13 @@ void read_variable(std::initializer_list<const char*> names, std::string& value)
 
 }  // namespace
 
+Result<bool> ObjectStore::is_listed(std::string_view key) {
+  if (key.ends_with('/')) key.remove_suffix(1);
+  const std::size_t name_offset = key.rfind('/') + 1;
+  BULKHEAD_ASSIGN_OR_RETURN(names, list_directory(std::string(key.substr(0, name_offset))));
+  return std::ranges::find(names, key.substr(name_offset)) != names.end();
+}
+
 Result<StoreLocation> parse_store_url(std::string_view url) {
   StoreLocation location = split_store_url(std::string(url));
   if (location != StoreLocation() && std::ranges::none_of(location.path, absl::ascii_iscntrl)) {

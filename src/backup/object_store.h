@@ -25,6 +25,11 @@ class ObjectStore {
   // The names of the objects and directories directly in `directory`, which is empty or ends with
   // '/'. A missing directory is empty.
   virtual Result<std::vector<std::string>> list_directory(const std::string& directory) = 0;
+
+ protected:
+  // Whether the listing of its directory has the object or directory `key`. A failed read is no
+  // proof that it is missing: a file system caches failed lookups, and S3 may refuse them.
+  Result<bool> is_listed(std::string_view key);
 };
 
 struct StoreLocation {

@@ -92,9 +92,9 @@ class RequestRunner {
   }
 
   Result<json> back_up_snapshot() {
-    BULKHEAD_ASSIGN_OR_RETURN(
-        created, make_client().back_up_snapshot(store_, request_.volume_id(),
-                                                request_.snapshot_name(), request_.is_full()));
+    BULKHEAD_ASSIGN_OR_RETURN(created, make_client().back_up_snapshot(
+                                           store_, request_.volume_id(), request_.snapshot_name(),
+                                           request_.is_full(), request_.content_id()));
     json result = render_backup(created.backup);
     result.update({{"uploaded_bytes", created.uploaded_bytes}, {"is_resumed", created.is_resumed}});
     return result;
@@ -132,9 +132,10 @@ class RequestRunner {
 
 Result<json> run_request(const pb::BackupRequest& request, const LocalContext& context) {
   if (!request.tenant().empty()) BULKHEAD_RETURN_IF_ERROR(check_name("tenant", request.tenant()));
-  const MissingDirectory missing_directory = request.action() == pb::BackupRequest::CREATE
-                                                 ? MissingDirectory::kCreate
-                                                 : MissingDirectory::kRefuse;
+  const MissingDirectory missing_directory =
+      request.action() == pb::BackupRequest::CREATE && context.may_create_store
+          ? MissingDirectory::kCreate
+          : MissingDirectory::kRefuse;
   BULKHEAD_ASSIGN_OR_RETURN(store,
                             open_object_store(context.url, missing_directory, context.s3_options));
   return RequestRunner(request, context, *store).run_action();

@@ -21,7 +21,8 @@ struct LocalContext {
   // CREATE and RESTORE need both. Without `api`, the other actions reach every tenant's backups.
   ApiClient* api = nullptr;
   TlsFiles agent_credentials;
-  TransferOptions transfer;  // The rate limit is that of the request.
+  TransferOptions transfer;      // The rate limit is that of the request.
+  bool may_create_store = true;  // Whether CREATE makes a missing directory.
 };
 
 // Runs `request` in this process. The result is that of BackupJob in docs/openapi.yaml, or a

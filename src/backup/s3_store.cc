@@ -91,11 +91,13 @@ class S3Store final : public ObjectStore {
   }
 
   Result<std::string> get_object(const std::string& key, std::size_t max_size) override {
-    BULKHEAD_ASSIGN_OR_RETURN(
-        content, send_with_retries(
-                     {.key = location_.path + key, .max_reply_size = max_size, .is_ranged = true}));
-    content.resize(std::min(content.size(), max_size));
-    return std::move(content);
+    Result<std::string> content = send_with_retries(
+        {.key = location_.path + key, .max_reply_size = max_size, .is_ranged = true});
+    // Some stores answer 403 for a missing key unless the caller may list the whole bucket.
+    if (absl::IsPermissionDenied(content.status()) && !is_listed(key).value_or(true))
+      return absl::NotFoundError(content.status().message());
+    if (content.ok()) content->resize(std::min(content->size(), max_size));
+    return content;
   }
 
   Status remove_object(const std::string& key) override {

@@ -50,12 +50,15 @@ Result<nlohmann::json> run_job(const pb::BackupWorkerInput& input) {
                                    {"done_bytes", progress.done_bytes},
                                    {"total_bytes", progress.total_bytes}});
   };
+  // A directory that the API lacks is not the operator's: it is not mounted, or is hidden by the
+  // service's private /tmp.
   return run_request(input.request(),
                      {input.store().url(),
                       s3_options,
                       api.get(),
                       list_tls_files(input.credentials_directory()),
-                      {.thread_count = kWorkerThreadCount, .on_progress = report_progress}});
+                      {.thread_count = kWorkerThreadCount, .on_progress = report_progress},
+                      /*may_create_store=*/false});
 }
 
 }  // namespace

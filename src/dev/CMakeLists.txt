@@ -1,2 +1,2 @@
-bulkhead_add_component(dev DEPENDS absl::cleanup bulkhead_deployment bulkhead_etcd_admin
-                       bulkhead_server)
+bulkhead_add_component(dev DEPENDS absl::cleanup bulkhead_backup bulkhead_deployment
+                       bulkhead_etcd_admin bulkhead_server)

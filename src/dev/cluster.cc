@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "backup/directory_store.h"
 #include "common/files.h"
 #include "common/parallel.h"
 #include "common/units.h"
@@ -112,6 +113,20 @@ Result<ClusterLayout> update_layout(const fs::path& directory, const OptionsEdit
   return layout;
 }
 
+// The API makes no store's directory.
+Status create_store_directories(const ProcessSpec& process) {
+  for (const auto& [key, value] : process.settings) {
+    if (!key.starts_with("backup_stores.") || !key.ends_with(".url")) continue;
+    // The API reports an invalid URL.
+    const auto location =
+        backup::parse_store_url(value.starts_with('"') ? value.substr(1, value.size() - 2) : value);
+    if (!location.ok() || !location->bucket.empty()) continue;
+    BULKHEAD_RETURN_IF_ERROR(
+        backup::open_directory_store(location->path, backup::MissingDirectory::kCreate).status());
+  }
+  return {};
+}
+
 // Leaves existing files as they are, so that an edited configuration survives a restart.
 Status create_missing_files(const fs::path& directory, const ClusterLayout& layout) {
   for (const char* name : {"data", "logs", "run"}) {
@@ -122,6 +137,8 @@ Status create_missing_files(const fs::path& directory, const ClusterLayout& layo
   for (const ProcessSpec& process : layout.region.processes) {
     if (!fs::exists(get_config_path(directory, process))) new_processes.push_back(&process);
   }
+  for (const ProcessSpec* process : new_processes)
+    BULKHEAD_RETURN_IF_ERROR(create_store_directories(*process));
   BULKHEAD_RETURN_IF_ERROR(
       provisioner.provision_processes(new_processes, CertificatePolicy::kIssueMissing));
   if (fs::exists(get_client_config_path(directory))) return {};

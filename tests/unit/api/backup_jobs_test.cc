@@ -65,5 +65,32 @@ TEST_F(BackupJobsTest, ForgetsOnlyTheOldestEndedJobs) {
   EXPECT_EQ(count_workers(), 0);
 }
 
+TEST_F(BackupJobsTest, JoinsARunningJobOnlyForTheSameSnapshot) {
+  BackupCall call = make_call(pb::BackupRequest::CREATE, "acme");
+  call.request.set_snapshot_name("latest");
+  call.request.set_content_id("1");
+  call.idempotency_key = "first";
+  const BackupJob* job = jobs_.start_job(call).value();
+  call.idempotency_key = "second";
+  EXPECT_EQ(jobs_.start_job(call).value(), job);
+  call.request.set_content_id("2");
+  EXPECT_EQ(jobs_.start_job(call).status().code(), StatusCode::kResourceExhausted);
+  call.idempotency_key = "first";
+  EXPECT_EQ(jobs_.start_job(call).value(), job);
+}
+
+TEST_F(BackupJobsTest, JobsOfOneZoneLeaveRoomForTheOthers) {
+  const auto start_job = [&](const char* tenant, const char* zone) {
+    BackupCall call = make_call(pb::BackupRequest::CREATE, tenant);
+    call.zone = zone;
+    call.request.set_volume_id(zone);
+    return jobs_.start_job(call).status().code();
+  };
+  EXPECT_EQ(start_job("acme", "a"), StatusCode::kOk);
+  EXPECT_EQ(start_job("other", "a"), StatusCode::kUnavailable);
+  EXPECT_EQ(start_job("acme", "b"), StatusCode::kOk);
+  EXPECT_EQ(start_job("acme", ""), StatusCode::kOk);
+}
+
 }  // namespace
 }  // namespace bulkhead
