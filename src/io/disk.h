@@ -42,6 +42,11 @@ class Disk {
   virtual void enable_waiting_for_space() {}
   // Whether a write is waiting for space.
   [[nodiscard]] virtual bool is_full() const { return false; }
+  // Reads what the file system of a sparse file has free. It never completes on another disk, or
+  // after an error. One call is in flight at a time.
+  using FreeBytesCompletion = absl::AnyInvocable<void(std::uint64_t)>;
+  // NOLINTNEXTLINE(performance-unnecessary-value-param)
+  virtual void read_free_bytes(FreeBytesCompletion /*completion*/) {}
 };
 
 }  // namespace bulkhead

@@ -1,6 +1,7 @@
 #include "io/file_disk.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -274,6 +275,22 @@ class FileDisk final : public Disk {
     return state_->full_at && state_->loop.get_time() < *state_->full_at + 3 * kSpaceRetryInterval;
   }
 
+  void read_free_bytes(FreeBytesCompletion completion) override {
+    if (state_->file->is_device || !can_discard()) return;
+    free_bytes_completion_ = std::move(completion);
+    free_bytes_thread_ = std::jthread([this] {
+      struct statvfs file_system {};
+      // A tmpfs without a limit has no blocks.
+      if (::fstatvfs(state_->file->descriptor.get(), &file_system) != 0 ||
+          file_system.f_blocks == 0)
+        return;
+      state_->loop.post(
+          [this, state = state_, count = file_system.f_bavail * file_system.f_frsize] {
+            if (!state->is_destroyed) std::exchange(free_bytes_completion_, nullptr)(count);
+          });
+    });
+  }
+
  private:
   void start_transfer(Operation::Kind kind, int flags, std::uint64_t offset,
                       std::vector<Buffer> buffers, Completion completion) {
@@ -301,6 +318,8 @@ class FileDisk final : public Disk {
   ByteRange range_;
   DiscardCompletion discard_completion_;
   std::jthread discard_thread_;
+  FreeBytesCompletion free_bytes_completion_;
+  std::jthread free_bytes_thread_;
 };
 
 }  // namespace

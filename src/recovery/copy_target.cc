@@ -64,11 +64,14 @@ void CopyTarget::apply_message(CopyInbox::Entry& entry) {
     is_accepted = finish_copy(*replica, message.finish_copy());
   }
   if (is_accepted) return;
+  pb::CopyFailure failure = pb::COPY_INTERRUPTED;
   // Whatever the source has sent after the rejected message must not be applied either.
   if (find_copy_replica(PairId(message.volume_id()), sender, message.exchange_id()) != nullptr) {
-    abandon_candidate(candidates_.at(PairId(message.volume_id())));
+    Candidate& candidate = candidates_.at(PairId(message.volume_id()));
+    if (candidate.is_out_of_space) failure = pb::COPY_NO_SPACE;
+    abandon_candidate(candidate);
   }
-  send_failure(sender, message, pb::COPY_INTERRUPTED);
+  send_failure(sender, message, failure);
 }
 
 void CopyTarget::begin_copy(NodeId sender, const pb::PeerMessage& message) {
@@ -220,15 +223,19 @@ bool CopyTarget::clear_following_chunks(const Replica& replica, const pb::CopyDa
 
 // A candidate's snapshots are left from an earlier membership.
 bool CopyTarget::make_room_for_install(PairId id, ByteRange range) {
-  if (const Replica& replica = *replicas_.find_replica(id); replica.has_needed_snapshots()) {
-    if (replicas_.make_room_for_write(replica, range)) return true;
-    // As a former member, it learns when the members have fetched them.
-    replicas_.evict_candidate(id);
-    return false;
-  }
+  const Replica& replica = *replicas_.find_replica(id);
   SnapshotIndex& index = replicas_.get_snapshots();
-  while (store_.compute_newly_pinned_bytes(id, range) > store_.get_free_bytes()) {
-    if (index.get_snapshots(id).empty()) return false;
+  while (!replicas_.make_room_for_write(replica, range)) {
+    if (replicas_.is_awaiting_space()) return false;
+    if (replica.has_needed_snapshots()) {
+      // As a former member, it learns when the members have fetched them.
+      replicas_.evict_candidate(id);
+      return false;
+    }
+    if (index.get_snapshots(id).empty()) {
+      candidates_.at(id).is_out_of_space = true;
+      return false;
+    }
     index.delete_snapshot({id, index.get_snapshots(id).begin()->first});
   }
   return true;

@@ -41,6 +41,7 @@ class CopyTarget {
     std::uint64_t received_count = 0;
     Time paused_until = Time::min();  // See StandbyPacer. It delays acknowledgements.
     bool is_flush_pending = false;
+    bool is_out_of_space = false;  // For the chunks that it shares with clones.
     bool is_source_of_level1 = false;
     std::shared_ptr<DirtyChunkLister> lister;  // Of the latest list.
     Time idle_since;  // The last message or probe of a running copy, or its end.

@@ -20,11 +20,11 @@ constexpr Duration kAllocationRetryInterval = std::chrono::seconds(1);
 
 using Cause = DisposalFacts::Cause;
 
-bool is_incomplete_candidate(const Replica& replica) {
+}  // namespace
+
+bool ReplicaTable::is_incomplete_candidate(const Replica& replica) {
   return replica.get_record().is_candidate() && replica.get_record().completed_epoch() == 0;
 }
-
-}  // namespace
 
 ReplicaTable::ReplicaTable(Runtime& runtime, Store& store,
                            absl::AnyInvocable<void(PairId)> on_change)
@@ -37,10 +37,7 @@ ReplicaTable::ReplicaTable(Runtime& runtime, Store& store,
       progress_timer_(runtime) {
   store_.set_eviction_handler([this] { evict_one_candidate(Eviction::kStandbys); });
   store_.set_pool_handlers(
-      {.count_evictable_bytes =
-           [this] {
-             return store_.get_capacity() - store_.get_free_bytes() - compute_reserved_bytes();
-           },
+      {.describe_evictable_space = [this] { return describe_evictable_space(); },
        .evict_replica = [this] { return evict_one_candidate(Eviction::kStandbys); },
        .retry_allocations = [this] { retry_allocations(); }});
 }
@@ -186,6 +183,8 @@ void ReplicaTable::create_member(const pb::VolumeConfig& config) {
     (*replica)->has_proof_ = config.attachment_number() == 0;
   } else {
     missing_replicas_[PairId(config.volume_id())] = config;
+    if (!allocation_timer_.is_pending())
+      allocation_timer_.start(kAllocationRetryInterval, [this] { retry_allocations(); });
     notify_change(PairId(config.volume_id()));
   }
 }
@@ -564,50 +563,6 @@ void ReplicaTable::cache_candidate(PairId id) {
   save_record(*replica);
 }
 
-std::uint64_t ReplicaTable::compute_reserved_bytes() const {
-  std::uint64_t bytes = store_.get_provisioned_bytes() + store_.get_pinned_bytes();
-  for (const auto* ids : {&cached_ids_, &standby_ids_}) {
-    for (const PairId id : *ids) {
-      const StoredReplica& stored = *store_.find_replica(id);
-      bytes -= get_provisioned_size(stored.size, stored.is_reserved) + store_.get_pinned_bytes(id);
-    }
-  }
-  return bytes;
-}
-
-std::uint64_t ReplicaTable::compute_unwritten_bytes() const {
-  std::uint64_t bytes = compute_reserved_bytes() + store_.get_unused_bytes();
-  for (const auto* ids : {&cached_ids_, &standby_ids_}) {
-    for (const PairId id : *ids) bytes += store_.get_stored_bytes(id);
-  }
-  return bytes - std::min(bytes, store_.get_capacity());
-}
-
-// A message may take several installs into one chunk, and each asks for room for a new one.
-bool ReplicaTable::make_room_for_standby() {
-  while (store_.get_unused_bytes() < 2 * kChunkSize) {
-    if (!evict_one_candidate(Eviction::kCaches)) return false;
-  }
-  return true;
-}
-
-bool ReplicaTable::try_reserve_replica(PairId id, Eviction eviction) {
-  const StoredReplica& stored = *store_.find_replica(id);
-  if (stored.is_reserved) return true;
-  if (store_.request_free_bytes(get_provisioned_size(stored.size, true) -
-                                get_provisioned_size(stored.size, false))) {
-    return false;
-  }
-  // Unreserved standbys free little, so none is evicted in vain.
-  if (eviction < Eviction::kAllCandidates &&
-      compute_reserved_bytes() + stored.size > store_.get_capacity())
-    return false;
-  while (!store_.set_replica_reserved(id, true).ok()) {
-    if (!evict_one_candidate(eviction, id)) return false;
-  }
-  return true;
-}
-
 void ReplicaTable::index_standby(const Replica& replica) {
   standby_ids_.erase(replica.get_id());
   if (replica.is_evictable_standby()) standby_ids_.insert(replica.get_id());
@@ -652,7 +607,8 @@ Result<Replica*> ReplicaTable::create_replica(pb::ReplicaRecord record, Eviction
   Status status;
   do {
     status = create_stored_replica(record);
-  } while (absl::IsResourceExhausted(status) && evict_one_candidate(eviction));
+  } while (absl::IsResourceExhausted(status) &&
+           evict_for_allocation(record.config().size_bytes(), eviction));
   BULKHEAD_RETURN_IF_ERROR(status);
   Replica& replica = index_replica(record);
   save_record(replica);
@@ -673,7 +629,10 @@ void ReplicaTable::resize_replica(Replica& replica, Eviction eviction) {
   }
 
   while (!store_.grow_replica(replica.get_id(), size).ok()) {
-    if (!is_awaiting_space() && evict_one_candidate(eviction)) continue;
+    if (!is_awaiting_space() &&
+        evict_for_allocation(size - replica.get_stored().size, eviction, replica.get_id())) {
+      continue;
+    }
     if (replica.is_member()) undersized_ids_.insert(replica.get_id());
     return;
   }
@@ -686,35 +645,6 @@ void ReplicaTable::set_volume_available(PairId id, bool is_available) {
   } else if (find_replica(id) != nullptr) {
     unavailable_ids_.insert(id);
   }
-}
-
-// A copy of an unavailable volume may be all that is left of it.
-bool ReplicaTable::evict_one_candidate(Eviction eviction, PairId spared_id) {
-  if (eviction == Eviction::kNone) return false;
-  Replica* victim = nullptr;
-  std::pair victim_rank(true, Eviction::kAllCandidates);
-  const auto consider_replica = [&](Replica& replica, Eviction needed_eviction) {
-    const std::pair rank(unavailable_ids_.contains(replica.get_id()), needed_eviction);
-    if (needed_eviction > eviction || replica.get_id() == spared_id ||
-        (victim != nullptr && rank >= victim_rank))
-      return;
-    victim = &replica;
-    victim_rank = rank;
-  };
-  for (const PairId id : cached_ids_) {
-    consider_replica(*find_replica(id), Eviction::kCaches);
-    if (!victim_rank.first) return try_delete_replica(*victim, Cause::kEviction);
-  }
-  if (eviction > Eviction::kCaches) {
-    for (auto& [id, replica] : replicas_) {
-      if (!is_incomplete_candidate(replica) || replica.get_record().is_unused_copy() ||
-          replica.has_needed_snapshots())
-        continue;
-      consider_replica(
-          replica, replica.is_evictable_standby() ? Eviction::kStandbys : Eviction::kAllCandidates);
-    }
-  }
-  return victim != nullptr && try_delete_replica(*victim, Cause::kEviction);
 }
 
 bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
@@ -742,6 +672,7 @@ void ReplicaTable::erase_replica(PairId id) {
   cached_ids_.erase(id);
   snapshots_.forget_pair(id);
   standby_ids_.erase(id);
+  promotion_times_.erase(id);
   replica_index_.erase(id);
   replicas_.erase(id);
 }
@@ -777,8 +708,8 @@ void ReplicaTable::retry_allocations() {
     if (was_undersized && !replica->is_undersized()) unpair_replica(*replica);
   }
   for (const auto& [id, config] : std::exchange(missing_replicas_, {})) create_member(config);
-  // Pinned bytes fall in the background.
-  if ((!missing_replicas_.empty() || !undersized_ids_.empty()) && store_.get_pinned_bytes() > 0)
+  // Pinned bytes fall in the background, and other shards' replicas become evictable.
+  if (!missing_replicas_.empty() || !undersized_ids_.empty())
     allocation_timer_.start(kAllocationRetryInterval, [this] { retry_allocations(); });
 }
 

@@ -80,8 +80,8 @@ class ReplicaTable {
   bool append_snapshot_record(Replica& replica, const pb::SnapshotRecord& record);
   pb::SnapshotRefusal check_revert(const Replica& replica, const pb::SnapshotRecord& record);
   // Both return whether the store has the free bytes, and evict caches and standbys for them.
-  bool make_room(std::uint64_t byte_count);
-  bool make_room_for_write(const Replica& member, ByteRange range);
+  bool make_room(std::uint64_t byte_count, PairId spared_id = PairId());
+  bool make_room_for_write(const Replica& replica, ByteRange range);
 
   // Evidence about a member, from its client or its peer.
   // The write `sequence` has been acknowledged. A member that lacks it becomes suspect.
@@ -121,10 +121,14 @@ class ReplicaTable {
   [[nodiscard]] const absl::btree_set<PairId>& get_cached_ids() const { return cached_ids_; }
   // The space that cannot be freed by evicting cached copies and standbys.
   [[nodiscard]] std::uint64_t compute_reserved_bytes() const;
-  // The part of that space that holds no data, and that standbys may use meanwhile.
+  // What no shard of the disk has reserved.
+  [[nodiscard]] std::uint64_t compute_unreserved_bytes() const;
+  // The part of the reserved space that holds no data, and that standbys may use meanwhile.
   [[nodiscard]] std::uint64_t compute_unwritten_bytes() const;
   // Call before each message for an evictable standby, which must not evict itself or another.
   [[nodiscard]] bool make_room_for_standby();
+  // Of a sparse file's file system. Evicts caches and standbys if that is nearly full.
+  void set_file_system_free_bytes(std::uint64_t byte_count);
 
   void notify_change(PairId id);
 
@@ -132,6 +136,10 @@ class ReplicaTable {
   // Each includes the earlier ones.
   enum class Eviction { kNone, kCaches, kStandbys, kAllCandidates };
 
+  // The order of eviction: whether the volume is unavailable, and the kind of the copy.
+  using EvictionRank = std::pair<bool, Eviction>;
+
+  static bool is_incomplete_candidate(const Replica& replica);
   Replica& index_replica(const pb::ReplicaRecord& record);
   Result<Replica*> create_replica(pb::ReplicaRecord record, Eviction eviction);
   // Marks the record stale if it is a clone's first member, and the node lacks the origin.
@@ -146,7 +154,15 @@ class ReplicaTable {
   void resize_replica(Replica& replica, Eviction eviction);
   bool try_reserve_replica(PairId id, Eviction eviction);
   void index_standby(const Replica& replica);
+  [[nodiscard]] std::vector<PairId> list_evictable_ids() const;
+  [[nodiscard]] std::optional<EvictionRank> rank_victim(const Replica& replica) const;
+  [[nodiscard]] std::vector<std::pair<EvictionRank, PairId>> list_victims(Eviction eviction,
+                                                                          PairId spared_id) const;
+  [[nodiscard]] EvictableSpace describe_evictable_space() const;
   bool evict_one_candidate(Eviction eviction, PairId spared_id = PairId());
+  // Likewise, but keeps a copy of an unavailable volume unless `byte_count` bytes can become free.
+  bool evict_for_allocation(std::uint64_t byte_count, Eviction eviction,
+                            PairId spared_id = PairId());
   // Returns whether decide_disposal() has permitted the deletion, which invalidates `replica`. The
   // data of a released former member stays, as a cached copy.
   bool try_delete_replica(Replica& replica, DisposalFacts::Cause cause);
@@ -180,6 +196,9 @@ class ReplicaTable {
   absl::btree_set<PairId> standby_ids_;      // The evictable ones.
   absl::btree_set<PairId> unavailable_ids_;  // Of replicas that are not members.
   absl::btree_set<PairId> unsaved_progress_ids_;
+  // When each of those standbys last asked the pool for its reservation.
+  absl::flat_hash_map<PairId, Time> promotion_times_;
+  std::uint64_t file_system_free_bytes_ = UINT64_MAX;
   std::uint64_t last_instance_ = 0;
   bool is_disk_verified_ = false;
   bool was_rolled_back_ = false;

@@ -97,18 +97,6 @@ void ReplicaTable::recover_snapshot_record(Replica& replica) {
   save_record(replica);
 }
 
-bool ReplicaTable::make_room(std::uint64_t byte_count) {
-  if (store_.request_free_bytes(byte_count)) return false;
-  while (store_.get_free_bytes() < byte_count) {
-    if (!evict_one_candidate(Eviction::kStandbys)) return false;
-  }
-  return true;
-}
-
-bool ReplicaTable::make_room_for_write(const Replica& member, ByteRange range) {
-  return make_room(store_.compute_newly_pinned_bytes(member.get_id(), range));
-}
-
 Status ReplicaTable::create_stored_replica(pb::ReplicaRecord& record) {
   const pb::VolumeConfig& config = record.config();
   const PairId id(config.volume_id());

@@ -5,10 +5,13 @@ namespace {
 
 constexpr Duration kSpaceRetryInterval = std::chrono::milliseconds(100);
 constexpr Duration kSpaceRefusalLifetime = 5 * kSpaceRetryInterval;
-// A mirror grants this much more than is needed, but only a small part of its free space.
+// A mirror grants this much more than is needed, but only a small part of its free space, and
+// only while all of its grants stay below a percentage of its capacity.
 constexpr std::uint64_t kMaxExtraGrant = 32 * kMiB;
 constexpr std::uint64_t kExtraGrantDivisor = 256;
-// Percentages of the capacity that are unreserved. As they are passed, the node asks for a move,
+constexpr std::uint64_t kExtraGrantPercent = 1;
+constexpr Duration kIdleGrantInterval = std::chrono::milliseconds(500);
+// Percentages of the disk that are unreserved. As they are passed, the node asks for a move,
 // refuses new snapshots, and delays the writes that would pin. The rest is left to re-mirrors.
 constexpr std::uint64_t kLowSpacePercent = 4;
 constexpr std::uint64_t kSnapshotRefusalPercent = 3;
@@ -34,10 +37,10 @@ bool SnapshotSpace::can_write(Replica& replica, ByteRange range) {
 
 std::optional<pb::SnapshotRefusal> SnapshotSpace::check_revert(Replica& replica,
                                                                const pb::SnapshotRecord& record) {
-  if (const auto refusal = check_own_revert(replica, record); refusal != pb::SNAPSHOT_NOT_REFUSED) {
-    return refusal;
-  }
+  const std::optional<pb::SnapshotRefusal> refusal = check_own_revert(replica, record);
   Account& account = get_account(replica);
+  if (!refusal) schedule_retry(replica, account);
+  if (refusal != pb::SNAPSHOT_NOT_REFUSED) return refusal;
   if (account.last_grant.revert_number() == record.revert_number())
     return account.last_grant.revert_refusal();
   pb::SpaceRequest request;
@@ -48,53 +51,76 @@ std::optional<pb::SnapshotRefusal> SnapshotSpace::check_revert(Replica& replica,
 
 // A revert would turn a block that only a former member's snapshot has into one that no repair of
 // the head can find.
-pb::SnapshotRefusal SnapshotSpace::check_own_revert(const Replica& replica,
-                                                    const pb::SnapshotRecord& record) {
+std::optional<pb::SnapshotRefusal> SnapshotSpace::check_own_revert(
+    const Replica& replica, const pb::SnapshotRecord& record) {
   const pb::HeldSnapshot* held =
       replicas_.get_snapshots().find_snapshot({replica.get_id(), SnapshotId(record.snapshot_id())});
   if (held != nullptr && held->is_damaged()) return pb::SNAPSHOT_NOT_HELD;
-  return replicas_.check_revert(replica, record);
+  const pb::SnapshotRefusal refusal = replicas_.check_revert(replica, record);
+  if (refusal == pb::SNAPSHOT_NO_SPACE && store_.is_awaiting_space()) return std::nullopt;
+  return refusal;
 }
 
 void SnapshotSpace::consume_grant(const Replica& replica, std::uint64_t byte_count) {
   if (byte_count == 0) return;
   Account& account = get_account(replica);
-  byte_count = std::min(byte_count, account.granted_bytes);
-  account.granted_bytes -= byte_count;
-  if (account.is_mirror) set_aside_bytes_ -= byte_count;
+  account.is_grant_active = true;
+  release_grant(account, byte_count);
 }
 
-std::uint64_t SnapshotSpace::compute_unreserved_bytes() const {
-  const std::uint64_t used_bytes = replicas_.compute_reserved_bytes() + set_aside_bytes_;
-  return store_.get_capacity() - std::min(store_.get_capacity(), used_bytes);
+void SnapshotSpace::release_grant(Account& account, std::uint64_t byte_count) {
+  byte_count = std::min(byte_count, account.granted_bytes);
+  account.granted_bytes -= byte_count;
+  if (account.is_mirror) store_.set_aside_bytes(set_aside_bytes_ -= byte_count);
+}
+
+std::uint64_t SnapshotSpace::get_capacity_part(std::uint64_t percent) const {
+  return store_.get_disk_space().capacity_bytes / 100 * percent;
+}
+
+std::uint64_t SnapshotSpace::compute_needed_bytes(std::uint64_t byte_count) const {
+  return byte_count + get_capacity_part(kPinningFloorPercent) + set_aside_bytes_ +
+         store_.get_disk_space().other_set_aside_bytes;
 }
 
 bool SnapshotSpace::make_room_for_pinning(std::uint64_t byte_count) {
-  const std::uint64_t needed_bytes =
-      byte_count + store_.get_capacity() / 100 * kPinningFloorPercent;
-  if (store_.get_free_bytes() >= needed_bytes + set_aside_bytes_) return true;
-  if (compute_unreserved_bytes() >= needed_bytes)
-    return replicas_.make_room(byte_count + set_aside_bytes_);
+  const std::uint64_t needed_bytes = compute_needed_bytes(byte_count);
+  if (store_.get_free_bytes() >= needed_bytes) return true;
+  if (replicas_.compute_unreserved_bytes() >= needed_bytes) return make_room(byte_count);
   // A request for a grant ahead of need delays no write.
   if (byte_count > 0) {
-    refused_bytes_ = needed_bytes;
-    refused_at_ = runtime_.get_time();
+    const Time now = runtime_.get_time();
+    std::erase_if(refusal_times_,
+                  [&](const auto& entry) { return now - entry.second >= kSpaceRefusalLifetime; });
+    refusal_times_[byte_count] = now;
   }
   return false;
 }
 
-std::uint64_t SnapshotSpace::get_needed_bytes(std::uint64_t percent) const {
-  const bool is_refusing = refused_at_ > runtime_.get_time() - kSpaceRefusalLifetime;
-  return std::max(store_.get_capacity() / 100 * percent, is_refusing ? refused_bytes_ : 0);
+std::vector<std::uint64_t> SnapshotSpace::list_refused_sizes() const {
+  std::vector<std::uint64_t> sizes;
+  for (const auto& [size, time] : refusal_times_) {
+    if (runtime_.get_time() - time < kSpaceRefusalLifetime) sizes.push_back(size);
+  }
+  return sizes;
+}
+
+std::uint64_t SnapshotSpace::compute_lacking_bytes() const {
+  const std::vector<std::uint64_t> sizes = list_refused_sizes();
+  if (sizes.empty()) return 0;
+  const std::uint64_t needed_bytes = compute_needed_bytes(sizes.front());
+  return needed_bytes - std::min(needed_bytes, replicas_.compute_unreserved_bytes());
 }
 
 bool SnapshotSpace::admits_snapshot() const {
-  return compute_unreserved_bytes() >= get_needed_bytes(kSnapshotRefusalPercent);
+  return replicas_.compute_unreserved_bytes() >= get_capacity_part(kSnapshotRefusalPercent);
 }
 
 bool SnapshotSpace::is_low() const {
-  const std::uint64_t needed_bytes = get_needed_bytes(kLowSpacePercent);
-  std::uint64_t available_bytes = compute_unreserved_bytes();
+  const std::vector<std::uint64_t> sizes = list_refused_sizes();
+  const std::uint64_t needed_bytes = std::max(
+      get_capacity_part(kLowSpacePercent), sizes.empty() ? 0 : compute_needed_bytes(sizes.back()));
+  std::uint64_t available_bytes = replicas_.compute_unreserved_bytes();
   if (available_bytes >= needed_bytes) return false;
   bool has_snapshots = !accounts_.empty();  // Also a deleted one that has clones.
   for (const auto& [id, replica] : replicas_.get_replicas()) {
@@ -116,21 +142,64 @@ void SnapshotSpace::handle_message(Replica& replica, const pb::PeerMessage& mess
   if (message.has_space_request()) return handle_request(replica, message.space_request());
   const pb::SpaceGrant& grant = message.space_grant();
   Account& account = get_account(replica);
-  account.is_request_pending = false;
+  const pb::SpaceRequest request =
+      std::exchange(account.pending_request, std::nullopt).value_or(pb::SpaceRequest());
   account.granted_bytes += grant.granted_bytes();
   account.low_watermark = std::min(grant.granted_bytes(), kMaxExtraGrant) / 2;
+  account.is_grant_active = true;
   account.last_grant = grant;
-  if (grant.granted_bytes() == 0 && grant.revert_number() == 0)
-    return schedule_retry(replica, account);
+  if (grant.granted_bytes() < request.needed_bytes() ||
+      (request.has_revert() && grant.revert_number() == 0)) {
+    account.refused_bytes = request.needed_bytes();
+    schedule_retry(replica, account);
+  }
+  if (!return_timer_.is_pending())
+    return_timer_.start(kIdleGrantInterval, [this] { return_idle_grants(); });
+  ++generation_;
   replicas_.notify_change(replica.get_id());
 }
 
+void SnapshotSpace::return_idle_grants() {
+  bool has_grants = false;
+  for (auto& [id, account] : accounts_) {
+    if (account.is_mirror || account.granted_bytes == 0 || !account.last_grant.accepts_returns())
+      continue;
+    Replica* replica = replicas_.find_pairing(id, account.pairing_id);
+    // A pending request has counted on these bytes.
+    if (std::exchange(account.is_grant_active, false) || account.pending_request ||
+        replica == nullptr || !replica->is_paired()) {
+      has_grants = true;
+      continue;
+    }
+    pb::PeerMessage message = make_peer_message(id, account.pairing_id);
+    message.mutable_space_request()->set_returned_bytes(std::exchange(account.granted_bytes, 0));
+    account.low_watermark = 0;
+    send_to_peer_(*replica, message);
+  }
+  if (has_grants) return_timer_.start(kIdleGrantInterval, [this] { return_idle_grants(); });
+}
+
+std::uint64_t SnapshotSpace::compute_extra_grant(const Replica& replica,
+                                                 std::uint64_t needed_bytes) const {
+  const std::uint64_t total_bytes = needed_bytes + set_aside_bytes_;
+  const std::uint64_t limit = store_.get_nominal_capacity() / 100 * kExtraGrantPercent;
+  const std::uint64_t free_bytes = std::max(store_.get_free_bytes(), total_bytes) - total_bytes;
+  return round_down(std::min({free_bytes / kExtraGrantDivisor, limit - std::min(limit, total_bytes),
+                              replica.get_stored().size, kMaxExtraGrant}),
+                    kChunkSize);
+}
+
 void SnapshotSpace::handle_request(Replica& replica, const pb::SpaceRequest& request) {
+  if (request.returned_bytes() > 0)
+    return release_grant(get_account(replica), request.returned_bytes());
   pb::PeerMessage reply = make_peer_message(replica.get_id(), replica.get_pairing_id());
   pb::SpaceGrant& grant = *reply.mutable_space_grant();
+  grant.set_accepts_returns(true);
   if (request.has_revert()) {
-    grant.set_revert_number(request.revert().revert_number());
-    grant.set_revert_refusal(check_own_revert(replica, request.revert()));
+    if (const auto refusal = check_own_revert(replica, request.revert())) {
+      grant.set_revert_number(request.revert().revert_number());
+      grant.set_revert_refusal(*refusal);
+    }
     // See Replica::adopt_config(): the config must not share a log batch with the revert.
     return store_.flush([this, reply] {
       if (Replica* flushed = replicas_.find_pairing(PairId(reply.volume_id()), reply.exchange_id()))
@@ -138,13 +207,11 @@ void SnapshotSpace::handle_request(Replica& replica, const pb::SpaceRequest& req
     });
   }
   Account& account = get_account(replica);
-  const std::uint64_t total_bytes = request.needed_bytes() + set_aside_bytes_;
   if (make_room_for_pinning(request.needed_bytes())) {
-    const std::uint64_t extra_bytes = (store_.get_free_bytes() - total_bytes) / kExtraGrantDivisor;
     grant.set_granted_bytes(request.needed_bytes() +
-                            round_down(std::min(extra_bytes, kMaxExtraGrant), kChunkSize));
+                            compute_extra_grant(replica, request.needed_bytes()));
     account.granted_bytes += grant.granted_bytes();
-    set_aside_bytes_ += grant.granted_bytes();
+    store_.set_aside_bytes(set_aside_bytes_ += grant.granted_bytes());
   }
   send_to_peer_(replica, reply);
 }
@@ -153,8 +220,9 @@ void SnapshotSpace::update_replica(PairId id) {
   const auto found = accounts_.find(id);
   if (found == accounts_.end() || replicas_.find_pairing(id, found->second.pairing_id) != nullptr)
     return;
-  if (found->second.is_mirror) set_aside_bytes_ -= found->second.granted_bytes;
+  release_grant(found->second, found->second.granted_bytes);
   accounts_.erase(found);
+  ++generation_;
 }
 
 SnapshotSpace::Account& SnapshotSpace::get_account(const Replica& replica) {
@@ -167,7 +235,10 @@ SnapshotSpace::Account& SnapshotSpace::get_account(const Replica& replica) {
 
 void SnapshotSpace::send_request(Replica& replica, Account& account,
                                  const pb::SpaceRequest& request) {
-  if (account.is_retry_pending || std::exchange(account.is_request_pending, true)) return;
+  if (account.pending_request ||
+      request.needed_bytes() >= account.refused_bytes.value_or(UINT64_MAX))
+    return;
+  account.pending_request = request;
   pb::PeerMessage message = make_peer_message(replica.get_id(), replica.get_pairing_id());
   *message.mutable_space_request() = request;
   send_to_peer_(replica, message);
@@ -178,8 +249,11 @@ void SnapshotSpace::schedule_retry(const Replica& replica, Account& account) {
   account.refused_at = runtime_.get_time();
   if (std::exchange(account.is_retry_pending, true)) return;
   runtime_.schedule(kSpaceRetryInterval, scope_.wrap([this, id = replica.get_id()] {
-    if (const auto found = accounts_.find(id); found != accounts_.end())
+    if (const auto found = accounts_.find(id); found != accounts_.end()) {
       found->second.is_retry_pending = false;
+      found->second.refused_bytes.reset();
+    }
+    ++generation_;
     replicas_.notify_change(id);
   }));
 }

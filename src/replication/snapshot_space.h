@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "replication/replica_table.h"
 
@@ -30,11 +31,15 @@ class SnapshotSpace {
   bool make_room(std::uint64_t byte_count) {
     return byte_count == 0 || replicas_.make_room(byte_count + set_aside_bytes_);
   }
-  // False while the unreserved space is low.
+  // False while the disk's unreserved space is low.
   [[nodiscard]] bool admits_snapshot() const;
   // Whether the node has snapshots, and so little space for them that a volume should leave.
   [[nodiscard]] bool is_low() const;
   [[nodiscard]] bool is_waiting_for_space(PairId id) const;
+  // What the disk lacks for the smallest write that it has just refused, or 0.
+  [[nodiscard]] std::uint64_t compute_lacking_bytes() const;
+  // While it stays the same, can_write() need not be asked again for a write that it has refused.
+  [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
 
   // Handles space_request and space_grant.
   void handle_message(Replica& replica, const pb::PeerMessage& message);
@@ -48,19 +53,29 @@ class SnapshotSpace {
     std::uint64_t granted_bytes = 0;  // What is left of them.
     // The rest is the primary's.
     std::uint64_t low_watermark = 0;  // It asks again below this.
-    bool is_request_pending = false;
+    std::optional<pb::SpaceRequest> pending_request;
+    // Until the next retry, the mirror is asked only for less than it has refused.
+    std::optional<std::uint64_t> refused_bytes;
     bool is_retry_pending = false;
+    bool is_grant_active = false;  // Received or used since the last return_idle_grants().
     std::optional<Time> refused_at;
     pb::SpaceGrant last_grant;
   };
 
-  // What would be free, and not set aside, without the caches and the evictable standbys.
-  [[nodiscard]] std::uint64_t compute_unreserved_bytes() const;
+  [[nodiscard]] std::uint64_t get_capacity_part(std::uint64_t percent) const;
+  // The unreserved space that the disk must have before a write pins `byte_count` bytes.
+  [[nodiscard]] std::uint64_t compute_needed_bytes(std::uint64_t byte_count) const;
   // Like make_room(), but it leaves the part of the capacity that no write may pin.
   bool make_room_for_pinning(std::uint64_t byte_count);
-  // `percent` of the capacity, or more while a larger write waits for this node's space.
-  [[nodiscard]] std::uint64_t get_needed_bytes(std::uint64_t percent) const;
-  pb::SnapshotRefusal check_own_revert(const Replica& replica, const pb::SnapshotRecord& record);
+  // The sizes that make_room_for_pinning() has just refused, in increasing order.
+  [[nodiscard]] std::vector<std::uint64_t> list_refused_sizes() const;
+  [[nodiscard]] std::uint64_t compute_extra_grant(const Replica& replica,
+                                                  std::uint64_t needed_bytes) const;
+  void release_grant(Account& account, std::uint64_t byte_count);
+  void return_idle_grants();
+  // No value while the pool provides the space.
+  std::optional<pb::SnapshotRefusal> check_own_revert(const Replica& replica,
+                                                      const pb::SnapshotRecord& record);
   Account& get_account(const Replica& replica);
   void send_request(Replica& replica, Account& account, const pb::SpaceRequest& request);
   void handle_request(Replica& replica, const pb::SpaceRequest& request);
@@ -71,10 +86,10 @@ class SnapshotSpace {
   ReplicaTable& replicas_;
   PeerSender send_to_peer_;
   std::map<PairId, Account> accounts_;
-  std::uint64_t set_aside_bytes_ = 0;  // The sum of the mirrors' grants.
-  // The unreserved space that the last refused write needed, and when it did.
-  std::uint64_t refused_bytes_ = 0;
-  Time refused_at_ = Time::min();
+  std::uint64_t set_aside_bytes_ = 0;            // The sum of the mirrors' grants.
+  std::map<std::uint64_t, Time> refusal_times_;  // By the bytes that a write would pin.
+  std::uint64_t generation_ = 0;
+  Timer return_timer_{runtime_};
   CallbackScope scope_;
 };
 

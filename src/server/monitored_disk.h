@@ -38,6 +38,9 @@ class MonitoredDisk final : public Disk {
   }
   void enable_waiting_for_space() override { disk_.enable_waiting_for_space(); }
   [[nodiscard]] bool is_full() const override { return disk_.is_full(); }
+  void read_free_bytes(FreeBytesCompletion completion) override {
+    disk_.read_free_bytes(std::move(completion));
+  }
 
  private:
   struct Operation {

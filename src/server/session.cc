@@ -270,13 +270,19 @@ Status Session::accept_writer_number(Replica& replica, std::uint64_t number) {
 }
 
 void Session::resume_pinning_writes(Replica& replica) {
+  SnapshotSpace& space = context_.replicator.get_space();
   if (pinning_writes_.empty() ||
-      (replica.is_paired() &&
-       !context_.replicator.get_space().can_write(replica, pinning_writes_.front().range))) {
+      (std::exchange(space_generation_, space.get_generation()) == space.get_generation() &&
+       replica.is_paired())) {
     return;
   }
-  for (; !pinning_writes_.empty(); pinning_writes_.pop_back())
-    unsequenced_writes_.push_front(std::move(pinning_writes_.back()));
+  std::deque<Request> resumed_writes;
+  for (Request& write : std::exchange(pinning_writes_, {})) {
+    const bool must_wait = replica.is_paired() && !space.can_write(replica, write.range);
+    (must_wait ? pinning_writes_ : resumed_writes).push_back(std::move(write));
+  }
+  for (; !resumed_writes.empty(); resumed_writes.pop_back())
+    unsequenced_writes_.push_front(std::move(resumed_writes.back()));
 }
 
 // A write that a member has no space for waits until it has, and lets the others pass.

@@ -142,6 +142,7 @@ class Session {
   std::deque<Request> unsequenced_writes_;
   std::deque<Request> oversized_writes_;
   std::deque<Request> pinning_writes_;  // They wait for space for snapshots, and let others pass.
+  std::uint64_t space_generation_ = 0;  // In which all of those were last checked.
   std::deque<Request> sequenced_writes_;
   std::list<Request> unproven_reads_;
   std::list<Request> deferred_reads_;

@@ -1,10 +1,20 @@
 #include "server/shard.h"
 
+#include <algorithm>
+
 namespace bulkhead {
+namespace {
+
+// The file system is polled before writes at this rate could have filled it.
+constexpr double kMaxFillBytesPerSecond = 4e9;
+constexpr Duration kMinFileSystemPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kMaxFileSystemPollInterval = std::chrono::seconds(5);
+
+}  // namespace
 
 Shard::Shard(Runtime& runtime, Network& network, Disk& disk, std::uint64_t capacity,
              NodeOptions options, absl::AnyInvocable<void(const Status&)> on_failure)
-    : disk_(runtime, disk), on_failure_(std::move(on_failure)) {
+    : disk_(runtime, disk), on_failure_(std::move(on_failure)), file_system_timer_(runtime) {
   const std::uint64_t log_size_limit = options.log_size_limit;
   const std::shared_ptr<SpacePool> pool = options.pool;
   Store::open(runtime, disk_,
@@ -22,8 +32,20 @@ Shard::Shard(Runtime& runtime, Network& network, Disk& disk, std::uint64_t capac
                 store_ = *std::move(store);
                 node_ = std::make_unique<Node>(runtime, network, *store_, std::move(options),
                                                [this] { return disk_.check_slowness(); });
-                if (const Status status = node_->start(); !status.ok()) on_failure_(status);
+                if (const Status status = node_->start(); !status.ok()) return on_failure_(status);
+                poll_file_system();
               });
+}
+
+void Shard::poll_file_system() {
+  disk_.read_free_bytes([this](std::uint64_t byte_count) {
+    node_->get_replicas().set_file_system_free_bytes(byte_count);
+    const Duration interval =
+        from_seconds(static_cast<double>(byte_count) / kMaxFillBytesPerSecond);
+    file_system_timer_.start(
+        std::clamp(interval, kMinFileSystemPollInterval, kMaxFileSystemPollInterval),
+        [this] { poll_file_system(); });
+  });
 }
 
 void Shard::stop(Callback on_stopped) {

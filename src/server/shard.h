@@ -26,10 +26,13 @@ class Shard {
   [[nodiscard]] Node* get_node() const { return node_.get(); }
 
  private:
+  void poll_file_system();
+
   MonitoredDisk disk_;
   absl::AnyInvocable<void(const Status&)> on_failure_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<Node> node_;
+  Timer file_system_timer_;
 };
 
 }  // namespace bulkhead

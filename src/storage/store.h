@@ -166,10 +166,22 @@ struct StagedChunk {
 
 class SpacePool;
 
+// The replicas of a shard that may be deleted for the sake of an allocation.
+struct EvictableSpace {
+  std::uint64_t byte_count = 0;       // See Store::compute_releasable_bytes().
+  std::optional<std::uint32_t> rank;  // Of the next victim. The disk evicts the lowest first.
+};
+
+// What a shard knows of its disk ("Accounting" in docs/disks.md). Up to 50 ms old.
+struct DiskSpace {
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t other_reserved_bytes = 0;  // Both are sums over the other shards.
+  std::uint64_t other_set_aside_bytes = 0;
+};
+
 // What a store in a pool needs from its owner.
 struct PoolHandlers {
-  // The provisioned and pinned bytes of the replicas that may be deleted for another shard's sake.
-  absl::AnyInvocable<std::uint64_t()> count_evictable_bytes = [] { return 0; };
+  absl::AnyInvocable<EvictableSpace()> describe_evictable_space = [] { return EvictableSpace(); };
   absl::AnyInvocable<bool()> evict_replica = [] { return false; };  // False if it could not.
   Callback retry_allocations = [] {};  // The capacity has grown, or a request for it has ended.
 };
@@ -231,6 +243,9 @@ class Store {
   // has not happened yet but will. The request lasts for a few seconds.
   virtual bool request_free_bytes(std::uint64_t byte_count) = 0;
   [[nodiscard]] virtual bool is_awaiting_space() const = 0;
+  // The pool keeps this many bytes free on this shard, unless a request needs them.
+  virtual void set_aside_bytes(std::uint64_t byte_count) = 0;
+  [[nodiscard]] virtual DiskSpace get_disk_space() const = 0;
   virtual void set_pool_handlers(PoolHandlers handlers) = 0;
   // The sum of get_provisioned_size() over the replicas.
   [[nodiscard]] virtual std::uint64_t get_provisioned_bytes() const = 0;
@@ -240,6 +255,10 @@ class Store {
   [[nodiscard]] std::uint64_t get_free_bytes() const {
     return get_capacity() - get_provisioned_bytes() - get_pinned_bytes();
   }
+  // A lower bound on what deleting all of `ids` would add to get_free_bytes(). It leaves out what
+  // the clones that remain would pin.
+  [[nodiscard]] virtual std::uint64_t compute_releasable_bytes(
+      std::span<const PairId> ids) const = 0;
   // The capacity that no chunk of any replica occupies, whether it is provisioned or not.
   [[nodiscard]] virtual std::uint64_t get_unused_bytes() const = 0;
   // Grows with every durable mutation and never falls, across restarts too, unless the disk was

@@ -34,28 +34,43 @@ bool SpacePool::has_all_shards() const {
   return members_.size() == shard_count_;
 }
 
-// Requests are served in the order of the shards, and all shards share the rest equally.
+// Requests are served in the order of the shards, then what they have set aside, and all shards
+// share the rest equally.
 SpacePool::Advice SpacePool::report_usage(std::size_t index, const Usage& usage) {
   const std::scoped_lock lock(mutex_);
-  members_[index].usage = usage;
+  Member& caller = members_[index];
+  caller.usage = usage;
+  Advice advice{.target_quota = usage.committed_count};
   std::uint64_t free_count = geometry_.get_row_count();
   std::uint64_t evictable_count = 0;
+  const Member* victim = nullptr;
   for (const Member& member : members_) {
     free_count -= std::min(free_count, member.usage.committed_count);
     evictable_count += member.usage.evictable_count;
+    if (member.usage.evictable_count > 0 &&
+        (victim == nullptr || member.usage.eviction_rank < victim->usage.eviction_rank)) {
+      victim = &member;
+    }
+    if (&member == &caller) continue;
+    advice.other_reserved_count += member.usage.committed_count - member.usage.evictable_count;
+    advice.other_set_aside_count += member.usage.set_aside_count;
   }
-  Advice advice{.target_quota = usage.committed_count,
-                .may_satisfy_request = usage.requested_count <= free_count + evictable_count};
+  advice.may_satisfy_request = usage.requested_count <= free_count + evictable_count;
+  const auto assign_rows = [&](const Member& member, std::uint64_t count) {
+    free_count -= count;
+    if (&member == &caller) advice.target_quota += count;
+  };
   for (const Member& member : members_) {
     const std::uint64_t count = member.usage.requested_count;
     advice.has_request |= member.usage.committed_count + count > member.quota;
-    if (count > free_count) {
-      advice.should_evict |= count <= free_count + evictable_count;
-      continue;
+    if (count <= free_count) {
+      assign_rows(member, count);
+    } else if (victim == &caller && count <= free_count + evictable_count) {
+      advice.should_evict = true;
     }
-    free_count -= count;
-    if (&member == &members_[index]) advice.target_quota += count;
   }
+  for (const Member& member : members_)
+    assign_rows(member, std::min(free_count, member.usage.set_aside_count));
   advice.target_quota += free_count / shard_count_;
   return advice;
 }

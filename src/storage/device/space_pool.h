@@ -17,15 +17,19 @@ class SpacePool {
  public:
   // In rows.
   struct Usage {
-    std::uint64_t committed_count = 0;  // Provisioned or pinned.
+    std::uint64_t committed_count = 0;  // Provisioned, pinned or stored by standbys.
     std::uint64_t evictable_count = 0;  // Of those.
     std::uint64_t requested_count = 0;  // What it wants to commit besides those.
+    std::uint64_t set_aside_count = 0;  // Likewise, but it yields to every request.
+    std::uint32_t eviction_rank = 0;    // See EvictableSpace.
   };
   struct Advice {
     std::uint64_t target_quota = 0;
     bool has_request = false;          // Any shard is waiting for space.
-    bool should_evict = false;         // A request fits only after evictions.
+    bool should_evict = false;         // A request needs an eviction, and this shard's is the next.
     bool may_satisfy_request = false;  // Of this shard.
+    std::uint64_t other_reserved_count = 0;  // Committed and not evictable, on the other shards.
+    std::uint64_t other_set_aside_count = 0;
   };
 
   explicit SpacePool(std::size_t shard_count) : shard_count_(shard_count) {}

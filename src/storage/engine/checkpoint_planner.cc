@@ -139,7 +139,7 @@ CheckpointPlanner::Limits CheckpointPlanner::compute_limits() const {
   return {
       .free_extent_count = subtract_or_zero(
           unused_count, overlay_.get_extent_count() + overlay_.get_retired_extent_count()),
-      .max_extent_count = max_count,
+      .max_extent_count = kept_count,
       // Little of the provisioned space is borrowed, because returning it quickly slows writes.
       .target_extent_count =
           std::min({kept_count - kept_count / 16, std::max(unprovisioned_count, kept_count / 4),

@@ -32,6 +32,45 @@ void LineageTable::delete_image(ImageView view) {
   }
 }
 
+std::int64_t LineageTable::count_unpinned_rows(std::span<const Lineage* const> lineages) {
+  struct Deletion {
+    const Lineage* lineage = nullptr;
+    bool deletes_replica = false;
+    std::map<ImageSlot, std::uint32_t> deleted_clone_counts;
+  };
+  // Clones come before their origins.
+  std::map<std::pair<std::size_t, LineageId>, Deletion, std::greater<>> deletions;
+  const auto add_deletion = [&](const Lineage& lineage) -> Deletion& {
+    const std::pair key(lineage.compute_clone_depth(), lineage.get_id());
+    return deletions.try_emplace(key, Deletion{&lineage}).first->second;
+  };
+  for (const Lineage* lineage : lineages) {
+    if (lineage->get_images().size() > 1 || lineage->get_origin().lineage != nullptr)
+      add_deletion(*lineage).deletes_replica = true;
+  }
+  std::int64_t row_count = 0;
+  for (auto& [key, deletion] : deletions) {
+    const Lineage& lineage = *deletion.lineage;
+    ImageSet kept_images;
+    for (const auto& [slot, image] : lineage.get_images()) {
+      kept_images[slot] = image.clone_count > deletion.deleted_clone_counts[slot] ||
+                          (!deletion.deletes_replica && !image.is_deleted);
+    }
+    // The head's provisioned size no longer covers its rows.
+    if (deletion.deletes_replica) {
+      row_count -=
+          static_cast<std::int64_t>(lineage.get_rows().size() - lineage.count_pinned_rows());
+    }
+    for (const Layer& layer : lineage.get_layers()) {
+      if ((layer.viewers & kept_images).none()) row_count += layer.row_count;
+    }
+    if (const ImageView& origin = lineage.get_origin();
+        kept_images.none() && origin.lineage != nullptr)
+      ++add_deletion(*origin.lineage).deleted_clone_counts[origin.slot];
+  }
+  return row_count;
+}
+
 // The lineages of format 2 have the ids of their pairs.
 std::uint64_t LineageTable::allocate_id() {
   while (lineages_.contains(next_id_)) ++next_id_;

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 
 #include "storage/engine/lineage.h"
@@ -38,6 +39,10 @@ class LineageTable {
   Lineage& create_lineage(ImageView origin);
   // The image stays, hidden, while it has clones.
   void delete_image(ImageView view);
+
+  // A lower bound on the rows by which get_pinned_bytes() would fall if the replicas of `lineages`
+  // were deleted. It is negative if clones would pin rows that the heads' sizes cover now.
+  [[nodiscard]] static std::int64_t count_unpinned_rows(std::span<const Lineage* const> lineages);
 
   // A lineage without images that still has rows, or null.
   [[nodiscard]] const Lineage* find_unlinked_lineage() const {

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kPoolStepInterval = std::chrono::milliseconds(50);
 // Longer than the interval at which any caller repeats its request.
 constexpr Duration kPoolRequestTimeout = std::chrono::seconds(5);
+constexpr int kMaxEvictionsPerStep = 64;
 
 }  // namespace
 
@@ -34,10 +35,20 @@ std::uint64_t PoolMember::get_committed_count() const {
   return state_.catalog.get_committed_bytes() / kChunkSize;
 }
 
+// What the shard has freed since its request, as by an eviction, counts towards it.
+void PoolMember::update_request() {
+  const std::uint64_t count = get_committed_count();
+  const std::uint64_t earlier_count = std::exchange(last_committed_count_, count);
+  requested_quota_ -= std::min(requested_quota_, earlier_count - std::min(earlier_count, count));
+  if (requested_quota_ <= count) requested_quota_ = 0;
+}
+
 bool PoolMember::request_free_bytes(std::uint64_t byte_count) {
+  update_request();
   const std::uint64_t quota = get_committed_count() + round_up(byte_count, kChunkSize) / kChunkSize;
   // Bytes that are free already stay so, because the caller may have promised them to its peer.
   const std::uint64_t earlier_quota = requested_quota_;
+  if (quota > quota_) evictable_ = handlers_.describe_evictable_space();
   const auto try_request = [&](std::uint64_t requested_quota) {
     requested_quota_ = requested_quota;
     return quota <= quota_ || update_quota(/*may_shrink=*/false).may_satisfy_request;
@@ -51,14 +62,28 @@ bool PoolMember::request_free_bytes(std::uint64_t byte_count) {
   return quota > quota_;
 }
 
+// The rows of standbys count as committed, so that they are evicted in the order of the whole disk.
+SpacePool::Usage PoolMember::describe_usage() const {
+  const std::uint64_t committed_count = get_committed_count();
+  const std::uint64_t used_count =
+      std::max(committed_count, state_.catalog.get_lineages().get_live_row_count());
+  const std::uint64_t reserved_count =
+      committed_count - std::min(committed_count, evictable_.byte_count / kChunkSize);
+  return {.committed_count = used_count,
+          .evictable_count = evictable_.rank ? used_count - reserved_count : 0,
+          .requested_count = requested_quota_ - std::min(requested_quota_, used_count),
+          .set_aside_count = set_aside_bytes_ / kChunkSize,
+          .eviction_rank = evictable_.rank.value_or(0)};
+}
+
 // A running checkpoint has released extents that its predecessor still names, so another shard
 // must not get them yet.
 SpacePool::Advice PoolMember::update_quota(bool may_shrink) {
-  const std::uint64_t committed_count = get_committed_count();
-  if (requested_quota_ <= committed_count) requested_quota_ = 0;
-  const SpacePool::Advice advice =
-      pool_->report_usage(index_, {committed_count, evictable_count_,
-                                   requested_quota_ - std::min(requested_quota_, committed_count)});
+  update_request();
+  const SpacePool::Advice advice = pool_->report_usage(index_, describe_usage());
+  disk_space_ = {state_.get_geometry().get_row_count() * kChunkSize,
+                 advice.other_reserved_count * kChunkSize,
+                 advice.other_set_aside_count * kChunkSize};
   const std::uint64_t min_quota = may_shrink ? std::min(quota_, compute_min_quota(state_)) : quota_;
   quota_ = pool_->change_quota(index_, std::max(advice.target_quota, min_quota),
                                state_.table.get_extents());
@@ -70,18 +95,16 @@ SpacePool::Advice PoolMember::update_quota(bool may_shrink) {
 void PoolMember::run_step() {
   timer_.start(kPoolStepInterval, [this] { run_step(); });
   if (runtime_.get_time() >= request_expires_at_) requested_quota_ = 0;
-  evictable_count_ = handlers_.count_evictable_bytes() / kChunkSize;
-  const bool is_between_checkpoints = state_.table.get_sealed_generation_count() == 0;
-  const SpacePool::Advice advice = update_quota(is_between_checkpoints);
+  // Each eviction is reported at once, because the next victim may be another shard's.
+  SpacePool::Advice advice;
+  int eviction_count = 0;
+  do {
+    evictable_ = handlers_.describe_evictable_space();
+    advice = update_quota(/*may_shrink=*/state_.table.get_sealed_generation_count() == 0);
+  } while (advice.should_evict && eviction_count++ < kMaxEvictionsPerStep &&
+           handlers_.evict_replica());
   if (!advice.may_satisfy_request) requested_quota_ = 0;
 
-  if (advice.should_evict && evictable_count_ > 0 && !handlers_.evict_replica()) {
-    evictable_count_ = 0;
-  }
-  if (state_.catalog.has_unreserved_replica() &&
-      state_.catalog.get_lineages().get_live_row_count() > advice.target_quota) {
-    owner_.evict_unreserved_replica();
-  }
   if (advice.has_request && quota_ > advice.target_quota &&
       state_.table.get_sealed_generation_count() == 0) {
     owner_.end_generation_early();

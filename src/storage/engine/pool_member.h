@@ -15,7 +15,6 @@ class PoolMember {
  public:
   class Owner {
    public:
-    virtual void evict_unreserved_replica() = 0;
     // Starts a checkpoint if the store has anything to write or to merge.
     virtual void end_generation_early() = 0;
 
@@ -34,11 +33,15 @@ class PoolMember {
   // Returns whether `byte_count` bytes are not free yet, but other shards can provide them.
   bool request_free_bytes(std::uint64_t byte_count);
   [[nodiscard]] bool is_awaiting_space() const { return is_awaiting_space_; }
+  void set_aside_bytes(std::uint64_t byte_count) { set_aside_bytes_ = byte_count; }
+  [[nodiscard]] const DiskSpace& get_disk_space() const { return disk_space_; }
   // Call it between a checkpoint and the next one.
   void finish_checkpoint() { update_quota(/*may_shrink=*/true); }
 
  private:
   [[nodiscard]] std::uint64_t get_committed_count() const;
+  [[nodiscard]] SpacePool::Usage describe_usage() const;
+  void update_request();
   SpacePool::Advice update_quota(bool may_shrink);
   void run_step();
 
@@ -51,9 +54,12 @@ class PoolMember {
   std::uint64_t quota_;
   std::uint64_t reported_quota_ = 0;  // To the handlers.
   std::uint64_t requested_quota_ = 0;
+  std::uint64_t last_committed_count_ = 0;
   Time request_expires_at_;
   bool is_awaiting_space_ = false;  // Until the allocations are retried.
-  std::uint64_t evictable_count_ = 0;
+  std::uint64_t set_aside_bytes_ = 0;
+  EvictableSpace evictable_;
+  DiskSpace disk_space_;
   Timer timer_;
 };
 

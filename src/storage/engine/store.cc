@@ -122,6 +122,12 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   [[nodiscard]] bool is_awaiting_space() const override {
     return pool_member_ && pool_member_->is_awaiting_space();
   }
+  void set_aside_bytes(std::uint64_t byte_count) override {
+    if (pool_member_) pool_member_->set_aside_bytes(byte_count);
+  }
+  [[nodiscard]] DiskSpace get_disk_space() const override {
+    return pool_member_ ? pool_member_->get_disk_space() : DiskSpace{get_capacity()};
+  }
   void set_pool_handlers(PoolHandlers handlers) override {
     if (pool_member_) pool_member_->set_handlers(std::move(handlers));
   }
@@ -130,6 +136,18 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   }
   [[nodiscard]] std::uint64_t get_pinned_bytes() const override {
     return catalog_.get_lineages().get_pinned_bytes();
+  }
+  [[nodiscard]] std::uint64_t compute_releasable_bytes(std::span<const PairId> ids) const override {
+    std::int64_t byte_count = 0;
+    std::vector<const Lineage*> lineages;
+    for (const PairId id : ids) {
+      const CatalogEntry& replica = catalog_.get_replica(id);
+      byte_count += static_cast<std::int64_t>(
+          get_provisioned_size(replica.stored.size, replica.stored.is_reserved));
+      lineages.push_back(replica.lineage);
+    }
+    byte_count += LineageTable::count_unpinned_rows(lineages) * std::int64_t{kChunkSize};
+    return std::max<std::int64_t>(byte_count, 0);
   }
   [[nodiscard]] std::uint64_t get_unused_bytes() const override {
     return (table_.get_row_limit() - catalog_.get_lineages().get_live_row_count()) * kChunkSize;
@@ -576,8 +594,6 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
                      .range = {offset, std::min(kForcedCollectionSize, kMaxVolumeSize - offset)}});
     }
   }
-
-  void evict_unreserved_replica() override { evict_replica_(); }
 
   void end_generation_early() override {
     if (generation_timer_.is_pending() || has_overlay()) end_old_generation();

@@ -126,6 +126,21 @@ class SimulatedPool {
   std::array<std::unique_ptr<Store>, kPoolShardCount> stores;  // Destroyed before the disks.
 };
 
+void make_evictable(Store& store, PairId id, std::uint32_t rank) {
+  store.set_eviction_handler([&store, id] { store.delete_replica(id); });
+  store.set_pool_handlers(
+      {.describe_evictable_space =
+           [&store, id, rank] {
+             if (store.find_replica(id) == nullptr) return EvictableSpace();
+             return EvictableSpace{store.compute_releasable_bytes({&id, 1}), rank};
+           },
+       .evict_replica =
+           [&store, id] {
+             store.delete_replica(id);
+             return true;
+           }});
+}
+
 TEST(SpacePoolTest, EachShardInTurnFillsTheWholeDisk) {
   SimulatedPool pool(2);
   for (std::size_t shard = 0; shard < kPoolShardCount; ++shard) {
@@ -154,21 +169,8 @@ TEST(SpacePoolTest, RequestTakesTheSpaceOfOverlaysStandbysAndEvictableReplicas) 
   }
   Store& standby_store = *pool.stores[1];
   ASSERT_TRUE(standby_store.set_replica_reserved(PairId(2), false).ok());
-  standby_store.set_eviction_handler([&] { standby_store.delete_replica(PairId(2)); });
-  const auto make_evictable = [](Store& store) {
-    store.set_pool_handlers(
-        {.count_evictable_bytes =
-             [&store] {
-               const StoredReplica* replica = store.find_replica(PairId(2));
-               return replica ? get_provisioned_size(replica->size, replica->is_reserved) : 0;
-             },
-         .evict_replica =
-             [&store] {
-               store.delete_replica(PairId(2));
-               return true;
-             }});
-  };
-  make_evictable(*pool.stores[2]);
+  make_evictable(standby_store, PairId(2), /*rank=*/1);
+  make_evictable(*pool.stores[2], PairId(2), /*rank=*/0);
   pool.world.run_for(std::chrono::milliseconds(200));
 
   ASSERT_TRUE(pool.create_replica(2, PairId(3), kPoolCapacity - 9 * kMiB).ok());
@@ -178,6 +180,99 @@ TEST(SpacePoolTest, RequestTakesTheSpaceOfOverlaysStandbysAndEvictableReplicas) 
   ASSERT_TRUE(pool.restart().ok());
   pool.expect_filled(0, PairId(1), 1);
   pool.expect_filled(2, PairId(3), 3);
+}
+
+TEST(SpacePoolTest, RequestEvictsOnlyTheLowestRankOfTheDisk) {
+  for (std::size_t victim = 0; victim < kPoolShardCount; ++victim) {
+    SCOPED_TRACE(victim);
+    SimulatedPool pool(1);
+    for (std::size_t shard = 0; shard < kPoolShardCount; ++shard) {
+      ASSERT_TRUE(pool.create_replica(shard, PairId(1), 30 * kMiB).ok());
+      pool.fill_replica(shard, PairId(1), 1);
+      make_evictable(*pool.stores[shard], PairId(1), shard == victim ? 0 : 2);
+    }
+    pool.world.run_for(std::chrono::milliseconds(200));
+    ASSERT_TRUE(pool.create_replica(0, PairId(2), 32 * kMiB).ok());
+    pool.world.run_for(std::chrono::seconds(10));
+    for (std::size_t shard = 0; shard < kPoolShardCount; ++shard)
+      EXPECT_EQ(pool.stores[shard]->find_replica(PairId(1)) == nullptr, shard == victim) << shard;
+  }
+}
+
+TEST(SpacePoolTest, RequestEvictsACacheBeforeAnotherShardsStandby) {
+  SimulatedPool pool(1);
+  for (const std::size_t shard : {1, 2}) {
+    ASSERT_TRUE(pool.create_replica(shard, PairId(1), 40 * kMiB).ok());
+    pool.fill_replica(shard, PairId(1), 1);
+    make_evictable(*pool.stores[shard], PairId(1), /*rank=*/shard == 1 ? 1 : 0);
+  }
+  ASSERT_TRUE(pool.stores[1]->set_replica_reserved(PairId(1), false).ok());
+  pool.world.run_for(std::chrono::milliseconds(200));
+  ASSERT_TRUE(pool.create_replica(0, PairId(2), 48 * kMiB).ok());
+  pool.world.run_for(std::chrono::seconds(10));
+  ASSERT_NE(pool.stores[1]->find_replica(PairId(1)), nullptr);
+  pool.expect_filled(1, PairId(1), 1);
+}
+
+TEST(SpacePoolTest, BusyShardMergesItsOverlayForARequest) {
+  constexpr std::uint64_t kBusySize = 32 * kMiB;
+  SimulatedPool pool(1);
+  ASSERT_TRUE(pool.create_replica(0, PairId(1), kBusySize).ok());
+  pool.fill_replica(0, PairId(1), 1, kBlocksPerChunk);
+  std::mt19937_64 random(1);
+  const auto write_blocks = [&] {
+    for (int count = 0; count < 100; ++count)
+      pool.write(0, PairId(1), (random() % (kBusySize / kBlockSize) | 1U) * kBlockSize, {9});
+    ASSERT_TRUE(pool.flush(0));
+  };
+  for (int step = 0; step < 100; ++step) write_blocks();
+  Status status;
+  for (int step = 0; step < 200; ++step) {
+    write_blocks();
+    pool.world.run_for(std::chrono::milliseconds(5));
+    status = pool.stores[1]->create_replica(PairId(2), kPoolCapacity - kBusySize, "");
+    if (status.ok()) break;
+  }
+  ASSERT_TRUE(status.ok()) << get_message(status);
+  pool.fill_replica(1, PairId(2), 2);
+  ASSERT_TRUE(pool.restart().ok());
+  pool.expect_filled(0, PairId(1), 1);
+  pool.expect_filled(1, PairId(2), 2);
+}
+
+TEST(SpacePoolTest, ShardKeepsWhatItHasSetAsideUntilARequestNeedsIt) {
+  SimulatedPool pool(1);
+  pool.stores[0]->set_aside_bytes(60 * kMiB);
+  pool.world.run_for(std::chrono::seconds(20));
+  EXPECT_GE(pool.stores[0]->get_free_bytes(), 60 * kMiB);
+  EXPECT_EQ(pool.stores[1]->get_disk_space().other_set_aside_bytes, 60 * kMiB);
+  EXPECT_TRUE(pool.create_replica(1, PairId(1), kPoolCapacity).ok());
+}
+
+TEST(SpacePoolTest, ReleasableBytesLeaveOutWhatClonesPin) {
+  constexpr std::uint64_t kSize = 4 * kMiB;
+  const PairId source(1);
+  const PairId clone(2);
+  SimulatedPool pool(1);
+  Store& store = *pool.stores[0];
+  const auto get_releasable = [&](const std::vector<PairId>& ids) {
+    return store.compute_releasable_bytes(ids);
+  };
+  ASSERT_TRUE(pool.create_replica(0, source, kSize).ok());
+  pool.fill_replica(0, source, 1);
+  ASSERT_TRUE(store.create_snapshot({source, SnapshotId(1)}, "").ok());
+  EXPECT_EQ(get_releasable({source}), kSize);
+  ASSERT_TRUE(store.clone_replica({source, SnapshotId(1)}, clone, kSize, "").ok());
+  EXPECT_EQ(get_releasable({source}), 0);
+  EXPECT_EQ(get_releasable({clone}), kSize);
+  EXPECT_EQ(get_releasable({source, clone}), 2 * kSize);
+  pool.fill_replica(0, source, 2);
+  EXPECT_EQ(get_releasable({source}), kSize);
+  EXPECT_EQ(get_releasable({source, clone}), 3 * kSize);
+  store.delete_replica(source);
+  pool.world.run_for(std::chrono::seconds(10));
+  EXPECT_EQ(get_releasable({clone}), 2 * kSize);
+  EXPECT_EQ(store.get_provisioned_bytes() + store.get_pinned_bytes(), 2 * kSize);
 }
 
 TEST(SpacePoolTest, NewReplicaTakesTheRowsOfADeletedOneAtOnce) {
