@@ -1,37 +1,65 @@
 #include "controller/purge_selector.h"
 
 #include "controller/segment_rules.h"
+#include "controller/space_ledger.h"
 #include "protocol/recovery_reserve.h"
 
 namespace bulkhead {
 
-PurgeSelector::PurgeSelector(const ZoneState& zone, const std::set<std::string>& excluded_servers,
-                             std::string tenant)
-    : zone_(zone), tenant_(std::move(tenant)) {
+PurgeSelector::PurgeSelector(const ZoneState& zone, const std::set<std::string>& excluded_servers)
+    : zone_(&zone) {
   for (const auto& [id, node] : zone.nodes.get_nodes()) {
-    if (!node.is_up() || !zone.nodes.is_in_service(id)) continue;
-    const VolumeTable::NodeUsage& usage = zone.volumes.get_node_usage(id);
-    const std::uint64_t capacity = node.record.description().capacity_bytes();
-    const NodeSpace space{
-        .rack = node.record.description().rack(),
-        .takes_replicas = !excluded_servers.contains(node.get_member().server_name()),
-        .free_bytes = capacity - std::min(capacity, usage.allocated_bytes),
-        .purgeable_bytes = usage.soft_deleted_bytes};
-    nodes_.emplace(id, space);
-    capacity_bytes_ += capacity;
-    free_bytes_ += space.free_bytes;
-    purgeable_bytes_ += space.purgeable_bytes;
+    if (node.is_up() && zone.nodes.is_in_service(id) && !disk_indexes_.contains(id))
+      add_disk(node, !excluded_servers.contains(node.get_member().server_name()));
   }
+}
+
+void PurgeSelector::add_disk(const NodeState& node, bool takes_replicas) {
+  const pb::NodeDescription& description = node.record.description();
+  Disk& disk = disks_.emplace_back(
+      Disk{list_pool_ids(node.get_id(), description), description.rack(), takes_replicas});
+  std::uint64_t reserved_bytes = 0;
+  std::int64_t purgeable_bytes = 0;
+  for (const NodeId id : disk.node_ids) {
+    disk_indexes_[id] = disks_.size() - 1;
+    const VolumeTable::NodeUsage& usage = zone_->volumes.get_node_usage(id);
+    const auto space = zone_->snapshot_usages.get_node_spaces().get_node_space(id);
+    disk.is_reported &= space.unrecorded_bytes.has_value();
+    reserved_bytes += usage.allocated_bytes + space.unrecorded_bytes.value_or(0);
+    if (usage.soft_deleted_pairs.empty()) continue;
+    disk.deleted_pair_count += usage.soft_deleted_pairs.size();
+    purgeable_bytes +=
+        static_cast<std::int64_t>(usage.soft_deleted_bytes) + space.extra_purgeable_bytes;
+    disk.shared_bytes += space.shared_purgeable_bytes;
+  }
+  disk.purgeable_bytes = std::max<std::int64_t>(purgeable_bytes, 0);
+  const std::uint64_t capacity = disk.node_ids.size() * description.capacity_bytes();
+  if (takes_replicas) capacity_bytes_ += capacity;
+  set_free_bytes(disk, capacity - std::min(capacity, reserved_bytes));
+}
+
+PurgeSelector::Disk* PurgeSelector::find_disk(NodeId node_id) {
+  const auto index = disk_indexes_.find(node_id);
+  return index != disk_indexes_.end() ? &disks_[index->second] : nullptr;
+}
+
+void PurgeSelector::set_free_bytes(Disk& disk, std::uint64_t byte_count) {
+  if (disk.takes_replicas) free_bytes_ += byte_count - disk.free_bytes;
+  disk.free_bytes = byte_count;
+}
+
+void PurgeSelector::add_reservation(NodeId node_id, std::uint64_t size_bytes) {
+  if (Disk* disk = find_disk(node_id))
+    set_free_bytes(*disk, disk->free_bytes - std::min(disk->free_bytes, size_bytes));
 }
 
 void PurgeSelector::limit_free_space(const pb::RecoveryStatus& status, bool counts_reservations) {
   const auto& limits =
       counts_reservations ? status.target_free_bytes() : status.target_reported_free_bytes();
   for (int index = 0; index < std::min(status.target_node_ids_size(), limits.size()); ++index) {
-    const auto node = nodes_.find(NodeId(status.target_node_ids(index)));
-    if (node == nodes_.end() || node->second.free_bytes <= limits[index]) continue;
-    free_bytes_ -= node->second.free_bytes - limits[index];
-    node->second.free_bytes = limits[index];
+    Disk* disk = find_disk(NodeId(status.target_node_ids(index)));
+    if (disk != nullptr && (counts_reservations || !disk->is_reported))
+      set_free_bytes(*disk, std::min(disk->free_bytes, limits[index]));
   }
 }
 
@@ -53,15 +81,15 @@ bool PurgeSelector::add_pair_among(const std::set<NodeId>& node_ids, std::uint64
 // Placement moves the mirror first.
 bool PurgeSelector::grow_pair(std::array<NodeId, 2> node_ids, std::uint64_t added_bytes,
                               std::uint64_t size_bytes) {
-  if (!nodes_.contains(node_ids[0]) || !nodes_.contains(node_ids[1])) return false;
-  std::set<std::string_view> used_racks{nodes_.at(node_ids[0]).rack, nodes_.at(node_ids[1]).rack};
-  for (const NodeId id : {node_ids[1], node_ids[0]}) {
-    const NodeSpace& space = nodes_.at(id);
-    if (space.free_bytes + space.purgeable_bytes >= added_bytes) {
-      if (!grow_replica(id, added_bytes)) return false;
+  const std::array disks{find_disk(node_ids[1]), find_disk(node_ids[0])};
+  if (disks[0] == nullptr || disks[1] == nullptr) return false;
+  std::set<std::string_view> used_racks{disks[0]->rack, disks[1]->rack};
+  for (Disk* disk : disks) {
+    if (disk->free_bytes + disk->purgeable_bytes >= added_bytes) {
+      if (!grow_replica(*disk, added_bytes)) return false;
       continue;
     }
-    used_racks.erase(space.rack);
+    used_racks.erase(disk->rack);
     if (!add_replica(size_bytes, used_racks, [](NodeId) { return true; })) return false;
   }
   return true;
@@ -69,64 +97,103 @@ bool PurgeSelector::grow_pair(std::array<NodeId, 2> node_ids, std::uint64_t adde
 
 bool PurgeSelector::add_replica(std::uint64_t size_bytes, std::set<std::string_view>& used_racks,
                                 absl::FunctionRef<bool(NodeId)> is_allowed) {
-  auto best = nodes_.end();
-  for (auto node = nodes_.begin(); node != nodes_.end(); ++node) {
-    const NodeSpace& space = node->second;
-    if (space.takes_replicas && space.free_bytes + space.purgeable_bytes >= size_bytes &&
-        (best == nodes_.end() || space.free_bytes > best->second.free_bytes) &&
-        !used_racks.contains(space.rack) && is_allowed(node->first)) {
-      best = node;
+  Disk* best = nullptr;
+  for (Disk& disk : disks_) {
+    if (disk.takes_replicas && disk.free_bytes + disk.purgeable_bytes >= size_bytes &&
+        (best == nullptr || disk.free_bytes > best->free_bytes) &&
+        !used_racks.contains(disk.rack) && std::ranges::any_of(disk.node_ids, is_allowed)) {
+      best = &disk;
     }
   }
-  if (best == nodes_.end() || !grow_replica(best->first, size_bytes)) return false;
-  used_racks.insert(best->second.rack);
+  if (best == nullptr || !grow_replica(*best, size_bytes)) return false;
+  used_racks.insert(best->rack);
   return true;
 }
 
-bool PurgeSelector::grow_replica(NodeId node_id, std::uint64_t added_bytes) {
-  const auto node = nodes_.find(node_id);
-  if (node == nodes_.end()) return false;
-  NodeSpace& space = node->second;
-  const auto has_space = [&] { return space.free_bytes >= added_bytes; };
-  select_until(zone_.volumes.get_node_usage(node_id).soft_deleted_pairs, has_space);
-  if (!has_space()) return false;
-  space.free_bytes -= added_bytes;
-  free_bytes_ -= added_bytes;
+bool PurgeSelector::grow_replica(Disk& disk, std::uint64_t added_bytes) {
+  if (!select_on_disk(disk, added_bytes)) return false;
+  set_free_bytes(disk, disk.free_bytes - added_bytes);
   return true;
 }
 
-bool PurgeSelector::keep_recovery_reserve() {
-  const auto reserve =
-      static_cast<std::uint64_t>(kRecoveryReserve * static_cast<double>(capacity_bytes_));
-  if (free_bytes_ + purgeable_bytes_ < reserve) return false;
-  select_until(zone_.volumes.get_soft_deleted_volumes(), [&] { return free_bytes_ >= reserve; });
+bool PurgeSelector::release_bytes(NodeId node_id, std::uint64_t byte_count) {
+  Disk* disk = find_disk(node_id);
+  if (disk == nullptr) return false;
+  // An earlier call may have selected volumes on this disk.
+  const std::uint64_t missing_bytes = byte_count - std::min(byte_count, disk->purged_bytes);
+  return missing_bytes <= disk->purgeable_bytes &&
+         select_on_disk(*disk, disk->free_bytes + missing_bytes);
+}
+
+std::uint64_t PurgeSelector::get_purgeable_bytes(NodeId node_id) const {
+  const Disk& disk = disks_[disk_indexes_.at(node_id)];
+  return disk.purged_bytes + disk.purgeable_bytes;
+}
+
+bool PurgeSelector::select_on_disk(Disk& disk, std::uint64_t free_bytes) {
+  const auto has_space = [&] { return disk.free_bytes >= free_bytes; };
+  if (has_space()) return true;
+  VolumeTable::DeletionOrder pairs;
+  for (const NodeId id : disk.node_ids) {
+    const VolumeTable::DeletionOrder& node_pairs =
+        zone_->volumes.get_node_usage(id).soft_deleted_pairs;
+    pairs.insert(node_pairs.begin(), node_pairs.end());
+  }
+  select_until(
+      pairs, [&](const Disk& other) { return &other == &disk; }, has_space);
+  return has_space();
+}
+
+bool PurgeSelector::keep_recovery_reserve(std::uint64_t demand_bytes) {
+  const std::uint64_t reserve =
+      static_cast<std::uint64_t>(kRecoveryReserve * static_cast<double>(capacity_bytes_)) +
+      demand_bytes;
+  std::uint64_t purgeable_bytes = 0;
+  for (const Disk& disk : disks_) purgeable_bytes += disk.takes_replicas ? disk.purgeable_bytes : 0;
+  if (free_bytes_ + purgeable_bytes < reserve) return false;
+  select_until(zone_->volumes.get_soft_deleted_volumes(), &Disk::takes_replicas,
+               [&] { return free_bytes_ >= reserve; });
   return free_bytes_ >= reserve;
 }
 
 void PurgeSelector::select_until(const VolumeTable::DeletionOrder& pairs,
+                                 absl::FunctionRef<bool(const Disk&)> is_lacking,
                                  absl::FunctionRef<bool()> is_done) {
+  const bool has_own_volumes =
+      !zone_->volumes.get_tenant_usage(tenant_).soft_deleted_volumes.empty();
   for (const bool is_own_only : {true, false}) {
+    if (is_own_only && !has_own_volumes) continue;
     for (auto entry = pairs.begin(); entry != pairs.end() && !is_done(); ++entry) {
-      const pb::VolumeRecord& pair = *zone_.volumes.find(entry->second);
-      if (!is_own_only || pair.tenant() == tenant_) select_volume(get_owner_id(pair));
+      const pb::VolumeRecord& pair = *zone_->volumes.find(entry->second);
+      if (!is_own_only || pair.tenant() == tenant_) select_volume(get_owner_id(pair), is_lacking);
     }
   }
 }
 
-void PurgeSelector::select_volume(VolumeId id) {
-  const pb::VolumeRecord* volume = zone_.volumes.find(id);
-  if (volume == nullptr || !is_purgeable(*volume) || !selected_ids_.insert(id).second) return;
-  for (const pb::VolumeRecord* pair : list_pairs(zone_.volumes, *volume)) {
-    for (const std::uint64_t node_id : {pair->primary_node_id(), pair->mirror_node_id()}) {
-      const auto node = nodes_.find(NodeId(node_id));
-      if (node == nodes_.end()) continue;
-      const std::uint64_t size =
-          std::min(get_allocated_size(pair->size_bytes()), node->second.purgeable_bytes);
-      node->second.purgeable_bytes -= size;
-      node->second.free_bytes += size;
-      purgeable_bytes_ -= size;
-      free_bytes_ += size;
+void PurgeSelector::select_volume(VolumeId id, absl::FunctionRef<bool(const Disk&)> is_lacking) {
+  const pb::VolumeRecord* volume = zone_->volumes.find(id);
+  if (volume == nullptr || !is_purgeable(*volume) || selected_ids_.contains(id)) return;
+  std::vector<std::pair<Disk*, std::uint64_t>> releases;
+  bool is_useful = false;
+  for (const pb::VolumeRecord* pair : list_pairs(zone_->volumes, *volume)) {
+    for (const NodeId node_id : {NodeId(pair->primary_node_id()), NodeId(pair->mirror_node_id())}) {
+      Disk* disk = find_disk(node_id);
+      if (disk == nullptr) continue;
+      const std::uint64_t byte_count =
+          zone_->snapshot_usages.get_node_spaces().get_releasable_bytes(*pair, node_id);
+      releases.emplace_back(disk, byte_count);
+      is_useful |= is_lacking(*disk) && byte_count + disk->shared_bytes > 0;
     }
+  }
+  if (!is_useful) return;
+  selected_ids_.insert(id);
+  for (const auto& [disk, releasable_bytes] : releases) {
+    const std::uint64_t byte_count = --disk->deleted_pair_count == 0
+                                         ? disk->purgeable_bytes
+                                         : std::min(releasable_bytes, disk->purgeable_bytes);
+    disk->purgeable_bytes -= byte_count;
+    disk->purged_bytes += byte_count;
+    set_free_bytes(*disk, disk->free_bytes + byte_count);
   }
 }
 

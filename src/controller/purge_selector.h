@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
-#include <map>
 #include <set>
 #include <vector>
 
@@ -10,18 +11,22 @@
 
 namespace bulkhead {
 
-// Chooses the soft-deleted volumes that give up their space: only on nodes that lack it, the
+// Chooses the soft-deleted volumes that give up their space: only on disks that lack it, the
 // requesting tenant's before others', and the oldest first. It changes nothing. After a call has
 // returned false, no purge would be enough, and the selection must be dropped.
 class PurgeSelector {
  public:
   // `excluded_servers` take no new replicas.
-  PurgeSelector(const ZoneState& zone, const std::set<std::string>& excluded_servers,
-                std::string tenant);
+  PurgeSelector(const ZoneState& zone, const std::set<std::string>& excluded_servers);
 
-  // Before any other call. Placement also knows the space that standbys, snapshots and kept copies
-  // take. A node that does not report to it is not taken to be full. Its reservations may count a
-  // replica twice, so a selection with `counts_reservations` must not be purged.
+  // For the following calls.
+  void set_tenant(std::string tenant) { tenant_ = std::move(tenant); }
+  // For a record that is not published yet.
+  void add_reservation(NodeId node_id, std::uint64_t size_bytes);
+  // Before any selection. Takes placement's figures for the disks that do not report their space
+  // to the controller; one that reports to neither is not taken to be full. With
+  // `counts_reservations` it takes them for all. They may then count a replica twice, so that
+  // selection must not be purged.
   void limit_free_space(const pb::RecoveryStatus& status, bool counts_reservations = false);
 
   // Each in another rack, and outside `used_racks`.
@@ -32,30 +37,49 @@ class PurgeSelector {
   // To `size_bytes`. A member whose node cannot have the room moves to another.
   bool grow_pair(std::array<NodeId, 2> node_ids, std::uint64_t added_bytes,
                  std::uint64_t size_bytes);
-  bool keep_recovery_reserve();
+  // Makes the selection free this much on the node's disk, whatever that has free already.
+  bool release_bytes(NodeId node_id, std::uint64_t byte_count);
+  // What all purges together, selected or not, would free on the node's disk.
+  [[nodiscard]] std::uint64_t get_purgeable_bytes(NodeId node_id) const;
+  // `demand_bytes` are those of the queued copies.
+  bool keep_recovery_reserve(std::uint64_t demand_bytes);
 
   [[nodiscard]] const std::set<VolumeId>& get_selected_ids() const { return selected_ids_; }
 
  private:
-  struct NodeSpace {
+  // The shards of one space pool.
+  struct Disk {
+    std::vector<NodeId> node_ids;
     std::string_view rack;
     bool takes_replicas = false;
+    bool is_reported = true;
     std::uint64_t free_bytes = 0;
     std::uint64_t purgeable_bytes = 0;
+    std::uint64_t shared_bytes = 0;      // Of those, what is freed only by the last purge.
+    std::size_t deleted_pair_count = 0;  // That are not selected.
+    std::uint64_t purged_bytes = 0;      // By the selection.
   };
 
+  void add_disk(const NodeState& node, bool takes_replicas);
+  Disk* find_disk(NodeId node_id);
+  void set_free_bytes(Disk& disk, std::uint64_t byte_count);
   bool add_replica(std::uint64_t size_bytes, std::set<std::string_view>& used_racks,
                    absl::FunctionRef<bool(NodeId)> is_allowed);
-  bool grow_replica(NodeId node_id, std::uint64_t added_bytes);
-  void select_until(const VolumeTable::DeletionOrder& pairs, absl::FunctionRef<bool()> is_done);
-  void select_volume(VolumeId id);
+  bool grow_replica(Disk& disk, std::uint64_t added_bytes);
+  bool select_on_disk(Disk& disk, std::uint64_t free_bytes);
+  // Passes over the volumes that free nothing on a disk for which `is_lacking` holds.
+  void select_until(const VolumeTable::DeletionOrder& pairs,
+                    absl::FunctionRef<bool(const Disk&)> is_lacking,
+                    absl::FunctionRef<bool()> is_done);
+  void select_volume(VolumeId id, absl::FunctionRef<bool(const Disk&)> is_lacking);
 
-  const ZoneState& zone_;
+  const ZoneState* zone_;
   std::string tenant_;
-  std::map<NodeId, NodeSpace> nodes_;
+  std::vector<Disk> disks_;
+  absl::flat_hash_map<NodeId, std::size_t> disk_indexes_;
+  // Of the disks that take replicas.
   std::uint64_t capacity_bytes_ = 0;
   std::uint64_t free_bytes_ = 0;
-  std::uint64_t purgeable_bytes_ = 0;
   std::set<VolumeId> selected_ids_;
 };
 

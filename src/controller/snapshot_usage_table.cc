@@ -4,6 +4,7 @@ namespace bulkhead {
 
 void SnapshotUsageTable::apply_heartbeat(NodeId node_id, const pb::Heartbeat& heartbeat,
                                          bool is_first) {
+  node_spaces_.apply_heartbeat(node_id, heartbeat, is_first);
   if (is_first) {
     for (auto entry = usages_.lower_bound({node_id, VolumeId()});
          entry != usages_.end() && entry->first.first == node_id;) {
@@ -24,6 +25,7 @@ void SnapshotUsageTable::apply_heartbeat(NodeId node_id, const pb::Heartbeat& he
 }
 
 void SnapshotUsageTable::update_pair(VolumeId id) {
+  node_spaces_.update_pair(id);
   if (const auto charge = charges_.extract(id)) {
     const auto total = tenant_bytes_.find(charge.mapped().tenant);
     total->second -= charge.mapped().held_bytes;

@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "controller/node_space_table.h"
 #include "controller/volume_table.h"
 
 namespace bulkhead {
@@ -22,6 +23,7 @@ class SnapshotUsageTable {
   [[nodiscard]] pb::SnapshotUsage get_pair_usage(const pb::VolumeRecord& pair) const;
   // The sum of `held_bytes` over the tenant's pairs.
   [[nodiscard]] std::uint64_t get_tenant_bytes(const std::string& tenant) const;
+  [[nodiscard]] const NodeSpaceTable& get_node_spaces() const { return node_spaces_; }
 
  private:
   struct Charge {
@@ -30,6 +32,7 @@ class SnapshotUsageTable {
   };
 
   const VolumeTable& volumes_;
+  NodeSpaceTable node_spaces_{volumes_};
   absl::btree_map<std::pair<NodeId, VolumeId>, pb::SnapshotUsage> usages_;
   absl::flat_hash_map<VolumeId, Charge> charges_;
   absl::flat_hash_map<std::string, std::uint64_t> tenant_bytes_;

@@ -1,11 +1,17 @@
 #include "controller/space_ledger.h"
 
-#include <vector>
-
 #include "common/check.h"
 #include "common/units.h"
 
 namespace bulkhead {
+
+std::vector<NodeId> list_pool_ids(NodeId id, const pb::NodeDescription& description) {
+  std::vector<NodeId> pool_ids = {id};
+  for (const std::uint64_t other_id : description.pool_node_ids()) {
+    if (NodeId(other_id) != id) pool_ids.emplace_back(other_id);
+  }
+  return pool_ids;
+}
 
 Result<SpaceLedger::Reservation> SpaceLedger::reserve(std::array<NodeId, 2> node_ids,
                                                       std::uint64_t previous_size_bytes,
@@ -17,10 +23,7 @@ Result<SpaceLedger::Reservation> SpaceLedger::reserve(std::array<NodeId, 2> node
     const NodeState* node = zone_.nodes.find(id);
     const pb::NodeDescription& description =
         node != nullptr ? node->record.description() : pb::NodeDescription::default_instance();
-    std::vector<NodeId> pool_ids = {id};
-    for (const std::uint64_t other_id : description.pool_node_ids()) {
-      if (NodeId(other_id) != id) pool_ids.emplace_back(other_id);
-    }
+    const std::vector<NodeId> pool_ids = list_pool_ids(id, description);
     const std::uint64_t capacity = pool_ids.size() * description.capacity_bytes();
     std::uint64_t used_bytes = 0;
     for (const NodeId pool_id : pool_ids) {

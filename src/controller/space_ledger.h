@@ -2,10 +2,14 @@
 
 #include <array>
 #include <map>
+#include <vector>
 
 #include "controller/zone_state.h"
 
 namespace bulkhead {
+
+// The nodes that share the capacity of one disk with the node, which comes first.
+std::vector<NodeId> list_pool_ids(NodeId id, const pb::NodeDescription& description);
 
 // Keeps the volumes of each node within its capacity. Placement's reservations end with its term,
 // and a node reports late; the records do neither, and only this leader changes them.
@@ -23,6 +27,9 @@ class SpaceLedger {
   Result<Reservation> reserve(std::array<NodeId, 2> node_ids, std::uint64_t previous_size_bytes,
                               std::uint64_t size_bytes);
   void release(const Reservation& reservation);
+  [[nodiscard]] const std::map<NodeId, std::uint64_t>& get_reserved_bytes() const {
+    return reserved_bytes_;
+  }
 
  private:
   const ZoneState& zone_;

@@ -2,11 +2,15 @@
 
 #include "controller/completion_counter.h"
 #include "protocol/segment_layout.h"
-#include "protocol/timing.h"
 #include "protocol/volume_operation.h"
 
 namespace bulkhead {
 namespace {
+
+constexpr Duration kFirstPlacementRetryDelay = std::chrono::milliseconds(5);
+constexpr Duration kMaxPlacementRetryDelay = std::chrono::milliseconds(250);
+// Each takes time in proportion to the zone's disks. The others wait for a later selection.
+constexpr std::size_t kMaxRequestsPerSelection = 32;
 
 Status explain_placement_error(const Status& status) {
   if (!absl::IsDeadlineExceeded(status)) return status;
@@ -61,7 +65,9 @@ SpacePlanner::Plan SpacePlanner::list_growth(const pb::VolumeRecord& volume) con
 pb::PlacementRequest SpacePlanner::make_request(const pb::VolumeRecord& volume,
                                                 const Growth& growth) const {
   pb::PlacementRequest request;
-  request.set_is_space_settled(is_space_settled(runtime_.get_time()));
+  // Placement would hold back a refusal that a purge has to answer.
+  request.set_is_space_settled(purger_.has_candidates() ||
+                               runtime_.get_time() > purger_.get_settling_time());
   if (growth.previous_size_bytes == 0) {
     pb::PlaceVolume& place = *request.mutable_place_volume();
     place.set_volume_id(growth.id);
@@ -100,50 +106,34 @@ void SpacePlanner::request_plan(const pb::VolumeRecord& volume, Duration timeout
 
 void SpacePlanner::request_plan(const pb::VolumeRecord& volume, const Strategy& strategy,
                                 Duration timeout, PlanCallback on_done) {
-  const Time sent_at = runtime_.get_time();
   if (!purger_.has_candidates()) return strategy.place_pairs(timeout, std::move(on_done));
-  auto on_answered = [this, volume, strategy, sent_at, deadline = sent_at + timeout,
-                      on_done = std::move(on_done)](Result<Plan> plan) mutable {
-    const Status status = plan.ok() ? check_plan(*plan, volume) : plan.status();
-    if (!absl::IsResourceExhausted(status) || runtime_.get_time() >= deadline)
-      return on_done(std::move(plan));
-    auto purge_and_retry = [this, volume, strategy, deadline, status, on_done = std::move(on_done)](
-                               const std::optional<std::set<VolumeId>>& ids) mutable {
-      if (!ids) return on_done(status);
-      purger_.purge_volumes(*ids, "a volume needs its space",
-                            [this, volume, strategy, deadline, has_purged = !ids->empty(),
-                             on_done = std::move(on_done)]() mutable {
-                              if (has_purged) record_deletion();
-                              request_plan(
-                                  volume, strategy,
-                                  std::max(Duration::zero(), deadline - runtime_.get_time()),
-                                  std::move(on_done));
-                            });
-    };
-    // Placement may not know of an earlier deletion yet, so an empty selection is retried.
-    const std::optional<std::set<VolumeId>> ids = select_purges(volume, strategy, {});
-    if (!ids || !ids->empty() || !is_space_settled(sent_at)) return purge_and_retry(ids);
-    pb::PlacementRequest request;
-    request.mutable_get_recovery_status()->set_includes_free_space(true);
-    placement_.call(std::move(request), deadline - runtime_.get_time(),
-                    [this, volume, strategy, sent_at, purge_and_retry = std::move(purge_and_retry)](
-                        const Result<pb::PlacementReply>& reply) mutable {
-                      if (!is_space_settled(sent_at)) return purge_and_retry(std::set<VolumeId>());
-                      if (!reply.ok()) return purge_and_retry(std::nullopt);
-                      const pb::RecoveryStatus& space = reply->recovery_status();
-                      auto selected = select_purges(volume, strategy, space);
-                      if (!selected || !selected->empty()) return purge_and_retry(selected);
-                      selected =
-                          select_purges(volume, strategy, space, /*counts_reservations=*/true);
-                      if (!selected || selected->empty()) return purge_and_retry(std::nullopt);
-                      // Each reservation soon appears in a report, or expires.
-                      runtime_.schedule(kReportInterval,
-                                        scope_.wrap([retry = std::move(purge_and_retry)]() mutable {
-                                          retry(std::set<VolumeId>());
-                                        }));
-                    });
-  };
-  strategy.place_pairs(timeout, std::move(on_answered));
+  try_placement(requests_.insert(
+      requests_.end(), {volume, strategy, runtime_.get_time() + timeout, std::move(on_done)}));
+}
+
+void SpacePlanner::try_placement(RequestList::iterator request) {
+  // The callback may run at once, and end the request.
+  const auto place_pairs = request->strategy.place_pairs;
+  place_pairs(std::max(Duration::zero(), request->deadline - runtime_.get_time()),
+              [this, request](Result<Plan> plan) {
+                const Status status =
+                    plan.ok() ? check_plan(*plan, request->volume) : plan.status();
+                if (!absl::IsResourceExhausted(status))
+                  return finish_request(request, std::move(plan));
+                if (std::exchange(request->refusal, status).ok()) {
+                  // Reports and the purger's polls may be this late with what has filled the zone.
+                  request->settles_at = runtime_.get_time() + VolumePurger::kSpaceSettlingTime;
+                }
+                request->is_waiting_for_selection = true;
+                schedule_selection();
+              });
+}
+
+void SpacePlanner::finish_request(RequestList::iterator request, Result<Plan> plan) {
+  PlanCallback on_done = std::move(request->on_done);
+  requests_.erase(request);
+  on_done(std::move(plan));
+  schedule_selection();
 }
 
 Status SpacePlanner::check_plan(const Plan& plan, pb::VolumeRecord volume) {
@@ -152,23 +142,76 @@ Status SpacePlanner::check_plan(const Plan& plan, pb::VolumeRecord volume) {
   return release.status();
 }
 
-bool SpacePlanner::is_space_settled(Time time) const {
-  return time - deleted_at_ > 3 * kReportInterval;
+void SpacePlanner::schedule_selection() {
+  if (is_purging_ || selection_timer_.is_pending() ||
+      std::ranges::none_of(requests_, &Request::is_waiting_for_selection)) {
+    return;
+  }
+  selection_timer_.start(std::chrono::milliseconds(1), [this] { select_purges(); });
 }
 
-// No value if no purge would help, and no ids if neither the records nor `status` show a shortage.
-std::optional<std::set<VolumeId>> SpacePlanner::select_purges(const pb::VolumeRecord& volume,
-                                                              const Strategy& strategy,
-                                                              const pb::RecoveryStatus& status,
-                                                              bool counts_reservations) const {
-  if (!purger_.has_candidates()) return {};
-  PurgeSelector selector = purger_.make_selector(volume.tenant());
-  selector.limit_free_space(status, counts_reservations);
-  for (const Growth& growth : list_growth(volume)) {
-    if (!strategy.select_space(selector, growth)) return {};
+// One selection covers all refused requests, so that no two count on the same free space. It also
+// covers those that are being tried again, whose space is not in the ledger yet.
+void SpacePlanner::select_purges() {
+  PurgeSelector selector = purger_.make_selector();
+  for (const auto& [node_id, size_bytes] : ledger_.get_reserved_bytes())
+    selector.add_reservation(node_id, size_bytes);
+  std::vector<RequestList::iterator> retried_requests;
+  std::vector<RequestList::iterator> refused_requests;
+  std::size_t count = 0;
+  for (auto request = requests_.begin();
+       request != requests_.end() && count < kMaxRequestsPerSelection; ++request) {
+    if (request->refusal.ok()) continue;
+    ++count;
+    const std::size_t selected_count = selector.get_selected_ids().size();
+    const bool fits = select_space(selector, *request);
+    if (selector.get_selected_ids().size() > selected_count) {
+      request->retry_delay = {};
+      request->settles_at = runtime_.get_time() + VolumePurger::kSpaceSettlingTime;
+    }
+    if (!std::exchange(request->is_waiting_for_selection, false)) continue;
+    const bool may_succeed =
+        fits && (runtime_.get_time() < request->settles_at || is_blocked_by_reservations(*request));
+    (may_succeed ? retried_requests : refused_requests).push_back(request);
   }
-  if (!selector.keep_recovery_reserve()) return {};
-  return selector.get_selected_ids();
+  is_purging_ = true;
+  // A zone that may lack volumes purges nothing.
+  purger_.purge_volumes(
+      purger_.has_candidates() ? selector.get_selected_ids() : std::set<VolumeId>(),
+      "a volume needs its space", scope_.wrap([this, retried_requests] {
+        is_purging_ = false;
+        for (const auto request : retried_requests) retry_placement(request);
+        schedule_selection();
+      }));
+  for (const auto request : refused_requests) finish_request(request, request->refusal);
+}
+
+bool SpacePlanner::select_space(PurgeSelector& selector, const Request& request) const {
+  PurgeSelector trial = selector;
+  trial.set_tenant(request.volume.tenant());
+  for (const Growth& growth : list_growth(request.volume)) {
+    if (!request.strategy.select_space(trial, growth)) return false;
+  }
+  if (!trial.keep_recovery_reserve(purger_.get_recovery_demand())) return false;
+  selector = std::move(trial);
+  return true;
+}
+
+// Each reservation soon appears in a report, or expires.
+bool SpacePlanner::is_blocked_by_reservations(const Request& request) const {
+  PurgeSelector selector = purger_.make_selector(/*counts_reservations=*/true);
+  return select_space(selector, request) && !selector.get_selected_ids().empty();
+}
+
+// A node reports a purge at once, so the first delays are short.
+void SpacePlanner::retry_placement(RequestList::iterator request) {
+  request->retry_delay =
+      std::clamp(request->retry_delay * 3 / 2, kFirstPlacementRetryDelay, kMaxPlacementRetryDelay);
+  if (runtime_.get_time() + request->retry_delay >= request->deadline) {
+    return finish_request(
+        request, absl::UnavailableError("the zone's space is being freed or is reserved: retry"));
+  }
+  runtime_.schedule(request->retry_delay, scope_.wrap([this, request] { try_placement(request); }));
 }
 
 void SpacePlanner::collect_plan(const Plan& plan,

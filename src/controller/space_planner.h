@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <vector>
 
 #include "common/callback_scope.h"
@@ -60,21 +61,40 @@ class SpacePlanner {
                            absl::FunctionRef<void(const Growth&, GrowthCallback)> place_pair,
                            PlanCallback on_done);
 
-  void record_deletion() { deleted_at_ = runtime_.get_time(); }
+  void record_deletion() { purger_.record_deletion(); }
 
  private:
+  // A request_plan() that may need purges.
+  struct Request {
+    pb::VolumeRecord volume;
+    Strategy strategy;
+    Time deadline;
+    PlanCallback on_done;
+    Status refusal = {};  // The last one. OK until there is one.
+    bool is_waiting_for_selection = false;
+    Duration retry_delay = {};
+    Time settles_at = {};  // Until then, placement may not know of the space that it is to get.
+  };
+  using RequestList = std::list<Request>;
+
+  void try_placement(RequestList::iterator request);
+  void finish_request(RequestList::iterator request, Result<Plan> plan);
   Status check_plan(const Plan& plan, pb::VolumeRecord volume);
-  [[nodiscard]] bool is_space_settled(Time time) const;
-  [[nodiscard]] std::optional<std::set<VolumeId>> select_purges(
-      const pb::VolumeRecord& volume, const Strategy& strategy, const pb::RecoveryStatus& status,
-      bool counts_reservations = false) const;
+  void schedule_selection();
+  void select_purges();
+  // Leaves `selector` unchanged, and returns false, if no purge would make room for the request.
+  bool select_space(PurgeSelector& selector, const Request& request) const;
+  [[nodiscard]] bool is_blocked_by_reservations(const Request& request) const;
+  void retry_placement(RequestList::iterator request);
 
   Runtime& runtime_;
   const ZoneState& zone_;
   VolumePurger& purger_;
   SpaceLedger ledger_{zone_};
   RpcClient<pb::PlacementRequest, pb::PlacementReply> placement_;
-  Time deleted_at_ = runtime_.get_time();  // Of the last delete. An earlier leader's may be recent.
+  RequestList requests_;  // The oldest first.
+  bool is_purging_ = false;
+  Timer selection_timer_{runtime_};
   CallbackScope scope_;
 };
 

@@ -4,7 +4,6 @@
 
 #include "common/volume_id.h"
 #include "controller/completion_counter.h"
-#include "protocol/timing.h"
 
 namespace bulkhead {
 namespace {
@@ -15,6 +14,8 @@ constexpr Duration kPurgeScanInterval = std::chrono::milliseconds(500);
 constexpr Duration kFirstExpiryDelay = std::chrono::minutes(15);
 constexpr std::size_t kMaxExpiriesPerScan = 64;
 constexpr std::uint32_t kPolledEntryCount = 256;
+// A waiting write is one of many, so this part of its node's capacity is purged ahead for the rest.
+constexpr std::uint64_t kWritePurgeDivisor = 100;
 
 }  // namespace
 
@@ -33,6 +34,13 @@ bool VolumePurger::has_candidates() const {
   return !zone_.volumes.get_soft_deleted_volumes().empty() && !zone_.may_lack_volumes();
 }
 
+PurgeSelector VolumePurger::make_selector(bool counts_reservations) const {
+  PurgeSelector selector(zone_, excluded_servers_);
+  if (counts_reservations || polled_at_ >= settles_at_)
+    selector.limit_free_space(status_, counts_reservations);
+  return selector;
+}
+
 void VolumePurger::purge_volumes(const std::set<VolumeId>& ids, const char* reason,
                                  Callback on_done) {
   CompletionCounter purges(std::move(on_done));
@@ -45,7 +53,10 @@ void VolumePurger::purge_volumes(const std::set<VolumeId>& ids, const char* reas
       record.set_is_deleted(true);
       record.clear_operations();
       configs_.commit_record(std::move(record), RecordWriter::Priority::kRequest,
-                             std::move(count_down));
+                             [this, count_down = std::move(count_down)]() mutable {
+                               record_deletion();
+                               count_down();
+                             });
     });
   }
   purges.finish();
@@ -63,7 +74,10 @@ void VolumePurger::enforce_count_limit(const std::string& tenant, const pb::Quot
 
 void VolumePurger::schedule_scan(Duration delay) {
   timer_.start(delay, [this] {
-    if (!has_candidates()) return schedule_scan(kPurgeScanInterval);
+    if (!has_candidates()) {
+      status_.Clear();
+      return schedule_scan(kPurgeScanInterval);
+    }
     purge_expired_volumes();
     poll_recovery();
   });
@@ -87,20 +101,43 @@ void VolumePurger::poll_recovery() {
   request.mutable_get_recovery_status()->set_entry_limit(kPolledEntryCount);
   request.mutable_get_recovery_status()->set_includes_free_space(true);
   placement_.call(std::move(request), std::chrono::seconds(2),
-                  [this](const Result<pb::PlacementReply>& reply) {
-                    if (!reply.ok() || !has_candidates()) return schedule_scan(kPurgeScanInterval);
-                    excluded_servers_.clear();
-                    for (const pb::ServerCondition& server : reply->recovery_status().servers()) {
+                  [this, sent_at = runtime_.get_time()](const Result<pb::PlacementReply>& reply) {
+                    status_ = reply.ok() ? reply->recovery_status() : pb::RecoveryStatus();
+                    polled_at_ = sent_at;
+                    if (reply.ok()) excluded_servers_.clear();
+                    for (const pb::ServerCondition& server : status_.servers()) {
                       if (server.mode() != pb::SetServerMode::IN_SERVICE)
                         excluded_servers_.insert(server.server_name());
                     }
-                    make_room_for_copies(reply->recovery_status());
+                    purge_for_waiters();
                   });
 }
 
-void VolumePurger::make_room_for_copies(const pb::RecoveryStatus& status) {
-  std::optional<PurgeSelector> selector;
-  for (const pb::RecoveryEntry& entry : status.entries()) {
+void VolumePurger::purge_for_waiters() {
+  if (!has_candidates()) return schedule_scan(kPurgeScanInterval);
+  PurgeSelector selector = make_selector();
+  select_for_copies(selector);
+  select_for_writes(selector);
+  if (selector.get_selected_ids().empty()) return schedule_scan(kPurgeScanInterval);
+  purge_volumes(selector.get_selected_ids(), "a copy or a write needs its space",
+                [this] { schedule_scan(kSpaceSettlingTime + kPurgeScanInterval); });
+}
+
+// A write that no purge would admit selects nothing.
+void VolumePurger::select_for_writes(PurgeSelector& selector) const {
+  selector.set_tenant({});
+  for (const auto& [id, node] : zone_.nodes.get_nodes()) {
+    const std::uint64_t lacking_bytes =
+        zone_.snapshot_usages.get_node_spaces().get_node_space(id).lacking_bytes;
+    if (lacking_bytes == 0 || !node.is_up() || !selector.release_bytes(id, lacking_bytes)) continue;
+    selector.release_bytes(
+        id, std::min(selector.get_purgeable_bytes(id),
+                     node.record.description().capacity_bytes() / kWritePurgeDivisor));
+  }
+}
+
+void VolumePurger::select_for_copies(PurgeSelector& selector) const {
+  for (const pb::RecoveryEntry& entry : status_.entries()) {
     const pb::VolumeRecord* pair = zone_.volumes.find(VolumeId(entry.volume_id()));
     if (entry.reason() != "no_space" ||
         (entry.purpose() != "remirror" && entry.purpose() != "drain") || pair == nullptr ||
@@ -113,13 +150,17 @@ void VolumePurger::make_room_for_copies(const pb::RecoveryStatus& status) {
       if (member != nullptr && member->get_member().server_name() == entry.source_server())
         source_racks.insert(member->record.description().rack());
     }
-    if (!selector) selector.emplace(make_selector(pair->tenant())).limit_free_space(status);
+    std::uint64_t size_bytes = get_allocated_size(pair->size_bytes());
+    // Only a re-mirror may leave the snapshots behind.
+    if (entry.purpose() == "drain") {
+      size_bytes =
+          std::max(size_bytes, zone_.snapshot_usages.get_node_spaces().get_releasable_bytes(
+                                   *pair, NodeId(pair->primary_node_id())));
+    }
+    selector.set_tenant(pair->tenant());
     // A copy that fits nowhere selects nothing.
-    selector->add_replicas(1, get_allocated_size(pair->size_bytes()), std::move(source_racks));
+    selector.add_replicas(1, size_bytes, std::move(source_racks));
   }
-  if (!selector) return schedule_scan(kPurgeScanInterval);
-  purge_volumes(selector->get_selected_ids(), "a copy needs its space",
-                [this] { schedule_scan(3 * kReportInterval + kPurgeScanInterval); });
 }
 
 }  // namespace bulkhead

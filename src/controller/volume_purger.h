@@ -4,6 +4,7 @@
 #include "controller/purge_selector.h"
 #include "protocol/placement.pb.h"
 #include "protocol/rpc_client.h"
+#include "protocol/timing.h"
 
 namespace bulkhead {
 
@@ -11,13 +12,20 @@ namespace bulkhead {
 // needed. Until then, servers and placement take them for detached volumes. See docs/undelete.md.
 class VolumePurger {
  public:
+  static constexpr Duration kSpaceSettlingTime = 3 * kReportInterval;
+
   VolumePurger(Runtime& runtime, Network& network, LeaderOptions placement, ZoneState& zone,
                ConfigManager& configs);
 
   [[nodiscard]] bool has_candidates() const;
-  [[nodiscard]] PurgeSelector make_selector(const std::string& tenant) const {
-    return {zone_, excluded_servers_, tenant};
+  // See PurgeSelector::limit_free_space().
+  [[nodiscard]] PurgeSelector make_selector(bool counts_reservations = false) const;
+  [[nodiscard]] std::uint64_t get_recovery_demand() const {
+    return status_.recovery_demand_bytes();
   }
+  // Call after each tombstone. Placement's figures include it only from `get_settling_time()`.
+  void record_deletion() { settles_at_ = runtime_.get_time() + kSpaceSettlingTime; }
+  [[nodiscard]] Time get_settling_time() const { return settles_at_; }
   // Skips a volume that is restored meanwhile.
   void purge_volumes(const std::set<VolumeId>& ids, const char* reason, Callback on_done);
   // Bounds the records that a tenant can leave behind, by purging its oldest.
@@ -35,13 +43,19 @@ class VolumePurger {
   void schedule_scan(Duration delay);
   void purge_expired_volumes();
   void poll_recovery();
-  void make_room_for_copies(const pb::RecoveryStatus& status);
+  void purge_for_waiters();
+  void select_for_copies(PurgeSelector& selector) const;
+  void select_for_writes(PurgeSelector& selector) const;
 
   Runtime& runtime_;
   ZoneState& zone_;
   ConfigManager& configs_;
   RpcClient<pb::PlacementRequest, pb::PlacementReply> placement_;
   std::set<std::string> excluded_servers_;
+  pb::RecoveryStatus status_;  // Of the last poll.
+  Time polled_at_ = Time::min();
+  // An earlier leader's last deletion may be recent.
+  Time settles_at_ = runtime_.get_time() + kSpaceSettlingTime;
   const Time started_at_ = runtime_.get_time();
   const WallTime wall_start_time_ = runtime_.get_wall_time();
   Timer timer_;

@@ -19,12 +19,20 @@ void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
     provisioned_bytes = subtract_saturating(provisioned_bytes, candidate.size_bytes());
     standby_bytes_ += get_standby_cost(candidate.size_bytes(), candidate.stored_bytes());
   }
+  // A deletion in the same report would hide these from the growth.
+  for (int i = 0; i < std::min(report.grown_volume_ids_size(), report.grown_size_bytes_size());
+       ++i) {
+    const PairId id(report.grown_volume_ids(i));
+    const auto found = std::ranges::find(reservations_, id, &Reservation::pair_id);
+    if (found != reservations_.end() && found->final_size_bytes <= report.grown_size_bytes(i))
+      released_bytes += release(id);
+  }
   std::uint64_t growth =
       subtract_saturating(provisioned_bytes, provisioned_bytes_ + released_bytes);
   provisioned_bytes_ = provisioned_bytes;
 
-  // Only the inventory names new members, and it is seconds late. Counting them twice until then
-  // would refuse creates in a zone with room, so growth settles the oldest reservations.
+  // No report names a staged origin, or a new member of an earlier release. Counting them twice
+  // would refuse creates in a zone with room, so other growth settles the oldest reservations.
   for (Reservation& reservation : reservations_) {
     const std::uint64_t grown_bytes =
         reservation.purpose == Purpose::kStandby ? 0 : std::min(growth, reservation.size_bytes);

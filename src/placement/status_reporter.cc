@@ -125,6 +125,7 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
   status.set_copied_bytes_total(scheduler_.get_totals().copied_bytes);
   status.set_rejoin_bytes_total(scheduler_.get_totals().rejoin_bytes);
   if (request.includes_free_space()) {
+    status.set_recovery_demand_bytes(queue.get_demand().space_bytes);
     for (const auto& [free_bytes, index] : scheduler_.get_zone().get_free_index()) {
       const Node& node = scheduler_.get_zone().get_node(index);
       status.add_target_node_ids(node.id);

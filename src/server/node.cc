@@ -129,6 +129,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                  copies_.repeat_proposals();
                  activity_.restart_session();
                  snapshot_reporter_.restart_session();
+                 space_reporter_.restart_session();
                },
            .on_refused = [this] { placement_.stop(); },
            .is_resigning = [this] { return check_resigning(); },
@@ -136,6 +137,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                [this](pb::Heartbeat& heartbeat) {
                  activity_.fill_heartbeat(heartbeat);
                  snapshot_reporter_.fill_heartbeat(heartbeat);
+                 space_reporter_.fill_heartbeat(heartbeat);
                },
            .on_update = std::bind_front(&SnapshotManager::apply_update, &snapshots_),
            .on_placement_message =

@@ -23,6 +23,7 @@
 #include "server/rejoin_allowance.h"
 #include "server/relay_manager.h"
 #include "server/snapshot_reporter.h"
+#include "server/space_reporter.h"
 #include "server/write_gate.h"
 
 namespace bulkhead {
@@ -139,6 +140,7 @@ class Node {
                              [this] { return lease_.is_valid(runtime_.get_time()); }};
   SnapshotReporter snapshot_reporter_{runtime_, store_, replicas_, replicator_.get_space(),
                                       [this] { controller_.schedule_heartbeat(); }};
+  SpaceReporter space_reporter_{runtime_, store_, replicas_, replicator_.get_space()};
   ActivityReporter activity_{runtime_, store_, replicas_};
   ClientService clients_;
   RelayManager relays_;

@@ -68,6 +68,7 @@ void PlacementSession::handle_controller_message(const std::string& serialized) 
 void PlacementSession::update_replica(PairId id) {
   has_replica_changed_ = true;
   const Replica* replica = replicas_.find_replica(id);
+  update_member_size(id, replica);
   if (replica == nullptr || !replicas_.is_trusted(*replica) || !replica->is_degraded()) {
     if (degraded_replicas_.erase(id) != 0) report_degraded_list();
     return;
@@ -78,6 +79,17 @@ void PlacementSession::update_replica(PairId id) {
                         .is_relay_possible = handlers_.is_relay_possible(id),
                         .size_bytes = replica->get_stored().size};
   if (std::exchange(degraded_replicas_[id], urgency) != urgency) report_degraded_list();
+}
+
+void PlacementSession::update_member_size(PairId id, const Replica* replica) {
+  if (replica == nullptr || !replica->is_member()) {
+    // A create may be waiting for the space of a purged volume.
+    if (member_sizes_.erase(id) != 0 && replica == nullptr) reports_.schedule_send();
+    return;
+  }
+  const std::uint64_t size = replica->get_stored().size;
+  if (std::exchange(member_sizes_[id], size) < size && has_leader_answered_)
+    grown_sizes_[id] = size;
 }
 
 void PlacementSession::report_degraded_list() {
@@ -92,6 +104,10 @@ void PlacementSession::send_report(std::uint64_t number) {
   report.set_number(number);
   report.set_provisioned_bytes(replicas_.compute_reserved_bytes());
   report.set_unwritten_bytes(replicas_.compute_unwritten_bytes());
+  for (const auto& [id, size] : std::exchange(grown_sizes_, {})) {
+    report.add_grown_volume_ids(id);
+    report.add_grown_size_bytes(size);
+  }
   report.set_pending_write_bytes(store_.get_pending_bytes());
   if (round_trip_) report.set_round_trip_ms(to_milliseconds(*round_trip_));
   report.set_applied_grants_number(applied_grants_number_);

@@ -51,6 +51,7 @@ class PlacementSession {
   using InventoryKey = std::tuple<PairId, Epoch, std::uint64_t /*size*/>;
 
   void begin_session();
+  void update_member_size(PairId id, const Replica* replica);
   void report_degraded_list();
   void send_report(std::uint64_t number);
   [[nodiscard]] std::vector<InventoryKey> list_inventory_keys() const;
@@ -69,6 +70,8 @@ class PlacementSession {
   Time started_at_;
 
   std::map<PairId, Urgency> degraded_replicas_;
+  absl::flat_hash_map<PairId, std::uint64_t> member_sizes_;
+  std::map<PairId, std::uint64_t> grown_sizes_;  // Since the last report.
   // The session is with the controller, which hears only of the replicas with a waiting writer.
   bool is_with_controller_ = false;
   bool is_first_report_ = true;
