@@ -34,9 +34,11 @@ void ChunkSender::read_ahead(std::uint64_t byte_limit, CopyQueue& queue) {
     read->step = *step;
     read->version = store_.get_chunk_version(pair_id_, index);
     // A mask above that of the whole chunk has blocks of a larger candidate.
-    read->clears_chunk =
-        read->version == 0 || step->chunk.mask >= compute_block_mask(index, {0, size});
+    const DirtyBlocks::Mask chunk_mask = compute_block_mask(index, {0, size});
+    read->clears_chunk = read->version == 0 || step->chunk.mask >= chunk_mask;
     read->mask = read->clears_chunk ? store_.get_written_blocks(pair_id_, index) : step->chunk.mask;
+    // A clone's origin may have stored zeros beyond its end, in the last chunk.
+    read->mask &= chunk_mask;
     if (read->mask == 0) {
       read->content.emplace();
       continue;
