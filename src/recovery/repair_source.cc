@@ -5,7 +5,7 @@
 namespace bulkhead {
 namespace {
 
-// By then the request has been repeated, and this reply would be ignored.
+// Of a reply that waits for the pacer. The requester repeats what it still needs.
 constexpr Duration kReplyLifetime = std::chrono::seconds(2);
 
 const pb::FetchBlock& get_block_request(const pb::PeerMessage& message) {
@@ -78,7 +78,6 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
   const std::uint64_t offset = get_block_request(message).offset();
   Reply reply{.receiver = sender,
               .relay = std::move(relay),
-              .requested_at = runtime_.get_time(),
               .message = make_peer_message(PairId(message.volume_id()), message.exchange_id())};
   reply.message.mutable_fetched_block()->set_offset(offset);
   if (match_request(replicas_, sender, message) == BlockMatch::kNone) {
@@ -107,6 +106,7 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
     if (block.outcome() == pb::FetchedBlock::FOUND) reply.payload = std::move(content.data);
     store_.flush([this, reply = std::move(reply)]() mutable {
       if (reply.relay) return reply.relay->send(reply.message, std::move(reply.payload));
+      reply.queued_at = runtime_.get_time();
       replies_.push_back(std::move(reply));
       send_replies();
     });
@@ -114,10 +114,10 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
   store_.read(PairId(message.volume_id()), {offset, kBlockSize}, std::move(queue_block));
 }
 
-// The newest reply goes first, because a Repairer accepts only that of its latest request.
+// The newest reply goes first, because its requester is the likeliest to be still waiting.
 void RepairSource::send_replies() {
   const Time now = runtime_.get_time();
-  while (!replies_.empty() && now - replies_.front().requested_at > kReplyLifetime) {
+  while (!replies_.empty() && now - replies_.front().queued_at > kReplyLifetime) {
     replies_.pop_front();
   }
   for (; !replies_.empty(); replies_.pop_back()) {

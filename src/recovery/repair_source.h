@@ -29,7 +29,7 @@ class RepairSource {
   struct Reply {
     NodeId receiver;
     std::shared_ptr<PeerChannel> relay;
-    Time requested_at;
+    Time queued_at;
     pb::PeerMessage message;
     Buffer payload;
   };

@@ -13,7 +13,11 @@ namespace {
 
 constexpr Duration kRepairPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
+// An unanswered request is repeated after as long as it has waited, so a slow disk gets few more.
+constexpr Duration kMaxRetryInterval = std::chrono::seconds(4);
+// It doubles for a holder that exceeds it.
 constexpr Duration kAttemptTimeout = std::chrono::seconds(2);
+constexpr Duration kMaxAttemptTimeout = std::chrono::minutes(2);
 // How long a read waits for a former member that may have the block's last copy.
 constexpr Duration kLastCopyTimeout = std::chrono::minutes(10);
 // Awaited repairs take turns with the others, so there must be few of those.
@@ -152,13 +156,19 @@ Repairer::Progress Repairer::request_from_holders(Replica& replica, Repair& repa
 Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
                                            const pb::Member& holder) {
   const Time now = runtime_.get_time();
-  Request& request = repair.requests[NodeId(holder.node_id())];
+  const NodeId holder_id(holder.node_id());
+  Request& request = repair.requests[holder_id];
   if (!repair.is_awaited && request.id != 0) {
-    return request.is_answered || now >= request.sent_at + kAttemptTimeout ? Progress::kFinished
-                                                                           : Progress::kWaiting;
+    if (request.is_answered || request.link->is_failing()) return Progress::kFinished;
+    if (now < request.sent_at + request.timeout) return Progress::kWaiting;
+    attempt_timeouts_[holder_id] = std::min(2 * request.timeout, kMaxAttemptTimeout);
+    return Progress::kFinished;
   }
-  if (now < request.sent_at + kRetryInterval) return Progress::kWaiting;
-  const bool is_for_peer = replica.has_peer(NodeId(holder.node_id()));
+  const Duration waited_time =
+      request.is_outstanding ? request.sent_at - request.first_sent_at : Duration::zero();
+  if (now < request.sent_at + std::clamp(waited_time, kRetryInterval, kMaxRetryInterval))
+    return Progress::kWaiting;
+  const bool is_for_peer = replica.has_peer(holder_id);
   request.link =
       is_for_peer && replica.is_relayed() ? replica.get_relay() : links_.acquire_link(holder);
   if (request.link->is_failing()) return Progress::kFinished;
@@ -168,21 +178,34 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
     return Progress::kBlocked;
   }
   replicas_.invalidate_uncommitted_writes(replica, repair.range);
-  request = {.link = request.link,
-             .id = runtime_.get_random(),
-             .sent_at = now,
-             .epoch = replica.get_epoch(),
-             .is_for_peer = is_for_peer,
-             .uses_acknowledged_origin = repair.acknowledged_origin.has_value(),
-             .is_answered = request.is_answered};
+  // A peer that lacks an uncommitted write to the block may still receive it, intact.
+  const Sequence write_sequence = replica.find_uncommitted_write(repair.range);
+  const auto timeout = attempt_timeouts_.find(holder_id);
+  Request next{.link = request.link,
+               .id = runtime_.get_random(),
+               .first_sent_at = now,
+               .sent_at = now,
+               .timeout = timeout != attempt_timeouts_.end() ? timeout->second : kAttemptTimeout,
+               .epoch = replica.get_epoch(),
+               .is_for_peer = is_for_peer,
+               .uses_acknowledged_origin = repair.acknowledged_origin.has_value(),
+               .is_for_substitute = is_for_peer && write_sequence != 0 && repair.on_substitute,
+               .is_outstanding = true,
+               .is_answered = request.is_answered};
+  const auto get_meaning = [](const Request& sent) {
+    return std::tuple(sent.epoch, sent.is_for_peer, sent.uses_acknowledged_origin,
+                      sent.is_for_substitute);
+  };
+  if (request.is_outstanding && get_meaning(request) == get_meaning(next)) {
+    next.id = request.id;
+    next.first_sent_at = request.first_sent_at;
+  }
+  request = std::move(next);
   pb::PeerMessage message = make_peer_message(replica.get_id(), request.id);
   if (request.is_for_peer) {
     pb::FetchBlock& fetch = *message.mutable_fetch_block();
     fetch.set_offset(repair.range.offset);
     fetch.set_epoch(replica.get_epoch());
-    // A peer that lacks an uncommitted write to the block may still receive it, intact.
-    const Sequence write_sequence = replica.find_uncommitted_write(repair.range);
-    request.is_for_substitute = write_sequence != 0 && repair.on_substitute;
     fetch.set_committed_sequence(write_sequence == 0 || request.is_for_substitute
                                      ? replica.get_stored().committed_sequence
                                      : write_sequence);
@@ -214,7 +237,10 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   const auto entry = repair.requests.find(sender);
   if (entry == repair.requests.end() || entry->second.id != message.exchange_id()) return;
   Request& request = entry->second;
+  if (!std::exchange(request.is_outstanding, false)) return;
   request.is_answered = true;
+  if (runtime_.get_time() - request.first_sent_at < kAttemptTimeout / 2)
+    attempt_timeouts_.erase(sender);
   Replica* replica = find_replica(address, repair);
   if (replica == nullptr) return finish_repair(address, true);
   if (request.is_for_peer != replica->has_peer(sender)) return;
@@ -377,6 +403,8 @@ void Repairer::finish_repair(const BlockAddress& address, bool is_readable) {
   if (Replica* replica = replicas_.find_replica(address.first)) {
     replica->remove_write_observer(&repair);
   }
+  // Only a repair in place has healed the snapshots too.
+  snapshot_prober_.probe_block(address.first, address.second);
   if (repair.is_counted) --attempt_count_;
   for (Completion& completion : repair.completions) completion(is_readable);
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "recovery/pacer.h"
+#include "recovery/snapshot_prober.h"
 #include "replication/replica_table.h"
 #include "replication/replicator.h"
 
@@ -45,15 +46,18 @@ class Repairer {
  private:
   using BlockAddress = std::pair<PairId, std::uint64_t>;
 
-  // The latest request to one node.
+  // The latest request to one node. A repetition keeps its id, so a slow reply still counts.
   struct Request {
     std::shared_ptr<PeerChannel> link;
     std::uint64_t id = 0;
+    Time first_sent_at;
     Time sent_at = Time::min();
+    Duration timeout{};  // Of a single attempt.
     Epoch epoch;
     bool is_for_peer = false;
     bool uses_acknowledged_origin = false;
     bool is_for_substitute = false;
+    bool is_outstanding = false;
     bool is_answered = false;  // This request or an earlier one.
   };
   // In the order of increasing urgency.
@@ -112,7 +116,10 @@ class Repairer {
   PeerLinks& links_;
   Pacer& pacer_;
   Replicator& replicator_;
+  SnapshotProber snapshot_prober_{store_, replicas_.get_snapshots()};
   std::map<BlockAddress, Repair> repairs_;
+  // Of the holders that are slower than kAttemptTimeout.
+  std::map<NodeId, Duration> attempt_timeouts_;
   // The repairs take turns, because some wait for others, also for those of the peer.
   BlockAddress last_requested_address_;
   std::size_t attempt_count_ = 0;

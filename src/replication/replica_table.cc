@@ -263,10 +263,12 @@ void ReplicaTable::replace_bad_block(Replica& replica, std::uint64_t offset, Rea
                                      Sequence version) {
   BULKHEAD_CHECK(replica.is_intact() && !replica.is_sealed(), "pair {:016x}", replica.get_id());
   replica.announce_write({offset, kBlockSize});
-  if (make_room_for_write(replica, {offset, kBlockSize})) {
+  // The snapshots and clones that share the block have the same content, unless it is undecided.
+  const bool is_decided = !replica.has_inherited_marks();
+  if (!(is_decided && content.bad_blocks.empty()) &&
+      make_room_for_write(replica, {offset, kBlockSize})) {
     store_.install_blocks(replica.get_id(), offset, std::move(content), version);
-  } else if (!replica.has_inherited_marks()) {
-    // The snapshots that share the block have the same content, unless it is undecided.
+  } else if (is_decided) {
     store_.repair_blocks(replica.get_id(), offset, std::move(content));
   }
   notify_change(replica.get_id());

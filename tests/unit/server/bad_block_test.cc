@@ -195,6 +195,21 @@ TEST_F(InheritedBadBlockTest, PowerLossKeepsAMarkExactlyIfItLosesTheWrite) {
   }
 }
 
+class SlowPeerRepairTest : public BadBlockTest {
+ protected:
+  void SetUp() override {
+    write_cold_blocks(kFirstBlock, 'a');
+    corrupt_blocks(0, 'a');
+    servers[1].medium->get_options().latency = {20s, 20s};
+  }
+};
+
+TEST_F(SlowPeerRepairTest, ReadTakesTheReplyToAnEarlierRequest) {
+  const PendingRead read = start_read(volume_, kFirstBlock);
+  ASSERT_TRUE(world.run_until([&] { return read->has_value(); }, 100s));
+  EXPECT_EQ((**read)->as_string_view().front(), 'a');
+}
+
 TEST_F(BadBlockTest, MoveThatFindsABadBlockAfterItsSealKeepsThePeersCopy) {
   write_cold_blocks(kFirstBlock, 'b');
   corrupt_blocks(0, 'b');

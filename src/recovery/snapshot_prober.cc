@@ -1,0 +1,34 @@
+#include "recovery/snapshot_prober.h"
+
+namespace bulkhead {
+
+void SnapshotProber::probe_block(PairId id, std::uint64_t offset) {
+  if (index_.get_snapshots(id).empty()) return;
+  queued_blocks_.insert({id, offset});
+  if (!current_block_) read_next_block();
+}
+
+void SnapshotProber::read_next_block() {
+  while (current_block_ || !queued_blocks_.empty()) {
+    if (!current_block_) current_block_ = queued_blocks_.extract(queued_blocks_.begin()).value();
+    auto& [image, offset] = *current_block_;
+    const SnapshotIndex::Snapshots& snapshots = index_.get_snapshots(image.pair_id);
+    const auto next = snapshots.upper_bound(image.snapshot_id);
+    if (next == snapshots.end()) {
+      current_block_.reset();
+      continue;
+    }
+    image.snapshot_id = next->first;
+    const pb::HeldSnapshot& held = next->second;
+    if (held.is_partial() || held.is_damaged() || offset >= store_.find_snapshot(image)->size)
+      continue;
+    auto on_content = [this, image = image, cut_id = held.cut_id()](const ReadResult& content) {
+      if (!content.bad_blocks.empty() && index_.holds_cut(image, cut_id))
+        index_.mark_damaged(image, content.bad_blocks);
+      read_next_block();
+    };
+    return store_.read(image, {offset, kBlockSize}, scope_.wrap(std::move(on_content)));
+  }
+}
+
+}  // namespace bulkhead
